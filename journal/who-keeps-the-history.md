@@ -33,7 +33,7 @@ Until somebody gives the order, the replicated log and the escrow have the same 
 ## What got weaker
 
 The old wait, when it worked, also covered the loss of every replica's disk just after a handover in which nobody stays. The new rule alone does not: the history is then only in the retired witnesses' folders.
-So the second option was built after all, beside the last ([F1200](bugs/F1200-the-replicas-had-the-only-copy.md)). The table was wrong about it: if it counts quarters of the roster and not single witnesses, liars neither end the wait nor cause it.
+So the second option was built after all, beside the last ([F1200](bugs/F1200-the-replicas-had-the-only-copy.md)). The table was wrong about it: if it counts a quarter of the roster and not single witnesses, liars cannot end the wait. They can prolong it only if at most a quarter are honest and keep everything.
 
 ## Tests
 

@@ -452,7 +452,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
 | [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passes answers that it may not keep to one reader at a time | **open** |
 | [F1180](F1180-an-old-replica-dropped-the-right-to-force.md) | a replica of version 6 dropped a token's right to force | fixed |
-| [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | **open** |
+| [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | fixed |
 | [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
 | [F1202](F1202-an-order-for-the-wrong-roster-succeeded.md) | `roster abandon-history` succeeded for the roster in office, and did nothing | fixed |
 | [F1203](F1203-newcomers-asked-those-that-do-not-listen.md) | newcomers asked for the history those that do not listen to them | fixed |

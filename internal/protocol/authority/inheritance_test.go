@@ -12,7 +12,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -82,8 +81,8 @@ func TestAFailingRosterWaitsForTheNewcomersUntilTheHistoryIsAbandoned(t *testing
 	n.await(10*time.Second, "the handover", n.hasHandedOver)
 }
 
-// handOverToOneKeeper goes to a roster of strangers. Only one keeps everything, and it is slow to fetch that.
-func (n *network) handOverToOneKeeper() *testnet.Network {
+// proposeOneKeeper proposes a roster of strangers. Only the first keeps everything, and it is slow to fetch that.
+func (n *network) proposeOneKeeper() *testnet.Network {
 	n.Run(100 * time.Second)
 	n.ledgers = ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Bytes: 1 << 20}}
 	next := n.proposeStrangers()
@@ -91,24 +90,44 @@ func (n *network) handOverToOneKeeper() *testnet.Network {
 	n.ledgers = ledger.Config{}
 	n.startWitness(next, 0)
 	n.slowHistory(time.Second)
-	n.approveAll(next)
-	n.await(4*time.Minute, "the handover", n.hasHandedOver)
 	return next
 }
 
 func TestBugHistoryOutlastsAHandoverToOneKeeper(t *testing.T) {
-	if knownbug.Open(t, "F1200") {
-		return
-	}
+	long(t)
 	n := newNetwork(t, 1, withRealKeys)
-	n.hasTheFirstCertificateAfterTheWorst(n.handOverToOneKeeper())
+	next := n.proposeOneKeeper()
+	n.approveAll(next)
+	n.await(4*time.Minute, "the handover", n.hasHandedOver)
+	n.hasTheFirstCertificateAfterTheWorst(next)
+}
+
+// The keeper is down while every replica restarts, so none of them has heard what it keeps.
+func TestAHandoverWaitsForTheOnlyNewcomerThatKeepsEverything(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys)
+	next := n.proposeOneKeeper()
+	n.Kill(core.Witness(next.Roster, 0))
+	n.approveAll(next)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.Run(time.Minute)
+	if o := n.leader().Status().Handover; n.hasHandedOver() || len(o.WaitsFor) != 1 || !strings.Contains(o.WaitsFor[0], "0 of 1 have") {
+		t.Fatalf("handed over: %v, with the obstacles %q", n.hasHandedOver(), o)
+	}
+	n.startWitness(next, 0)
+	n.await(time.Minute, "the handover", n.hasHandedOver)
+	n.hasTheFirstCertificateAfterTheWorst(next)
 }
 
 // The closing audit reads the whole log.
 func TestARebuildTakesTheHistoryFromARetiredWitnesssFolder(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 3, withRealKeys)
-	next := n.handOverToOneKeeper()
+	next := n.proposeOneKeeper()
+	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
+	n.approveAll(next)
+	n.await(4*time.Minute, "the handover", n.hasHandedOver)
 	n.publishes(2, 5*time.Second)
 	n.stopTheFirstRoster()
 	n.publishes(20, time.Minute)

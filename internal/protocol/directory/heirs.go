@@ -11,20 +11,20 @@ func (c *Client) SetHistory(wholeTo uint64, keepsAll bool) {
 }
 
 // Heirs counts the witnesses of roster that say they keep the whole log up to a number, and how many must before it
-// takes office. A quarter may lie. So over a quarter must have it, but none unless over a quarter are fetching it.
+// takes office. A quarter may lie. So over a quarter must have it, or else all that may keep it: those not yet heard too.
 func (s *Server) Heirs(roster *cosign.Roster, upTo uint64) (have, needed int) {
-	fetching, liars := 0, len(roster.Witnesses)/4
 	for i := range roster.Witnesses {
 		switch e := s.byPeer[core.Witness(roster, i)]; {
-		case e == nil || !e.keepsAll:
-		case e.wholeTo >= upTo:
-			have++
-		default:
-			fetching++
+		case e == nil || e.heard.IsZero():
+			needed++
+		case e.keepsAll:
+			if needed++; e.wholeTo >= upTo {
+				have++
+			}
 		}
 	}
-	if fetching <= liars {
+	if upTo == 0 { // the log has no history yet
 		return have, 0
 	}
-	return have, liars + 1
+	return have, min(needed, len(roster.Witnesses)/4+1)
 }

@@ -16,14 +16,17 @@ func TestWhenAHandoverWaitsForWitnessesToFetchTheHistory(t *testing.T) {
 	}
 	for roster, waits := range map[string]bool{
 		"ffffffff": true, "WWffffff": true, "WWhhhhhh": true, "llllWfff": true,
-		"WWWfffff": false, "wwwfffff": false, "llllllll": false, "llllllff": false,
+		"lllllllf": true, "llllllff": true, "llllllWf": true, "lllllll-": true, "WWllllh-": true,
+		"WWWfffff": false, "wwwfffff": false, "WWW-----": false, "llllllll": false, "lllllllW": false,
 	} {
 		n := newNetwork(8, "somewhere")
 		s := n.servers[0]
 		for i, kind := range roster {
 			e, hello := s.entries[i], says[kind]
 			hello.Contact, hello.Boot = e.Contact, e.boot+1
-			s.Receive(e.Peer, &hello)
+			if s.Receive(e.Peer, &hello); kind == '-' { // not heard since the replica started
+				*e = Entry{Peer: e.Peer, Index: i}
+			}
 		}
 		if have, needed := s.Heirs(n.Roster, 9950); have < needed != waits {
 			t.Errorf("of %s, %d have it, and %d must", roster, have, needed)
