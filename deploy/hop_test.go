@@ -27,6 +27,7 @@ type hop struct {
 	address, primary, http string
 	resolver, server       *process
 	paused                 bool
+	mirror                 string // the resolver's, or empty
 }
 
 func newHop(t *testing.T, log *testlog.Log, servers, kind, apex string) *hop {
@@ -40,7 +41,7 @@ func newHop(t *testing.T, log *testlog.Log, servers, kind, apex string) *hop {
 func (h *hop) path(name string) string { return filepath.Join(h.dir, name) }
 
 func (h *hop) startResolver() {
-	h.resolver = start(h.t, "halden", "resolver", "--roster", h.path("roster"), "--data", h.path("data"), "--server", h.servers,
+	h.resolver = start(h.t, "env", "HALDEN_MIRROR="+h.mirror, "halden", "resolver", "--roster", h.path("roster"), "--data", h.path("data"), "--server", h.servers,
 		"--listen", h.primary, "--notify", h.address, "--http", h.http)
 	awaitPort(h.t, h.primary)
 }

@@ -39,14 +39,7 @@ func TestTheLastHop(t *testing.T) {
 	for seed := *hopSeed; seed < *hopSeed+*hopSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newStory(t, seed)
-			for range *hopSteps {
-				s.step()
-				for _, h := range s.hops {
-					s.check(h)
-				}
-			}
-			t.Logf("%d snapshots; a server could not follow after %d steps", len(s.sound), s.stuck)
+			newStory(t, seed).play()
 		})
 	}
 }
@@ -74,6 +67,16 @@ func newStory(t *testing.T, seed uint64) *story {
 		}
 	})
 	return s
+}
+
+func (s *story) play() {
+	for range *hopSteps {
+		s.step()
+		for _, h := range s.hops {
+			s.check(h)
+		}
+	}
+	s.t.Logf("%d snapshots; a server could not follow after %d steps", len(s.sound), s.stuck)
 }
 
 func soaEdit(serial uint32) string {

@@ -171,7 +171,7 @@ func (f *follower) publish() {
 
 func (f *follower) show() {
 	v, was := f.good, f.serving()
-	if err := f.mirror.note(v); err != nil {
+	if err := f.mirror.note(v, f.resumable(v)); err != nil {
 		f.config.Log.Error("cannot record a new zone in the mirror, and so cannot offer it; still trying", "reason", err)
 		return
 	}
@@ -212,6 +212,8 @@ func (f *follower) admit(at position, old *version) *version {
 		f.config.Log.Error("cannot record a new serial, and so cannot offer it; still trying", "reason", err)
 		return nil
 	}
-	v.inherit(old, unspent)
+	if v.inherit(old, unspent, f.served.state().Sent.Root); old == nil {
+		f.resume(v)
+	}
 	return v
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/snapshot"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 // shows nothing. But it must never name a zone that has been replaced. A nil mirror is one that is always lost.
 type mirror struct {
 	folder  *disk.Folder
-	written snapshot.Hash // by this process; zero if it is not sure of the file
+	written []byte // by this process; nil if it is not sure of the file
 }
 
 // openMirror returns nil if there is no folder for one.
@@ -45,25 +44,39 @@ func (m *mirror) close() {
 
 // names reports whether v is the zone that was last served.
 func (m *mirror) names(v *version) bool {
+	_, named := m.read(v)
+	return named
+}
+
+// read is [mirror.names], and also returns what was noted beside v.
+func (m *mirror) read(v *version) (serials []byte, named bool) {
 	if m == nil || v == nil {
-		return false
+		return nil, false
 	}
 	root := v.snapshot.Root()
-	data, err := disk.ReadFile(m.folder, mirrorFile)
-	return err == nil && bytes.Equal(data, disk.Seal(mirrorFormat, root[:]))
+	sealed, _ := disk.ReadFile(m.folder, mirrorFile)
+	data, err := disk.Unseal(mirrorFormat, sealed)
+	serials, named = bytes.CutPrefix(data, root[:])
+	return serials, named && err == nil
 }
 
 // note has the mirror name v, or failing that nothing. After an error, v must not be served.
-func (m *mirror) note(v *version) error {
-	if m == nil || v == nil || m.written == v.snapshot.Root() {
+// serials is as from [follower.resumable].
+func (m *mirror) note(v *version, serials []byte) error {
+	if m == nil || v == nil {
 		return nil
 	}
-	m.written = v.snapshot.Root()
-	err := disk.WriteFile(m.folder, mirrorFile, disk.Seal(mirrorFormat, m.written[:]))
+	root := v.snapshot.Root()
+	data := append(root[:], serials...)
+	if bytes.Equal(m.written, data) {
+		return nil
+	}
+	m.written = data
+	err := disk.WriteFile(m.folder, mirrorFile, disk.Seal(mirrorFormat, data))
 	if err == nil {
 		return nil
 	}
-	m.written = snapshot.Hash{}
+	m.written = nil
 	if stays := m.folder.Remove(mirrorFile); stays != nil {
 		return errors.Join(err, stays)
 	}

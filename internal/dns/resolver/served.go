@@ -27,7 +27,7 @@ const (
 // that has been offered for a single snapshot.
 //
 // An old disk lacks the latest serials. So after every start, transfers are whole until
-// each server has had one in place of the difference that it asked for.
+// each server has had one in place of the difference that it asked for, unless the mirror vouches for the disk: see resume.go.
 type served struct {
 	folder  disk.FS
 	log     *slog.Logger
@@ -176,6 +176,13 @@ func (s *served) allRenewed() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.renewed == s.servers
+}
+
+// renewAll is for when every server is known to hold what this folder has recorded.
+func (s *served) renewAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.renewed = s.servers
 }
 
 // record needs s.mu. It goes on if the disk fails, for a DNS server without a zone is worse

@@ -99,13 +99,18 @@ func (v *version) recall() (err error) {
 }
 
 // inherit gives v the bases of old, which may be nil, and itself if its serial is new.
-func (v *version) inherit(old *version, unspent bool) {
+// The base whose root is sent stays however many follow it, for a server may hold it still.
+func (v *version) inherit(old *version, unspent bool, sent snapshot.Hash) {
 	if old == nil || old.apex != v.apex {
 		return
 	}
 	v.bases = slices.DeleteFunc(slices.Clone(old.bases), func(b base) bool { return b.serial == v.soa.Serial })
 	if unspent {
-		v.bases = append(v.bases[max(len(v.bases)-maxBases, 0):], base{v.soa.Serial, v.snapshot})
+		v.bases = append(v.bases, base{v.soa.Serial, v.snapshot})
+	}
+	if len(v.bases) > maxBases+1 {
+		oldest := slices.IndexFunc(v.bases, func(b base) bool { return b.snapshot.Root() != sent })
+		v.bases = slices.Delete(v.bases, oldest, oldest+1)
 	}
 }
 
