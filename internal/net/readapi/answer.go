@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/miekg/dns"
+
 	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
 
-// What the proof of an answer costs, in microseconds.
+// What the proof of an answer costs, in microseconds. The zone and the name can make it far dearer, so what it
+// really took beyond that is owed afterwards.
 const (
+	labelCost              = 40  // for each label of the name: its path, and up to 150 rounds of NSEC3's hash
 	skimCost               = 5   // for each name on the way to a denial
 	proofBytesAMicrosecond = 100 // found, hashed and written
 	consistencyCost        = 20 * readCost
@@ -26,15 +30,20 @@ func (a *api) answer(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	work := meter{request: r}
+	defer work.settle()
+	if err := work.spend(labelCost * dns.CountLabel(name.String())); err != nil {
+		return response{}, err
+	}
 	var unproved error
 	head, err := a.headWith(func(tip *ledger.Tip) []byte {
 		var proof []byte
-		proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return r.spend(names * skimCost) })
-		a.owe(len(proof) / proofBytesAMicrosecond)
+		proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
+		work.owe(len(proof) / proofBytesAMicrosecond)
 		return append(a.sinceMark(mark, tip.Number), proof...)
 	})
 	if errors.Is(unproved, light.ErrTooLarge) {
-		a.owe(light.MaxProof / proofBytesAMicrosecond)
+		work.owe(light.MaxProof / proofBytesAMicrosecond)
 		unproved = notFound("%v", unproved)
 	}
 	return head, cmp.Or(unproved, err)
