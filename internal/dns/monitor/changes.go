@@ -22,6 +22,33 @@ func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
 	return &view{s, newDependencies(s, watched)}
 }
 
+// viewOf returns the monitor's view of a snapshot.
+func (m *Monitor) viewOf(s *snapshot.Snapshot) *view {
+	if m.Light {
+		v, _ := m.lightView(s)
+		return v
+	}
+	return newView(s, m.Names)
+}
+
+// around returns the dependencies before and after some differences, which lead to s. Outside
+// the watched names, both take the differences just as new ones would.
+func (m *Monitor) around(differences []snapshot.Difference, s *snapshot.Snapshot) (old, next *dependencies) {
+	old = m.view.dependencies
+	outdating := slices.DeleteFunc(slices.Clone(differences), func(d snapshot.Difference) bool { return !old.outdatedBy(d) })
+	anew := slices.ContainsFunc(outdating, func(d snapshot.Difference) bool { return m.Light || !old.canExtend(d) })
+	if !anew && len(outdating) > 0 {
+		old.extend(s, outdating)
+	}
+	if old.loose && slices.ContainsFunc(differences, func(d snapshot.Difference) bool { return old.touchedBy(d) && !m.isWatched(d.Name) }) {
+		old, anew = newDependencies(m.view.Snapshot, m.Names), len(outdating) > 0
+	}
+	if anew {
+		return old, m.viewOf(s).dependencies
+	}
+	return old, old
+}
+
 func (m *Monitor) isWatched(name snapshot.Name) bool {
 	if m.watched == nil {
 		m.watched = make(map[snapshot.Name]snapshot.Name, len(m.Names))
@@ -42,25 +69,33 @@ func restedOn(records []snapshot.Record, watcher func(snapshot.Record) snapshot.
 	return kept, watched
 }
 
-// reportRecords reports the records of the watched names, and those that they rest on.
-func (m *Monitor) reportRecords(made time.Time) {
-	event := Event{Kind: Records, Number: m.at.Number, Time: made.UTC()}
-	for _, name := range m.Names {
+// reportRecords reports the records of some of the watched names, and those that they rest on.
+func (m *Monitor) reportRecords(names []snapshot.Name, made time.Time) {
+	event, of := Event{Kind: Records, Time: made.UTC()}, m.view.dependencies
+	if len(names) < len(m.Names) {
+		of = newDependencies(m.view.Snapshot, names)
+	}
+	for _, name := range names {
+		event.Number = m.knownAt(name)
 		event.Name, event.Added = name.String(), zone.Lines(name, m.view.Lookup(name))
 		m.Report(event)
 	}
 	taken := func(name snapshot.Name, records []snapshot.Record) ([]snapshot.Record, snapshot.Name) {
-		return restedOn(records, func(r snapshot.Record) snapshot.Name { return m.view.on(name, r) })
+		return restedOn(records, func(r snapshot.Record) snapshot.Name { return of.on(name, r) })
 	}
 	var owners []snapshot.Name
 	for name, records := range m.view.All() {
-		if kept, _ := taken(name, records); len(kept) > 0 && !m.isWatched(name) {
+		if m.isWatched(name) {
+			continue
+		}
+		if kept, _ := taken(name, records); len(kept) > 0 {
 			owners = append(owners, name)
 		}
 	}
 	slices.SortFunc(owners, zone.Compare)
 	for _, name := range owners {
 		kept, watcher := taken(name, m.view.Lookup(name))
+		event.Number = m.knownAt(name)
 		event.Name, event.For, event.Added = name.String(), watcher.String(), zone.Lines(name, kept)
 		m.Report(event)
 	}
@@ -68,16 +103,13 @@ func (m *Monitor) reportRecords(made time.Time) {
 
 // advance moves to the snapshot of the next statement. It reports every change at or
 // below a watched name, and every change to what one of those rests on, before the
-// statement or after it.
-func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snapshot) {
+// statement or after it. It returns the statement's date, which is fetched once if it is needed.
+func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snapshot) (made func() time.Time) {
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
-	old, next := m.view, &view{s, m.view.dependencies}
-	if slices.ContainsFunc(differences, old.outdatedBy) {
-		next = newView(s, m.Names)
-	}
-	m.at, m.view = e.Checkpoint, next
+	old, next := m.around(differences, s)
+	m.at, m.view = e.Checkpoint, &view{s, next}
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
-	made := sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
+	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
 	for _, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
@@ -92,4 +124,5 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
 		m.Report(event)
 	}
+	return made
 }

@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"cmp"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 
@@ -25,15 +27,22 @@ import (
 // Whatever can take a record off this list is itself on it, so nothing drops out of
 // sight unreported.
 type dependencies struct {
-	snapshot *snapshot.Snapshot
+	snapshot source
 	seen     map[question]bool
 	todo     []question
+	loose    bool // it has been extended, and so may also list what nothing rests on any more
 
-	// Each of these gives one of the watched names that rests on its key.
+	// Each of these gives one of the watched names that rests on its key. What lies within trees is in no other, or need not be.
 	rrsets map[rrset]snapshot.Name         // the records of this RRset
 	trees  map[snapshot.Name]snapshot.Name // all records at or below this name
 	apexes map[snapshot.Name]snapshot.Name // whether this name has an SOA record
 	hiders map[snapshot.Name]snapshot.Name // which names at or below this one have records
+}
+
+// A source is a snapshot, or the part of one that a light monitor has.
+type source interface {
+	Lookup(snapshot.Name) []snapshot.Record
+	Names() iter.Seq[snapshot.Name]
 }
 
 type rrset struct {
@@ -61,10 +70,13 @@ const (
 // Resolvers give up after about a dozen.
 const maxRewrites = 32
 
-func newDependencies(s *snapshot.Snapshot, watched []snapshot.Name) *dependencies {
+func newDependencies(s source, watched []snapshot.Name) *dependencies {
 	b := &dependencies{
 		snapshot: s, seen: map[question]bool{}, rrsets: map[rrset]snapshot.Name{},
 		trees: map[snapshot.Name]snapshot.Name{}, apexes: map[snapshot.Name]snapshot.Name{}, hiders: map[snapshot.Name]snapshot.Name{},
+	}
+	for _, name := range watched {
+		b.trees[name] = name
 	}
 	for _, name := range watched {
 		b.add(question{name: name, scope: tree}, name)
@@ -74,14 +86,16 @@ func newDependencies(s *snapshot.Snapshot, watched []snapshot.Name) *dependencie
 	for known, looks := 0, 0; known < len(b.trees) && looks < maxRewrites; looks++ {
 		known = len(b.trees)
 		var below []snapshot.Name
-		for name := range s.All() {
+		for name := range s.Names() {
 			if above(b.trees, name) != "" {
 				below = append(below, name)
 			}
 		}
 		slices.Sort(below)
 		for _, name := range below {
-			b.add(question{name: name, scope: records}, above(b.trees, name))
+			if !b.seen[question{name: name, scope: tree}] {
+				b.add(question{name: name, scope: records}, above(b.trees, name))
+			}
 			// All below a DNAME record stands for all below its target.
 			if to, ok := targetOf(s.Lookup(name), dns.TypeDNAME); ok {
 				b.add(question{name: to, scope: tree}, above(b.trees, name))
@@ -90,6 +104,23 @@ func newDependencies(s *snapshot.Snapshot, watched []snapshot.Name) *dependencie
 	}
 	b.seen, b.snapshot = nil, nil
 	return b
+}
+
+// canExtend reports whether [dependencies.extend] covers a difference. It does if all that is new
+// is what the name itself rests on: a wildcard, a DNAME record and an apex bear on other names too.
+func (b *dependencies) canExtend(d snapshot.Difference) bool {
+	return above(b.trees, d.Name) != "" && !strings.HasPrefix(string(d.Name), "\x01*") &&
+		!has(d.Old, dns.TypeDNAME) && !has(d.New, dns.TypeDNAME) && has(d.Old, dns.TypeSOA) == has(d.New, dns.TypeSOA)
+}
+
+// extend adds what the names of some differences rest on in s, and takes nothing away. So
+// a change to one of a million watched names costs no look at the others.
+func (b *dependencies) extend(s source, differences []snapshot.Difference) {
+	b.snapshot, b.seen, b.loose = s, map[question]bool{}, true
+	for _, d := range differences {
+		b.add(question{name: d.Name, scope: records}, above(b.trees, d.Name))
+	}
+	b.seen, b.snapshot = nil, nil
 }
 
 // add adds what a question rests on, the nearest first, for the sake of a watched name.
@@ -105,6 +136,9 @@ func (b *dependencies) add(q question, watched snapshot.Name) {
 // visit adds what a question rests on directly, and queues those that it leads to.
 func (b *dependencies) visit(q question, watched snapshot.Name) {
 	take := func(owner snapshot.Name, types ...uint16) {
+		if above(b.trees, owner) != "" {
+			return
+		}
 		for _, rrtype := range types {
 			note(b.rrsets, rrset{owner, rrtype}, watched)
 		}
@@ -125,7 +159,10 @@ func (b *dependencies) visit(q question, watched snapshot.Name) {
 	var path []snapshot.Name // from the name up to the apex
 	apex := -1
 	for owner := q.name; len(path) == 0 || path[len(path)-1] != owner; owner = owner.Parent() {
-		if note(b.apexes, owner, watched); has(b.snapshot.Lookup(owner), dns.TypeSOA) {
+		if b.trees[owner] == "" {
+			note(b.apexes, owner, watched)
+		}
+		if has(b.snapshot.Lookup(owner), dns.TypeSOA) {
 			apex = len(path)
 		}
 		path = append(path, owner)
@@ -195,11 +232,39 @@ func (b *dependencies) onChange(d snapshot.Difference, r snapshot.Record) snapsh
 	return watched
 }
 
+// onEdit is [dependencies.onChange] for an edit of a name whose records are not known. It assumes the most that the edit can do.
+func (b *dependencies) onEdit(e snapshot.Edit) snapshot.Name {
+	types := []uint16{e.Type}
+	if e.Op == snapshot.Advance {
+		types[0] = dns.TypeSOA
+	} else if e.Type == 0 {
+		types = []uint16{dns.TypeA, dns.TypeNS, dns.TypeDNAME, dns.TypeSOA} // one of each group that visit takes
+	}
+	watched := above(b.hiders, e.Name)
+	for _, rrtype := range types {
+		if watched = cmp.Or(b.on(e.Name, snapshot.Record{Type: rrtype}), watched); rrtype == dns.TypeSOA {
+			watched = cmp.Or(watched, b.apexes[e.Name])
+		}
+	}
+	return watched
+}
+
+// touchedBy reports whether a watched name rests on any record that a difference adds or removes.
+func (b *dependencies) touchedBy(d snapshot.Difference) bool {
+	matters := func(r snapshot.Record) bool { return b.onChange(d, r) != "" }
+	return slices.ContainsFunc(d.Removed(), matters) || slices.ContainsFunc(d.Added(), matters)
+}
+
 // outdatedBy reports whether a difference may give other dependencies.
 func (b *dependencies) outdatedBy(d snapshot.Difference) bool {
-	matters := func(r snapshot.Record) bool { return b.onChange(d, r) != "" }
-	return b.apexes[d.Name] != "" && (len(d.Old) == 0 || len(d.New) == 0) ||
-		slices.ContainsFunc(d.Removed(), matters) || slices.ContainsFunc(d.Added(), matters)
+	if len(d.Old) == 0 || len(d.New) == 0 {
+		return b.apexes[d.Name] != "" || b.touchedBy(d)
+	}
+	leads := func(r snapshot.Record) bool {
+		return r.Type == dns.TypeNS || r.Type == dns.TypeCNAME || r.Type == dns.TypeDNAME
+	}
+	return b.touchedBy(d) &&
+		(has(d.Old, dns.TypeSOA) != has(d.New, dns.TypeSOA) || slices.ContainsFunc(d.Removed(), leads) || slices.ContainsFunc(d.Added(), leads))
 }
 
 // note keeps the first watched name for each key.

@@ -3,7 +3,8 @@
 // Witnesses make sure that the authority changes nothing in secret. Whether a
 // change was wanted, only the owner can say. A monitor replays every statement on
 // its own copy of the snapshot, so it misses no change, not even one that was
-// undone a second later. What counts as a change to a name is in dependencies.go.
+// undone a second later. What counts as a change to a name is in dependencies.go. A light
+// monitor has no copy, and reads the edits instead (light.go).
 //
 // Begin at monitor.go.
 package monitor
@@ -40,6 +41,7 @@ type Event struct {
 	For     string    `json:"for,omitempty"` // the watched name that rests on Name, if that is not watched itself
 	Removed []string  `json:"removed,omitempty"`
 	Added   []string  `json:"added,omitempty"`
+	Edits   []string  `json:"edits,omitempty"` // in place of those two, from a light monitor that did not have the name's records
 	Server  string    `json:"server,omitempty"`
 	Text    string    `json:"text,omitempty"`
 	File    string    `json:"file,omitempty"` // the evidence, for "halden verify"
@@ -52,16 +54,24 @@ type Monitor struct {
 	Store  client.Store // keeps its place between runs; may be nil
 	// Replay has a monitor without a place start at statement 1, not at the head.
 	Replay bool
-	Report func(Event)
+	// Light has it keep only the names that it watches, and those that they rest on. It cannot be given with Replay.
+	Light bool
+	// Forget lets Names leave out some that the stored place is for.
+	Forget bool
+	// NewOnly has a run that adds names report the records of those alone, and not of all.
+	NewOnly bool
+	Report  func(Event)
 	// Flush, which may be nil, fails unless all that was reported has been delivered.
 	Flush func() error
 
-	at       cosign.Checkpoint // of the last statement that was reported on
-	view     *view             // of its snapshot; nil before the first pass
-	lostMark bool              // the client had no mark when a pass began, so the one that it has now says nothing of the place
-	fresh    bool              // this pass has seen a fresh statement
-	reported map[cosign.EvidenceKind]bool
-	watched  map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
+	at          cosign.Checkpoint        // of the last statement that was reported on
+	view        *view                    // of its snapshot; nil before the first pass
+	since       map[snapshot.Name]uint64 // in a light monitor, for each name that it keeps, the statement of its proof, or unproved
+	loadedNames string                   // the file of names that came with the place, until takeNames has read it
+	lostMark    bool                     // the client had no mark when a pass began, so the one that it has now says nothing of the place
+	fresh       bool                     // this pass has seen a fresh statement
+	reported    map[cosign.EvidenceKind]bool
+	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 }
 
 // patience is how long a pass keeps asking for a statement that is known to be published.
@@ -79,7 +89,10 @@ func (m *Monitor) Pass(ctx context.Context) error {
 	if err == nil {
 		from := m.at.Number
 		// What has been reported is stored even if the rest could not be had.
-		if err = m.replay(ctx, m.Client.Mark().Number); m.at.Number > from {
+		if err = m.replay(ctx, m.Client.Mark().Number); err == nil && m.Light {
+			err = m.learn(ctx)
+		}
+		if m.at.Number > from {
 			err = errors.Join(err, m.save())
 		}
 	}
@@ -159,8 +172,17 @@ func (m *Monitor) start(ctx context.Context) error {
 	if m.view != nil {
 		return nil
 	}
-	if err := m.load(); err != nil || m.view != nil {
+	if m.Light && (m.Replay || len(m.Names) > MaxLightNames) {
+		return fmt.Errorf("a light monitor starts at the head, and watches at most %d names", MaxLightNames)
+	}
+	if err := m.load(); err != nil {
 		return err
+	}
+	if m.view != nil {
+		return m.takeNames(ctx)
+	}
+	if m.Light {
+		return m.startLight(ctx)
 	}
 	if m.Replay {
 		m.view = newView(snapshot.Empty(), m.Names)
@@ -172,7 +194,7 @@ func (m *Monitor) start(ctx context.Context) error {
 	}
 	m.at, m.view = head.Checkpoint, newView(s, m.Names)
 	m.date(head)
-	m.reportRecords(head.Time())
+	m.reportRecords(m.Names, head.Time())
 	return m.save()
 }
 
@@ -187,13 +209,23 @@ func (m *Monitor) replay(ctx context.Context, head uint64) error {
 		if err != nil {
 			return fmt.Errorf("fetching statement %d: %w", m.at.Number+1, err)
 		}
-		next, err := e.Apply(m.view.Snapshot)
-		if err != nil {
+		if err := m.take(ctx, e); err != nil {
 			m.Report(Event{Kind: Evidence, Number: e.Number, Server: e.Server, Text: "a hidden change was certified: " + err.Error()})
 			return err
 		}
-		m.advance(ctx, e, next)
 		m.date(e)
 	}
 	return nil
+}
+
+// take moves on by one statement, unless its changes are not what it says.
+func (m *Monitor) take(ctx context.Context, e *client.Entry) error {
+	if m.Light {
+		return m.takeEdits(ctx, e)
+	}
+	next, err := e.Apply(m.view.Snapshot)
+	if err == nil {
+		m.advance(ctx, e, next)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 
 // The monitor's place is one file: this line, a checkpoint, an empty line, and the
 // snapshot at that checkpoint. A second file lists the names that it is for, one a line.
+// A light monitor's place has another form: see [Monitor.sealLight].
 //
 // To move the place is to use changes up. So it moves only when their reports have been
 // delivered, and only for a monitor that watches all of its names.
@@ -36,6 +38,10 @@ func (m *Monitor) save() error {
 	if _, err := m.view.WriteTo(file); err != nil {
 		return err
 	}
+	place := file.Bytes()
+	if m.Light {
+		place = m.sealLight(place)
+	}
 	unlock, err := client.Lock(m.Store, placeName)
 	if err != nil {
 		return err
@@ -48,7 +54,7 @@ func (m *Monitor) save() error {
 	if err != nil {
 		return err
 	}
-	return m.Store.Save(placeName, file.Bytes())
+	return m.Store.Save(placeName, place)
 }
 
 // deliver makes sure of the reports so far. If they may be lost, the monitor goes back to its stored place.
@@ -63,7 +69,7 @@ func (m *Monitor) deliver() error {
 	return nil
 }
 
-// load takes the stored place, if there is one, and claims it for the monitor's names.
+// load takes the stored place. If there is none, it claims the store for the monitor's names.
 func (m *Monitor) load() error {
 	if m.Store == nil {
 		return nil
@@ -79,27 +85,57 @@ func (m *Monitor) load() error {
 	} else if err != nil {
 		return err
 	}
+	if light := bytes.HasPrefix(data, []byte(lightFormat)); light && !m.Light {
+		return errors.New("this state is that of a light monitor: add --light, or use another folder")
+	} else if bytes.HasPrefix(data, []byte(placeHeader)) && m.Light {
+		return errors.New("this state has the whole zone: leave out --light, or use another folder")
+	} else if m.Light {
+		m.since, data = unsealLight(data)
+	}
 	at, s, err := parsePlace(data)
 	if err != nil {
 		return fmt.Errorf("the monitor's stored place is damaged or of an unknown version; remove it to start afresh: %w", err)
 	}
-	stored, err := m.checkNames()
+	if m.loadedNames, err = m.checkNames(); err == nil {
+		m.at, m.view = at, m.viewOf(s)
+	}
+	return err
+}
+
+// takeNames claims a place that has just been loaded for the monitor's names. Watching starts
+// here for those that are new, or for all if the place is from before names were stored.
+func (m *Monitor) takeNames(ctx context.Context) (err error) {
+	stored := m.loadedNames
+	if m.loadedNames = ""; stored == namesFile(m.Names) {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			m.at, m.view = cosign.Checkpoint{}, nil
+		}
+	}()
+	if m.Light {
+		if err := m.learn(ctx); err != nil {
+			return err
+		}
+	}
+	had := map[string]bool{}
+	for line := range strings.Lines(stored) {
+		had[line] = m.NewOnly
+	}
+	m.reportRecords(slices.DeleteFunc(slices.Clone(m.Names), func(name snapshot.Name) bool { return had[name.String()+"\n"] }), time.Time{})
+	if err := m.deliver(); err != nil {
+		return err
+	}
+	unlock, err := client.Lock(m.Store, placeName)
 	if err != nil {
 		return err
 	}
-	m.at, m.view = at, newView(s, m.Names)
-	if stored == namesFile(m.Names) {
-		return nil
+	defer unlock()
+	if _, err := m.checkNames(); err != nil { // another run may have come between
+		return err
 	}
-	// Watching starts here for some names, or the place is from before names were stored.
-	m.reportRecords(time.Time{})
-	if err = m.deliver(); err == nil {
-		err = m.saveNames()
-	}
-	if err != nil {
-		m.at, m.view = cosign.Checkpoint{}, nil
-	}
-	return err
+	return m.saveNames()
 }
 
 func namesFile(names []snapshot.Name) string {
@@ -132,10 +168,13 @@ func (m *Monitor) checkNames() (string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
+	if m.Forget {
+		return string(data), nil
+	}
 	for line := range strings.Lines(string(data)) {
 		text := strings.TrimSuffix(line, "\n")
 		if name, err := snapshot.ParseName(text); err != nil || !m.isWatched(name) {
-			return "", fmt.Errorf("this state is also for %s, whose changes would go unreported: watch that name too, or use another folder", text)
+			return "", fmt.Errorf("this state is also for %s, whose changes would go unreported: watch that name too, use another folder, or give --forget", text)
 		}
 	}
 	return string(data), nil
