@@ -6,6 +6,8 @@ import (
 
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/sim"
 	"halden.example/halden/lab/strategy"
 )
 
@@ -66,15 +68,31 @@ func TestPesterersLearn(t *testing.T) {
 	}
 }
 
-// Liars that keep no draft slow a lodging, and those that do not answer prolong the inquiry.
+// Liars that keep no draft slow a lodging, and those that do not answer prolong the inquiry. The first costs
+// a tick some 25 ms, and chance moves a restart by up to a second. So it is judged by the ticks before that.
 func TestASoleReplicaExposesItsLodgingAndItsInquiry(t *testing.T) {
 	t.Parallel()
 	sole := Arena{Witnesses: 40, Duration: 10, Changes: 5, Sole: true}
-	idle := testnet.Must(sole.Play(t.Context(), given("drop Evidence")))
-	for _, tactics := range []string{"ignore Lodge", "drop Pending to=replicas"} {
-		if r := testnet.Must(sole.Play(t.Context(), given(tactics))); r.Mean <= idle.Mean || r.Late > 0 || r.Violation != "" {
-			t.Errorf("idle: %v\nattacked: %v", idle, r)
+	play := func(tactics string) (beforeTheRestart, all report.Millis) {
+		r, _, err := sim.Play(t.Context(), sole.Scenario(given(tactics)), sim.Options{})
+		if err != nil {
+			t.Fatal(err)
+		} else if r.Late > 0 || len(r.Violations) > 0 {
+			t.Errorf("%s: %d ticks are late, and it breaks %v", tactics, r.Late, r.Violations)
 		}
+		for i, tick := range r.Ticks {
+			if all += min(tick.Wait, longestWait); i < 4 {
+				beforeTheRestart = all
+			}
+		}
+		return beforeTheRestart, all
+	}
+	lodgings, all := play("drop Evidence")
+	if attacked, _ := play("ignore Lodge"); attacked <= lodgings {
+		t.Errorf("four ticks wait %v in all, and %v without the attack", attacked, lodgings)
+	}
+	if _, attacked := play("drop Pending to=replicas"); attacked <= all {
+		t.Errorf("the ticks wait %v in all, and %v without the attack", attacked, all)
 	}
 }
 
