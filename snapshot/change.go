@@ -124,6 +124,22 @@ func ChangeIDs(data []byte) ([][16]byte, error) {
 	return ids, nil
 }
 
+// SplitChanges returns each of a list of changes. They share memory with data.
+func SplitChanges(data []byte) (changes [][]byte, err error) {
+	for c := (cursor{data: data}); c.more(); {
+		from := c.at
+		c.take(16)
+		for n := c.number(math.MaxUint32); n > 0 && c.err == nil; n-- {
+			c.edit()
+		}
+		if c.err != nil {
+			return nil, fmt.Errorf("malformed changes: %w", c.err)
+		}
+		changes = append(changes, data[from:c.at])
+	}
+	return changes, nil
+}
+
 // Removals returns those edits of a list of changes that remove single records. They share memory with data.
 func Removals(data []byte) (edits []Edit, err error) {
 	err = scanChanges(data, func([16]byte) {}, func(e rawEdit, _, _ int) {

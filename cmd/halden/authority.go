@@ -19,23 +19,21 @@ the configuration file.`,
 	Args:    cobra.NoArgs,
 }
 
-const rebuildWarning = `a rebuild goes on from what the witnesses have signed, and waits a minute for the silent.
-Have as many witnesses reachable as you can, above all after an outage. Changes that were
-waiting, and so not confirmed, may be lost. See "Rebuild" in docs/authority.md.`
+const rebuildWarning = `a rebuild replaces the list of replicas with authorities, and so shuts out any other. Lost or old
+disks need none. See "Rebuild" in docs/authority.md.`
 
 func init() {
 	flags := authorityCommand.Flags()
 	file := flags.String("config", "authority.toml", "the configuration `file`")
 	// Off by default: [config.Replica.Rebuild] says why, and when to give it.
-	rebuild := flags.Bool("rebuild", false, "start again from what the witnesses hold, after most replicas have lost their disks")
-	gone := flags.StringSlice("gone", nil, "with --rebuild, the `addresses` of replicas that will never run again; it waits for all others")
+	rebuild := flags.Bool("rebuild", false, "replace the list of replicas with authorities, if the listed ones are gone for good")
 	orders := flags.String("orders", "", "`whose` orders hold if a folder of version 5 and the witnesses differ: folder or witnesses")
 	authorityCommand.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.ReadReplica(*file)
 		if err != nil {
 			return err
 		}
-		c.Gone, c.Orders = *gone, *orders
+		c.Orders = *orders
 		if c.Rebuild = c.Rebuild || *rebuild; c.Rebuild {
 			warn(cmd, rebuildWarning)
 		}

@@ -143,9 +143,6 @@ func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
-	for _, address := range c.Gone {
-		m.Gone = append(m.Gone, core.Replica(address))
-	}
 	m.Orders = authority.OrderSource(c.Orders)
 	keys, err := config.ReadKeys(&c.Node, config.ReadAuthoritySigner)
 	if err != nil {

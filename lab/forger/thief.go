@@ -13,7 +13,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/ops/config"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/escrow"
@@ -29,24 +29,15 @@ type clock struct{}
 func (clock) Now() time.Time  { return time.Now() }
 func (clock) Wall() time.Time { return time.Now().Round(0) }
 
-// highest is a source of chance with which a writer claims 1<<24 more than it outbids.
-type highest struct{}
-
-func (highest) Uint64() uint64 { return math.MaxUint64 }
-
 // steal poses as a replica, and runs a leader's side of the escrow against the witnesses. It returns only an error.
 func steal(l loot, way string) error {
-	outbid := uint64(1 << 62)
 	var entries [][]byte
 	switch way {
 	case "ballot":
-		outbid = math.MaxUint64 - 1<<24
 	case "unreadable":
 		entries = [][]byte{{255}}
 	case "token":
-		orders := fsm.New()
-		orders.Tokens = []*fsm.Token{{Name: "forged", Hash: sha256.Sum256([]byte("forged-secret"))}}
-		entries = orders.Orders(1)
+		entries = (&orders.Orders{Tokens: []*orders.Token{{Name: "forged", Hash: sha256.Sum256([]byte("forged-secret"))}}}).Entries()
 	default:
 		return fmt.Errorf("there is no way %q", way)
 	}
@@ -57,38 +48,44 @@ func steal(l loot, way string) error {
 	for i := range l.roster.Witnesses {
 		net.Locate(core.Witness(l.roster, i), must(config.ReadWitness(l.witnessFile(i, "witness.toml"))).Listen)
 	}
-	env := core.Env{Self: self, Clock: clock{}, Net: net, Crypto: new(core.BLS), Rand: rand.New(highest{}), Log: slog.Default()}
+	env := core.Env{Self: self, Clock: clock{}, Net: net, Crypto: new(core.BLS), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.Default()}
 	link := pacer.New(env)
-	var writer *escrow.Writer
-	c := escrow.Config{
-		Directory: directory.NewServer(env, link, l.roster), Pacer: link,
-		Fetcher: fetch.New(env, fetch.Config{Find: func(_ uint64, d cosign.Digest) []byte { return writer.Find(d) }}),
-		Sign: func(_ *cosign.Roster, message []byte) []byte {
-			return must(l.authority.Sign(nil, message, crypto.Hash(0)))
-		},
+	sign := func(_ *cosign.Roster, message []byte) []byte {
+		return must(l.authority.Sign(nil, message, crypto.Hash(0)))
 	}
-	writer = escrow.NewWriter(env, c, l.roster, outbid)
+	keys := &escrow.Keys{Sign: sign, SignNext: func([]byte) []byte { return nil }}
+	writer := escrow.NewWriter(env, escrow.Config{Directory: directory.NewServer(env, link, l.roster), Pacer: link, Keys: keys}, l.roster)
+	fetcher := fetch.New(env, fetch.Config{Find: func(_ uint64, d cosign.Digest) []byte { return writer.Find(d) }})
 
-	claimed, done, ticks := false, sync.OnceFunc(func() { fmt.Println("done") }), time.Tick(100*time.Millisecond)
+	// That is the highest ballot that a witness takes.
+	claim := &wire.Claim{Ballot: wire.Ballot{Generation: l.roster.Generation, Count: uint64(time.Now().UnixMilli()), Random: math.MaxUint64}}
+	copy(claim.Signature[:], sign(l.roster, new(claim.Warrant()).Signed(l.roster)))
+	if entries != nil {
+		writer.Write(wire.Edition{Rank: wire.Rank{Ballot: claim.Ballot, Serial: 1}}, func() [][]byte { return entries }, cosign.Digest{}, nil)
+	}
+
+	promised, done, ticks := map[core.Peer]bool{}, sync.OnceFunc(func() { fmt.Println("done") }), time.Tick(100*time.Millisecond)
 	for {
 		select {
 		case d := <-net.Inbox():
-			if answer, ok := d.Message.(*wire.Escrowed); ok {
+			switch answer := d.Message.(type) {
+			case *wire.Promise:
+				promised[d.From] = true
+			case *wire.Escrowed:
 				writer.Receive(d.From, answer)
 			}
-			c.Fetcher.Receive(d.From, d.Message)
+			fetcher.Receive(d.From, d.Message)
 		case <-ticks:
+			for i := range l.roster.Witnesses {
+				if p := core.Witness(l.roster, i); entries == nil && !promised[p] {
+					net.Send(claim, p)
+				}
+			}
 		}
-		if !claimed {
-			_, claimed = writer.Claim(escrow.Rank{Generation: math.MaxUint64})
-		}
-		if claimed && entries != nil {
-			writer.Offer(escrow.Orders{Applied: 1, Entries: func() [][]byte { return entries }})
-		}
-		if claimed && (entries == nil || writer.Safe(l.roster) > 0) {
+		if len(promised) >= l.roster.Threshold || writer.Kept(l.roster) > 0 {
 			done()
 		}
-		writer.Send(true, false)
-		c.Fetcher.Wake()
+		writer.Send(true)
+		fetcher.Wake()
 	}
 }

@@ -178,7 +178,7 @@ func (s *staller) send(m wire.Message, to []core.Peer) {
 		due = s.due[m.Round]
 	case *wire.Report:
 		due = s.due[m.Round]
-	case *wire.Held, *wire.Lodged, *wire.Kept, *wire.Have, *wire.Chunk, *wire.Pending:
+	case *wire.Held, *wire.Lodged, *wire.Kept, *wire.Have, *wire.Chunk, *wire.Pending, *wire.Promise:
 		due = s.env.Clock.Now().Add(time.Second)
 	}
 	if due.After(s.env.Clock.Now()) {

@@ -1,7 +1,6 @@
 package writeapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -198,19 +197,5 @@ func (s Server) deleteReplica(r *http.Request) (any, error) {
 	if r.URL.Query().Get("force") == "true" {
 		remove = s.Replica.ExpelReplica
 	}
-	answer, err := s.order(r, func(done func(error)) { remove(address, done) })
-	if err == nil || errors.Is(err, authority.ErrNotSafe) {
-		err = cmp.Or(s.awaitDeparture(r.Context(), address), err)
-	}
-	return answer, err
-}
-
-// awaitDeparture waits up to 5 s until a replica that has been removed can be stopped.
-func (s Server) awaitDeparture(ctx context.Context, address string) error {
-	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-		if needed, err := ask(ctx, s, func() bool { return s.Replica.NeedsVoteOf(address) }); err != nil || !needed {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: it is off the list, but the others still need its vote: keep it running, and repeat this", authority.ErrConflict)
+	return s.order(r, func(done func(error)) { remove(address, done) })
 }

@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"strconv"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
 // This file has both ends of the order for the highest serial, and a hidden primary's use of it.
 
 // A SerialOrder keeps the highest serial that a change has taken.
-type SerialOrder = fsm.Serial
+type SerialOrder = orders.Serial
 
 // SetHighestSerial has a hidden primary's versions published from above that serial on, whatever came before.
 func (c *Client) SetHighestSerial(ctx context.Context, serial uint32) error {

@@ -14,8 +14,8 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/snapshot"
 )
 
@@ -24,8 +24,8 @@ import (
 
 // A bearer is the sender of a request.
 type bearer struct {
-	label string     // for the log
-	token *fsm.Token // nil for the authority itself
+	label string        // for the log
+	token *orders.Token // nil for the authority itself
 }
 
 // limited reports whether the bearer may edit only some names.
@@ -49,7 +49,7 @@ var (
 	hiddenPrimary = bearer{label: "(primary)"}
 )
 
-var tokenName = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9.-]{0,%d}$`, fsm.MaxTokenName-1))
+var tokenName = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9.-]{0,%d}$`, orders.MaxTokenName-1))
 
 func (s Server) bearerOf(r *http.Request) (bearer, error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
@@ -152,13 +152,13 @@ func (s Server) postToken(r *http.Request) (any, error) {
 	case json.Unmarshal(body, &t) != nil || len(t.SHA256) != sha256.Size || [sha256.Size]byte(t.SHA256) == [sha256.Size]byte{}:
 		return nil, &Refusal{http.StatusBadRequest, `a token is {"name": NAME, "sha256": 32 BYTES IN BASE64, "names": [NAME, ...]}`}
 	case !tokenName.MatchString(t.Name):
-		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", fsm.MaxTokenName)}
+		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", orders.MaxTokenName)}
 	case t.MayForce && len(t.Names) > 0:
 		return nil, &Refusal{http.StatusBadRequest, "a token that is limited to some names cannot force a change"}
-	case len(t.Names) > fsm.MaxScope:
-		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", fsm.MaxScope)}
+	case len(t.Names) > orders.MaxScope:
+		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", orders.MaxScope)}
 	}
-	token := fsm.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256), MayForce: t.MayForce}
+	token := orders.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256), MayForce: t.MayForce}
 	for _, text := range t.Names {
 		name, err := zone.ParseName(text)
 		if err != nil {
@@ -193,7 +193,7 @@ func (s Server) getTokens(r *http.Request) (any, error) {
 	if err := s.catchUp(r.Context()); err != nil {
 		return nil, err
 	}
-	var tokens []*fsm.Token
+	var tokens []*orders.Token
 	err := s.await(r.Context(), func(done func(error)) {
 		var err error
 		tokens, err = s.Replica.Tokens()

@@ -67,17 +67,15 @@ type Replica struct {
 	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot; read only while the log is empty
 	Interval time.Duration `toml:"interval,omitzero"` // between statements; by default, a second
 
-	// Rebuild lets the authority start again from what the witnesses hold, after
-	// a majority of the replicas have lost their disks.
+	// Rebuild is the operator's word that no replica runs but those in Authorities. They then replace the list of replicas.
+	// Lost or old disks need no rebuild.
 	//
-	// It ends a halt that would otherwise last for good; there is no figure for that. It is off because changes that were
-	// only waiting may be lost, and an unmounted disk looks just like a lost one. Turn it on when the replicas' logs ask
-	// for it and the disks are really gone, and off again afterwards. See journal/raft-on-disks-that-forget.md and
-	// journal/bugs/F271-two-lost-disks-wait-for-an-operator.md.
+	// It moves an authority all of whose replicas are gone to new addresses, and goes on without orders that the key cannot
+	// open; there is no figure for that. It is off because it shuts out any other replica, which may be running. Turn it on
+	// when a replica's log asks for it, and off again afterwards. See journal/one-consensus.md.
 	Rebuild bool `toml:"rebuild,omitempty"`
-	// Gone and Orders are answers to questions in the replica's log. They hold for one run, so no file has them.
-	Gone   []string `toml:"-"`
-	Orders string   `toml:"-"`
+	// Orders is the answer to a question in the replica's log. It holds for one run, so no file has it.
+	Orders string `toml:"-"`
 
 	HTTPS   HTTPS       `toml:"https,omitempty"`
 	Policy  gate.Policy `toml:"policy,omitempty"`

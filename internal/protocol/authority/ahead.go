@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -35,19 +35,19 @@ type ahead struct {
 	cutAt     int64     // the time for which the last cut was planned, in Unix nanoseconds
 	allowance allowance
 
-	batch       []*fsm.Change // the one that is being offered, or nil
-	batchData   []byte        // its encoding
-	batchDigest cosign.Digest // of that
-	batchSince  time.Time     // when it was chosen
+	batch       []*intake.Change // the one that is being offered, or nil
+	batchData   []byte           // its encoding
+	batchDigest cosign.Digest    // of that
+	batchSince  time.Time        // when it was chosen
 }
 
 // A segment is small changes that were sent together.
 type segment struct {
 	*stream.Transfer
-	changes []*fsm.Change
+	changes []*intake.Change
 }
 
-func changesOf(segments []segment) (changes []*fsm.Change) {
+func changesOf(segments []segment) (changes []*intake.Change) {
 	for _, s := range segments {
 		changes = append(changes, s.changes...)
 	}
@@ -102,7 +102,7 @@ func (r *Replica) cut(wall, tick int64) {
 		return
 	}
 	queue := r.queue().Without(changesOf(g.segments))
-	changes := queue.Small(room, int(fsm.MaxChanges*0.9*share/float64(cuts)))
+	changes := queue.Small(room, int(wire.MaxChanges*0.9*share/float64(cuts)))
 	data, _ := queue.Join(changes)
 	// Each segment wakes every witness several times. An early one is cut only if the last would be
 	// too large to be sure, and the last is left out if its changes are new and can ride in the proposal.
@@ -145,12 +145,12 @@ func (a *ahead) overdue(now time.Time) time.Duration {
 
 // withoutRiders leaves out of a segment's changes the shortest new ones that fit in a proposal, if
 // no later one touches their names.
-func (g *leaderState) withoutRiders(queue fsm.Queue, changes []*fsm.Change) []*fsm.Change {
+func (g *leader) withoutRiders(queue intake.Queue, changes []*intake.Change) []*intake.Change {
 	queue.Changes = slices.Clone(changes)
 	slices.Reverse(queue.Changes)
-	stale := slices.DeleteFunc(slices.Clone(changes), func(c *fsm.Change) bool { return c.Seq > g.seen })
+	stale := slices.DeleteFunc(slices.Clone(changes), func(c *intake.Change) bool { return c.Seq > g.seen })
 	riders := queue.Smallest(piggybackRoom, len(changes)-1, stale)
-	return fsm.Queue{Changes: changes}.Without(riders).Changes
+	return intake.Queue{Changes: changes}.Without(riders).Changes
 }
 
 // batchProgress says how far the batch that is being offered has got, if there is one.
@@ -164,26 +164,26 @@ func (r *Replica) batchProgress() *BatchProgress {
 
 // A payload is the changes of one statement.
 type payload struct {
-	batch       []*fsm.Change
+	batch       []*intake.Change
 	segments    []segment
-	piggybacked []*fsm.Change // these go in the proposal itself
+	piggybacked []*intake.Change // these go in the proposal itself
 }
 
 // choose returns what the next statement can name without making any witness wait.
-func (r *Replica) choose(queue fsm.Queue, handover *cosign.Handover) (p payload) {
+func (r *Replica) choose(queue intake.Queue, handover *cosign.Handover) (p payload) {
 	g := r.leading
-	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && queue.MayGoFirst(g.batch) {
+	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && r.setHas(g.batchDigest) && queue.MayGoFirst(g.batch) {
 		p.batch = g.batch
 	}
-	count, slow := len(p.batch), g.lodgingTakes(r.now) >= slowPaths
+	count, slow := len(p.batch), g.term.Takes() >= slowPaths
 	for i, s := range g.segments {
-		if !s.Arrived(r.now) || slow && s.MayLag(r.now) || count+len(s.changes) > fsm.MaxChanges {
+		if !s.Arrived(r.now) || slow && s.MayLag(r.now) || count+len(s.changes) > wire.MaxChanges {
 			break
 		}
 		p.segments, count = g.segments[:i+1], count+len(s.changes)
 	}
 	waiting := changesOf(g.segments[len(p.segments):])
-	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), fsm.MaxChanges-count, waiting)
+	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), wire.MaxChanges-count, waiting)
 	return p
 }
 
@@ -222,7 +222,7 @@ func (r *Replica) tendOffers() {
 			g.batch, g.batchData = nil, nil
 		}
 	}
-	if g.batch == nil && r.state.StoredBytes > 0 && !r.log.Doubt() {
+	if g.batch == nil && r.backlog.StoredBytes > 0 {
 		queue := r.queue()
 		if g.batch, g.batchSince = queue.Batch(), r.now; len(g.batch) == 1 {
 			g.batchData, g.batchDigest = queue.Data(g.batch[0]), g.batch[0].Stored
@@ -232,9 +232,10 @@ func (r *Replica) tendOffers() {
 		}
 	}
 	if g.batch != nil {
+		r.spread(r.blobs.put(g.batchDigest, g.batchData))
 		r.sender().Offer(g.batchDigest, g.batchData)
 	}
 	if r.next != nil && r.approved() {
-		r.sender().Offer(r.state.Proposed.File, r.blobs.get(r.state.Proposed.File))
+		r.sender().Offer(r.orders().Proposal.File, r.blobs.get(r.orders().Proposal.File))
 	}
 }

@@ -1,45 +1,32 @@
 // Package authority is one replica of the authority: it takes changes, issues a
 // statement at every tick, has the witnesses sign it, and publishes it.
 //
-// The life of a statement, on the leader:
+// Package paxos has the rules by which one replica leads. A replica is in one of three states, and a leader may claim beside leading:
 //
-//	issue.go     at the tick it is made of the waiting changes, and proposed to the replicas
-//	ahead.go     all but the newest few of those have been sent to the witnesses already
-//	chain.go     once committed, and only then, it may be shown to a witness
-//	lodge.go     it is put where no later leader can miss it; early.go makes time for that, and contest.go orders its rivals
-//	publish.go   it is stamped and collected; its certificate is committed and, at the
-//	             same time, stored by witnesses that holders.go draws; then it is served
+//	standby.go    it follows the leader's plans, and journal.go keeps them on disk
+//	candidacy.go  when it stands; poll.go and fitness.go help to judge that
+//	claiming.go   it finds out what earlier leaders have done; hearsay.go is for certificates that only a witness has shown
+//	leader.go     it leads, and followers.go keeps the standbys in step
 //
-// Around that:
+// The life of a change:
 //
-//	submit.go    changes come in, at any replica (request.go gets them to the leader)
-//	memory.go    what became of each is remembered, so that a late copy comes to nothing
-//	refusals.go  when a refusal is final, and which requests it binds
-//	judge.go     the leader's gate takes or refuses each
-//	blobs.go     large ones are replicated beside the log
-//	busy.go      when too many wait, their senders are told to; allowance.go sets the pace
-//	leader.go    a replica that Raft has elected begins as soon as it knows what it inherits
-//	takeover.go  a leader that doubts its log learns from the witnesses what it has issued
-//	retrial.go   and judges the waiting changes again after a draft that it finds there
-//	hearsay.go   a certificate that only a witness has shown is not served before it is held
-//	rival.go     and one whose disk is from before the group grew waits for the rest
-//	fitness.go   a leader that another replica would outdo gives way to it, as poll.go helps to judge
-//	cramped.go   so does one whose disk has room for the ticks, and not for more
-//	signer.go    the key may be in an ssh-agent, and tokens.go says who may submit
-//	order.go     an operator's order succeeds once it is in effect, and safe
-//	imported.go  a folder of version 5 may have other orders than the escrow
-//	escrow.go   it is safe once the witnesses hold it, and a log that has lost it gets it back
-//	serving.go   a replica answers clients only while it can show that it is current
-//	version.go   the version of the protocol in use follows what the nodes run
-//	handover.go  the roster changes, and in replicas.go the replicas do
-//	history.go   no replica leaves with the last copy of the log's history, nor, by keeper.go, do witnesses
-//	holdback.go  orders wait for the next roster too, so that they cannot hold up its handover
-//	strangers.go which other replicas are heard: no longer one that was removed
-//	challenge.go one that no current list names must show that it has the authority's key
+//	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one
+//	desk.go       the leader's gate takes it, or refusals.go remembers why not
+//	ahead.go      it is sent to the witnesses, at the pace of allowance.go
+//	issue.go      it is drafted and lodged; early.go makes time for that before the tick
+//	publish.go    the statement is stamped and signed, and holders.go has its certificate stored
+//	chain.go      every replica puts that in its ledger, and keys.go remembers the change's key
 //
-// Package consensus keeps the replicated log, and package fsm says what its
-// entries mean. Package full keeps the full certificates. Like them,
-// a [Replica] is deterministic: see [core.Machine].
+// The life of an order:
+//
+//	order.go      any replica takes it to the leader: tokens.go, replicas.go, serial.go and handover.go have the kinds
+//	book.go       the leader carries it out, and has the witnesses keep the result
+//	verdicts.go   it is confirmed once they do
+//
+// serving.go says when a replica may answer clients, and access.go which other replicas it hears. history.go and
+// keeper.go see that the log's history stays. Package full keeps the full certificates.
+//
+// A [Replica] is deterministic: see [core.Machine].
 package authority
 
 import (
@@ -51,14 +38,15 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/consensus"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/directory"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/tree"
@@ -79,8 +67,7 @@ type Config struct {
 	Mirror disk.FS
 	// NextKey, if not nil, is the key that a coming roster names.
 	NextKey cosign.AuthoritySigner
-	// Replicas lists them all, this one too, in the same order everywhere. Once
-	// replicas have been added or removed, it only says whom an old disk may have missed.
+	// Replicas lists them all, this one too. Once the log has begun, the list among its orders counts instead.
 	Replicas []core.Peer
 	Interval time.Duration // between ticks; at least 1 ms
 
@@ -91,21 +78,15 @@ type Config struct {
 	// slow, so it is called only if the ledger is empty.
 	Zone func() ([]byte, error)
 
-	// Rebuild lets the authority go on from what the witnesses hold, after a majority
-	// of the replicas have lost their disks. Changes that were waiting, and so
-	// not confirmed, may then be lost, and a statement that few witnesses had signed
-	// may be contradicted, which is why it takes an operator's word, unless a replica that
-	// has run all along still has its disk.
-	// While a majority of the disks is there, it makes an inquiry wait longer.
+	// Rebuild is the operator's word that no replica runs but those in Replicas. If this one is the first to lead,
+	// they replace the list among the orders, and it goes on without any orders that it cannot open.
 	//
 	// When to turn it on, and its journal entries, are at Replica.Rebuild in package config.
 	Rebuild bool
-	// Gone lists the replicas that the operator knows will never run again. A rebuild waits for any other.
-	Gone []core.Peer
 	// Orders is the operator's answer if an imported folder and the escrow are at odds.
 	Orders OrderSource
 
-	// LogSize is the bytes of replicated log between compactions; 0 means 4 MiB.
+	// LogSize is the bytes of the journal between compactions; 0 means 4 MiB.
 	LogSize int
 	// Ledger and Far tune storage and catching up (see [catchup.Config]). The zero
 	// values are good.
@@ -130,27 +111,32 @@ type Replica struct {
 	now    time.Time // by the steady clock, read at each Receive and step
 	wakeAt time.Time // the earliest time that any part has asked for in this step
 
-	log       *consensus.Node   // the replicated log
-	state     *fsm.State        // what its committed entries come to
+	peers     *peers.Peers      // the other replicas
 	ledger    *ledger.Ledger    // the published log
 	pacer     *pacer.Pacer      // all that goes to witnesses passes it
 	directory *directory.Server // who is where
 	root      *tree.Root        // the leader's end of the tree
 	fetcher   *fetch.Fetcher    // moves blobs by digest, to and from other nodes
 	catchup   *catchup.Catchup  // fills the ledger when it lacks statements
-	blobs     *blobStore        // large changes and rosters
+	blobs     *blobStore        // large changes, rosters and orders
 	full      *full.Keeper      // the last hour's full certificates
 
 	chain
-	contest      contest                  // what its log says of drafts
-	leading      *leaderState             // nil unless it leads
-	removals     removals                 // the replicas that it no longer hears
-	challenges   map[core.Peer]*challenge // to other replicas, in the last 10 s
-	refusedWrite error                    // see [Replica.noteRefusedWrites]
-	leaderless   time.Time                // since when it has known of no leader; zero while it knows one
-	inbox
-	memory memory
-	safety safety
+	standby     standby
+	journal     *journal
+	candidacy   candidacy
+	claim       *claiming // nil unless it is claiming
+	leading     *leader   // nil unless it leads
+	resignation resignation
+	complaints  complaints
+
+	backlog  intake.Backlog // the changes that a leader has taken, and not published
+	receipts receipts       // those that are published
+	inbox    inbox          // the requests that have come to this replica
+	seals    escrow.Keys    // of the orders at the witnesses
+
+	access       access
+	refusedWrite error // see [Replica.noteRefusedWrites]
 	rosters
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified
@@ -159,7 +145,6 @@ type Replica struct {
 	version   directory.Switch          // of the protocol
 	others    []core.Peer               // the other replicas, as of the last chores
 	budget    *budget.Budget            // what each peer may still ask
-	commits   commitWatch               // see uncommitted.go
 	choresAt  time.Time                 // when they are next due
 	caughtUp  atomic.Bool               // see [Replica.CaughtUp]
 	serving   tenure                    // see [Replica.Serving]
@@ -176,7 +161,6 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := c.check(env.Self); err != nil {
 		return nil, err
 	}
-	c.Replicas = c.withoutGone(c.Replicas)
 	if err := disk.Claim(c.FS, c.Roster.Origin, "authority"); err != nil {
 		return nil, err
 	}
@@ -187,8 +171,8 @@ func New(env core.Env, c Config) (*Replica, error) {
 	c.Ledger.Recall = recall(c.Interval, c.Ledger.Limits)
 	paced := pacer.New(env)
 	env.Net = paced.Net()
-	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), challenges: map[core.Peer]*challenge{}}
-	r.inbox = inbox{byEntry: map[string]*request{}, intake: newIntake()}
+	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env)}
+	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
 		return nil, err
@@ -221,14 +205,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadEvidence(); err != nil {
 		return nil, err
 	}
-	if err := r.loadMark(); err != nil {
-		return nil, err
-	}
-	if err := r.loadRemovals(); err != nil {
-		return nil, err
-	}
-	r.log, err = consensus.New(env, consensus.Config{FS: c.FS, LogSize: c.LogSize, App: application{r}, Courier: r.fetcher, Refound: c.Rebuild, Gone: c.Gone, Configured: c.Replicas, Newcomers: r.newcomers})
-	if err != nil {
+	r.receipts.restart(r.head)
+	r.poll.highest, r.poll.movedAt = r.head.Number, r.now.Add(pollEvery) // the others may be starting too
+	if err := r.openStandby(); err != nil {
 		return nil, err
 	}
 	r.admit()
@@ -242,20 +221,12 @@ func (c *Config) check(self core.Peer) error {
 		return errors.New("the interval must be at least a millisecond")
 	case !slices.Contains(c.Replicas, self):
 		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
-	case len(distinct) != len(c.Replicas) || len(distinct) > fsm.MaxReplicas:
-		return fmt.Errorf("list each replica once, and at most %d", fsm.MaxReplicas)
+	case len(distinct) != len(c.Replicas) || len(distinct) > wire.MaxReplicas:
+		return fmt.Errorf("list each replica once, and at most %d", wire.MaxReplicas)
 	case !slices.Contains([]OrderSource{Undecided, FromFolder, FromWitnesses}, c.Orders):
 		return fmt.Errorf("--orders is %s or %s, not %q", FromFolder, FromWitnesses, c.Orders)
-	case len(c.Gone) > 0 && !c.Rebuild:
-		return errors.New("--gone is only for --rebuild: while the log goes on, use \"halden replica remove\"")
-	case slices.Contains(c.Gone, self):
-		return fmt.Errorf("--gone names this replica, %s", self[1:])
 	}
 	return nil
-}
-
-func (c *Config) withoutGone(replicas []core.Peer) []core.Peer {
-	return slices.DeleteFunc(slices.Clone(replicas), func(p core.Peer) bool { return slices.Contains(c.Gone, p) })
 }
 
 // Receive implements [core.Machine].
@@ -283,41 +254,84 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		return
 	}
 	r.now = r.env.Clock.Now()
-	if r.log.Receive(from, m) || r.fetcher.Receive(from, m) || r.catchup.Receive(from, m) || r.full.Receive(from, m) {
+	if r.fetcher.Receive(from, m) || r.catchup.Receive(from, m) || r.full.Receive(from, m) || r.leading != nil && r.sender().Receive(from, m) {
 		return
 	}
-	if r.noteRole(); r.leading != nil && r.sender().Receive(from, m) {
+	switch m := m.(type) {
+	case *wire.Published:
+		r.onCertificate(from, m.Certificate)
+	case *wire.Evidence:
+		r.onEvidence(from, m.Text)
+	default:
+		if from.IsReplica() {
+			r.fromReplica(from, m)
+		} else {
+			r.fromWitness(from, m)
+		}
+	}
+}
+
+func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Keepalive:
+		r.onKeepalive(from, m)
+	case *wire.Challenge:
+		r.onChallenge(from, m.Nonce)
+	case *wire.Summons:
+		r.onSummons(from, m)
+	case *wire.Standing:
+		r.onStanding(from, m)
+	case *wire.Beat:
+		r.onBeat(from, m)
+	case *wire.Plan:
+		r.onPlan(from, m)
+	case *wire.Taken:
+		r.onTaken(from, m)
+	case *wire.Copied:
+		r.onCopied(from, m)
+	case *wire.Forward:
+		r.onForward(from, m)
+	case *wire.Order:
+		r.onOrder(from, m)
+	case *wire.Verdict:
+		r.onVerdict(m)
+	case *wire.Store:
+		r.onStore(from, m.Digest)
+	case *wire.Stored:
+		r.blobs.heard(from, m.Digest, true)
+	case *wire.NotStored:
+		r.blobs.heard(from, m.Digest, false)
+	}
+}
+
+func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Held:
+		r.onHeld(from, m.Number)
+	case *wire.Pending:
+		r.onPolled(from, m)
+	case *wire.Promise:
+		r.onPromise(from, m)
+	case *wire.Outbid:
+		r.onOutbid(from, m.Warrant)
+	}
+	g := r.leading
+	if g == nil {
 		return
 	}
 	switch m := m.(type) {
 	case *wire.Lodged:
-		r.onLodged(from, m)
+		if i, listed := g.term.Roster.Index(string(from)); listed {
+			g.term.HearLodged(i, m)
+		}
 	case *wire.Kept:
-		r.onKept(from, m)
-	case *wire.Held:
-		r.onHeld(from, m.Number)
-	case *wire.Published:
-		r.onCertificate(from, m.Certificate)
-	case *wire.Pending:
-		r.onPending(from, m)
-	case *wire.Evidence:
-		r.onEvidence(from, m.Text)
-	case *wire.Forward:
-		r.onForward(m)
+		if i, listed := g.term.Roster.Index(string(from)); listed {
+			g.term.HearKept(i, m)
+		}
 	case *wire.Escrowed:
-		r.onEscrowed(from, m)
-	case *wire.AskSafe:
-		r.onAskSafe(from, m)
-	case *wire.Safe:
-		r.onSafe(m)
-	case *wire.Challenge:
-		r.onChallenge(from, m.Nonce)
-	case *wire.Store:
-		r.onStore(from, m.Digest)
-	case *wire.Stored:
-		r.onStored(from, m.Digest)
-	case *wire.NotStored:
-		r.onNotStored(from, m.Digest)
+		g.book.writer.Receive(from, m)
+	case *wire.Forgot:
+		r.onForgot(from, m.Nonce)
 	}
 }
 
@@ -335,79 +349,57 @@ func (r *Replica) Wake() time.Time {
 }
 
 func (r *Replica) step() {
-	r.due(r.log.Wake())
 	r.due(r.root.Wake())
 	r.due(r.directory.Wake())
 	r.due(r.fetcher.Wake())
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
-	r.noteRole()
-	r.noteLeaderless()
 	r.tendSigners()
 	r.receiveStored()
-	r.receiveReading()
+	r.tendStandby()
 	r.extendChain()
+	r.stand()
+	r.tendHearsay()
 	if r.leading != nil {
 		r.publish()
-		r.tendHearsay()
 	}
+	r.tendReceipts()
 	r.tendRequests() // first, so that a new leader's first statement has them
-	r.tendEscrow()
-	r.judge()
-	if r.leading != nil && r.takeOver() {
-		r.collect()
-		r.tendLodgings()
-		r.keepTime()
-		r.lodgeEarly()
-	}
 	if r.leading != nil {
-		r.sender().Waiting(r.waitingSince())
-		r.due(r.sender().Wake())
+		r.lead()
 	}
+	r.due(r.peers.Wake(r.others, r.keepalive))
 	r.due(r.full.Wake(r.now))
 	if !r.now.Before(r.choresAt) {
 		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
 		r.chores()
 	}
-	r.due(core.Earliest(r.choresAt.Add(choresMayWait), r.tendAt))
+	r.due(r.choresAt.Add(choresMayWait))
 }
 
 func (r *Replica) chores() {
-	if others := r.log.Others(); !slices.Equal(others, r.others) {
-		r.others = others
-		r.directory.SetReplicas(others)
-		r.pacer.SetReplicas(others)
-	}
-	r.noteRemovals()
 	r.followNeighbours()
 	r.tendLedger()
 	r.ledger.Scrub(r.now)
 	r.ledger.Settle()
-	r.tendMark()
 	r.tendBlobs()
-	r.tendMemory()
+	r.inbox.mark(r.now, r.safeHead())
 	r.directory.SetHead(r.head.Number, r.config.Interval)
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()
-	r.watchCommits()
 	r.saveEvidence()
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.full.GiveTo(r.now, r.approvedNext(), r.leading != nil)
 	r.noteRefusedWrites()
 	r.judgeServing()
-	r.noteTokens()
-	r.askSafe()
 	r.tendVersion()
 	r.watchDNSSEC()
 	if r.leading != nil {
 		r.tendOffers()
-		r.considerTransfer()
 	}
-	// Just after a statement is published, the next is furthest away.
-	if idle := r.now.Sub(r.movedAt); (idle < 2*choresEvery || idle > 2*time.Second) && r.log.Full() && r.ledger.Presync() {
-		r.log.Compact()
-	}
+	r.considerResigning()
+	r.compactJournal()
 	r.again()
 }
 
@@ -421,20 +413,22 @@ func (r *Replica) sources() []core.Peer {
 	return append(r.neighbours(), r.root.Nearest(16, nil)...)
 }
 
-// keepers lists the others that keep full certificates. A sole voter publishes without
-// them, and so does not wait for one that is away.
+// keepers lists the others that keep full certificates. A leader publishes without those that are away, and so does not wait for them.
 func (r *Replica) keepers() []core.Peer {
-	if r.log.Alone() {
+	if r.leading != nil && !r.hasMajority() {
 		return r.neighbours()
 	}
 	return r.others
 }
 
-func (r *Replica) neighbours() (peers []core.Peer) {
-	for _, n := range r.log.Neighbours() {
-		peers = append(peers, n.Peer)
+// inTouch returns the other listed replicas that hear this one, and are heard by it.
+func (r *Replica) inTouch() []peers.Neighbour { return r.peers.InTouch(r.others) }
+
+func (r *Replica) neighbours() (names []core.Peer) {
+	for _, n := range r.inTouch() {
+		names = append(names, n.Peer)
 	}
-	return peers
+	return names
 }
 
 // Find returns the bytes that d names, if the replica has them. The number is that of
@@ -443,8 +437,8 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 	if data := r.blobs.get(d); data != nil {
 		return data
 	}
-	if g := r.leading; g != nil && g.batch != nil && g.batchDigest == d {
-		return g.batchData // a bundle of changes is in no blob
+	if p := r.standby.payloads[d]; p != nil {
+		return p.data
 	}
 	for _, l := range r.pending {
 		switch s := l.tip.Statement; d {
@@ -454,11 +448,10 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 			return l.changes()
 		}
 	}
-	if data := r.log.Image(d); data != nil {
-		return data
-	}
-	if data := r.findEscrowed(d); data != nil {
-		return data
+	if r.leading != nil {
+		if data := r.leading.book.writer.Find(d); data != nil {
+			return data
+		}
 	}
 	return r.ledger.Find(number, d)
 }

@@ -3,13 +3,15 @@ package authority
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -28,25 +30,18 @@ const (
 	rewriteAfter, rewriteAfterPerByte = 500 * time.Millisecond, 50 * time.Nanosecond
 	// remindEvery is how often the other replicas are told that a blob is still needed.
 	remindEvery = time.Second
-	// abandonAfter is how long a leader must have asked for a change, with no replica saying that it has it.
-	// It is deniedFor if every other replica says all that time that it has not.
-	abandonAfter = 30 * time.Second
-	deniedFor    = 3 * remindEvery
+	// refetchAfter is how long a download may be silent. A small one has no later chunk to show that its only one was lost.
+	refetchAfter = 300 * time.Millisecond
 )
 
-// A blobStore keeps on disk the large changes and rosters that the replicated state names only
-// by digest. In the replicated log they would hold up every statement behind them
-// for as long as they took to copy.
-//
-// A blob stays while anything names it: a request, the gate, an entry of the log or the state.
+// A blobStore keeps on disk the large changes, the rosters and the orders, which plans name only by digest.
+// A blob stays while anything names it: a request, the gate, the backlog, the plan or the orders.
 type blobStore struct {
-	env      core.Env
-	fs       disk.FS
-	fetcher  *fetch.Fetcher
-	all      []*blob // each digest at most once
-	lacking  bool    // something that the replicated state names is still being fetched
-	complete bool    // the replica has caught up, and all that the state names is on its disk, or nowhere
-	nowhere  bool    // see [Replica.isNowhere]
+	env     core.Env
+	fs      disk.FS
+	fetcher *fetch.Fetcher
+	all     []*blob // each digest at most once
+	lacking bool    // a change that waits is still being fetched
 }
 
 type blob struct {
@@ -59,10 +54,10 @@ type blob struct {
 	retryAt  time.Time     // of the fetch or the write
 	named    time.Time     // when anything last needed it
 	remindAt time.Time     // when the other replicas are next asked to store it
-	offered  time.Time     // when one last said that it has it, or this one last had no reason to ask
-	askers   []core.Peer   // wait to hear that it is durable
+	since    time.Time     // when it was first named
+	askers   []core.Peer   // wait to hear that it is stored
 
-	denied map[core.Peer]time.Time // when each other replica last said that it lacks it
+	holders, deniers map[core.Peer]time.Time // when each other replica last said that it has it, or lacks it
 }
 
 // work is the writing of a blob and its preparation as a batch. That is done in
@@ -105,6 +100,9 @@ func (s *blobStore) prepared(d cosign.Digest) (ledger.Batch, bool) {
 	return ledger.Batch{}, false
 }
 
+// tried reports whether a write of the blob has ended. A replica whose disk refuses it still has it in memory.
+func (it *blob) tried() bool { return it.durable || it.failure != nil }
+
 func (it *blob) file() string { return blobPrefix + hex.EncodeToString(it.digest.Root[:]) }
 
 func openBlobs(env core.Env, fs disk.FS, s *fetch.Fetcher) (*blobStore, error) {
@@ -121,9 +119,8 @@ func openBlobs(env core.Env, fs disk.FS, s *fetch.Fetcher) (*blobStore, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reading a stored change: %w", err)
 		}
-		it := &blob{digest: cosign.DigestOf(data), data: data, durable: true, named: env.Clock.Now()}
-		if it.file() == name {
-			store.all = append(store.all, it)
+		if d := cosign.DigestOf(data); (&blob{digest: d}).file() == name {
+			store.put(d, data).durable = true
 		} else if err := fs.Remove(name); err != nil { // if it is needed, it is fetched again
 			env.Log.Warn("cannot remove a damaged file", "error", err)
 		}
@@ -155,7 +152,7 @@ func (s *blobStore) get(d cosign.Digest) []byte {
 func (s *blobStore) name(d cosign.Digest) *blob {
 	it, now := s.find(d), s.env.Clock.Now()
 	if it == nil {
-		it = &blob{digest: d, offered: now, denied: map[core.Peer]time.Time{}}
+		it = &blob{digest: d, since: now, holders: map[core.Peer]time.Time{}, deniers: map[core.Peer]time.Time{}}
 		s.all = append(s.all, it)
 	}
 	it.named = now
@@ -175,8 +172,10 @@ func (s *blobStore) put(d cosign.Digest, data []byte) *blob {
 func (s *blobStore) fetch(d cosign.Digest, number uint64, from func() []core.Peer) *blob {
 	it := s.name(d)
 	if now := s.env.Clock.Now(); it.data == nil && d.Size > 0 && !now.Before(it.retryAt) {
-		it.retryAt = now.Add(500 * time.Millisecond)
-		s.fetcher.Fetch(d, number, from())
+		it.retryAt = now.Add(refetchAfter)
+		if s.fetcher.Fetch(d, number, from()); d.Size <= cosign.ChunkSize {
+			s.fetcher.Retry(d, refetchAfter)
+		}
 	}
 	return it
 }
@@ -190,9 +189,7 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	if first := r.zone; it.data == nil && len(first) == d.Size && cosign.DigestOf(first) == d {
 		it.data = first
 	}
-	r.blobs.fetch(d, 0, func() []core.Peer {
-		return append([]core.Peer{from}, slices.DeleteFunc(r.neighbours(), func(p core.Peer) bool { return p == from })...)
-	})
+	r.blobs.fetch(d, 0, func() []core.Peer { return r.sourcesFrom(from) })
 	if !slices.Contains(it.askers, from) {
 		it.askers = append(it.askers, from)
 	}
@@ -201,9 +198,14 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	}
 }
 
-func (r *Replica) onNotStored(from core.Peer, d cosign.Digest) {
-	if it := r.blobs.find(d); it != nil && it.data == nil {
-		it.denied[from] = r.now
+// heard notes another replica's word on a blob.
+func (s *blobStore) heard(from core.Peer, d cosign.Digest, has bool) {
+	if it := s.find(d); it != nil && has {
+		it.holders[from] = s.env.Clock.Now()
+		delete(it.deniers, from)
+	} else if it != nil {
+		it.deniers[from] = s.env.Clock.Now()
+		delete(it.holders, from)
 	}
 }
 
@@ -220,59 +222,45 @@ func (r *Replica) receiveStored() {
 			r.blobs.store(it, r.top())
 		}
 		if w := it.work; w != nil && w.job.Done() {
-			it.durable, it.failure, it.batch, it.work, r.tendAt = w.err == nil, w.err, w.batch, nil, r.now
+			it.durable, it.failure, it.batch, it.work, r.inbox.sweepAt = w.err == nil, w.err, w.batch, nil, r.now
 			it.retryAt = r.now.Add(rewriteAfter + time.Duration(len(it.data))*rewriteAfterPerByte)
 		}
-		if it.durable && len(it.askers) > 0 {
+		if it.tried() && len(it.askers) > 0 {
 			r.env.Net.Send(&wire.Stored{Digest: it.digest}, it.askers...)
 			it.askers = nil
 		}
 	}
 }
 
-// tendBlobs fetches all that the replicated state names, and clears away the rest.
+// tendBlobs fetches all that waits to be published, and clears away what nothing names.
 func (r *Replica) tendBlobs() {
-	r.blobs.lacking, r.blobs.complete = false, r.log.CaughtUp()
-	need := func(d cosign.Digest, number uint64) {
-		from := r.sources
-		if number == 0 {
-			from = r.neighbours
-		}
-		if d.Size > 0 {
-			it := r.blobs.fetch(d, number, from)
-			r.blobs.lacking, r.blobs.complete = r.blobs.lacking || it.data == nil, r.blobs.complete && it.durable
-		}
-	}
-	if r.state.StoredBytes > 0 {
-		for i, c := range r.state.Backlog {
-			if need(c.Stored, 0); c.Stored.Size > 0 && r.isLost(c.Stored) {
-				r.abandon(i)
+	s := &r.standby
+	r.blobs.lacking = false
+	if r.backlog.StoredBytes > 0 || s.plan.Settled == 0 {
+		for _, c := range r.backlog.All() {
+			if c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil && c.Seq != 0 {
+				r.blobs.lacking = true
 			}
 		}
 	}
-	for _, s := range r.state.Open {
-		for _, c := range s.Batch {
-			need(c.Stored, s.Number)
-		}
-		if s.Number == r.top().Number+1 {
-			// Witnesses know the payload only by the statement's own digests.
-			if parsed, err := cosign.ParseStatement(s.Bytes); err == nil && s != r.unfit {
-				need(parsed.Batch, s.Number)
-				if s.Tick == 0 {
-					need(parsed.Changes, s.Number)
-				}
+	if r.gather(s.plan, s.leader); r.orders().Proposal != nil {
+		file := r.orders().Proposal.File
+		r.blobs.fetch(file, 0, func() []core.Peer {
+			return append(r.neighbours(), escrow.Draw(r.env.Rand, r.seals.Panel(r.head.Roster, file))...)
+		})
+	}
+	if r.leading != nil {
+		for _, d := range r.leading.desk.gate.Batches() {
+			if r.blobs.get(d) != nil {
+				r.spread(r.blobs.name(d))
 			}
 		}
 	}
-	r.blobs.nowhere = false
-	if p, complete := r.state.Proposed, r.blobs.complete; p != nil {
-		if need(p.File, 0); r.isNowhere(p.File) {
-			r.blobs.nowhere, r.blobs.complete = true, complete
-		}
-	}
-	r.keepComing()
-	if !r.log.CaughtUp() || !r.Serving() || r.log.Leader() == "" {
-		return // the others may have entries that name more
+	maps.DeleteFunc(s.payloads, func(_ cosign.Digest, p *payloadBytes) bool {
+		return r.now.Sub(p.named) > restampEvery && r.claim == nil && s.coming == nil
+	})
+	if !r.Serving() {
+		return // the others may have plans that name more
 	}
 	r.blobs.all = slices.DeleteFunc(r.blobs.all, func(it *blob) bool {
 		// The ledger's copy must be durable before this one goes.
@@ -281,82 +269,41 @@ func (r *Replica) tendBlobs() {
 	})
 }
 
-// keepComing keeps the blobs that are on their way into the replicated state, here and on the other replicas.
-func (r *Replica) keepComing() {
-	if len(r.blobs.all) == 0 {
+// holds reports whether a replica is known to have stored a blob.
+func (r *Replica) holds(p core.Peer, it *blob) bool {
+	if p == r.env.Self {
+		return it.tried()
+	}
+	return r.now.Sub(it.holders[p]) < 3*remindEvery
+}
+
+// spread asks the other replicas to store a blob, for as long as it is called. Each answers whether it has it.
+func (r *Replica) spread(it *blob) {
+	if r.now.Before(it.remindAt) {
 		return
 	}
-	for _, q := range r.requests {
-		if q.data != nil {
-			r.remind(r.blobs.put(q.digest, q.data))
-		}
+	if it.remindAt = r.now.Add(remindEvery); slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return !r.holds(p, it) }) {
+		it.remindAt = r.now.Add(choresEvery)
 	}
+	to := r.others
 	if r.leading != nil {
-		for _, d := range r.leading.gate.Batches() {
-			if r.blobs.get(d) != nil {
-				r.remind(r.blobs.name(d))
-			}
-		}
+		to = r.followers()
 	}
-	for _, data := range r.log.Unapplied() {
-		switch entry, _ := fsm.Decode(data); e := entry.(type) {
-		case *fsm.Change:
-			if e.IsBatch() {
-				r.blobs.name(e.Stored)
-			}
-		case *fsm.Proposed:
-			r.blobs.name(e.File)
-		}
-	}
+	r.env.Net.Send(&wire.Store{Digest: it.digest}, to...)
 }
 
-// remind asks the other replicas to store a blob. Each answers if it has it.
-func (r *Replica) remind(it *blob) {
-	if !r.now.Before(it.remindAt) {
-		it.remindAt = r.now.Add(remindEvery)
-		r.env.Net.Send(&wire.Store{Digest: it.digest}, r.others...)
-	}
+// setHas reports whether most of the leader's set have stored a blob. A plan that named it sooner would hold up the ticks.
+func (r *Replica) setHas(d cosign.Digest) bool {
+	it := r.blobs.find(d)
+	return it != nil && r.leading.term.MostOfSet(func(c *paxos.Copy) bool { return r.holds(c.Peer, it) })
 }
 
-// isNowhere reports whether a proposed roster has been missing for [abandonAfter], and every replica in touch has said since that it lacks it.
-// That is no reason to keep a replica from voting. The proposal stays, for it may have been confirmed, and its keepers be away.
-func (r *Replica) isNowhere(d cosign.Digest) bool {
+// isLost reports whether a blob has been missing for some seconds, and every replica in touch lacks it too.
+func (r *Replica) isLost(d cosign.Digest, after time.Duration) bool {
 	it := r.blobs.name(d)
-	if it.data != nil || r.now.Sub(it.offered) < abandonAfter || r.log.Leader() == "" {
+	if it.data != nil {
 		return false
 	}
-	r.remind(it)
-	return !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return !it.denied[p].After(it.offered) })
-}
-
-// isLost reports whether this replica has led for [abandonAfter] without d, and no other has offered it.
-// A leader hears a majority, and a majority stored d. So that takes a lost disk and a silent replica at least.
-// If none is silent, there is nobody to wait for.
-func (r *Replica) isLost(d cosign.Digest) bool {
-	it := r.blobs.name(d)
-	if r.leading == nil || it.data != nil {
-		it.offered = r.now
-		return false
-	}
-	if it.offered.Before(r.leading.since) {
-		it.offered = r.leading.since // the entry may have waited in its log since long before
-	}
-	wait := deniedFor
-	if slices.ContainsFunc(r.others, func(p core.Peer) bool { return r.now.Sub(it.denied[p]) > 2*remindEvery }) {
-		wait = abandonAfter
-	}
-	if r.remind(it); r.now.Sub(it.offered) <= wait {
-		return false
-	}
-	it.offered = r.now
-	return true
-}
-
-// abandon gives up on a change in the backlog, which would hold up every later one for ever. It was never
-// confirmed, and its sender sends it again. The later ones were judged with it, and go too.
-func (r *Replica) abandon(i int) {
-	if gone := r.state.Foresee(r.leading.proposed)[i:]; r.drop(gone) {
-		r.env.Log.Error("a waiting change is dropped with those after it, because no replica in touch has all of it: submit them again",
-			"id", hex.EncodeToString(gone[0].ID[:]), "changes", len(gone))
-	}
+	r.spread(it)
+	return r.now.Sub(it.since) > after && !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return r.now.Sub(it.deniers[p]) > 2*remindEvery })
 }

@@ -7,7 +7,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // ErrBusy means that the change was not taken, because more have come than can soon be
@@ -15,17 +16,14 @@ import (
 var ErrBusy = fmt.Errorf("%w: changes are coming faster than they can be published", ErrUnavailable)
 
 const (
-	// maxRate is the changes a second that the authority takes. Each costs the leader's
-	// thread about a third of a millisecond, for the gate, Raft and the stream's 16 copies,
-	// and a third of that thread must stay free for the ticks. Half a second's worth can be
-	// saved up, which is what piles up during a fail-over.
-	maxRate  = 2000
+	// maxRate is the changes a second that the authority takes. A third of the leader's thread must stay free
+	// for the ticks. Half a second's worth can be saved up, which is what piles up during a fail-over.
+	maxRate  = 12_000
 	maxBurst = maxRate / 2
 
-	// A change waits for up to 1.4 s even on an idle stream, and at maxRate that is 900 KB.
-	// The backlog holds little more: what one statement can take.
+	// A change waits for up to 1.4 s even on an idle stream, so the backlog holds what one statement can take.
 	maxBacklogBytes   = capacity
-	maxBacklogChanges = fsm.MaxChanges
+	maxBacklogChanges = wire.MaxChanges
 	maxBacklogBatches = 2 * cosign.MaxBatch
 
 	// A change is normally in the first or second statement after it. While one has waited for
@@ -38,50 +36,72 @@ const (
 	// A short change is taken up to twice these limits. Several can ride in any
 	// proposal, so they need not wait for those who have filled the stream.
 	shortChange = piggybackRoom / 3
+	// A token that has little waiting gets up to mostTimes these limits, so no other can keep it out.
+	mostTimes = 3
 )
 
 // newIntake returns the measure of the changes that enter the log, through whichever replica. Every
 // replica keeps one, so they all begin to refuse together, before the leader has any work.
 func newIntake() *rate.Limiter { return rate.NewLimiter(maxRate, maxBurst) }
 
-// noteChange counts a change. A replica that replays its log owes no more than one burst.
+// noteChange counts a change. A replica owes no more than one burst.
 func (r *Replica) noteChange() {
-	if r.intake.TokensAt(r.now) > -maxBurst {
-		r.intake.ReserveN(r.now, 1)
+	if r.inbox.rate.TokensAt(r.now) > -maxBurst {
+		r.inbox.rate.ReserveN(r.now, 1)
 	}
 }
 
-// busy reports whether the sender of a new change of that size must be told to wait.
-func (r *Replica) busy(size int) bool {
-	room := int(r.intake.TokensAt(r.env.Clock.Now())) - len(r.requests)
-	if size <= shortChange || size > fsm.Large {
+// busy reports whether the sender of a new change must be told to wait.
+func (r *Replica) busy(c *wire.Change) bool {
+	load, size := r.backlog.Load.Plus(r.inbox.Load), len(c.Data)+c.Stored.Size
+	if r.isLight(c.Token) {
+		return r.backlogFull(c, load, mostTimes)
+	}
+	room := int(r.inbox.rate.TokensAt(r.now)) - r.inbox.Count
+	if size <= shortChange || size > intake.Large {
 		room += maxBurst
 	}
-	return room <= 0 || r.backlogFull(size, r.coming) || size > shortChange && size <= fsm.Large && r.outrun(size)
+	return room <= 0 || r.backlogFull(c, load, 1+rank(size <= shortChange)) || size > shortChange && size <= intake.Large && r.outrun(size)
+}
+
+// isLight reports whether others have most of what waits, and a token has under its share of half of what one statement can take.
+func (r *Replica) isLight(token string) bool {
+	own, tokens := r.backlog.LoadOf(token)
+	own, tokens = own.Plus(r.inbox.byToken[token]), 2*(max(tokens, len(r.inbox.byToken))+1)
+	return 2*own.Count < r.backlog.Count+r.inbox.Count && own.Count < maxBacklogChanges/tokens && own.Bytes < r.carried()/fallenBehind/tokens
+}
+
+// carried returns the bytes that the stream is counted on for in [fallenBehind] statements.
+func (r *Replica) carried() int {
+	if r.head.Number >= r.waryUntil {
+		return fallenBehind * maxBacklogBytes
+	}
+	room := fallenBehind * leastAllowance
+	for _, p := range r.lately {
+		room += p.bytes
+	}
+	return room
 }
 
 // waitsSince reports whether a change that was taken by then still waits, and not for a batch.
 func (r *Replica) waitsSince(p publication) bool {
-	return r.state.StoredBytes == 0 && len(r.state.Backlog) > 0 && r.state.Backlog[0].Seq <= p.taken
+	waiting := r.backlog.Waiting()
+	return r.backlog.StoredBytes == 0 && len(waiting) > 0 && waiting[0].Seq <= p.taken.Serial && p.taken.Ballot == r.backlog.Feed
 }
 
 // outrun reports whether a statement has lately left a change waiting, and the backlog holds what the stream
 // carries in [fallenBehind] statements. A slow stream would otherwise have the whole backlog filled before
 // it was seen to be behind, and refilled at once by all who were told to wait.
 func (r *Replica) outrun(size int) bool {
-	room := fallenBehind * leastAllowance
-	for _, p := range r.lately {
-		room += p.bytes
-	}
-	coming := size * len(r.requests) * (1 + len(r.others)) // if every replica has as many, of that size
-	return r.head.Number < r.waryUntil && r.state.InlineBytes+coming >= room
+	coming := size * r.inbox.Count * (1 + len(r.others)) // if every replica has as many, of that size
+	return r.head.Number < r.waryUntil && r.backlog.Bytes+coming >= r.carried()
 }
 
 // A publication is what a replica remembers of one of the last statements.
 type publication struct {
 	number uint64
-	taken  uint64 // how many changes had been taken when it was published
-	bytes  int    // of its small changes, or 0 if the stream has since fallen behind
+	taken  wire.Rank // how far the feed was when it was published
+	bytes  int       // of its small changes, or 0 if the stream has since fallen behind
 }
 
 // notePublished is called when the head has moved.
@@ -96,7 +116,7 @@ func (r *Replica) notePublished() {
 	}
 	behind := r.waitsSince(r.lately[0])
 	copy(r.lately[:], r.lately[1:])
-	*last = publication{r.head.Number, r.state.Taken, r.head.Statement.Changes.Size}
+	*last = publication{r.head.Number, r.backlog.Position(), r.head.Statement.Changes.Size}
 	if behind {
 		// These carried what was sent before the leader cut its [allowance], so they say nothing of the next.
 		for i := range r.lately {
@@ -105,15 +125,11 @@ func (r *Replica) notePublished() {
 	}
 }
 
-// backlogFull reports whether the backlog has no room for a change of that size. Batches and small changes
-// are counted apart, so neither keeps the other out. So many bytes of small ones are on their way into it.
-func (r *Replica) backlogFull(size, coming int) bool {
-	if size > fsm.Large {
-		return r.state.StoredBytes+r.inbox.storing+size > maxBacklogBatches
+// backlogFull reports whether a load leaves no room for c, within so many times the limits. Batches and small changes
+// are counted apart, so neither keeps the other out.
+func (r *Replica) backlogFull(c *wire.Change, load intake.Load, times int) bool {
+	if c.Stored.Size > 0 {
+		return load.StoredBytes+c.Stored.Size > maxBacklogBatches
 	}
-	times := 1
-	if size <= shortChange {
-		times = 2
-	}
-	return len(r.state.Backlog) >= times*maxBacklogChanges || r.state.InlineBytes+coming >= times*maxBacklogBytes
+	return load.Count >= times*maxBacklogChanges || load.Bytes >= times*maxBacklogBytes
 }

@@ -6,38 +6,37 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/protocol/budget"
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
 
-// chain joins the replicated state to the ledger. Every replica works out the snapshot after
-// each committed statement as it comes, so that it is ready to serve it or to lead.
+// chain joins the plan to the ledger. Every replica works out the snapshot after
+// each draft as it comes, so that it is ready to serve it or to lead.
 type chain struct {
 	head    *ledger.Tip         // the ledger's, when the replica last looked
 	movedAt time.Time           // when head last changed
-	pending []*pendingStatement // the committed statements after head, as far as their payloads are at hand
+	pending []*pendingStatement // the drafts after head, as far as their payloads are at hand
 
-	matched uint64            // up to here, the replicated state's statements are the ledger's
-	known   uint64            // the highest number known to be published
-	vouched uint64            // the highest that it knows to be held, on the word of its holders or of a replica
-	marked  bool              // its folder has a [hearsayFile]
-	shown   cosign.Checkpoint // of the highest certificate that a peer has shown, past the head
-	unfit   *fsm.Statement    // one that does not extend the chain
+	known   uint64              // the highest number known to be certified
+	vouched uint64              // the highest that may be served: see hearsay.go
+	shown   *cosign.Certificate // the highest that a witness has shown, past the head; or nil
+	hearsay hearsay
+	unfit   []byte // a statement that does not extend the chain
 
 	unwritten   bool      // the ledger holds statements that the disk has refused
-	markRetry   time.Time // after its disk has refused a [hearsayFile], it does not try before this
 	syncRetry   time.Time // set while its last sync has failed
 	ledgerRetry time.Time // set while it can hold no more
 }
 
-// A pendingStatement is committed, and not yet published.
+// A pendingStatement is drafted, and not yet published.
 type pendingStatement struct {
-	*fsm.Statement
-	tip   *ledger.Tip // the log and the snapshot after it
-	since time.Time   // when it joined the chain, or its tick if that is later
+	wire.Planned
+	Number uint64
+	prints []wire.Fingerprint // of its changes; nil until they are known, and empty if it has none
+	tip    *ledger.Tip        // the log and the snapshot after it
+	since  time.Time          // when it joined the chain, or its tick if that is later
 	attempt
 }
 
@@ -67,7 +66,7 @@ func (c *chain) pendingFor(checkpoint cosign.Checkpoint) *pendingStatement {
 	return nil
 }
 
-// unserved returns a statement past the head whose certificate is committed.
+// unserved returns a statement past the head whose certificate is in the plan.
 func (c *chain) unserved(number uint64) (before cosign.Frontier, tip *ledger.Tip, certificate []byte) {
 	s := c.pendingAt(number)
 	if s == nil || s.Certificate == nil {
@@ -103,160 +102,85 @@ func (r *Replica) waitingSince() time.Time {
 	return r.pending[0].since
 }
 
-// application is the replica as the replicated log sees it.
-type application struct{ *Replica }
-
-func (r application) Apply(data []byte) {
-	entry, err := fsm.Decode(data)
-	if err != nil {
-		// Going on would leave this replica with another state than the rest.
-		panic("the replicated log was written by a newer release of halden: " + err.Error())
-	}
-	if q := r.byEntry[string(data)]; q != nil {
-		q.applied = true
-	}
-	last := r.state.Last()
-	released := r.state.Apply(entry)
-	for _, receipt := range r.state.Evict() {
-		r.memory.noteReceipt(receipt)
-	}
-	switch e := entry.(type) {
-	case *fsm.Approve:
-		r.noteContest(e)
-		r.noteBarrier(e)
-	case *fsm.SetToken:
-		r.choresAt = time.Time{}
-	case *fsm.Proposed:
-		r.proposedTo = e.From
-	case *fsm.Adopt:
-		r.memory.marks = nil // a log that had lost a statement may have lost verdicts too
-		if r.pending, r.matched = nil, 0; e.Number > last+1 {
-			r.memory.startOver(e.Number - 1)
-		} else if len(e.Bytes) == 0 {
-			r.memory.startOver(e.Number) // see [Replica.retractUnmatched]
-		}
-	case *fsm.Refuse:
-		r.noteRefusal(e, last)
-		r.noteChange() // it has cost the gate and Raft as much as one that was taken
-	case *fsm.Change:
-		r.dnssec.watch.Past.Applied(e)
-		if r.noteChange(); e.Stored.Size > 0 {
-			r.choresAt = time.Time{}
-		}
-	}
-	// After a restart this makes good whatever the ledger had not synced.
-	for _, s := range released {
-		if r.noteHead(); s.Number == r.head.Number+1 && s.Certificate != nil && (len(r.pending) > 0 || r.addPending(s)) {
-			r.serveCommitted()
-		}
-	}
-	if r.leading != nil {
-		delete(r.leading.forwarded, cosign.LeafHash(data))
-		r.leading.applied(entry)
-		r.leading.gate.Applied(entry)
-	}
-}
-
-func (r application) State() []byte { return r.state.Bytes() }
-
-func (r application) Memo() wire.Memo {
-	return wire.Memo{Gap: r.memory.gap}
-}
-
-func (r application) Restore(state []byte, memo wire.Memo) error {
-	a, err := fsm.Parse(state)
-	if err == nil {
-		r.state, r.pending, r.matched = a, nil, 0
-		r.contest.startOver(a.Last())
-		r.bearers.Store(nil)
-		r.memory.startOver(max(a.Evicted(), memo.Gap))
-		r.restoreRefusals()
-	}
-	return err
-}
-
-func (r application) Move(to []core.Peer) { r.state.Move(to) }
-
-func (r application) Flush() error { return r.ledger.Sync() }
-
-func (r application) Blank() bool { return r.state.Last() == 0 }
-
-func (r application) MissedNothing() bool {
-	return r.directory.MostAreAt(r.state.Last() + max(cosign.Window, uint64(stillFor/r.config.Interval)))
-}
-
-func (r application) Replicas() []core.Peer { return r.replicas() }
-
-func (r application) Fitness() wire.Fitness { return r.fitness() }
-
+// extendChain adds the plan's statements. A leader's plan follows its chain instead.
 func (r *Replica) extendChain() {
 	r.noteHead()
-	for s := r.state.Statement(r.top().Number + 1); s != nil && r.addPending(s); {
-		s = r.state.Statement(s.Number + 1)
+	for p := r.standby.plan; r.leading == nil && r.top().Number >= p.Head && r.top().Number < p.Top(); {
+		if !r.addPending(p.Pending[r.top().Number-p.Head]) {
+			return
+		}
 	}
-	r.match()
 }
 
-// match compares the replicated state's open statements with the ledger's.
-func (r *Replica) match() {
-	for r.matched = max(r.matched, r.state.Released); r.matched < min(r.head.Number, r.state.Last()); r.matched++ {
-		if data, err := r.ledger.Statement(r.matched + 1); err != nil || !bytes.Equal(data, r.state.Statement(r.matched+1).Bytes) {
+// matchChain drops the statements that a new plan has replaced, and takes its news of the rest.
+func (r *Replica) matchChain() {
+	p := r.standby.plan
+	for i, l := range r.pending {
+		if l.Number <= p.Head {
+			continue
+		}
+		if l.Number > p.Top() || !bytes.Equal(l.Bytes, p.Pending[l.Number-p.Head-1].Bytes) {
+			r.pending = r.pending[:i]
 			break
 		}
+		planned := p.Pending[l.Number-p.Head-1]
+		if planned.Certificate == nil {
+			planned.Certificate = l.Certificate
+		}
+		l.Planned = planned
 	}
+	r.extendChain()
 }
 
-// addPending reports whether it could put s on the chain.
-func (r *Replica) addPending(s *fsm.Statement) bool {
-	if s == r.unfit {
+// addPending reports whether it could put a statement on the chain.
+func (r *Replica) addPending(p wire.Planned) bool {
+	s, err := cosign.ParseStatement(p.Bytes)
+	if err != nil || bytes.Equal(p.Bytes, r.unfit) {
 		return false
 	}
-	tip := r.leading.built(s)
-	if tip == nil || tip.Statement.History != r.top().Root {
-		var err error
-		if tip, err = r.extend(s); err != nil {
-			r.env.Log.Error("a committed statement does not follow the published log", "error", err)
-			r.unfit = s
-		}
-		if tip == nil {
-			return false
-		}
+	if s.History != r.top().Root {
+		r.pending = slices.DeleteFunc(r.pending, func(l *pendingStatement) bool { return l.Number <= r.standby.plan.Head })
+		return false // what the chain had up to the plan's head was not published
 	}
-	r.pending = append(r.pending, &pendingStatement{Statement: s, tip: tip, since: r.now.Add(r.untilTick(s))})
+	tip, err := r.extend(r.top(), p.Bytes, s, nil)
+	if err != nil {
+		r.env.Log.Error("a drafted statement does not follow the published log", "error", err)
+		r.unfit = p.Bytes
+	}
+	if tip == nil {
+		return false
+	}
+	l := &pendingStatement{Planned: p, Number: tip.Number, tip: tip, since: r.now.Add(r.untilTick(p.Tick))}
+	if changes, ok := r.backlog.At(slices.Concat(p.Batch, p.Inline)); ok && len(changes) > 0 && r.standby.plan.Feed == r.backlog.Feed {
+		r.noteDrafted(l, changes)
+	}
+	r.pending = append(r.pending, l)
 	return true
 }
 
-// extend returns the tip after s, or nil if not all of its payload is at hand.
-func (r *Replica) extend(s *fsm.Statement) (*ledger.Tip, error) {
-	parsed, err := cosign.ParseStatement(s.Bytes)
-	if err != nil {
-		return nil, err
+// noteDrafted notes which changes of the backlog l has.
+func (r *Replica) noteDrafted(l *pendingStatement, changes []*intake.Change) {
+	r.backlog.Draft(l.Number, changes)
+	l.prints = make([]wire.Fingerprint, len(changes))
+	for i, c := range changes {
+		l.prints[i] = c.Fingerprint
 	}
-	part := func(d cosign.Digest, changes []*fsm.Change) []byte {
-		if s.Tick != 0 && len(changes) > 0 {
-			if data, ok := (fsm.Queue{Load: r.blobs.get}).Join(changes); ok {
-				return data
-			}
-		}
-		return r.blobs.get(d) // witnesses know it only whole
-	}
-	batch, inline := part(parsed.Batch, s.Batch), part(parsed.Changes, s.Inline)
-	if len(batch)+len(inline) != parsed.PayloadSize() {
-		return nil, nil
-	}
-	if prepared, ok := r.blobs.prepared(parsed.Batch); ok && parsed.Handover == nil {
-		return r.top().ExtendWith(s.Bytes, prepared, inline)
-	}
-	r.expectWork(parsed.PayloadSize())
-	return r.top().Extend(s.Bytes, slices.Concat(batch, inline))
 }
 
-// expectWork tells the followers that the leader is about to be busy with so many bytes, at
-// 150 ns each.
-func (r *Replica) expectWork(size int) {
-	work := time.Duration(size) * 150 * time.Nanosecond
-	r.env.Work.Expect(work)
-	r.log.ExtendTimeout(work)
+// extend returns the tip after a statement, or nil if not all of its payload is at hand. It sends for that, unless from is nil.
+func (r *Replica) extend(before *ledger.Tip, statement []byte, s *cosign.Statement, from func() []core.Peer) (*ledger.Tip, error) {
+	batch, inline, whole := r.payloadOf(s, from)
+	if !whole {
+		return nil, nil
+	}
+	if prepared, ok := r.blobs.prepared(s.Batch); ok && s.Handover == nil {
+		return before.ExtendWith(statement, prepared, inline)
+	}
+	if it := r.blobs.find(s.Batch); it != nil && !it.tried() && r.leading == nil && len(batch) > ledger.LargeBatch {
+		return nil, nil // it is being prepared
+	}
+	r.expectWork(s.PayloadSize())
+	return before.Extend(statement, slices.Concat(batch, inline))
 }
 
 // noteHead catches up with the ledger, whoever has moved it.
@@ -266,14 +190,18 @@ func (r *Replica) noteHead() {
 		return
 	}
 	if l := r.pendingAt(head.Number); l != nil && l.tip.Root == head.Root {
+		for _, l := range r.pending[:head.Number-r.head.Number] {
+			r.receipts.offer(l.Number, l.prints)
+		}
 		r.pending = slices.Delete(r.pending, 0, int(head.Number-r.head.Number))
 	} else {
+		r.stepDown("another leader has published")
 		r.pending = nil
 	}
 	old := r.head.Roster
 	r.zone = nil // the log has begun
 	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
-	r.match()
+	r.poll.published(r.now, head, r.env.Clock.Wall())
 	if r.notePublished(); !r.Current() {
 		r.choresAt = time.Time{}
 	}
@@ -309,7 +237,7 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 	return true
 }
 
-// tendLedger notices a full disk early. Nothing else would: Raft's log has its space already,
+// tendLedger notices a full disk early. Nothing else would: the journal has its space already,
 // and the ledger keeps many minutes of statements in memory.
 func (r *Replica) tendLedger() {
 	if !r.syncRetry.IsZero() && !r.now.Before(r.syncRetry) {
@@ -336,9 +264,9 @@ func (r *Replica) syncLedger() error {
 	return err
 }
 
-// serveCommitted publishes the first pending statement with the certificate in the replicated state. The
+// servePlanned publishes the first pending statement with the certificate in the plan. The
 // caller knows that a leader has released it.
-func (r *Replica) serveCommitted() bool {
+func (r *Replica) servePlanned() bool {
 	if len(r.pending) == 0 {
 		return false
 	}
@@ -348,7 +276,7 @@ func (r *Replica) serveCommitted() bool {
 
 // reach brings the ledger up to a number that is published.
 func (r *Replica) reach(number uint64, from core.Peer) {
-	for r.head.Number < number && r.serveCommitted() {
+	for r.head.Number < number && r.servePlanned() {
 	}
 	if r.known, r.vouched = max(r.known, number), max(r.vouched, number); r.head.Number < number {
 		r.catchup.Reach(number, from)
@@ -357,40 +285,25 @@ func (r *Replica) reach(number uint64, from core.Peer) {
 
 // followNeighbours makes up for certificates that did not arrive.
 func (r *Replica) followNeighbours() {
-	for _, n := range r.log.Neighbours() {
+	for _, n := range r.inTouch() {
 		r.reach(n.Head, n.Peer)
 	}
-	r.reach(r.state.Released, r.log.Leader())
 }
 
 // onCertificate takes a certificate from anyone.
 func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	r.extendChain()
+	if !from.IsReplica() {
+		r.hearCertificate(from, data)
+		return
+	}
 	claim, err := cosign.PeekCheckpoint(data)
-	if err != nil || claim.Number <= r.head.Number {
+	if err != nil || claim.Number <= r.safeHead() {
 		return
 	}
+	// A replica sends only what it has verified and released, and the pairing would add to every client's wait.
 	c, err := cosign.ParseCertificate(r.head.Roster, data)
-	if err != nil {
-		r.catchup.Hint(claim.Number, from) // it may be of a later roster
-		return
-	}
-	l := r.pendingFor(c.Checkpoint)
-	ours := l != nil
-	if from.IsReplica() && ours {
-		// A replica sends only what it has verified and released, and the pairing
-		// would add to every client's wait.
-		if r.reach(c.Number-1, from); r.pendingAt(c.Number) != l || l != r.pending[0] || !r.serve(c) {
-			r.reach(c.Number, from)
-		}
-		return
-	}
-	if r.wantsToCheck(c) {
-		if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
-			r.budget.Fine(from, budget.Forgery)
-		} else if r.catchup.Offer(c.Number, from); !r.premature(c) {
-			r.known, r.shown = c.Number, c.Checkpoint
-			r.catchup.Reach(c.Number, from)
-		}
+	if r.reach(claim.Number-1, from); err != nil || len(r.pending) == 0 || r.pendingFor(claim) != r.pending[0] || !r.serve(c) {
+		r.reach(claim.Number, from)
 	}
 }

@@ -2,14 +2,14 @@ package authority
 
 import "cmp"
 
-// A replica is cramped if its disk takes the replicated log and the ledger, and refuses something else: a
+// A replica is cramped if its disk takes the journal and the ledger, and refuses something else: a
 // large change, or any new file. It can keep time, so it counts as able, for one change that is too large
 // cramps them all. But a cramped leader gives way to a replica that is not.
 
-// noteRefusedWrites looks at every write beside those of the replicated log and the ledger. Each is tried
+// noteRefusedWrites looks at every write beside those of the journal and the ledger. Each is tried
 // again for as long as it is needed, and its error stays until then.
 func (r *Replica) noteRefusedWrites() {
-	err := cmp.Or(r.blobs.failure(), r.full.Failure(), r.evidence.failure, r.removals.failure)
+	err := cmp.Or(r.blobs.failure(), r.full.Failure(), r.evidence.failure)
 	if err != nil && r.refusedWrite == nil {
 		r.env.Log.Error("the disk refuses some writes: free some space, or replace it", "error", err)
 	} else if err == nil && r.refusedWrite != nil {
@@ -25,8 +25,10 @@ func (r *Replica) problem() string {
 		return reason
 	case r.refusedWrite != nil:
 		return refusesWrites
-	case r.leading != nil && r.now.Before(r.leading.complaintUntil):
-		return r.leading.complaint
+	case r.candidacy.unlisted:
+		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild`
+	case r.now.Before(r.complaints.until):
+		return r.complaints.problem
 	}
 	return ""
 }

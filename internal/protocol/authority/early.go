@@ -4,11 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/stream"
 )
 
-// A statement is made before its tick, by as long as a commit and the last lodging took. So it is committed and
+// A statement is made before its tick, by as long as a plan and the last lodging took. So it is copied and
 // lodged while the tick is awaited. It is never stamped before the tick.
 //
 // While the paths are slow, it is made just before the last cut, a whole [lead] early. The shortest changes
@@ -18,7 +17,7 @@ const (
 	usualHeadStart = lead - stream.Transit - lookAgain
 	// The paths count as slow if a lodging takes slowPaths, or a statement waits that long for its certificate.
 	slowPaths = 550 * time.Millisecond
-	// longestHeadStart is for when a commit is as slow. Four slow steps then come to nearly 2 s, and a change that just misses a statement to 3.
+	// longestHeadStart is for when the replicas are as far apart. Four slow steps then come to nearly 2 s, and a change that just misses a statement to 3.
 	longestHeadStart = lead * 6 / 5
 	// lookAgain is how often a leader looks whether the segments have arrived, in its usual head start.
 	lookAgain = 10 * time.Millisecond
@@ -26,12 +25,12 @@ const (
 
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
-	g, took := r.leading, r.log.QuorumTrip()+r.leading.lodgingTakes(r.now)
+	g, took := r.leading, r.quorumTrip()+r.leading.term.Takes()
 	slow, headStart := max(took, r.stalledFor()) >= slowPaths, min(took, usualHeadStart)
 	if slow {
 		headStart = lead
 	}
-	if r.log.QuorumTrip() >= slowPaths {
+	if r.quorumTrip() >= slowPaths {
 		headStart = longestHeadStart
 	}
 	headStart = min(headStart, r.config.Interval/2)
@@ -51,21 +50,10 @@ func (a *ahead) awaitsSegment(now time.Time, slow bool) bool {
 	return i >= 0 && (!slow && a.overdue(now) <= 0 || a.segments[i].Age(now) < stream.Transit && i == 0)
 }
 
-// lodgingTakes returns how long the last lodging took, or longer if one has been under way for longer.
-func (g *lodger) lodgingTakes(now time.Time) time.Duration {
-	took := g.lastTook
-	for _, o := range g.lodgings {
-		if !o.done && !o.began.IsZero() {
-			took = max(took, now.Sub(o.began))
-		}
-	}
-	return took
-}
-
-// untilTick returns how long s has to wait for its tick. One that is over
+// untilTick returns how long it is until a statement's tick. One that is over
 // an interval away was set by a wrong clock, and is not waited for.
-func (r *Replica) untilTick(s *fsm.Statement) time.Duration {
-	if left := time.Duration(s.Tick - r.env.Clock.Wall().UnixNano()); left > 0 && left <= r.config.Interval {
+func (r *Replica) untilTick(tick int64) time.Duration {
+	if left := time.Duration(tick - r.env.Clock.Wall().UnixNano()); left > 0 && left <= r.config.Interval {
 		return left
 	}
 	return 0

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/wire"

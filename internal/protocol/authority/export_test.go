@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 )
 

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -28,30 +29,37 @@ const (
 	// crampedFor lets the others try the same write, and say how that went.
 	crampedFor = time.Second
 
-	transferEvery = 1500 * time.Millisecond
+	// longestCopy, and four round trips, is longer than any plan takes between replicas that are able.
+	longestCopy = 1500 * time.Millisecond
+	// tooManyLost more of 16 than another replica's is the loss at which a leader's ticks begin to be late.
+	tooManyLost = 5
+	// standAsideFor is long enough for the others to find a leader among themselves.
+	standAsideFor = 5 * time.Second
 
 	refusesWrites = "its disk refuses writes"
 )
 
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
-	given, sure := r.given()
-	return wire.Fitness{
-		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(),
-		History: r.history(), Lacking: !r.blobs.complete || r.hasUnreadProposal() && !r.blobs.nowhere, Given: given, Unsure: !sure, Greeted: r.directory.Greeted(),
-		Cramped: r.refusedWrite != nil,
+	f := wire.Fitness{
+		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), History: r.history(), Greeted: r.directory.Greeted(),
+		Cramped: r.refusedWrite != nil, NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
 	}
+	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
+		f.Proposal = p.Nonce
+	}
+	return f
 }
 
 // inability says why this replica could not even keep time as the leader, if there is a reason.
 func (r *Replica) inability() string {
 	switch {
-	case !r.log.Sound() || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero() || r.now.Before(r.markRetry):
+	case r.journal.failure != nil || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero():
 		return refusesWrites
-	case r.log.Stalled() > followerStall && r.leading == nil, r.log.Stalled() > leaderStall:
+	case r.journal.stalled(r.now) > followerStall && r.leading == nil, r.journal.stalled(r.now) > leaderStall:
 		return "its disk is slow"
-	case r.now.Before(r.commits.unableUntil):
-		return "its entries have not reached the other replicas"
+	case r.now.Before(r.resignation.unableUntil):
+		return "its plans have not reached the other replicas"
 	case r.clockIsWrong():
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
@@ -63,10 +71,10 @@ func (r *Replica) inability() string {
 		return "its ssh-agent does not sign deterministically"
 	case r.keyFor(r.head.Roster).failure != nil || r.peeked != nil && r.keyFor(r.peeked).failure != nil:
 		return "its ssh-agent does not sign"
-	case !r.log.CaughtUp() || r.head.Number+cosign.Window < r.known || !r.remembers():
+	case r.standby.plan.Ballot.Generation == r.head.Roster.Generation && r.standby.plan.Sample != [16]byte{} && r.seals.Ready(r.head.Roster) && r.standby.plan.Sample != r.seals.Sample(r.head.Roster):
+		return "its ssh-agent signs otherwise than the leader's, so it could not read the orders back from the witnesses"
+	case r.head.Number+cosign.Window < r.known || !r.remembers():
 		return "it is catching up"
-	case r.blobs.nowhere:
-		return "no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it"
 	case r.blobs.lacking:
 		return "it is fetching a large change"
 	}
@@ -79,68 +87,81 @@ func (r *Replica) clockIsWrong() bool {
 	if r.poll.offset.Abs() <= clockTolerance {
 		return false
 	}
-	others := r.log.Neighbours()
-	return len(others) == 0 || slices.ContainsFunc(others, func(n consensus.Neighbour) bool {
+	others := r.inTouch()
+	return len(others) == 0 || slices.ContainsFunc(others, func(n peers.Neighbour) bool {
 		return n.Offset.Abs() > clockTolerance/2+n.Trip/2 && n.Offset < 0 == (r.poll.offset > 0)
 	})
 }
 
-// transferTimers is a leader's state for deciding to transfer its leadership.
-type transferTimers struct {
-	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
-	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
-	transferAt                                  time.Time // no other attempt before this
+// resignation is a replica's state for deciding to give up its lead, or its claim.
+type resignation struct {
+	resignTimers
+	unableUntil time.Time // it has resigned because its plans did not arrive
 }
 
-// considerTransfer passes the leadership to the best other replica that is able. It does so at
+type resignTimers struct {
+	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
+	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
+	uncopiedSince, lossySince                   time.Time // likewise
+}
+
+// considerResigning passes the lead to the best other replica that is able. It does so at
 // once if this one is unable or being removed. It does after 1.2 s in which only the other
 // reaches the witnesses, or after 3 s if liars who answer only that one could explain it. And it does if its own round trip to a majority is 1.5 times the
-// other's slowest of late and 150 ms more for 250 ms, or 40 ms more for 3 s. A link that only loses packets
-// is for the followers to judge: see consensus/lossy.go.
+// other's slowest of late and 150 ms more for 250 ms, or 40 ms more for 3 s. It does too if its links lose
+// far more than the other's, or let its beats through and not its plans.
 //
 // Relays and couriers can hide a cut from all that, but batches and orders need a threshold of direct answers.
 // So it also does if for 3 s only the other has the hellos of that many, or for 1 s only the other has room: see cramped.go.
-func (r *Replica) considerTransfer() {
-	able := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
-		return !n.Voter || !n.Able || !slices.Contains(r.replicas(), n.Peer)
-	})
-	g := r.leading
-	if len(able) == 0 {
-		g.transferTimers = transferTimers{}
+func (r *Replica) considerResigning() {
+	able := slices.DeleteFunc(r.inTouch(), func(n peers.Neighbour) bool { return !n.Able })
+	g := &r.resignation
+	if len(able) == 0 || r.leading == nil && (r.claim == nil || r.now.Sub(r.claim.Began) < pollEvery) {
+		g.resignTimers = resignTimers{}
 		return
 	}
 	enough := r.poll.enough
-	slices.SortStableFunc(able, func(a, b consensus.Neighbour) int {
+	slices.SortStableFunc(able, func(a, b peers.Neighbour) int {
 		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
 	})
 	best := able[0]
-	if slow := r.log.QuorumTrip() > best.Slowest*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
+	if slow := r.quorumTrip() > best.Slowest*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
 		g.slowSince = r.now
 	}
-	if far := r.log.QuorumTrip() > best.Slowest*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
+	if far := r.quorumTrip() > best.Slowest*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
 		g.farSince = r.now
 	}
 	// In an outage no replica does better, and a transfer would only make work.
 	own := r.poll.answers()
-	if deaf := r.stuck() && (r.now.Sub(g.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
+	if deaf := r.stuck() && (r.leading == nil || r.now.Sub(r.leading.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
 		g.deafSince = r.now
 	}
-	greeted := slices.IndexFunc(able, func(n consensus.Neighbour) bool { return n.Greeted })
+	greeted := slices.IndexFunc(able, func(n peers.Neighbour) bool { return n.Greeted })
 	if greeted < 0 || r.directory.Greeted() || g.ungreetedSince.IsZero() {
 		g.ungreetedSince = r.now
 	}
-	roomy := slices.IndexFunc(able, func(n consensus.Neighbour) bool { return !n.Cramped && r.couldKeepTheLead(n) })
+	roomy := slices.IndexFunc(able, func(n peers.Neighbour) bool { return !n.Cramped && r.couldKeepTheLead(n) })
 	if roomy < 0 || r.refusedWrite == nil || g.crampedSince.IsZero() {
 		g.crampedSince = r.now
 	}
 	if slices.Contains(r.replicas(), r.env.Self) || g.unlistedSince.IsZero() {
 		g.unlistedSince = r.now
 	}
-	reason, slow := r.inability(), false
+	if r.peers.Loss(r.others) < best.Loss+tooManyLost+tooManyLost*rank(best.Quorum > silenceFor) || g.lossySince.IsZero() {
+		g.lossySince = r.now
+	}
+	if l := r.leading; l == nil || l.term.Copied(l.serial-min(l.serial, 2)) && (l.term.Copied(l.serial) || r.now.Sub(l.planAt) < choresEvery) || r.lacksSet() || g.uncopiedSince.IsZero() {
+		g.uncopiedSince = r.now
+	}
+	reason := r.inability()
 	switch {
 	case reason != "":
-	case !slices.Contains(r.replicas(), r.env.Self) && (!r.confirming() || r.now.Sub(g.unlistedSince) > EscrowTimeout):
+	case !slices.Contains(r.replicas(), r.env.Self) && r.leading != nil && (r.leading.book.isSafe() && r.now.Sub(g.unlistedSince) > time.Second || r.now.Sub(g.unlistedSince) > EscrowTimeout):
 		reason = "it is being removed"
+	case r.now.Sub(g.uncopiedSince) > longestCopy+4*r.quorumTrip() && paxos.IsMost(len(able), len(r.replicas())):
+		reason, g.unableUntil = "its plans do not reach the other replicas", r.now.Add(standAsideFor)
+	case r.now.Sub(g.lossySince) > slowFor && r.couldKeepTheLead(best):
+		reason = "its links lose too many packets"
 	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
 		reason = "it cannot reach the witnesses"
 	case r.now.Sub(g.ungreetedSince) > 3*time.Second:
@@ -148,20 +169,29 @@ func (r *Replica) considerTransfer() {
 	case r.now.Sub(g.crampedSince) > crampedFor:
 		reason, best = refusesWrites, able[roomy]
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && r.couldKeepTheLead(best):
-		reason, slow = "its disk or its network is slow", true
-	case r.now.Sub(g.farSince) > 3*time.Second && r.matched == r.state.Last() && len(g.drafts) == 0 && r.couldKeepTheLead(best):
+		reason = "its disk or its network is slow"
+	case r.now.Sub(g.farSince) > 3*time.Second && len(r.pending) == 0 && r.couldKeepTheLead(best):
 		reason = "another replica is nearer to the rest"
 	}
-	if reason != "" && !r.now.Before(g.transferAt) {
-		g.transferAt = r.now.Add(transferEvery)
-		r.env.Log.Warn("this replica transfers its leadership, because "+reason, "to", best.Peer)
-		if r.log.Transfer(best.Peer); slow {
-			r.log.Resign() // over such a link the transfer may fail, and silence cannot
-		}
+	if reason != "" {
+		r.resign(reason, best.Peer)
 	}
 }
 
+// resign leaves the lead to heir. Over a bad link it may not hear of that, but it will notice the silence.
+func (r *Replica) resign(reason string, heir core.Peer) {
+	r.env.Log.Warn("this replica transfers its leadership, because "+reason, "to", heir)
+	if g := r.leading; g != nil {
+		r.sendPlan()
+		g.heir = heir
+		r.beat(true)
+	}
+	r.stepDown("it has resigned")
+	r.claim, r.candidacy.asideUntil, r.resignation.resignTimers = nil, r.now.Add(standAsideFor), resignTimers{}
+	r.peers.Hurry()
+}
+
 // couldKeepTheLead reports whether another replica would not have to pass the lead straight back.
-func (r *Replica) couldKeepTheLead(n consensus.Neighbour) bool {
+func (r *Replica) couldKeepTheLead(n peers.Neighbour) bool {
 	return (!n.Cramped || r.refusedWrite != nil) && (n.Greeted || !r.directory.Greeted())
 }

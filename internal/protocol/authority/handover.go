@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/consensus"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -43,8 +43,6 @@ type rosters struct {
 
 	heirsNeed uint64 // they are to fetch the log up to here: see keeper.go
 
-	proposedTo cosign.Hash // the roster in office at the last proposal or withdrawal that this replica has applied
-
 	retired   *cosign.Roster // the one before, while it may still connect
 	retiredAt time.Time      // when the handover was published
 }
@@ -72,7 +70,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
 		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold, Obstacles: r.obstacles(),
 	}
-	for _, a := range r.state.Approvals {
+	for _, a := range r.orders().Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
 	}
 	return h, r.next, nil
@@ -81,7 +79,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 // knowsProposal returns an error unless r.next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
-	if p := r.state.Proposed; !r.Serving() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+	if p := r.orders().Proposal; !r.Serving() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
 		return errCatchingUp
 	}
 	return nil
@@ -89,45 +87,38 @@ func (r *Replica) knowsProposal() error {
 
 // ProposeRoster puts next up for the operators' approval, in place of any other
 // proposal. It must come from [cosign.Roster.ParseSuccessor]. With nil, it only
-// withdraws the proposal. It is an [order].
+// withdraws the proposal. It is an order.
 func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 	present := r.head.Roster
-	e, o := fsm.Proposed{From: present.ID()}, order{cancels: next == nil}
 	switch {
 	case !r.Serving():
 		done(errCatchingUp)
-		return
 	case next == nil:
+		r.order(&orders.Withdraw{From: present.ID()}, nil, done)
 	case next.ID() == present.ID():
 		done(nil)
-		return
 	case next.Origin != present.Origin || next.Generation != present.Generation+1:
 		done(fmt.Errorf("%w: the next roster must be generation %d of %s", ErrInvalid, present.Generation+1, present.Origin))
-		return
 	case r.keyFor(next) == nil:
 		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
-		return
 	default:
-		o.file = next.Bytes()
-		e.Roster, e.File = next.ID(), cosign.DigestOf(o.file)
+		file := next.Bytes()
+		r.order(&orders.Propose{Proposal: orders.Proposal{From: present.ID(), Roster: next.ID(), File: cosign.DigestOf(file)}}, file, done)
 	}
-	o.entry = func(revision uint64) fsm.Entry {
-		e.Revision = revision
-		return &e
+}
+
+// admitsProposal returns why the leader cannot take the proposal of a roster, or with zero a withdrawal. from was in office when that was sent.
+// Its chain has either a handover, or orders that take its roster back, never both: whichever comes first keeps the other out.
+func (r *Replica) admitsProposal(from, next cosign.Hash) error {
+	present := r.head.Roster
+	switch {
+	case next == present.ID():
+	case from != present.ID() || r.handingOver():
+		return fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict)
+	case next == cosign.Hash{} && r.orders().Proposal == nil && r.justHandedOver():
+		return fmt.Errorf("%w: no roster is proposed: generation %d has just taken office, and that cannot be taken back", ErrConflict, present.Generation)
 	}
-	o.judge = func() error {
-		switch p := r.state.Proposed; {
-		case r.head.Roster.ID() != present.ID() || r.handoverIssued():
-			return fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict)
-		case r.head.Number < r.state.Released:
-			return errCatchingUp // one of those statements may be the handover
-		case next == nil && (p == nil || p.From != present.ID()) && r.justHandedOver():
-			return fmt.Errorf("%w: no roster is proposed: generation %d has just taken office, and that cannot be taken back", ErrConflict, present.Generation)
-		default:
-			return waitUntil(p == nil && next == nil || p != nil && p.Roster == e.Roster)
-		}
-	}
-	r.order(o, done)
+	return nil
 }
 
 // justHandedOver reports whether the roster took office within the last [keptStatements], and no other is known to have
@@ -135,35 +126,14 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 func (r *Replica) justHandedOver() bool {
 	present := r.head.Roster
 	number, err := r.ledger.Handover(present.Generation)
-	return err == nil && number+keptStatements > r.head.Number && r.proposedTo != present.ID()
+	return err == nil && number+keptStatements > r.head.Number && r.orders().ProposedTo != present.ID()
 }
 
-// handoverIssued reports whether a committed statement hands the log over from the roster in office.
-func (r *Replica) handoverIssued() bool {
-	return slices.ContainsFunc(r.state.Open, func(s *fsm.Statement) bool {
-		parsed, err := cosign.ParseStatement(s.Bytes)
-		return err == nil && parsed.Handover != nil && parsed.Roster == r.head.Roster.ID()
-	})
-}
-
-// A leader's log has either a handover or an entry that takes its roster back, never both:
-// whichever it proposes first keeps the other out.
-
-func (r *Replica) handingOver() bool {
-	return r.handoverIssued() || slices.ContainsFunc(r.leading.drafts, func(d draft) bool { return d.tip.Statement.Handover != nil })
-}
-
-func (r *Replica) withdrawing() bool {
-	for _, e := range r.leading.forwarded {
-		if _, ok := e.(*fsm.Proposed); ok {
-			return true
-		}
-	}
-	return false
-}
+// handingOver reports whether the chain hands the log over from the roster in office.
+func (r *Replica) handingOver() bool { return r.top().Roster.ID() != r.head.Roster.ID() }
 
 // Approve records an operator's signature of [cosign.ApprovalMessage] for the
-// proposed roster. It is an [order].
+// proposed roster. It is an order.
 func (r *Replica) Approve(witness string, signature cosign.Signature, done func(error)) {
 	present := r.head.Roster
 	i, listed := present.Index(witness)
@@ -178,30 +148,27 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		done(fmt.Errorf("%w: %q is not a witness of the present roster", ErrInvalid, witness))
 		return
 	}
-	e := &fsm.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
+	e := &orders.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
 	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: signature}
 	piece.Signers.Add(i)
-	// Only these very bytes have been checked. Any others may yet enter the log, if the proposal is made anew.
-	if !slices.Contains(r.state.Approvals, *e) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
+	// Only these very bytes have been checked. Any others may yet enter the orders, if the proposal is made anew.
+	if !slices.Contains(r.orders().Approvals, *e) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
-	r.order(order{approves: r.next, entry: func(uint64) fsm.Entry { return e }, judge: func() error {
-		switch p := r.state.Proposed; {
-		case r.head.Roster.ID() == e.Roster:
-			return nil
-		case p != nil && p.Roster == e.Roster:
-			return waitUntil(r.state.Approved(i))
-		case r.head.Number < r.state.Released:
-			return errCatchingUp // one of those statements may be the handover
-		}
-		return fmt.Errorf("%w: that roster is no longer proposed", ErrConflict)
-	}}, done)
+	r.order(e, nil, done)
 }
 
-// tendRosters follows the replicated state's proposal, so that new witnesses can connect and catch up.
+// tendProposal forgets a roster that is no longer proposed.
+func (r *Replica) tendProposal() {
+	if p := r.orders().Proposal; r.next != nil && (p == nil || p.Roster != r.next.ID()) {
+		r.tendRosters()
+	}
+}
+
+// tendRosters follows the proposal, so that new witnesses can connect and catch up.
 func (r *Replica) tendRosters() {
-	p, next := r.state.Proposed, r.next
+	p, next := r.orders().Proposal, r.next
 	if p == nil || p.From != r.head.Roster.ID() || next != nil && next.ID() != p.Roster {
 		next = nil
 	}
@@ -229,17 +196,15 @@ func (r *Replica) tendRosters() {
 		r.admit()
 	}
 	r.tendHeirsNeed()
-	if g := r.leading; g != nil && r.next != nil && g.proposal != r.next.ID() {
-		g.proposal, g.proposalBy = r.next.ID(), r.log.Applied()
-	} else if g != nil && r.next == nil {
-		g.proposal = cosign.Hash{}
+	if p != nil && r.led() && r.isLost(p.File, withheldAfter) {
+		r.complain("no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it")
 	}
 	if r.leading != nil && r.next != nil && r.approved() {
 		r.nextIsReady()
 	}
 }
 
-// seekLater asks a witness of the later roster for the log. After a rebuild, all
+// seekLater asks a witness of the later roster for the log. After a loss of disks, all
 // those that this replica's own roster lists may be gone.
 func (r *Replica) seekLater() {
 	if later := core.Awaited(r.config.Later, r.head.Roster); later != nil {
@@ -269,8 +234,8 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 }
 
 func (r *Replica) approved() bool {
-	p := r.state.Proposed
-	return p != nil && p.Roster == r.next.ID() && len(r.state.Approvals) >= r.head.Roster.Threshold
+	p := r.orders().Proposal
+	return p != nil && p.Roster == r.next.ID() && len(r.orders().Approvals) >= r.head.Roster.Threshold
 }
 
 // approvedNext returns the proposed roster if it has its approvals, or nil.
@@ -291,17 +256,17 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
-	if r.next == nil || !r.approved() || r.withdrawing() || !r.sender().Kept(r.state.Proposed.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+	if r.next == nil || !r.approved() || !r.sender().Kept(r.orders().Proposal.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
 	if !r.historyMayChangeHands() || !r.full.SafeWith(r.next) {
 		return nil, nil
 	}
-	if !r.ordersInherited() {
-		r.leading.orders.heldBack.begin(r.next)
+	if r.next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {
 		return nil, nil
 	}
-	if r.next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {
+	if !r.ordersInherited() {
+		r.holdOrdersBack()
 		return nil, nil
 	}
 	if h := r.approvals(); h != nil {
@@ -314,7 +279,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 func (r *Replica) approvals() *cosign.Handover {
 	h := &cosign.Handover{Roster: r.next.ID(), Approvals: cosign.Aggregate{Signers: cosign.NewSet(len(r.head.Roster.Witnesses))}}
 	var signatures []cosign.Signature
-	for _, a := range r.state.Approvals {
+	for _, a := range r.orders().Approvals {
 		h.Approvals.Signers.Add(a.Witness)
 		signatures = append(signatures, a.Signature)
 	}
@@ -329,15 +294,6 @@ func (r *Replica) approvals() *cosign.Handover {
 // allHaveNextKey reports whether every replica is in touch, and signs with the next roster's key. That one
 // is able says so only once it has read the proposal.
 func (r *Replica) allHaveNextKey() bool {
-	g := r.leading
-	have := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool {
-		return !n.Able || n.Lacking || n.Applied < g.proposalBy
-	})
-	return g.proposal == r.next.ID() && len(have) >= len(r.others) && r.keyFor(r.next).signs()
-}
-
-// hasUnreadProposal reports whether a roster is proposed, and this replica does not know yet which key it names.
-func (r *Replica) hasUnreadProposal() bool {
-	p := r.state.Proposed
-	return p != nil && p.From == r.head.Roster.ID() && p.Roster != r.rejected && (r.peeked == nil || r.peeked.ID() != p.Roster)
+	have := slices.DeleteFunc(r.inTouch(), func(n peers.Neighbour) bool { return !n.Able || n.Proposal != r.orders().Proposal.Nonce })
+	return len(have) >= len(r.others) && r.keyFor(r.next).signs()
 }

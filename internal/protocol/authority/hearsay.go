@@ -1,126 +1,118 @@
 package authority
 
 import (
-	"slices"
-	"time"
-
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/disk"
 )
 
 // A witness may be the only one that has the certificate which it shows. So on a witness's word no
 // replica serves one: like the leader's own, it must first be held (see holders.go).
 //
-//   - A replica that does not lead ignores it, and waits for the word of another replica.
-//   - A leader keeps it for its statement, and has it committed and held. If it lacks the statement, or
-//     is stuck below it, it has the certificate held, and then fetches what leads up to it.
-//   - A leader in doubt has to take the whole log from the witnesses. It marks its folder first, and shows
-//     what it has taken to no client and no replica until its head is held, even if it is deposed or restarted.
+//   - A replica serves nothing while its ledger goes beyond what it knows to be held. It knows that from holders, or from another replica.
+//   - A standby leaves such a certificate alone.
+//   - A leader keeps it for its statement. If that is stuck behind another, it has the certificate held, and then fetches what leads up to it.
+//   - A claimant takes the whole log from the witnesses, and has its head held before it leads. So does a replica that has yet to find a leader.
 
-// hearsayFile is empty. While it exists, the ledger may end in a certificate that no honest witness holds.
-const hearsayFile = "hearsay"
-
-// hearsay is the one certificate that a leader is having held apart from a pending statement.
+// hearsay is the one certificate that is being held apart from a pending statement.
 type hearsay struct {
 	cosign.Checkpoint        // zero if there is none
 	certificate       []byte // verified
 	holding
 }
 
-// wantsToCheck reports whether a certificate that a witness has shown is worth a pairing.
-func (r *Replica) wantsToCheck(c *cosign.Certificate) bool {
-	if c.Number <= r.known || r.leading == nil {
+// seeks reports whether the ledger takes certificates on a witness's word.
+func (r *Replica) seeks() bool {
+	return r.leading == nil && (r.claim != nil && !r.claim.IsHandDown() || !r.CaughtUp() && r.now.Sub(r.standby.ledUntil) > silenceFor)
+}
+
+// hearCertificate takes one that a witness has shown, and reports whether its number is known to be certified.
+func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
+	claim, err := cosign.PeekCheckpoint(data)
+	if err != nil {
 		return false
 	}
-	l := r.pendingFor(c.Checkpoint)
-	return r.log.Doubt() || l != nil && l.certificate == nil || r.bypassesLog(c.Checkpoint) && c.Number > r.leading.hearsay.Number
+	if claim.Number <= r.known {
+		r.catchup.Offer(claim.Number, from) // whoever showed a later one may give nothing
+		return true
+	}
+	l := r.pendingFor(claim)
+	if l != nil && l.certificate != nil && r.claim == nil || r.leading == nil && !r.seeks() && (r.led() || claim.Number <= r.poll.highest) {
+		return false
+	}
+	c, err := cosign.ParseCertificate(r.head.Roster, data)
+	if err != nil {
+		r.catchup.Hint(claim.Number, from) // it may be of a later roster
+		return false
+	}
+	if (l == nil || l.certificate == nil) && r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
+		r.budget.Fine(from, budget.Forgery)
+		return false
+	}
+	r.catchup.Offer(c.Number, from)
+	if r.poll.saw(r.now, c); l == nil {
+		r.stepDown("another leader has published")
+	}
+	switch r.keep(c); {
+	case r.leading != nil:
+		r.premature(c)
+		return true
+	case r.seeks():
+		if r.known, r.shown = c.Number, c; l == nil || l != r.pending[0] {
+			r.catchup.Reach(c.Number, from)
+		}
+		return true
+	}
+	return false
 }
 
 // premature reports whether a verified certificate from a peer must stay out of the ledger for now.
 func (r *Replica) premature(c *cosign.Certificate) bool {
-	inquiring := r.leading != nil && r.log.Doubt()
-	if inquiring && c.Number > max(r.vouched, r.head.Number) && !r.markHearsay() {
-		return true
-	}
-	if inquiring || c.Number <= r.known {
+	if c.Number <= r.vouched {
 		return false
 	}
-	if g := r.leading; g != nil && c.Roster().ID() == r.head.Roster.ID() {
-		if r.keep(c); r.bypassesLog(c.Checkpoint) && c.Number > g.hearsay.Number {
-			g.hearsay = hearsay{Checkpoint: c.Checkpoint, certificate: c.Bytes()}
-			r.again()
-		}
+	if c.Roster().ID() != r.head.Roster.ID() || r.pendingFor(c.Checkpoint) == nil {
+		r.stepDown("another leader has published")
 	}
-	return true
-}
-
-// bypassesLog reports whether a certificate cannot wait its turn in the replicated log: its statement is
-// not on the chain, or one before it is stuck. Witnesses that have seen it sign no earlier number.
-func (r *Replica) bypassesLog(c cosign.Checkpoint) bool {
-	l := r.pendingFor(c)
-	return l == nil || l != r.pending[0] && r.stalledFor() > restampEvery
-}
-
-// markHearsay must report success before the ledger takes a certificate on a witness's word.
-func (r *Replica) markHearsay() bool {
-	if r.stopServing(); r.marked || r.now.Before(r.markRetry) {
-		return r.marked
-	}
-	if err := disk.WriteFile(r.config.FS, hearsayFile, nil); err != nil {
-		r.env.Log.Error("cannot write the file "+hearsayFile+": free or repair this replica's disk", "error", err)
-		r.markRetry = r.now.Add(time.Second)
+	if r.seeks() || r.leading == nil && c.Number <= r.known {
+		r.stopServing()
 		return false
 	}
-	r.marked, r.vouched = true, max(r.vouched, r.head.Number)
-	return true
-}
-
-func (r *Replica) loadMark() error {
-	names, err := r.config.FS.List()
-	r.marked = slices.Contains(names, hearsayFile)
-	return err
-}
-
-func (r *Replica) tendMark() {
-	if r.marked && !r.headIsHearsay() && !r.log.Doubt() {
-		r.marked = false
-		_ = r.config.FS.Remove(hearsayFile) // if it stays, the next start only waits for another word
+	// Witnesses that have seen it sign no earlier number, so it cannot wait its turn behind one that is stuck.
+	if r.keep(c); r.leading != nil && r.pendingFor(c.Checkpoint) != r.pending[0] && r.stalledFor() > restampEvery && c.Number > r.hearsay.Number {
+		r.hearsay = hearsay{Checkpoint: c.Checkpoint, certificate: c.Bytes()}
+		r.again()
 	}
+	return true
 }
 
 // safeHead returns the last statement in the ledger that may be shown.
-func (c *chain) safeHead() uint64 {
-	if c.marked {
-		return min(c.head.Number, c.vouched)
-	}
-	return c.head.Number
-}
+func (c *chain) safeHead() uint64 { return min(c.head.Number, c.vouched) }
 
 func (c *chain) headIsHearsay() bool { return c.safeHead() < c.head.Number }
 
-// tendHearsay has the leader's hearsay held. That is its own head, if need be, once it has nearly caught up.
+// tendHearsay has the hearsay held. That is the head, if need be, once the replica has nearly caught up.
 func (r *Replica) tendHearsay() {
-	h := &r.leading.hearsay
+	h := &r.hearsay
+	if r.leading == nil && r.claim == nil {
+		*h = hearsay{}
+		return
+	}
 	if r.headIsHearsay() && h.Number != r.head.Number && r.head.Number+cosign.Window >= r.known {
 		*h = hearsay{Checkpoint: r.head.Checkpoint, certificate: r.ledger.Certificate()}
 	}
 	switch {
-	case h.Number <= max(r.vouched, r.safeHead()) || h.Number < r.head.Number:
+	case h.Number <= r.vouched || h.Number < r.head.Number:
 	case h.held():
 		r.reach(h.Number, "")
 		r.again()
 	default:
-		r.leading.given = max(r.leading.given, h.Number)
+		if g := r.leading; g != nil {
+			g.given = max(g.given, h.Number)
+		}
 		if ask := r.nextToAsk(&h.holding); len(ask) > 0 {
 			r.env.Net.Send(&wire.Published{Certificate: h.certificate, Hold: true}, ask...)
 		}
-	}
-}
-
-// dropHearsay takes back what a leader in doubt has heard to be published, and not fetched.
-func (r *Replica) dropHearsay() {
-	if r.shown.Number == r.known {
-		r.known, r.shown = r.head.Number, cosign.Checkpoint{}
 	}
 }

@@ -14,10 +14,13 @@ import (
 // soonFetched statements take about ten seconds to fetch. A client asks again for that long.
 const soonFetched = 64
 
+// recalled is the least that a replica fetches behind a jump: an hour at the usual interval.
+const recalled = 3600
+
 // recall returns how many statements a replica with limits fetches behind a jump. It wants those of an hour, which
-// a rebuild reads back and whose full certificates it serves, but takes none that are too old to keep: see [unstored].
+// it serves the full certificates of, but takes none that are too old to keep.
 func recall(interval time.Duration, limits ledger.Limits) uint64 {
-	statements := max(adoptDepth, uint64(full.Kept/interval))
+	statements := max(recalled, uint64(full.Kept/interval))
 	if limits.Age > 0 {
 		return min(statements, uint64(limits.Age/interval))
 	}
@@ -44,7 +47,7 @@ func (r *Replica) history() wire.History {
 // histories returns what this replica, and each that is in touch, lacks of the log. leaving is one that is to leave, or "".
 func (r *Replica) histories(leaving core.Peer) map[core.Peer]wire.History {
 	all := map[core.Peer]wire.History{r.env.Self: r.history()}
-	for _, n := range r.log.Neighbours() {
+	for _, n := range r.inTouch() {
 		// One that is far behind, or has lost its disk, will jump, and only then has holes to report.
 		if n.Peer != leaving && (n.Head+cosign.Window < r.head.Number || n.Head == 0) {
 			n.History.Missing, n.History.Extents = n.History.Missing+r.head.Number-n.Head, [2]wire.Extent{}

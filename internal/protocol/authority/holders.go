@@ -104,13 +104,13 @@ func (r *Replica) lacksHolders() bool {
 
 func (r *Replica) onHeld(from core.Peer, number uint64) {
 	i, listed := r.head.Roster.Index(string(from))
-	if r.leading == nil || !listed {
+	if !listed {
 		return
 	}
 	if l := r.pendingAt(number); l != nil {
 		l.hear(i)
 	}
-	if h := &r.leading.hearsay; h.Number == number {
+	if h := &r.hearsay; h.Number == number {
 		h.hear(i)
 	}
 }

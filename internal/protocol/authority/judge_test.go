@@ -9,7 +9,6 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 )
 
@@ -28,7 +28,7 @@ func (r *Replica) tendHeirsNeed() {
 
 func (r *Replica) historyMayChangeHands() bool {
 	have, needed := r.directory.Heirs(r.next, r.heirsNeed)
-	return r.state.HistoryAbandoned || r.someReplicaKeepsAll() && have >= needed
+	return r.orders().Proposal.Abandoned || r.someReplicaKeepsAll() && have >= needed
 }
 
 func (r *Replica) someReplicaKeepsAll() bool {
@@ -63,22 +63,7 @@ func (r *Replica) adviseOnHistory() string {
 }
 
 // AbandonHistory lets the proposed roster, which must have that id, take office though no replica has the
-// whole history. It deletes nothing, and lapses with the proposal. It is an [order].
+// whole history. It deletes nothing, and lapses with the proposal. It is an order.
 func (r *Replica) AbandonHistory(roster cosign.Hash, done func(error)) {
-	r.order(order{
-		entry: func(revision uint64) fsm.Entry { return &fsm.AbandonHistory{Revision: revision, Roster: roster} },
-		judge: func() error {
-			switch p := r.state.Proposed; {
-			case r.head.Roster.ID() == roster && (p == nil || p.From != roster):
-				return nil // a repeat, after the handover
-			case r.anyRunsVersion6():
-				return fmt.Errorf("%w: a replica of version 6 could not read that order: first upgrade every replica", ErrConflict)
-			case p != nil && p.Roster == roster:
-				return waitUntil(r.state.HistoryAbandoned)
-			case r.head.Number < r.state.Released:
-				return errCatchingUp // one of those statements may be the handover
-			}
-			return fmt.Errorf(`%w: no roster with that id is proposed: see "halden roster proposal"`, ErrConflict)
-		},
-	}, done)
+	r.order(&orders.AbandonHistory{Roster: roster}, nil, done)
 }

@@ -10,7 +10,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"

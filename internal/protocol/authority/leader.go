@@ -1,116 +1,204 @@
 package authority
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
-	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/stream"
+	"halden.example/halden/internal/protocol/wire"
 )
 
-// leaderState is what a leader knows beyond the replicated state. It ends with its term.
-type leaderState struct {
-	pace
-	term          uint64                    // in which it was elected
-	since         time.Time                 // when it began
-	inherited     uint64                    // the last statement that an earlier leader issued
-	given         uint64                    // see [Replica.given]
-	forwarded     map[cosign.Hash]fsm.Entry // entries that it has proposed for others, and not yet applied
-	proposed      []*fsm.Change             // the changes in its log that are not applied yet, in order
-	proposedBytes int                       // of the small ones among those, but for any that it inherited
-	gate          *gate.Gate                // judges changes before they are proposed
-	withheld      map[fsm.Attempt]bool      // what the gate would have refused in an outage: see [Replica.withhold]
-	dropping      map[uint64]bool           // the Seq of each change that it has proposed to abandon, until that is applied
-	issuer
-	lodger
-	sender     *stream.Sender // see [Replica.sender]
-	hearsay    hearsay        // see hearsay.go
-	inquiry    *inquiry       // nil unless its log is in doubt
-	adopting   uint64         // the last number that it has proposed to adopt, until that is applied
-	depth      depth          // how far back it can adopt
-	unstored   unstored       // what it has read back for that, and the ledger lacks
-	orders     escrowing      // see escrow.go
-	proposal   cosign.Hash    // the proposed roster that it has checked, or zero
-	proposalBy uint64         // an index by which the log had that
-	transferTimers
-	standstill    standstill // see [Replica.mayHaveRival]
-	putBackUntil  time.Time  // only a put-back is taken before this: see [gated.MayFollow]
-	minoritySince time.Time  // see [Replica.awaitsMajority]
-	complainAt    time.Time  // no problem is logged before this
+// A leader is what a replica knows while it leads. A renewal that finds nothing new replaces only its term.
+type leader struct {
+	term      *paxos.Term
+	refused   bool      // replicas have refused the term's ballot, and no leader has come of that
+	refusedAt time.Time // when one first did; or zero
+	strays    uint64    // no refusal or withdrawal is told before this statement is published
 
-	complaint      string    // what last stopped it
-	complaintUntil time.Time // that has passed, unless it is met again before this
+	inherited uint64 // the last statement that an earlier leader drafted
+	given     uint64 // the last of which a certificate may have left the authority
+
+	serial uint64 // of its last plan; it goes on rising across terms
+	dirty  bool   // the next plan is due
+
+	followers
+	issuer
+	pace
+	desk     desk
+	book     book
+	verdicts verdicts
+	sender   *stream.Sender // see [Replica.sender]
 }
 
-// noteRole starts or stops leading, as Raft has decided.
-func (r *Replica) noteRole() {
-	if r.leading != nil && (!r.log.Elected() || r.leading.term != r.log.Term()) {
-		r.env.Log.Info("this replica no longer leads")
-		r.leading = nil
-		r.dropHearsay()
-		r.directory.Lead(false)
-		r.root.Lead(false)
-		for _, l := range r.pending {
-			l.attempt = attempt{}
+// takeOver begins the term that a claim has won.
+func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
+	s, g := &r.standby, r.leading
+	goesOn := g != nil && f.OwnOrders && f.Newest.Plan.Rank == s.plan.Rank &&
+		slices.EqualFunc(f.Chain, r.pending, func(o *paxos.Report, l *pendingStatement) bool { return o.Tip == l.tip })
+	rebuilds := r.rebuilds()
+	if len(f.Orders.Replicas) == 0 || rebuilds {
+		f.Orders, f.Firm = f.Orders.Clone(), f.Firm || rebuilds
+		f.Orders.Replicas = r.config.Replicas
+	}
+	var lastTook time.Duration
+	if g != nil {
+		lastTook = g.term.Takes()
+	}
+	if !goesOn {
+		if r.stepDown("its claim has found another leader's work"); !slices.Contains(f.Orders.Replicas, r.env.Self) {
+			r.candidacy.unlisted = true
+			return
 		}
 	}
-	if r.leading != nil {
+	r.promise(s.Kept(c.Ballot))
+	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
+	if !goesOn {
+		g = r.beginLeading(term, f)
+	}
+	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil
+	if f.Straggled {
+		g.strays = term.Adopted + cosign.Window // those bury any stamp that lost disks and liars have hidden
+	}
+	r.openBook()
+	for _, standing := range f.Standings {
+		r.strike(standing.Struck)
+	}
+	for _, l := range r.pending {
+		if l.Number > term.Lodged {
+			r.lodge(l)
+		}
+	}
+	r.env.Log.Info("this replica leads", "ballot", term.Ballot, "published", r.head.Number, "pending", len(r.pending), "replicas", len(term.Set), "unheard", f.Unanswered)
+	g.dirty, g.beatAt, r.choresAt = true, time.Time{}, time.Time{}
+	r.peers.Hurry()
+	r.again()
+}
+
+// beginLeading takes the chain, the orders and the waiting changes from the findings.
+func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
+	var chain []*pendingStatement
+	for _, o := range f.Chain {
+		l := r.pendingAt(o.Tip.Number)
+		if l == nil || l.tip != o.Tip {
+			l = &pendingStatement{Planned: wire.Planned{Bytes: o.Bytes}, Number: o.Tip.Number, tip: o.Tip, since: r.now}
+		}
+		if o.Planned != nil {
+			l.Planned = *o.Planned
+		} else {
+			r.counters.Adopted++
+		}
+		l.Batch, l.Inline, l.attempt = nil, nil, attempt{certificate: l.certificate}
+		r.keepPayload(o.Statement.Changes, o.Tip.Changes)
+		chain = append(chain, l)
+	}
+	if r.pending = chain; r.shown != nil {
+		r.keep(r.shown)
+	}
+	g := &leader{term: term, inherited: term.Adopted, given: term.Adopted}
+	g.tick, g.leaving = r.lastTick(f), map[core.Peer]time.Time{}
+	g.book = book{current: f.Orders, version: 1, urgent: 1, edition: f.Edition}
+	r.leading, r.standby.coming, r.standby.leader = g, nil, ""
+	g.book.planned = r.fileOrders()
+	r.openDesk(f)
+	r.noteOrders()
+	r.directory.Lead(true)
+	r.root.Lead(true)
+	r.counters.TermsLed++
+	return g
+}
+
+// lastTick returns that of the last statement. If no plan has it, the tick that is due is served anew, which costs one statement more at most.
+func (r *Replica) lastTick(f *paxos.Findings) int64 {
+	if plan := &f.Newest.Plan; plan.Top() == r.top().Number {
+		return plan.Tick
+	}
+	return 0
+}
+
+// stepDown ends the lead, if the replica has it. Safety never needs that.
+func (r *Replica) stepDown(because string) {
+	if r.leading == nil {
 		return
 	}
-	if changes, ready := r.inheritance(); ready {
-		r.env.Log.Info("this replica leads", "term", r.log.Term())
-		r.leading = &leaderState{term: r.log.Term(), since: r.now, inherited: r.state.Last(), given: r.state.Last(), proposed: changes, forwarded: map[cosign.Hash]fsm.Entry{}}
-		r.leading.withheld, r.leading.dropping = map[fsm.Attempt]bool{}, map[uint64]bool{}
-		r.leading.gate = gate.New(r.env, r.config.FS, gated{r}, r.config.Policy)
-		r.directory.Lead(true)
-		r.root.Lead(true)
-		r.counters.TermsLed++
+	r.env.Log.Info("this replica no longer leads, because " + because)
+	if r.claim != nil && !r.claim.Renews.IsOld() {
+		r.claim = nil // witnesses have left out the drafts of the ballot that it renews
 	}
+	r.leading, r.standby.leader, r.standby.beat, r.standby.ledUntil = nil, "", wire.Beat{}, r.now
+	r.directory.Lead(false)
+	r.root.Lead(false)
+	for _, l := range r.pending {
+		l.attempt = attempt{}
+	}
+	r.matchChain()
+	r.noteOrders()
+	r.peers.Hurry()
 }
 
-// inheritance reports whether this replica has been elected and can begin. It need
-// not wait a round trip for the last leader's entries to be committed, if it can
-// tell what they will come to. It returns the changes among them.
-func (r *Replica) inheritance() (changes []*fsm.Change, ready bool) {
-	if !r.log.Elected() || !r.log.Leading() && !r.log.CaughtUp() {
-		return nil, false
-	}
-	for _, data := range r.log.Inherited() {
-		entry, _ := fsm.Decode(data)
-		switch e := entry.(type) {
-		case *fsm.Change:
-			changes = append(changes, e)
-		case *fsm.Certify:
-		default:
-			return nil, false
-		}
-	}
-	return changes, true
-}
-
-// propose offers an entry to the replicated log, and reports whether it was taken.
-func (r *Replica) propose(e fsm.Entry) bool {
-	taken := r.log.Propose(fsm.Encode(e), true)
-	if taken {
+// lead is a leader's part of a step.
+func (r *Replica) lead() {
+	g := r.leading
+	r.tendDesk()
+	r.tendBook()
+	r.keepTime()
+	r.tendFollowers()
+	r.due(g.term.Tend(r.replicas(), func(message []byte) []byte { return r.sign(g.term.Roster, message) }, r.noteLodged))
+	r.collect()
+	r.tendVerdicts()
+	r.sender().Waiting(r.waitingSince())
+	if r.due(r.sender().Wake()); g.dirty && !r.headIsHearsay() {
 		r.again()
 	}
-	return taken
 }
 
-// complaintLasts spans several inquiries, since some problems are met only at the end of each.
+// lodge has the witnesses keep l, once most of the set have the next plan.
+func (r *Replica) lodge(l *pendingStatement) {
+	g := r.leading
+	g.dirty = true
+	g.term.Lodge(wire.Draft{Statement: l.Bytes, Parts: l.Parts, Changes: riders(l.changes(), l.Parts)}, l.Number, g.serial+1)
+}
+
+// noteLodged tells the standbys, so that a successor need not lodge the statement again.
+func (r *Replica) noteLodged(number uint64, took time.Duration) {
+	if l := r.pendingAt(number); l != nil {
+		l.lodgingTook = took
+	}
+	r.leading.dirty = r.leading.dirty || len(r.others) > 0
+}
+
+// rollCall is [tree.Root.RollCall]. No round runs while a draft waits for its keepers, so only that shows who is there.
+func (r *Replica) rollCall(witness int) (called, answered bool) {
+	if r.leading == nil || r.leading.term.Roster != r.head.Roster {
+		return false, false
+	}
+	return r.leading.term.RollCall(witness)
+}
+
+// checked returns a time before which no later leader had begun.
+func (r *Replica) checked() time.Time { return r.leading.term.Checked(r.replicas()) }
+
+// complaintLasts spans several looks, since some problems are met only now and then.
 const complaintLasts = 3 * time.Second
 
-// complain reports what stops a leader: in the log, and as its problem for as long as it is repeated.
+type complaints struct {
+	problem string    // what last stopped the replica
+	until   time.Time // that has passed, unless it is met again before this
+	logAt   time.Time // no problem is logged before this
+}
+
+// complain reports what stops a replica: in the log, and as its problem for as long as it is repeated.
 func (r *Replica) complain(problem string, args ...any) {
-	r.leading.complaint, r.leading.complaintUntil = problem, r.now.Add(complaintLasts)
+	r.complaints.problem, r.complaints.until = problem, r.now.Add(complaintLasts)
 	r.logProblem(problem, args...)
 }
 
 // logProblem logs at most every 30 s.
 func (r *Replica) logProblem(problem string, args ...any) {
-	if !r.now.Before(r.leading.complainAt) {
-		r.leading.complainAt = r.now.Add(30 * time.Second)
+	if !r.now.Before(r.complaints.logAt) {
+		r.complaints.logAt = r.now.Add(30 * time.Second)
 		r.env.Log.Error(problem, args...)
 	}
 }

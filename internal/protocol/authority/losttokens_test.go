@@ -3,8 +3,6 @@ package authority_test
 import (
 	"testing"
 	"time"
-
-	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 func TestBugATokenOutlastsTheDisksOfAllTheReplicas(t *testing.T) {

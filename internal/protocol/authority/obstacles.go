@@ -11,26 +11,26 @@ type Obstacles struct {
 }
 
 func (r *Replica) obstacles() (o Obstacles) {
-	present, next := r.head.Roster, r.next
-	if next == nil {
+	if r.next == nil {
 		return o
 	}
+	present, next, abandoned := r.head.Roster, r.next, r.orders().Proposal.Abandoned
 	waitsIf := func(waits bool, format string, args ...any) {
 		if waits {
 			o.WaitsFor = append(o.WaitsFor, fmt.Sprintf(format, args...))
 		}
 	}
-	if !r.state.HistoryAbandoned && !r.someReplicaKeepsAll() {
+	if !abandoned && !r.someReplicaKeepsAll() {
 		o.Advice = r.adviseOnHistory()
 	}
 	ready := r.directory.Ready(next)
-	waitsIf(!r.approved(), "approvals: it has %d of %d", len(r.state.Approvals), present.Threshold)
+	waitsIf(!r.approved(), "approvals: it has %d of %d", len(r.orders().Approvals), present.Threshold)
 	waitsIf(ready < next.Threshold, "the next roster's witnesses to run and catch up: %d of %d have", ready, next.Threshold)
 	waitsIf(o.Advice != "", "a replica that keeps the log's whole history")
 	have, needed := r.directory.Heirs(next, r.heirsNeed)
-	waitsIf(!r.state.HistoryAbandoned && have < needed, `the next roster's witnesses to fetch the log's history (%d of %d have), or for "halden roster abandon-history"`, have, needed)
+	waitsIf(!abandoned && have < needed, `the next roster's witnesses to fetch the log's history (%d of %d have), or for "halden roster abandon-history"`, have, needed)
 	if r.leading != nil && r.approved() {
-		waitsIf(!r.sender().Kept(r.state.Proposed.File), "the witnesses in office to fetch the next roster, and check its keys")
+		waitsIf(!r.sender().Kept(r.orders().Proposal.File), "the witnesses in office to fetch the next roster, and check its keys")
 		waitsIf(!r.full.SafeWith(next), "the next roster to store the last hour's full certificates: allow four minutes")
 		waitsIf(len(o.WaitsFor) == 0 && !r.ordersInherited(), "the next roster to store the operators' orders")
 		waitsIf(next.Authority != present.Authority && (r.keyFor(next) == nil || !r.allHaveNextKey()), "every replica to be in touch, and to sign with authority.key.next")

@@ -1,132 +1,154 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/consensus"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// An order is an operator's request about tokens, replicas or the roster. It is judged only by a state
-// that is newer than the order itself, and succeeds only when that state would outlast the replicas' disks:
-// one replica more than a majority has it, and the witnesses do (escrow.go).
+// An order is an operator's request about tokens, replicas, the serial or the roster. Any replica takes it to the leader.
+// It succeeds only once a threshold of witnesses keep it, so that it outlasts every replica's disk.
 
 // EscrowTimeout is how long an order waits if only the witnesses lack it. On the worst paths that count, they take up to 8.5 s.
 const EscrowTimeout = 10 * time.Second
 
 var (
-	// ErrNotSafe means that an order is in effect, but that too few replicas or witnesses have it: an old disk could
+	// ErrNotSafe means that most replicas have an order, but too few witnesses: lost disks could
 	// still undo it. It is an [ErrUnavailable], and the order is worth repeating once they are back.
-	ErrNotSafe = fmt.Errorf("%w: the order is in effect, but not yet safe, for too few replicas or witnesses have it, and an old disk could undo it", ErrUnavailable)
+	ErrNotSafe = fmt.Errorf("%w: the order is in effect, but not yet safe, for too few witnesses have it, and an old disk could undo it", ErrUnavailable)
 
 	errOvertaken = fmt.Errorf("%w: another request came between", ErrUnavailable)
 )
 
-type order struct {
-	// judge looks in the replicated state. It returns nil if that is as ordered, errWaiting
-	// if the entry would make it so, and otherwise why the order is refused.
-	judge func() error
-	entry func(revision uint64) fsm.Entry
-	file  []byte // stored before the entry is proposed; or nil
-
-	approves *cosign.Roster // if it is an approval, which takes effect whatever other orders come between
-	// cancels has the entry made even if there is nothing to take back. That keeps out
-	// an earlier order which is still on its way.
-	cancels bool
-	asksAll bool // it is judged by what the other replicas say, which must not be from a process that has ended
-	alone   bool // there is no second disk to wait for
-}
-
-// CatchUp calls done without an error once this replica has applied every entry that
-// was committed before the call. Only then may it say that something does not exist.
-func (r *Replica) CatchUp(done func(error)) { r.catchUp(false, done) }
-
-// With everyone, it also waits until each replica that is in touch has spoken since the call.
-func (r *Replica) catchUp(everyone bool, done func(error)) {
-	if !r.Serving() {
-		done(errCatchingUp)
-		return
-	}
-	q := &request{entry: fsm.Encode(fsm.Barrier(r.env.Rand.Uint64(), r.env.Rand.Uint64()))}
-	q.done = append(q.done, func(err error) {
-		r.noteTokens()
-		done(err)
-	})
-	asked := r.env.Clock.Now()
-	q.outcome = func() error {
-		if everyone && slices.ContainsFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.AsOf.Before(asked) }) {
-			r.tendAt = core.Earliest(r.tendAt, r.now.Add(choresEvery))
-			return errWaiting
-		}
-		return waitUntil(q.applied)
-	}
-	r.request(q)
-}
+// CatchUp calls done without an error once this replica knows all that any had confirmed
+// before the call. Only then may it say that something does not exist.
+func (r *Replica) CatchUp(done func(error)) { r.order(nil, nil, done) }
 
 // AdmitsOrder returns an error if another order may have taken effect since one was sent, so long
 // ago. That one may be a late copy, and would undo the other.
 func (r *Replica) AdmitsOrder(age time.Duration) error {
-	r.now = r.env.Clock.Now()
-	if r.horizon(); r.now.Add(-age).Before(r.memory.revisedAt) {
+	if b := r.bearers.Load(); !r.standby.followed || r.env.Clock.Now().Add(-age).Before(b.since) {
 		return errOvertaken
 	}
 	return nil
 }
 
-// order calls done exactly once, now or within a few seconds.
-func (r *Replica) order(o order, done func(error)) {
-	revision := r.state.Revision
-	r.catchUp(o.asksAll, func(err error) {
-		if err == nil && o.cancels && r.state.Revision != revision {
-			err = errOvertaken
-		}
-		if err != nil {
-			done(err)
-			return
-		}
-		var inEffect wire.AskSafe // the log had the order by this index, in this term
-		q := &request{entry: fsm.Encode(o.entry(revision)), done: []func(error){done}}
-		q.outcome = func() error {
-			switch err, revised := o.judge(), r.state.Revision != revision; {
-			case err != nil && inEffect.Index > 0, err == errWaiting && revised && o.approves == nil:
-				return errOvertaken
-			case err != nil:
-				return err
-			case o.cancels && !revised:
-				return errWaiting
-			case o.approves != nil && o.approves.ID() == r.head.Roster.ID():
-				return nil // the witnesses have signed the handover
-			case o.approves != nil && r.outdated(inEffect):
-				inEffect = r.approvedAt()
-			case r.outdated(inEffect):
-				inEffect = r.applied()
-			}
-			switch escrowed := r.escrowed(inEffect, q.digest); {
-			case r.log.Secured() < inEffect.Index && !o.alone:
-				return ErrNotSafe
-			case !escrowed:
-				if later := q.sent.Add(EscrowTimeout); later.After(q.deadline) {
-					q.deadline = later
-				}
-				return ErrNotSafe
-			}
-			return nil
-		}
-		if o.file != nil {
-			q.digest, q.data = cosign.DigestOf(o.file), o.file
-		}
-		r.request(q)
-	})
+// order calls done exactly once, now or within a few seconds. The leader gets file first, unless that is nil.
+func (r *Replica) order(o orders.Order, file []byte, done func(error)) {
+	if r.now = r.env.Clock.Now(); !r.Serving() || len(r.inbox.orders) >= maxRequests {
+		done(errCatchingUp)
+		return
+	}
+	q := &request{order: &wire.Order{Revision: r.orders().Revision}, data: file, done: done}
+	if o != nil {
+		q.order.Body = orders.Encode(o)
+	}
+	r.enter(q)
+	q.order.Request, r.inbox.orders = q.number, append(r.inbox.orders, q)
 }
 
-func waitUntil(done bool) error {
-	if done {
-		return nil
+// tendOrders sends each to the leader until that has answered, and then waits until this replica is as far.
+func (r *Replica) tendOrders() {
+	b := &r.inbox
+	b.orders = slices.DeleteFunc(b.orders, func(q *request) bool { return q.done == nil })
+	for _, q := range slices.Clone(b.orders) {
+		m, deadline := q.verdict, q.deadline
+		if m != nil && m.Outcome == wire.InEffect || m == nil && len(q.order.Body) > 0 && r.Current() {
+			deadline = deadline.Add(EscrowTimeout - requestTimeout)
+		}
+		switch late := !r.now.Before(deadline); {
+		case m != nil && m.Outcome != wire.InEffect && (m.Outcome != wire.Done || r.isAsFar(m) || late && len(q.order.Body) > 0), m != nil && m.Outcome == wire.InEffect && late:
+			r.end(q, errorOf(m))
+		case late:
+			r.end(q, errWaiting)
+		case (m == nil || m.Outcome == wire.InEffect) && r.isDue(q):
+			copied := *q.order
+			copied.Sent = r.peers.Stamp()
+			r.sendToLeader(&copied)
+			r.again()
+		case q.sendAt.After(r.now):
+			r.due(q.sendAt)
+		}
 	}
-	return errWaiting
+}
+
+func (r *Replica) isAsFar(m *wire.Verdict) bool {
+	return !m.Plan.Above(r.standby.plan.Rank) && !m.Feed.Above(r.backlog.Position()) && min(r.safeHead(), r.receipts.To) >= m.Head
+}
+
+// onOrder judges an order once, and owes the verdict to every copy.
+func (r *Replica) onOrder(from core.Peer, m *wire.Order) {
+	if r.leading == nil {
+		return
+	}
+	d := r.owe(asker{from, m.Request}, m.Sent, debt{unjudged: len(m.Body) > 0})
+	r.leading.verdicts.settleAt = time.Time{}
+	if !d.unjudged {
+		return
+	}
+	order, err := orders.Decode(m.Body)
+	if err == nil {
+		err = r.carryOut(order, m.Revision, d)
+	}
+	switch {
+	case err == errWaiting:
+	case errors.Is(err, ErrUnavailable):
+		r.tell(d.asker, m.Sent, err)
+	default:
+		d.outcome, d.unjudged = err, false
+	}
+}
+
+// carryOut applies an order that was sent at a revision, and says in d what its success waits for. With errWaiting it must be asked again.
+func (r *Replica) carryOut(order orders.Order, revision uint64, d *debt) error {
+	g := r.leading
+	if done, err := r.admitsOrder(order, d); done || err != nil {
+		return err
+	}
+	next := g.book.current.Clone()
+	changed, err := order.Apply(next, r.env.Rand.Uint64())
+	_, approves := order.(*orders.Approve)
+	switch {
+	case err != nil:
+		return err
+	case approves && changed:
+		r.revise(next, false)
+	case changed && revision != next.Revision:
+		return errOvertaken
+	case changed || orders.Cancels(order):
+		next.Revision = r.env.Rand.Uint64()
+		r.revise(next, true)
+	}
+	d.version = g.book.version
+	return nil
+}
+
+// admitsOrder returns why the log or the replicas forbid an order, or reports that events have carried it out.
+func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error) {
+	present := r.head.Roster.ID()
+	switch e := order.(type) {
+	case *orders.Propose:
+		if d.file = e.Roster != present; r.blobs.get(e.File) == nil && d.file {
+			return false, errWaiting
+		}
+		return e.Roster == present, r.admitsProposal(e.From, e.Roster)
+	case *orders.Withdraw:
+		d.after = r.leading.strays
+		return false, r.admitsProposal(e.From, cosign.Hash{})
+	case *orders.Approve:
+		return e.Roster == present || r.handingOver() && e.Roster == r.top().Roster.ID(), nil
+	case *orders.AbandonHistory:
+		return e.Roster == present, nil
+	case *orders.AddReplica:
+		return false, r.admitsChangeOfList(!slices.Contains(r.replicas(), e.Peer))
+	case *orders.RemoveReplica:
+		return false, r.admitsRemoval(e, d.since)
+	}
+	return false, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 // An operator's order may fail. One that is confirmed must have been carried out, and must stay so.

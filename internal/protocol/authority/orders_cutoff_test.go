@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 // "halden roster withdraw" reaches a replica that has been cut off since before the proposal.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 // checkRepeatedOrder asks a follower for what has been undone at the leader: once while it is in touch, which is the

@@ -5,20 +5,25 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/consensus"
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
 )
 
 const (
 	pollSize  = 21
 	pollEvery = time.Second
+	// watchEvery is the pace while the replica waits to see whether the log moves without it.
+	watchEvery = 300 * time.Millisecond
 )
 
 // A poll asks a sample of witnesses for the time, while there is reason to wonder
 // whether this replica is the trouble. Two replicas whose clocks disagree cannot
 // tell which is wrong, but the witnesses' opinion is the one that counts. And how
-// many answer shows whether another replica reaches more of them.
+// many answer shows whether another replica reaches more of them. Their certificates
+// and promises show whether the log goes on under a leader that this replica cannot reach.
 type poll struct {
 	nonce   uint64          // an answer counts only if it repeats this
 	sentAt  time.Time       // zero while there is no reason to ask
@@ -27,46 +32,107 @@ type poll struct {
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
 
-	offset time.Duration // the verdict: how far this clock is ahead
+	findings
+}
+
+// findings outlast a poll.
+type findings struct {
+	offset time.Duration // how far this clock is ahead
+
+	highest    uint64    // the newest number that is known to have a certificate
+	certified  int64     // the time of that, in Unix milliseconds
+	movedAt    time.Time // when the replica last learned of a new certificate, or of another's claim
+	answeredAt time.Time // when the last poll was sent that most have answered
+}
+
+func (p *findings) moved(now time.Time) {
+	if now.After(p.movedAt) {
+		p.movedAt = now
+	}
+}
+
+// saw takes a valid certificate.
+func (p *findings) saw(now time.Time, c *cosign.Certificate) {
+	if c.Number > p.highest {
+		p.highest, p.certified = c.Number, c.Time
+		p.moved(now)
+	}
+}
+
+// published takes the ledger's new head.
+func (p *findings) published(now time.Time, head *ledger.Tip, wall time.Time) {
+	if head.Number > p.highest {
+		p.highest, p.certified = head.Number, wall.UnixMilli()
+		p.moved(now)
+	}
+}
+
+// stillFor returns for how long the witnesses have shown nothing new.
+func (p *findings) stillFor(now time.Time) time.Duration {
+	if now.Sub(p.answeredAt) > 2*pollEvery {
+		return 0
+	}
+	return p.answeredAt.Sub(p.movedAt)
 }
 
 func (p *poll) answers() int { return max(len(p.offsets), p.earlier) }
 
 // stuck reports whether the leader, whoever it is, is kept waiting by the witnesses.
 func (r *Replica) stuck() bool {
-	return r.stalledFor() > 500*time.Millisecond || r.log.Doubt() && r.log.Leader() != ""
+	return r.stalledFor() > 500*time.Millisecond || r.claim != nil && !r.claim.IsHandDown() && r.now.Sub(r.claim.Began) > overdueAfter ||
+		slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Claims && !n.Led })
 }
 
 func (r *Replica) pollWitnesses() {
 	p := &r.poll
-	if r.now.Sub(p.sentAt) < pollEvery {
+	watches := r.claim == nil && (!r.led() || r.leading != nil && r.lacksSet())
+	if age := r.now.Sub(p.sentAt); age < pollEvery && (!watches || age < watchEvery || len(p.offsets) < p.enough/2) {
 		return
 	}
 	wrong := p.offset.Abs() > clockTolerance
-	disputed := slices.ContainsFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.Offset.Abs() > clockTolerance+n.Trip/2 })
-	if !wrong && !disputed && !r.stuck() {
-		*p = poll{offset: p.offset}
+	disputed := slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Offset.Abs() > clockTolerance+n.Trip/2 })
+	if !wrong && !disputed && !r.stuck() && !watches {
+		*p = poll{findings: p.findings}
 		return
 	}
 	if wrong && r.leading != nil {
 		// Liars can bring this about, so only [Replica.clockIsWrong] makes it the replica's problem.
 		r.logProblem("this replica's clock disagrees with the witnesses': set it", "ahead_by", p.offset)
 	}
+	if !p.sentAt.IsZero() && p.answeredAt != p.sentAt {
+		p.moved(r.now.Add(pollEvery)) // after an outage, a leader gets the time to make a stamp
+	}
 	roster := r.head.Roster
 	size := min(pollSize, len(roster.Witnesses))
-	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), enough: size * roster.Threshold / len(roster.Witnesses), offset: p.offset}
+	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
 	// Every replica draws the same sample, so that luck has no part in comparing them.
 	draw := rand.New(rand.NewPCG(r.head.Number, uint64(r.env.Clock.Wall().Unix()/16)))
+	if watches && len(r.inTouch()) == 0 {
+		draw = r.env.Rand
+	}
 	for _, i := range draw.Perm(len(roster.Witnesses))[:size] {
 		p.silent = append(p.silent, core.Witness(roster, i))
 	}
-	r.env.Net.Send(&wire.AskPending{Nonce: p.nonce}, slices.Clone(p.silent)...)
+	r.env.Net.Send(&wire.AskPending{Nonce: p.nonce, Published: max(r.head.Number, p.highest*uint64(rank(!r.seeks())))}, slices.Clone(p.silent)...)
 }
 
-func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) {
+func (r *Replica) onPolled(from core.Peer, m *wire.Pending) {
+	if !r.poll.hear(from, m, r.env.Clock) {
+		return
+	}
+	if w := m.Promised; w.Ballot.Above(r.candidacy.highest) && w.SignedBy(r.head.Roster) {
+		r.sawBallot(w.Ballot)
+	}
+	if len(m.Certificate) > 0 {
+		r.hearCertificate(from, m.Certificate)
+	}
+}
+
+// hear reports whether the answer was awaited.
+func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	i := slices.Index(p.silent, from)
 	if m.Nonce != p.nonce || i < 0 {
-		return
+		return false
 	}
 	p.silent = slices.Delete(p.silent, i, i+1)
 	// The witness read its clock at some time since the question. Only what that
@@ -80,5 +146,8 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) {
 	p.offsets = append(p.offsets, offset)
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
 	slices.Sort(all)
-	p.offset = all[len(all)/2]
+	if p.offset = all[len(all)/2]; 3*len(p.offsets) >= 2*p.enough {
+		p.answeredAt = p.sentAt
+	}
+	return true
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -28,27 +27,26 @@ const mostCaution = 3
 type attempt struct {
 	committed, signed time.Time // by the wall clock, for the operator
 
-	safe        bool          // it is lodged: see lodge.go
-	lodgingTook time.Duration // from the first ask until then
+	lodgingTook time.Duration // from the first ask until it was lodged
 	dealt       bool          // see [Replica.dealAgain]
 
 	restampAt   time.Time           // when it gets a new stamp; zero before the first
 	stamping    time.Time           // by the wall clock, the time of the stamp that is being signed; or zero
 	result      *tree.Result        // the aggregate, until the checkpoint has been signed too
 	certificate *cosign.Certificate // nil until it has reached the threshold
-	logged      bool                // the certificate has been proposed to the replicas
+	plannedIn   uint64              // the serial of the leader's first plan with the certificate, or 0
 
 	holding
 }
 
-// collect has the witnesses sign every committed statement that needs it.
+// collect has the witnesses sign every statement that is lodged, and needs it.
 func (r *Replica) collect() {
 	key := r.keyFor(r.head.Roster)
 	if key == nil {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
-	g, inFlight, safe := r.leading, 0, true
+	g, inFlight := r.leading, 0
 	for _, l := range r.pending {
 		if l.result != nil || l.certificate != nil || l.Certificate != nil {
 			continue
@@ -60,10 +58,10 @@ func (r *Replica) collect() {
 			l.dealt = true
 			r.dealAgain(l)
 		}
-		if safe = r.mayStamp(l, safe) && safe; !safe {
+		if !g.term.MayStamp(l.Number) {
 			continue
 		}
-		if left := r.untilTick(l.Statement); left > 0 && l.restampAt.IsZero() {
+		if left := r.untilTick(l.Tick); left > 0 && l.restampAt.IsZero() {
 			r.due(r.now.Add(left))
 			continue
 		}
@@ -140,7 +138,7 @@ func (r *Replica) publish() {
 			}
 		}
 		if l.certificate == nil && l.Certificate != nil {
-			// The last leader committed it, and may or may not have had it held.
+			// The last leader made it, and may or may not have had it held.
 			l.certificate, _ = cosign.ParseCertificate(r.head.Roster, l.Certificate)
 		}
 		if l.certificate == nil {
@@ -151,10 +149,15 @@ func (r *Replica) publish() {
 			r.askToHold(l, unsafe)
 			unsafe = append(unsafe, l)
 		}
-		if !l.logged && l.Certificate == nil {
-			l.logged = r.propose(&fsm.Certify{Number: l.Number, Certificate: l.certificate.Bytes()})
+		if g := r.leading; l.plannedIn == 0 {
+			l.Certificate, l.plannedIn, g.dirty = l.certificate.Bytes(), g.serial+1, true
 		}
 	}
-	for len(r.pending) > 0 && r.pending[0].held() && r.pending[0].Certificate != nil && r.serve(r.pending[0].certificate) {
+	for r.leading != nil && len(r.pending) > 0 && r.mayServe(r.pending[0]) && r.serve(r.pending[0].certificate) {
 	}
+}
+
+// mayServe reports whether l's certificate would outlast the authority, and most of the set have it.
+func (r *Replica) mayServe(l *pendingStatement) bool {
+	return l.held() && l.plannedIn != 0 && r.leading.term.Copied(l.plannedIn)
 }

@@ -4,154 +4,151 @@ import (
 	"fmt"
 	"time"
 
-	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A client that is told of a refusal may have other copies of its request on the way, to any replica.
-// None of them may pass, so:
+// A client that is told of a refusal may have other copies of its request on the way, to any replica. None of them may pass, so:
 //
-//   - A refusal is told only once a later statement is published. A log that loses it then lacks that
-//     statement too, and to adopt one drops the backlog and ends every older request: see adopt.go.
-//     After an inquiry it waits for a whole window: see [contest].
-//   - It is told for a shorter time than it binds. Replicas forget at different moments, and one
-//     must not tell it while another lets a copy through.
-//   - It is told only by a state that is newer than the request. A replica can serve and yet lag
-//     behind the log, and its old state has refusals that the others have let go.
-//   - A request that does not say when it was sent may be ten minutes old. So for that a refusal
-//     binds for [fsm.RefusalLife], and a replica that has lost one of those does not act on it.
-//   - That holds even if the replicas lose their disks. So it is told only once the witnesses hold it in
-//     escrow, and a leader in doubt gets it back from there: see [fsm.State.ListLost].
+//   - A refusal binds every copy that was sent up to a minute after it, however late that comes. One
+//     that does not say when it was sent may be ten minutes old.
+//   - It is told for a shorter time than that. Afterwards the gate may refuse a bound copy anew, but not take it.
+//   - It is told only once a later statement is published, and a threshold of witnesses keep it among the orders.
+//   - The orders cannot list every one. They say until when the others bind, and a leader that
+//     finds that judges no copy which was sent before its own first statement.
 //
-// So a refusal is of no use while nothing is published. None is made in an outage, and one that an
-// outage or a flood of others has overtaken is made again when its sender asks.
-
+// All those times are counted in statements.
 const (
 	toldFor  = 40 * time.Second
-	bindsFor = time.Minute // a copy that was sent by then, however late it comes
+	bindsFor = time.Minute
+	// lateBy allows for an answer that is on its way.
+	lateBy = 6 * time.Second
 
-	maxWithheld = 3 * maxRequests // what three replicas can have waiting
+	// A leader remembers keptRefusals, and the orders list listedRefusals. Every witness fetches each that they list, and
+	// orders wait behind that. So one write adds only so many that listedCopies go out: 65 for 2,000 witnesses.
+	keptRefusals, listedRefusals, listedCopies = 1 << 16, 4096, 128 << 10
 )
 
-var (
-	errRefusing = fmt.Errorf("%w: the gate has refused the change, which is not final before the next statement", ErrUnavailable)
-	errUndated  = fmt.Errorf("%w: this replica has not kept every refusal of the last ten minutes: say with Halden-Sent when the change was sent, or wait", ErrUnavailable)
-	errLost     = fmt.Errorf("%w: the change may have been refused before the replicas lost their disks: say with Halden-Sent when it was sent, or wait for eleven minutes", ErrUnavailable)
-)
+// refusals is a leader's memory of them.
+type refusals struct {
+	byAttempt map[wire.Attempt]*refusal // the newest of each
+	all       []*refusal                // oldest first
+	unwritten []*refusal                // those that the orders do not cover yet, likewise
+	horizon   uint64                    // a copy that was sent before this statement may be bound by one that is forgotten
+}
 
 type refusal struct {
-	*fsm.Refuse
-	after uint64 // the last statement when it was applied here
-	first uint64 // the same, of the refusal that it renews, or else its own
-	count int    // how many the replica had seen before it
-	final uint64 // it is not told before this one is published
-
-	by       wire.AskSafe // an index by which the log had it; zero until a sender waits for it
-	escrowed bool         // the witnesses hold it
+	orders.Refusal
+	reason    error     // nil if an earlier leader made it
+	toldUntil uint64    // it is told until this statement is published
+	toldAt    uint64    // the head when it last was, or 0
+	final     uint64    // and not before this one is
+	version   uint64    // of the first orders that cover it, or 0
+	passedAt  time.Time // when the gate last found nothing wrong with a copy
 }
 
-// binds reports whether e holds for a request that was sent when that statement was the last released.
-func (r *Replica) binds(e *refusal, asOf uint64) bool {
-	return e != nil && asOf <= e.after+uint64(max(bindsFor/r.config.Interval, 6))
-}
+// isFresh reports whether e may be told, or soon will.
+func (e *refusal) isFresh(head uint64) bool { return e.reason != nil && head < e.toldUntil }
 
-// remembered reports whether e holds for a request that does not say when it was sent.
-func (r *Replica) remembered(e *fsm.Refuse) bool {
-	return e != nil && r.state.Age(e) <= fsm.RefusalLife
-}
-
-// lapsed reports whether e may no longer be told: a replica that starts from the replicated state may not know it.
-// That state lets refusals go by age and by count, and one that has replaced it may never have had e.
-func (r *Replica) lapsed(e *refusal) bool {
-	return r.state.Age(e.Refuse) > r.tellsFor() || r.memory.seen()-e.count > fsm.MaxRefusals || e.count < r.memory.restored
-}
-
-func (r *Replica) tellsFor() time.Duration { return max(toldFor, 4*r.config.Interval) }
-
-// ageByClock returns what the age of e will be with the next statement. By the statements alone it stands still in an outage.
-func (r *Replica) ageByClock(e *refusal) time.Duration {
-	return r.state.Age(e.Refuse) + time.Duration(max(0, r.env.Clock.Wall().UnixNano()-r.state.Tick))
-}
-
-// overtaken reports whether e has lapsed before half of its statements were made. Those are
-// counted from the gate's verdict, so that no run of outages renews it for ever.
-func (r *Replica) overtaken(e *refusal) bool {
-	return r.lapsed(e) && r.state.Last() <= e.first+uint64(max(toldFor/r.config.Interval, 4))/2
-}
-
-// orRefusal returns what to forward for a change: its entry or, if one binds it, the refusal,
-// to be renewed. The leader may not know of that refusal, and would take the change.
-func (r *Replica) orRefusal(c *fsm.Change, entry []byte) []byte {
-	if e := r.memory.refused[c.Attempt()]; r.binds(e, c.AsOf) {
-		return fsm.Encode(e.Refuse)
+// inherit takes the refusals of earlier leaders, who told none after the last statement that they drafted.
+func (m *refusals) inherit(o *orders.Orders, drafted uint64) {
+	m.byAttempt, m.horizon = map[wire.Attempt]*refusal{}, min(o.Unlisted, drafted+1)
+	for _, listed := range o.Refusals {
+		m.add(&refusal{Refusal: listed, toldAt: drafted})
 	}
-	return entry
 }
 
-// inOutage reports whether a statement has outlasted its first stamp.
-func (r *Replica) inOutage() bool { return r.stalledFor() > restampEvery }
+func (m *refusals) add(e *refusal) {
+	if old := m.byAttempt[e.Attempt]; old != nil {
+		e.Until, e.toldAt = max(e.Until, old.Until), max(e.toldAt, old.toldAt)
+	}
+	m.byAttempt[e.Attempt], m.all = e, append(m.all, e)
+}
 
-// withhold reports whether a refusal must stay out of the log. The gate is then spared
-// that change until the outage is over, however often it is offered.
-func (r *Replica) withhold(e *fsm.Refuse) bool {
+// binding returns the refusal that binds c, or nil.
+func (m *refusals) binding(c *intake.Change) *refusal {
+	if e := m.byAttempt[c.Attempt]; e != nil && c.AsOf < e.Until {
+		return e
+	}
+	return nil
+}
+
+func (r gated) Refuse(c *intake.Change, reason error) {
+	g, head := r.leading, r.head.Number
+	m := &g.desk.refusals
+	if reason == gate.ErrStaleBase {
+		reason = ErrStaleBase
+	} else {
+		reason = fmt.Errorf("%w: %s", ErrInvalid, reason)
+	}
+	r.forgetRefusals()
+	e := &refusal{Refusal: orders.Refusal{Attempt: c.Attempt, Until: head + r.statementsIn(bindsFor)}, reason: reason, final: max(r.top().Number+1, g.strays)}
+	e.toldUntil = head + max(uint64(toldFor/r.config.Interval), 4)
+	if late := e.final - min(e.final, head+2); late > 0 {
+		e.toldUntil, e.Until = e.toldUntil+late, e.Until+late
+	}
+	m.add(e)
+	m.unwritten = append(m.unwritten, e)
+	r.noteChange() // it has cost the gate as much as one that was taken
+}
+
+// expired returns the statement before which no copy that can still come was sent.
+func (r *Replica) expired() uint64 {
+	return r.head.Number - min(r.head.Number, r.statementsIn(keptFor)+r.statementsIn(bindsFor))
+}
+
+// forgetRefusals lets go of those that are too old or too many. One that is forgotten is no longer told.
+func (r *Replica) forgetRefusals() {
+	m := &r.leading.desk.refusals
+	for ; len(m.all) > 0 && (len(m.all) >= keptRefusals || m.all[0].Until < r.expired()); m.all = m.all[1:] {
+		e := m.all[0]
+		if e.toldUntil = 0; m.byAttempt[e.Attempt] != e {
+			continue
+		}
+		if delete(m.byAttempt, e.Attempt); e.toldAt != 0 {
+			m.horizon = max(m.horizon, min(e.Until, e.toldAt+r.statementsIn(lateBy)))
+		}
+	}
+	m.unwritten = m.unwritten[max(0, len(m.unwritten)-keptRefusals):]
+}
+
+// judgesAnew reports whether c should go to the gate. Otherwise its sender is told of the refusal that binds it, now or later.
+func (r *Replica) judgesAnew(c *intake.Change, by asker, echo time.Duration) bool {
+	switch e := r.leading.desk.binding(c); {
+	case e == nil:
+	case e.isFresh(r.head.Number):
+		r.owe(by, echo, debt{outcome: e.reason, refusal: e})
+		return false
+	case r.now.Sub(e.passedAt) < time.Second:
+		r.tell(by, echo, fmt.Errorf("%w: the change was refused a moment ago, and is judged anew a minute after that, or at once under a new key; without Halden-Sent it takes eleven minutes", ErrUnavailable))
+		return false
+	}
+	return true
+}
+
+// listRefusals adds to the orders the refusals that are final, and drops old ones.
+func (r *Replica) listRefusals() {
 	g := r.leading
-	if !r.inOutage() || len(g.withheld) >= maxWithheld {
-		clear(g.withheld)
+	m, ripe := &g.desk.refusals, 0
+	for ripe < len(m.unwritten) && m.unwritten[ripe].final <= r.safeHead() {
+		ripe++
 	}
-	if r.inOutage() {
-		g.withheld[e.Attempt] = true
+	if ripe == 0 {
+		return
 	}
-	return r.inOutage()
-}
-
-// hasAllBefore reports whether the replica has applied every entry that was committed before t.
-// If it cannot tell, it begins to find out. All requests that wait share one [Replica.CatchUp].
-func (r *Replica) hasAllBefore(t time.Time) bool {
-	m := &r.memory
-	if began := r.now; m.freshAt.Before(t) && !m.refreshing {
-		m.refreshing = true
-		r.CatchUp(func(err error) {
-			if m.refreshing = false; err == nil {
-				m.freshAt, r.tendAt = began, r.now
-			}
-		})
+	o := g.book.current.Clone()
+	for i, e := range m.unwritten[:ripe] {
+		if e.version = g.book.version + 1; i*len(r.head.Roster.Witnesses) < listedCopies {
+			o.Refusals = append(o.Refusals, e.Refusal)
+		} else {
+			o.Unlisted = max(o.Unlisted, e.Until)
+		}
 	}
-	return !m.freshAt.Before(t)
-}
-
-// isEscrowed reports whether the witnesses hold e, and otherwise asks for that.
-func (r *Replica) isEscrowed(e *refusal) bool {
-	if !e.escrowed && r.outdated(e.by) {
-		e.by = r.applied()
+	for ; len(o.Refusals) > 0 && (len(o.Refusals) > listedRefusals || o.Refusals[0].Until < r.expired()); o.Refusals = o.Refusals[1:] {
+		o.Unlisted = max(o.Unlisted, o.Refusals[0].Until)
 	}
-	e.escrowed = e.escrowed || r.escrowed(e.by, cosign.Digest{})
-	return e.escrowed
-}
-
-// refusalOf returns what to say of a change that has not been taken.
-func (r *Replica) refusalOf(c *fsm.Change, q *request) error {
-	e, dated := r.memory.refused[c.Attempt()], q.age > 0
-	switch bound := r.binds(e, c.AsOf) || !dated && e != nil && r.remembered(e.Refuse); {
-	case !bound && !dated && r.remembered(r.memory.lost):
-		return errUndated
-	case !bound && !dated && r.state.MayHaveRefused(c.Attempt()):
-		return errLost
-	case bound && q.refused && r.overtaken(e) && r.binds(e, c.AsOf):
-		return errRefusing // among over [fsm.MaxRefusals] that wait, each renewal would call for the next
-	case !bound || r.overtaken(e) && r.binds(e, c.AsOf):
-		return errWaiting
-	case r.lapsed(e) && dated:
-		return fmt.Errorf("%w: the change was refused a moment ago, and is judged anew in under a minute: %s", ErrUnavailable, e.Reason)
-	case !dated && (r.lapsed(e) || r.ageByClock(e) > r.tellsFor()):
-		return fmt.Errorf("%w: the change was refused, and is judged anew eleven minutes after that, or at once under a new key: %s", ErrUnavailable, e.Reason)
-	case !r.isEscrowed(e) || !r.hasAllBefore(q.came) || min(r.matched, r.head.Number) < e.final || !r.Serving():
-		q.refused = true
-		return errRefusing
-	}
-	if r.counters.Refused++; e.Reason == gate.ErrStaleBase.Error() {
-		return ErrStaleBase
-	}
-	return fmt.Errorf("%w: %s", ErrInvalid, e.Reason)
+	m.unwritten = m.unwritten[ripe:]
+	r.revise(o, false)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"halden.example/halden/internal/protocol/authority/fsm"
 )
 
 // A submitter whose answer was lost sends its change again, with the same key. Meanwhile

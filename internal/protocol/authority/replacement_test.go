@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )

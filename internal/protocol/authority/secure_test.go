@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"

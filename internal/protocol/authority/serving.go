@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/consensus"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
-// lease is how long a replica counts as current on the word of a majority. It spans eight
+// lease is how long a replica counts as current on a leader's word. It spans eight
 // keepalives, so that neither a lossy path nor a fail-over ends it.
 const lease = 2 * time.Second
 
@@ -19,15 +19,14 @@ const lease = 2 * time.Second
 // have heard nothing for long. It is safe for concurrent use.
 func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 
-// Serving reports whether the replica has caught up with what a majority had within the
+// Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
 // last [lease]. It is safe for concurrent use.
 func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
 
 // Current reports whether the replica may give its head as the newest, and deny what lies past it: it is
 // serving, and a [lease] ago no later certificate had left the authority. It is safe for concurrent use.
 //
-// Witnesses serve a certificate as soon as they are given it, which is before it is committed, and whether
-// or not their answers arrive. Only a leader can tell that none has been given out: see [Replica.given].
+// Witnesses serve a certificate as soon as they are given it, whether or not their answers arrive. Only a leader can tell that none has been given out.
 func (r *Replica) Current() bool { return r.Serving() && r.current.holds(r.env.Clock) }
 
 // Untold returns the age of the word on which the replica is [Replica.Current]. It is safe for concurrent use.
@@ -90,15 +89,15 @@ func (r *Replica) judgeServing() {
 		r.stopServing()
 		return
 	}
-	if !r.CaughtUp() && (!r.log.CaughtUp() || r.log.Doubt()) {
-		return
-	}
-	served := max(r.head.Number, r.known)
-	if r.serving.renew(word{r.now, r.leaseEnd(r.log.Neighbours()), served}, r.head.Number) {
+	m, asOf := r.leadersWord()
+	served := max(r.head.Number, r.vouched, m.Head)
+	if r.serving.renew(word{r.now, asOf.Add(lease - m.Backed), served}, r.head.Number) {
 		r.caughtUp.Store(true)
 	}
-	given, until := r.leadersWord()
-	r.current.renew(word{r.now, until, max(served, given)}, r.head.Number)
+	r.current.renew(word{r.now, asOf.Add(lease - m.Checked), max(served, m.Given)}, r.head.Number)
+	if m.Backed < lease && asOf.After(r.access.listedAt) {
+		r.access.listedAt = asOf
+	}
 }
 
 func (r *Replica) stopServing() {
@@ -107,57 +106,28 @@ func (r *Replica) stopServing() {
 	r.current.end()
 }
 
-// given returns the last statement of which a certificate may have left the authority. It is sure of that if
-// it leads, and does not doubt its log. Any statement that it did not issue itself counts: another leader
-// may have given out its certificate, and died before that was committed.
-func (r *Replica) given() (number uint64, sure bool) {
-	if r.leading == nil || r.log.Doubt() {
-		return 0, false
+// leadersWord returns what the leader has last said, and a time since which it has said that. Both are zero if there is none.
+func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
+	if g := r.leading; g != nil {
+		m := r.ownWord()
+		if m.Checked > recheckAfter {
+			g.term.Check(r.now.Add(-recheckAfter / 4))
+		}
+		if m.Checked < lease && !r.Current() {
+			r.peers.Hurry()
+		}
+		return m, r.now
 	}
-	return r.leading.given, true
+	s := &r.standby
+	if n, _ := r.peers.Last(s.leader); s.followed && !n.Leads.IsOld() && s.Admits(n.Leads) && !s.plan.Ballot.Above(n.Leads) {
+		return n.Keepalive, n.AsOf
+	}
+	return wire.Keepalive{}, time.Time{}
 }
 
-// leadersWord returns what the leader has last said of [Replica.given], and until when that counts. It
-// is the word of the only leader as long as a majority have seen no later term.
-func (r *Replica) leadersWord() (given uint64, until time.Time) {
-	inTerm := slices.DeleteFunc(r.log.Neighbours(), func(n consensus.Neighbour) bool { return n.Term > r.log.Term() })
-	given, sure := r.given()
-	asOf := r.now
-	for _, n := range inTerm {
-		if n.Peer == r.log.Leader() && n.Term == r.log.Term() {
-			given, sure, asOf = n.Given, !n.Unsure, n.AsOf
-		}
-	}
-	if !sure {
-		return 0, time.Time{}
-	}
-	return given, slices.MinFunc([]time.Time{asOf.Add(lease), r.leaseEnd(inTerm)}, time.Time.Compare)
-}
-
-// leaseEnd returns a [lease] after the last moment of which a majority of the voters have told.
-func (r *Replica) leaseEnd(neighbours []consensus.Neighbour) time.Time {
-	var ends []time.Time
-	voters := r.voters()
-	if slices.Contains(voters, r.env.Self) {
-		ends = append(ends, core.Never)
-	}
-	for _, n := range neighbours {
-		if slices.Contains(voters, n.Peer) {
-			ends = append(ends, n.AsOf.Add(lease))
-		}
-	}
-	if len(ends) <= len(voters)/2 {
-		return time.Time{}
-	}
-	slices.SortFunc(ends, func(a, b time.Time) int { return b.Compare(a) })
-	return ends[len(voters)/2]
-}
-
-func (r *Replica) voters() (peers []core.Peer) {
-	for _, m := range r.log.Members() {
-		if m.Voter && !slices.Contains(peers, m.Peer) {
-			peers = append(peers, m.Peer)
-		}
-	}
-	return peers
+// ownWord returns a leader's part of a keepalive.
+func (r *Replica) ownWord() wire.Keepalive {
+	g := r.leading
+	age := func(t time.Time) time.Duration { return min(max(r.now.Sub(t), 0), time.Hour) }
+	return wire.Keepalive{Leads: g.term.Ballot, Given: g.given, Backed: age(g.term.Backed()), Checked: age(r.checked())}
 }

@@ -15,18 +15,18 @@ import (
 type Status struct {
 	Leading bool      `json:"leading"`
 	Leader  core.Peer `json:"leader"` // empty if none is known
-	Term    uint64    `json:"term"`
+	Term    uint64    `json:"term"`   // the count of the ballot that it has promised
 	Serving bool      `json:"serving"`
 	// Problem says why this replica should not lead, or what stops it as the leader, if there is a reason.
 	Problem string `json:"problem,omitempty"`
-	// Inquiring says that the leader waits to hear from a threshold of witnesses.
+	// Inquiring says that it claims the lead, and waits to hear from a threshold of witnesses.
 	Inquiring bool `json:"inquiring"`
 
 	Head         uint64         `json:"head"`
 	Generation   uint64         `json:"generation"`
 	Threshold    int            `json:"threshold"`
 	Reachable    int            `json:"reachable"` // witnesses
-	Pending      int            `json:"pending"`   // statements committed and not yet published
+	Pending      int            `json:"pending"`   // statements drafted and not yet published
 	StalledMS    int64          `json:"stalled_ms"`
 	Backlog      int            `json:"backlog"` // changes taken and in no statement yet
 	BacklogBytes int            `json:"backlog_bytes"`
@@ -107,7 +107,7 @@ func (w *Waits) add(ms float64) {
 type Publication struct {
 	Number uint64  `json:"number"`
 	WaitMS float64 `json:"wait_ms"` // from its tick until this replica served it; 0 if unknown
-	// On the leader, how much of that wait had passed when it was committed, and when signed.
+	// On the leader, how much of that wait had passed when it was stamped, and when signed.
 	CommittedMS float64 `json:"committed_ms,omitempty"`
 	SignedMS    float64 `json:"signed_ms,omitempty"`
 	Signers     int     `json:"signers"`
@@ -117,7 +117,7 @@ type Publication struct {
 const recentPublications = 64
 
 func (c *Counters) note(l *pendingStatement, certificate *cosign.Certificate, wall time.Time) {
-	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.Batch) + len(l.Inline)}
+	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.prints)}
 	if l.Tick != 0 {
 		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000 }
 		if p.WaitMS = sinceTick(wall); !l.committed.IsZero() && !l.signed.IsZero() {
@@ -131,22 +131,18 @@ func (c *Counters) note(l *pendingStatement, certificate *cosign.Certificate, wa
 }
 
 func (r *Replica) orderOverdue() bool {
-	if r.leading == nil {
-		return false
-	}
-	o := &r.leading.orders
-	return o.wanted > o.safe.Index && !o.wantedAt.IsZero() && r.now.Sub(o.wantedAt) > EscrowTimeout
+	return r.leading != nil && r.leading.book.waited(r.now) > EscrowTimeout
 }
 
 // Status returns the replica's state.
 func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
 	return Status{
-		Leading: r.leading != nil, Leader: r.log.Leader(), Term: r.log.Term(), Serving: r.Serving(),
-		Problem: r.problem(), Inquiring: r.leading != nil && r.log.Doubt(),
+		Leading: r.leading != nil, Leader: r.leader(), Term: r.standby.Promised.Count, Serving: r.Serving(),
+		Problem: r.problem(), Inquiring: r.leading == nil && r.claim != nil && !r.claim.IsHandDown(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
-		Backlog: len(r.state.Backlog), BacklogBytes: r.state.InlineBytes + r.state.StoredBytes, Batch: r.batchProgress(),
+		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(),
 		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(), Handover: r.obstacles(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
 )
 
 var (
-	// ErrPending means that a change is in the replicated log, and in no published statement yet.
+	// ErrPending means that a change has passed the gate, and is in no published statement yet.
 	// That promises nothing, since disks can be lost. It is an [ErrUnavailable].
 	ErrPending = fmt.Errorf("%w: the change is waiting, and it is not known yet whether it will be published", ErrUnavailable)
 	// ErrStaleBase means that the zone is no longer the one from which a difference was made. It is an [ErrInvalid].
@@ -28,8 +30,8 @@ type Submission struct {
 	// Early asks for [ErrPending] as soon as that is so, in place of the wait for a statement.
 	Early bool
 
-	entry fsm.Change // what is proposed to the replicated log
-	data  []byte     // if the entry names it by digest
+	entry wire.Change // what goes to the leader
+	data  []byte      // if the entry names it by digest
 }
 
 // NewSubmission encodes and hashes a change, on any goroutine. force exempts it from the
@@ -42,12 +44,12 @@ func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, 
 	if _, err := snapshot.ChangeIDs(data); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return newSubmission(work, data, len(data) > fsm.Large, force), nil
+	return newSubmission(work, data, len(data) > intake.Large, force), nil
 }
 
 // SentWith notes the token that the change came with. The gate does not take the change if
 // that has been revoked by then, or no longer allows it.
-func (s *Submission) SentWith(t *fsm.Token) { s.entry.Token = t.ID() }
+func (s *Submission) SentWith(t *orders.Token) { s.entry.Token = t.ID() }
 
 // MadeFrom notes that the change is a difference from one zone. The gate refuses it with
 // [ErrStaleBase] unless the changes before it leave exactly that zone.
@@ -57,7 +59,8 @@ func (s *Submission) MadeFrom(base snapshot.Hash) { s.entry.Base = base }
 func (s *Submission) Sum() [16]byte { return s.entry.Sum }
 
 func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
-	s := &Submission{entry: fsm.Change{Fingerprint: fsm.FingerprintOf(data), Force: force}}
+	prints := intake.FingerprintOf(data)
+	s := &Submission{entry: wire.Change{Fingerprint: prints, Attempt: intake.AttemptOf(prints, force), Force: force}}
 	if large {
 		s.data = work.Share(data)
 		s.entry.Stored = work.Digest(s.data)
@@ -83,74 +86,49 @@ func (r *Replica) Submit(c snapshot.Change, done func(error)) {
 //
 // With no error the change has been published, and so is on the disk of every honest signer.
 // With [ErrInvalid] or [ErrConflict] it never will be. With [ErrUnavailable] that is not
-// known, and it is safe to submit it again: see memory.go for how long.
+// known, and it is safe to submit it again: see keys.go for how long.
 func (r *Replica) Take(s *Submission, done func(error)) {
-	if !r.log.CaughtUp() || r.head.Number == 0 || r.state.Last() == 0 {
+	r.now = r.env.Clock.Now()
+	if !r.Serving() || r.head.Number == 0 {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
 		return
 	}
 	_, _, known := r.receipt(s.entry.ID)
-	if !known && s.FirstAge > 0 && !r.remembersKeys(s.FirstAge) {
+	switch {
+	case !known && s.FirstAge > 0 && !r.remembersKeys(s.FirstAge):
 		done(ErrKeyTooOld)
-		return
-	}
-	if !known && r.busy(len(s.entry.Data)+len(s.data)) {
+	case !known && r.busy(&s.entry):
 		r.counters.Deferred++
 		done(ErrBusy)
+	default:
+		r.submit(s, done)
+	}
+}
+
+// remembersKeys reports whether the authority would recognise a change that was published up to so long ago.
+func (r *Replica) remembersKeys(age time.Duration) bool {
+	surely := r.keptStatements() * 5 / 6 // the rest allow for clocks, and for the time until the change is judged
+	if r.head.Number <= surely || age < time.Duration(surely)*r.config.Interval {
+		return true
+	}
+	// The log may have stood still meanwhile.
+	oldest, known := r.ageOf(r.head.Number - surely)
+	return known && oldest > age
+}
+
+// submit dates a change by the statements, and has the inbox take it to the leader.
+func (r *Replica) submit(s *Submission, done func(error)) {
+	q := &request{change: s.entry, data: s.data, early: s.Early, done: done}
+	head, dated := r.inbox.headAt(r.now.Add(-s.Age))
+	if s.Age > 0 && !dated {
+		done(errTooOld)
 		return
 	}
-	r.submit(s, done)
-}
-
-func (r *Replica) submit(s *Submission, done func(error)) {
-	r.now = r.env.Clock.Now()
-	e, sent := s.entry, r.now.Add(-s.Age)
-	e.AsOf = r.releasedBefore(func(m mark) bool { return m.at.After(sent) })
-	q := &request{entry: fsm.Encode(&e), base: e.Base, digest: e.Stored, data: s.data, age: s.Age, early: s.Early, done: []func(error){done}}
-	q.outcome = func() error { return r.outcomeOf(&e, q) }
-	q.instead = func(entry []byte) []byte { return r.orRefusal(&e, entry) }
-	r.request(q)
-}
-
-func (r *Replica) outcomeOf(c *fsm.Change, q *request) error {
-	sum, _, known := r.receipt(c.ID)
-	if !known && c.Token != "" && !r.state.HasToken(c.Token) {
-		return fmt.Errorf("%w: the token %s has been revoked: ask the authority for another", ErrUnavailable, c.Token)
-	} else if !known {
-		return r.refusalOf(c, q)
+	if q.change.AsOf, q.change.First = head, r.safeHead(); s.Age == 0 { // it may have been on its way for ten minutes
+		q.change.AsOf = r.safeHead() - min(r.safeHead(), r.statementsIn(keptFor))
 	}
-	switch published, _ := r.Receipt(c.ID); {
-	case published == 0 && sum == c.Sum:
-		return ErrPending
-	case published == 0:
-		return errWaiting // the other may yet be lost, and this one be taken in its place
-	case sum != c.Sum:
-		return fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
+	if s.FirstAge > 0 {
+		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)
 	}
-	return nil
-}
-
-// Receipt reports whether a majority have taken a change, and in which statement it
-// was published, or 0 if it has not been yet. A replica that is behind knows less.
-func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
-	_, number, known = r.receipt(id)
-	if number > min(r.matched, r.head.Number) {
-		number = 0
-	}
-	return number, known
-}
-
-// Supplanted reports whether the ID is that of a change with another sum. The change that
-// was waiting under it may have been dropped, and another been taken in its place.
-func (r *Replica) Supplanted(id, sum [16]byte) bool {
-	holder, _, known := r.receipt(id)
-	return known && holder != sum
-}
-
-// Lacks is for after [Replica.CatchUp]. It returns nil if no recent change has that ID.
-func (r *Replica) Lacks(id [16]byte) error {
-	if _, _, known := r.receipt(id); known || !r.remembers() || r.log.Doubt() || r.head.Number > r.state.Last() {
-		return errCatchingUp
-	}
-	return nil
+	r.addChange(q)
 }

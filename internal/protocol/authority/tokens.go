@@ -2,33 +2,43 @@ package authority
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
+	"time"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
-// bearers is the replicated state's tokens, for other threads. It never changes.
+// bearers is the tokens, for other threads. It never changes.
 type bearers struct {
-	byHash   map[[sha256.Size]byte]*fsm.Token // by the hash of the secret
-	revision uint64                           // of the replicated state
+	byHash   map[[sha256.Size]byte]*orders.Token // by the hash of the secret
+	revision uint64                              // of the orders
+	since    time.Time                           // when the replica first saw that, or began to follow a leader
+	followed bool                                // it had
 }
 
-// noteTokens brings the bearers up to date.
-func (r *Replica) noteTokens() {
-	if old := r.bearers.Load(); old != nil && old.revision == r.state.Revision {
+// noteOrders is called whenever the orders may have changed.
+func (r *Replica) noteOrders() {
+	o := r.orders()
+	r.tendProposal()
+	if others := r.otherReplicas(); !slices.Equal(others, r.others) {
+		r.others = others
+		r.directory.SetReplicas(others)
+		r.pacer.SetReplicas(others)
+	}
+	if old := r.bearers.Load(); old != nil && old.revision == o.Revision && old.followed == r.standby.followed {
 		return
 	}
-	next := bearers{map[[sha256.Size]byte]*fsm.Token{}, r.state.Revision}
-	for _, t := range r.state.Named() {
+	next := bearers{map[[sha256.Size]byte]*orders.Token{}, o.Revision, r.now, r.standby.followed}
+	for _, t := range o.Tokens {
 		next.byHash[t.Hash] = t
 	}
 	r.bearers.Store(&next)
+	r.choresAt = time.Time{}
 }
 
 // Bearer returns the token whose secret has that hash, or nil. If sure is false, this replica may
 // be far behind; otherwise by a moment, which [Replica.CatchUp] makes up for. It is safe for concurrent use.
-func (r *Replica) Bearer(hash [sha256.Size]byte) (t *fsm.Token, sure bool) {
+func (r *Replica) Bearer(hash [sha256.Size]byte) (t *orders.Token, sure bool) {
 	if b := r.bearers.Load(); b != nil {
 		return b.byHash[hash], r.Serving()
 	}
@@ -36,42 +46,20 @@ func (r *Replica) Bearer(hash [sha256.Size]byte) (t *fsm.Token, sure bool) {
 }
 
 // Tokens lists the tokens, oldest first.
-func (r *Replica) Tokens() ([]*fsm.Token, error) {
-	if !r.Serving() || r.log.Leader() == "" {
+func (r *Replica) Tokens() ([]*orders.Token, error) {
+	if !r.Serving() || !r.led() {
 		return nil, errCatchingUp
 	}
-	return r.state.Named(), nil
+	return slices.Clone(r.orders().Tokens), nil
 }
 
-// AddToken lets t's bearer submit changes. It is an [order].
-func (r *Replica) AddToken(t fsm.Token, done func(error)) {
-	r.setToken(t, func() error {
-		old := r.state.Token(t.Name)
-		switch twin := slices.IndexFunc(r.state.Tokens, func(other *fsm.Token) bool { return other.Hash == t.Hash }); {
-		case t.Equal(old):
-			return nil
-		case old != nil:
-			return fmt.Errorf("%w: there is another token called %s: revoke it first, or choose a new name", ErrConflict, t.Name)
-		case twin >= 0:
-			return fmt.Errorf("%w: that secret is %s's already", ErrConflict, r.state.Tokens[twin].Name)
-		case t.MayForce && r.anyRunsVersion6():
-			return fmt.Errorf("%w: a replica of version 6 would drop the right to force: first upgrade every replica", ErrConflict)
-		case !r.state.HasRoomFor(&t):
-			return fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, fsm.MaxTokens, fsm.MaxTokenBytes>>20)
-		}
-		return errWaiting
-	}, done)
+// AddToken lets t's bearer submit changes. It is an order.
+func (r *Replica) AddToken(t orders.Token, done func(error)) {
+	r.order(&orders.AddToken{Token: t}, nil, done)
 }
 
-// RevokeToken ends the token of that name. It is an [order]: once that is in effect,
+// RevokeToken ends the token of that name. It is an order: once that is in effect,
 // the gate takes no change that was sent with the token, at whichever replica.
 func (r *Replica) RevokeToken(name string, done func(error)) {
-	r.setToken(fsm.Token{Name: name}, func() error { return waitUntil(r.state.Token(name) == nil) }, done)
-}
-
-func (r *Replica) setToken(t fsm.Token, judge func() error, done func(error)) {
-	r.order(order{
-		cancels: t.Hash == [sha256.Size]byte{}, judge: judge,
-		entry: func(revision uint64) fsm.Entry { return &fsm.SetToken{Revision: revision, Token: t} },
-	}, done)
+	r.order(&orders.RevokeToken{Name: name}, nil, done)
 }

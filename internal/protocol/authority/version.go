@@ -6,12 +6,14 @@ import (
 )
 
 // tendVersion chooses the version of the protocol: the newest that every replica and nearly
-// every witness speaks. A replica that has not been heard yet counts as old. Standbys
+// every witness speaks. Standbys
 // choose too, so that a new leader goes on where the last one was.
 func (r *Replica) tendVersion() {
 	most := wire.Version
 	for _, other := range r.others {
-		most = min(most, r.log.ReleaseOf(other).Version)
+		if n, _ := r.peers.Last(other); n.Release.Version != 0 {
+			most = min(most, n.Release.Version)
+		}
 	}
 	if r.version.Follow(r.directory.Common(most), r.now) {
 		r.env.Log.Info("the version of the protocol in use has changed", "version", r.version.InUse())

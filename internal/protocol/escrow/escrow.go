@@ -1,21 +1,18 @@
 // Package escrow keeps the authority's orders on the witnesses' disks, so that a
 // confirmed one outlasts whatever happens to those of the replicas.
 //
-// It is Paxos for one value that is overwritten, with the leaders as proposers. A leader
-// claims a ballot from a threshold of witnesses, who tell it what they hold and take no lower
-// ballot afterwards. It goes on from the newest of that, and an escrow is safe once a threshold
-// hold it. Two thresholds share an honest witness, and no witness can make up a [wire.Label].
+// Orders are written under the leader's ballot, and are safe once a threshold of witnesses keep them.
+// Every later claim then finds them. No witness can make up a [wire.Label].
 //
 // The orders are cut into pages, which are encrypted, and named by a table of contents. The
 // same orders make the same pages, so a witness fetches only those that an order has changed.
 //
 //   - seal.go makes labels and pages, and opens them;
 //   - keeper.go is a witness's side;
-//   - claim.go and writer.go are a leader's: the first reads, and the second writes.
+//   - reader.go is a claimant's, and writer.go a leader's.
 package escrow
 
 import (
-	"cmp"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -32,22 +29,6 @@ const (
 	fetchEvery  = 500 * time.Millisecond
 	fetchAtOnce = 32 // pages
 )
-
-// A Rank orders the states of the authority's orders. A higher one has all that was safe in a lower one.
-type Rank struct{ Generation, Ballot, Revision, Approvals uint64 }
-
-func rankOf(l *wire.Label) Rank { return Rank{l.Generation, l.Ballot, l.Revision, l.Approvals} }
-
-func (a Rank) above(b Rank) bool { return a.compare(b) > 0 }
-
-func (a Rank) compare(b Rank) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Ballot, b.Ballot),
-		cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Approvals, b.Approvals))
-}
-
-func compareBallots(a, b *wire.Label) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Ballot, b.Ballot))
-}
 
 // displaces reports whether a witness that works on a will not turn to b, of the same ballot.
 // A leader makes one label for each serial, so none of its own displaces its newest.

@@ -2,7 +2,6 @@ package escrow
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,7 +19,8 @@ const (
 	// witness write it, and to replace a file takes two syncs of metadata, which a vote on that disk waits for.
 	keptName   = "escrow"
 	keptSize   = 16 << 10 // the room set aside, which grows with the orders
-	keptFormat = "halden-escrow/v1"
+	keptFormat = "halden-escrow/v2"
+	oldFormat  = "halden-escrow/v1" // while all that it has is of version 6
 
 	// A witness fetches for so long after it was last asked to.
 	fetchFor = 30 * time.Second
@@ -30,14 +30,43 @@ const (
 
 // kept is what a witness has on its disk. Once it has been made it does not change.
 type kept struct {
-	promised wire.Label // the first that it saw of the highest ballot
+	promised wire.Label // of version 6: the first that it saw of the highest such ballot
 	held     wire.Label // of its escrow; zero if it has none
 	blobs    blobs      // all of that escrow, and perhaps the roster that it names
 }
 
-func (k *kept) Code(c *wire.Codec) {
-	k.promised.Code(c)
-	k.held.Code(c)
+// A record is the encoding of what is kept, in one of the two formats.
+type record struct {
+	*kept
+	old bool
+}
+
+func (k *kept) bytes() []byte {
+	if k.held.Ballot.IsOld() {
+		return disk.Seal(oldFormat, wire.Marshal(record{k, true}))
+	}
+	return disk.Seal(keptFormat, wire.Marshal(record{k, false}))
+}
+
+func parseKept(sealed []byte) (*kept, error) {
+	r := record{kept: new(kept)}
+	data, err := disk.Unseal(keptFormat, sealed)
+	if r.old = err != nil; r.old {
+		data, err = disk.Unseal(oldFormat, sealed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.kept, wire.Unmarshal(data, r)
+}
+
+func (k record) Code(c *wire.Codec) {
+	if k.old {
+		(*wire.OldLabel)(&k.promised).Code(c)
+		(*wire.OldLabel)(&k.held).Code(c)
+	} else {
+		k.held.Code(c)
+	}
 	var all [][]byte
 	for _, data := range k.blobs {
 		all = append(all, data)
@@ -62,11 +91,11 @@ type Keeper struct {
 	saved, latest *kept     // what is on disk, and what is to be
 	saving        *saving   // nil unless a write is under way
 	failure       error     // see [Keeper.Failure]
-	coming        *download // of the promised ballot, or nil
+	coming        *download // or nil
 	comingSince   time.Time
 	fileAt        time.Time // when the roster is next asked for
 
-	asked   *wire.Escrow // the last question of the promised ballot, until it has been answered in full
+	asked   *wire.Escrow // the highest question, until it has been answered in full
 	askers  []core.Peer  // who asked that
 	askedAt time.Time
 	owes    bool // they have not been told what is on disk now
@@ -78,20 +107,20 @@ type saving struct {
 	err  error
 }
 
-// OpenKeeper reads a witness's escrow. One that is damaged is as good as none, and the leader replaces it.
-func OpenKeeper(env core.Env, fsys disk.FS, f *fetch.Fetcher) (*Keeper, error) {
-	log, records, err := disk.OpenLog(fsys, keptName, keptSize)
-	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
-		return nil, fmt.Errorf("the escrow: %w", err)
+// OpenKeeper reads a witness's escrow. If that is damaged it has lost it, and holds none.
+func OpenKeeper(env core.Env, folder disk.Mirrored, f *fetch.Fetcher) (_ *Keeper, lost bool, err error) {
+	log, records, err := folder.OpenLog(keptName, keptSize)
+	if log == nil {
+		return nil, false, fmt.Errorf("the escrow: %w", err)
 	}
-	k := &kept{blobs: blobs{}}
+	var k *kept
 	if err == nil && len(records) == 1 {
-		read := new(kept)
-		if data, err := disk.Unseal(keptFormat, records[0]); err == nil && wire.Unmarshal(data, read) == nil {
-			k = read
-		}
+		k, err = parseKept(records[0])
 	}
-	return &Keeper{env: env, fs: fsys, log: log, fetcher: f, saved: k, latest: k}, nil
+	if err != nil || k == nil {
+		k = &kept{blobs: blobs{}}
+	}
+	return &Keeper{env: env, fs: folder.FS, log: log, fetcher: f, saved: k, latest: k}, err != nil, nil
 }
 
 // Close closes the files, unless a write is still using them.
@@ -102,34 +131,70 @@ func (k *Keeper) Close() error {
 	return k.log.Close()
 }
 
-// Holds reports whether the witness has any escrow.
-func (k *Keeper) Holds() bool { return k.latest.held.Serial > 0 }
+// Held returns the label of the escrow, or nil. One that is still on its way to the disk counts.
+func (k *Keeper) Held() *wire.Label {
+	if k.latest.held.Serial == 0 {
+		return nil
+	}
+	return &k.latest.held
+}
+
+// Saved returns the rank of the escrow on disk.
+func (k *Keeper) Saved() wire.Rank { return k.saved.held.Rank }
+
+// Forbid ends the work on any ballot that is no longer admitted.
+func (k *Keeper) Forbid(admits func(wire.Ballot) bool) {
+	if k.asked != nil && !admits(k.asked.Label.Ballot) {
+		k.dismiss()
+	}
+}
 
 // Find returns a part of the escrow, or nil.
 func (k *Keeper) Find(d cosign.Digest) []byte { return k.latest.blobs[d] }
 
-// Receive takes a replica's question. roster is the one in office.
-func (k *Keeper) Receive(from core.Peer, m *wire.Escrow, roster *cosign.Roster) {
-	l, now := &m.Label, k.env.Clock.Now()
-	if !isSigned(roster, l) {
-		return
-	}
-	switch compareBallots(l, &k.latest.promised) {
-	case -1:
-		k.env.Net.Send(&wire.Escrowed{Ballot: l.Ballot, Other: []wire.Label{k.latest.promised}}, from)
-		return
-	case 1:
-		k.latest = &kept{*l, k.latest.held, k.latest.blobs}
+// Receive takes a replica's question. The witness has checked its label, and admits that ballot.
+func (k *Keeper) Receive(from core.Peer, m *wire.Escrow) {
+	l := &m.Label
+	if k.asked != nil && l.Ballot.Above(k.asked.Label.Ballot) {
 		k.dismiss()
 	}
-	if k.asked == nil || !displaces(&k.asked.Label, l) {
+	if k.asked == nil || k.asked.Label.Ballot == l.Ballot && !displaces(&k.asked.Label, l) {
 		k.asked = m
-	} else { // either the question is late, or the leader must learn that the other is a thief's
-		k.env.Net.Send(&wire.Escrowed{Ballot: l.Ballot, Other: []wire.Label{k.asked.Label}}, from)
 	}
-	if k.askedAt, k.owes = now, true; !slices.Contains(k.askers, from) {
+	if k.askedAt, k.owes = k.env.Clock.Now(), true; !slices.Contains(k.askers, from) {
 		k.askers = append(k.askers, from)
 	}
+}
+
+// ReceiveOld is [Keeper.Receive] for a leader of version 6, whose ballots are promised here.
+func (k *Keeper) ReceiveOld(from core.Peer, m *wire.OldEscrow) {
+	l := wire.Label(m.Label)
+	if k.latest.promised.Ballot.Above(l.Ballot) {
+		k.env.Net.Send(&wire.OldEscrowed{Ballot: l.Ballot.Random, Other: []wire.OldLabel{wire.OldLabel(k.latest.promised)}}, from)
+		return
+	}
+	if l.Ballot.Above(k.latest.promised.Ballot) {
+		k.latest = &kept{l, k.latest.held, k.latest.blobs}
+	}
+	if k.Receive(from, &wire.Escrow{Label: l, File: m.File}); displaces(&k.asked.Label, &l) {
+		k.env.Net.Send(&wire.OldEscrowed{Ballot: l.Ballot.Random, Other: []wire.OldLabel{wire.OldLabel(k.asked.Label)}}, from)
+	}
+}
+
+// answer returns what to say of the escrow on disk, or nil if that is of no use to the asker yet.
+func (k *kept) answer(asked *wire.Label) wire.Message {
+	own, file := k.held.Ballot == asked.Ballot, k.blobs[k.held.File] != nil
+	switch {
+	case own && asked.Ballot.IsOld():
+		return &wire.OldEscrowed{Ballot: asked.Ballot.Random, Serial: k.held.Serial, File: file}
+	case own && (k.held.Serial != asked.Serial || k.held.Signature == asked.Signature):
+		return &wire.Escrowed{Rank: k.held.Rank, File: file}
+	case asked.Serial > 0:
+		return nil
+	case k.held.Serial == 0:
+		return &wire.OldEscrowed{Ballot: asked.Ballot.Random}
+	}
+	return &wire.OldEscrowed{Ballot: asked.Ballot.Random, Other: []wire.OldLabel{wire.OldLabel(k.held)}}
 }
 
 // Wake does what is due, and returns when there will be more.
@@ -146,13 +211,7 @@ func (k *Keeper) Wake() time.Time {
 	if k.saved != k.latest {
 		return core.Never // the end of the write wakes the machine
 	}
-	if serial := k.saved.serial(); k.owes && (serial > 0 || k.asked.Label.Serial == 0) {
-		answer := &wire.Escrowed{Ballot: k.saved.promised.Ballot, Serial: serial}
-		if serial == 0 {
-			answer.Other = k.saved.escrow()
-		} else {
-			answer.File = k.saved.blobs[k.saved.held.File] != nil
-		}
+	if answer := k.saved.answer(&k.asked.Label); k.owes && answer != nil {
 		k.owes = false
 		k.env.Net.Send(answer, slices.Clone(k.askers)...)
 	}
@@ -174,24 +233,9 @@ func (k *Keeper) dismiss() {
 	k.asked, k.askers, k.coming = nil, nil, nil
 }
 
-func (k *kept) escrow() []wire.Label {
-	if k.held.Serial == 0 {
-		return nil
-	}
-	return []wire.Label{k.held}
-}
-
-// serial returns that of the escrow if it is of the promised ballot, or else 0.
-func (k *kept) serial() uint64 {
-	if compareBallots(&k.held, &k.promised) != 0 {
-		return 0
-	}
-	return k.held.Serial
-}
-
 // fetchEscrow reports whether the witness has the escrow that it was asked to keep, or a later one.
 func (k *Keeper) fetchEscrow(now time.Time) bool {
-	for l := k.asked.Label; k.latest.serial() < l.Serial; {
+	for l := k.asked.Label; l.Serial > 0 && l.Rank.Above(k.latest.held.Rank); {
 		if k.coming == nil || k.coming.label.Serial < l.Serial && now.Sub(k.comingSince) > finishFor {
 			k.coming, k.comingSince = newDownload(l, k.coming), now
 		}
@@ -239,7 +283,7 @@ func (k *Keeper) save() error {
 	for k.saving != nil || k.saved != k.latest {
 		if k.saving == nil {
 			s := &saving{kept: k.latest}
-			s.job = k.fs.Background(func() { s.err = k.log.Rewrite(disk.Seal(keptFormat, wire.Marshal(s.kept))) })
+			s.job = k.fs.Background(func() { s.err = k.log.Rewrite(s.kept.bytes()) })
 			k.saving = s
 		}
 		s := k.saving

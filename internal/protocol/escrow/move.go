@@ -10,22 +10,22 @@ import (
 
 // Export returns a stopped witness's escrow as a file for [Import], or nil if it has never been asked to keep one.
 func Export(fsys disk.FS) ([]byte, error) {
-	k, err := OpenKeeper(core.Env{}, fsys, nil)
+	k, _, err := OpenKeeper(core.Env{}, disk.Mirrored{FS: fsys}, nil)
 	if err != nil {
 		return nil, err
 	}
-	if k.saved.promised.Ballot == 0 {
+	if k.saved.promised.Ballot == (wire.Ballot{}) && k.Held() == nil {
 		return nil, k.Close()
 	}
-	return disk.Seal(keptFormat, wire.Marshal(k.saved)), k.Close()
+	return k.saved.bytes(), k.Close()
 }
 
 // Import puts that in the folder of a witness that has moved. Until a leader asks it again, no other could.
 func Import(fsys disk.FS, file []byte) error {
-	if _, err := disk.Unseal(keptFormat, file); err != nil {
+	if _, err := parseKept(file); err != nil {
 		return err
 	}
-	k, err := OpenKeeper(core.Env{}, fsys, nil)
+	k, _, err := OpenKeeper(core.Env{}, disk.Mirrored{FS: fsys}, nil)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package escrow
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -20,7 +19,7 @@ const pageSize = 4 << 10
 type key [32]byte
 
 // KeyMessage is signed by the authority's key to make a [key], so that may be in an ssh-agent. The signature
-// is shown to nobody. It must be the same each time, as RFC 8032 has it: [Config.Sign] gives no other.
+// is shown to nobody. It must be the same each time, as RFC 8032 has it: [Keys] gives no other.
 func KeyMessage(origin string) []byte { return []byte("halden-escrow-key/v1\n" + origin) }
 
 // keyFrom makes a key of that signature, or nil of none.
@@ -101,8 +100,8 @@ func (b blobs) add(data []byte) cosign.Digest {
 
 // sealed returns what a label's seals vouch for.
 func sealed(l wire.Label) []byte {
-	l.Seals, l.Signature = nil, [64]byte{}
-	return wire.Marshal(&l)
+	l.Seals = nil
+	return l.Unsigned()
 }
 
 // unseal returns the key of a label's pages. It reports false unless whoever made the label had k.
@@ -126,12 +125,39 @@ func (k *key) vouchesFor(l *wire.Label) bool {
 // opensTwice reports whether the next key's seal has the key of the pages too.
 func opensTwice(l *wire.Label) bool { return len(l.Seals) == 2 && len(l.Seals[1]) == len(l.Seals[0]) }
 
-// signed returns what the authority's key signs of a label.
-func signed(origin string, l wire.Label) []byte {
-	l.Signature = [64]byte{}
-	return append([]byte("halden-escrow/v1\n"+origin+"\n"), wire.Marshal(&l)...)
+// Keys makes the keys of escrows from the authority's. Each function returns nil until its signature is ready.
+type Keys struct {
+	Sign     func(*cosign.Roster, []byte) []byte // with a roster's authority
+	SignNext func([]byte) []byte                 // with a key that is not in office yet, if there is one
+
+	made map[string]*key // by the authority's key that they come from
 }
 
-func isSigned(roster *cosign.Roster, l *wire.Label) bool {
-	return l.Generation == roster.Generation && ed25519.Verify(roster.AuthorityKey(), signed(roster.Origin, *l), l.Signature[:])
+func (k *Keys) of(roster *cosign.Roster) *key {
+	if k.made == nil {
+		k.made = map[string]*key{}
+	}
+	if k.made[roster.Authority] == nil {
+		k.made[roster.Authority] = keyFrom(k.Sign(roster, KeyMessage(roster.Origin)))
+	}
+	return k.made[roster.Authority]
+}
+
+func (k *Keys) next(origin string) *key { return keyFrom(k.SignNext(KeyMessage(origin))) }
+
+// Ready reports whether escrows of that roster can be opened and sealed.
+func (k *Keys) Ready(roster *cosign.Roster) bool { return k.of(roster) != nil }
+
+// Sample returns a value that only the same key gives, or zero until that is ready. It reveals nothing.
+func (k *Keys) Sample(roster *cosign.Roster) (sample [16]byte) {
+	if own := k.of(roster); own != nil {
+		copy(sample[:], own.derive("sample\n"))
+	}
+	return sample
+}
+
+// NextVouches reports whether whoever made l had the next key. It is not sure until that key has signed.
+func (k *Keys) NextVouches(origin string, l *wire.Label) (vouches, sure bool) {
+	next := k.next(origin)
+	return next != nil && next.vouchesFor(l), next != nil
 }

@@ -1,91 +1,118 @@
 package wire
 
-import "halden.example/halden/cosign"
+import (
+	"cmp"
+	"crypto/ed25519"
 
-// Version 5 lacks all of these.
+	"halden.example/halden/cosign"
+)
+
 func init() {
-	register(120, Datagram, new(Escrow), Rule{From: Replicas, Size: 512, Work: Signature})
-	register(121, Datagram, new(Escrowed), Rule{From: Witnesses, Size: 512, Work: Lookup, Rate: Rate{Sure: 10, Each: 50, All: 5000}})
-	register(122, Datagram, new(AskSafe), Rule{From: Replicas, Size: 32, Work: Lookup})
-	register(123, Datagram, new(Safe), Rule{From: Replicas, Size: 96, Work: Lookup})
+	register(155, Datagram, new(Escrow), Rule{From: Replicas, Size: 640, Work: Signature})
+	register(156, Datagram, new(Escrowed), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 10, Each: 50, All: 5000}})
 }
 
-// A Label names one escrow of the authority's orders: see package escrow. With no Serial it
-// names none, and only claims the ballot.
+// A Rank orders what leaders write: by ballot, and then by serial.
+type Rank struct {
+	Ballot Ballot
+	Serial uint64
+}
+
+// Compare returns -1, 0 or 1.
+func (r Rank) Compare(o Rank) int {
+	return cmp.Or(r.Ballot.Compare(o.Ballot), cmp.Compare(r.Serial, o.Serial))
+}
+
+// Above reports whether r outranks o.
+func (r Rank) Above(o Rank) bool { return r.Compare(o) > 0 }
+
+func (r *Rank) Code(c *Codec) {
+	r.Ballot.Code(c)
+	Number(c, &r.Serial)
+}
+
+// An Edition is one writing of the authority's orders.
+type Edition struct {
+	Rank
+	Head   uint64 // a published number, which includes all that the writer adopted
+	Recall Rank   // of the last orders that were written to readmit witnesses
+}
+
+func (e *Edition) Code(c *Codec) {
+	e.Rank.Code(c)
+	Number(c, &e.Head)
+	e.Recall.Code(c)
+}
+
+// A Label names one escrow of the authority's orders: see package escrow.
 type Label struct {
-	Generation uint64 // of the roster in office
-	Ballot     uint64 // a leader's own, and higher than those of the leaders before it
-	Serial     uint64 // the last index that was applied in that leader's log
-
-	Revision, Approvals uint64        // the state's revision, and how many approvals it has
-	Contents            cosign.Digest // names the list of the pages
-	File                cosign.Digest // names the proposed roster, if there is one
-
+	Edition
+	Contents cosign.Digest // names the list of the pages
+	File     cosign.Digest // names the proposed roster, if there is one
 	// Seals has the pages' key, and vouches for the fields above: once for the authority's
 	// present key, and once for the next, if another is proposed. Before that, the next key's seal only vouches.
 	Seals     [][]byte
-	Signature [64]byte // by the present key, of all the rest
+	Signature [ed25519.SignatureSize]byte // by the present key, of all the rest
+
+	Revision, Approvals uint64 // only in an [OldLabel]
 }
 
 func (l *Label) Code(c *Codec) {
-	Number(c, &l.Generation)
-	Number(c, &l.Ballot)
-	Number(c, &l.Serial)
-	Number(c, &l.Revision)
-	Number(c, &l.Approvals)
+	if l.Edition.Code(c); l.Ballot.IsOld() {
+		Number(c, &l.Revision)
+		Number(c, &l.Approvals)
+	}
+	l.codeRest(c)
+}
+
+func (l *Label) codeRest(c *Codec) {
 	c.Digest(&l.Contents)
 	c.Digest(&l.File)
 	List(c, &l.Seals, 2, func(seal *[]byte) { c.Bytes(seal, 64) })
 	c.Fixed(l.Signature[:])
 }
 
-// Escrow asks a witness to take no lower ballot from now on, and to fetch and keep what the label names.
+// Unsigned returns the bytes of l, as its writer made them, without the signature.
+func (l Label) Unsigned() []byte {
+	if l.Signature = [ed25519.SignatureSize]byte{}; l.Ballot.IsOld() {
+		return Marshal((*OldLabel)(&l))
+	}
+	return Marshal(&l)
+}
+
+// Warrant returns that of the label.
+func (l *Label) Warrant() Warrant {
+	return Warrant{l.Ballot, cosign.LeafHash(append([]byte("orders "), l.Unsigned()...)), l.Signature}
+}
+
+// SignedBy reports whether l is of r's generation, and signed by its authority.
+func (l *Label) SignedBy(r *cosign.Roster) bool {
+	if l.Ballot.IsOld() {
+		return (*OldLabel)(l).signedBy(r)
+	}
+	return new(l.Warrant()).SignedBy(r)
+}
+
+// Escrow asks a witness to fetch and keep what the label names.
 type Escrow struct {
-	Label Label
-	File  bool // the receiver is to keep the proposed roster too
+	Label    Label
+	File     bool   // the receiver is to keep the proposed roster too
+	Readmits uint64 // the nonce of the receiver's [Forgot], once a recall since then is safe; or 0
 }
 
 func (m *Escrow) Code(c *Codec) {
 	m.Label.Code(c)
 	c.Bool(&m.File)
+	Number(c, &m.Readmits)
 }
 
 // Escrowed answers [Escrow], with what is on the sender's disk.
 type Escrowed struct {
-	Ballot uint64 // the one in the question
-	Serial uint64 // of the escrow that it holds of that ballot, or 0
-	File   bool   // it holds the roster which that escrow names
-	// Other has the label of a higher ballot, if the sender has had one. Otherwise
-	// it has that of the sender's escrow, if that is of a lower ballot, or that of another escrow
-	// of this ballot, which the sender is fetching in place of the one in the question.
-	Other []Label
+	Rank Rank
+	File bool // it holds the roster which that escrow names
 }
 
 func (m *Escrowed) Code(c *Codec) {
-	Number(c, &m.Ballot)
-	Number(c, &m.Serial)
+	m.Rank.Code(c)
 	c.Bool(&m.File)
-	List(c, &m.Other, 1, func(l *Label) { l.Code(c) })
-}
-
-// AskSafe asks the leader of a term to escrow the orders in its log, up to that index at least.
-type AskSafe struct{ Term, Index uint64 }
-
-func (m *AskSafe) Code(c *Codec) {
-	Number(c, &m.Term)
-	Number(c, &m.Index)
-}
-
-// Safe answers [AskSafe]: a threshold of witnesses hold the orders up to Index.
-type Safe struct {
-	Term, Index uint64
-	Since       uint64        // from this index on, the leader has undone no order by restoring others
-	File        cosign.Digest // the proposed roster, if enough hold that too
-}
-
-func (m *Safe) Code(c *Codec) {
-	Number(c, &m.Term)
-	Number(c, &m.Index)
-	Number(c, &m.Since)
-	c.Digest(&m.File)
 }

@@ -94,13 +94,13 @@ type Held struct{ Number uint64 }
 func (m *Held) Code(c *Codec) { Number(c, &m.Number) }
 
 // AskPending asks a witness what it has signed that may not be certified yet.
-// A witness asks when it starts, and so does a leader that doubts its own log.
+// A witness asks when it starts, and a replica to learn the time and whether the log moves.
 type AskPending struct {
 	Nonce     uint64
 	Published uint64 // the asker needs nothing up to this number, not even the certificate
 	// Uptime is how long the asker has been running. The answer repeats it.
 	Uptime time.Duration
-	// Term is that of a leader in doubt, which wants the drafts too. It is 0 from anyone else.
+	// Term is that of a leader of version 6, which wants the drafts too. It is 0 from anyone else.
 	Term uint64
 }
 
@@ -125,8 +125,11 @@ type Pending struct {
 	// that it has seen conflict there, lowest first. Changes may be left out: they
 	// can be fetched by the digests in each statement.
 	Signed []Proposal
-	Drafts []Draft // that have been lodged with it past that certificate, if the asker wants them
-	Escrow bool    // it holds an escrow of the authority's orders
+	// Drafts and Escrow are for a leader of version 6: what it keeps past that certificate, and whether it holds orders.
+	Drafts []Draft
+	Escrow bool
+	// Promised is for a replica: the ballot that the sender has promised, or zero.
+	Promised Warrant
 }
 
 func (m *Pending) Code(c *Codec) {
@@ -137,6 +140,9 @@ func (m *Pending) Code(c *Codec) {
 	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })
 	List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
 	c.Bool(&m.Escrow)
+	if c.More(!m.Promised.Ballot.IsOld()) {
+		m.Promised.Code(c)
+	}
 }
 
 // An Echo reports the round trip that a probe measured. It comes from the

@@ -32,14 +32,17 @@ type draft struct {
 // Code sets no limits, so that whatever the witness has kept, it can read back.
 func (d *draft) Code(c *wire.Codec) {
 	c.Bytes(&d.Statement, math.MaxInt)
-	wire.Number(c, &d.Ballot)
+	wire.Number(c, &d.Ballot.Count)
 	c.Fixed(d.Signature[:])
 	c.Bytes(&d.Changes, math.MaxInt)
+	if c.More(!d.Ballot.IsOld()) {
+		d.Ballot.Code(c)
+	}
 }
 
 // A draftsHeader is the first entry of a draftStore.
 type draftsHeader struct {
-	Inquired uint64 // as in [wire.Lodged]
+	Inquired uint64 // the highest term of a leader of version 6 that has asked for the drafts
 }
 
 func (h *draftsHeader) Code(c *wire.Codec) { wire.Number(c, &h.Inquired) }
@@ -54,20 +57,20 @@ type draftStore struct {
 	ledger     *ledger.Ledger // whose certificates take the place of drafts
 }
 
-// openDrafts keeps what it can read of a damaged store. The rest of the panel has the others.
-func openDrafts(fsys disk.FS, published *ledger.Ledger, now time.Time) (*draftStore, error) {
-	log, entries, err := disk.OpenLog(fsys, draftsName, draftsSize)
-	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
-		return nil, fmt.Errorf("lodged statements: %w", err)
+// openDrafts keeps what it can read of a damaged store, and reports that some may be lost.
+func openDrafts(folder disk.Mirrored, published *ledger.Ledger, now time.Time) (_ *draftStore, lost bool, err error) {
+	log, entries, err := folder.OpenLog(draftsName, draftsSize)
+	if log == nil {
+		return nil, false, fmt.Errorf("lodged statements: %w", err)
 	}
-	s := &draftStore{log: log, ledger: published}
+	s, lost := &draftStore{log: log, ledger: published}, err != nil
 	if len(entries) == 0 {
-		return s, nil
+		return s, lost, nil
 	}
 	header, err := disk.Unseal(draftsFormat, entries[0])
 	if errors.Is(err, disk.ErrVersion) {
 		log.Close()
-		return nil, fmt.Errorf("lodged statements: %w", err)
+		return nil, false, fmt.Errorf("lodged statements: %w", err)
 	}
 	wire.Unmarshal(header, &s.draftsHeader)
 	for _, entry := range entries[1:] {
@@ -77,29 +80,24 @@ func openDrafts(fsys disk.FS, published *ledger.Ledger, now time.Time) (*draftSt
 			}
 		}
 	}
-	return s, nil
+	return s, lost, nil
 }
 
-// with returns the drafts that are kept once d is. A leader lodges only within a window of what
-// is published, so those further back go. Of rivals at d's number, the highest ballot stays.
+// with returns the drafts that are kept once d is. Of the others at d's number, the highest ballot's stays.
 func (s *draftStore) with(d *draft) []*draft {
-	number, rivals := d.statement.Number, 0
-	kept := []*draft{d}
+	kept, rivals := []*draft{d}, 0
 	for _, o := range slices.Backward(s.kept) {
-		if bytes.Equal(o.Statement, d.Statement) || o.statement.Number+cosign.Window <= number {
-			continue
-		}
-		if o.statement.Number == number {
-			if rivals++; rivals > 1 {
+		if o.statement.Number == d.statement.Number {
+			if rivals++; rivals > 1 || bytes.Equal(o.Statement, d.Statement) && d.Ballot.Above(o.Ballot) {
 				continue
 			}
 		}
 		kept = append(kept, o)
 	}
 	slices.SortFunc(kept, func(a, b *draft) int {
-		return cmp.Or(cmp.Compare(a.statement.Number, b.statement.Number), cmp.Compare(a.Ballot, b.Ballot))
+		return cmp.Or(cmp.Compare(a.statement.Number, b.statement.Number), a.Ballot.Compare(b.Ballot))
 	})
-	return kept[max(0, len(kept)-wire.MaxDrafts):]
+	return kept
 }
 
 // keep returns nil only if d is on disk. That takes one sync.
@@ -138,7 +136,14 @@ func (s *draftStore) rewrite(drafts []*draft) error {
 
 // holds reports whether d's statement is kept, under d's ballot or a higher one.
 func (s *draftStore) holds(d *wire.Draft) bool {
-	return slices.ContainsFunc(s.kept, func(o *draft) bool { return o.Ballot >= d.Ballot && bytes.Equal(o.Statement, d.Statement) })
+	return slices.ContainsFunc(s.kept, func(o *draft) bool { return !d.Ballot.Above(o.Ballot) && bytes.Equal(o.Statement, d.Statement) })
+}
+
+// rivals reports whether another draft is kept under d's ballot, at that number. No leader makes two.
+func (s *draftStore) rivals(d *wire.Draft, number uint64) bool {
+	return !d.Ballot.IsOld() && slices.ContainsFunc(s.kept, func(o *draft) bool {
+		return o.Ballot == d.Ballot && o.statement.Number == number && !bytes.Equal(o.Statement, d.Statement)
+	})
 }
 
 // names reports whether a draft names that batch.
@@ -157,7 +162,7 @@ func (s *draftStore) changes(d cosign.Digest) []byte {
 }
 
 // unsettled syncs the ledger, and deletes the drafts that its head then stands for. No draft may leave the disk
-// sooner: the signers of a certificate may all have answered an inquiry before they voted.
+// sooner: the signers of a certificate may all have answered a claim before they voted.
 func (s *draftStore) unsettled(drafts []*draft) []*draft {
 	if len(drafts) == 0 || s.ledger.Sync() != nil {
 		return drafts

@@ -22,7 +22,7 @@ type errand struct {
 
 func (w *Witness) receivePassOn(from core.Peer, m *wire.PassOn) {
 	now := w.env.Clock.Now()
-	e := &errand{lodge: &wire.Lodge{Draft: m.Draft}, leader: from, until: now.Add(cosign.Freshness)}
+	e := &errand{lodge: &m.Lodge, leader: from, until: now.Add(cosign.Freshness)}
 	for _, i := range m.To {
 		if i >= 0 && i < len(w.roster.Witnesses) {
 			e.awaited = append(e.awaited, core.Witness(w.roster, i))

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ const maxDraftChanges = 8 << 20
 
 // A lodging is a leader's request to keep a draft whose payload may still be on its way.
 type lodging struct {
-	wire.Draft
+	wire.Lodge
 	// payload gathers that as for a proposal. It has no stamp but a number, and is in no pool.
 	payload *candidate
 	until   time.Time // when it is given up, unless it is asked for again
@@ -29,16 +30,18 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 	switch {
 	case err != nil || s.Changes.Size > maxDraftChanges:
 		return
-	case !from.IsReplica() && (s.Number <= w.published || s.Roster != w.roster.ID()):
+	case s.Number <= w.published && m.Ballot.IsOld() || s.Number <= w.head.Number:
+		w.lodgePublished(from, m, s.Number)
 		return
-	case s.Number <= w.published:
-		w.sendCertificate(from, s.Number) // it may be of another statement
+	case s.Roster != w.roster.ID() || s.Number > w.head.Number+wire.MaxDrafts:
+		if from.IsReplica() {
+			w.catchup.Hint(max(w.head.Number+1, s.Number-min(s.Number, cosign.Window)), from) // it is far behind, or has missed a handover
+		}
 		return
-	case s.Roster != w.roster.ID():
-		w.catchup.Hint(w.head.Number+1, from) // the witness may have missed a handover
+	case !w.mayKeep(from, &m.Draft, s.Number):
 		return
 	case w.drafts.holds(&m.Draft):
-		w.sayKept(&m.Draft, s.Number, from)
+		w.sayKept(m, s.Number, from)
 		return
 	}
 	now := w.env.Clock.Now()
@@ -50,12 +53,13 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 			w.budget.Fine(from, budget.Trifle)
 			return
 		}
-		l := &lodging{Draft: m.Draft, payload: &candidate{statement: s}}
+		l := &lodging{Lodge: *m, payload: &candidate{statement: s}}
 		l.payload.Stamp.Number = s.Number
 		w.lodgings = append(slices.Delete(w.lodgings, 0, max(0, len(w.lodgings)+1-cosign.Window)), l)
 		i = len(w.lodgings) - 1
 	}
 	l := w.lodgings[i]
+	l.Nonce = m.Nonce
 	l.until, w.eagerUntil = now.Add(cosign.Freshness), now.Add(cosign.Freshness)
 	if !from.IsReplica() {
 		l.courier = from
@@ -70,16 +74,36 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 	w.tendLodgings(now)
 }
 
+func (w *Witness) mayKeep(from core.Peer, d *wire.Draft, number uint64) bool {
+	return (!w.promise.forgetful || d.Ballot.IsOld()) && w.admits(from, d.Ballot) && !w.drafts.rivals(d, number)
+}
+
+// lodgePublished answers for a number that has a certificate. If that is synced and of this very statement, it stands for the draft.
+func (w *Witness) lodgePublished(from core.Peer, m *wire.Lodge, number uint64) {
+	if !from.IsReplica() {
+		return
+	}
+	w.sendCertificate(from, number)
+	if own, err := w.ledger.Statement(number); err == nil && !m.Ballot.IsOld() && bytes.Equal(own, m.Statement) && w.mayKeep(from, &m.Draft, number) &&
+		m.SignedBy(w.roster) && w.ledger.Sync() == nil && w.undertake(w.promise.Kept(m.Ballot), m.Warrant()) {
+		w.sayKept(m, number, from)
+	}
+}
+
 // tendLodgings keeps the drafts whose payloads have come, and says so.
 func (w *Witness) tendLodgings(now time.Time) {
 	w.lodgings = slices.DeleteFunc(w.lodgings, func(l *lodging) bool {
 		c := l.payload
-		if c.number() <= w.published || now.After(l.until) {
+		if c.number() <= w.head.Number || now.After(l.until) {
 			return true
 		}
 		if !w.gatherChanges(c) || !w.storeBatch(c) {
 			return false
 		}
+		if !w.mayKeep(c.from, &l.Draft, c.number()) || !w.undertake(w.promise.Kept(l.Ballot), l.Warrant()) {
+			return true
+		}
+		w.promise.oldLead = l.Ballot.IsOld()
 		d := &draft{l.Draft, c.statement, now}
 		d.Parts, d.Changes = nil, c.Changes
 		if !w.drafts.holds(&d.Draft) {
@@ -88,20 +112,23 @@ func (w *Witness) tendLodgings(now time.Time) {
 				return true // the leader asks again
 			}
 		}
-		if w.sayKept(&d.Draft, c.number(), c.from); l.courier != "" && l.courier != c.from {
-			w.sayKept(&d.Draft, c.number(), l.courier)
+		if w.sayKept(&l.Lodge, c.number(), c.from); l.courier != "" && l.courier != c.from {
+			w.sayKept(&l.Lodge, c.number(), l.courier)
 		}
 		return true
 	})
 }
 
-func (w *Witness) sayKept(d *wire.Draft, number uint64, to core.Peer) {
-	lodged := wire.Lodged{Number: number, Tag: d.Tag(), Inquired: w.drafts.Inquired}
+func (w *Witness) sayKept(l *wire.Lodge, number uint64, to core.Peer) {
+	lodged := wire.Lodged{Number: number, Tag: l.Tag(), Nonce: l.Nonce}
+	if l.Ballot.IsOld() {
+		lodged.Nonce = w.drafts.Inquired
+	}
 	if to.IsReplica() {
 		w.env.Net.Send(&lodged, to)
 	} else if i, listed := w.roster.Index(string(w.env.Self)); listed {
 		m := &wire.Kept{Lodged: lodged, Keeper: i}
-		copy(m.Signature[:], w.directory.Sign(m.Signed(d)))
+		copy(m.Signature[:], w.directory.Sign(m.Signed(w.roster, &l.Draft)))
 		w.env.Net.Send(m, to)
 	}
 }
@@ -125,14 +152,10 @@ func (w *Witness) storeBatch(c *candidate) bool {
 	return w.batches.index(d) >= 0
 }
 
-// reportDrafts answers the inquiry of a leader in that term. Changes that it leaves out can be fetched.
-// It answers even if it cannot note the term on disk, since it may be the only one that knows a statement.
-func (w *Witness) reportDrafts(term uint64) (drafts []wire.Draft) {
-	if err := w.drafts.noteInquiry(term); err != nil {
-		w.complain(err)
-	}
+// draftsAfter lists the drafts past a number. Changes that it leaves out can be fetched.
+func (w *Witness) draftsAfter(number uint64) (drafts []wire.Draft) {
 	for _, o := range w.drafts.kept {
-		if o.statement.Number <= w.head.Number {
+		if o.statement.Number <= number {
 			continue
 		}
 		d := o.Draft

@@ -27,6 +27,7 @@ func (w *Witness) openMirror() error {
 	r.mirror = log
 	whole := err == nil && origin == disk.Original
 	if kept, err := parseRecord(entries); err == nil && kept.Name == r.Name && r.recall(kept, whole) {
+		w.mirrorAhead = true
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
 		w.noteWrite(r.save())
 	} else if err := log.Rewrite(r.entries()...); err != nil {

@@ -33,6 +33,7 @@ func (w *Witness) checkMemory(c *cosign.Certificate) {
 		return // the name had another key then
 	}
 	w.env.Log.Warn("sitting out, because this key has signed what its record lacks: the disk is an old one, or the key is in use elsewhere", "number", c.Number)
+	w.forget()
 	w.record.SittingOut, w.forgotBy = true, w.sinceStart()
 	w.noteWrite(w.record.save())
 }

@@ -66,10 +66,19 @@ func AcceptCopy(fsys disk.FS) error {
 // for the log to move on. It is for when so many are sitting out that the log
 // cannot. The operator takes the risk that the authority has equivocated and no
 // sampled peer saw it. Certificates that show what it forgot begin no new sit-out.
+// It also keeps drafts and orders again, and answers claims.
 func EndSitOut(fsys disk.FS) error {
+	s, err := openPromise(disk.Mirrored{FS: fsys})
+	if err != nil {
+		return err
+	}
+	defer s.log.Close()
 	return amend(fsys, func(r *record) error {
-		if !r.SittingOut && r.Barred == 0 {
+		if !r.SittingOut && r.Barred == 0 && !s.forgetful {
 			return errors.New("this witness is not sitting out")
+		}
+		if err := s.save(pledge{Promise: s.Promise, warrant: s.warrant}); err != nil {
+			return err
 		}
 		r.SittingOut, r.Barred, r.BarredBy, r.Excused = false, 0, 0, untilItSigns
 		return nil

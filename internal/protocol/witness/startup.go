@@ -80,17 +80,19 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 		return
 	}
 	inquiry := m.Term != 0 && from.IsReplica()
-	signed := w.pendingAfter(m.Published, inquiry)
-	// A sample would get the same changes 32 times, and its answers should fit a packet.
-	forSample := m.Nonce != 0 && !from.IsReplica()
-	for i := range signed {
-		if forSample || len(signed[i].Changes) > maxEnclosed || i < len(signed)-2*cosign.Window {
-			signed[i].Changes = nil
-		}
+	if inquiry && !w.promise.Promised.IsOld() {
+		return // a leader of version 6 has been replaced
 	}
-	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed, Escrow: w.escrow.Holds()}
+	// A sample would get the same changes 32 times, and its answers should fit a packet.
+	signed := enclosing(w.pendingAfter(m.Published, inquiry), m.Nonce != 0 && !inquiry)
+	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed, Escrow: w.escrow.Held() != nil}
 	if inquiry {
-		answer.Drafts = w.reportDrafts(m.Term)
+		// It answers even if it cannot note the term on disk, since it may be the only one that knows a statement.
+		w.complain(w.drafts.noteInquiry(m.Term))
+		drafts := w.draftsAfter(w.head.Number)
+		answer.Drafts = drafts[:min(len(drafts), wire.MaxDrafts)]
+	} else if from.IsReplica() {
+		answer.Promised = w.promise.warrant
 	}
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
@@ -108,9 +110,19 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 	}
 }
 
+// enclosing leaves out of proposals the changes that are large or old, or with bare, all of them.
+func enclosing(signed []wire.Proposal, bare bool) []wire.Proposal {
+	for i := range signed {
+		if bare || len(signed[i].Changes) > maxEnclosed || i < len(signed)-2*cosign.Window {
+			signed[i].Changes = nil
+		}
+	}
+	return signed
+}
+
 // pendingAfter returns the votes past a number, lowest first, and as many valid rivals as
 // there is room for beside them. With those, an asker learns of an equivocation from any
-// peer that saw it, and not only from those on its own side. A leader's inquiry also gets
+// peer that saw it, and not only from those on its own side. A leader's claim also gets
 // the valid ones that the witness could not sign, or it might stamp others in their place.
 func (w *Witness) pendingAfter(number uint64, inquiry bool) (pending []wire.Proposal) {
 	past, room := w.pool[w.pool.upTo(number):], wire.MaxPending

@@ -9,6 +9,7 @@
 //     whatever order they arrived, and applies each to its parent;
 //   - sign.go puts requests to the rules, and is the only way to a signature;
 //   - record.go and batches.go remember on disk what was signed;
+//   - promise.go says which of the authority's leaders it serves, and answers their claims;
 //   - lodge.go and drafts.go keep statements for a leader that has yet to stamp them;
 //   - payload.go puts a statement's changes together from what the stream has brought;
 //   - prepare.go does the heavy work on a batch ahead of its statement;
@@ -115,6 +116,7 @@ type Witness struct {
 
 	ledger   *ledger.Ledger // the published log
 	record   *record        // what it has signed; never behind a piece that has left
+	promise  *promiseStore  // to the authority's leaders
 	drafts   *draftStore    // what leaders have lodged with it
 	batches  *batches       // the batches that those two name, and a few spare
 	evidence *evidenceStore // against the authority
@@ -146,12 +148,13 @@ type Witness struct {
 	settleAt    int                   // the size of the record at which its votes are dropped
 	settleAfter time.Time             // and not before this
 
-	started   time.Time     // by the steady clock
-	forgotBy  time.Duration // how long after that it found its disk to be old, or 0
-	firstHead uint64        // the head that was on disk
-	sample    *sample       // nil until a roster lists this witness
-	nextRound time.Time     // when the sample is next asked
-	reported  reports       // by the sample, at numbers past head
+	started     time.Time     // by the steady clock
+	forgotBy    time.Duration // how long after that it found its disk to be old, or 0
+	mirrorAhead bool          // at the start, the mirror had what the data folder had lost
+	firstHead   uint64        // the head that was on disk
+	sample      *sample       // nil until a roster lists this witness
+	nextRound   time.Time     // when the sample is next asked
+	reported    reports       // by the sample, at numbers past head
 
 	rollCall     *rollCall // of roster; nil unless that lists this witness
 	nextRollCall *rollCall // of a roster that has been offered, or nil
@@ -200,8 +203,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	})
 	w.answers = budget.NewShare(pendingRate, 3*time.Second)
 	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})
-	var err error
-	if w.escrow, err = escrow.OpenKeeper(env, config.FS, w.fetcher); err != nil {
+	if err := w.openKeeper(); err != nil {
 		w.Close()
 		return nil, err
 	}
@@ -272,9 +274,6 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if w.drafts, err = openDrafts(fsys, w.ledger, w.started); err != nil {
-		return err
-	}
 	w.batches = openBatches(fsys, w.env.Work, w.needsBatch, files, w.started)
 	w.peerCache = readPeerCache(fsys)
 	watched := &disk.Watched{FS: fsys}
@@ -282,6 +281,25 @@ func (w *Witness) open() (err error) {
 	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.env.Log)
 	w.deposits = deposit.Open(w.env.Net, watched, files)
 	return failure()
+}
+
+// openKeeper reads what the witness keeps for the authority's leaders.
+func (w *Witness) openKeeper() (err error) {
+	folder := disk.Mirrored{FS: w.config.FS, Mirror: w.config.Mirror, Ahead: w.mirrorAhead}
+	var lostDrafts, lostOrders bool
+	if w.promise, err = openPromise(folder); err != nil {
+		return err
+	}
+	if w.drafts, lostDrafts, err = openDrafts(folder, w.ledger, w.started); err != nil {
+		return err
+	}
+	if w.escrow, lostOrders, err = escrow.OpenKeeper(w.env, folder, w.fetcher); err != nil {
+		return err
+	}
+	if lostDrafts || lostOrders || w.promise.forgetful || w.record.SittingOut {
+		w.forget()
+	}
+	return nil
 }
 
 // Close closes the witness's files.
@@ -295,6 +313,9 @@ func (w *Witness) Close() error {
 	}
 	if w.drafts != nil {
 		errs = append(errs, w.drafts.log.Close())
+	}
+	if w.promise != nil {
+		errs = append(errs, w.promise.log.Close())
 	}
 	if w.escrow != nil {
 		errs = append(errs, w.escrow.Close())
@@ -335,10 +356,14 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveAskPending(from, m)
 	case *wire.Pending:
 		w.receivePending(from, m)
+	case *wire.Claim:
+		w.receiveClaim(from, m)
+	case *wire.AskAdmits:
+		w.receiveAskAdmits(from, m)
 	case *wire.Escrow:
-		if w.escrow.Receive(from, m, w.roster); m.Label.Generation > w.roster.Generation {
-			w.catchup.Hint(w.head.Number+1, from) // a leader in doubt proposes nothing that would show the handover
-		}
+		w.receiveEscrow(from, m)
+	case *wire.OldEscrow:
+		w.receiveOldEscrow(from, m)
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
 	case *wire.Located:
@@ -370,7 +395,7 @@ func (w *Witness) Wake() time.Time {
 	w.complain(w.escrow.Failure())
 	w.tendLodgings(now)
 	w.tendErrands(now)
-	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake())
+	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())

@@ -19,6 +19,8 @@ import (
 //
 // A Log is not safe for concurrent use.
 type Log struct {
+	mirror *Log // takes each write that has worked here; or nil
+
 	fsys  FS
 	name  string
 	size  int     // of each file, in sectors
@@ -127,11 +129,18 @@ func (l *Log) invalidateSpare() error {
 
 // Append adds records, all or none, with one write and one sync.
 func (l *Log) Append(records ...[]byte) error {
+	if err := l.append(records); err != nil || l.mirror == nil {
+		return err
+	}
+	return l.mirror.Append(records...)
+}
+
+func (l *Log) append(records [][]byte) error {
 	if l.damage != nil {
 		return l.damage
 	}
 	if l.epoch == 0 {
-		return l.Rewrite(records...)
+		return l.rewrite(records)
 	}
 	if l.unsure {
 		if err := l.invalidateSpare(); err != nil {
@@ -179,6 +188,13 @@ func (l *Log) Full() bool { return l.end >= max(l.size-l.size/8, 2*l.base) }
 
 // Rewrite atomically replaces all records, with one write and one sync.
 func (l *Log) Rewrite(records ...[]byte) error {
+	if err := l.rewrite(records); err != nil || l.mirror == nil {
+		return err
+	}
+	return l.mirror.Rewrite(records...)
+}
+
+func (l *Log) rewrite(records [][]byte) error {
 	if l.epoch == 0 {
 		if err := l.create(); err != nil {
 			return err
@@ -258,6 +274,9 @@ func writeSectors(f File, at int, data []byte) error {
 // Close closes the log's files.
 func (l *Log) Close() error {
 	var errs []error
+	if l.mirror != nil {
+		errs = append(errs, l.mirror.Close())
+	}
 	for i, f := range l.files {
 		if f != nil {
 			errs = append(errs, f.Close())

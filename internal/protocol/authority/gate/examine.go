@@ -9,8 +9,9 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
 )
 
@@ -18,7 +19,7 @@ import (
 type state struct {
 	snapshot  *snapshot.Snapshot // the zone
 	verified  *zone.Verified     // this zone or an earlier one, by whose difference signatures are checked; or nil
-	average   fsm.Average        // of its number of delegations, for the hourly limit on removals
+	average   wire.Average       // of its number of delegations, for the hourly limit on removals
 	taken     memory             // of the changes that this gate has taken
 	published memory             // of those that are published, whoever took them
 	now       time.Time          // when a change was last given to the background; zero if that is not known
@@ -40,7 +41,7 @@ type examination struct {
 
 // quickWeight is the most that a change may take and touch to be examined while the
 // replica waits. That is about a millisecond's work.
-const quickWeight = 2 * fsm.Large
+const quickWeight = 2 * intake.Large
 
 var (
 	errSlow  = errors.New("the change must be examined in the background")
@@ -124,14 +125,14 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 // settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large
 // change stays as it is, since the replicas have stored it before it comes to the gate.
 func settle(s *snapshot.Snapshot, data []byte) []byte {
-	if len(data) > fsm.Large {
+	if len(data) > intake.Large {
 		return nil
 	}
 	changes, err := snapshot.ParseChanges(data)
 	if err != nil || len(changes) != 1 || !zone.SettleTTLs(s, changes[0].Edits) {
 		return nil
 	}
-	if data = snapshot.AppendChange(nil, changes[0]); len(data) > fsm.Large {
+	if data = snapshot.AppendChange(nil, changes[0]); len(data) > intake.Large {
 		return nil
 	}
 	return data
@@ -179,7 +180,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.taken.Keys = s.taken.Keys.After(old, next, now)
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
-		s.average = fsm.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
+		s.average = wire.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
 	}
 	return s, nil
 }

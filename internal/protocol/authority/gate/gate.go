@@ -2,9 +2,8 @@
 // Begin at rules.go, which says what is refused.
 //
 // Two changes can each be fine and yet be wrong together, so there is one gate, on the
-// leader, and it tries each change on the zone as all earlier entries of the replicated
-// log will leave it. If an entry is ever committed, so are those before it, and so the
-// verdict still holds. Refusals go into the log too: see [fsm.Refuse].
+// leader, and it tries each change on the zone as all that it has taken before will leave it.
+// The next leader judges again whatever is not published by then.
 //
 // A small change to an unsigned zone is decided at once. Others are examined in the
 // background, one at a time, while small ones pass them.
@@ -12,31 +11,36 @@ package gate
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
-// A Log is the replicated log, as its leader sees it.
+// A Log is the log, and what waits for it, as its leader sees them.
 type Log interface {
 	// Ahead returns the snapshot of the last statement, and the changes that are in no
-	// statement, committed or not. The snapshot is nil while that is not known.
-	Ahead() (*snapshot.Snapshot, []*fsm.Change)
+	// statement. The snapshot is nil while that is not known.
+	Ahead() (*snapshot.Snapshot, []*intake.Change)
 	// Data returns the encoding of a change, or nil if it is not at hand.
-	Data(*fsm.Change) []byte
-	// Propose offers an entry, and reports whether it was taken.
-	Propose(fsm.Entry) bool
-	// State returns the state after the committed entries.
-	State() *fsm.State
-	// Decided reports whether a committed entry has taken a change with c's ID, or refused c.
-	Decided(c *fsm.Change) bool
+	Data(*intake.Change) []byte
+	// Take adds a change to those that wait, and reports whether it could. The gate then remembers that average.
+	Take(*intake.Change, wire.Average) bool
+	// Refuse records why a change is refused.
+	Refuse(*intake.Change, error)
+	// Average returns the last that was given to Take, by any leader.
+	Average() wire.Average
+	// Token returns the valid token with that ID, or nil.
+	Token(id string) *orders.Token
+	// Decided reports whether a change with c's ID has been taken, or c refused.
+	Decided(c *intake.Change) bool
 	// Watch returns that of the replica.
 	Watch() *Watch
 	// SignsEmptyRecords reports whether enough witnesses sign a record without data. Until then a change that adds one must wait.
@@ -47,7 +51,7 @@ type Log interface {
 
 const (
 	// maxWaiting bounds the changes that wait. More are dropped, and will be offered again.
-	maxWaiting = 4096
+	maxWaiting = wire.MaxChanges
 	// quickBytes bounds the changes that one [Gate.Wake] examines, and those that the
 	// replica waits for when the gate opens. That is about 10 ms of work.
 	quickBytes = 256 << 10
@@ -63,15 +67,13 @@ type Gate struct {
 	log    Log     // takes the verdicts
 	policy Policy  // what it refuses beyond what witnesses would
 
-	state                               // after all changes in the log; its snapshot is nil until the gate has opened
-	opened     time.Time                // when the snapshot was last made from the log
-	ceiling    int                      // no statement made of the changes in the log has a larger snapshot
-	waiting    []*waiter                // not looked at yet, in order of arrival
-	slow       []*waiter                // to be examined in the background, in turn
-	offered    map[[16]byte]*fsm.Change // those, and the one in the background, by ID
-	proposed   map[[16]byte]bool        // the IDs of the changes and refusals that are in the log, until they are applied
-	lastForced [16]byte                 // the ID of the last forced change that it took
-	quietUntil time.Time                // it does not log again before then that a change waits for an upgrade
+	state                                  // after all changes in the log; its snapshot is nil until the gate has opened
+	opened     time.Time                   // when the snapshot was last made from the log
+	ceiling    int                         // no statement made of the changes in the log has a larger snapshot
+	waiting    []*waiter                   // not looked at yet, in order of arrival
+	slow       []*waiter                   // to be examined in the background, in turn
+	offered    map[[16]byte]*intake.Change // those, and the one in the background, by ID
+	quietUntil time.Time                   // it does not log again before then that a change waits for an upgrade
 
 	job     *disk.Job // nil unless there is work in the background
 	finish  func()    // takes over its result
@@ -79,33 +81,26 @@ type Gate struct {
 }
 
 type waiter struct {
-	*fsm.Change
-	token   *fsm.Token // its own, as of its examination; or nil
-	allowed bool       // by that token
-	stale   bool       // it was examined in vain once, so the next time none may pass it
+	*intake.Change
+	token   *orders.Token // its own, as of its examination; or nil
+	allowed bool          // by that token
+	stale   bool          // it was examined in vain once, so the next time none may pass it
 }
 
 // New returns the gate of a leader. fs runs its work in the background.
 func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
-	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]*fsm.Change{}, proposed: map[[16]byte]bool{}}
+	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]*intake.Change{}}
 }
 
-// Offer asks for a change or its refusal to be put in the log. That may come to nothing,
-// so the sender repeats it until one of them is there.
-func (g *Gate) Offer(c *fsm.Change) {
-	if g.offered[c.ID] == nil && !g.decided(c) && len(g.offered) < maxWaiting {
+// Offer asks for a change to be taken or refused. That may come to nothing, so the sender repeats it.
+func (g *Gate) Offer(c *intake.Change) {
+	if g.offered[c.ID] == nil && !g.log.Decided(c) && len(g.offered) < maxWaiting {
 		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), c
 	}
 }
 
-// Renew asks for a refusal to be put in the log again. Like [Gate.Offer], that may come to nothing.
-func (g *Gate) Renew(e *fsm.Refuse) {
-	if g.offered[e.ID] == nil && !g.proposed[e.ID] && g.log.Propose(e) {
-		g.proposed[e.ID] = true
-	}
-}
-
-func (g *Gate) decided(c *fsm.Change) bool { return g.proposed[c.ID] || g.log.Decided(c) }
+// Has reports whether a change with that ID waits for its verdict.
+func (g *Gate) Has(id [16]byte) bool { return g.offered[id] != nil }
 
 // Batches returns the digests of the large changes that have been offered, and have no verdict yet.
 func (g *Gate) Batches() (digests []cosign.Digest) {
@@ -116,20 +111,6 @@ func (g *Gate) Batches() (digests []cosign.Digest) {
 	}
 	slices.SortFunc(digests, func(a, b cosign.Digest) int { return bytes.Compare(a.Root[:], b.Root[:]) })
 	return digests
-}
-
-// Applied tells the gate of a committed entry.
-func (g *Gate) Applied(entry fsm.Entry) {
-	switch e := entry.(type) {
-	case *fsm.Change:
-		delete(g.proposed, e.ID)
-	case *fsm.Refuse:
-		delete(g.proposed, e.ID)
-	case *fsm.Adopt, *fsm.Abandon:
-		// The zone will not be as the gate foresaw. Changes that wait are offered again.
-		g.snapshot, g.job, g.halting, g.waiting, g.slow = nil, nil, false, nil, nil
-		clear(g.offered)
-	}
 }
 
 // Wake decides what it can, and reports whether it should be called again at once.
@@ -173,14 +154,11 @@ func (g *Gate) open() {
 	if base == nil {
 		return
 	}
-	g.average = g.log.State().Average
+	g.average = g.log.Average()
 	var lists [][]byte
 	for _, c := range changes {
 		if lists = append(lists, g.log.Data(c)); lists[len(lists)-1] == nil {
 			return
-		}
-		if _, _, applied := g.log.State().Receipt(c.ID); !applied {
-			g.proposed[c.ID], g.average = true, cmp.Or(c.Average, g.average)
 		}
 	}
 	var ahead *snapshot.Snapshot
@@ -201,12 +179,12 @@ func (g *Gate) open() {
 
 // brief returns what it takes to examine a change, or no data if there is no need any more.
 func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
-	if data = g.log.Data(w.Change); data == nil || g.decided(w.Change) {
+	if data = g.log.Data(w.Change); data == nil || g.log.Decided(w.Change) {
 		delete(g.offered, w.ID)
 		return nil, policy
 	}
 	g.recall()
-	w.token, policy = g.log.State().TokenByID(w.Token), g.policy
+	w.token, policy = g.log.Token(w.Token), g.policy
 	policy.Off, policy.wholeZone = policy.Off || w.Force, w.Base != snapshot.Hash{}
 	return data, policy
 }
@@ -243,13 +221,13 @@ func (g *Gate) trySlowly(w *waiter) {
 	g.finish = func() { g.conclude(w, x) }
 }
 
-// conclude puts the verdict in the log.
+// conclude gives the verdict.
 func (g *Gate) conclude(w *waiter, x *examination) {
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
 	if !g.isBase(w.Change) {
 		err = ErrStaleBase
 	}
-	if w.Token != "" && (!w.allowed || w.token == nil || w.token != g.log.State().TokenByID(w.Token)) {
+	if w.Token != "" && (!w.allowed || w.token == nil || w.token != g.log.Token(w.Token)) {
 		delete(g.offered, w.ID) // with no refusal, which would hold for the same change under another token
 		return
 	}
@@ -259,9 +237,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	}
 	delete(g.offered, w.ID)
 	if err != nil {
-		if g.log.Propose(fsm.NewRefuse(w.Change, err)) {
-			g.proposed[w.ID] = true
-		}
+		g.log.Refuse(w.Change, err)
 		return
 	}
 	if x.addsEmpty && !g.log.SignsEmptyRecords() {
@@ -273,17 +249,11 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	}
 	if x.settled != nil { // a refusal is of the change as it was sent, so that it holds for every copy
 		w.Change = new(*w.Change)
-		w.Fingerprint, w.Data, w.Stored = fsm.FingerprintOf(x.settled), x.settled, cosign.Digest{}
+		w.Fingerprint, w.Data, w.Stored = intake.FingerprintOf(x.settled), x.settled, cosign.Digest{}
 	}
-	if next.average != g.average {
-		w.Average = next.average
-	}
-	if g.fitsInAnyOrder(next.snapshot) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Propose(w.Change) {
+	if g.fitsInAnyOrder(next.snapshot) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Take(w.Change, next.average) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
-		g.state, g.proposed[w.ID] = next, true
-		if w.Force {
-			g.lastForced = w.ID
-		}
+		g.state = next
 		if x.verified != nil {
 			g.log.Watch().pass(x.tried.Result().Root())
 		}
@@ -293,7 +263,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 // ErrStaleBase refuses a difference from another zone. To apply it would give a mixture that nobody made.
 var ErrStaleBase = errors.New("the zone has changed since this difference was made from it: make it anew")
 
-func (g *Gate) isBase(c *fsm.Change) bool {
+func (g *Gate) isBase(c *intake.Change) bool {
 	return c.Base == snapshot.Hash{} || c.Base == g.snapshot.Root()
 }
 

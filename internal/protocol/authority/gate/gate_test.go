@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
@@ -35,14 +36,14 @@ func newBench(published *snapshot.Snapshot) *bench {
 	return b
 }
 
-func (b *bench) Ahead() (*snapshot.Snapshot, []*fsm.Change) { return b.published, b.state.Backlog }
-func (b *bench) Data(c *fsm.Change) []byte                  { return c.Data }
-func (b *bench) State() *fsm.State                          { return b.state }
-func (b *bench) Watch() *Watch                              { return &b.watch }
+func (b *bench) Ahead() (*snapshot.Snapshot, []*intake.Change) { return b.published, b.state.Backlog }
+func (b *bench) Data(c *intake.Change) []byte                  { return c.Data }
+func (b *bench) State() *fsm.State                             { return b.state }
+func (b *bench) Watch() *Watch                                 { return &b.watch }
 
 func (b *bench) Propose(entry fsm.Entry) bool {
 	switch e := entry.(type) {
-	case *fsm.Change:
+	case *intake.Change:
 		b.verdicts = append(b.verdicts, b.keys[e.ID])
 	case *fsm.Refuse:
 		b.verdicts = append(b.verdicts, "no "+b.keys[e.ID])
@@ -61,7 +62,7 @@ func (b *bench) offer(key string, data []byte) {
 	id := snapshot.ChangeID(key)
 	copy(data, id[:])
 	b.keys[id] = key
-	b.Offer(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})
+	b.Offer(&intake.Change{Fingerprint: intake.FingerprintOf(data), Data: data})
 	b.Wake()
 }
 
@@ -137,7 +138,7 @@ func (b *bench) SignsEmptyRecords() bool { return true }
 
 func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
 
-func (b *bench) Decided(c *fsm.Change) bool {
+func (b *bench) Decided(c *intake.Change) bool {
 	_, _, known := b.State().Receipt(c.ID)
 	return known || slices.ContainsFunc(b.State().Refusals(), func(e *fsm.Refuse) bool { return e.Attempt == c.Attempt() })
 }

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
@@ -16,7 +17,7 @@ const pastFile, pastFormat = "recent", "halden-recent/v1"
 
 // A memory is what the rules must know of the changes since the last forced one.
 type memory struct {
-	Unsecured fsm.Average // see [Policy.checkSecured]; it decays to 0
+	Unsecured wire.Average // see [Policy.checkSecured]; it decays to 0
 	Keys      zone.RecentKeys
 }
 
@@ -24,7 +25,7 @@ type memory struct {
 func (m *memory) lose(lost losses, now time.Time) {
 	if net := lost.unsecured - lost.secured; net > 0 || net < 0 && m.Unsecured.Millionths > 0 {
 		count := max(0, averageAt(m.Unsecured, 0, now)+float64(net))
-		m.Unsecured = fsm.Average{Millionths: int64(count * 1e6), Time: now.UnixMilli()}
+		m.Unsecured = wire.Average{Millionths: int64(count * 1e6), Time: now.UnixMilli()}
 	}
 }
 
@@ -57,15 +58,18 @@ type keptMemory struct {
 	AsOf uint64 // no statement up to this one is counted again
 }
 
-// Applied tells of a committed change.
-func (p *Past) Applied(c *fsm.Change) {
+// A Receipt says which statement has a change, or 0 if it waits. It is not known if it was lost or is forgotten.
+type Receipt func(id [16]byte) (number uint64, known bool)
+
+// Taken tells of a change that a leader has taken.
+func (p *Past) Taken(c *intake.Change) {
 	if c.Force {
 		p.forced = append(p.forced, c.ID)
 	}
 }
 
-// Tend follows the published zone to s, which is that of the statement with that number.
-func (p *Past) Tend(fs disk.FS, log *fsm.State, number uint64, s *snapshot.Snapshot, interval time.Duration, now time.Time) {
+// Tend follows the published zone to s, which is that of the statement with that number. The log is known to go as far as last.
+func (p *Past) Tend(fs disk.FS, log Receipt, last, number uint64, s *snapshot.Snapshot, interval time.Duration, now time.Time) {
 	if p.job != nil && p.job.Done() {
 		p.kept, p.job, p.next = *p.next, nil, nil
 	}
@@ -76,7 +80,7 @@ func (p *Past) Tend(fs disk.FS, log *fsm.State, number uint64, s *snapshot.Snaps
 		return
 	}
 	// A replica that catches up must not take old changes for new ones.
-	then := now.Add(-time.Duration(max(log.Last(), number, p.number)-p.number) * interval)
+	then := now.Add(-time.Duration(max(last, number, p.number)-p.number) * interval)
 	old, forced := p.zone, p.forcedAfter(log, p.number)
 	p.zone, p.number = s, number
 	p.forcedAfter(log, number)
@@ -98,9 +102,9 @@ func (p *Past) Tend(fs disk.FS, log *fsm.State, number uint64, s *snapshot.Snaps
 }
 
 // forcedAfter reports whether a forced change comes after that statement, and forgets those that do not.
-func (p *Past) forcedAfter(log *fsm.State, number uint64) bool {
+func (p *Past) forcedAfter(log Receipt, number uint64) bool {
 	p.forced = slices.DeleteFunc(p.forced, func(id [16]byte) bool {
-		_, in, known := log.Receipt(id)
+		in, known := log(id)
 		return !known || in != 0 && in <= number
 	})
 	return len(p.forced) > 0
@@ -135,7 +139,7 @@ func writeMemory(fs disk.FS, m keptMemory) {
 // recall gives the gate's state the replica's past, unless a forced change is about to end that.
 func (g *Gate) recall() {
 	past := &g.log.Watch().Past
-	if g.published = past.kept.memory; len(past.forced) > 0 || g.proposed[g.lastForced] {
+	if g.published = past.kept.memory; len(past.forced) > 0 {
 		g.published = memory{}
 	}
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
 )
 
@@ -101,7 +102,7 @@ func checkForm(d snapshot.Difference) error {
 		return fmt.Errorf("%w: correct the records, or remove those in the way in the same change", err)
 	}
 	if err := zone.CheckTTLs(d); err != nil {
-		return fmt.Errorf("%w: give the present TTL, or replace all those records. Only in a change of up to %d KiB does an add without a TTL take the present one", err, fsm.Large>>10)
+		return fmt.Errorf("%w: give the present TTL, or replace all those records. Only in a change of up to %d KiB does an add without a TTL take the present one", err, intake.Large>>10)
 	}
 	return nil
 }
@@ -270,8 +271,8 @@ func (p Policy) checkRemovals(old, next *snapshot.Snapshot, removed int, average
 }
 
 // averageAt returns the average at a time, if the zone has had so many delegations since a.
-func averageAt(a fsm.Average, delegations int, now time.Time) float64 {
-	if a == (fsm.Average{}) {
+func averageAt(a wire.Average, delegations int, now time.Time) float64 {
+	if a == (wire.Average{}) {
 		return float64(delegations)
 	}
 	past := math.Exp(-float64(max(0, now.Sub(time.UnixMilli(a.Time)))) / float64(averageOver))

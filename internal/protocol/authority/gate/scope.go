@@ -4,14 +4,14 @@ import (
 	"fmt"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/snapshot"
 )
 
 // CheckScope returns why a token may not make a change, if there is a reason. Any token may advance the serial
 // by one, or DNS servers would not notice its changes. None with a scope may add a record
 // that could stop everyone else's from reaching those servers.
-func CheckScope(t *fsm.Token, edits []snapshot.Edit, force bool) error {
+func CheckScope(t *orders.Token, edits []snapshot.Edit, force bool) error {
 	if force && !t.MayForce {
 		return fmt.Errorf("the token %s cannot force a change: that takes the main token, or one that was made with --may-force", t.Name)
 	}
@@ -46,7 +46,7 @@ func within(name snapshot.Name, scope map[snapshot.Name]bool) bool {
 
 // allows reports whether t, which may be nil, may make an encoded change. The replica that received it has checked that
 // too, but the token may since have been revoked, and added again with the same secret and a narrower scope.
-func allows(t *fsm.Token, data []byte, force bool) bool {
+func allows(t *orders.Token, data []byte, force bool) bool {
 	if t == nil || len(t.Scope) == 0 {
 		return t != nil && CheckScope(t, nil, force) == nil
 	}

@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/protocol/authority/fsm"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
 
-func (b *bench) offerLarge(key string, t *fsm.Token) *fsm.Change {
+func (b *bench) offerLarge(key string, t *orders.Token) *intake.Change {
 	data := parse("add a.test. TXT" + strings.Repeat(" "+strings.Repeat("x", 250), 200))
-	c := &fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data, Token: t.ID()}
+	c := &intake.Change{Fingerprint: intake.FingerprintOf(data), Data: data, Token: t.ID()}
 	b.keys[c.ID] = key
 	b.Offer(c)
 	b.Wake()
@@ -19,7 +21,7 @@ func (b *bench) offerLarge(key string, t *fsm.Token) *fsm.Change {
 }
 
 func TestTheScopeOfALargeChangeIsCheckedInTheBackground(t *testing.T) {
-	token := fsm.Token{Name: "alice", Hash: [32]byte{1}, Scope: []snapshot.Name{"\x01a\x04test\x00"}}
+	token := orders.Token{Name: "alice", Hash: [32]byte{1}, Scope: []snapshot.Name{"\x01a\x04test\x00"}}
 	b := newBench(testzone.New(10))
 	b.state.Apply(&fsm.SetToken{Token: token})
 	c := b.offerLarge("large", &token)
@@ -30,7 +32,7 @@ func TestTheScopeOfALargeChangeIsCheckedInTheBackground(t *testing.T) {
 }
 
 func TestATokenThatIsNarrowedDuringTheExaminationAllowsNothingByIt(t *testing.T) {
-	token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	token := orders.Token{Name: "alice", Hash: [32]byte{1}}
 	b := newBench(testzone.New(10))
 	b.state.Apply(&fsm.SetToken{Token: token})
 	b.offerLarge("large", &token)

@@ -1,0 +1,120 @@
+package authority
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// The transport lets in any replica for which the authority's key has vouched within the week, also one that has been removed since,
+// and that credential lies in the data folder. So a replica is heard only for a reason that is at most 10 s old: it was listed when
+// this one followed a leader, or it has shown that it has the authority's key itself.
+const (
+	reasonLife     = 10 * time.Second
+	renewAfter     = reasonLife / 2
+	challengeEvery = 50 * time.Millisecond
+)
+
+// A challenge is what one replica has been asked to sign.
+type challenge struct {
+	nonce    uint64
+	since    time.Time // when it was first asked for that nonce
+	askAt    time.Time // it is not asked again before this
+	open     bool      // no proof has come since it was last asked
+	provenAt time.Time // when it was first asked for the last nonce that it has signed, or zero
+}
+
+// challengeText names the replica that answers, so that no other can pass the answer off as its own.
+func challengeText(prover core.Peer, nonce uint64) []byte {
+	hash := cosign.LeafHash(append(binary.BigEndian.AppendUint64(nil, nonce), prover...))
+	return append([]byte(ProbeMessage), hash[:]...)
+}
+
+type access struct {
+	listedAt   time.Time                // when the list was last known to be a leader's
+	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s
+}
+
+// hears reports whether a replica's message counts. While there is a leader, a replica asks one that is listed for no proof, so
+// one whose ssh-agent hangs still counts. It hears no other, but for the leader's set. Without a leader it may not know who has joined or left.
+func (r *Replica) hears(from core.Peer, m wire.Message) bool {
+	r.now = r.env.Clock.Now()
+	listed, age := slices.Contains(r.others, from), r.now.Sub(r.access.listedAt)
+	if listed && age < renewAfter {
+		return true
+	}
+	known := from == r.standby.leader || r.leading != nil && slices.Contains(r.leading.audience, from) ||
+		slices.ContainsFunc(r.standby.plan.Set, func(m wire.Member) bool { return m.Name == string(from) })
+	if from == r.env.Self || !listed && !known && r.led() {
+		return false
+	}
+	_, asks := m.(*wire.Challenge)
+	return r.hasKey(from) || asks || listed && age < reasonLife
+}
+
+// hasKey reports whether a replica has lately shown that it has the authority's key, and asks it to before that lapses.
+func (r *Replica) hasKey(other core.Peer) bool {
+	now := r.env.Clock.Now()
+	if r.access.challenges == nil {
+		r.access.challenges = map[core.Peer]*challenge{}
+	}
+	maps.DeleteFunc(r.access.challenges, func(_ core.Peer, c *challenge) bool { return now.Sub(c.since) > reasonLife })
+	c := r.access.challenges[other]
+	if c == nil {
+		c = new(challenge)
+		r.access.challenges[other] = c
+	}
+	if now.Sub(c.since) > renewAfter {
+		c.nonce, c.since = r.env.Rand.Uint64(), now
+	}
+	if c.provenAt != c.since && !now.Before(c.askAt) {
+		c.askAt, c.open = now.Add(challengeEvery), true
+		r.env.Net.Send(&wire.Challenge{Nonce: c.nonce}, other)
+	}
+	return now.Sub(c.provenAt) < reasonLife
+}
+
+// onChallenge answers once the signature is ready. The challenge is repeated until then. Of two keys
+// it takes either, since it cannot tell on which side of a handover the other replica is.
+func (r *Replica) onChallenge(from core.Peer, nonce uint64) {
+	key, proof := r.keys[0], new(wire.Proof)
+	if len(r.keys) > 1 {
+		key = r.keys[r.env.Rand.IntN(len(r.keys))]
+	}
+	if copy(proof.Signature[:], r.signWith(key, challengeText(r.env.Self, nonce))) > 0 {
+		r.env.Net.Send(proof, from)
+	}
+}
+
+// onProof takes the key of the roster in office, or one that may have followed it. It checks
+// one proof for each time that it has asked, or a stranger could keep the replica's thread busy.
+func (r *Replica) onProof(from core.Peer, m *wire.Proof) {
+	c := r.access.challenges[from]
+	if c == nil || !c.open {
+		return
+	}
+	c.open = false
+	if slices.ContainsFunc(r.unretiredKeys(), func(key ed25519.PublicKey) bool {
+		return ed25519.Verify(key, challengeText(from, c.nonce), m.Signature[:])
+	}) {
+		c.provenAt = c.since
+	}
+}
+
+func (r *Replica) unretiredKeys() (keys []ed25519.PublicKey) {
+	for _, o := range []*cosign.Roster{r.head.Roster, r.next, core.Awaited(r.config.Later, r.head.Roster)} {
+		if o != nil {
+			keys = append(keys, o.AuthorityKey())
+		}
+	}
+	if r.config.NextKey != nil {
+		keys = append(keys, r.config.NextKey.Public().(ed25519.PublicKey))
+	}
+	return keys
+}

@@ -1,0 +1,262 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/ballot"
+	"halden.example/halden/internal/protocol/budget"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// This file says who stands for the lead, and when. None of it bears on safety.
+const (
+	// turnFor parts the turns of two replicas, with two round trips.
+	turnFor = 250 * time.Millisecond
+	// handDownFor is how long a successor tries before it claims from the witnesses.
+	handDownFor = 700 * time.Millisecond
+	// stillFor is how long a minority waits for the log to move. It doubles whenever that is outbid.
+	stillFor = 1300 * time.Millisecond
+	// overdueAfter is when a leader believes a higher ballot: nobody yields to one witness.
+	overdueAfter = 600 * time.Millisecond
+	// renewEvery parts the renewals that only make the set larger. A ballot that is not firm tries less often.
+	renewEvery, firmEvery = 2 * time.Second, 10 * time.Second
+	// forgiveAfter is when earlier defeats no longer count.
+	forgiveAfter = time.Minute
+)
+
+type candidacy struct {
+	highest    wire.Ballot // that it has seen
+	promisedAt time.Time   // when it last promised another's claim
+	defeats    int         // how often it has lately been outbid
+	defeatAt   time.Time
+	notBefore  time.Time // it does not claim before this
+	asideUntil time.Time // it has resigned, and stands last until then
+	unlisted   bool      // its claim has found that the orders do not list it
+}
+
+// sawBallot notes one that the authority's key has signed, or that a replica has promised.
+func (r *Replica) sawBallot(b wire.Ballot) {
+	if c := &r.candidacy; b.Above(c.highest) && ballot.Possible(b, r.env.Clock.Wall()) {
+		if c.highest = b; b != r.standby.Promised || r.claim == nil {
+			r.poll.moved(r.now)
+		}
+	}
+}
+
+func (r *Replica) onOutbid(from core.Peer, w wire.Warrant) {
+	roster := r.head.Roster
+	if w.Ballot.Above(r.candidacy.highest) {
+		if !w.SignedBy(roster) {
+			r.budget.Fine(from, budget.Trifle)
+			return
+		}
+		r.sawBallot(w.Ballot)
+	}
+	if i, listed := roster.Index(string(from)); listed && r.claim != nil && r.claim.Roster == roster && w.Ballot.Above(r.claim.Ballot) {
+		r.claim.Refused.Add(i)
+	}
+}
+
+func (r *Replica) onKeepalive(from core.Peer, m *wire.Keepalive) {
+	r.peers.Receive(from, m)
+	if r.sawBallot(m.Promised); !r.Current() {
+		r.choresAt = time.Time{}
+	}
+}
+
+// stand begins a claim if it is time for one, and goes on with it.
+func (r *Replica) stand() {
+	switch {
+	case r.keyFor(r.head.Roster) == nil || r.standby.Promised.Generation > r.head.Roster.Generation:
+		r.claim = nil
+	case r.leading != nil && r.claim == nil:
+		r.considerRenewal()
+	case r.leading == nil && (r.claim == nil || r.claim.IsHandDown() && r.now.Sub(r.claim.Began) > handDownFor+2*r.quorumTrip()):
+		r.considerStanding()
+	}
+	if r.claim != nil {
+		r.tendClaim()
+	}
+}
+
+func (r *Replica) considerStanding() {
+	s, c := &r.standby, &r.candidacy
+	if r.now.Before(s.ledUntil) {
+		r.due(s.ledUntil)
+		return
+	}
+	listed := slices.Contains(r.replicas(), r.env.Self)
+	if c.unlisted || !listed && s.followed {
+		return
+	}
+	r.due(r.now.Add(beatEvery / 4))
+	since := s.ledUntil
+	if c.promisedAt.After(since) {
+		since = c.promisedAt.Add(turnFor + 2*r.quorumTrip())
+	}
+	if r.now.Before(since.Add(time.Duration(r.turn())*(turnFor+2*r.quorumTrip()))) || r.now.Before(c.notBefore) {
+		return
+	}
+	if r.claim == nil && listed && r.mayHandDown() {
+		r.beginHandDown()
+		return
+	}
+	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || !r.mayBegin() {
+		return
+	}
+	if listed && r.hasMajority() || r.standsStill(stillFor) {
+		r.beginClaim()
+	}
+}
+
+// turn returns how many replicas stand before this one.
+func (r *Replica) turn() (before int) {
+	heir, list := core.Peer(r.standby.beat.Heir), r.replicas()
+	merit := func(p core.Peer, f wire.Fitness) []int {
+		return []int{rank(f.Able), rank(p == heir), rank(f.Head+cosign.Window >= r.known), -slices.Index(list, p)}
+	}
+	own := merit(r.env.Self, wire.Fitness{Able: r.inability() == "", Head: r.head.Number})
+	for _, n := range r.inTouch() {
+		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || n.AsOf.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Peer, n.Fitness), own) > 0 {
+			before++
+		}
+	}
+	if r.now.Before(r.candidacy.asideUntil) {
+		before += 4
+	}
+	return before
+}
+
+func rank(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// hasMajority reports whether most of the listed replicas are in touch just now, this one among them.
+func (r *Replica) hasMajority() bool {
+	count := rank(slices.Contains(r.replicas(), r.env.Self))
+	for _, n := range r.inTouch() {
+		count += rank(r.now.Sub(n.AsOf) < silenceFor+n.Trip)
+	}
+	return paxos.IsMost(count, len(r.replicas()))
+}
+
+// mayBegin reports whether the log is known to have had a ballot, or else every replica runs this release. The first
+// claim silences a leader of version 6, and the first orders must be chosen from all the folders.
+func (r *Replica) mayBegin() bool {
+	missing := slices.DeleteFunc(slices.Clone(r.config.Replicas), func(p core.Peer) bool {
+		_, inTouch := r.peers.Last(p)
+		return inTouch || p == r.env.Self
+	})
+	if !r.candidacy.highest.IsOld() || r.config.Rebuild || len(missing) == 0 {
+		return true
+	}
+	if r.now.Sub(r.standby.ledUntil) > 3*time.Second {
+		r.complain("the first start of this release waits for every replica in authorities: start " + addresses(missing) + ", or take any that is gone for good off that list")
+	}
+	return false
+}
+
+// mayHandDown reports whether this process is of the last leader's set, most of which may still run.
+func (r *Replica) mayHandDown() bool {
+	s, running := &r.standby, 0
+	for _, m := range s.plan.Set {
+		n, inTouch := r.peers.Last(core.Peer(m.Name))
+		silent := n.Peer == s.leader && !s.beat.Resigns && n.AsOf.Before(s.ledUntil)
+		running += rank(m == r.member() || inTouch && n.Life == m.Life && !silent)
+	}
+	return slices.Contains(s.plan.Set, r.member()) && paxos.IsMost(running, len(s.plan.Set)) &&
+		r.candidacy.highest.Claim() == s.plan.Ballot.Claim() && s.plan.Ballot.Generation == r.head.Roster.Generation
+}
+
+func (r *Replica) member() wire.Member {
+	return wire.Member{Name: string(r.env.Self), Life: r.peers.Life}
+}
+
+// standsStill reports whether witnesses answer, and show that a tick has gone unserved for that long. Only then does a minority claim.
+func (r *Replica) standsStill(wait time.Duration) bool {
+	c := &r.candidacy
+	if r.now.Sub(c.defeatAt) > forgiveAfter {
+		c.defeats = 0
+	}
+	due := r.env.Clock.Wall().Add(-turnFor).UnixNano()
+	due -= due % int64(r.config.Interval)
+	return r.poll.stillFor(r.now) >= wait<<min(c.defeats, 3) && (r.poll.certified < due/1e6 || r.config.Interval <= stillFor)
+}
+
+// considerRenewal has the leader claim anew if its ballot cannot go on, or could do more.
+func (r *Replica) considerRenewal() {
+	g, c := r.leading, &r.candidacy
+	t, age := g.term, r.now.Sub(g.term.Began)
+	outbid := c.highest.Above(r.standby.Promised) && (g.refused || t.Waited() > overdueAfter || g.book.waited(r.now) > 2*overdueAfter)
+	switch {
+	case outbid && !r.hasMajority():
+		r.stepDown("a higher ballot holds it up")
+		r.defeated()
+	case r.now.Before(c.notBefore):
+		r.due(c.notBefore)
+	case r.head.Roster != t.Roster, outbid, t.Waited() > restampEvery && r.head.Number > t.Lodged:
+		r.beginClaim()
+	case r.lacksSet():
+		if r.hasMajority() || r.standsStill(stillFor*3/4) {
+			r.beginClaim()
+		}
+	case r.head.Number < t.Adopted || r.handingOver():
+	case t.Ballot.Sub > 0, r.standby.Promised != t.Ballot, age > renewEvery && r.setIsOutdated(),
+		!t.Firm && age > firmEvery && r.directory.Reachable() >= paxos.Wide(t.Roster):
+		r.beginClaim()
+	}
+}
+
+// lacksSet reports whether most of the leader's set have fallen silent.
+func (r *Replica) lacksSet() bool {
+	g, limit := r.leading, silenceFor+r.quorumTrip()
+	return r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) < limit })
+}
+
+// setIsOutdated reports whether the set lacks a process that follows the leader, or has a replica that is no longer listed.
+func (r *Replica) setIsOutdated() bool {
+	t := r.leading.term
+	return slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led && !slices.Contains(t.Set, n.Member()) }) ||
+		r.leading.book.isSafe() && slices.ContainsFunc(t.Set, func(m wire.Member) bool { return m != r.member() && !slices.Contains(r.replicas(), core.Peer(m.Name)) })
+}
+
+// loseClaim gives up the claim, because another has outbid it.
+func (r *Replica) loseClaim() {
+	r.claim = nil
+	r.peers.Hurry()
+	r.defeated()
+}
+
+// defeated has the replica wait a little longer each time, so that a duel ends. One defeat is usual: an empty disk knows no count.
+func (r *Replica) defeated() {
+	c := &r.candidacy
+	if r.now.Sub(c.defeatAt) > forgiveAfter {
+		c.defeats = 0
+	}
+	c.notBefore = r.now.Add(time.Duration(r.env.Rand.Int64N(int64(turnFor)*(1<<min(c.defeats, 3)-1) + 1)))
+	c.defeats, c.defeatAt = c.defeats+1, r.now
+}
+
+func (r *Replica) quorumTrip() time.Duration { return r.peers.QuorumTrip(r.others) }
+
+// keepalive returns what the replica tells the others, and who those are.
+func (r *Replica) keepalive() (wire.Keepalive, []core.Peer) {
+	var m wire.Keepalive
+	if r.leading != nil {
+		m = r.ownWord()
+	}
+	m.Promised, m.Claims, m.Led, m.Fitness = r.standby.Promised, r.claim != nil && !r.claim.IsHandDown(), r.led(), r.fitness()
+	audience := union(r.others, r.peers.Speaking())
+	if !m.Led {
+		audience = union(audience, r.config.Replicas)
+	}
+	return m, slices.DeleteFunc(audience, func(p core.Peer) bool { return p == r.env.Self })
+}

@@ -1,0 +1,267 @@
+package authority
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
+)
+
+// inheritFor is how long a new leader waits for what other replicas have of the last one's changes. None of them is confirmed.
+const inheritFor = 3 * time.Second
+
+// A desk is a leader's state for judging changes. It begins with those that waited for the last leader, in their order, and then takes new ones.
+type desk struct {
+	gate    *gate.Gate
+	average wire.Average
+	refusals
+
+	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
+	reading *disk.Job         // does that, and the prints of those drafts belong to it
+	prints  [][]wire.Fingerprint
+
+	since    time.Time
+	backlogs []paxos.Standing // of the replicas whose backlogs are being fetched
+	heirloom []*intake.Change // what is left to judge again
+	trusted  bool             // the orders are those by which the last leader judged them
+	offerAt  time.Time        // when the first is next offered
+	settled  uint64           // see [wire.Plan]
+
+	putBackUntil time.Time // only a put-back is taken before this: see [gated.MayFollow]
+}
+
+// openDesk begins the leader's feed. What waited is inherited only from the newest plan's feed, and only if no statement beyond that plan
+// may have been published: a change from an old disk could undo a later one.
+func (r *Replica) openDesk(f *paxos.Findings) {
+	g, plan := r.leading, &f.Newest.Plan
+	d := &g.desk
+	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders}
+	d.refusals.inherit(f.Orders, g.term.Adopted)
+	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
+		if !plan.Feed.Above(r.backlog.Feed) && r.standby.plan.Feed == plan.Feed {
+			d.heirloom = r.backlog.All()
+		}
+		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
+			return s.Backlog.Size == 0 || plan.Feed.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
+		})
+		slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int { return a.Feed.Compare(b.Feed) })
+	}
+	r.backlog.Begin(g.term.Ballot)
+	adopted := slices.Clone(r.pending)
+	d.prints = make([][]wire.Fingerprint, len(adopted))
+	d.reading = r.config.FS.Background(func() {
+		for i, l := range adopted {
+			d.prints[i], _ = intake.Fingerprints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
+		}
+	})
+}
+
+// isOpen reports whether the leader knows every change that its chain has. Otherwise it might take one for the second time.
+func (r *Replica) isOpen() bool {
+	g := r.leading
+	return g.desk.adopted != nil && r.remembers() && r.receipts.To >= r.head.Number
+}
+
+func (r *Replica) tendDesk() {
+	g := r.leading
+	d := &g.desk
+	if d.adopted == nil && d.reading.Done() {
+		d.adopted = map[[16]byte]bool{}
+		for i, prints := range d.prints {
+			for _, f := range prints {
+				d.adopted[f.ID] = true
+			}
+			if l := r.pendingAt(g.inherited + 1 - uint64(len(d.prints)-i)); l != nil {
+				l.prints = append([]wire.Fingerprint{}, prints...)
+			}
+		}
+		d.prints = nil
+	}
+	if len(d.adopted) > 0 && r.receipts.To >= g.inherited {
+		clear(d.adopted)
+	}
+	if d.settled == 0 && r.gatherHeirloom() && r.isOpen() {
+		r.judgeHeirloom()
+	}
+	if d.gate.Wake() {
+		r.again()
+	}
+}
+
+// gatherHeirloom reports whether the other replicas' backlogs have come, or had their time. One that has more of the feed goes first.
+func (r *Replica) gatherHeirloom() bool {
+	d := &r.leading.desk
+	for ; len(d.backlogs) > 0; d.backlogs = d.backlogs[1:] {
+		s := d.backlogs[0]
+		data, m := r.fetcher.Get(s.Backlog), new(wire.Taken)
+		if data == nil && r.now.Sub(d.since) < inheritFor {
+			if r.now.Sub(r.fetcher.AskedAt(s.Backlog)) > refetchAfter {
+				r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
+				r.fetcher.Retry(s.Backlog, refetchAfter)
+			}
+			return false
+		}
+		if data != nil && wire.Unmarshal(data, m) == nil {
+			var theirs []*intake.Change
+			for _, c := range m.Changes {
+				theirs = append(theirs, &intake.Change{Change: c})
+			}
+			d.heirloom = append(theirs, d.heirloom...)
+		}
+	}
+	return true
+}
+
+// judgeHeirloom offers the gate one change at a time, so that none overtakes another. The zone may differ from that by which they were judged.
+func (r *Replica) judgeHeirloom() {
+	g := r.leading
+	d := &g.desk
+	for range 1024 {
+		if len(d.heirloom) == 0 {
+			d.settled, g.dirty = r.backlog.Fed+1, true
+			r.backlog.Settle()
+			return
+		}
+		c := &intake.Change{Change: d.heirloom[0].Change}
+		switch {
+		case d.gate.Has(c.ID):
+			return
+		case (gated{r}).Decided(c) || r.obstacleTo(c, d.trusted) != nil || d.binding(c) != nil && !d.trusted:
+			d.heirloom, d.offerAt = d.heirloom[1:], time.Time{}
+		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
+			if !r.isLost(c.Stored, inheritFor) {
+				return
+			}
+			r.env.Log.Error("a waiting change is dropped, because no replica in touch has all of it: submit it again", "id", hex.EncodeToString(c.ID[:]))
+			d.heirloom = d.heirloom[1:]
+		case r.now.Before(d.offerAt):
+			return // the gate has let it wait
+		default:
+			d.offerAt = r.now.Add(choresEvery)
+			d.gate.Offer(c)
+			d.gate.Wake()
+		}
+	}
+	r.again()
+}
+
+var errHorizon = fmt.Errorf("%w: the change may have been refused before a new leader began: say with Halden-Sent when it was sent, and send it again", ErrUnavailable)
+
+// obstacleTo returns why the leader cannot judge c, if there is a reason. With vetted, no refusal is unaccounted for.
+func (r *Replica) obstacleTo(c *intake.Change, vetted bool) error {
+	switch t := r.orders().TokenByID(c.Token); {
+	case c.Token != "" && t == nil:
+		return fmt.Errorf("%w: the token %s has been revoked: ask the authority for another", ErrUnavailable, c.Token)
+	case c.First < r.receipts.From:
+		return ErrKeyTooOld
+	case c.AsOf < r.leading.desk.horizon && !vetted:
+		return errHorizon
+	}
+	return nil
+}
+
+// onForward takes changes to the gate. The sender sees for itself what becomes of one that is taken.
+func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
+	if r.leading == nil || r.leading.desk.settled == 0 || !r.isOpen() {
+		return
+	}
+	d := &r.leading.desk
+	for _, sent := range m.Changes {
+		c, by := &intake.Change{Change: sent}, asker{from, sent.Seq}
+		if r.hasTaken(c.ID) {
+			continue
+		}
+		if err := r.obstacleTo(c, false); err != nil {
+			r.tell(by, m.Sent, err)
+		} else if r.judgesAnew(c, by, m.Sent) && !r.backlogFull(&c.Change, r.backlog.Load, mostTimes) {
+			d.gate.Offer(c)
+		}
+	}
+	r.again()
+}
+
+// hasTaken is rule 6: a leader drafts no change that its chain has, adopted drafts included.
+func (r *Replica) hasTaken(id [16]byte) bool {
+	c := r.backlog.Find(id)
+	return c != nil && c.Seq != 0 || r.receipts.has(id) || r.leading.desk.adopted[id]
+}
+
+// gated is a leader as its gate sees it.
+type gated struct{ *Replica }
+
+func (r gated) Ahead() (*snapshot.Snapshot, []*intake.Change) {
+	return r.top().Snapshot, r.backlog.Waiting()
+}
+
+func (r gated) Data(c *intake.Change) []byte { return intake.Queue{Load: r.blobs.get}.Data(c) }
+
+func (r gated) Token(id string) *orders.Token { return r.orders().TokenByID(id) }
+
+func (r gated) Average() wire.Average { return r.leading.desk.average }
+
+func (r gated) Watch() *gate.Watch { return &r.dnssec.watch }
+
+// emptyRecordsVersion is the first version of the protocol whose witnesses sign a record without data.
+const emptyRecordsVersion = 7
+
+func (r gated) SignsEmptyRecords() bool { return r.version.InUse() >= emptyRecordsVersion }
+
+func (r gated) Decided(c *intake.Change) bool {
+	e := r.leading.desk.binding(c)
+	return r.hasTaken(c.ID) || e != nil && e.isFresh(r.head.Number)
+}
+
+func (r gated) Take(c *intake.Change, average wire.Average) bool {
+	d := &r.leading.desk
+	if e := d.binding(c); e != nil && (d.settled != 0 || !d.trusted) {
+		e.passedAt = r.now
+		return false
+	}
+	// Others may have filled the backlog while it waited at the gate.
+	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load, mostTimes) {
+		return false
+	}
+	d.average = average
+	r.backlog.Take(c)
+	r.noteTaken(c)
+	r.again()
+	return true
+}
+
+// dnssec is what a replica knows of the signatures in the published zone.
+type dnssec struct {
+	watch    gate.Watch // verifies them
+	warnedAt time.Time  // of the last warning of their expiry, which comes once an hour at most
+}
+
+// watchDNSSEC keeps the replica ready to judge a signed zone, and warns each hour of its expiry.
+func (r *Replica) watchDNSSEC() {
+	s := &r.dnssec
+	s.watch.Tend(r.config.FS, r.config.Policy, r.head.Snapshot, r.now)
+	s.watch.Past.Tend(r.config.FS, r.draftOf, r.top().Number, r.head.Number, r.head.Snapshot, r.config.Interval, r.env.Clock.Wall())
+	if s.warnedAt.IsZero() || r.now.Sub(s.warnedAt) >= time.Hour {
+		if warning := zone.ExpiryWarning(s.watch.Expiry(), r.env.Clock.Wall()); warning != "" {
+			s.warnedAt = r.now
+			r.env.Log.Warn(warning)
+		}
+	}
+}
+
+// draftOf is a [gate.Receipt].
+func (r *Replica) draftOf(id [16]byte) (number uint64, known bool) {
+	if c := r.backlog.Find(id); c != nil {
+		return c.Number(), true
+	}
+	_, number = r.receipts.Find(id)
+	return number, number != 0
+}

@@ -1,0 +1,221 @@
+package intake
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// Large is the size above which a change is stored as a file of its own, and goes to the witnesses as a batch.
+	Large = 16 << 10
+
+	// maxBundle bounds several changes that go as one batch, so that they have fewer
+	// edits than a statement may.
+	maxBundle = 16 << 20
+)
+
+// A Queue is the changes that no statement has taken, in the order in which they were taken.
+//
+// A change may overtake others, but never one that touches a name that it touches
+// too, unless both only advance its serial. Those edits commute, as do edits of
+// different names, so the result is always the same as if the changes had been made in order.
+type Queue struct {
+	Changes []*Change // in rising order of Seq
+	// Load returns a stored change, or nil if this replica does not have it yet.
+	// Nothing overtakes such a change, since its names are not known.
+	Load func(cosign.Digest) []byte
+	// InOrder lets no change overtake another. A signature can rest on records at any name.
+	InOrder bool
+}
+
+// Signs reports whether a change that is at hand adds keys, signatures or a digest of the zone.
+func (q Queue) Signs() bool {
+	return slices.ContainsFunc(q.Changes, func(c *Change) bool {
+		if data := q.Data(c); c.signs == nil && data != nil {
+			c.signs = new(snapshot.Adds(data, dns.TypeDNSKEY, dns.TypeRRSIG, dns.TypeZONEMD))
+		}
+		return c.signs != nil && *c.signs
+	})
+}
+
+// Data returns the encoding of c, or nil.
+func (q Queue) Data(c *Change) []byte {
+	if c.Stored.Size > 0 {
+		return q.Load(c.Stored)
+	}
+	return c.Data
+}
+
+// Join returns the encodings of changes, one after another, if all are at hand.
+func (q Queue) Join(changes []*Change) (data []byte, ok bool) {
+	for _, c := range changes {
+		part := q.Data(c)
+		if part == nil || len(changes) == 1 {
+			return part, part != nil
+		}
+		data = append(data, part...)
+	}
+	return data, true
+}
+
+// Without returns q less some changes, which go ahead of all that are left.
+func (q Queue) Without(gone ...[]*Change) Queue {
+	if set := setOf(gone...); len(set) > 0 {
+		q.Changes = slices.DeleteFunc(slices.Clone(q.Changes), func(c *Change) bool { return set[c.Seq] })
+	}
+	return q
+}
+
+// Small chooses up to count small changes of so many bytes in all, to go ahead of the rest.
+//
+// If not all fit, the smallest get up to a quarter of the room and the oldest the rest. So
+// a backlog drains in order, and yet does not hold up a short change to another name.
+func (q Queue) Small(bytes, count int) []*Change {
+	if chosen, all := q.oldest(bytes, count); all {
+		return chosen
+	}
+	short := q.Smallest(bytes/4, count/4)
+	for _, c := range short {
+		bytes -= c.Size()
+	}
+	old, _ := q.Without(short).oldest(bytes, count-len(short))
+	return append(short, old...)
+}
+
+// oldest chooses small changes in order while they fit, and reports whether all did. The
+// first is taken whatever its size.
+func (q Queue) oldest(bytes, count int) (chosen []*Change, all bool) {
+	all = true
+	chosen = q.choose(func(c *Change, taken int) bool {
+		if c.IsBatch() {
+			return false
+		}
+		bytes -= c.Size()
+		all = all && (taken == 0 || taken < count && bytes >= 0)
+		return all
+	})
+	return chosen, all
+}
+
+// Smallest chooses as many changes as fit in so many bytes, up to count. It takes
+// none of those held, which are on their way by other means.
+func (q Queue) Smallest(bytes, count int, held ...[]*Change) []*Change {
+	isHeld := setOf(held...)
+	fits := func(c *Change, _ int) bool { return c.Size() <= bytes && !c.IsBatch() && !isHeld[c.Seq] }
+	bySize := q.choose(fits)
+	slices.SortStableFunc(bySize, func(a, b *Change) int { return cmp.Compare(a.Size(), b.Size()) })
+	n := 0
+	for ; n < min(len(bySize), count) && bySize[n].Size() <= bytes; n++ {
+		bytes -= bySize[n].Size()
+	}
+	// One of these may have to wait for a larger one that did not fit.
+	wanted := setOf(bySize[:n])
+	return q.choose(func(c *Change, _ int) bool { return wanted[c.Seq] })
+}
+
+// Batch chooses the next batch: the oldest change that is large, and
+// the later ones that can go with it. Small changes may still have to go before it.
+func (q Queue) Batch() []*Change {
+	first := slices.IndexFunc(q.Changes, (*Change).IsBatch)
+	if first < 0 {
+		return nil
+	}
+	size := 0
+	q.Changes = q.Changes[first:]
+	return q.choose(func(c *Change, taken int) bool {
+		if !c.IsBatch() || taken > 0 && size+c.Size() > maxBundle {
+			return false
+		}
+		size += c.Size()
+		return true
+	})
+}
+
+// MayGoFirst reports whether these changes may overtake all the others.
+func (q Queue) MayGoFirst(changes []*Change) bool {
+	set := setOf(changes)
+	return len(q.choose(func(c *Change, _ int) bool { return set[c.Seq] })) == len(changes)
+}
+
+// choose returns the changes that want accepts and that overtake none they must not.
+// want is told how many have been chosen so far.
+func (q Queue) choose(want func(c *Change, taken int) bool) (chosen []*Change) {
+	// The names of the changes that were passed over. A batch's are searched where they are.
+	passed, batches := map[uint64]bool{}, [][]uint64(nil)
+	isPassed := func(name uint64) bool {
+		return passed[name] || slices.ContainsFunc(batches, func(names []uint64) bool {
+			_, found := slices.BinarySearch(names, name)
+			return found
+		})
+	}
+	for i, c := range q.Changes {
+		if q.Data(c) == nil {
+			break
+		}
+		blocked := len(passed)+len(batches) > 0 && slices.ContainsFunc(q.names(c), func(name uint64) bool {
+			return isPassed(name&^advanced) || name&advanced == 0 && isPassed(name|advanced)
+		})
+		switch {
+		case !blocked && want(c, len(chosen)):
+			chosen = append(chosen, c)
+		case q.InOrder:
+			return chosen
+		case i == len(q.Changes)-1: // nothing can overtake it, and it may be a whole zone
+		case c.IsBatch():
+			batches = append(batches, q.names(c))
+		default:
+			for _, name := range q.names(c) {
+				passed[name] = true
+			}
+		}
+	}
+	return chosen
+}
+
+// advanced fingerprints the hash of a name whose serial is advanced. Most changes do that to the apex.
+const advanced = 1
+
+// names returns the sorted hashes of the names that c touches. If two collide, a change
+// waits that need not have.
+func (q Queue) names(c *Change) []uint64 {
+	if c.names == nil {
+		h, names := fnv.New64a(), []uint64{}
+		snapshot.EditedNames(q.Data(c), func(name []byte, op snapshot.Op) { // it was checked before it was proposed
+			h.Reset()
+			h.Write(name)
+			if op == snapshot.Advance {
+				names = append(names, h.Sum64()|advanced)
+			} else {
+				names = append(names, h.Sum64()&^advanced)
+			}
+		})
+		slices.Sort(names)
+		c.names = slices.Compact(names)
+	}
+	return c.names
+}
+
+func setOf(lists ...[]*Change) map[uint64]bool {
+	set := map[uint64]bool{}
+	for _, list := range lists {
+		for _, c := range list {
+			set[c.Seq] = true
+		}
+	}
+	return set
+}
+
+// Seqs returns how a plan names changes.
+func Seqs(changes []*Change) []uint64 {
+	all := make([]uint64, len(changes))
+	for i, c := range changes {
+		all[i] = c.Seq
+	}
+	return all
+}

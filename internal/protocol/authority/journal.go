@@ -1,0 +1,213 @@
+package authority
+
+import (
+	"fmt"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/oldfolder"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+const (
+	journalName, journalFormat = "journal", "halden-journal/v1"
+	// repairEvery is how often a journal that the disk has refused is written anew.
+	repairEvery = 500 * time.Millisecond
+)
+
+// Each record of the journal begins with its kind.
+const (
+	headerRecord  = iota // the format
+	planRecord           // a [wire.Plan], after the payloads that it names
+	payloadRecord        // the small changes of a statement
+	takenRecord          // a [wire.Taken]
+)
+
+// A journal keeps a replica's plan and backlog on disk, in the background. What comes during a sync shares the next.
+//
+// No promise needs it while up to a quarter of the witnesses lie. So a replica whose disk refuses it goes on, and says so.
+type journal struct {
+	fs  disk.FS
+	log *disk.Log // belongs to the write that is under way, if there is one
+
+	writing, next *write   // what is under way, and what has been queued since; or nil
+	tried, saved  bookmark // of the last write that has ended, and of the last that worked
+	full          bool     // it is time to write it anew
+	failure       error    // of the last write. Nothing is appended until it has been written anew
+	failedAt      time.Time
+}
+
+// A bookmark is how far a replica had come.
+type bookmark struct{ plan, feed wire.Rank }
+
+type write struct {
+	records [][]byte
+	anew    bool // they replace all others
+	bookmark
+	began time.Time
+	job   *disk.Job // fills in err
+	err   error
+}
+
+// openJournal returns the records after the header. Of a damaged journal those are the ones before the damage.
+func openJournal(fs disk.FS, size int) (*journal, [][]byte, error) {
+	log, records, err := disk.OpenLog(fs, journalName, size)
+	if log == nil {
+		return nil, nil, err
+	}
+	j := &journal{fs: fs, log: log, failure: err, full: len(records) == 0 || err != nil}
+	if len(records) == 0 {
+		return j, nil, nil
+	}
+	if _, err := disk.Unseal(journalFormat, records[0][1:]); err != nil {
+		return nil, nil, fmt.Errorf("the journal: %w", err)
+	}
+	return j, records[1:], nil
+}
+
+func record(kind byte, data []byte) []byte { return append([]byte{kind}, data...) }
+
+// append queues records, after which the replica is at a bookmark.
+func (j *journal) append(at bookmark, records ...[]byte) {
+	if j.next == nil {
+		j.next = new(write)
+	}
+	j.next.records, j.next.bookmark = append(j.next.records, records...), at
+}
+
+// rewrite queues records in place of all others.
+func (j *journal) rewrite(at bookmark, records [][]byte) {
+	header := record(headerRecord, disk.Seal(journalFormat, nil))
+	j.next, j.full = &write{records: append([][]byte{header}, records...), anew: true, bookmark: at}, false
+}
+
+// advance notes the write that has ended, and starts the next.
+func (j *journal) advance(now time.Time) {
+	for j.writing != nil || j.next != nil {
+		if j.writing == nil {
+			w := j.next
+			if j.next, w.began = nil, now; j.failure != nil && !w.anew {
+				j.tried = w.bookmark
+				return
+			}
+			j.writing, w.job = w, j.fs.Background(func() {
+				if w.anew {
+					w.err = j.log.Rewrite(w.records...)
+				} else {
+					w.err = j.log.Append(w.records...)
+				}
+			})
+		}
+		w := j.writing
+		if !w.job.Done() {
+			return
+		}
+		if j.writing, j.tried, j.failure = nil, w.bookmark, w.err; w.err != nil {
+			j.failedAt = now
+		} else {
+			j.saved, j.full = w.bookmark, j.log.Full() && (j.next == nil || !j.next.anew)
+		}
+	}
+}
+
+// stalled returns how long the write that is under way has taken.
+func (j *journal) stalled(now time.Time) time.Duration {
+	if j.writing == nil || j.writing.job.Done() {
+		return 0
+	}
+	return now.Sub(j.writing.began)
+}
+
+// openStandby reads the journal, and makes good whatever the ledger had not synced. Without one, it reads the folder of an earlier release.
+func (r *Replica) openStandby() (err error) {
+	s := &r.standby
+	*s = standby{plan: new(wire.Plan), orders: new(orders.Orders), payloads: map[cosign.Digest]*payloadBytes{}, ledUntil: r.now.Add(startFor)}
+	var records [][]byte
+	if r.journal, records, err = openJournal(r.config.FS, r.config.LogSize); err != nil {
+		return err
+	}
+	if r.journal.failure != nil {
+		r.env.Log.Warn("the journal is damaged; going on from the part that could be read", "error", r.journal.failure)
+	}
+	for _, data := range records {
+		if err := r.replay(data[0], data[1:]); err != nil {
+			return fmt.Errorf("the journal: %w", err)
+		}
+	}
+	if o := r.ordersOf(s.plan, ""); o != nil {
+		s.orders = o
+	} else { // its file was never saved
+		s.plan, r.pending = new(wire.Plan), nil
+	}
+	if s.plan.Ballot.IsOld() {
+		err = r.importFolder()
+	}
+	s.Promised = s.plan.Ballot
+	if r.noteOrders(); r.journal.full {
+		r.journal.rewrite(r.bookmark(), r.journalRecords())
+	}
+	return err
+}
+
+func (r *Replica) replay(kind byte, data []byte) (err error) {
+	switch kind {
+	case planRecord:
+		p := new(wire.Plan)
+		if err = wire.Unmarshal(data, p); err == nil {
+			r.turnTo(p)
+		}
+	case payloadRecord:
+		r.standby.payloads[cosign.DigestOf(data)] = &payloadBytes{data: data, saved: true, named: r.now}
+	case takenRecord:
+		m := new(wire.Taken)
+		if err = wire.Unmarshal(data, m); err == nil {
+			r.backlog.Receive(m, r.receipts.has)
+		}
+	default:
+		err = disk.ErrVersion
+	}
+	return err
+}
+
+func (r *Replica) bookmark() bookmark { return bookmark{r.standby.plan.Rank, r.backlog.Position()} }
+
+// planRecords returns those of the plan, and of its payloads: of all, or of those that the journal lacks.
+func (r *Replica) planRecords(all bool) (records [][]byte) {
+	s := &r.standby
+	for _, statement := range statementsOf(s.plan) {
+		if p := s.payloads[statement.Changes]; p != nil && (all || !p.saved) {
+			records, p.saved = append(records, record(payloadRecord, p.data)), true
+		}
+	}
+	plan := *s.plan
+	plan.Struck = s.struck
+	return append(records, record(planRecord, wire.Marshal(&plan)))
+}
+
+// journalRecords returns all that a journal must have. What is imported stays in the old files until a leader has taken it over.
+func (r *Replica) journalRecords() [][]byte {
+	if r.standby.plan.Ballot.IsOld() {
+		return nil
+	}
+	return append([][]byte{record(takenRecord, wire.Marshal(r.backlog.Whole()))}, r.planRecords(true)...)
+}
+
+// compactJournal writes the journal anew if it is full or has failed. The ledger must have the statements that it then forgets.
+func (r *Replica) compactJournal() {
+	j := r.journal
+	if j.full || j.failure != nil && j.writing == nil && r.now.Sub(j.failedAt) >= repairEvery {
+		// Just after a statement is published, the next is furthest away.
+		idle := r.now.Sub(r.movedAt)
+		if (idle < 2*choresEvery || idle > 2*time.Second || j.failure != nil) && r.ledger.Presync() && r.syncLedger() == nil {
+			j.rewrite(r.bookmark(), r.journalRecords())
+		}
+	}
+	if !r.standby.tidied && !j.saved.plan.Ballot.IsOld() && r.standby.plan.Settled != 0 {
+		r.standby.tidied = true
+		for _, name := range oldfolder.Files {
+			_ = r.config.FS.Remove(name) // a journal with a plan outranks any that stays
+		}
+	}
+}

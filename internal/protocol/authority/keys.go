@@ -1,0 +1,279 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// A client sends copies of a request to several replicas, and one may arrive long after another has been answered.
+// So every replica indexes the changes of the recent statements, and a leader takes none until it has them all.
+const (
+	// The key of a published change is remembered for keptFor and for keptStatements, however many changes those
+	// hold. Nodes keep that much, so a replica with an empty disk can read them back.
+	keptStatements = 600
+	keptFor        = 10 * time.Minute
+
+	// Nodes may have pruned the rest all the same. A replica concludes that once nothing has come for prunedAfter
+	// while the log went on, or for withheldAfter if some node has the statement.
+	prunedAfter, withheldAfter = 5 * time.Second, 30 * time.Second
+	// readAtOnce statements are read in one job, unless they have over readBytes.
+	readAtOnce, readBytes = 64, 1 << 20
+)
+
+// ErrKeyTooOld means that a change may have been published, and its key forgotten. It is an [ErrUnavailable].
+var ErrKeyTooOld = fmt.Errorf("%w: an earlier copy of the change is too old for this replica to know whether it was published: look at the zone before you send it anew", ErrUnavailable)
+
+// receipts is the index, and what it takes to keep that in step with the ledger. It goes no further than may be served.
+type receipts struct {
+	intake.Keys
+	offered map[uint64][]wire.Fingerprint // of statements after To, where they are known without reading
+	reading *readJob                      // or nil
+	readAt  time.Time                     // no other begins before this
+
+	root     cosign.Hash   // of the log up to From
+	waited   time.Duration // for statement From, while the log went on
+	lookedAt time.Time     // when that was last added to
+	fetched  int           // the most bytes of it that have come
+	pruned   bool          // nobody has it
+
+	reckonedAt, forgettable uint64 // the last argument and result of [Replica.forgettable]
+}
+
+// A readJob reads statements from the ledger: those after To, or those from From down.
+type readJob struct {
+	job     *disk.Job // fills in the rest
+	forward bool
+	read    []readStatement
+}
+
+type readStatement struct {
+	history cosign.Hash
+	prints  []wire.Fingerprint
+}
+
+func (k *receipts) restart(head *ledger.Tip) {
+	*k = receipts{root: head.Root, offered: map[uint64][]wire.Fingerprint{}}
+	k.Restart(head.Number)
+}
+
+func (k *receipts) has(id [16]byte) bool {
+	_, number := k.Find(id)
+	return number != 0
+}
+
+func (k *receipts) offer(number uint64, prints []wire.Fingerprint) {
+	if prints != nil && number > k.To {
+		k.offered[number] = prints
+	}
+}
+
+// remembers reports whether the index has every statement that it must, as far as anybody keeps them.
+func (r *Replica) remembers() bool {
+	k := &r.receipts
+	return k.pruned || k.From <= r.forgettable(r.head.Number)
+}
+
+func (r *Replica) tendReceipts() {
+	k := &r.receipts
+	for k.reading == nil || k.reading.job.Done() {
+		if k.reading != nil {
+			r.takeReading()
+		}
+		switch next := k.To + 1; {
+		case k.offered[next] != nil && next <= r.safeHead():
+			r.indexNext(k.offered[next])
+		case r.now.Before(k.readAt):
+			return
+		case r.head.Number > k.To+r.keptStatements():
+			k.restart(r.head)
+		case next <= r.safeHead():
+			r.beginReading(next, r.safeHead(), true)
+		case !r.remembers():
+			r.beginReading(k.From, r.forgettable(r.head.Number)+1, false)
+		default:
+			k.Forget(r.forgettable(r.head.Number))
+			return
+		}
+	}
+}
+
+func (r *Replica) indexNext(prints []wire.Fingerprint) {
+	k := &r.receipts
+	k.Append(prints)
+	delete(k.offered, k.To)
+	r.noteReceipts(prints)
+}
+
+func (r *Replica) noteReceipts(prints []wire.Fingerprint) {
+	r.backlog.Published(prints)
+	for _, f := range prints {
+		r.answerChanges(f.ID)
+	}
+}
+
+func (r *Replica) beginReading(first, last uint64, forward bool) {
+	w := &readJob{forward: forward}
+	r.receipts.reading, w.job = w, r.config.FS.Background(func() {
+		for n, size := first, 0; len(w.read) < readAtOnce && size < readBytes; {
+			s, err := r.ledger.Parsed(n)
+			var payload []byte
+			if err == nil && s.PayloadSize() > 0 {
+				payload, err = r.ledger.Payload(n)
+			}
+			if err != nil {
+				return
+			}
+			prints, _ := intake.Fingerprints(s, payload[:s.Batch.Size], payload[s.Batch.Size:]) // witnesses have checked their form
+			if w.read, size = append(w.read, readStatement{s.History, prints}), size+len(payload); n == last {
+				return
+			}
+			n += uint64(2*rank(forward) - 1)
+		}
+	})
+}
+
+func (r *Replica) takeReading() {
+	k, w := &r.receipts, r.receipts.reading
+	k.reading = nil
+	for _, s := range w.read {
+		if w.forward {
+			r.indexNext(s.prints)
+		} else {
+			r.indexPrevious(s)
+		}
+	}
+	switch {
+	case len(w.read) > 0:
+	case w.forward && !r.headIsHearsay() && r.head.Number > k.To+cosign.Window:
+		k.restart(r.head) // the ledger has jumped
+	case w.forward:
+		r.catchup.Want(k.To + 1)
+		k.readAt = r.now.Add(choresEvery)
+	default:
+		r.fetchPrevious()
+	}
+}
+
+func (r *Replica) indexPrevious(s readStatement) {
+	k := &r.receipts
+	k.Prepend(s.prints)
+	k.root, k.waited, k.fetched = s.history, 0, 0
+	r.noteReceipts(s.prints)
+}
+
+// fetchPrevious gets the statements that the ledger lacks. Neither its limits nor its disk may shorten
+// the memory of keys, so they are fetched apart from it, and their payloads let go.
+func (r *Replica) fetchPrevious() {
+	k := &r.receipts
+	for !r.remembers() {
+		entry, next := r.catchup.ReadBack(k.From, k.root, r.forgettable(r.head.Number)+1)
+		if entry == nil {
+			k.readAt = core.Earliest(next, r.now.Add(summonEvery))
+			break
+		}
+		s, err := cosign.ParseStatement(entry.Statement)
+		if err != nil {
+			break
+		}
+		prints, _ := intake.Fingerprints(s, entry.Payload[:s.Batch.Size], entry.Payload[s.Batch.Size:])
+		r.indexPrevious(readStatement{s.History, prints})
+	}
+	if !k.readAt.After(r.now) {
+		k.readAt = r.now.Add(resolveEvery)
+	}
+	r.due(k.readAt)
+	if r.now.Sub(r.movedAt) < restampEvery || r.config.Interval > restampEvery && r.stalledFor() == 0 && r.Current() {
+		k.waited += min(r.now.Sub(k.lookedAt), choresEvery) // the replica's own pauses do not count
+	}
+	fetched, awaited := r.catchup.ReadBackBytes()
+	if k.lookedAt = r.now; fetched > k.fetched {
+		k.fetched, k.waited = fetched, 0
+	}
+	k.pruned = k.waited > withheldAfter || k.waited > prunedAfter && !awaited
+}
+
+// statementsIn returns how many statements fill a time at the present interval, and at least six.
+func (r *Replica) statementsIn(d time.Duration) uint64 { return uint64(max(d/r.config.Interval, 6)) }
+
+// keptStatements returns how many statements fill [keptFor] at the present interval, and at least 600.
+func (r *Replica) keptStatements() uint64 {
+	return max(keptStatements, uint64(keptFor/r.config.Interval))
+}
+
+// forgettable returns the last statement whose keys may be forgotten once another is published.
+// The interval may have been shorter before a restart, so it goes by the certificates too, where it has them.
+func (r *Replica) forgettable(published uint64) uint64 {
+	if m := &r.receipts; m.reckonedAt != published {
+		number, kept := published, r.keptStatements()
+		// 5 s of slack keep a statement that was a little late from doubling the memory.
+		for recent := true; recent && number > 0; {
+			number -= min(number, kept)
+			age, known := r.ageOf(number)
+			recent = known && age >= 0 && age < keptFor-5*time.Second
+		}
+		m.reckonedAt, m.forgettable = published, number
+	}
+	return r.receipts.forgettable
+}
+
+// ageOf returns how long ago a statement was certified, if the ledger has its certificate.
+func (r *Replica) ageOf(number uint64) (age time.Duration, known bool) {
+	roster, rosterErr := r.ledger.RosterAt(number)
+	data, err := r.ledger.CertificateAt(number)
+	if rosterErr != nil || err != nil {
+		return 0, false
+	}
+	c, err := cosign.ParseCertificate(roster, data)
+	if err != nil {
+		return 0, false
+	}
+	return r.env.Clock.Wall().Sub(time.UnixMilli(c.Time)), true
+}
+
+// Receipt reports whether a leader has taken a change, and in which statement it
+// was published, or 0 if it has not been yet. A replica that is behind knows less.
+func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
+	_, number, known = r.receipt(id)
+	return number, known
+}
+
+func (r *Replica) receipt(id [16]byte) (sum [16]byte, number uint64, known bool) {
+	if sum, number = r.receipts.Find(id); number != 0 {
+		if number > r.safeHead() {
+			number = 0
+		}
+		return sum, number, true
+	}
+	if c := r.backlog.Find(id); c != nil {
+		return c.Sum, 0, true
+	}
+	return sum, 0, false
+}
+
+// Supplanted reports whether the ID is that of a change with another sum. The change that
+// was waiting under it may have been dropped, and another been taken in its place.
+func (r *Replica) Supplanted(id, sum [16]byte) bool {
+	holder, _, known := r.receipt(id)
+	return known && holder != sum
+}
+
+// Lacks is for after [Replica.CatchUp]. It returns nil if no recent change has that ID.
+func (r *Replica) Lacks(id [16]byte) error {
+	unread := func(p wire.Planned) bool {
+		s, err := cosign.ParseStatement(p.Bytes)
+		return err != nil || s.Number > r.receipts.To && s.PayloadSize() > 0 && len(p.Batch)+len(p.Inline) == 0
+	}
+	plan := r.standby.plan
+	if _, _, known := r.receipt(id); known || !r.remembers() || r.receipts.To < max(r.head.Number, plan.Head) || plan.Settled == 0 || slices.ContainsFunc(plan.Pending, unread) {
+		return errCatchingUp
+	}
+	return nil
+}

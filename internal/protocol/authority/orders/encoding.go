@@ -1,0 +1,172 @@
+package orders
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+// Orders are encoded as a list of entries, so that an order changes few of the pages that witnesses keep.
+// Each entry begins with one of these. They are on disk, so they never change.
+const (
+	tokenEntry = 1 + iota
+	approvalEntry
+	refusalEntry
+	restEntry // the last
+)
+
+// Entries returns the encoding of o. The same orders give the same bytes.
+func (o *Orders) Entries() (entries [][]byte) {
+	add := func(kind byte, m wire.Message) { entries = append(entries, append([]byte{kind}, wire.Marshal(m)...)) }
+	for _, t := range o.Tokens {
+		add(tokenEntry, t)
+	}
+	for _, a := range o.Approvals {
+		add(approvalEntry, &a)
+	}
+	for _, r := range o.Refusals {
+		add(refusalEntry, &r)
+	}
+	add(restEntry, rest{o})
+	return entries
+}
+
+// FromEntries is the inverse of [Orders.Entries].
+func FromEntries(entries [][]byte) (*Orders, error) {
+	o := new(Orders)
+	for _, entry := range entries {
+		var m wire.Message
+		switch {
+		case len(entry) == 0:
+			return nil, errors.New("an empty entry")
+		case entry[0] == tokenEntry:
+			o.Tokens = append(o.Tokens, new(Token))
+			m = o.Tokens[len(o.Tokens)-1]
+		case entry[0] == approvalEntry:
+			o.Approvals = append(o.Approvals, Approve{})
+			m = &o.Approvals[len(o.Approvals)-1]
+		case entry[0] == refusalEntry:
+			o.Refusals = append(o.Refusals, Refusal{})
+			m = &o.Refusals[len(o.Refusals)-1]
+		case entry[0] == restEntry:
+			m = rest{o}
+		default:
+			return nil, fmt.Errorf("an entry of unknown kind %d", entry[0])
+		}
+		if err := wire.Unmarshal(entry[1:], m); err != nil {
+			return nil, err
+		}
+	}
+	return o, nil
+}
+
+type list [][]byte
+
+func (l *list) Code(c *wire.Codec) {
+	wire.List(c, (*[][]byte)(l), math.MaxInt32, func(entry *[]byte) { c.Bytes(entry, wire.MaxSize) })
+}
+
+// Bytes returns the entries as one file, for the replicas.
+func (o *Orders) Bytes() []byte { return wire.Marshal(new(list(o.Entries()))) }
+
+// Parse is the inverse of [Orders.Bytes].
+func Parse(data []byte) (*Orders, error) {
+	var entries list
+	if err := wire.Unmarshal(data, &entries); err != nil {
+		return nil, err
+	}
+	return FromEntries(entries)
+}
+
+// rest is all that has no entries of its own.
+type rest struct{ *Orders }
+
+func (o rest) Code(c *wire.Codec) {
+	wire.Number(c, &o.Revision)
+	wire.List(c, &o.Replicas, wire.MaxReplicas, func(p *core.Peer) { codePeer(c, p) })
+	o.Serial.Code(c)
+	c.Hash(&o.ProposedTo)
+	wire.Number(c, &o.Unlisted)
+	if c.More(o.Proposal != nil) {
+		if o.Proposal == nil {
+			o.Proposal = new(Proposal)
+		}
+		o.Proposal.Code(c)
+	}
+}
+
+func kinds() []Order {
+	return []Order{new(AddToken), new(RevokeToken), new(Propose), new(Withdraw), new(Approve), new(AbandonHistory), new(ResetSerial), new(NoteSerial), new(AddReplica), new(RemoveReplica)}
+}
+
+// Encode returns the bytes in which an order goes to the leader.
+func Encode(order Order) []byte {
+	kind := slices.IndexFunc(kinds(), func(other Order) bool { return reflect.TypeOf(other) == reflect.TypeOf(order) })
+	return append([]byte{byte(kind)}, wire.Marshal(order)...)
+}
+
+// Decode is the inverse of [Encode].
+func Decode(data []byte) (Order, error) {
+	all := kinds()
+	if len(data) == 0 || int(data[0]) >= len(all) {
+		return nil, errors.New("an order of unknown kind")
+	}
+	return all[data[0]], wire.Unmarshal(data[1:], all[data[0]])
+}
+
+func (t *Token) Code(c *wire.Codec) {
+	c.String(&t.Name, MaxTokenName)
+	c.Fixed(t.Hash[:])
+	wire.List(c, &t.Scope, MaxScope, func(n *snapshot.Name) { c.String((*string)(n), 255) })
+	c.Bool(&t.MayForce)
+	wire.Number(c, &t.Nonce)
+}
+
+func (p *Proposal) Code(c *wire.Codec) {
+	wire.Number(c, &p.Nonce)
+	c.Hash(&p.From)
+	c.Hash(&p.Roster)
+	c.Digest(&p.File)
+	c.Bool(&p.Abandoned)
+}
+
+func (e *Approve) Code(c *wire.Codec) {
+	c.Hash(&e.Roster)
+	wire.Number(c, &e.Witness)
+	c.Fixed(e.Signature[:])
+}
+
+func (r *Refusal) Code(c *wire.Codec) {
+	c.Fixed(r.Attempt[:])
+	wire.Number(c, &r.Until)
+}
+
+func (s *Serial) Code(c *wire.Codec) {
+	c.Bool(&s.Given)
+	wire.Number(c, &s.Highest)
+	wire.Number(c, &s.AsOf)
+	wire.Number(c, &s.Resets)
+}
+
+func (e *ResetSerial) Code(c *wire.Codec) {
+	wire.Number(c, &e.Highest)
+	wire.Number(c, &e.AsOf)
+}
+
+func (e *RemoveReplica) Code(c *wire.Codec) {
+	codePeer(c, &e.Peer)
+	c.Bool(&e.Force)
+}
+
+func (e *RevokeToken) Code(c *wire.Codec)    { c.String(&e.Name, MaxTokenName) }
+func (e *Withdraw) Code(c *wire.Codec)       { c.Hash(&e.From) }
+func (e *AbandonHistory) Code(c *wire.Codec) { c.Hash(&e.Roster) }
+func (e *AddReplica) Code(c *wire.Codec)     { codePeer(c, &e.Peer) }
+
+func codePeer(c *wire.Codec, p *core.Peer) { c.String((*string)(p), wire.MaxName) }

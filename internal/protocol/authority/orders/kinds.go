@@ -1,0 +1,165 @@
+package orders
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+var (
+	// ErrConflict means that the request contradicts an earlier one.
+	ErrConflict = errors.New("conflict")
+	// ErrInvalid means that the request can never be granted.
+	ErrInvalid = errors.New("refused")
+)
+
+// An Order is an operator's request: a pointer to one of the structs in this file.
+type Order interface {
+	wire.Message
+	// Apply carries it out on a clone, and reports whether anything was left to do. nonce names what it creates.
+	Apply(o *Orders, nonce uint64) (changed bool, err error)
+}
+
+// Cancels reports whether an order is to keep out earlier ones that are still on their way, even if it changes nothing.
+func Cancels(order Order) bool {
+	switch order.(type) {
+	case *RevokeToken, *Withdraw, *RemoveReplica, *ResetSerial:
+		return true
+	}
+	return false
+}
+
+// AddToken lets a bearer submit changes.
+type AddToken struct{ Token }
+
+func (e *AddToken) Apply(o *Orders, nonce uint64) (bool, error) {
+	t, old := e.Token, o.Token(e.Name)
+	all := append(o.Tokens, &t)
+	switch twin := slices.IndexFunc(o.Tokens, func(other *Token) bool { return other.Hash == t.Hash }); {
+	case t.Equal(old):
+		return false, nil
+	case old != nil:
+		return false, fmt.Errorf("%w: there is another token called %s: revoke it first, or choose a new name", ErrConflict, t.Name)
+	case twin >= 0:
+		return false, fmt.Errorf("%w: that secret is %s's already", ErrConflict, o.Tokens[twin].Name)
+	case len(all) > MaxTokens || sizeOf(all) > MaxTokenBytes:
+		return false, fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, MaxTokens, MaxTokenBytes>>20)
+	}
+	t.Nonce, o.Tokens, o.byID = nonce, all, nil
+	return true, nil
+}
+
+// RevokeToken ends the token of that name.
+type RevokeToken struct{ Name string }
+
+func (e *RevokeToken) Apply(o *Orders, _ uint64) (bool, error) {
+	t := o.Token(e.Name)
+	if t != nil {
+		o.Strike(t.Nonce)
+	}
+	return t != nil, nil
+}
+
+// Propose puts a roster up for approval, in place of any other.
+type Propose struct{ Proposal }
+
+func (e *Propose) Apply(o *Orders, nonce uint64) (bool, error) {
+	if p := o.Proposal; p != nil && p.Roster == e.Roster {
+		return false, nil
+	}
+	o.Propose(&Proposal{Nonce: nonce, From: e.From, Roster: e.Roster, File: e.File})
+	o.ProposedTo = e.From
+	return true, nil
+}
+
+// Withdraw takes back the proposal to the roster with that id.
+type Withdraw struct{ From cosign.Hash }
+
+func (e *Withdraw) Apply(o *Orders, _ uint64) (bool, error) {
+	had := o.Proposal != nil
+	o.Propose(nil)
+	o.ProposedTo = e.From
+	return had, nil
+}
+
+// Approve records an operator's verified approval.
+type Approve struct {
+	Roster    cosign.Hash      // the id of the proposed one
+	Witness   int              // its index in the present roster
+	Signature cosign.Signature // of [cosign.ApprovalMessage]
+}
+
+func (e *Approve) Apply(o *Orders, _ uint64) (bool, error) {
+	if p := o.Proposal; p == nil || p.Roster != e.Roster {
+		return false, fmt.Errorf("%w: that roster is no longer proposed", ErrConflict)
+	}
+	if o.Approved(e.Witness) {
+		return false, nil
+	}
+	o.Approvals = append(o.Approvals, *e)
+	return true, nil
+}
+
+// AbandonHistory lets the proposed roster, which has that id, take office though no replica has the log's whole history.
+type AbandonHistory struct{ Roster cosign.Hash }
+
+func (e *AbandonHistory) Apply(o *Orders, _ uint64) (bool, error) {
+	old := o.Proposal
+	if old == nil || old.Roster != e.Roster {
+		return false, fmt.Errorf(`%w: no roster with that id is proposed: see "halden roster proposal"`, ErrConflict)
+	}
+	o.Proposal = new(*old)
+	o.Proposal.Abandoned = true
+	return !old.Abandoned, nil
+}
+
+// ResetSerial makes a serial count as the highest of the statements up to AsOf, whatever came before.
+type ResetSerial struct {
+	Highest uint32
+	AsOf    uint64
+}
+
+func (e *ResetSerial) Apply(o *Orders, _ uint64) (bool, error) {
+	old := o.Serial
+	o.Serial = Serial{Given: true, Highest: e.Highest, AsOf: e.AsOf, Resets: old.Resets + 1}
+	return !old.Given || old.Highest != e.Highest || old.AsOf != e.AsOf, nil
+}
+
+// NoteSerial replaces the serial with what the log has added to it.
+type NoteSerial struct{ Serial }
+
+func (e *NoteSerial) Apply(o *Orders, _ uint64) (bool, error) {
+	old := o.Serial
+	o.Serial = e.Serial
+	return old != e.Serial, nil
+}
+
+// AddReplica lets a replica join.
+type AddReplica struct{ Peer core.Peer }
+
+func (e *AddReplica) Apply(o *Orders, _ uint64) (bool, error) {
+	if slices.Contains(o.Replicas, e.Peer) {
+		return false, nil
+	}
+	if len(o.Replicas) >= wire.MaxReplicas {
+		return false, fmt.Errorf("%w: there can be at most %d replicas", ErrInvalid, wire.MaxReplicas)
+	}
+	o.Replicas = append(o.Replicas, e.Peer)
+	return true, nil
+}
+
+// RemoveReplica takes one off the list. With Force, that is whatever becomes of the log's history.
+type RemoveReplica struct {
+	Peer  core.Peer
+	Force bool
+}
+
+func (e *RemoveReplica) Apply(o *Orders, _ uint64) (bool, error) {
+	before := len(o.Replicas)
+	o.Replicas = slices.DeleteFunc(slices.Clone(o.Replicas), func(p core.Peer) bool { return p == e.Peer })
+	return len(o.Replicas) < before, nil
+}

@@ -1,0 +1,108 @@
+// Package orders is all that the authority must remember beside its log: tokens, the proposed roster, the
+// highest serial, the list of replicas, and what it has refused.
+//
+// [Orders] is a value that never changes once it is shared. kinds.go has what an operator can order, and
+// encoding.go the entries in which witnesses and replicas keep the result.
+package orders
+
+import (
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// Orders are the state of all that has been ordered. The zero value has none.
+type Orders struct {
+	// Revision is drawn anew by each order but an approval. An order that was sent at another revision may be a late copy.
+	Revision uint64
+
+	Tokens   []*Token    // oldest first
+	Replicas []core.Peer // an access list, and no quorum; empty only before the first leader
+	Serial   Serial      // the highest that a change has taken
+
+	Proposal   *Proposal   // of the next roster; or nil
+	ProposedTo cosign.Hash // the roster in office at the last proposal or withdrawal
+	Approvals  []Approve   // of Proposal, in order of arrival
+
+	Refusals []Refusal // oldest first
+	Unlisted uint64    // the highest [Refusal.Until] of one that was told, and is not among those
+
+	byID map[string]*Token // nil until it is needed
+}
+
+// A Proposal puts a roster up for approval.
+type Proposal struct {
+	Nonce        uint64        // tells it from any other of the same roster
+	From, Roster cosign.Hash   // the ids of the present roster and the next
+	File         cosign.Digest // names the next roster's file
+	Abandoned    bool          // it may take office though no replica has the log's whole history
+}
+
+// A Refusal binds the copies of a change that were sent before a statement was published.
+type Refusal struct {
+	Attempt wire.Attempt
+	Until   uint64
+}
+
+// Clone returns a copy to change. Its slices are shared, and must be replaced and not written to.
+func (o *Orders) Clone() *Orders {
+	c := *o
+	c.Tokens, c.Replicas, c.Approvals, c.Refusals = slices.Clip(o.Tokens), slices.Clip(o.Replicas), slices.Clip(o.Approvals), slices.Clip(o.Refusals)
+	return &c
+}
+
+// Approved reports whether the operator of a witness has approved the proposed roster.
+func (o *Orders) Approved(witness int) bool {
+	return slices.ContainsFunc(o.Approvals, func(a Approve) bool { return a.Witness == witness })
+}
+
+// Propose replaces the proposal, with its approvals. With nil there is none.
+func (o *Orders) Propose(p *Proposal) { o.Proposal, o.Approvals = p, nil }
+
+// Has reports whether a token or the proposal has that nonce.
+func (o *Orders) Has(nonce uint64) bool {
+	return o.Proposal != nil && o.Proposal.Nonce == nonce || slices.ContainsFunc(o.Tokens, func(t *Token) bool { return t.Nonce == nonce })
+}
+
+// Strike takes out the token or the proposal that has a nonce.
+func (o *Orders) Strike(nonce uint64) {
+	if o.Proposal != nil && o.Proposal.Nonce == nonce {
+		o.Propose(nil)
+	}
+	o.Tokens, o.byID = slices.DeleteFunc(slices.Clone(o.Tokens), func(t *Token) bool { return t.Nonce == nonce }), nil
+}
+
+// Lost returns the nonces that o has and next lacks.
+func (o *Orders) Lost(next *Orders) (nonces []uint64) {
+	if p := o.Proposal; p != nil && !next.Has(p.Nonce) {
+		nonces = append(nonces, p.Nonce)
+	}
+	if len(next.Tokens) < len(o.Tokens) {
+		for _, t := range o.Tokens {
+			if next.TokenByID(t.ID()) == nil {
+				nonces = append(nonces, t.Nonce)
+			}
+		}
+	}
+	return nonces
+}
+
+// A Serial is the order that keeps the highest serial which a change has taken, where the published zone
+// does not show it. A hidden primary's version is published only if its serial is higher: see package primary.
+type Serial struct {
+	Given   bool   // false until there is such an order
+	Highest uint32 // it rises before a serial is put back, and only an operator lowers it
+	AsOf    uint64 // the serials of the statements up to this one count only as far as Highest has them
+	Resets  uint64 // counts the times that an operator has set Highest
+}
+
+// AtLeast returns the highest serial, if a change has taken the given one.
+func (s Serial) AtLeast(taken uint32) uint32 {
+	if s.Given && !zone.Newer(taken, s.Highest) {
+		return s.Highest
+	}
+	return taken
+}

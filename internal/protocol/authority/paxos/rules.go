@@ -1,0 +1,110 @@
+// Package paxos decides who leads the authority, and what a leader must take over. It is one Paxos with
+// one ballot, whose acceptors are the witnesses. No replica's disk is needed, and every one is used.
+//
+//   - claim.go finds out what earlier leaders have done: from the witnesses, or in a hand-down from the last leader's set;
+//   - term.go is the life of the ballot that comes of it, and lodging.go puts its drafts where every later claim finds them.
+//
+// Begin with this file. Its rules only look. They have the numbers of journal/one-consensus.md, and
+// model/consensus checks them under the same names. Package ballot has rules 1 and 2.
+package paxos
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+const (
+	// panelSize witnesses are drawn for each draft. A roster of up to so many lodges on a threshold.
+	panelSize = 400
+	// stragglersFor is five more questions, and the longest round trip of a witness that is able.
+	stragglersFor = 1500 * time.Millisecond
+)
+
+// Rule 3: a claim needs the answers of a threshold of witnesses, with no time-out. An answer counts only once the leader has all that it names.
+func claimIsDone(roster *cosign.Roster, counted int) bool { return counted >= roster.Threshold }
+
+// It is wide if the witnesses that it has missed, and all the liars that signing survives, could not lodge a draft.
+func isWide(roster *cosign.Roster, counted int) bool { return counted >= Wide(roster) }
+
+// Wide returns how many answers make a claim wide: 1,699 of 2,000.
+func Wide(roster *cosign.Roster) int {
+	n := len(roster.Witnesses)
+	if n <= panelSize {
+		return roster.Threshold
+	}
+	return max(roster.Threshold, min(n, n-unfound(roster)+2*roster.Threshold-n-1))
+}
+
+// unfound is how many may keep a draft in vain: a quarter that lie, and all beyond a threshold, whom a claim may miss.
+func unfound(roster *cosign.Roster) int {
+	n := len(roster.Witnesses)
+	return n/4 + n - roster.Threshold
+}
+
+// Any other claim gives the rest more time, unless it renews a ballot and has heard most of the replicas.
+func needsStragglers(wide, renews, heardMost bool) bool { return !wide && !(renews && heardMost) }
+
+// Rule 4: a leader ignores every draft of a lower ballot than the orders'. Those of version 6 hide none.
+func hides(orders wire.Edition, draft wire.Ballot) bool {
+	return !orders.Ballot.IsOld() && orders.Ballot.Above(draft)
+}
+
+// Rule 7: a draft is lodged once more of its panel keep it than can be among the [unfound], by 4.75 standard
+// deviations. That is 263 of 400, which 1,100 of 2,000 are one time in a million.
+func KeepersNeeded(roster *cosign.Roster) (panel, needed int) {
+	n := len(roster.Witnesses)
+	if n <= panelSize {
+		return n, roster.Threshold
+	}
+	share := float64(unfound(roster)) / float64(n)
+	luck := 4.75 * math.Sqrt(panelSize*share*(1-share)*float64(n-panelSize)/float64(n))
+	return panelSize, min(panelSize*unfound(roster)/n+int(math.Ceil(luck))+1, panelSize*roster.Threshold/n)
+}
+
+// MayStamp is the rest of rule 7: a draft is stamped once it and all before it are lodged under this very ballot.
+// A certificate does not stand in for that.
+func (t *Term) MayStamp(number uint64) bool { return number <= t.Lodged }
+
+// MayWrite is rule 8: a leader writes orders only once all that it adopted is published. A successor writes none.
+func (t *Term) MayWrite(head uint64) bool { return head >= t.Adopted && t.Ballot.Sub == 0 }
+
+// Copied is rule 11: no draft or orders go to a witness until most of the set have a plan with them.
+func (t *Term) Copied(serial uint64) bool {
+	return serial <= mostOf(t.set, func(c *Copy) uint64 { return c.Has })
+}
+
+// Rule 12: a successor leads once most of the set have promised, if the newest plan among them is of that claim.
+func hasSucceeded(set []wire.Member, promised int, newest, ballot wire.Ballot) bool {
+	return IsMost(promised, len(set)) && newest.Claim() == ballot.Claim()
+}
+
+// Rule 13: a claim that finds a recall of which it did not know when it asked must ask everybody again.
+func askedInTime(knew wire.Rank, found wire.Edition) bool { return !found.Recall.Above(knew) }
+
+// Rule 14: a panel is enough only for a draft that processes of the set have on disk at most of the listed replicas.
+func (t *Term) panelSuffices(serial uint64, listed []core.Peer) bool {
+	return IsMost(t.countListed(listed, func(c *Copy) bool { return c.Saved >= serial }), len(listed))
+}
+
+// Only a firm ballot confirms an order or tells a refusal. No lower one can lodge a draft after its claim.
+func isFirm(wide, heardMost bool) bool { return wide || heardMost }
+
+// IsMost reports whether some are over half of all.
+func IsMost(some, all int) bool { return 2*some > all }
+
+// mostOf returns the highest value that most of the copies have reached.
+func mostOf[T cmp.Ordered](copies []*Copy, value func(*Copy) T) T {
+	var room [wire.MaxReplicas + 1]T
+	values := room[:0]
+	for _, c := range copies {
+		values = append(values, value(c))
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,178 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A leader may have been deposed without knowing it. So it says that something is done or refused only after a check: see [paxos.Term.Checked].
+// That an order has succeeded, or a change is refused, also takes safe orders.
+const (
+	// owedFor is how long a verdict is kept after its asker last sent the request.
+	owedFor = 3 * time.Second
+	// settleEvery bounds the looks at the verdicts, of which there may be thousands.
+	settleEvery = 5 * time.Millisecond
+	// recheckAfter is the age at which the last check is renewed, in time for the [lease].
+	recheckAfter = 1100 * time.Millisecond
+)
+
+type verdicts struct {
+	debts    []*debt // oldest first
+	byAsker  map[asker]*debt
+	settleAt time.Time
+}
+
+// An asker is one request of one replica.
+type asker struct {
+	peer    core.Peer
+	request uint64
+}
+
+// A debt is a verdict that the leader owes.
+type debt struct {
+	outcome error
+	version uint64   // of the orders that must be safe, or 0
+	refusal *refusal // must be safe and fresh, or nil
+	file    bool     // the witnesses must keep the proposed roster
+	after   uint64   // this statement must be published
+
+	asker
+	echo          time.Duration // of the request's last copy
+	since, lastAt time.Time     // when the first and the last came
+	unjudged      bool          // it has no outcome yet
+	inEffect      bool          // the asker has been told so, since the last copy
+	paid          bool          // likewise, of the outcome
+}
+
+// owe notes a verdict, unless the request has one already.
+func (r *Replica) owe(by asker, echo time.Duration, d debt) *debt {
+	v := &r.leading.verdicts
+	if v.byAsker == nil {
+		v.byAsker = map[asker]*debt{}
+	}
+	own := v.byAsker[by]
+	if own == nil {
+		own = &debt{asker: by, since: r.now}
+		v.debts, v.byAsker[by], own.unjudged = append(v.debts, own), own, true
+	}
+	if own.unjudged || own.refusal != d.refusal {
+		d.asker, d.since = by, own.since
+		*own = d
+	}
+	own.echo, own.lastAt, own.inEffect, own.paid = max(echo, own.echo), r.now, false, false
+	return own
+}
+
+// tell sends a verdict at once.
+func (r *Replica) tell(to asker, echo time.Duration, outcome error) {
+	m := &wire.Verdict{Request: to.request, Echo: echo, Head: r.safeHead(), Plan: r.standby.plan.Rank, Feed: r.backlog.Position()}
+	if outcome != nil {
+		m.Reason, m.Outcome = outcome.Error(), wire.Later
+		m.Reason = m.Reason[:min(len(m.Reason), wire.MaxReason)]
+	}
+	for _, o := range outcomes {
+		if errors.Is(outcome, o.err) {
+			m.Outcome = o.Outcome
+			break
+		}
+	}
+	if to.peer == r.env.Self {
+		r.onVerdict(m)
+	} else {
+		r.env.Net.Send(m, to.peer)
+	}
+}
+
+// outcomes has the errors that a verdict can stand for. Each comes before any that it wraps.
+var outcomes = []struct {
+	wire.Outcome
+	err error
+}{
+	{wire.InEffect, ErrNotSafe}, {wire.Busy, ErrBusy}, {wire.KeyTooOld, ErrKeyTooOld}, {wire.Later, ErrUnavailable},
+	{wire.StaleBase, ErrStaleBase}, {wire.Invalid, ErrInvalid}, {wire.Conflict, ErrConflict},
+}
+
+// A toldError is the leader's error, at the replica that has asked.
+type toldError struct {
+	text string
+	kind error
+}
+
+func (e toldError) Error() string { return e.text }
+func (e toldError) Unwrap() error { return e.kind }
+
+func errorOf(m *wire.Verdict) error {
+	for _, o := range outcomes {
+		if o.Outcome == m.Outcome && m.Reason == o.err.Error() {
+			return o.err
+		} else if o.Outcome == m.Outcome {
+			return toldError{m.Reason, o.err}
+		}
+	}
+	if m.Outcome != wire.Done {
+		return toldError{m.Reason, ErrUnavailable}
+	}
+	return nil
+}
+
+func (r *Replica) tendVerdicts() {
+	g := r.leading
+	v := &g.verdicts
+	if len(v.debts) == 0 {
+		return
+	}
+	if r.now.Before(v.settleAt) {
+		r.due(v.settleAt)
+		return
+	}
+	v.settleAt = r.now.Add(settleEvery + time.Duration(len(v.debts))*2*time.Microsecond)
+	checked, confirmed, inEffect := r.checked(), g.book.confirmed(g.term), r.inEffect()
+	v.debts = slices.DeleteFunc(v.debts, func(d *debt) bool {
+		over := r.now.Sub(d.lastAt) > owedFor || d.refusal != nil && !d.refusal.isFresh(r.head.Number)
+		if over {
+			delete(v.byAsker, d.asker)
+		}
+		return over
+	})
+	var unchecked time.Time
+	for _, d := range slices.Clone(v.debts) { // an answer may bring a new request
+		if d.refusal != nil {
+			d.version = cmp.Or(d.refusal.version, math.MaxUint64)
+		}
+		switch safe := d.version <= confirmed && (!d.file || g.book.writer.FileIsKept()) && d.after <= r.safeHead(); {
+		case d.paid || d.unjudged:
+		case safe && checked.Before(d.since):
+			unchecked = d.since
+		case safe:
+			if d.paid = true; d.refusal != nil {
+				d.refusal.toldAt = r.head.Number
+			}
+			r.tell(d.asker, d.echo, d.outcome)
+		case d.refusal == nil && !d.inEffect && d.version <= inEffect:
+			d.inEffect = true
+			r.tell(d.asker, d.echo, ErrNotSafe)
+		}
+	}
+	if !unchecked.IsZero() {
+		r.check(unchecked)
+	}
+}
+
+// check brings about a check that is no older than some time. It asks a panel only if the replicas cannot settle that, or have not in a round trip.
+func (r *Replica) check(since time.Time) {
+	g := r.leading
+	if g.beatAt.Add(-beatEvery).Before(since) {
+		g.beatAt = r.now
+		r.again()
+	}
+	if len(r.inTouch()) < len(r.others) || r.now.Sub(since) > resendAfter+2*r.quorumTrip() {
+		g.term.Check(since)
+	}
+	r.due(r.now.Add(resendAfter))
+}

@@ -1,0 +1,146 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+func init() {
+	register(166, Paced, new(Forward), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
+	register(167, Paced, new(Taken), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
+	register(168, Paced, new(Order), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
+	register(169, Datagram, new(Verdict), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
+}
+
+// A Fingerprint tells a repeated change from another with the same ID.
+type Fingerprint struct {
+	ID  [16]byte // from the submitter's key
+	Sum [16]byte // the first half of the SHA-256 of the whole change
+}
+
+// An Attempt is what a refusal names: a change as it was sent, forced or not.
+type Attempt [12]byte
+
+// A Change is one that a replica has been given, with all that any leader needs to judge it.
+type Change struct {
+	Fingerprint
+	Attempt Attempt
+	// Either Data is the encoded change, or Stored names it.
+	Data   []byte
+	Stored cosign.Digest
+
+	Token string      // the ID of the one that it was sent with, unless that was the authority's own
+	Force bool        // it is exempt from the gate's policy
+	Base  cosign.Hash // unless it is zero, the root of the only zone to which it may be made
+
+	// AsOf was published before this copy was sent, and First before any that may have been taken.
+	AsOf, First uint64
+	// Seq is its place in a feed. In a [Forward] it names the request.
+	Seq uint64
+}
+
+func (e *Change) Code(c *Codec) {
+	c.Fixed(e.ID[:])
+	c.Fixed(e.Sum[:])
+	c.Fixed(e.Attempt[:])
+	if c.Bytes(&e.Data, MaxInline); len(e.Data) == 0 {
+		c.Digest(&e.Stored)
+	}
+	c.String(&e.Token, MaxName)
+	hasBase := e.Base != cosign.Hash{}
+	if c.Bools(&e.Force, &hasBase); hasBase {
+		c.Hash(&e.Base)
+	}
+	Number(c, &e.AsOf)
+	Number(c, &e.First)
+	Number(c, &e.Seq)
+}
+
+// Changes is a list of them.
+type Changes []Change
+
+func (l *Changes) Code(c *Codec) {
+	List(c, (*[]Change)(l), math.MaxInt32, func(e *Change) { e.Code(c) })
+}
+
+// Forward takes changes to the leader's gate. One that passes comes back in [Taken]. Any other gets a [Verdict], or is sent again.
+type Forward struct {
+	Sent    time.Duration // by the sender's steady clock
+	Changes Changes
+}
+
+func (m *Forward) Code(c *Codec) {
+	Number(c, &m.Sent)
+	m.Changes.Code(c)
+}
+
+// Taken is a piece of a leader's feed: those from First to Last of the changes that it has taken, which are not published yet.
+type Taken struct {
+	Feed        Ballot
+	First, Last uint64
+	Changes     Changes
+}
+
+func (m *Taken) Code(c *Codec) {
+	m.Feed.Code(c)
+	Number(c, &m.First)
+	Number(c, &m.Last)
+	m.Changes.Code(c)
+}
+
+// An Order takes an operator's request to the leader. Without a body it only asks how far the log is.
+type Order struct {
+	Request  uint64
+	Sent     time.Duration // as in [Forward]
+	Revision uint64        // of the orders, when the operator sent it
+	Body     []byte        // as package orders encodes it
+}
+
+func (m *Order) Code(c *Codec) {
+	Number(c, &m.Request)
+	Number(c, &m.Sent)
+	Number(c, &m.Revision)
+	c.Bytes(&m.Body, MaxSize)
+}
+
+// An Outcome is the kind of a [Verdict].
+type Outcome uint8
+
+// The outcomes.
+const (
+	Done      Outcome = iota
+	InEffect          // most replicas have the order, and it is not safe yet; another verdict follows
+	Later             // the request may be repeated
+	Busy              // likewise, after a pause
+	KeyTooOld         // an earlier copy may have been published
+	Invalid
+	StaleBase
+	Conflict
+)
+
+// MaxReason bounds the text of a verdict.
+const MaxReason = 900
+
+// A Verdict is the leader's answer to a request.
+type Verdict struct {
+	Request uint64
+	Echo    time.Duration // the request's Sent
+	Outcome Outcome
+	Reason  string
+
+	// How far the log was, at some time after the request came.
+	Head       uint64
+	Plan, Feed Rank
+}
+
+func (m *Verdict) Code(c *Codec) {
+	Number(c, &m.Request)
+	Number(c, &m.Echo)
+	Number(c, &m.Outcome)
+	c.String(&m.Reason, MaxReason)
+	Number(c, &m.Head)
+	m.Plan.Code(c)
+	m.Feed.Code(c)
+}

@@ -1,0 +1,190 @@
+package witness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/ballot"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// A witness is an acceptor for the authority's leaders. It keeps their drafts (lodge.go) and their orders
+// (package escrow), and tells the next leader of both. This file says whose it takes. No signing rule looks at any of that.
+const (
+	promiseName, promiseFormat = "promise", "halden-promise/v1"
+	// remindEvery is how often a witness that has forgotten asks to be readmitted.
+	remindEvery = time.Second
+)
+
+// A pledge is the one record of the promise's log.
+type pledge struct {
+	ballot.Promise
+	warrant wire.Warrant // of Promised
+	// forgetful is set before anything is answered after a loss. It keeps nothing then, and answers no claim.
+	forgetful bool
+}
+
+func (p *pledge) Code(c *wire.Codec) {
+	p.Promise.Code(c)
+	p.warrant.Code(c)
+	c.Bool(&p.forgetful)
+}
+
+// A promiseStore is a pledge, and what it takes to keep it.
+type promiseStore struct {
+	pledge
+	log     *disk.Log
+	unsaved bool // the disk may not know yet that the witness is forgetful
+
+	nonce    uint64    // of its [wire.Forgot]; new at each loss
+	recall   wire.Rank // the orders that readmit it once they are on its disk; or zero
+	remindAt time.Time
+	oldLead  bool // since its start, a leader of version 6 has lodged a draft with it
+}
+
+func openPromise(folder disk.Mirrored) (*promiseStore, error) {
+	log, records, err := folder.OpenLog(promiseName, 1<<10)
+	if log == nil {
+		return nil, fmt.Errorf("the promise to the authority: %w", err)
+	}
+	s := &promiseStore{log: log}
+	if err == nil && len(records) == 1 {
+		var data []byte
+		if data, err = disk.Unseal(promiseFormat, records[0]); err == nil {
+			err = wire.Unmarshal(data, &s.pledge)
+		}
+	}
+	if err != nil {
+		s.pledge, s.unsaved = pledge{forgetful: true}, true
+	}
+	return s, nil
+}
+
+// save returns nil only if p is on disk.
+func (s *promiseStore) save(p pledge) error {
+	if p == s.pledge && !s.unsaved {
+		return nil
+	}
+	err := s.log.Rewrite(disk.Seal(promiseFormat, wire.Marshal(&p)))
+	if err == nil {
+		s.pledge, s.unsaved = p, false
+	}
+	return err
+}
+
+// forget is for a witness that may have lost a promise, a draft or orders.
+func (w *Witness) forget() {
+	s := w.promise
+	s.unsaved, s.forgetful, s.nonce, s.recall = s.unsaved || !s.forgetful, true, w.env.Rand.Uint64()|1, wire.Rank{}
+	w.complain(s.save(s.pledge))
+}
+
+// tendPromise asks for a recall, and ends the forgetting once one is on disk. A leader of version 6 writes
+// none: under that, the end of the sit-out does.
+func (w *Witness) tendPromise(now time.Time) time.Time {
+	s := w.promise
+	if !s.forgetful {
+		return core.Never
+	}
+	if now.Before(s.remindAt) && s.recall == (wire.Rank{}) {
+		return s.remindAt
+	}
+	next := s.pledge
+	recalled := s.recall != wire.Rank{} && !s.recall.Above(w.escrow.Saved())
+	next.forgetful = !recalled && !(s.oldLead && s.Promised.IsOld() && notSittingOut(&request{head: w.head, record: w.record}) == "")
+	if w.complain(s.save(next)); !s.forgetful {
+		w.env.Log.Info("this witness keeps the authority's drafts and orders again")
+		return core.Never
+	}
+	if !now.Before(s.remindAt) {
+		s.remindAt = now.Add(remindEvery)
+		w.env.Net.Send(&wire.Forgot{Nonce: s.nonce}, w.directory.Replicas()...)
+	}
+	return s.remindAt
+}
+
+// admits reports whether the witness may keep something of that ballot, and otherwise tells a replica why not.
+func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
+	s := w.promise
+	switch {
+	case b.IsOld():
+		return s.Promised.IsOld() // no answer: that leader would count even a refusal
+	case !from.IsReplica():
+		return b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
+	case b.Generation > w.roster.Generation:
+		w.catchup.Hint(w.head.Number+1, from)
+	case b.Generation < w.roster.Generation:
+		w.sendCertificate(from, w.head.Number)
+	case !s.Admits(b):
+		w.env.Net.Send(&wire.Outbid{Warrant: s.warrant}, from)
+	default:
+		return ballot.Possible(b, w.env.Clock.Wall())
+	}
+	return false
+}
+
+// undertake reports whether next is on disk. warrant is of what has brought it about.
+func (w *Witness) undertake(next ballot.Promise, warrant wire.Warrant) bool {
+	p := w.promise.pledge
+	if warrant.Ballot.IsOld() {
+		return true
+	}
+	// Without the handover's certificate, it could show no claimant why it refuses the last roster's ballots.
+	if next.Promised.Generation > max(p.Promised.Generation, 1) && w.ledger.Sync() != nil {
+		return false
+	}
+	if next.Promised != p.Promised {
+		p.warrant = warrant
+	}
+	p.Promise = next
+	err := w.promise.save(p)
+	w.complain(err)
+	w.escrow.Forbid(w.promise.Admits)
+	return err == nil
+}
+
+func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
+	warrant := m.Warrant()
+	if w.promise.forgetful || m.Ballot.IsOld() || !w.admits(from, m.Ballot) || warrant != w.promise.warrant && !warrant.SignedBy(w.roster) ||
+		!w.undertake(w.promise.Claimed(m.Ballot, m.Renews), warrant) {
+		return
+	}
+	answer := &wire.Promise{Nonce: m.Nonce, Stamped: enclosing(w.pendingAfter(m.Published, true), false)}
+	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews && !d.Ballot.IsOld() })
+	if w.head.Number > m.Published {
+		answer.Certificate = w.ledger.Certificate()
+	}
+	if l := w.escrow.Held(); l != nil && l.Standing().Above(m.Orders) {
+		answer.Orders = []wire.Label{*l}
+	}
+	w.env.Net.Send(answer, from)
+}
+
+func (w *Witness) receiveAskAdmits(from core.Peer, m *wire.AskAdmits) {
+	if !w.promise.forgetful && !m.Ballot.IsOld() && w.admits(from, m.Ballot) {
+		w.env.Net.Send(&wire.Lodged{Nonce: m.Nonce}, from)
+	}
+}
+
+func (w *Witness) receiveEscrow(from core.Peer, m *wire.Escrow) {
+	s, l := w.promise, &m.Label
+	if s.forgetful && m.Readmits != s.nonce || l.Ballot.IsOld() || l.Serial == 0 || !w.admits(from, l.Ballot) || !l.SignedBy(w.roster) ||
+		!w.undertake(s.Kept(l.Ballot), l.Warrant()) {
+		return
+	}
+	if s.forgetful && s.recall == (wire.Rank{}) {
+		s.recall = l.Rank
+	}
+	w.escrow.Receive(from, m)
+}
+
+func (w *Witness) receiveOldEscrow(from core.Peer, m *wire.OldEscrow) {
+	if m.Label.Ballot.Count > w.roster.Generation {
+		w.catchup.Hint(w.head.Number+1, from) // a leader in doubt proposes nothing that would show the handover
+	} else if w.promise.Promised.IsOld() && (*wire.Label)(&m.Label).SignedBy(w.roster) {
+		w.escrow.ReceiveOld(from, m)
+	}
+}
