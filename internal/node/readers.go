@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -16,7 +17,7 @@ import (
 // Every request without a valid token waits for a turn, whatever its URL, so only so many
 // goroutines ever compete with the machine's. And a connection is always accepted: when
 // there are too many, the reader that has been idle the longest is closed. One that
-// has shown a token is no reader's, and is closed only to make room for that token's others.
+// has shown a token is no reader's, and is never closed to make room, since a receipt may be on its way.
 type readerLimiter struct {
 	isSubmitter func(*http.Request) bool
 	turns       *rate.Limiter
@@ -24,12 +25,13 @@ type readerLimiter struct {
 
 	mu      sync.Mutex
 	readers *connections
-	tokens  map[string]*connections // by the token's secret, while it has any
-	holders map[net.Conn]string     // the secret that each of those connections last showed
+	tokens  map[string]int      // how many connections each has, by its secret, while it has any
+	holders map[net.Conn]string // the secret that each of those connections last showed
 }
 
-// tokenConnections is the most connections that one token keeps open at a replica.
-const tokenConnections = 2048
+// tokenConnections is the most connections that one token has at a replica. It allows for 2,000 changes
+// a second that wait for two seconds, each on its own. A request on one more gets 429.
+const tokenConnections = 4096
 
 // readerRequests is the requests a second that a replica takes from readers. At about
 // 100 µs each, that is the two cores of [readapi.ReplicaLimits].
@@ -38,7 +40,7 @@ const readerRequests = 20_000
 func newReaderLimiter(most, requestsPerSecond int, isSubmitter func(*http.Request) bool) *readerLimiter {
 	return &readerLimiter{
 		isSubmitter: isSubmitter, most: most,
-		readers: newConnections(), tokens: map[string]*connections{}, holders: map[net.Conn]string{},
+		readers: newConnections(), tokens: map[string]int{}, holders: map[net.Conn]string{},
 		turns: rate.NewLimiter(rate.Limit(requestsPerSecond), 1+requestsPerSecond/20),
 	}
 }
@@ -55,7 +57,16 @@ func (c *readerLimiter) limit(s *http.Server) {
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c.isSubmitter(r) {
 			_, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-			c.charge(r.Context().Value(connKey{}).(net.Conn), secret)
+			most := min(c.most, tokenConnections)
+			count := c.charge(r.Context().Value(connKey{}).(net.Conn), secret, most)
+			if count > most*3/4 { // so that idle connections never take every place
+				w.Header().Set("Connection", "close")
+			}
+			if count > most {
+				w.Header().Set("Retry-After", "1")
+				http.Error(w, fmt.Sprintf("this token has %d connections open already: send many changes together, to POST /bundle", most), http.StatusTooManyRequests)
+				return
+			}
 		} else if c.turns.Wait(r.Context()) != nil {
 			panic(http.ErrAbortHandler) // the reader has gone, or the node is stopping
 		}
@@ -76,18 +87,19 @@ func (c *readerLimiter) note(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// charge makes conn the newest of a token's connections, unless it has been closed.
-func (c *readerLimiter) charge(conn net.Conn, secret string) {
+// charge returns how many connections a token has with conn. If that is within most, conn becomes
+// the token's, unless it has been closed. If not, it counts as a reader's until it is.
+func (c *readerLimiter) charge(conn net.Conn, secret string, most int) (count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.remove(conn) {
-		return
+	open := c.remove(conn)
+	count = c.tokens[secret] + 1
+	if open && count <= most {
+		c.holders[conn], c.tokens[secret] = secret, count
+	} else if open {
+		c.readers.add(conn, c.most)
 	}
-	if c.tokens[secret] == nil {
-		c.tokens[secret] = newConnections()
-	}
-	c.holders[conn] = secret
-	delete(c.holders, c.tokens[secret].add(conn, min(c.most, tokenConnections)))
+	return count
 }
 
 // remove reports whether conn was anyone's.
@@ -97,7 +109,7 @@ func (c *readerLimiter) remove(conn net.Conn) bool {
 		return c.readers.remove(conn)
 	}
 	delete(c.holders, conn)
-	if c.tokens[secret].remove(conn); c.tokens[secret].order.Len() == 0 {
+	if c.tokens[secret]--; c.tokens[secret] == 0 {
 		delete(c.tokens, secret)
 	}
 	return true

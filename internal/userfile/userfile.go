@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -104,5 +105,10 @@ func about(path string, err error) error {
 
 // Decode drops a byte-order mark, and makes UTF-8 of what that calls UTF-16. Other text passes as it is.
 func Decode(r io.Reader) io.Reader {
+	if text, ok := r.(*bytes.Reader); ok { // spare a short text 8 KiB of buffers
+		if first, err := text.ReadByte(); err != nil || text.UnreadByte() == nil && first < utf8.RuneSelf {
+			return r
+		}
+	}
 	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 }

@@ -6,7 +6,7 @@
 nobody.
 
 **Fix.** A token for some names is charged 128 times the size of every body, so it may send 2 MiB at once. Edits as text are counted while
-they are read, as binary ones were. Each token has 2,048 connections, and its stillest is closed to make room for its next.
+they are read, as binary ones were. Each token's connections are bounded: see [F1350](F1350-receipts-were-cut-off.md).
 
 **Cost.** A token with `--only` must split a change of over 2 MiB. A token for the whole zone must be able to send a whole zone, and is
 still charged by size alone; the threat model says what that can take.

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -65,7 +66,9 @@ func (r *road) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	response, err := r.direct.RoundTrip(request)
-	if err == nil {
+	if err == nil && request.URL.Path == "/bundle" { // whose replies come one by one
+		response.Body = r.relay(ctx, node, response.Body)
+	} else if err == nil {
 		var body []byte
 		body, err = io.ReadAll(response.Body)
 		response.Body.Close()
@@ -77,6 +80,51 @@ func (r *road) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	return response, nil
+}
+
+// relay reads a body as it comes, and gives each piece when that has come back from a node.
+func (r *road) relay(ctx context.Context, node int, body io.ReadCloser) io.ReadCloser {
+	type piece struct {
+		data []byte
+		sent time.Time
+		err  error
+	}
+	pieces := make(chan piece, 64)
+	go func() {
+		defer body.Close()
+		for buffer := make([]byte, 16<<10); ; {
+			n, err := body.Read(buffer)
+			select {
+			case pieces <- piece{bytes.Clone(buffer[:n]), time.Now(), err}:
+			case <-ctx.Done():
+				return
+			}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	out, in := io.Pipe()
+	stop := context.AfterFunc(ctx, func() { in.CloseWithError(ctx.Err()) })
+	go func() {
+		for {
+			select {
+			case p := <-pieces:
+				err := r.travel(ctx, node, r.world.Delay(node, r.home)-time.Since(p.sent), false)
+				if err == nil {
+					_, err = in.Write(p.data)
+				}
+				if err = cmp.Or(err, p.err); err != nil {
+					stop()
+					in.CloseWithError(err)
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return out
 }
 
 // travel waits until the way to or from a node is open, and then for its length.

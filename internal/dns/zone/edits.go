@@ -48,7 +48,7 @@ func parseEdits(r io.Reader, open bool) ([]snapshot.Edit, error) {
 	var edits []snapshot.Edit
 	replaced := map[rrset]bool{}
 	lines := bufio.NewScanner(userfile.Decode(r))
-	lines.Buffer(nil, maxLine)
+	lines.Buffer(make([]byte, 256), maxLine)
 	number, size := 1, 0
 	for ; lines.Scan(); number++ {
 		line := strings.TrimRight(strings.TrimLeft(lines.Text(), " \t"+byteOrderMark), "\r")

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"mime"
 	"net/http"
 	"slices"
@@ -39,6 +40,15 @@ func parseEdits(contentType string, body []byte) (edits []snapshot.Edit, err err
 	return edits, nil
 }
 
+// readChanges is like [readBody], but reads on past the limit, or the sender may not get to read the refusal.
+func readChanges(r *http.Request, limit int) ([]byte, error) {
+	body, err := readBody(r, limit)
+	if statusOf(err) == http.StatusRequestEntityTooLarge {
+		_, _ = io.CopyN(io.Discard, r.Body, cosign.MaxBatch)
+	}
+	return body, err
+}
+
 func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	key := r.Header.Get(keyHeader)
 	if err := checkKey(key); err != nil {
@@ -52,96 +62,136 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := readBody(r, by.maxBody())
-	if statusOf(err) == http.StatusRequestEntityTooLarge {
-		_, _ = io.CopyN(io.Discard, r.Body, cosign.MaxBatch) // or the sender may not get to read the refusal
-	}
+	body, err := readChanges(r, by.maxBody())
 	if err != nil {
 		return nil, err
 	}
-	edits, err := parseEdits(r.Header.Get("Content-Type"), body)
-	if err != nil {
+	query := r.URL.Query()
+	c := &change{
+		by: by, from: r.RemoteAddr, key: key, sent: sent, firstSent: firstSent,
+		force: query.Get("force") == "1", early: r.Header.Get("Prefer") == respondAsync, keepSerial: query.Get("serial") == "keep",
+	}
+	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body); err != nil {
 		return nil, err
 	}
-	c := change{by: by, from: r.RemoteAddr, key: key, edits: edits, sent: sent, firstSent: firstSent}
-	c.force, c.early = r.URL.Query().Get("force") == "1", r.Header.Get("Prefer") == respondAsync
-	if r.URL.Query().Get("serial") != "keep" {
-		if err := s.advance(r.Context(), &c); err != nil {
-			return nil, err
-		}
+	if err := s.advance(c, s.newOutlook(r.Context())); err != nil {
+		return nil, err
 	}
 	receipt, err := s.submit(r.Context(), c)
+	return s.explain(c, receipt, err)
+}
+
+// explain adds to an outcome what its sender should know.
+func (s Server) explain(c *change, receipt Receipt, err error) (Receipt, error) {
 	if c.breaksSOA && statusOf(err) == http.StatusUnprocessableEntity {
 		err = fmt.Errorf("%w. A change to a signed zone must bring a signed SOA record with a higher serial, or DNS servers do not fetch it; to send it all the same, give --serial keep (in the API, ?serial=keep)", err)
 	}
-	receipt.Warning = zone.ExpiryWarning(expiryOf(edits), time.Now())
+	receipt.Warning = zone.ExpiryWarning(expiryOf(c.edits), time.Now())
 	if err == nil {
-		s.noteUnmatched(&receipt, by.changeID(key), c.edits)
+		s.noteUnmatched(&receipt, c.id, c.edits)
 	}
 	return receipt, err
 }
 
-// A change is one request to make one.
+// A change is one request to make one. It goes through [Server.prepare], [Server.take] and [Server.conclude].
 type change struct {
-	by        bearer
-	from, key string
-	edits     []snapshot.Edit
-	sent      time.Time // zero if it does not say
-	firstSent time.Time // likewise: see [firstSentHeader]
-	force     bool
-	early     bool // the sender asks for a receipt without a number, and will ask for that
+	by         bearer
+	from, key  string
+	edits      []snapshot.Edit
+	sent       time.Time // zero if it does not say
+	firstSent  time.Time // likewise: see [firstSentHeader]
+	force      bool
+	early      bool // the sender asks for a receipt without a number, and will ask for that
+	keepSerial bool // the sender wants no serial advanced for it
 
 	openSerial bool // the sender has left the serial to the authority
 	breaksSOA  bool // and the edit that advances it is in a signed zone
+
+	id       [16]byte              // set by prepare
+	prepared *authority.Submission // likewise, unless that fails
 }
 
-// submit takes a change to the replica. It logs the change first, so that none is ever
-// published without a line that says whose it was.
-func (s Server) submit(ctx context.Context, c change) (Receipt, error) {
-	id, receipt := c.by.changeID(c.key), Receipt{Key: c.key}
-	log := s.Log.With("token", c.by.label, "key", c.key, "id", hex.EncodeToString(id[:]))
-	log.Info("a change is submitted", "from", c.from, "force", c.force, "edits", len(c.edits), "names", firstNames(c.edits))
-	submission, err := c.submission()
-	if err == nil {
-		number := make(chan uint64, 1)
-		err = s.await(ctx, func(done func(error)) {
-			if !c.sent.IsZero() {
-				submission.Age = max(time.Since(c.sent), 1)
-			}
-			if !c.firstSent.IsZero() {
-				submission.FirstAge = time.Since(c.firstSent)
-			}
-			s.Replica.Take(submission, func(err error) {
-				n, _ := s.Replica.Receipt(id)
-				number <- n
-				done(err)
-			})
-		})
-		if err == nil {
-			receipt.Number = <-number
+// A verdict is what the replica says of a change.
+type verdict struct {
+	number uint64
+	err    error
+}
+
+// submit takes one change to the replica, and waits.
+func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
+	v, given := verdict{err: s.prepare(c)}, make(chan verdict, 1)
+	if v.err == nil {
+		v.err = s.Do(ctx, func() { s.take(c, func(v verdict) { given <- v }) })
+	}
+	if v.err == nil {
+		select {
+		case v = <-given:
+		case <-ctx.Done():
+			v.err = ctx.Err()
 		}
 	}
-	if errors.Is(err, authority.ErrConflict) && (c.openSerial || slices.ContainsFunc(c.edits, zone.LeavesTTLOpen)) {
+	return s.conclude(ctx, c, v)
+}
+
+// prepare logs the change first, so that none is ever published without a line that says whose it was.
+func (s Server) prepare(c *change) (err error) {
+	c.id = c.by.changeID(c.key)
+	s.log(slog.LevelInfo, c, "a change is submitted",
+		slog.String("from", c.from), slog.Bool("force", c.force), slog.Int("edits", len(c.edits)), slog.String("names", firstNames(c.edits)))
+	c.prepared, err = c.submission()
+	return err
+}
+
+// log goes straight to the handler, since a logger would walk the stack for each line.
+func (s Server) log(level slog.Level, c *change, message string, more ...slog.Attr) {
+	if ctx := context.Background(); s.Log.Enabled(ctx, level) {
+		line := slog.NewRecord(time.Now(), level, message, 0)
+		line.AddAttrs(slog.String("token", c.by.label), slog.String("key", c.key), slog.String("id", hex.EncodeToString(c.id[:])))
+		line.AddAttrs(more...)
+		_ = s.Log.Handler().Handle(ctx, line) // as a logger would
+	}
+}
+
+// take runs on the machine's thread, and so does done, which must not wait.
+func (s Server) take(c *change, done func(verdict)) {
+	if !c.sent.IsZero() {
+		c.prepared.Age = max(time.Since(c.sent), 1)
+	}
+	if !c.firstSent.IsZero() {
+		c.prepared.FirstAge = time.Since(c.firstSent)
+	}
+	s.Replica.Take(c.prepared, func(err error) {
+		number, _ := s.Replica.Receipt(c.id)
+		done(verdict{number, err})
+	})
+}
+
+// conclude turns a verdict into the answer, and logs a refusal.
+func (s Server) conclude(ctx context.Context, c *change, v verdict) (Receipt, error) {
+	receipt, err := Receipt{Key: c.key}, v.err
+	if err == nil {
+		receipt.Number = v.number
+	} else if errors.Is(err, authority.ErrConflict) && (c.openSerial || slices.ContainsFunc(c.edits, zone.LeavesTTLOpen)) {
 		receipt.Number, err = s.findRepeated(ctx, c, err)
 	}
 	switch status := statusOf(err); {
 	case c.early && errors.Is(err, authority.ErrPending):
-		sum := submission.Sum()
+		sum := c.prepared.Sum()
 		receipt.Sum = hex.EncodeToString(sum[:])
 		return receipt, nil
 	case status == http.StatusPreconditionFailed, status == http.StatusConflict && strings.HasPrefix(c.key, ZoneKey):
-		log.Info("a change is refused", "reason", err) // this is how senders of whole zones take turns
+		s.log(slog.LevelInfo, c, "a change is refused", slog.Any("reason", err)) // this is how senders of whole zones take turns
 	case status/100 == 4 && status != http.StatusTooManyRequests:
-		log.Warn("a change is refused", "reason", err)
+		s.log(slog.LevelWarn, c, "a change is refused", slog.Any("reason", err))
 	}
 	return receipt, err
 }
 
-func (c change) submission() (*authority.Submission, error) {
+func (c *change) submission() (*authority.Submission, error) {
 	if err := c.by.allows(c.edits, c.force); err != nil {
 		return nil, err
 	}
-	s, err := authority.NewSubmission(core.Work{}, snapshot.Change{ID: c.by.changeID(c.key), Edits: c.edits}, c.force)
+	s, err := authority.NewSubmission(core.Work{}, snapshot.Change{ID: c.id, Edits: c.edits}, c.force)
 	if err != nil {
 		return nil, err
 	}
@@ -155,11 +205,14 @@ func (c change) submission() (*authority.Submission, error) {
 }
 
 // base returns the root of the snapshot from which c is a difference, if its key names one.
-func (c change) base() (snapshot.Hash, bool) {
+func (c *change) base() (snapshot.Hash, bool) {
 	rest, isZone := strings.CutPrefix(c.key, ZoneKey)
+	if !isZone {
+		return snapshot.Hash{}, false
+	}
 	root, _, _ := strings.Cut(rest, " ")
 	base, err := tlog.ParseHash(root)
-	return base, isZone && err == nil
+	return base, err == nil
 }
 
 // firstNames lists up to eight names that edits touch. The statement has them all, by the change's ID.
@@ -188,7 +241,7 @@ func expiryOf(edits []snapshot.Edit) (first time.Time) {
 }
 
 func (s Server) getChange(r *http.Request, by bearer) (any, error) {
-	return s.lookUp(r.Context(), by, Receipt{Key: r.PathValue("key"), Sum: r.URL.Query().Get("sum")}, r.URL.Query().Get("wait") == "1")
+	return s.lookUp(r.Context(), by, Receipt{Key: r.PathValue("key"), Sum: r.URL.Query().Get("sum")}, r.URL.Query().Get("wait") == "1", s.newOutlook(r.Context()))
 }
 
 var (
@@ -196,13 +249,13 @@ var (
 	errSupplanted = &Refusal{http.StatusNotFound, "a different change has this key now"}
 )
 
-// lookUp says that there is no such change only if that was so at some time after the call.
-func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool) (Receipt, error) {
+// lookUp says that there is no such change only if that was so at some time after the outlook was made.
+func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool, o *outlook) (Receipt, error) {
 	receipt, known, err := s.receipt(ctx, by, of, wait)
 	if err != nil || receipt.Number != 0 || known && s.Replica.Serving() {
 		return receipt, err
 	}
-	if err := s.catchUp(ctx); err != nil {
+	if err := o.catchUp(); err != nil {
 		return receipt, err
 	}
 	if receipt, known, err = s.receipt(ctx, by, of, wait && !known); err != nil || known {
@@ -212,24 +265,42 @@ func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool) (R
 	return receipt, cmp.Or(err, unsure, error(errNoChange))
 }
 
-// receipt looks up a change by its key, and its sum if that is given. With wait, it waits up to waitLimit for its number.
-func (s Server) receipt(ctx context.Context, by bearer, of Receipt, wait bool) (receipt Receipt, known bool, err error) {
-	type answer struct {
-		number            uint64
-		known, supplanted bool
-	}
+// A question is about the change with an ID, and with a sum if that is not empty.
+type question struct {
+	id  [16]byte
+	sum []byte
+}
+
+func (b bearer) asks(of Receipt) (question, error) {
 	sum, err := hex.DecodeString(of.Sum)
 	if err != nil || len(sum) != 0 && len(sum) != 16 {
-		return receipt, false, &Refusal{http.StatusBadRequest, "a sum is 32 hexadecimal digits, from the change's receipt"}
+		return question{}, &Refusal{http.StatusBadRequest, "a sum is 32 hexadecimal digits, from the change's receipt"}
 	}
-	id, limit := by.changeID(of.Key), time.After(waitLimit)
-	for {
+	return question{b.changeID(of.Key), sum}, nil
+}
+
+// A standing is what the replica knows of a change.
+type standing struct {
+	number            uint64
+	known, supplanted bool
+}
+
+// standing runs on the machine's thread.
+func (s Server) standing(q question) (a standing) {
+	a.number, a.known = s.Replica.Receipt(q.id)
+	a.supplanted = len(q.sum) > 0 && s.Replica.Supplanted(q.id, [16]byte(q.sum))
+	return a
+}
+
+// receipt looks up a change by its key, and its sum if that is given. With wait, it waits up to waitLimit for its number.
+func (s Server) receipt(ctx context.Context, by bearer, of Receipt, wait bool) (receipt Receipt, known bool, err error) {
+	q, err := by.asks(of)
+	if err != nil {
+		return receipt, false, err
+	}
+	for limit := time.After(waitLimit); ; {
 		changed := s.Replica.Ledger().Changed()
-		a, err := ask(ctx, s, func() (a answer) {
-			a.number, a.known = s.Replica.Receipt(id)
-			a.supplanted = len(sum) > 0 && s.Replica.Supplanted(id, [16]byte(sum))
-			return a
-		})
+		a, err := ask(ctx, s, func() standing { return s.standing(q) })
 		if a.supplanted {
 			return Receipt{}, false, errSupplanted
 		}
@@ -256,7 +327,7 @@ type Primary struct {
 
 // Submit is like [Client.Submit].
 func (p Primary) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
-	receipt, err := p.Server.submit(ctx, change{by: hiddenPrimary, from: p.Address, key: key, edits: edits, sent: time.Now(), early: true})
+	receipt, err := p.Server.submit(ctx, &change{by: hiddenPrimary, from: p.Address, key: key, edits: edits, sent: time.Now(), early: true})
 	if status := statusOf(err); status/100 == 4 && status != http.StatusTooManyRequests {
 		err = &Refusal{status, err.Error()}
 	}

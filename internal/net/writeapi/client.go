@@ -65,6 +65,7 @@ type Client struct {
 
 	favourite atomic.Int32 // the server that answered last
 	down      sync.Map     // by server, the last [dialFailure]
+	lanes     sync.Map     // by server, its *lane
 	slowest   peak         // of the times that a replica took to take a change
 	clocks    clocks
 }
@@ -133,6 +134,9 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 	if !c.OpenSerial && !slices.ContainsFunc(edits, isAdvance) {
 		query.Set("serial", "keep")
 	}
+	if len(req.body) > 0 && len(req.body) <= maxBundled {
+		req.item = &item{Key: key, Binary: req.body, Force: c.Force, Serial: query.Get("serial"), Async: true}
+	}
 	if len(query) > 0 {
 		req.path += "?" + query.Encode()
 	}
@@ -179,7 +183,7 @@ func (c *Client) wait(ctx context.Context, key, sum string) (uint64, error) {
 	path := "/changes/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E") + "?wait=1&sum=" + url.QueryEscape(sum)
 	for {
 		var receipt Receipt
-		if err := c.call(ctx, request{method: "GET", path: path, patience: lately}, &receipt); err != nil || receipt.Number != 0 {
+		if err := c.call(ctx, request{method: "GET", path: path, patience: lately, item: &item{Key: key, Ask: true, Sum: sum}}, &receipt); err != nil || receipt.Number != 0 {
 			return receipt.Number, err
 		}
 	}
@@ -196,6 +200,7 @@ type request struct {
 	patience          time.Duration // how much longer than usual the answer may take
 	mayBeTaken        bool          // an earlier copy may have been
 	copies            *copies       // nil unless it is a change
+	item              *item         // the same request as a line of a bundle, or nil if it must go alone
 }
 
 // call decodes the first good answer into result, unless that is nil.
@@ -326,11 +331,16 @@ func didNothing(err error) bool {
 	return refused || busy || op != nil && op.Op == "dial"
 }
 
+// limitOfAttempt is how long a server gets to answer a request with a body of that size.
+func limitOfAttempt(size int) time.Duration {
+	return attemptLimit + 10*time.Duration(size)*hedgePerByte
+}
+
 func (c *Client) attempt(ctx context.Context, server string, req request, sent time.Time) (_ []byte, err error) {
 	if last, ok := c.down.Load(server); ok && time.Since(last.(dialFailure).at) < retryPause {
 		return nil, last.(dialFailure).err
 	}
-	limit := attemptLimit + 10*time.Duration(len(req.body))*hedgePerByte
+	limit := limitOfAttempt(len(req.body))
 	if req.method != "GET" && req.key == "" {
 		limit += authority.EscrowTimeout // it is an order
 	}
@@ -371,7 +381,7 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 			}
 		}()
 	}
-	response, err := c.send(r, server)
+	response, err := c.carry(r, server, req.item)
 	if err != nil {
 		return nil, err
 	}

@@ -85,8 +85,22 @@ func (c *clocks) believe(server string, r reading) {
 // readClock asks a server for the time, unless it has lately told that and was believed. Any answer will do.
 // One that disagrees later draws no question, which could keep the writes in step with a front's turns.
 func (c *Client) readClock(ctx context.Context, server string) error {
+	known := func() bool {
+		last, recent := c.clocks.last(server)
+		return recent && (last.settled || !last.doubted())
+	}
+	if known() {
+		return nil
+	}
+	askers := c.lane(server).askers
+	select {
+	case askers <- struct{}{}:
+		defer func() { <-askers }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	for range aheadInARow {
-		if last, recent := c.clocks.last(server); recent && (last.settled || !last.doubted()) {
+		if known() {
 			break
 		}
 		if err := c.askTime(ctx, server); err != nil {

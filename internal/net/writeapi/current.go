@@ -32,12 +32,20 @@ const (
 func sentAt(r *http.Request) (time.Time, error) { return timeIn(r, sentHeader) }
 
 func timeIn(r *http.Request, header string) (time.Time, error) {
-	now := time.Now()
 	if r.Header.Get(header) == "" {
 		return time.Time{}, nil
 	}
 	ms, err := strconv.ParseInt(r.Header.Get(header), 10, 64)
-	if err != nil || ms < 0 {
+	if err != nil {
+		ms = -1
+	}
+	return timeAt(ms, header)
+}
+
+// timeAt reads the value of that header.
+func timeAt(ms int64, header string) (time.Time, error) {
+	now := time.Now()
+	if ms < 0 {
 		return now, &Refusal{http.StatusBadRequest, header + " is a time in Unix milliseconds"}
 	}
 	if ms < leastMillis && now.UnixMilli() >= leastMillis { // a clock that was never set gives such times itself

@@ -29,11 +29,13 @@ type Server struct {
 
 	room     *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
 	catchUps *catchUps
+	turn     chan struct{} // held by the one bundle that is calling Do
 }
 
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server) {
-	s.room, s.catchUps = new(sync.Map), new(catchUps)
+	s.room, s.catchUps, s.turn = new(sync.Map), new(catchUps), make(chan struct{}, 1)
+	mux.HandleFunc("POST /bundle", s.postBundle)
 	for pattern, h := range map[string]handler{
 		"POST /changes":              s.forBearers(s.postChange),
 		"GET /changes/{key}":         s.forBearers(s.getChange),
@@ -61,20 +63,32 @@ func Register(mux *http.ServeMux, s Server) {
 // A handler returns its answer: bytes as they are, and anything else as JSON.
 type handler func(*http.Request) (any, error)
 
-func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// answerLimit is how long a client has to take an answer, however long that took to come.
+const answerLimit = time.Minute
+
+// beginAnswer sets what every answer has.
+func beginAnswer(w http.ResponseWriter) {
 	w.Header().Set("Cache-Control", "no-store")
-	answer, err := h(r)
 	tellTime(w)
-	if err != nil {
-		status := statusOf(err)
-		if status == http.StatusUnauthorized {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-		} else if status == http.StatusTooManyRequests {
-			w.Header().Set("Retry-After", "1") // the next statement makes room
-		} else if errors.Is(err, authority.ErrNotSafe) {
-			w.Header().Set(orderHeader, inEffect)
-		}
-		http.Error(w, err.Error(), status)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerLimit)) // only a recorder has none
+}
+
+func fail(w http.ResponseWriter, err error) {
+	status := statusOf(err)
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	} else if status == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1") // the next statement makes room
+	} else if errors.Is(err, authority.ErrNotSafe) {
+		w.Header().Set(orderHeader, inEffect)
+	}
+	http.Error(w, err.Error(), status)
+}
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer, err := h(r)
+	if beginAnswer(w); err != nil {
+		fail(w, err)
 		return
 	}
 	// A failed write means that the client has gone.

@@ -3,6 +3,7 @@
 //
 //	POST   /changes            + make a change, and wait for its statement
 //	GET    /changes/KEY        + what became of a change; with ?wait=1, wait for its statement; ?sum= is from its [Receipt]
+//	POST   /bundle             + many of those two, each with its own answer, as lines of JSON
 //	GET    /time                 nothing but the header Halden-Time, which every answer has
 //	GET    /tree                 the groups, relays and witnesses as this replica sees them
 //	GET    /reach/WITNESS        whether a witness answers at its address, and this replica's clock
