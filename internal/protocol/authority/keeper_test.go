@@ -1,7 +1,10 @@
 package authority_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +53,7 @@ func (n *network) waitsForHistory(because string) {
 }
 
 // newcomersInherit stops the witnesses and cuts the replicas' power as soon as the next roster has
-// signed. Every newcomer must get the whole log all the same.
+// signed. Every newcomer must get, byte for byte, all that a retired witness had.
 func (n *network) newcomersInherit(next *testnet.Network) {
 	n.t.Helper()
 	n.drop = func(from, _ core.Peer, m wire.Message) bool { // they get none of it early
@@ -61,18 +64,34 @@ func (n *network) newcomersInherit(next *testnet.Network) {
 	n.await(2*time.Minute, "the handover", n.hasHandedOver)
 	n.publishes(2, 5*time.Second)
 	n.drop = nil
+	var want [][]byte
+	for retired := n.witnesses[core.Witness(n.keys.Roster, 0)].Ledger(); uint64(len(want)) < retired.Head().Number; {
+		want = append(want, testnet.Must(readWhole(retired, uint64(len(want)+1))))
+	}
+	if len(want) < 60 {
+		n.t.Fatalf("a retired witness has only %d statements", len(want))
+	}
 	n.stopTheFirstRoster()
 	n.config.Later = next.Roster
 	n.kill(n.replicas...)
 	n.start(n.replicas...)
 	for i := range next.Roster.Witnesses {
 		l := n.witnesses[core.Witness(next.Roster, i)].Ledger()
-		for number := range l.Head().Number {
-			n.await(2*time.Minute, "a newcomer's history", func() bool {
-				return !l.Lacks(ledger.Statements, number+1) && !l.Lacks(ledger.Certificates, number+1)
+		for before, whole := range want {
+			n.await(2*time.Minute, fmt.Sprint("a newcomer's statement ", before+1), func() bool {
+				got, err := readWhole(l, uint64(before+1))
+				return err == nil && bytes.Equal(got, whole)
 			})
 		}
 	}
+}
+
+// readWhole returns a statement and its payload, if there is a certificate of it too.
+func readWhole(l *ledger.Ledger, number uint64) ([]byte, error) {
+	statement, statementErr := l.Statement(number)
+	payload, payloadErr := l.Payload(number)
+	_, certificateErr := l.CertificateAt(number)
+	return slices.Concat(statement, payload), errors.Join(statementErr, payloadErr, certificateErr)
 }
 
 func (n *network) restartWith(r *replica, c ledger.Config) {
