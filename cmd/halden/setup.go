@@ -42,7 +42,8 @@ func setupWitness(m *setup.Machine) *cobra.Command {
 		Use:   "witness [NAME]",
 		Short: "Make a witness's keys, print its roster line, and start it",
 		Long: `The first run makes the keys. The witness starts as soon as a run is also given the
-log's first roster. Later runs keep the keys and the configuration, and need no NAME.`,
+log's first roster. Later runs keep the keys and the configuration, and need no NAME.
+For each further log that the machine is to witness, give --instance and another port.`,
 		Example: `  halden setup witness alice.example --country NL --address alice.example:7400 \
       --authorities a.root.example:7400,b.root.example:7400,c.root.example:7400 \
       --server https://root.example --roster-id $ID > witness.line`,
@@ -52,6 +53,7 @@ log's first roster. Later runs keep the keys and the configuration, and need no 
 	place.addAddressFlags(cmd)
 	cmd.Flags().StringVar(&place.address, "address", "", "the UDP `address` at which other nodes reach this witness")
 	country, trust := cmd.Flags().String("country", "", "the ISO 3166 `code` of its country, such as NL"), addTrustFlags(cmd)
+	instance := cmd.Flags().String("instance", "", "a short `name`, such as gov, for the witness of a further log")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		create := func(dir string) error {
 			if len(args) == 0 || *country == "" || place.address == "" || len(place.authorities) == 0 {
@@ -60,6 +62,9 @@ log's first roster. Later runs keep the keys and the configuration, and need no 
 			file := filepath.Join(dir, "witness.toml")
 			node, err := place.node(file, "witness.key")
 			if err == nil {
+				err = m.Beside(&node, !cmd.Flags().Changed("http"))
+			}
+			if err == nil {
 				_, err = config.CreateWitness(dir, args[0], *country)
 			}
 			if err != nil {
@@ -67,7 +72,7 @@ log's first roster. Later runs keep the keys and the configuration, and need no 
 			}
 			return config.Write(file, &config.Witness{Node: node})
 		}
-		return m.Witness(cmd.Context(), *trust, create, func(l cosign.Listing) { fmt.Fprintln(cmd.OutOrStdout(), l) })
+		return m.Witness(cmd.Context(), *instance, *trust, create, func(l cosign.Listing) { fmt.Fprintln(cmd.OutOrStdout(), l) })
 	}
 	return cmd
 }
@@ -76,6 +81,7 @@ func setupResolver(m *setup.Machine) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "resolver",
 		Short:   "Start halden resolver, and have Unbound use it",
+		Long:    "Start halden resolver for the zone of one log. For a further zone, run it again with that log's roster.",
 		Example: "  halden setup resolver --server https://192.0.2.10,http://198.51.100.7:8080 --roster-id $ID --unbound",
 		Args:    cobra.NoArgs,
 	}

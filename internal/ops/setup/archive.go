@@ -27,7 +27,7 @@ func (m Machine) Archive(ctx context.Context, trust Trust, address string) error
 	if err := archive.CheckRoster(roster); err != nil {
 		return err
 	}
-	if err := m.pinForReader("archive-roster.txt", roster); err != nil {
+	if err := m.pinForReader(resolverDir+"/archive-roster.txt", roster); err != nil {
 		return err
 	}
 	settings := fmt.Appendf(nil, "SERVERS=%s\nHTTP=%s\n", strings.Join(trust.Servers, ","), address)

@@ -28,15 +28,15 @@ func (t Trust) client(ctx context.Context) (*cosign.Roster, *client.Client, erro
 	return roster, c, err
 }
 
-func (m Machine) pinForReader(name string, roster *cosign.Roster) error {
-	dir := m.path(resolverDir)
-	if err := m.makeDir(dir); err != nil {
+func (m Machine) pinForReader(path string, roster *cosign.Roster) error {
+	path = m.path(path)
+	if err := m.makeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if err := m.pin(filepath.Join(dir, name), roster); err != nil {
+	if err := m.pin(path, roster); err != nil {
 		return err
 	}
 	// This keeps the outcome of checking every key, where the service could not write it.
-	_, err := config.ReadRoster(filepath.Join(dir, name))
+	_, err := config.ReadRoster(path)
 	return err
 }

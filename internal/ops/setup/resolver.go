@@ -19,11 +19,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// These are as halden-resolver.service has them.
-const (
-	resolverDir   = "/etc/halden"
-	resolverReady = "http://127.0.0.1:9530/readyz"
-)
+const resolverDir = "/etc/halden" // as halden-resolver.service has it
 
 // A ResolverKind is one way in which "halden resolver" feeds a DNS server.
 type ResolverKind struct {
@@ -32,21 +28,21 @@ type ResolverKind struct {
 	findApex      func(context.Context, *client.Client) (snapshot.Name, error)
 }
 
-// A machine runs one of these.
+// A machine runs one of these for each of its zones.
 var (
-	WholeCopy = ResolverKind{"resolver", deploy.Unbound, deploy.BIND, apexOfSnapshot}
-	Light     = ResolverKind{"light", deploy.LightUnbound, deploy.LightBIND, resolver.ProveApex}
+	WholeCopy = &ResolverKind{"resolver", deploy.Unbound, deploy.BIND, apexOfSnapshot}
+	Light     = &ResolverKind{"light", deploy.LightUnbound, deploy.LightBIND, resolver.ProveApex}
 )
 
 // Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
 // from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
-// The zone's name may be empty, and is then taken from the log.
-func (m Machine) Resolver(ctx context.Context, kind ResolverKind, trust Trust, zoneName string, unbound bool) error {
+// The zone's name may be empty, and is then taken from the log. The machine's other zones stay as they are.
+func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, zoneName string, unbound bool) error {
 	roster, c, err := trust.client(ctx)
 	if err != nil {
 		return err
 	}
-	dir, unboundDir := m.path(resolverDir), m.path("/etc/unbound/unbound.conf.d")
+	unboundDir := m.path("/etc/unbound/unbound.conf.d")
 	if unbound && !exists(unboundDir) {
 		return fmt.Errorf("there is no %s: install Unbound first", unboundDir)
 	}
@@ -54,31 +50,36 @@ func (m Machine) Resolver(ctx context.Context, kind ResolverKind, trust Trust, z
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(trust.Servers, func(server string) bool { return m.findsWithout(apex, server) }) {
-		return fmt.Errorf("give at least one --server by its address, or list its name in /etc/hosts: "+
-			"after a restart, this machine can look up no name in %v until it has reached a server", apex)
-	}
-	if err := m.pinForReader("roster.txt", roster); err != nil {
+	s, others, err := m.seatFor(roster.ID(), apex, kind)
+	if err != nil {
 		return err
 	}
-	if err := config.WritePublic(filepath.Join(dir, "resolver.env"), fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(trust.Servers, ","))); err != nil {
+	all := append(others, s)
+	if err := m.checkFindable(trust.Servers, all); err != nil {
 		return err
 	}
-	snippet := kind.unbound(apex.String())
-	if err := errors.Join(config.WritePublic(filepath.Join(dir, "unbound.conf"), snippet), config.WritePublic(filepath.Join(dir, "bind.conf"), kind.bind(apex.String()))); err != nil {
+	if err := m.pinForReader(filepath.Join(s.dir(), "roster.txt"), roster); err != nil {
+		return err
+	}
+	if err := m.writeResolver(s, all, trust.Servers); err != nil {
 		return err
 	}
 	if !unbound {
-		m.say("The log has the zone %q. Have your DNS server include %s/unbound.conf or %[2]s/bind.conf.", apex.String(), resolverDir)
+		m.say("The log has the zone %q. Have your DNS server include %s/unbound.conf or %s/bind.conf.", apex.String(), s.dir(), resolverDir)
 	}
-	if err := m.run("systemctl", "disable", "halden-"+WholeCopy.role, "halden-"+Light.role); err != nil {
+	if err := m.run("systemctl", "disable", s.named("halden-"+WholeCopy.role, "@"), s.named("halden-"+Light.role, "@")); err != nil {
 		return err
 	}
-	if err := m.start(ctx, kind.role, resolverReady, "serving", "the zone is verified"); err != nil || !unbound {
+	role, ready := s.named(kind.role, "@"), "http://"+s.http()+"/readyz"
+	if s.instance != "" {
+		m.say("This machine now has %d zones. Watch this one at %s.", len(all), ready)
+	}
+	if err := m.start(ctx, role, ready, "serving", "the zone is verified"); err != nil || !unbound {
 		return err
 	}
 
-	if err := config.WritePublic(filepath.Join(unboundDir, "halden.conf"), snippet); err != nil || m.Root != "" {
+	included := filepath.Join(unboundDir, s.named("halden", "-")+".conf")
+	if err := config.WritePublic(included, s.file(kind.unbound)); err != nil || m.Root != "" {
 		return err
 	}
 	if apex == apex.Parent() {
@@ -88,8 +89,39 @@ func (m Machine) Resolver(ctx context.Context, kind ResolverKind, trust Trust, z
 	if err := m.run("systemctl", "restart", "unbound"); err != nil {
 		return err
 	}
-	m.say("Unbound now takes the zone %q from halden-%s, and from nowhere else. To undo that, remove %s.", apex.String(), kind.role, filepath.Join(unboundDir, "halden.conf"))
-	return await(ctx, resolverReady, "serving")
+	m.say("Unbound now takes the zone %q from halden-%s, and from nowhere else. To undo that, remove %s.", apex.String(), role, included)
+	return await(ctx, ready, "serving")
+}
+
+// checkFindable wants a server that can be found without any of the machine's zones, or two zones could wait for each other.
+func (m Machine) checkFindable(servers []string, seats []seat) error {
+	var needed snapshot.Name
+	for _, server := range servers {
+		i := slices.IndexFunc(seats, func(s seat) bool { return !m.findsWithout(s.apex, server) })
+		if i < 0 {
+			return nil
+		}
+		needed = seats[i].apex
+	}
+	return fmt.Errorf("give at least one --server by its address, or list its name in /etc/hosts: "+
+		"after a restart, this machine can look up no name in %v until it has reached a server", needed)
+}
+
+// writeResolver writes the settings of a seat's units, and the DNS servers' files.
+func (m Machine) writeResolver(s seat, all []seat, servers []string) error {
+	write := func(dir, name string, data []byte) error {
+		return config.WritePublic(m.path(filepath.Join(dir, name)), data)
+	}
+	settings := fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(servers, ","))
+	if s.instance != "" {
+		settings = fmt.Appendf(settings, "LISTEN=127.0.0.1:%s\nHTTP=%s\n", s.port(), s.http())
+		if exists(m.path(resolverDir + "/light.env")) { // which only a machine with BIND has
+			if err := write(s.dir(), "light.env", fmt.Appendf(nil, "LISTEN=%s:53\n", s.lightHost())); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(write(s.dir(), "resolver.env", settings), write(s.dir(), "unbound.conf", s.file(s.kind.unbound)), write(resolverDir, "bind.conf", bindFile(all)))
 }
 
 // zoneOf returns the apex of the log's zone, unless one is given.

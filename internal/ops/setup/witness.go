@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
@@ -15,7 +18,15 @@ import (
 
 // Witness calls create to make the keys and the configuration, unless the machine has
 // them, and gives announce the witness's line. Once it has a roster it starts the witness.
-func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir string) error, announce func(cosign.Listing)) error {
+// The machine's first witness has the instance "". Each further one has a name, and keys of its own.
+func (m Machine) Witness(ctx context.Context, instance string, trust Trust, create func(dir string) error, announce func(cosign.Listing)) error {
+	role, again := "witness", "halden setup witness"
+	if instance != "" {
+		if !plainInstance.MatchString(instance) {
+			return fmt.Errorf("--instance takes a short name such as gov, of small letters, digits, dots and hyphens, not %q", instance)
+		}
+		role, again = role+"@"+instance, again+" --instance "+instance
+	}
 	first, err := trust.roster(ctx)
 	if err != nil {
 		return err
@@ -24,7 +35,7 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 		return fmt.Errorf("that is roster %d, and a witness verifies the log from roster 1: ask for the id of that one", first.Generation)
 	}
 	var c *config.Witness
-	err = m.asService("witness", func(dir string) (err error) {
+	err = m.asService(role, func(dir string) (err error) {
 		file := filepath.Join(dir, "witness.toml")
 		fresh := !exists(file)
 		if fresh {
@@ -52,6 +63,9 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 			}
 		}
 		if first != nil {
+			if old, err := config.ReadRoster(c.Roster); err == nil && old.Origin != first.Origin {
+				return fmt.Errorf("%s is another roster, of the log %s: to witness this log too, give it a name with --instance, and another port", c.Roster, old.Origin)
+			}
 			if err := m.pin(c.Roster, first); err != nil {
 				return err
 			}
@@ -67,10 +81,41 @@ func (m Machine) Witness(ctx context.Context, trust Trust, create func(dir strin
 	case !exists(c.Roster) && len(trust.Servers) > 0:
 		return errors.New("the witness is not started: add --roster-id, with the id of the log's first roster as other operators know it")
 	case !exists(c.Roster):
-		m.say("When the authority has sent you the roster, run: halden setup witness --roster FILE")
+		m.say("When the authority has sent you the roster, run: %s --roster FILE", again)
 		return nil
 	}
-	return m.start(ctx, "witness", "http://"+c.HTTP+"/healthz", "ok")
+	return m.start(ctx, role, "http://"+c.HTTP+"/healthz", "ok")
+}
+
+// Beside returns an error if a new witness would need a port that another on the machine has. With
+// anyHTTP it first moves the witness's HTTP port up to one that is free. The port after the usual one is an archive's.
+func (m Machine) Beside(n *config.Node, anyHTTP bool) error {
+	port := func(address string) string { _, port, _ := net.SplitHostPort(address); return port }
+	folders, err := os.ReadDir(m.Dir(""))
+	if err != nil {
+		return err
+	}
+	tcp := map[string]bool{}
+	for _, folder := range folders {
+		file := filepath.Join(m.Dir(folder.Name()), "witness.toml")
+		if !strings.HasPrefix(folder.Name(), "witness") || !exists(file) {
+			continue
+		}
+		other, err := config.ReadWitness(file)
+		if err != nil {
+			return err
+		}
+		if tcp[port(other.HTTP)] = true; port(other.Listen) == port(n.Listen) {
+			return fmt.Errorf("the witness of %s has the UDP port %s: give this one another in --address", file, port(n.Listen))
+		}
+	}
+	for next := 7482; anyHTTP && tcp[port(n.HTTP)]; next++ {
+		n.HTTP = fmt.Sprint("127.0.0.1:", next)
+	}
+	if tcp[port(n.HTTP)] {
+		return fmt.Errorf("another witness here has the TCP port %s: give this one another in --http", port(n.HTTP))
+	}
+	return nil
 }
 
 // lists reports whether there is a roster, and it has that line.
