@@ -83,7 +83,8 @@ func (c *Client) asOf(e *Entry) time.Time {
 // connect proves that the mark is of the same log as a path of consecutive
 // checkpoints, of which the last has that certificate.
 func (s server) connect(mark *cosign.Certificate, path []cosign.Checkpoint, certificate *cosign.Certificate) error {
-	if mark == nil || s.isKnown(certificate.Checkpoint) || slices.Contains(path, mark.Checkpoint) {
+	if mark == nil || s.isKnown(certificate.Checkpoint) || slices.Contains(path, mark.Checkpoint) ||
+		s.bridged == [2]cosign.Checkpoint{mark.Checkpoint, certificate.Checkpoint} {
 		return nil
 	}
 	if path[0].Number <= mark.Number && mark.Number <= certificate.Number {

@@ -22,7 +22,8 @@ type server struct {
 
 	heard func(bytes int) // is told as a body comes; may be nil
 
-	enclosed map[string][]byte // by their paths, bodies that came along with another, and are as unchecked
+	enclosed map[string][]byte    // by their paths, bodies that came along with another, and are as unchecked
+	bridged  [2]cosign.Checkpoint // a log, and one that this try has proved to extend it
 }
 
 // withoutRedirects keeps a server from sending the client to URLs of its choice. The

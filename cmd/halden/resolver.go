@@ -64,6 +64,10 @@ docs/resolver.md is the operator's guide.`,
 	// then waits for a server, which sees it, and because some wildcards cannot be proved. Give it where the zone does not
 	// fit. See journal/answers-from-proofs.md.
 	flags.BoolVar(&f.light, "light", false, "hold no zone, and answer each question from a proof")
+	// With it the root takes about 5 MB a day in place of about 110, and 2,880 requests in place of 86,400. It is off because
+	// a change then waits as long. Give it on a metered link, or to many machines. See journal/polling.md.
+	flags.DurationVar(&f.Every, "every", 0, "ask for news only this often, such as 30s (default: take each statement as it comes)")
+	cmd.MarkFlagsMutuallyExclusive("light", "every")
 	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
 	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")

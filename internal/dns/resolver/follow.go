@@ -18,6 +18,8 @@ const (
 	maxReplay = 600
 	// With no statement for this long, the servers may lack the one that is next.
 	statementTimeout = 30 * time.Second
+	// After a failure, one that polls tries again sooner than usual, and within about this time.
+	longestPollRetry = 10 * time.Second
 )
 
 var errHiddenChange = errors.New("a hidden change was certified")
@@ -40,12 +42,14 @@ type follower struct {
 	stored    position      // from disk, while good is nil: see regain
 	regained  position      // how far regain has come from there
 	firstHead uint64        // the first head that this process was shown; 0 until then
+	polled    *client.Entry // the head of the last poll, or nil
 	savedRoot snapshot.Hash // of the snapshot on disk
 	savedAt   time.Time     // when that was last tried
 	notedAt   time.Time     // when the zone's age was last recorded
 }
 
 func (f *follower) run(ctx context.Context) error {
+	defer f.storeMark()
 	defer f.save()
 	var complained time.Time
 	for replay := true; ; {
@@ -56,7 +60,9 @@ func (f *follower) run(ctx context.Context) error {
 		if err == nil {
 			replay, err = false, f.regain(ctx)
 		}
-		if err == nil {
+		if err == nil && f.config.Every > 0 {
+			replay, err = f.poll(ctx)
+		} else if err == nil {
 			err = f.follow(ctx)
 		}
 		if isLie(err) {
@@ -67,7 +73,7 @@ func (f *follower) run(ctx context.Context) error {
 			complained = time.Now()
 		}
 		// The random part spreads out the resolvers that an outage has lined up.
-		if !sleep(ctx, 250*time.Millisecond+rand.N(time.Second)) {
+		if !sleep(ctx, 250*time.Millisecond+rand.N(time.Second+min(f.config.Every, longestPollRetry))) {
 			return nil
 		}
 	}
@@ -81,7 +87,10 @@ func isLie(err error) bool {
 // jump moves to a fresh head, unless replay allows following from where it is.
 func (f *follower) jump(ctx context.Context, replay bool) error {
 	if f.at.snapshot != nil {
-		head, err := f.client.Head(ctx)
+		head, err := f.client.HeadSince(ctx, f.polled)
+		if err == nil && f.config.Every > 0 {
+			f.polled = head
+		}
 		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && (f.mirror.names(f.good) || f.stillNewest(ctx)) {
 			f.show()
 		}
@@ -95,7 +104,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 		case head.Statement.Snapshot == f.at.snapshot.Root():
 			f.reach(position{head.Checkpoint, head.AsOf, f.at.snapshot})
 			return nil
-		case replay && head.Number-f.at.Number <= maxReplay:
+		case replay && head.Number-f.at.Number <= f.longestReplay():
 			return nil
 		}
 	}
@@ -104,6 +113,9 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 		return err
 	}
 	f.firstHead = cmp.Or(f.firstHead, head.Number)
+	if f.config.Every > 0 {
+		f.polled = head
+	}
 	f.config.Log.Info("fetched a certified snapshot", "statement", head.Number, "names", s.Len(), "server", head.Server)
 	f.reach(position{head.Checkpoint, head.AsOf, s})
 	return nil
@@ -122,6 +134,30 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// longestReplay allows for the statements between two polls, at one a second.
+func (f *follower) longestReplay() uint64 { return maxReplay + uint64(f.config.Every/time.Second) }
+
+// poll goes to the head every so often. It reads the statements between only if the snapshot has changed.
+// When it fails, it reports whether replaying is still the way on: a poll that is lost is no reason to fetch a whole snapshot.
+func (f *follower) poll(ctx context.Context) (replay bool, _ error) {
+	for {
+		statements := f.client.Follow(f.at.Checkpoint)
+		for head := f.client.Mark().Number; f.at.Number < head; {
+			at, err := step(ctx, statements, f.at)
+			if err != nil {
+				return false, err
+			}
+			f.reach(at)
+		}
+		if !sleep(ctx, f.config.Every) {
+			return true, nil
+		}
+		if err := f.jump(ctx, true); err != nil {
+			return true, err
+		}
+	}
 }
 
 // step returns the position after at, where statements has come to.
@@ -194,6 +230,9 @@ func (f *follower) show() {
 
 // admit returns the version of a snapshot that is to replace old, or nil if it must not.
 func (f *follower) admit(at position, old *version) *version {
+	if !f.storeMark() {
+		return nil
+	}
 	v, err := newVersion(at, old)
 	if err == nil && at.snapshot.Root() == f.served.state().Offered.Root { // which passed then
 		err = v.recall()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/snapshot"
@@ -51,7 +52,7 @@ func FuzzAnswer(f *testing.F) {
 	f.Add(must(new(dns.Msg).SetAxfr(".").Pack()))
 	f.Add(must(new(dns.Msg).SetIxfr(".", 2, "a.", "b.").SetEdns0(512, true).Pack()))
 	quiet := slog.New(slog.DiscardHandler)
-	r := &Resolver{config: Config{MaxAge: 24 * time.Hour}, served: openServed(new(disk.Memory), 1, 0, quiet)}
+	r := &Resolver{mark: client.Hold(nil), config: Config{MaxAge: 24 * time.Hour}, served: openServed(new(disk.Memory), 1, 0, quiet)}
 	for edits := []string{firstSOA}; len(edits) < 6; edits = append(edits, "advance .", "add a. TXT x") {
 		r.current.Store((&follower{Resolver: r}).admit(positionAfter(edits...), r.current.Load()))
 	}

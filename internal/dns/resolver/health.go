@@ -37,8 +37,10 @@ const (
 	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log and its trust anchor"
 )
 
-// freshFor is the age up to which the DNS servers' copy counts as fresh.
-func (r *Resolver) freshFor() time.Duration { return min(r.config.MaxAge/4, time.Minute) }
+// freshFor is the age up to which the DNS servers' copy counts as fresh. It allows for the time between two polls.
+func (r *Resolver) freshFor() time.Duration {
+	return min(r.config.MaxAge/4, time.Minute) + r.config.Every
+}
 
 // checkEvery is how often troubles are looked for.
 func (r *Resolver) checkEvery() time.Duration { return min(r.freshFor()/4, time.Second) }

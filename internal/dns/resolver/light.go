@@ -44,6 +44,7 @@ func OpenLight(config Config) (*Light, error) {
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxProving, maxProving, 8<<10
 	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10, MaxReadFrameSize: 16 << 10, SendPingTimeout: proofTimeout, PingTimeout: proofTimeout}
 	config.http = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	config.store = client.Folder(config.Data)
 	base, err := open(config, func(r *Resolver) error { return r.mirror.clear() })
 	if err != nil {
 		return nil, err

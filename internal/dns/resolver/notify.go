@@ -28,7 +28,7 @@ type dnsServer struct {
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.
-func (r *Resolver) remindEvery() time.Duration { return r.freshFor() / 2 }
+func (r *Resolver) remindEvery() time.Duration { return (r.freshFor() - r.config.Every) / 2 }
 
 // notify tells one DNS server of each new zone, until the zone has been taken. An
 // acknowledgement is not enough: Unbound gives one and does nothing if the serial is not

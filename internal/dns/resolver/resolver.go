@@ -49,10 +49,13 @@ type Config struct {
 	// MaxAge is the age of the newest statement at which serving stops. A zone is
 	// fresh for a quarter of it, or for a minute if that is less.
 	MaxAge time.Duration
+	// Every, unless it is 0, is how often a whole copy asks for news, in place of taking each statement as it comes.
+	Every time.Duration
 
 	Log *slog.Logger
 
-	http *http.Client // nil for the client's own
+	http  *http.Client // nil for the client's own
+	store client.Store // for the client, in the data folder
 }
 
 // A Resolver follows one log and serves its zone.
@@ -60,7 +63,8 @@ type Resolver struct {
 	config Config
 	client *client.Client
 	folder *disk.Folder
-	mirror *mirror // may be nil
+	mark   *client.HeldStore // the client's store; nil in a [Light], which acts on every statement that it sees
+	mirror *mirror           // may be nil
 	port   *dnsserver.Port
 
 	current atomic.Pointer[version] // nil until there is one
@@ -72,7 +76,17 @@ type Resolver struct {
 
 // Open locks and reads the data folder, and opens the port. It fails with a
 // [*CheatError] if an earlier process did.
-func Open(config Config) (*Resolver, error) { return open(config, (*Resolver).readServed) }
+func Open(config Config) (*Resolver, error) {
+	if config.Every != 0 && (config.Every < time.Second || config.Every > config.MaxAge/4) {
+		return nil, fmt.Errorf("ask for news every 1s to %v, which is a quarter of the maximum age, not every %v", config.MaxAge/4, config.Every)
+	}
+	mark := client.Hold(client.Folder(config.Data))
+	config.store = mark
+	return open(config, func(r *Resolver) error {
+		r.mark = mark
+		return r.readServed()
+	})
+}
 
 // open is what [Open] and [OpenLight] share. It calls prepare last before it opens the port.
 func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error) {
@@ -100,7 +114,7 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 		return nil, err
 	}
 	if r.client, err = client.New(client.Config{
-		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: client.Folder(config.Data), MaxAge: config.MaxAge,
+		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: config.store, MaxAge: config.MaxAge,
 		Log: slog.New(&quiet{Handler: config.Log.Handler()}), HTTP: config.http,
 	}); err != nil {
 		return nil, err

@@ -18,6 +18,9 @@ import (
 // A snapshot that keeps changing is written this often, and at the end.
 const saveEvery = time.Minute
 
+// While the zone stays as it is, its age and the mark are written this many times in the maximum age: by default every hour.
+const notesInMaxAge = 24
+
 func newFollower(r *Resolver) *follower {
 	f := &follower{Resolver: r}
 	at, err := load(r.folder, r.config.Roster.Origin)
@@ -101,7 +104,7 @@ func (f *follower) remember() {
 	case f.good == nil:
 	case f.good.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery:
 		f.save()
-	case f.refused == nil && time.Since(f.notedAt) > f.freshFor():
+	case f.refused == nil && time.Since(f.notedAt) > min(f.config.MaxAge, DefaultMaxAge)/notesInMaxAge:
 		f.note()
 	}
 }
@@ -123,7 +126,20 @@ func (f *follower) save() {
 
 func (f *follower) note() {
 	f.notedAt = time.Now()
+	if !f.storeMark() { // a position past the stored mark would not be believed
+		return
+	}
 	if err := storeNewest(f.folder, f.good.position); err != nil {
 		f.config.Log.Error("cannot record the zone's age; after a crash it will seem older", "reason", err)
 	}
+}
+
+// storeMark reports whether the mark is on disk, as it must be before another snapshot is offered. So a crash can turn
+// the mark back, but only to a statement at which the zone that was last offered had been reached.
+func (f *follower) storeMark() bool {
+	err := f.mark.Flush()
+	if err != nil {
+		f.config.Log.Error("cannot record the place in the log, and so cannot offer a new zone; still trying", "reason", err)
+	}
+	return err == nil
 }

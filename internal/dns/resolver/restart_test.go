@@ -101,7 +101,7 @@ func TestTheAgeOfAQuietZoneIsRecordedAsItGoes(t *testing.T) {
 	f := newFollower(r)
 	must(0, f.jump(t.Context(), true))
 	l.Publish()
-	f.notedAt = f.notedAt.Add(-2 * time.Minute)
+	f.notedAt = f.notedAt.Add(-config.MaxAge / 20)
 	must(0, f.jump(t.Context(), true))
 	if again := newFollower(r).good; again.Number != 2 || !again.time.Equal(f.good.time) {
 		t.Errorf("it starts at statement %d, of %v", again.Number, again.time)

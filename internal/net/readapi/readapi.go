@@ -96,6 +96,7 @@ func Register(mux *http.ServeMux, config Config) {
 		"/statement/{n}":           a.statement,
 		"/payload/{n}":             a.payload,
 		"/head":                    a.head,
+		"/since/{mark}":            a.since,
 		"/lookup/{name...}":        hot(a.Ledger, proofs, a.lookup),
 		"/answer/{mark}/{name...}": hot(a.Ledger, proofs, a.answer),
 		"/entry/{n}":               a.entry,
