@@ -37,6 +37,7 @@ func TestTheMarkIsWrittenOnlyWhenItMustBe(t *testing.T) {
 	config := configFor(t, l, l.Serve(t))
 	config.MaxAge = DefaultMaxAge
 	r := run(t, config)
+	r.reaches(1)
 	l.Publish()
 	r.reaches(2) // so all that belongs to statement 1 is written
 	before := files(config.Data)
