@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -218,6 +220,40 @@ func TestNotReadyWhileAViewGoesAroundTheCopy(t *testing.T) {
 			})
 		}
 	}
+}
+
+// F1252: Unbound must fail for a name in the empty zone, but from BIND that is a forwarder's failure.
+func TestNotReadyWhileAForwarderFailsForTheEmptyZone(t *testing.T) {
+	need(t, "named", "dig", "ldns-signzone")
+	t.Parallel()
+	s, forwarder := newSite(t, "bind", "."), testport.Free()
+	runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;",
+		fmt.Sprintf(`zone "." { type primary; file %q; }; zone "_halden." { type primary; file "missing"; };`, s.path("zone")))
+	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "forwarders { };", fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder))))
+	s.serve("", "")
+	awaitText(t, "sends questions around it", s.ready)
+}
+
+// The forwarder refuses the question about the empty zone, and BIND then asks the copy.
+func TestBugReadyWhileAViewsForwarderAnswersForSomeNames(t *testing.T) {
+	if knownbug.Open(t, "F1254") {
+		return
+	}
+	need(t, "named", "dig", "ldns-signzone")
+	s, forwarder := newSite(t, "bind", "."), testport.Free()
+	runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;",
+		fmt.Sprintf(`zone "child." { type primary; file %q; };`, write(t, s.path("child"), "@ 1 SOA . . 1 1 1 1 1\n@ 1 NS .\n* 1 TXT forwarded\n")))
+	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "forwarders { };", fmt.Sprintf("forwarders { 127.0.0.1 port %s; };", portOf(forwarder))))
+	s.serve("", "")
+	awaitText(t, "forwarded", func() string { return dig(s.address, "+cd", "a.child.", "TXT") })
+	eventually(t, func() error {
+		if said := s.ready(); strings.HasPrefix(said, "serving") {
+			t.Errorf("the forwarder answers, and /readyz says: %s", said)
+		} else if !strings.Contains(said, "sends questions around it") {
+			return errors.New(said)
+		}
+		return nil
+	})
 }
 
 // F1161: each view inherits the options. With these BIND did not start, and dropped its own questions.

@@ -11,7 +11,7 @@ must hold for every copy.
 | **In the gate** | Chosen. It sees all earlier changes, and it refuses the change as it was sent |
 
 The gate must be able to tell such an add. An impossible TTL would say so plainly, but a leader of the last release would refuse it. An add's selection has no effect, so an add that selects no type and has the default TTL is taken
-to have none. An old leader publishes that as it always did. A change of over 16 KiB is stored by its digest before the gate sees it, so that one keeps 3600, and is refused if that gives an RRset two TTLs.
+to have none. An old leader publishes that as it always did. A change of over 16 KiB is stored by its digest before the gate sees it, so the gate refuses it if it would have to fill in another TTL. Only then does `halden submit` fill them in. That is a second change, so the refusal still holds for every copy of the first.
 
 The serial needs only the apex, which never changes, so the replica that takes the request appends `advance`, at any size. A second change from the gate would have left the sender's bytes alone, but a leader can die between the two.
 In a signed zone the added edit breaks the SOA's signature, and so the gate refuses the change with no further rule.

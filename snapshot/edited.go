@@ -24,6 +24,12 @@ func AddsFunc(changes []byte, wanted func(Record) bool) (found bool) {
 	return found
 }
 
+// AddsUntyped reports whether a list of changes has an add that selects no type.
+func AddsUntyped(changes []byte) (found bool) {
+	scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { found = found || e.op == Add && e.rrtype == 0 }) // what is malformed adds nothing
+	return found
+}
+
 // FindChange returns the edits of the change with that ID in a list of changes. They share memory with the list.
 func FindChange(changes []byte, id [16]byte) (edits []Edit, found bool) {
 	var within bool

@@ -172,15 +172,10 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 		}
 	}
 	if f.dryRun {
-		read, err := submit.Published(ctx, &f.client)
+		published, err := f.settleTTLs(ctx, edits)
 		if err != nil {
 			return err
 		}
-		published, _, err := read(ctx)
-		if err != nil {
-			return err
-		}
-		zone.SettleTTLs(published, edits)
 		next, err := zone.Apply(published, edits)
 		if err != nil {
 			return err
@@ -194,6 +189,12 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	}
 	began := time.Now()
 	receipt, err := f.client.Submit(ctx, f.key, edits)
+	if r, ok := errors.AsType[*writeapi.Refusal](err); ok && strings.Contains(r.Error(), gate.ErrOpenTTL.Error()) {
+		if _, err := f.settleTTLs(ctx, edits); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		receipt, err = f.client.Submit(ctx, f.key, edits)
+	}
 	if r, ok := errors.AsType[*writeapi.Refusal](err); ok && r.Status == http.StatusConflict && otherwise != nil {
 		receipt, err = f.client.Submit(ctx, f.key, otherwise) // the key is taken, so this only asks by what
 	}
@@ -210,6 +211,19 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 		err = exitError{statusUnmatched, errors.New("a removal removed nothing, so what you meant may still be in the zone")}
 	}
 	return err
+}
+
+// settleTTLs fills in the TTLs that edits leave open, from the published zone, and returns that zone.
+func (f *submitFlags) settleTTLs(ctx context.Context, edits []snapshot.Edit) (*snapshot.Snapshot, error) {
+	read, err := submit.Published(ctx, &f.client)
+	if err != nil {
+		return nil, err
+	}
+	published, _, err := read(ctx)
+	if err == nil {
+		zone.SettleTTLs(published, edits)
+	}
+	return published, err
 }
 
 // withSerial adds an edit that advances the serial, unless that would break a signature. The zone may have been signed,

@@ -7,6 +7,6 @@ Nor did they fetch one that followed the guide and said `advance .`, unless the 
 
 **Fix.** The gate gives an add the TTL of its RRset, and refuses two TTLs. The API advances the serial. [The journal](../what-a-sender-leaves-open.md) says how repeats stay idempotent.
 
-**What is left.** In a change of over 16 KiB, an add without a TTL is refused if its RRset has another than 3600. [F1162](F1162-two-ways-kept-the-serial.md) ended the rest.
+**Later.** [F1162](F1162-two-ways-kept-the-serial.md) ended two more ways to keep the serial, and [F1251](F1251-a-large-change-reset-a-ttl.md) is about the TTL in a change of over 16 KiB.
 
 **Tests.** `TestAnAddWithoutATTLTakesTheRRsets`, `TestEveryChangeAdvancesTheSerialOnce` and `TestInASignedZoneAChangeWithoutASerialIsRefused`.

@@ -459,6 +459,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1230](F1230-the-lab-blamed-a-replica-for-its-own-burst.md) | the simulator blamed a replica for a burst that was too large | fixed |
 | [F1231](F1231-the-lab-grew-with-its-backlog.md) | the lab grew to 18 GiB at 6,000 changes a second | fixed |
 | [F1250](F1250-records-without-data.md) | a valid record without data stopped the zone | fixed |
+| [F1251](F1251-a-large-change-reset-a-ttl.md) | in a large change, an add without a TTL reset the RRset's | fixed |
+| [F1252](F1252-a-forwarders-failure-passed-for-unbounds.md) | a forwarder's SERVFAIL passed for Unbound's | fixed |
+| [F1253](F1253-a-crowd-queued-for-a-redirection.md) | a crowd queued at the cache for a redirection | fixed |
+| [F1254](F1254-a-forwarder-for-some-names-is-not-seen.md) | `/readyz` does not see a view's forwarder that answers only for some names | **open** |
 | [F1270](F1270-the-resolver-left-records-out.md) | a DNS server was given less than was cosigned | fixed |
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |

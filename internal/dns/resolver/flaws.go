@@ -36,7 +36,8 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 			return false
 		}
 		ofEmptyZone := func(rr dns.RR) bool { return strings.EqualFold(rr.Header().Name, v.below("_halden.")) }
-		if reply.Rcode != dns.RcodeServerFailure && !slices.ContainsFunc(reply.Ns, ofEmptyZone) {
+		failsAsUnbound := reply.Rcode == dns.RcodeServerFailure && !copyShown.Authoritative
+		if !failsAsUnbound && !slices.ContainsFunc(reply.Ns, ofEmptyZone) {
 			flaw = forwards
 		}
 	}

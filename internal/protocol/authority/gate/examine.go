@@ -73,7 +73,9 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if err := checkWeight(weight, len(data)); err != nil {
 		return err
 	}
-	if x.settled = settle(x.base, data); x.settled != nil {
+	if x.settled, err = settle(x.base, data); err != nil {
+		return err
+	} else if x.settled != nil {
 		data = x.settled
 		if _, err := x.base.Weigh(data, limit); err != nil { // a longer TTL takes more room
 			return fmt.Errorf("%w: give that name fewer", err)
@@ -121,20 +123,24 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 	return checkSuccession(x.base, next, s.taken.keysWith(s.published), s.now)
 }
 
+// ErrOpenTTL refuses a large change in which an add leaves out a TTL that is not the default.
+var ErrOpenTTL = fmt.Errorf("in a change of over %d KiB an add must give the TTL of its RRset: write it, or use halden submit, which fills it in", fsm.Large>>10)
+
 // settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large
-// change stays as it is, since the replicas have stored it before it comes to the gate.
-func settle(s *snapshot.Snapshot, data []byte) []byte {
-	if len(data) > fsm.Large {
-		return nil
+// change cannot be altered, since the replicas have stored it before it comes to the gate.
+func settle(s *snapshot.Snapshot, data []byte) ([]byte, error) {
+	if !snapshot.AddsUntyped(data) {
+		return nil, nil
 	}
 	changes, err := snapshot.ParseChanges(data)
 	if err != nil || len(changes) != 1 || !zone.SettleTTLs(s, changes[0].Edits) {
-		return nil
+		return nil, nil
 	}
-	if data = snapshot.AppendChange(nil, changes[0]); len(data) > fsm.Large {
-		return nil
+	settled := snapshot.AppendChange(nil, changes[0])
+	if max(len(data), len(settled)) > fsm.Large {
+		return nil, ErrOpenTTL
 	}
-	return data
+	return settled, nil
 }
 
 // decide returns the state after the change, or why it is refused. s may have moved on

@@ -101,7 +101,7 @@ func checkForm(d snapshot.Difference) error {
 		return fmt.Errorf("%w: correct the records, or remove those in the way in the same change", err)
 	}
 	if err := zone.CheckTTLs(d); err != nil {
-		return fmt.Errorf("%w: give the present TTL, or replace all those records. Only in a change of up to %d KiB does an add without a TTL take the present one", err, fsm.Large>>10)
+		return fmt.Errorf("%w: give the present TTL, or replace all those records", err)
 	}
 	return nil
 }
