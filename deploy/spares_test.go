@@ -33,6 +33,8 @@ func TestAHoldAndAReleaseStopNoZone(t *testing.T) {
 				must(output("knotc", "-c", p.cmd.Args[2], "zone-reload"))
 				awaitText(t, fmt.Sprintf("%q", mark), s.axfr)
 			}
+			p.killReplicas()
+			n.awaitLook(0, int(soaSerial(p.address))) // the version is known for the published one
 			signed := must(output("dig", "@127.0.0.1", "-p", portOf(p.address), "-y", "hmac-sha256:halden:"+primarySecret, ".", "AXFR", "+noall", "+answer", "+onesoa"))
 			if !spare(signed) || spare(n.lookup("ns.shop.")) != stays || spare(s.axfr()) != stays {
 				t.Errorf("the record is at Knot: %v, in the log: %v, in the transfer: %v", spare(signed), spare(n.lookup("ns.shop.")), spare(s.axfr()))

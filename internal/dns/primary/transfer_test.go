@@ -92,6 +92,7 @@ func TestTransfers(t *testing.T) {
 		{"no IXFR", "1 a", "", "2 c 2", "2 c", ""},
 		{"steps from elsewhere", "1 a", "3 2 3 b 3", "3 c 3", "3 c", ""},
 		{"steps that end early", "1 a", "3 1 2 b 3", "3 c 3", "3 c", ""},
+		{"steps with another SOA at the end", "1 a", "2 1 2 b 3", "2 c 2", "2 c", ""},
 		{"steps that remove what is not there", "1 a", "2 1 z 2 2", "2 c 2", "2 c", ""},
 		{"steps that add what is there", "1 a", "2 1 2 a 2", "2 c 2", "2 c", ""},
 		{"steps that do both", "1 a", "2 1 z 2 a 2", "2 c 2", "2 c", ""},
@@ -256,6 +257,14 @@ func BenchmarkOneUpdate(b *testing.B) {
 				must(0, look(f))
 			}
 		})
+	}
+}
+
+func TestAStepAddsToAnRRsetAndBesideOne(t *testing.T) {
+	added := []dns.RR{must(dns.NewRR("a. 60 TXT y")), must(dns.NewRR("a. 5 NS b."))}
+	got, err := assemble(reader(packed(slices.Insert(records("2 1 2 2"), 3, added...))), root, zoneOf("1 a"), nil)
+	if err != nil || got.Root() != must(collect(append(records("2 a"), added...))).Root() {
+		t.Errorf("it makes another zone, or none: %v", err)
 	}
 }
 
