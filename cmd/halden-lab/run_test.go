@@ -29,7 +29,7 @@ func build(t testing.TB) programs {
 }
 
 func (p programs) lab(t testing.TB, args ...string) *exec.Cmd {
-	if args[0] == "run" || args[0] == "layout" {
+	if args[0] == "run" || args[0] == "layout" || args[0] == "race" {
 		args = append(args, "--halden", filepath.Join(string(p), "halden"))
 	}
 	return command(t, filepath.Join(string(p), "halden-lab"), args...)

@@ -93,7 +93,7 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 	for _, wait := range found.Changes {
 		changes = append(changes, millis(wait))
 	}
-	r.Change = percentilesOf(changes)
+	r.Change = PercentilesOf(changes)
 	for _, wait := range found.Bursts {
 		r.Bursts = append(r.Bursts, millis(wait))
 		worsen(&r.Batch, millis(wait))
@@ -155,7 +155,7 @@ func (r *Report) measureTicks(ticks []scenario.Tick, h *history.History, found *
 		}
 	}
 	r.Covered, r.Floor = len(waits), quantile(floors, 0.5)
-	r.Publish = percentilesOf(waits)
+	r.Publish = PercentilesOf(waits)
 }
 
 // measureFull measures the full certificates of the statements that served covered ticks.
@@ -177,10 +177,11 @@ func (r *Report) measureFull(h *history.History, found *history.Findings) {
 			}
 		}
 	}
-	r.Full, r.FullSigners = percentilesOf(waits), Signers{Min: quantile(signers, 0), P50: quantile(signers, 0.5)}
+	r.Full, r.FullSigners = PercentilesOf(waits), Signers{Min: quantile(signers, 0), P50: quantile(signers, 0.5)}
 }
 
-func percentilesOf(waits []Millis) Percentiles {
+// PercentilesOf sums up some waits.
+func PercentilesOf(waits []Millis) Percentiles {
 	return Percentiles{quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)}
 }
 
