@@ -2,6 +2,7 @@ package deploy
 
 import (
 	_ "embed"
+	"strconv"
 	"strings"
 )
 
@@ -15,6 +16,8 @@ var (
 	lightUnboundFile string
 	//go:embed bind/halden-light.conf
 	lightBINDFile string
+	//go:embed kresd/halden-light.lua
+	lightKresdFile string
 )
 
 // Unbound returns the configuration with which Unbound takes the zone at apex from "halden resolver".
@@ -28,6 +31,11 @@ func LightUnbound(apex string) []byte { return forZone(lightUnboundFile, apex) }
 
 // LightBIND is like [LightUnbound].
 func LightBIND(apex string) []byte { return bindForZone(lightBINDFile, apex) }
+
+// LightKresd is like [LightUnbound], for Knot Resolver.
+func LightKresd(apex string) []byte {
+	return []byte(strings.ReplaceAll(lightKresdFile, `"."`, strconv.Quote(apex))) // which is ASCII, so Lua reads it as Go does
+}
 
 func bindForZone(file, apex string) []byte {
 	if apex == "." {

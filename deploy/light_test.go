@@ -28,6 +28,10 @@ import (
 // that name a host. Unbound has those only if its options name the file HINTS.
 func (s *site) serveLight(host, unboundOptions, bindOptions string) {
 	s.run("halden", "setup", "resolver", "--light", "--root", ".", "--server", s.servers, "--roster", s.path("roster"))
+	if s.kind == "kresd" {
+		s.runKresd(host)
+		return
+	}
 	file := string(must(os.ReadFile(s.path("etc/halden/" + s.kind + ".conf"))))
 	hints := write(s.t, s.path("hints"), ". 60 NS own.\nown. 60 A "+host+"\n")
 	if s.kind == "unbound" {
@@ -39,10 +43,28 @@ func (s *site) serveLight(host, unboundOptions, bindOptions string) {
 	}
 }
 
+// runKresd is serveLight for Knot Resolver. Its hints and the zone's NS record name a host that it may ask.
+func (s *site) runKresd(host string) {
+	own, _, _ := net.SplitHostPort(s.primary)
+	file := write(s.t, s.path("kresd.lua"), adapt(s.t, s.path("etc/halden/kresd.lua"), "127.0.0.153", own))
+	if s.apex != "." { // a root that delegates the zone to that host
+		rootHost := strings.Replace(host, "127.54.", "127.56.", 1)
+		zone := write(s.t, s.path("root"), fmt.Sprintf(". 60 SOA r. h. 1 60 60 60 60\n. 60 NS r.\nr. 60 A %s\n%s 60 NS own.%[2]s\nown.%[2]s 60 A %s\n", rootHost, s.apex, host))
+		start(s.t, "nsd", "-d", "-c", write(s.t, s.path("nsd.conf"), fmt.Sprintf(`server: ip-address: %s username: "" pidfile: "" database: "" zonelistfile: "" xfrdfile: "" xfrdir: %q
+			remote-control: control-enable: no zone: name: "." zonefile: %q`, rootHost, s.dir, zone)))
+		awaitPort(s.t, rootHost+":53")
+		host = rootHost
+	}
+	s.server = start(s.t, "kresd", "-n", "-c", write(s.t, s.path("kresd.conf"), fmt.Sprintf(`log_target("stderr") net.ipv6 = false net.listen("127.0.0.1", %s)
+		cache.open(10 * MB, "lmdb://.") option("ALLOW_LOCAL", true) modules.load("hints > iterate") hints.root({ ["r."] = %q })
+		trust_anchors.remove(".") trust_anchors.add_file(%q, true) dofile(%q)`, portOf(s.address), host, s.key+".key", file)), s.t.TempDir())
+	awaitPort(s.t, s.address)
+}
+
 func TestNoDNSServerGoesRoundALightResolver(t *testing.T) {
-	need(t, "unbound", "named", "dig", "ldns-keygen", "dnssec-signzone")
+	need(t, "unbound", "named", "kresd", "nsd", "dig", "ldns-keygen", "dnssec-signzone")
 	t.Parallel()
-	for _, kind := range []string{"unbound", "bind"} {
+	for _, kind := range []string{"unbound", "bind", "kresd"} {
 		for signing, apex := range map[string]string{"NSEC": ".", "NSEC3": "tld.", "opt-out": "tld."} {
 			t.Run(kind+" "+signing, func(t *testing.T) {
 				t.Parallel()
@@ -58,6 +80,8 @@ func (s *site) neverGoesRound(t *testing.T, signing string) {
 	host, dnsPort := s.otherServer()
 	if s.kind == "bind" {
 		s.primary = "127.0.0.153:" + dnsPort
+	} else if s.kind == "kresd" {
+		s.primary = strings.Replace(host, "127.54.", "127.55.", 1) + ":53"
 	}
 	forwarder := testport.Free()
 	asked, forwarded := startEavesdropper(t, net.JoinHostPort(host, dnsPort)), startEavesdropper(t, forwarder)
@@ -89,6 +113,9 @@ func (s *site) neverGoesRound(t *testing.T, signing string) {
 		for _, question := range []string{"x.first A", "second A", "child DS", "bare A", "x.w A"} {
 			wants[question] = "NOERROR 0"
 		}
+	}
+	if s.kind == "kresd" && signing == "NSEC" { // it takes no denial by a wildcard without records, nor from Knot DNS
+		wants["x.w A"] = "SERVFAIL 0"
 	}
 	for question, want := range wants {
 		if got := s.outcome(question); got != want {

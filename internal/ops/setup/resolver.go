@@ -115,10 +115,15 @@ func (m Machine) writeResolver(s seat, all []seat, servers []string) error {
 	settings := fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(servers, ","))
 	if s.instance != "" {
 		settings = fmt.Appendf(settings, "LISTEN=127.0.0.1:%s\nHTTP=%s\n", s.port(), s.http())
-		if exists(m.path(resolverDir + "/light.env")) { // which only a machine with BIND has
+		if exists(m.path(resolverDir + "/light.env")) { // which only a machine with BIND or Knot Resolver has
 			if err := write(s.dir(), "light.env", fmt.Appendf(nil, "LISTEN=%s:53\n", s.lightHost())); err != nil {
 				return err
 			}
+		}
+	}
+	if s.kind == Light {
+		if err := write(s.dir(), "kresd.lua", s.file(deploy.LightKresd)); err != nil {
+			return err
 		}
 	}
 	return errors.Join(write(s.dir(), "resolver.env", settings), write(s.dir(), "unbound.conf", s.file(s.kind.unbound)), write(resolverDir, "bind.conf", bindFile(all)))

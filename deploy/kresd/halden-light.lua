@@ -1,0 +1,75 @@
+-- Knot Resolver 5, which asks "halden resolver --light" about the zone "." and nobody else.
+-- Add this at the end of kresd.conf, with dofile. See docs/light.md.
+--
+-- Knot Resolver asks only port 53, so give halden "--listen 127.0.0.153:53". For its unit:
+--     echo LISTEN=127.0.0.153:53 >/etc/halden/light.env; systemctl restart halden-light
+
+local zone, address = ".", "127.0.0.153"
+
+-- Version 5 has no setting for a stub zone: policy.STUB and policy.FORWARD need a server that recurses.
+-- So this steps into the choice of a server, by an interface that other versions need not have.
+assert(package_version():match("^5%.[6-9]"), "halden's file is for Knot Resolver 5.6 and later releases of version 5")
+local ffi = require("ffi")
+local apex, ip = todname(zone), kres.str2ip(address)
+
+-- All of a machine's zones share one module.
+if not package.loaded["kres_modules.halden"] then
+	local M = { addresses = {} } -- for each apex
+	local function address_for(query) return M.addresses[kres.dname2wire(query.zone_cut.name):lower()] end
+
+	-- Whichever servers the cache or a referral names for the zone, halden takes their place.
+	local choose_as_usual
+	local choose = ffi.cast("void (*)(struct kr_query *, struct kr_transport **)", function(query, transport)
+		local own = address_for(query)
+		if own then
+			ffi.C.kr_zonecut_set(query.zone_cut, query.zone_cut.name)
+			ffi.C.kr_zonecut_add(query.zone_cut, todname("halden.invalid."), own, #own)
+		end
+		choose_as_usual(query, transport)
+	end)
+
+	M.layer = {
+		produce = function(state, request)
+			local query = request:current()
+			local selection = query.server_selection
+			if selection.initialized and not (query.flags.FORWARD or query.flags.STUB) and selection.choose_transport ~= choose then
+				choose_as_usual, selection.choose_transport = selection.choose_transport, choose
+			end
+			return state
+		end,
+
+		-- A proof says whether a name exists. A cached denial of another name must not say so in its place,
+		-- and no setting turns that off. So the zone's NSEC and NSEC3 records pass for cached, and never are.
+		consume = function(state, request)
+			local query = request:current()
+			if query == nil or not address_for(query) then
+				return state
+			end
+			for _, list in ipairs({ request.answ_selected, request.auth_selected }) do
+				for i = 0, tonumber(list.len) - 1 do
+					local entry = list.at[i]
+					if (entry.rr.type == kres.type.NSEC or entry.rr.type == kres.type.NSEC3) and entry.qry_uid == query.uid then
+						entry.cached = true
+					end
+				end
+			end
+			return state
+		end,
+
+		-- This is asked before each packet leaves. So if the above should fail, the answer is SERVFAIL.
+		checkout = function(state, request, _, to)
+			local query = request:current()
+			local own = address_for(query)
+			if own and not (query.flags.FORWARD or query.flags.STUB) and ffi.string(ffi.C.kr_inaddr(to), ffi.C.kr_inaddr_len(to)) ~= own then
+				return kres.FAIL
+			end
+			return state
+		end,
+	}
+	package.loaded["kres_modules.halden"] = M
+	modules.load("halden < cache")
+end
+package.loaded["kres_modules.halden"].addresses[apex] = ip
+
+-- /readyz asks for a new name like this, and must see the question arrive. A cached denial would answer it.
+policy.add(policy.pattern(policy.FLAGS("NO_CACHE"), "^.halden%-" .. ("%w"):rep(26)))
