@@ -470,4 +470,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stops the zone | **open** |
 | [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
 | [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
+| [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |
+| [F1331](F1331-an-idle-resolver-wrote-every-second.md) | an idle resolver wrote to its disk every second | fixed |
 | [F1350](F1350-receipts-were-cut-off.md) | requests that waited for their receipts were cut off | fixed |
