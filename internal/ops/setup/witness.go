@@ -63,7 +63,8 @@ func (m Machine) Witness(ctx context.Context, instance string, trust Trust, crea
 			}
 		}
 		if first != nil {
-			if old, err := config.ReadRoster(c.Roster); err == nil && old.Origin != first.Origin {
+			pinned, _ := os.ReadFile(c.Roster) // pin says why it cannot be read
+			if old, err := cosign.PeekRoster(pinned); err == nil && old.Origin != first.Origin {
 				return fmt.Errorf("%s is another roster, of the log %s: to witness this log too, give it a name with --instance, and another port", c.Roster, old.Origin)
 			}
 			if err := m.pin(c.Roster, first); err != nil {
