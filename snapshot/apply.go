@@ -12,16 +12,24 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 	if len(steps) == 0 {
 		return s, nil
 	}
-	a := newApplier(s, script, steps)
-	a.moving = sweeping(s, steps)
-	if a.root = a.apply(s.root, 0, steps); a.blind {
+	a := s.Rebased().follow(script, steps)
+	if a.blind {
 		return nil, errHidden
 	}
-	return a.result(), nil
+	return a.finish(), nil
+}
+
+// follow applies a plan to s.
+func (s *Snapshot) follow(c script, steps []step) *applier {
+	a := newApplier(s, c, steps)
+	a.moving = sweeping(s, steps)
+	root := a.apply(s.root, 0, steps)
+	a.root = a.settle(&a.Snapshot, root, 0, 0) // in case the saves have fallen behind
+	return a
 }
 
 // manySteps are split before they are merged, so that the scratch space stays small
-// when a whole zone is applied to nothing.
+// when a whole zone is applied to little or nothing.
 const manySteps = 128
 
 // sweeping reports whether steps will replace a large part of the runs of a large snapshot.
@@ -29,13 +37,14 @@ const manySteps = 128
 // snapshot in memory. It is cheaper to copy them too, which takes no hashing.
 func sweeping(s *Snapshot, steps []step) bool {
 	const large = 16 << 20
-	return s.size > large && len(steps) > s.size/runSize/2
+	return !s.paged && s.size > large && len(steps) > s.size/runSize/2
 }
 
 // An applier is the state of one Apply.
 type applier struct {
-	Snapshot       // the result
-	blind     bool // it needed a subtree that a proof has hidden
+	Snapshot      // the result
+	blind    bool // it needed a subtree that a proof has hidden
+	spiller
 	script    script
 	runSize   int
 	moving    bool // what the steps leave alone is copied too: see [sweeping]
@@ -47,53 +56,80 @@ type applier struct {
 	reviser    reviser
 }
 
-func newApplier(s *Snapshot, c script, steps []step) applier {
-	if len(steps) <= fewEdits {
-		return applier{Snapshot: *s, script: c, runSize: editedRunSize}
+func newApplier(s *Snapshot, c script, steps []step) *applier {
+	a := &applier{Snapshot: *s, script: c, runSize: runSize}
+	if a.loose = s.Loose(); len(steps) <= fewEdits {
+		a.runSize = editedRunSize
 	}
-	return applier{Snapshot: *s, script: c, runSize: runSize}
+	return a
 }
-
-// result returns a copy, which lets go of the scratch space.
-func (a *applier) result() *Snapshot { return new(a.Snapshot) }
 
 func (a *applier) apply(n *node, depth int, steps []step) *node {
 	switch {
-	case len(steps) == 0 && a.moving:
+	case len(steps) == 0 && a.moving && !a.spilling:
 		return n.clone()
 	case len(steps) == 0:
 		return n
 	case n.isHidden():
 		a.blind = true
 		return n
-	case n.isBranch():
-		// Both children are needed in the end. Read together, they cost one wait for memory.
-		before := [2]Hash{n.child[0].sum(), n.child[1].sum()}
-		half := a.script.split(steps, depth)
-		left, right := a.apply(n.child[0], depth+1, half[0]), a.apply(n.child[1], depth+1, half[1])
-		if left.sum() == before[0] && right.sum() == before[1] {
-			return n
-		}
-		return a.join(left, right, depth)
-	case n == nil && len(steps) > manySteps && steps[0].start != steps[len(steps)-1].start:
-		half := a.script.split(steps, depth)
-		return a.join(a.apply(nil, depth+1, half[0]), a.apply(nil, depth+1, half[1]), depth)
 	}
-	if next := build(a.merge(n, steps), depth, a.runSize); next.sum() != n.sum() {
+	loose, open := a.loose, a.open(n)
+	var next *node
+	switch {
+	case open.isBranch():
+		// Both children are needed in the end. Read together, they cost one wait for memory.
+		before := [2]Hash{open.child[0].sum(), open.child[1].sum()}
+		half := a.script.split(steps, depth)
+		left, right := a.apply(open.child[0], depth+1, half[0]), a.apply(open.child[1], depth+1, half[1])
+		if next = n; left.sum() != before[0] || right.sum() != before[1] {
+			next = a.join(left, right, depth)
+		}
+	case len(steps) > manySteps && steps[0].start != steps[len(steps)-1].start:
+		var children [2]*node
+		if open != nil {
+			children = open.children(depth)
+		}
+		half := a.script.split(steps, depth)
+		next = a.join(a.apply(children[0], depth+1, half[0]), a.apply(children[1], depth+1, half[1]), depth)
+	default:
+		entries := a.merge(open, steps)
+		for _, e := range entries {
+			a.loose += markSize + len(e.data)
+		}
+		next = build(entries, depth, a.runSize)
+	}
+	if next.sum() == n.sum() {
+		a.loose = loose
+		return n
+	}
+	if a.loose += 2 * nodeBytes; a.pager == nil {
 		return next
 	}
-	return n
+	return a.settle(&a.Snapshot, next, depth, loose)
+}
+
+// open is [node.open], and counts the memory that a page of branches will hold.
+func (a *applier) open(n *node) *node {
+	open := n.open()
+	if open != n && open.isBranch() {
+		a.loose += pageBytes
+	}
+	return open
 }
 
 // join returns the parent of two subtrees that may have shrunk.
 func (a *applier) join(left, right *node, depth int) *node {
+	if left == nil || right == nil { // a leaf would move up
+		left, right = a.open(left), a.open(right)
+	}
 	size := 0
 	for _, n := range [2]*node{left, right} {
 		switch {
 		case n.isHidden() && (left == nil || right == nil):
 			a.blind = true // it would move up if it were a leaf
 			fallthrough
-		case n.isHidden() || n.isBranch():
+		case n != nil && !n.isRun():
 			return branch(left, right)
 		case n != nil:
 			size += len(*n.run) // with its marks, which errs towards small runs

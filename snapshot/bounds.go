@@ -54,6 +54,10 @@ func (t *tally) add(other tally, sign int) {
 	t.malformed += sign * other.malformed
 }
 
+func (t *tally) fields() []*int {
+	return []*int{&t.names, &t.size, &t.delegations, &t.secured, &t.malformed}
+}
+
 // Delegations returns the number of names that have NS records and no SOA record.
 func (s *Snapshot) Delegations() int { return s.delegations }
 

@@ -23,27 +23,56 @@ func differences(a, b *node, yield func(Difference) bool) bool {
 	if a.sum() == b.sum() {
 		return true
 	}
-	if a.isBranch() && b.isBranch() {
+	if a, b = a.open(), b.open(); a.isBranch() && b.isBranch() {
 		return differences(a.child[0], b.child[0], yield) && differences(a.child[1], b.child[1], yield)
 	}
-	olds, news := a.entries(), b.entries()
-	for len(olds) > 0 || len(news) > 0 {
-		inOld := len(news) == 0 || len(olds) > 0 && olds[0].compare(news[0]) <= 0
-		inNew := !inOld || len(news) > 0 && olds[0].compare(news[0]) == 0
-		var name, old, next []byte
-		if inOld {
-			name, old, _ = nextEntry(olds[0].data)
-			olds = olds[1:]
-		}
-		if inNew {
-			name, next, _ = nextEntry(news[0].data)
-			news = news[1:]
-		}
-		if !bytes.Equal(old, next) && !yield(Difference{Name(name), decodeRecords(old), decodeRecords(next)}) {
-			return false
-		}
+	// One side is at most a run. The other may be a whole zone, and is read a run at a time.
+	swapped := a.isBranch()
+	if swapped {
+		a, b = b, a
 	}
-	return true
+	differ := func(few, many []byte) bool {
+		if bytes.Equal(few, many) {
+			return true
+		} else if swapped {
+			return yield(differenceOf(many, few))
+		}
+		return yield(differenceOf(few, many))
+	}
+	few, many := a.entries(), []entry(nil)
+	going := b.runs(func(r *run) bool {
+		many = r.appendEntries(many[:0])
+		for _, e := range many {
+			var same []byte
+			for ; len(few) > 0 && few[0].compare(e) <= 0; few = few[1:] {
+				if few[0].has(e.name()) {
+					same = few[0].data
+				} else if !differ(few[0].data, nil) {
+					return false
+				}
+			}
+			if !differ(same, e.data) {
+				return false
+			}
+		}
+		return true
+	})
+	for ; going && len(few) > 0; few = few[1:] {
+		going = differ(few[0].data, nil)
+	}
+	return going
+}
+
+// differenceOf takes two entries of one name, either of which may be nil.
+func differenceOf(old, next []byte) Difference {
+	var name []byte
+	if old != nil {
+		name, old, _ = nextEntry(old)
+	}
+	if next != nil {
+		name, next, _ = nextEntry(next)
+	}
+	return Difference{Name(name), decodeRecords(old), decodeRecords(next)}
 }
 
 func (n *node) entries() (entries []entry) {

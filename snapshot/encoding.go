@@ -33,7 +33,7 @@ type sink interface {
 
 // writeWhole writes n with nothing hidden. After an error it enters no further branch.
 func writeWhole(w sink, n *node) {
-	switch {
+	switch n = n.open(); {
 	case n == nil:
 		w.WriteByte(tagEmpty)
 	case n.isBranch():
@@ -89,8 +89,11 @@ func (c *counter) Write(p []byte) (int, error) {
 // Read reads to the end of r what [Snapshot.WriteTo] wrote, and detects damage.
 // If the source is not trusted, the caller must limit its length, and compare
 // the result's root with a certified one, or else use [ReadProven].
-func Read(r io.Reader) (*Snapshot, error) {
-	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true}
+func Read(r io.Reader) (*Snapshot, error) { return (*Pager)(nil).Read(r) }
+
+// Read is [Read] for one of p's snapshots.
+func (p *Pager) Read(r io.Reader) (*Snapshot, error) {
+	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true, made: *p.Empty()}
 	header := d.read(len(FileHeader) + len(Hash{}))
 	if d.err == nil && string(header[:len(FileHeader)]) != FileHeader {
 		return nil, errors.New("not a snapshot, or one in a format that needs a newer program")
@@ -99,7 +102,8 @@ func Read(r io.Reader) (*Snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("damaged snapshot: %w", err)
 	}
-	return measure(root), nil
+	d.made.root = root
+	return d.made.finish(), nil
 }
 
 // open decodes a trie with hidden subtrees, and checks it against its root.
@@ -122,6 +126,9 @@ type decoder struct {
 	err    error
 
 	branches, mostBranches int // those read so far, and their limit unless that is 0
+
+	made Snapshot // the counts of a whole one, so far
+	spiller
 
 	buffer  []byte
 	entries []entry
@@ -176,13 +183,13 @@ func (d *decoder) subtree(path key, depth int, known Hash) *node {
 		}
 	case tag == tagBranch && depth < keyBits && (d.mostBranches == 0 || d.branches < d.mostBranches):
 		d.branches++
-		hashes := d.children(known)
+		loose, hashes := d.made.loose, d.children(known)
 		left := d.checked(path, depth+1, hashes[0])
 		path.set(depth)
 		right := d.checked(path, depth+1, hashes[1])
 		lone := left == nil && (right == nil || right.isLeaf()) || right == nil && left.isLeaf()
-		if !lone {
-			return d.join(left, right)
+		if d.made.loose += 2 * nodeBytes; !lone && d.err == nil {
+			return d.settle(&d.made, d.join(left, right), depth, loose)
 		}
 	case tag == tagRun:
 		var length [4]byte
@@ -199,7 +206,7 @@ func (d *decoder) subtree(path key, depth int, known Hash) *node {
 func (d *decoder) join(left, right *node) *node {
 	size := 0
 	for _, n := range [2]*node{left, right} {
-		if !d.whole || n.isBranch() {
+		if !d.whole || n != nil && !n.isRun() {
 			return branch(left, right)
 		} else if n != nil {
 			size += len(n.run.bytes())
@@ -235,6 +242,9 @@ func (d *decoder) run(data []byte, path *key, depth int) *node {
 		if first.bit(i) != path.bit(i) || last.bit(i) != path.bit(i) {
 			return d.fail(errShape)
 		}
+	}
+	for d.made.loose += len(data) + markSize*len(d.entries); d.whole && len(data) > 0; {
+		data = d.made.count(data, 1)
 	}
 	return build(d.entries, depth, runSize)
 }

@@ -30,9 +30,11 @@ func (p paths) split(depth int) (left, right paths) {
 
 // write writes the paths through n, and hides the rest.
 func (p paths) write(w *bytes.Buffer, n *node, depth int) {
-	switch {
-	case len(p) == 0:
+	if len(p) == 0 {
 		writeHidden(w, n)
+		return
+	}
+	switch n = n.open(); {
 	case n == nil || n.isLeaf():
 		writeWhole(w, n)
 	case n.isBranch():

@@ -35,7 +35,7 @@ func (s *Snapshot) Part(i, n int) []byte {
 }
 
 func writePart(w sink, n *node, i, levels int) {
-	if levels == 0 || !n.isBranch() {
+	if n = n.open(); levels == 0 || !n.isBranch() {
 		writeWhole(w, n)
 		return
 	}
@@ -52,19 +52,23 @@ func writePart(w sink, n *node, i, levels int) {
 // An Assembler puts a snapshot together from its parts. They may come in any
 // order from any number of untrusted sources, since each is checked alone.
 type Assembler struct {
-	root    Hash
-	trie    *node
-	have    []bool
-	missing int
+	root     Hash
+	subtrees []*node // for each part that has come, its own entries and no others
+	have     []bool
+	missing  int
+	made     Snapshot // the counts so far
 }
 
 // NewAssembler returns an assembler of the snapshot with the given root, from n
 // parts. A wrong n can make a transfer slow, but not wrong.
-func NewAssembler(root Hash, n int) (*Assembler, error) {
+func NewAssembler(root Hash, n int) (*Assembler, error) { return (*Pager)(nil).NewAssembler(root, n) }
+
+// NewAssembler is [NewAssembler] for one of p's snapshots.
+func (p *Pager) NewAssembler(root Hash, n int) (*Assembler, error) {
 	if _, ok := partDepth(n); !ok {
 		return nil, fmt.Errorf("a snapshot cannot have %d parts: it takes a power of two up to %d", n, MaxParts)
 	}
-	return &Assembler{root: root, trie: &node{hash: root}, have: make([]bool, n), missing: n}, nil
+	return &Assembler{root: root, subtrees: make([]*node, n), have: make([]bool, n), missing: n, made: *p.Empty()}, nil
 }
 
 // Add checks part i and keeps a copy. An error changes nothing.
@@ -72,33 +76,35 @@ func (a *Assembler) Add(i int, part []byte) error {
 	if i < 0 || i >= len(a.have) {
 		return errors.New("a part's number is out of range")
 	}
-	trie, err := open(a.root, part)
+	n, err := open(a.root, part)
 	if err != nil {
 		return fmt.Errorf("bad part %d of a snapshot: %w", i, err)
 	}
-	n := trie
-	for levels, _ := partDepth(len(a.have)); levels > 0 && n.isBranch(); levels-- {
-		n = n.child[i>>(levels-1)&1]
+	levels, _ := partDepth(len(a.have))
+	for depth := 0; depth < levels && n != nil && !n.isHidden(); depth++ {
+		n = n.children(depth)[i>>(levels-1-depth)&1]
 	}
 	if !n.runs(func(r *run) bool { return r != nil }) {
 		return fmt.Errorf("bad part %d of a snapshot: %w", i, errHidden)
 	}
 	if !a.have[i] {
-		a.trie, a.have[i] = graft(a.trie, trie), true
+		a.subtrees[i], a.have[i] = a.keep(n, levels), true
 		a.missing--
 	}
 	return nil
 }
 
-// graft returns all that two views of one subtree show between them.
-func graft(a, b *node) *node {
-	switch {
-	case a.isBranch() && b.isBranch():
-		return &node{hash: a.hash, child: [2]*node{graft(a.child[0], b.child[0]), graft(a.child[1], b.child[1])}}
-	case a.isHidden(), a.isBranch() && !b.isHidden():
-		return b
+// keep counts a part's subtree, and returns it paged if the snapshot has turned out to be large.
+func (a *Assembler) keep(n *node, depth int) *node {
+	s, counts := &a.made, measure(n).tally
+	if s.add(counts, 1); n != nil && s.Large() {
+		if paged, err := s.pager.write(s.pager.store.Spill(), n, depth); err == nil {
+			s.paged, s.loose = true, s.loose+4*nodeBytes
+			return paged
+		}
 	}
-	return a
+	s.loose += counts.size + markSize*counts.names
+	return n
 }
 
 // Has reports whether part i has been added.
@@ -112,5 +118,16 @@ func (a *Assembler) Snapshot() *Snapshot {
 	if a.missing > 0 {
 		return nil
 	}
-	return measure(a.trie)
+	whole := applier{Snapshot: a.made, runSize: runSize}
+	whole.root = whole.fold(a.subtrees, 0)
+	return whole.finish()
+}
+
+// fold returns the subtree at depth that has those, a power of two in number, below it.
+func (a *applier) fold(subtrees []*node, depth int) *node {
+	if len(subtrees) == 1 {
+		return subtrees[0]
+	}
+	half := len(subtrees) / 2
+	return a.join(a.fold(subtrees[:half], depth+1), a.fold(subtrees[half:], depth+1), depth)
 }

@@ -16,10 +16,8 @@ func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := newApplier(s, script, steps)
-	a.moving = sweeping(s, steps)
-	a.root = a.apply(s.root, 0, steps)
-	return &Prepared{script, steps, s, a.result(), 0}, nil
+	s = s.Rebased()
+	return &Prepared{script, steps, s, s.follow(script, steps).finish(), 0}, nil
 }
 
 // Result returns the snapshot after the changes.
@@ -31,18 +29,23 @@ func (p *Prepared) Reapplied() int { return p.reapplied }
 // On returns what s.Prepare would, at a cost that follows the differences between
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
+	s = s.Rebased()
 	a := newApplier(p.result, p.script, p.steps)
+	if s.pager != nil {
+		a.pager = s.pager
+	}
+	a.paged, a.loose, a.base = a.paged || s.paged, a.loose+max(0, s.Loose()-p.base.Loose()), 0
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
-	return &Prepared{p.script, p.steps, s, a.result(), a.reapplied}
+	return &Prepared{p.script, p.steps, s, a.finish(), a.reapplied}
 }
 
 // reapply is apply, knowing that the steps make done of base. What they make of a
 // subtree depends on nothing outside it, and equal hashes are equal subtrees.
 func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
-	switch {
-	case n.sum() == base.sum():
+	if n.sum() == base.sum() {
 		return done
-	case n.isBranch() && base.isBranch() && done.isBranch():
+	}
+	if n, base, done = a.open(n), base.open(), a.open(done); n.isBranch() && base.isBranch() && done.isBranch() {
 		half := a.script.split(steps, depth)
 		left := a.reapply(n.child[0], base.child[0], done.child[0], depth+1, half[0])
 		right := a.reapply(n.child[1], base.child[1], done.child[1], depth+1, half[1])

@@ -52,9 +52,11 @@ func CheckApply(root Hash, changes, proof []byte) (Hash, error) {
 // writePaths writes the paths of steps through n. It also shows whether each subtree
 // beside a path is a leaf, which would move up if the path were emptied, and hides the rest.
 func (c script) writePaths(w sink, n *node, depth int, steps []step, shown bool) {
-	switch {
-	case !shown:
+	if !shown {
 		writeHidden(w, n)
+		return
+	}
+	switch n = n.open(); {
 	case n == nil || n.isLeaf():
 		writeWhole(w, n)
 	default:

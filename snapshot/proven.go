@@ -26,7 +26,7 @@ func (p Proven) WriteTo(w io.Writer) (int64, error) {
 
 // writeProven stops at the first error, which w keeps.
 func writeProven(w *bufio.Writer, n *node) {
-	if !n.isBranch() {
+	if n = n.open(); !n.isBranch() {
 		writeWhole(w, n)
 		return
 	}
@@ -43,8 +43,11 @@ func writeProven(w *bufio.Writer, n *node) {
 
 // ReadProven reads to the end of r the snapshot with the given root, as [Proven.WriteTo] wrote it.
 // It fails within 100 KB of the first false byte, so r needs no limit.
-func ReadProven(r io.Reader, root Hash) (*Snapshot, error) {
-	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true, proven: true}
+func ReadProven(r io.Reader, root Hash) (*Snapshot, error) { return (*Pager)(nil).ReadProven(r, root) }
+
+// ReadProven is [ReadProven] for one of p's snapshots.
+func (p *Pager) ReadProven(r io.Reader, root Hash) (*Snapshot, error) {
+	d := decoder{r: bufio.NewReaderSize(r, 32<<10), whole: true, proven: true, made: *p.Empty()}
 	if header := d.read(len(provenHeader)); d.err == nil && string(header) != provenHeader {
 		return nil, errors.New("not a proven snapshot, or one in a format that needs a newer program")
 	}
@@ -52,7 +55,8 @@ func ReadProven(r io.Reader, root Hash) (*Snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("false snapshot: %w", err)
 	}
-	return measure(n), nil
+	d.made.root = n
+	return d.made.finish(), nil
 }
 
 // children reads the hashes that follow the tag of a branch in a proven snapshot.

@@ -17,6 +17,8 @@
 // one would do to the whole. That gives lookups ([CheckLookup]), changes
 // ([CheckApply]) and pieces of a transfer ([Assembler]).
 //
+// A large snapshot can be kept on disk, by a [Pager].
+//
 // docs/spec-snapshot.md specifies the bytes.
 //
 // Begin with [Snapshot] and [Change].
@@ -35,6 +37,7 @@ type Hash = tlog.Hash
 type Snapshot struct {
 	root *node
 	tally
+	paging
 }
 
 // Empty returns the snapshot without records. Its root is all zeros.

@@ -21,18 +21,21 @@ const (
 //   - nil, which is empty;
 //   - a run;
 //   - a branch, with children that hold at least two entries between them;
-//   - hidden: only a hash, in a trie that came from a proof.
+//   - hidden: only a hash, in a trie that came from a proof;
+//   - paged: a hash and a page, which [node.open] makes a run or a branch of.
 type node struct {
 	child [2]*node
 	run   *run // not a slice, so that a branch fits one line of the cache
+	page  *page
 	hash  Hash
 }
 
 func (n *node) isBranch() bool { return n != nil && n.child != [2]*node{} }
-func (n *node) isHidden() bool { return n != nil && n.run == nil && !n.isBranch() }
+func (n *node) isHidden() bool { return n != nil && n.run == nil && n.page == nil && !n.isBranch() }
+func (n *node) isRun() bool    { return n != nil && n.run != nil }
 
 // isLeaf reports whether n is a run of one entry.
-func (n *node) isLeaf() bool { return n != nil && n.run != nil && n.run.count() == 1 }
+func (n *node) isLeaf() bool { return n.isRun() && n.run.count() == 1 }
 
 func (n *node) sum() Hash {
 	if n == nil {
@@ -99,7 +102,7 @@ func (n *node) children(depth int) [2]*node {
 // runs yields the runs under n from left to right, and nil for what is hidden.
 // It returns false if it was stopped.
 func (n *node) runs(yield func(*run) bool) bool {
-	if n.isBranch() {
+	if n = n.open(); n.isBranch() {
 		return n.child[0].runs(yield) && n.child[1].runs(yield)
 	}
 	return n == nil || yield(n.run)
@@ -108,8 +111,9 @@ func (n *node) runs(yield func(*run) bool) bool {
 // find returns the records of a name. ok is false if its path is hidden.
 func (n *node) find(name Name) (records []Record, ok bool) {
 	k := keyOf([]byte(name))
+	n = n.open()
 	for depth := 0; n.isBranch(); depth++ {
-		n = n.child[k.bit(depth)]
+		n = n.child[k.bit(depth)].open()
 	}
 	if n == nil || n.isHidden() {
 		return nil, n == nil

@@ -20,6 +20,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/pages"
 )
 
 // A ReplicaStatus is what a replica serves at /status.
@@ -79,7 +80,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		listeners = append(listeners, secure)
 	}
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
-	machine.Ledger.Limits = c.Keep.Limits()
+	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
 	if mirror := openReplicaMirror(n.roster, string(n.env.Self), n.env.Log); mirror != nil {
 		defer mirror.Close()
 		machine.Mirror = mirror

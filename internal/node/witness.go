@@ -16,6 +16,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/pages"
 )
 
 // A WitnessStatus is what a witness serves at /status.
@@ -68,7 +69,7 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	}
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
-	machine.Ledger.Limits = c.Keep.Limits()
+	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
 	if mirror, err := openMirror(c, n.roster, key.Name, n.env.Log); err != nil {
 		return err
 	} else if mirror != nil {

@@ -24,6 +24,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/store/pages"
 )
 
 // Limits are those on an archive's readers. It has no other work, so they may have every core.
@@ -84,7 +85,7 @@ func Open(config Config) (_ *Archive, err error) {
 	if err := a.loadEvidence(); err != nil {
 		return nil, err
 	}
-	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log}); err != nil {
+	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log, Damaged: pages.Exit(a.log)}); err != nil {
 		return nil, err
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), ledger: a.ledger}

@@ -78,7 +78,7 @@ func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
 		return errUseless
 	}
 	if recent {
-		if j.transfer, err = newTransfer(c.env.Clock.Now(), e.last, m.Parts, s); err != nil {
+		if j.transfer, err = newTransfer(c.env.Clock.Now(), c.ledger, e.last, m.Parts, s); err != nil {
 			return err
 		}
 	}

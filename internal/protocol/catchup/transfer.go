@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
 
@@ -34,11 +35,12 @@ const (
 
 // A transfer is the fetching of one snapshot.
 type transfer struct {
-	number     uint64      // of the statement
-	root       cosign.Hash // of its snapshot
-	anchorFrom *source     // who named it
-	began, fed time.Time   // when it began, and when a part last came
-	starved    bool        // it has once gone starvedAfter without a part, so replicas may be asked
+	ledger     *ledger.Ledger // that will keep the snapshot
+	number     uint64         // of the statement
+	root       cosign.Hash    // of its snapshot
+	anchorFrom *source        // who named it
+	began, fed time.Time      // when it began, and when a part last came
+	starved    bool           // it has once gone starvedAfter without a part, so replicas may be asked
 
 	assembler *snapshot.Assembler // verifies the parts, and holds those that have come
 	parts     int                 // into how many the snapshot is cut
@@ -59,9 +61,9 @@ type part struct {
 
 func (p *part) disputed() bool { return p.tooLarge >= 3 }
 
-func newTransfer(now time.Time, s *cosign.Statement, parts int, from *source) (*transfer, error) {
+func newTransfer(now time.Time, l *ledger.Ledger, s *cosign.Statement, parts int, from *source) (*transfer, error) {
 	t := &transfer{
-		number: s.Number, root: s.Snapshot, anchorFrom: from, began: now, fed: now,
+		ledger: l, number: s.Number, root: s.Snapshot, anchorFrom: from, began: now, fed: now,
 		servers: map[core.Peer]bool{}, refusing: map[core.Peer]bool{},
 	}
 	if err := t.resize(parts); err != nil {
@@ -71,7 +73,7 @@ func newTransfer(now time.Time, s *cosign.Statement, parts int, from *source) (*
 }
 
 func (t *transfer) resize(parts int) error {
-	assembler, err := snapshot.NewAssembler(t.root, parts)
+	assembler, err := t.ledger.NewAssembler(t.root, parts)
 	if err != nil {
 		return err
 	}

@@ -130,6 +130,7 @@ func (w Work) Apply(s *snapshot.Snapshot, changes []byte) (*snapshot.Snapshot, e
 func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared, error) {
 	type key struct {
 		base    snapshot.Hash
+		pager   *snapshot.Pager // no node may be given the pages of another
 		changes content
 	}
 	type result struct {
@@ -138,7 +139,7 @@ func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared,
 		levels   int
 	}
 	changes = w.Share(changes)
-	r := Once(w, key{s.Root(), contentOf(changes)}, func() (r result) {
+	r := Once(w, key{s.Root(), s.Pager(), contentOf(changes)}, func() (r result) {
 		if r.err = snapshot.CheckWork(changes); r.err == nil {
 			r.prepared, r.err = s.Prepare(changes)
 		}
@@ -166,8 +167,9 @@ func (w Work) Rebase(p *snapshot.Prepared, s *snapshot.Snapshot) *snapshot.Prepa
 	type rebasing struct {
 		prepared *snapshot.Prepared
 		base     snapshot.Hash
+		pager    *snapshot.Pager
 	}
-	next := Once(w, rebasing{p, s.Root()}, func() *snapshot.Prepared { return p.On(s) })
+	next := Once(w, rebasing{p, s.Root(), s.Pager()}, func() *snapshot.Prepared { return p.On(s) })
 	w.Charge(Applying, next.Reapplied())
 	return next
 }

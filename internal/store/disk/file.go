@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -89,6 +91,17 @@ func readAll(f File) ([]byte, error) {
 	data := make([]byte, size)
 	_, err = f.ReadAt(data, 0)
 	return data, err
+}
+
+// Numbered returns, in order, the numbers of those names that are a prefix and a number.
+func Numbered(names []string, prefix string) (numbers []int) {
+	for _, name := range names {
+		if n, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 31); err == nil && name == fmt.Sprint(prefix, n) {
+			numbers = append(numbers, int(n))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
 }
 
 // Checksum is the checksum of everything that Halden keeps on disk.

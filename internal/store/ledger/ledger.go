@@ -7,6 +7,8 @@
 //	index    for each number, where its records are in history
 //	state    the head with its whole snapshot, as of some place in history
 //
+// Of a large snapshot, state has only a checkpoint, and the rest is in ledger.pages.N: see package pages.
+//
 // A batch that the node already has in a file of its own is not copied into history:
 // that file gets a second name, archive/batch-N.
 //
@@ -38,6 +40,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/snapshot"
 )
 
@@ -45,7 +48,7 @@ import (
 type Config struct {
 	// SaveEvery is the number of statements between two saves of the snapshot,
 	// and so the most that opening has to apply. The default is 600. A snapshot
-	// of over 8 MiB is saved less often, in proportion.
+	// of over 8 MiB is saved less often, in proportion, unless it is over Large.
 	SaveEvery int
 	// Recent is the number of snapshots kept in memory. The default is 32.
 	Recent int
@@ -61,8 +64,14 @@ type Config struct {
 	// statement, or 2 GB a year, and a few nodes are enough. Every replica turns it on. See
 	// journal/bugs/F125-away-longer-than-anybody-keeps.md.
 	Trail bool
-	Log   *slog.Logger
-	Work  core.Work
+	// Large is the size above which the snapshot is on disk, and not in memory. The default is [pages.Large], but
+	// none if Work has a Meter: simulated nodes share their snapshots, and each has a disk of its own.
+	Large int
+	// Damaged hears that a page of the snapshot is lost, and should end the process. If it is nil or returns, whatever
+	// needed the page panics. The next Open checks all of the snapshot, and if need be does without, so that it is fetched again.
+	Damaged func(error)
+	Log     *slog.Logger
+	Work    core.Work
 }
 
 // largePayload is the most that the head keeps of its payload.
@@ -74,6 +83,9 @@ type Ledger struct {
 	config Config
 	pinned *cosign.Roster
 	store  *store
+	pages  *pages.Store
+	pager  *snapshot.Pager // that of pages, or nil if all snapshots are in memory
+	opened atomic.Bool
 	// startedOver is set if it was opened without its state, and has not scanned its history.
 	startedOver bool
 
@@ -110,7 +122,11 @@ type Ledger struct {
 type version struct {
 	number   uint64
 	snapshot *snapshot.Snapshot
+	replaced int64 // [Ledger.Replaced], when it became the head
 }
+
+// Of a large snapshot, more than leastRecent versions are kept only while they take about twice [Config.Large] of memory.
+const leastRecent = 4
 
 // Open opens or starts the ledger in a folder. roster is the one that the node
 // trusts; the ledger follows handovers from there. If it is not the first
@@ -118,6 +134,14 @@ type version struct {
 //
 // It does without what is damaged or missing, but fails if any read does.
 func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
+	l, err := open(fsys, roster, config)
+	if _, lost := errors.AsType[*snapshot.DamageError](err); lost { // which the folder now says
+		return open(fsys, roster, config)
+	}
+	return l, err
+}
+
+func open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	config.SaveEvery = cmp.Or(config.SaveEvery, 600)
 	config.Recent = cmp.Or(config.Recent, 32)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
@@ -127,7 +151,7 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	}
 	l.store = newStore(l.fsys)
 	failure := l.fsys.Watch()
-	err := l.recover()
+	err := snapshot.CatchDamage(l.recover)
 	if failed := failure(); failed != nil { // what it did without may be there after all
 		err = fmt.Errorf("%w: start again; if the disk keeps failing on that file, delete the files ledger.*, and the log will be fetched again", failed)
 	} else if err == nil && l.store.written == 0 {
@@ -138,6 +162,7 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	l.cutting.opened, l.scrub.next, l.filled = l.head.Number, l.head.Number, l.store.scanned
+	l.opened.Store(true)
 	return l, nil
 }
 
@@ -145,6 +170,7 @@ func Open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 func (l *Ledger) Close() error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
+	l.pages.Close()
 	return l.store.close()
 }
 
@@ -213,7 +239,19 @@ func (l *Ledger) setHead(t *Tip, certificate []byte) {
 	if len(l.recent) == l.config.Recent {
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
-	l.recent = append(l.recent, version{t.Number, t.Snapshot})
+	l.recent = append(l.recent, version{t.Number, t.Snapshot, l.replaced})
+	for t.Snapshot.Large() && len(l.recent) > leastRecent && l.replaced-l.recent[0].replaced > 2*int64(cmp.Or(l.config.Large, pages.Large)) {
+		l.recent = slices.Delete(l.recent, 0, 1)
+	}
+}
+
+// NewAssembler begins the snapshot for a [Ledger.Jump], and gives up any earlier one. It is for the writing goroutine.
+func (l *Ledger) NewAssembler(root snapshot.Hash, parts int) (*snapshot.Assembler, error) {
+	if l.saving.TryLock() {
+		l.pages.Abandon()
+		l.saving.Unlock()
+	}
+	return l.pager.NewAssembler(root, parts)
 }
 
 // Jump moves the head straight to a statement, leaving a hole. before is the log
@@ -228,7 +266,7 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 	if err != nil {
 		return err
 	}
-	head, tip := l.Head(), newTip(l.config.Work, s, statement, before.Append(cosign.LeafHash(statement)), snap, roster)
+	head, tip := l.Head(), newTip(l.config.Work, s, statement, before.Append(cosign.LeafHash(statement)), l.pager.Adopt(snap), roster)
 	if tip.Checkpoint != c.Checkpoint || s.Number != c.Number || snap.Root() != s.Snapshot || c.Number <= head.Number {
 		return fmt.Errorf("certificate %d is not of a later statement with that snapshot", c.Number)
 	}

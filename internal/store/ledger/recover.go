@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/snapshot"
 )
 
@@ -29,11 +29,12 @@ func (l *Ledger) recover() error {
 	if slices.Contains(names, "ledger.history") {
 		return fmt.Errorf("its format is older than %s: %w; or delete the files ledger.*, and the log will be fetched again", format, disk.ErrVersion)
 	}
-	segments := numbered(names, segmentPrefix)
+	segments := disk.Numbered(names, segmentPrefix)
 	first, err := l.firstEra(segments)
 	if err != nil {
 		return err
 	}
+	l.openPages(names)
 	failure := l.fsys.Watch()
 	from, err := l.loadState()
 	if errors.Is(err, disk.ErrVersion) || err != nil && failure() != nil {
@@ -63,6 +64,17 @@ func (l *Ledger) recover() error {
 	return nil
 }
 
+func (l *Ledger) openPages(names []string) {
+	l.pages = pages.Open(l.fsys, names, pages.Config{Name: "ledger.pages", Large: l.config.Large, Damaged: func(err error) {
+		if l.config.Damaged != nil && l.opened.Load() {
+			l.config.Damaged(err)
+		}
+	}})
+	if l.config.Large > 0 || l.config.Work.Meter == nil {
+		l.pager = l.pages.Pager
+	}
+}
+
 // startOver makes up for a state that cannot be read, and returns the place from which
 // history is to be scanned.
 func (l *Ledger) startOver(why error, first era, segments []int) (place, error) {
@@ -71,6 +83,7 @@ func (l *Ledger) startOver(why error, first era, segments []int) (place, error) 
 		limit = maxRescan
 		l.config.Log.Warn("the saved snapshot cannot be used, and will be made again", "error", why)
 	}
+	l.pages.Clear()
 	l.eras, l.holes, l.head, l.store = []era{first}, [2]spans{}, l.genesis(), newStore(l.fsys)
 	if len(segments) == 0 {
 		return 0, nil
@@ -100,7 +113,7 @@ func (l *Ledger) startOver(why error, first era, segments []int) (place, error) 
 
 func (l *Ledger) genesis() *Tip {
 	t := Genesis(l.pinned)
-	t.work = l.config.Work
+	t.work, t.Snapshot = l.config.Work, l.pager.Empty()
 	return t
 }
 
@@ -124,14 +137,13 @@ func (l *Ledger) firstEra(segments []int) (era, error) {
 
 // loadState makes the saved state the head, and returns its place in history.
 func (l *Ledger) loadState() (place, error) {
-	s, err := readState(l.fsys)
+	s, err := l.readState()
 	if err != nil {
 		return 0, err
 	}
 	if len(s.eras) == 0 {
 		return 0, disk.ErrCorrupt
 	}
-	l.config.Work.Charge(core.Loading, s.snapshot.Size())
 	l.eras, l.holes, l.head = s.eras, s.holes, l.genesis()
 	l.store.floor = s.floor
 	for _, k := range s.kept {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -18,10 +19,12 @@ import (
 const (
 	stateFile = "ledger.state"
 	format    = "halden-ledger/v2"
+	// pagedFormat is that of a state whose snapshot is in pages.
+	pagedFormat = "halden-ledger/v3"
 
 	// saveBytes, or up to twice that, of new history and batches cause a save even when few
-	// statements have been published, as while a hole is being filled. For a large snapshot
-	// it is a quarter of that: changes take four times as long to apply as a snapshot to load.
+	// statements have been published, as while a hole is being filled. For a large snapshot that is written
+	// whole it is a quarter of that: changes take four times as long to apply as a snapshot to load.
 	saveBytes = 8 << 20
 	// retryAfter is the number of writes after a failed save until the next try.
 	retryAfter = 16
@@ -53,15 +56,18 @@ func (l *Ledger) saveRequired() bool {
 }
 
 func (l *Ledger) saveIfDue() {
+	size, pressing := l.head.Snapshot.Size(), false // size is what a save would write whole
+	if snap := l.pager.Adopt(l.head.Snapshot); snap.Large() {
+		size, pressing = 0, l.pages.Due(snap)
+	}
 	l.mu.Lock()
 	p := &l.plan
-	size := l.head.Snapshot.Size()
 	limit := int64(max(saveBytes, size/4))
 	limit += limit * int64(p.phase) / int64(l.config.SaveEvery)
 	if p.wait = max(0, p.wait-1); p.refused && len(l.store.unwritten) == 0 {
 		p.wait, p.refused = 0, false // only a save frees the rest, and the room that was made will not last
 	}
-	due := p.wait == 0 && (p.due || p.jumps > p.savedJumps || p.periods > size/saveBytes || l.store.weight-p.weight > limit)
+	due := p.wait == 0 && (p.due || pressing || p.jumps > p.savedJumps || p.periods > size/saveBytes || l.store.weight-p.weight > limit)
 	l.mu.Unlock()
 	stuck := len(l.store.unwritten) > 0 && !(isFull(l.store.refused) && l.store.floor > 0)
 	if !due || stuck || !l.saving.TryLock() {
@@ -78,7 +84,7 @@ func (l *Ledger) saveIfDue() {
 }
 
 // A state is the ledger as of one place in history. Its file is the length of a
-// sealed header, that header, and the snapshot.
+// sealed header, that header, and the snapshot or else the checkpoint of its pages.
 type state struct {
 	end                    place
 	weight, time           int64
@@ -94,9 +100,10 @@ type state struct {
 	snapshot               *snapshot.Snapshot
 
 	// Not in the file.
-	places  map[slot]place
-	jumps   int
-	refused error // if not nil, history lacks some of what it refers to, so it can only make room
+	checkpoint []byte // nil unless the snapshot is in pages
+	places     map[slot]place
+	jumps      int
+	refused    error // if not nil, history lacks some of what it refers to, so it can only make room
 }
 
 type keptPlace struct {
@@ -141,7 +148,7 @@ func (l *Ledger) capture() *state {
 		statement: l.head.Bytes, certificate: l.certificate, frontier: l.head.Frontier.Bytes(),
 		eras:     slices.Clone(l.eras),
 		holes:    [2]spans{slices.Clone(l.holes[0]), slices.Clone(l.holes[1])},
-		snapshot: l.head.Snapshot, jumps: l.plan.jumps,
+		snapshot: l.pager.Adopt(l.head.Snapshot), jumps: l.plan.jumps,
 		time: l.time, growth: l.growth, oldest: l.segments.oldest, oldestWeight: l.segments.oldestWeight,
 	}
 	store := l.store
@@ -169,12 +176,16 @@ func (l *Ledger) save(s *state) error {
 	if err == nil {
 		err = l.store.saveIndex(s.places)
 	}
+	if err == nil && s.snapshot.Large() {
+		s.checkpoint, err = l.pages.Save(s.snapshot)
+	}
 	if err == nil {
 		err = disk.WriteStream(l.fsys, stateFile, s.write)
 	}
 	if err == nil {
 		l.store.forget(s.places)
 		l.noteSaved(s)
+		l.pages.Saved(s.checkpoint != nil)
 	}
 	var undeleted error
 	if s.floor > 0 && err == nil {
@@ -207,16 +218,20 @@ func (l *Ledger) noteSaved(s *state) {
 }
 
 func (s *state) write(w io.Writer) error {
-	header := disk.Seal(format, wire.Marshal(s))
+	name, rest := format, io.WriterTo(s.snapshot)
+	if s.checkpoint != nil {
+		name, rest = pagedFormat, bytes.NewReader(s.checkpoint)
+	}
+	header := disk.Seal(name, wire.Marshal(s))
 	if _, err := w.Write(append(be.AppendUint32(nil, uint32(len(header))), header...)); err != nil {
 		return err
 	}
-	_, err := s.snapshot.WriteTo(w)
+	_, err := rest.WriteTo(w)
 	return err
 }
 
-func readState(fsys disk.FS) (*state, error) {
-	f, err := fsys.Open(stateFile)
+func (l *Ledger) readState() (*state, error) {
+	f, err := l.fsys.Open(stateFile)
 	if err != nil {
 		return nil, err
 	}
@@ -234,13 +249,28 @@ func readState(fsys disk.FS) (*state, error) {
 	if _, err := io.ReadFull(in, header); err != nil {
 		return nil, err
 	}
-	if header, err = disk.Unseal(format, header[4:]); err != nil {
+	name := format
+	if bytes.HasPrefix(header[4:], []byte(pagedFormat+"\n")) {
+		name = pagedFormat
+	}
+	if header, err = disk.Unseal(name, header[4:]); err != nil {
 		return nil, fmt.Errorf("%s: %w", stateFile, err)
 	}
 	s := new(state)
 	if err := wire.Unmarshal(header, s); err != nil {
 		return nil, err
 	}
-	s.snapshot, err = snapshot.Read(in)
-	return s, err
+	if name == pagedFormat {
+		if s.checkpoint, err = io.ReadAll(in); err == nil {
+			s.snapshot, err = l.pages.Load(s.checkpoint)
+		}
+		return s, err
+	}
+	l.pages.Clear()
+	if s.snapshot, err = l.pager.Read(in); err != nil {
+		return nil, err
+	}
+	l.config.Work.Charge(core.Loading, s.snapshot.Size())
+	l.plan.due = s.snapshot.Large() // an earlier release wrote it
+	return s, nil
 }

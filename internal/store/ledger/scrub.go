@@ -25,6 +25,8 @@ type scrub struct {
 	repeated bool      // all has been read once since the ledger was opened
 	againAt  time.Time // when the next begins; zero while one is under way
 	stepAt   time.Time // a slow scrub takes no step before this; zero until the first call
+	part     int       // of the snapshot's pages, to be read next
+	partAt   time.Time // not before this; zero until the first call
 	partial  bool      // this one began below the head, so the next follows at once
 }
 
@@ -51,6 +53,7 @@ func (l *Ledger) ScrubSlowly(now time.Time) {
 }
 
 func (l *Ledger) stepScrub(now time.Time) {
+	l.scrubPages(now)
 	s := &l.scrub
 	if s.job != nil && s.job.Done() {
 		s.job, s.next = nil, s.next-min(s.next, scrubStep)
@@ -70,10 +73,25 @@ func (l *Ledger) stepScrub(now time.Time) {
 	case s.partial:
 		s.next, s.partial = l.head.Number, false
 	case s.againAt.IsZero():
-		*s = scrub{repeated: true, againAt: now.Add(scrubRest)}
+		*s = scrub{part: s.part, partAt: s.partAt, repeated: true, againAt: now.Add(scrubRest)}
 	case !now.Before(s.againAt):
 		s.next, s.againAt = l.Head().Number, time.Time{}
 	}
+}
+
+// scrubPages reads a part of a large snapshot each minute, and so all of it in three days.
+// It begins at one that the head's hash picks.
+func (l *Ledger) scrubPages(now time.Time) {
+	const bits = 12
+	s, snap := &l.scrub, l.head.Snapshot
+	if !snap.Large() || now.Before(s.partAt) {
+		return
+	} else if s.partAt.IsZero() {
+		s.part = int(be.Uint16(l.head.Root[:]))
+	}
+	part := s.part
+	s.part, s.partAt = part+1, now.Add(slowScrubEvery)
+	l.fsys.Background(func() { snap.Scrub(part, bits) })
 }
 
 // readBack lists n as a hole of whatever it lacks.

@@ -3,11 +3,9 @@ package ledger
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
@@ -22,17 +20,6 @@ const (
 )
 
 func segmentFile(segment int) string { return segmentPrefix + strconv.Itoa(segment) }
-
-// numbered returns, in order, the numbers of the files whose names have a prefix.
-func numbered(names []string, prefix string) (numbers []int) {
-	for _, name := range names {
-		if n, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 31); err == nil && name == fmt.Sprint(prefix, n) {
-			numbers = append(numbers, int(n))
-		}
-	}
-	slices.Sort(numbers)
-	return numbers
-}
 
 // A place is where a record starts: a segment, and an offset in it. Later records have
 // higher places, and 0 stands for none.

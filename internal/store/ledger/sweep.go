@@ -3,18 +3,20 @@ package ledger
 import (
 	"errors"
 	"syscall"
+
+	"halden.example/halden/internal/store/disk"
 )
 
 // sweep deletes the files to which a durable state no longer refers. What a crash or an
 // error leaves behind, the next sweep finds.
 func (l *Ledger) sweep(s *state) error {
 	names, err := l.fsys.List()
-	for _, segment := range numbered(names, segmentPrefix) {
+	for _, segment := range disk.Numbered(names, segmentPrefix) {
 		if segment < s.oldest && err == nil {
 			err = l.freeSegment(segment, s.floor, 0, func(record) bool { return false })
 		}
 	}
-	for _, volume := range numbered(names, volumePrefix) {
+	for _, volume := range disk.Numbered(names, volumePrefix) {
 		if i := slot(volume) * volumeSlots; (i+volumeSlots).number() <= s.floor && err == nil {
 			err = l.fsys.Remove(i.volume())
 		}
@@ -43,7 +45,7 @@ func (l *Ledger) makeRoom(s *state, synced bool) error {
 	needed := func(r record) bool { return r.kind == kindRoster || !synced && stays(r) }
 	old := min(l.saved, l.store.scanned)
 	names, err := l.fsys.List()
-	for _, segment := range numbered(names, segmentPrefix) {
+	for _, segment := range disk.Numbered(names, segmentPrefix) {
 		switch {
 		case segment < min(s.oldest, l.saved.segment()):
 			err = errors.Join(err, l.freeSegment(segment, s.floor, 0, needed))

@@ -111,7 +111,7 @@ func (l *Ledger) isThinned() (bool, error) {
 		return false, err
 	}
 	names, err := l.fsys.List()
-	for _, volume := range numbered(names, volumePrefix) {
+	for _, volume := range disk.Numbered(names, volumePrefix) {
 		places, err := disk.ReadFile(l.fsys, (slot(volume) * volumeSlots).volume())
 		if err != nil {
 			return false, err

@@ -124,10 +124,10 @@ func (t *Tip) NextWith(batch Batch, changes []byte, handover *cosign.Handover) (
 }
 
 func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover) (snap *snapshot.Snapshot, roster *cosign.Roster, err error) {
-	snap, roster = t.Snapshot, t.Roster
+	snap, roster = t.Snapshot.Rebased(), t.Roster
 	if h != nil {
 		roster, err = roster.OpenHandover(h, batch.data)
-	} else {
+	} else if len(batch.data) > 0 {
 		snap, err = batch.apply(t)
 	}
 	if err == nil {

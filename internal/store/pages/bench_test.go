@@ -1,0 +1,116 @@
+package pages_test
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/pages"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+var (
+	delegations = flag.Int("names", 200_000, "signed delegations in the zone of BenchmarkRegistry")
+	inMemory    = flag.Bool("in-memory", false, "BenchmarkRegistry uses no pages")
+)
+
+// signed returns a delegation of 300 bytes, as ECDSA and NSEC make it, or only its signatures.
+func signed(r *rand.Rand, i int, whole bool) snapshot.Edit {
+	noise := func(data []byte, size int) []byte {
+		for range size / 8 {
+			data = binary.BigEndian.AppendUint64(data, r.Uint64())
+		}
+		return data
+	}
+	signature := func(covers byte) snapshot.Record {
+		return snapshot.Record{Type: 46, TTL: 3600, Data: noise(append(append([]byte{0, covers}, make([]byte, 16)...), "\x03tld\x00"...), 64)}
+	}
+	name := snapshot.Name(fmt.Sprintf("\x09%09d\x03tld\x00", i))
+	e := snapshot.Edit{Op: snapshot.Replace, Name: name, Type: 46, Records: []snapshot.Record{signature(43), signature(47)}}
+	if whole {
+		e.Type, e.Records = 0, append(e.Records,
+			snapshot.Record{Type: 2, TTL: 3600, Data: []byte("\x01a\x02ns\x03net\x00")}, snapshot.Record{Type: 2, TTL: 3600, Data: []byte("\x01b\x02ns\x03net\x00")},
+			snapshot.Record{Type: 43, TTL: 3600, Data: noise([]byte{0, 0, 13, 2}, 32)}, snapshot.Record{Type: 47, TTL: 3600, Data: []byte(name + "\x00\x01\x20")})
+	}
+	return e
+}
+
+// BenchmarkRegistry keeps a zone as a ledger does. An update signs one name again, and its time includes its share of the saves.
+//
+//	go test -run - -bench Registry -cpu 1 ./internal/store/pages -names 6000000
+func BenchmarkRegistry(b *testing.B) {
+	folder := testnet.Must(disk.OpenFolder(b.TempDir()))
+	defer folder.Close()
+	r, names := rand.New(rand.NewPCG(1, 1)), *delegations
+	var store *pages.Store
+	var checkpoint []byte
+	start := func() { store = pages.Open(folder, testnet.Must(folder.List()), pages.Config{Name: "pages"}) }
+	start()
+	head := store.Empty()
+	if *inMemory {
+		head = snapshot.Empty()
+	}
+	save := func() {
+		checkpoint = testnet.Must(store.Save(head))
+		store.Saved(true)
+	}
+	var applying, saving time.Duration
+	publish := func(count int, edit func(i int) snapshot.Edit) {
+		list := binary.AppendUvarint(make([]byte, 16, 32+count*320), uint64(count))
+		for i := range count {
+			list = snapshot.AppendEdits(list, []snapshot.Edit{edit(i)})
+		}
+		began := time.Now()
+		head = testnet.Must(head.Apply(list))
+		applied := time.Now()
+		if head.Large() && store.Due(head) {
+			save()
+		}
+		applying, saving = applying+applied.Sub(began), saving+time.Since(applied)
+	}
+	report := func(b *testing.B, updates int) {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(float64(updates)/(applying+saving).Seconds(), "updates/s")
+		b.ReportMetric(1e6*applying.Seconds()/float64(updates), "µs-applying")
+		b.ReportMetric(float64(m.HeapAlloc>>20), "MiB-live")
+		b.ReportMetric(float64(store.Bytes()>>20), "MiB-disk")
+		applying, saving = 0, 0
+	}
+	const most = 800_000 // that fit in a batch
+	for at := 0; at < names; at += most {
+		publish(min(most, names-at), func(i int) snapshot.Edit { return signed(r, at+i, true) })
+	}
+	fmt.Printf("%d names, %d MiB, loaded in %v\n", head.Len(), head.Size()>>20, (applying + saving).Round(time.Millisecond))
+	applying, saving = 0, 0
+	for _, count := range []int{60, 3000, 50_000, min(names, 1_000_000)} {
+		b.Run(fmt.Sprint("updates=", count), func(b *testing.B) {
+			for b.Loop() {
+				publish(count, func(int) snapshot.Edit { return signed(r, r.IntN(names), false) })
+			}
+			report(b, b.N*count)
+		})
+	}
+	b.Run("proof", func(b *testing.B) {
+		for b.Loop() {
+			head.Prove(snapshot.Name(fmt.Sprintf("\x09%09d\x03tld\x00", r.IntN(names))))
+		}
+	})
+	if head.Large() {
+		save()
+		b.Run("start", func(b *testing.B) {
+			for b.Loop() {
+				start()
+				testnet.Must(store.Load(checkpoint))
+			}
+		})
+	}
+}

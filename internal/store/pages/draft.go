@@ -1,0 +1,226 @@
+package pages
+
+import (
+	"errors"
+	"io/fs"
+	"runtime"
+	"slices"
+	"sync"
+
+	"halden.example/halden/snapshot"
+)
+
+const (
+	writeEvery = 256 << 10
+	// On ext4 the sync of a vote can have to wait for all that another file has written.
+	syncEvery = 4 << 20
+)
+
+var errUnsynced = errors.New("the disk has failed to sync some pages, which will be written again")
+
+// A tail is a file that is being appended to, by one draft at a time. Saves and spills have
+// one each, so that neither waits for the other.
+type tail struct {
+	sync.Mutex
+	file   *file // nil until it is needed: a process appends to no file of an earlier one
+	buffer []byte
+}
+
+// A draft is a [snapshot.Draft]. That of a save is durable once it is committed.
+type draft struct {
+	s *Store
+	*tail
+	floor, lap uint32 // the store's, when it began
+	files      shelf  // likewise; once committed, those that the subtree may need
+
+	first     *file   // the tail when it began, or nil
+	added     []*file // the tails since
+	ends      []int64 // of first, and of those that are added, but for the last
+	end       int64   // of the tail, without the buffer
+	written   int     // bytes in all
+	moveUntil int     // it moves pages for the lap until it has written so much; 0 before the first
+	committed bool
+}
+
+func (s *Store) begin(t *tail) *draft {
+	t.Lock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := &draft{s: s, tail: t, floor: s.floor, lap: s.lap, files: s.files}
+	if t.file != nil && (s.closed || t.file.number < max(s.floor, s.lap)) {
+		t.file = nil
+	}
+	if d.first = t.file; t.file != nil {
+		d.end = t.file.size.Load()
+	}
+	return d
+}
+
+func (d *draft) isSave() bool { return d.tail == &d.s.saves }
+
+// Keeps implements [snapshot.Draft]. A save moves half a file for the lap.
+func (d *draft) Keeps(oldest uint32) bool {
+	if oldest < d.floor || oldest >= d.lap || !d.isSave() {
+		return oldest >= d.floor
+	}
+	if d.moveUntil == 0 {
+		d.moveUntil = d.written + d.s.config.Large/2
+	}
+	return d.written > d.moveUntil
+}
+
+// Append implements [snapshot.Draft].
+func (d *draft) Append(page []byte) (at snapshot.Place, err error) {
+	if d.file == nil || d.end+int64(len(d.buffer)) >= int64(d.s.config.Large) {
+		err = d.nextFile()
+	} else if len(d.buffer) >= writeEvery {
+		err = d.flush(false)
+	}
+	if err != nil {
+		return at, err
+	}
+	at = snapshot.Place{File: d.file.number, Offset: uint32(d.end) + uint32(len(d.buffer)), Size: uint32(len(page))}
+	d.buffer, d.written = append(d.buffer, page...), d.written+len(page)
+	return at, nil
+}
+
+func (d *draft) nextFile() error {
+	if err := d.flush(true); err != nil {
+		return err
+	}
+	s := d.s
+	s.mu.Lock()
+	number, closed := s.next, s.closed
+	s.next++
+	s.mu.Unlock()
+	if closed {
+		return fs.ErrClosed
+	}
+	handle, err := s.fsys.Create(s.name(number))
+	if err != nil {
+		s.fsys.Remove(s.name(number))
+		return err
+	}
+	d.file = newFile(number, handle)
+	d.added, d.ends, d.end = append(d.added, d.file), append(d.ends, d.end), 0
+	return nil
+}
+
+// flush writes the buffer. A save syncs its own pages, so that after a failure it can just take them back.
+func (d *draft) flush(last bool) error {
+	if len(d.buffer) == 0 {
+		return nil
+	}
+	from := d.end
+	if _, err := d.file.WriteAt(d.buffer, from); err != nil {
+		return err
+	}
+	d.end, d.buffer = from+int64(len(d.buffer)), d.buffer[:0]
+	if paced := from/syncEvery != d.end/syncEvery; d.isSave() && (last || paced) {
+		return d.file.Sync()
+	}
+	return nil
+}
+
+// Commit implements [snapshot.Draft].
+func (d *draft) Commit(oldest uint32) (snapshot.Shelf, error) {
+	if err := d.flush(true); err != nil {
+		return nil, err
+	}
+	s, files := d.s, d.files.with(d.added)
+	if i, _ := files.search(oldest); i > 0 {
+		files = slices.Clone(files[i:]) // or it would hold the others open
+	}
+	if d.isSave() {
+		if err := s.sync(files); err != nil {
+			return nil, err
+		}
+	}
+	ends := append(d.ends, d.end)
+	for i, f := range append([]*file{d.first}, d.added...) {
+		if f != nil {
+			f.size.Store(ends[i])
+		}
+		if f != nil && d.isSave() {
+			f.syncing.Lock()
+			f.synced = ends[i]
+			f.syncing.Unlock()
+		}
+	}
+	s.mu.Lock()
+	s.files = s.files.with(d.added)
+	s.mu.Unlock()
+	if d.files, d.committed = files, true; !d.isSave() && (len(d.added) > 0 || d.end/syncEvery != (d.end-int64(d.written))/syncEvery) {
+		s.pace(files)
+	}
+	return files, nil
+}
+
+// Close implements [snapshot.Draft]. On a full disk, it gives the room back.
+func (d *draft) Close() {
+	defer d.Unlock()
+	if d.committed {
+		return
+	}
+	for _, f := range d.added {
+		f.Close()
+		d.s.fsys.Remove(d.s.name(f.number))
+	}
+	if d.file, d.buffer = d.first, nil; d.first != nil {
+		d.first.Truncate(d.first.size.Load()) // if that fails, the next draft writes over them
+		runtime.KeepAlive(d.first)
+	}
+}
+
+// sync makes durable the names of files, and what has been spilled to them.
+func (s *Store) sync(files shelf) error {
+	for _, f := range files {
+		if err := s.syncSpilled(f); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(files, func(f *file) bool { return !f.named }) {
+		if err := s.fsys.Sync(); err != nil {
+			return err
+		}
+		for _, f := range files {
+			f.named = true
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(files) > 0 && files[0].number < s.floor {
+		return errUnsynced
+	}
+	return nil
+}
+
+// syncSpilled raises the floor past a file that fails to sync. Its pages may still be read from
+// memory, but no later sync would write them.
+func (s *Store) syncSpilled(f *file) error {
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	size := f.size.Load()
+	if size <= f.synced {
+		return nil
+	}
+	err := f.Sync()
+	if f.synced = size; err != nil {
+		s.mu.Lock()
+		s.floor = max(s.floor, f.number+1)
+		s.mu.Unlock()
+	}
+	return err
+}
+
+// pace syncs in the background what has been spilled, unless that is under way.
+func (s *Store) pace(files shelf) {
+	if s.syncing.CompareAndSwap(false, true) {
+		s.fsys.Background(func() {
+			defer s.syncing.Store(false)
+			for _, f := range files {
+				s.syncSpilled(f) // the next save makes up for a failure
+			}
+		})
+	}
+}
