@@ -19,6 +19,7 @@ import (
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/report"
+	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
 )
 
@@ -168,7 +169,7 @@ func (n *node) assemble() (err error) {
 			Roster: w.keys.Roster, FS: folder{n.disk, n}, Key: w.keys.Authority, Replicas: w.replicas,
 			Interval: w.scenario.Interval.D(), Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: !w.scenario.Signed()},
 			Zone:   func() ([]byte, error) { return w.zone, nil },
-			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, LogSize: w.tuning.logSize,
+			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery, Large: w.tuning.large}, LogSize: w.tuning.logSize,
 		})
 	} else {
 		signer := pricedSigner{n, fakebls.SignerOf(w.witnesses()[n.id])}
@@ -197,7 +198,7 @@ func (n *node) witnessConfig(fs disk.FS, signer core.Signer) witness.Config {
 	w := n.world
 	return witness.Config{
 		Roster: w.keys.Roster, FS: fs, Signer: signer, TransportKey: w.keys.TransportKeys[n.id],
-		Replicas: w.replicas, Address: n.address(), Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery}, Far: w.tuning.far,
+		Replicas: w.replicas, Address: n.address(), Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery, Large: w.tuning.large}, Far: w.tuning.far,
 	}
 }
 
@@ -226,6 +227,13 @@ func (n *node) guard(do func()) {
 		case blownFuse:
 			n.world.note("%s loses power before the %s of %q", n, cause.op.Kind, cause.op.Name)
 			n.stop(true)
+		case *snapshot.DamageError:
+			if !slices.ContainsFunc(n.world.scenario.Faults, func(f scenario.Fault) bool { return f.How == corrupt || f.Do == scenario.DiskFull }) {
+				n.world.fail(Broken, "%s has lost a page on a sound disk: %v\n%s", n, cause, debug.Stack())
+			}
+			n.world.note("%s exits: %v", n, cause)
+			n.stop(false)
+			n.world.at(n.world.now+time.Second, n.start) // as its supervisor would
 		default:
 			n.world.fail(Broken, "%s panicked: %v\n%s", n, cause, debug.Stack())
 		}

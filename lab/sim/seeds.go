@@ -44,6 +44,9 @@ const Thinking = "thinking"
 // signing record. Otherwise every rollback in a storm is across a boot.
 const WithinABoot = "within_a_boot"
 
+// Paged names the storms played so that each node keeps even their tiny zone in pages on its own disk.
+const Paged = "paged"
+
 // TryWith is [Try], but if with is not empty, it skips a storm that has no fault of that name.
 func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool) {
 	if with == Thinking {
@@ -54,6 +57,10 @@ func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool)
 		return o, true
 	}
 	st := newStorm(seed)
+	if with == Paged {
+		st.tuning.large = []int{100, 100, 400}[seed%3]
+		return st.try(trace), true
+	}
 	if with == WithinABoot {
 		for i, f := range st.scenario.Faults {
 			st.scenario.Faults[i].Reboot = f.Reboot && f.How == corrupt

@@ -59,6 +59,15 @@ func TestSeedsWithRestoresWithinABoot(t *testing.T) {
 	TryMany(t.Context(), 1, count, WithinABoot, func(o Outcome) { requireSound(t, o) })
 }
 
+func TestSeedsWithSnapshotsInPages(t *testing.T) {
+	count := uint64(40)
+	if brief() {
+		count = 8
+	}
+	TryMany(t.Context(), 1, count, Paged, func(o Outcome) { requireSound(t, o) })
+	TryMany(t.Context(), BusySeeds, count/8, Paged, func(o Outcome) { requireSound(t, o) })
+}
+
 // Each of these once exposed a bug: see journal/simulator.md.
 func TestSeedsThatFailed(t *testing.T) {
 	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 1001717, 1002387, 7002743, 7004559, 7006173} {

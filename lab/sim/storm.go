@@ -106,7 +106,7 @@ func newStorm(seed uint64) *storm {
 		st.weather = weather{pick(st, 0, 0.02, 0.1, 0.3), pick(st, 0, 0.1), pick(st, 0.02, 0.3), pick(st, 50*time.Millisecond, time.Second, 7*time.Second)}
 	}
 
-	st.tuning = tuning{pick(st, 0, 5, 20), pick(st, 0, 3, 10), pick(st, 16<<10, 64<<10)}
+	st.tuning = tuning{saveEvery: pick(st, 0, 5, 20), far: pick(st, 0, 3, 10), logSize: pick(st, 16<<10, 64<<10)}
 
 	if st.rebuilds = st.odds(40); st.rebuilds {
 		st.weather = weather{}

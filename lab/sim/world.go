@@ -63,7 +63,7 @@ type plan struct {
 
 // tuning brings what nodes do every few minutes, or after a day away, within
 // reach of a short run. Zeros are the defaults.
-type tuning struct{ saveEvery, far, logSize int }
+type tuning struct{ saveEvery, far, logSize, large int }
 
 // witnesses lists those of every roster.
 func (p *plan) witnesses() []cosign.Witness {

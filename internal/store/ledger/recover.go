@@ -64,8 +64,13 @@ func (l *Ledger) recover() error {
 	return nil
 }
 
+// A pagesFS does not take a file that cannot be made for a read that has failed. Its pages just stay in memory.
+type pagesFS struct{ *disk.Watched }
+
+func (p pagesFS) Create(name string) (disk.File, error) { return p.FS.Create(name) }
+
 func (l *Ledger) openPages(names []string) {
-	l.pages = pages.Open(l.fsys, names, pages.Config{Name: "ledger.pages", Large: l.config.Large, Damaged: func(err error) {
+	l.pages = pages.Open(pagesFS{l.fsys}, names, pages.Config{Name: "ledger.pages", Large: l.config.Large, Damaged: func(err error) {
 		if l.config.Damaged != nil && l.opened.Load() {
 			l.config.Damaged(err)
 		}
