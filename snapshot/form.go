@@ -10,6 +10,9 @@ import (
 // This file is the form of records, as docs/spec-snapshot.md fixes it. Witnesses of
 // every version must agree on it, so it uses no DNS library.
 
+// formVersion rises with every change to these rules. A [Pager] saves a snapshot's tally, and counts again if it differs.
+const formVersion = 1
+
 // MaxData bounds the data of one record, which leaves 1 KiB of a DNS message for the
 // header, the question, the owner and a TSIG record.
 const MaxData = 63 << 10

@@ -156,6 +156,7 @@ func (p *Pager) Save(begin func() Draft, s *Snapshot) (head []byte, total int64,
 	if err != nil {
 		return nil, 0, err
 	}
+	head = []byte{formVersion}
 	for _, n := range s.fields() {
 		head = binary.AppendUvarint(head, uint64(*n))
 	}
@@ -181,9 +182,11 @@ func (p *Pager) Forget() {
 	}
 }
 
-// Load returns the snapshot that [Pager.Save] wrote. It reads no page, and trusts head.
+// Load returns the snapshot that [Pager.Save] wrote. It trusts head, and reads no page
+// unless a release with other rules for the form of records wrote that.
 func (p *Pager) Load(head []byte, shelf Shelf) (*Snapshot, error) {
 	s, c := &Snapshot{paging: paging{pager: p, paged: true}}, cursor{data: head}
+	rules := c.wide()
 	for _, n := range s.fields() {
 		*n = int(c.wide())
 	}
@@ -194,6 +197,9 @@ func (p *Pager) Load(head []byte, shelf Shelf) (*Snapshot, error) {
 	}
 	if c.err != nil || c.more() {
 		return nil, errors.New("the head of a snapshot's pages is malformed")
+	}
+	if rules != formVersion {
+		s.tally = measure(s.root).tally
 	}
 	s.base = p.note(s.root)
 	return s, nil

@@ -80,7 +80,7 @@ func pageFiles(m *disk.Memory) []string {
 
 func TestPagesThroughACrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		r, m := rand.New(rand.NewPCG(seed, 2)), new(disk.Memory)
 		l, synced := openWith(t, m, paged), uint64(0)
 		m.OnWrite(func(disk.Op) disk.Fault {

@@ -144,16 +144,17 @@ func (s *Store) Load(saved []byte) (*snapshot.Snapshot, error) {
 		f.size.Store(size)
 		f.synced, f.named, files = size, true, append(files, f)
 	}
-	snap, err := s.Pager.Load(k.head, files)
-	if err == nil {
-		bits := 32 // one path shows that these are its files
-		if s.marked {
-			bits = 0
+	var snap *snapshot.Snapshot
+	s.loading.Store(true)
+	err = snapshot.CatchDamage(func() (err error) {
+		if snap, err = s.Pager.Load(k.head, files); err == nil && s.marked {
+			snap.Scrub(0, 0)
+		} else if err == nil {
+			snap.Scrub(0, 32) // one path shows that these are its files
 		}
-		s.loading.Store(true)
-		err = snapshot.CatchDamage(func() error { snap.Scrub(0, bits); return nil })
-		s.loading.Store(false)
-	}
+		return err
+	})
+	s.loading.Store(false)
 	if err != nil {
 		s.Forget()
 		return nil, err

@@ -21,6 +21,13 @@ import (
 
 const large = 8 << 10
 
+func seeds() uint64 {
+	if testing.Short() {
+		return 4
+	}
+	return 12
+}
+
 // nameOf gives for 0 to 3 two pairs of names whose paths share 32 bits.
 func nameOf(i int) snapshot.Name {
 	if i < 4 {
@@ -123,7 +130,7 @@ func transfer(r *rand.Rand, s *snapshot.Snapshot, to *snapshot.Pager) *snapshot.
 
 // Any old version may be changed, saved or read, also after its files have been deleted.
 func TestAgainstSnapshotsInMemory(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, n := rand.New(rand.NewPCG(seed, 0)), testnet.Must(open(new(disk.Memory)))
@@ -186,7 +193,7 @@ func plainDifferences(old, next *snapshot.Snapshot) (all []snapshot.Difference) 
 // Before every write the power is cut in a copy of the disk, and some writes fail. The copy must hold all of
 // the last snapshot whose save succeeded, or of one whose save has begun since.
 func TestPowerCutsAndFailingWrites(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			const names = 200
