@@ -64,8 +64,11 @@ func TestALargeSnapshotMovesToTheDiskAndOutlastsDamage(t *testing.T) {
 		n.start("ann")
 		submit("add mended. TXT yes") // which takes her signature
 		awaitName("ann", "mended.", "yes")
-		want := n.halden("export", "--roster", "roster", n.server())
-		if got := n.halden("export", "--roster", "roster", "--server", ann.url()); got != want || len(got) < 36e6 {
+		export := func(host *host) string {
+			_, records, _ := strings.Cut(n.halden("export", "--roster", "roster", "--server", host.url()), "\n") // the first line has a date
+			return records
+		}
+		if got, want := export(ann), export(n.hosts["a"]); got != want || len(got) < 36e6 {
 			t.Errorf("her zone has %d bytes, and the authority's %d", len(got), len(want))
 		}
 	})
