@@ -2,7 +2,7 @@
 // on no list: it reads other servers as any client does, and stores only what it has verified.
 //
 // One goroutine follows the log (follow.go). The others fill the ledger's holes (mend.go), and copy the
-// full certificates (full.go) and the evidence (evidence.go).
+// full certificates (full.go) and the evidence (evidence.go), and list the statements that edit each name (index.go).
 package archive
 
 import (
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ type Archive struct {
 	wanted   chan uint64 // numbers that readers have found missing
 	full     *fullCertificates
 	evidence evidence
+	index    *index
 }
 
 // CheckRoster returns an error unless an archive can begin with a roster.
@@ -89,13 +91,14 @@ func Open(config Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), ledger: a.ledger}
+	a.index = &index{path: filepath.Join(config.Data, indexFile), ledger: a.ledger}
 	return a, nil
 }
 
 // Close releases all that [Open] took, once [Archive.Run] has returned.
 func (a *Archive) Close() error {
 	defer a.folder.Close()
-	return errors.Join(a.ledger.Sync(), a.ledger.Close())
+	return errors.Join(a.index.close(), a.ledger.Sync(), a.ledger.Close())
 }
 
 // Run follows the log until ctx ends. Servers that are down or lie only delay it, and so does a full disk.
@@ -110,6 +113,7 @@ func (a *Archive) Run(ctx context.Context) {
 	every(100*time.Millisecond, a.scrub)
 	every(time.Second, a.followFull)
 	every(2*time.Second, a.mendFull)
+	every(time.Second, a.index.update)
 	every(time.Minute, a.copyEvidence)
 	jobs.Wait()
 }
@@ -139,13 +143,14 @@ func (a *Archive) write(change func() error) error {
 	return change()
 }
 
-// Handler serves the read API, and /readyz.
+// Handler serves the read API, the index, and /readyz.
 func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	readapi.Register(mux, readapi.Config{
 		Ledger: a.ledger, Serving: a.caughtUp.Load, Evidence: a.evidence.all, Full: a.full, Want: a.want, Limits: Limits,
 		Sure: func() bool { return false }, // all its servers may be hiding statements
 	})
+	mux.Handle("GET /edited/{first}/{last}/{name...}", a.index)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		if err := a.checkReady(); err != nil {
