@@ -62,7 +62,8 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 		if must(WithoutSpares(s, nil)).Root() != without.Root() || must(snapshot.Empty().Apply(FirstChanges(s))).Root() != without.Root() {
 			t.Errorf("the zone is not published without just %s", lines[len(lines)-1])
 		}
-		if v := must(nothingVerified.Next(s)); v.CheckSpares(without) == nil || v.CheckSpares(s) != nil {
+		unsigned := must(Apply(s, []snapshot.Edit{{Op: snapshot.Remove, Name: testApex, Type: dns.TypeDNSKEY}}))
+		if v := must(nothingVerified.Next(s)); v.CheckSpares(without) == nil || v.CheckSpares(unsigned) == nil || v.CheckSpares(s) != nil {
 			t.Errorf("%s should be refused just if it is new", lines[len(lines)-1])
 		}
 	}

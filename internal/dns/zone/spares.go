@@ -73,13 +73,14 @@ func sparesSince(s, last *snapshot.Snapshot) map[snapshot.Name][]snapshot.Record
 }
 
 // CheckSpares returns an error if v has spare records that [WithoutSpares] would drop, at a name that has none in old.
+// None could be dropped from a zone that is unsigned or has a digest, so a change that ends that answers for all.
 func (v *Verified) CheckSpares(old *snapshot.Snapshot) error {
 	if v.tables[spareOwners] == nil || SealsOf(v.snapshot).ZONEMD {
 		return nil
 	}
 	before := viewOf(old)
 	for n := range v.spareNodes {
-		if before.apex != v.apex || before.lookup(n.name).spares(before.chain) == nil {
+		if SealsOf(old) != (Seals{DNSSEC: true}) || before.apex != v.apex || before.lookup(n.name).spares(before.chain) == nil {
 			return fmt.Errorf("%v has an NSEC or NSEC3 record that is not in the zone's chain, and DNS servers would deny names by it: leave it out, as halden submit --zone does", n.name)
 		}
 	}
