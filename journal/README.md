@@ -123,9 +123,11 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |
 | [Spare NSEC and NSEC3 records are dropped before a zone is cosigned](spare-denial-records.md) | What a signer leaves behind neither stops the zone nor reaches Unbound |
 | [A serial is not a name](a-serial-is-not-a-name.md) | Every serial is on disk before it is offered, so IXFR never starts from the wrong zone |
+| [An IXFR across a restart](an-ixfr-across-a-restart.md) | The mirror vouches for the serials, so a restart costs BIND 22 ms in place of 4 s |
 | [Who raises the serial](who-raises-the-serial.md) â€  | An edit that adds one, which cannot race |
 | [The highest serial](the-highest-serial.md) | A version is published only if its serial is higher than any before, and no version waits for an order |
 | [Believing an IXFR](believing-an-ixfr.md) | An update takes 1.1 ms in a million names, and the whole zone is compared in the background |
+| [Rollovers by real signers](rollovers-by-real-signers.md) | New keys, algorithms and salts of Knot and BIND reach a validating Unbound with no failed answer |
 | [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement |
 | [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
 
