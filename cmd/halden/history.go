@@ -70,7 +70,7 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	case last < first:
 		cmd.PrintErrln("The log has no statement between those dates.")
 	case h.replay:
-		cmd.PrintErrf("Statements %d to %d have no other edit of %v.\n", first, last, history.Name)
+		cmd.PrintErrf("Statements %d to %d have no other edit of %v\n", first, last, history.Name)
 	default:
 		cmd.PrintErrf("No archive lists another edit of %v in statements %d to %d. Only --replay proves that none is missing.\n", history.Name, first, last)
 	}

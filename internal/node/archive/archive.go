@@ -113,7 +113,7 @@ func (a *Archive) Run(ctx context.Context) {
 	every(100*time.Millisecond, a.scrub)
 	every(time.Second, a.followFull)
 	every(2*time.Second, a.mendFull)
-	every(time.Second, a.index.update)
+	every(100*time.Millisecond, a.index.update)
 	every(time.Minute, a.copyEvidence)
 	jobs.Wait()
 }
