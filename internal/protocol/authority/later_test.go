@@ -104,6 +104,7 @@ func TestAWitnessFetchesHistoryFromAReplicaThatItHasOnlyHeardOf(t *testing.T) {
 }
 
 func TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1)
 	label := "\x3c" + strings.Repeat("a", 60)
 	for i := range 150 {
