@@ -73,6 +73,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Reading records as BIND does](reading-records-as-bind-does.md) | A parser of our own, held against BIND on generated text, and what a file cannot say |
 | [Asking the servers](asking-the-servers.md) | The gate's rules are what BIND, Knot, NSD and Unbound were seen to refuse, and what has taken registries down |
 | [What a sender leaves open](what-a-sender-leaves-open.md) | The gate fills in a TTL and the API a serial, and a repeat is held against what was published |
+| [Changes in bundles](changes-in-bundles.md) | Many changes share one request. HTTP/2 saved the connections, and none of the CPU |
 | [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |
 | [A signed zone is checked by its difference](a-signed-zone-is-checked-by-its-difference.md) | Indexes that are sums make an update take 1 ms, where it took 16 s |
 | [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |
@@ -118,13 +119,18 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
 | [Answers from proofs](answers-from-proofs.md) | A light resolver runs the server's algorithm on a proof, in 37 MiB. Opt-out and unsigned zones cannot prove NXDOMAIN |
 | [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 19,000 to 27,000 lookups a second, short of the 40,000 aimed at |
+| [Polling](polling.md) | A whole copy of the root for 4.7 MB a day, and no write while the zone stays as it is |
+| [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 27 s a run. History comes from an index that proves nothing |
+| [Several zones, and Knot Resolver](several-zones-and-knot-resolver.md) | A process for each zone. Knot Resolver 5 has no stub zone, so its file steps into the choice of a server |
 | [BIND asks itself](bind-asks-itself.md) | Two views keep validation and allow no fall-back, and an empty zone shows whether Unbound forwards |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |
 | [Spare NSEC and NSEC3 records are dropped before a zone is cosigned](spare-denial-records.md) | What a signer leaves behind neither stops the zone nor reaches Unbound |
 | [A serial is not a name](a-serial-is-not-a-name.md) | Every serial is on disk before it is offered, so IXFR never starts from the wrong zone |
+| [An IXFR across a restart](an-ixfr-across-a-restart.md) | The mirror vouches for the serials, so a restart costs BIND 22 ms in place of 4 s |
 | [Who raises the serial](who-raises-the-serial.md) â€  | An edit that adds one, which cannot race |
 | [The highest serial](the-highest-serial.md) | A version is published only if its serial is higher than any before, and no version waits for an order |
 | [Believing an IXFR](believing-an-ixfr.md) | An update takes 1.1 ms in a million names, and the whole zone is compared in the background |
+| [Rollovers by real signers](rollovers-by-real-signers.md) | New keys, algorithms and salts of Knot and BIND reach a validating Unbound with no failed answer |
 | [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement |
 | [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
 
@@ -170,6 +176,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A simulator that can fail](simulator.md) | The real machines in storms from a seed, the bugs that it found, and mutants to show that it can |
 | [A simulator that pays for its work](a-simulator-that-pays-for-its-work.md) | Every node is charged for work that is done once, and packets meet real queues |
 | [A signer in the lab](a-signer-in-the-lab.md) | Signed zones with true signatures and chains, and changes that are held only for those on which they build |
+| [The race against Knot](the-race-against-knot.md) | One command times Halden and a Knot secondary behind one signer, and compares what they serve |
 | [What the seeds found](what-the-seeds-found.md) | The rare storms that failed, the rule that was wrong in each, and how to know that a seed passes for the right reason |
 | [An adversary that is not a list of tricks](an-adversary-that-is-not-a-list-of-tricks.md) | A search over strategies found the three known attacks on the first tree, and two more |
 | [A switch among two thousand processes](a-switch-among-two-thousand-processes.md) | Delay and loss for each packet, without root |

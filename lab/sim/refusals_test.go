@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/report"
@@ -83,7 +82,7 @@ func playRefusals(s *scenario.Scenario, perSecond int) (_ *report.Report, refusa
 		refusals.insist(w, authority.ErrInvalid, func(n *node, done func(error)) { sendBadChange(n, key, done) })
 	})
 	every(7300*time.Millisecond, s.Duration.D()-12*time.Second, func(key string) {
-		token := fsm.Token{Name: key}
+		token := orders.Token{Name: key}
 		copy(token.Hash[:], key)
 		orders.insist(w, nil, func(n *node, done func(error)) { n.server.(*authority.Replica).AddToken(token, done) })
 	})

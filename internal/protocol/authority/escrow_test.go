@@ -11,6 +11,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -36,8 +37,8 @@ func (n *network) onlyEscrows() {
 
 func mayRebuild(n *network) { n.config.Rebuild = true }
 
-func tokenOf(name string) fsm.Token {
-	return fsm.Token{Name: name, Hash: sha256.Sum256([]byte(name)), Scope: []snapshot.Name{testnet.Must(snapshot.ParseName(name + ".test."))}}
+func tokenOf(name string) orders.Token {
+	return orders.Token{Name: name, Hash: sha256.Sum256([]byte(name)), Scope: []snapshot.Name{testnet.Must(snapshot.ParseName(name + ".test."))}}
 }
 
 func (n *network) addToken(name string) error {

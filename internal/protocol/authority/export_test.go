@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 )
 
@@ -61,6 +62,6 @@ func DraftCounts(r *cosign.Roster, answered, keepers int) bool {
 func (r *Replica) HandoverIssued() bool { return r.handoverIssued() }
 
 // EnterToken has a leader add a token without a look at the room that is left, as version 5 does.
-func (r *Replica) EnterToken(t fsm.Token) {
+func (r *Replica) EnterToken(t orders.Token) {
 	r.propose(&fsm.SetToken{Revision: r.state.Revision, Token: t})
 }

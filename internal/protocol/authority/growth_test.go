@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -50,7 +51,7 @@ func TestADiskFromBeforeTheGroupGrewUndoesNoOrder(t *testing.T) {
 		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
 			n := newNetwork(t, size)
 			restored, others, fresh := n.leader(), n.followers(), n.listNewcomer()
-			leaked := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			leaked := orders.Token{Name: "alice", Hash: [32]byte{1}}
 			n.must(n.call(restored, func(done func(error)) { restored.AddToken(leaked, done) }))
 			n.Run(time.Second)
 			old, lagging := restored.disk.Clone(), others[:size/2]
@@ -137,7 +138,7 @@ func TestAnOldDiskWithAnOldConfigurationSeesTheLogGoOnWithoutIt(t *testing.T) {
 
 func TestASoleLeaderInDoubtGivesWayToTheOnlyOtherVoter(t *testing.T) {
 	n := newNetwork(t, 1)
-	first, token := n.replicas[0], fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	first, token := n.replicas[0], orders.Token{Name: "alice", Hash: [32]byte{1}}
 	old, fresh := first.disk.Clone(), n.listNewcomer()
 	n.start(fresh)
 	n.add(first, fresh)

@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -103,11 +104,12 @@ func TestAWitnessFetchesHistoryFromAReplicaThatItHasOnlyHeardOf(t *testing.T) {
 }
 
 func TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1)
 	label := "\x3c" + strings.Repeat("a", 60)
 	for i := range 150 {
 		token := tokenOf(fmt.Sprint("t", i))
-		token.Scope = slices.Repeat([]snapshot.Name{snapshot.Name(strings.Repeat(label, 4) + "\x00")}, fsm.MaxScope)
+		token.Scope = slices.Repeat([]snapshot.Name{snapshot.Name(strings.Repeat(label, 4) + "\x00")}, orders.MaxScope)
 		n.leader().EnterToken(token)
 		n.Run(100 * time.Millisecond)
 	}
@@ -117,7 +119,7 @@ func TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked(t *testing.T) {
 		t.Fatalf("a revocation that no witness keeps gives %v", err)
 	}
 	for i := 1; i < 90; i++ {
-		n.leader().EnterToken(fsm.Token{Name: fmt.Sprint("t", i)})
+		n.leader().EnterToken(orders.Token{Name: fmt.Sprint("t", i)})
 		n.Run(100 * time.Millisecond)
 	}
 	n.Run(time.Minute)

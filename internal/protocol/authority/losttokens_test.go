@@ -3,11 +3,13 @@ package authority_test
 import (
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
 func TestBugATokenOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
-	leader, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	leader, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
 	n.wipe(n.replicas...)
 	n.start(n.replicas...)

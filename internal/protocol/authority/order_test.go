@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -21,7 +22,7 @@ func (n *network) lag(r *replica) {
 
 func TestAnOrderAtAReplicaThatServesAndLagsIsNotJudgedByItsOldState(t *testing.T) {
 	t.Parallel()
-	token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	token := orders.Token{Name: "alice", Hash: [32]byte{1}}
 	for name, add := range map[string]bool{"add": true, "revoke": false} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -55,7 +56,7 @@ func TestAnOrderAtAReplicaThatServesAndLagsIsNotJudgedByItsOldState(t *testing.T
 func TestALateCopyOfAnOrderDoesNotUndoALaterOne(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, sent := n.leader(), n.Now()
-	n.must(n.call(leader, func(done func(error)) { leader.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
 	n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
 	n.Run(time.Second)
 	for _, r := range n.replicas {
@@ -138,7 +139,7 @@ func TestATermAfterAnOldDiskIsAheadOfOneThatNobodyRemembers(t *testing.T) {
 func revokeAfterARemoval(t *testing.T, hearsOfIt bool) {
 	n := newNetwork(t, 3)
 	r, stays, removed := n.leader(), n.followers()[0], n.followers()[1]
-	n.must(n.call(r, func(done func(error)) { r.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
+	n.must(n.call(r, func(done func(error)) { r.AddToken(orders.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
 	old := r.disk.Clone()
 	n.drop = func(_, to core.Peer, _ wire.Message) bool {
 		return to == removed.peer && (!hearsOfIt || !removed.lists(removed))
@@ -170,7 +171,7 @@ func TestBugAnOrderOutlastsAnOldDiskAndAReplicaThatDoesNotKnowOfItsRemoval(t *te
 func TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, away, down, fresh := n.leader(), n.followers()[0], n.followers()[1], n.newReplica()
-	n.must(n.call(r, func(done func(error)) { r.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
+	n.must(n.call(r, func(done func(error)) { r.AddToken(orders.Token{Name: "alice", Hash: [32]byte{1}}, done) }))
 	old := r.disk.Clone()
 	n.cut(away)
 	n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
 // An operator's order may fail. One that is confirmed must have been carried out, and must stay so.
@@ -28,7 +29,7 @@ func TestBugARevocationIsLostWithOneOldDisk(t *testing.T) {
 		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
 			n := newNetwork(t, 3)
 			leader, has, lacks := n.leader(), n.followers()[0], n.followers()[1]
-			token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			token := orders.Token{Name: "alice", Hash: [32]byte{1}}
 			n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
 			n.publishes(2, 5*time.Second)
 
@@ -60,7 +61,7 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 		t.Run(fmt.Sprint("cut off ", cut), func(t *testing.T) {
 			n := newNetwork(t, 3)
 			leader, behind := n.leader(), n.followers()[0]
-			first, second := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "alice", Hash: [32]byte{2}}
+			first, second := orders.Token{Name: "alice", Hash: [32]byte{1}}, orders.Token{Name: "alice", Hash: [32]byte{2}}
 			n.must(n.call(behind, func(done func(error)) { behind.AddToken(first, done) }))
 			if cut {
 				n.cut(behind)
@@ -139,7 +140,7 @@ func TestBugACutOffReplicaConfirmsARemoval(t *testing.T) {
 // sure, a token that it lacks gets 401; and the same two facts turn a missing receipt into 404.
 func TestBugAWokenLeaderIsSureOfWhatItLacks(t *testing.T) {
 	n := newNetwork(t, 3)
-	old, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	old, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.publishes(2, 5*time.Second)
 	old.paused = true
 	n.publishes(3, 10*time.Second)

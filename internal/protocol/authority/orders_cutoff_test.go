@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
 // "halden roster withdraw" reaches a replica that has been cut off since before the proposal.
@@ -48,7 +49,7 @@ func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
 	for name, cutOff := range map[string]bool{"control: in touch": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
-			first, second := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "alice", Hash: [32]byte{2}}
+			first, second := orders.Token{Name: "alice", Hash: [32]byte{1}}, orders.Token{Name: "alice", Hash: [32]byte{2}}
 			leader, asked := n.leader(), n.followers()[0]
 			n.must(n.call(asked, func(done func(error)) { asked.AddToken(first, done) }))
 			if cutOff {

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // tokenWorks reports whether a change that is sent with the token is acknowledged.
-func tokenWorks(n *network, token *fsm.Token) bool {
+func tokenWorks(n *network, token *orders.Token) bool {
 	r, c := n.leader(), n.change("stolen")
 	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
 	s.SentWith(token)
@@ -70,9 +71,9 @@ func TestBugARemovalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
 func TestBugARevocationAtAReplicaThatIsCatchingUpTakesEffect(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
 	leader, away := n.leader(), n.followers()[0]
-	leaked := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	leaked := orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.cut(away)
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(fsm.Token{Name: "bob", Hash: [32]byte{2}}, done) })))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "bob", Hash: [32]byte{2}}, done) })))
 	n.Run(5 * time.Minute) // more entries than the leader sends at once
 	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(leaked, done) })))
 	n.Run(5 * time.Second)
@@ -93,7 +94,7 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 		t.Run(fmt.Sprint("rolled back ", rolledBack), func(t *testing.T) {
 			n := newNetwork(t, 3)
 			leader, has, lacks := n.leader(), n.followers()[0], n.followers()[1]
-			leaked := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			leaked := orders.Token{Name: "alice", Hash: [32]byte{1}}
 			n.must(n.call(leader, func(done func(error)) { leader.AddToken(leaked, done) }))
 			n.untilPhase(400 * time.Millisecond)
 			old := leader.disk.Clone()

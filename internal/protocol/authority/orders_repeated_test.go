@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
 // checkRepeatedOrder asks a follower for what has been undone at the leader: once while it is in touch, which is the
@@ -34,7 +35,7 @@ func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *net
 func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
 	t.Parallel()
 	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
-		token := fsm.Token{Name: "alice", Hash: [32]byte{1}}
+		token := orders.Token{Name: "alice", Hash: [32]byte{1}}
 		return func(r *replica, done func(error)) { r.AddToken(token, done) },
 			func(r *replica, done func(error)) { r.RevokeToken(token.Name, done) },
 			func() bool { found, _ := n.leader().Bearer(token.Hash); return found != nil }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/knownbug"
@@ -24,7 +25,7 @@ func TestTheLogGoesOnByItselfFromAReplicaThatIsSound(t *testing.T) {
 	for _, size := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint("of ", size), func(t *testing.T) {
 			n := newNetwork(t, size)
-			r, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			r, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 			n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
 			n.pendStatements()
 			n.loseMostDisks()
@@ -88,7 +89,7 @@ func TestNoGroupIsFoundedBesideReplicasThatTheSoundOneHasMissed(t *testing.T) {
 // The two disks were only not mounted, and are a majority of the group that they know.
 func TestDisksThatComeBackAfterARebuildUndoNoOrder(t *testing.T) {
 	n := newNetwork(t, 3)
-	r, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	r, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
 	first, second := r.disk, n.followers()[0].disk
 	lost := n.loseMostDisks()
@@ -117,7 +118,7 @@ func TestBugTheLogGoesOnByItselfFromAReplicaThatWasRestarted(t *testing.T) {
 // All three start without their disks, and found a group that knows nothing. Then two get theirs back.
 func TestAGroupInDoubtIsNotFoundedAnewByItself(t *testing.T) {
 	n := newNetwork(t, 3)
-	r, token := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+	r, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
 	first, second := n.replicas[0].disk, n.replicas[1].disk
 	n.wipe(n.replicas...)

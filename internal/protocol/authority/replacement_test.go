@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -76,7 +77,7 @@ func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
 	for size := 1; size <= 2; size++ {
 		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
 			n := newNetwork(t, size)
-			restored, leaked := n.leader(), fsm.Token{Name: "alice", Hash: [32]byte{1}}
+			restored, leaked := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 			n.must(n.call(restored, func(done func(error)) { restored.AddToken(leaked, done) }))
 			old, replaced, fresh := restored.disk.Clone(), n.followers(), n.listNewcomer()
 			n.start(fresh)

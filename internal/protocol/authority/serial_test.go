@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
@@ -45,7 +46,7 @@ func TestTheHighestSerialOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
 
 	r, before := n.followers()[0], n.leader().Serial()
 	n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(5, done) }))
-	if err := n.call(r, func(done func(error)) { r.NoteSerial(before, fsm.Serial{Given: true, Highest: 901}, done) }); err == nil {
+	if err := n.call(r, func(done func(error)) { r.NoteSerial(before, orders.Serial{Given: true, Highest: 901}, done) }); err == nil {
 		t.Error("a late note has replaced the operator's order")
 	}
 	n.rebuild()

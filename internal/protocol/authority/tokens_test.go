@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -15,12 +16,12 @@ import (
 
 func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 1 << 10 })
-	token, kept := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "bob", Hash: [32]byte{2}}
+	token, kept := orders.Token{Name: "alice", Hash: [32]byte{1}}, orders.Token{Name: "bob", Hash: [32]byte{2}}
 	leader, behind := n.leader(), n.followers()[0]
-	for _, token := range []fsm.Token{token, token, kept} {
+	for _, token := range []orders.Token{token, token, kept} {
 		n.must(n.call(behind, func(done func(error)) { behind.AddToken(token, done) }))
 	}
-	for _, rival := range []fsm.Token{{Name: "alice", Hash: [32]byte{3}}, {Name: "eve", Hash: token.Hash}} {
+	for _, rival := range []orders.Token{{Name: "alice", Hash: [32]byte{3}}, {Name: "eve", Hash: token.Hash}} {
 		if err := n.call(behind, func(done func(error)) { behind.AddToken(rival, done) }); !errors.Is(err, authority.ErrConflict) {
 			t.Errorf("%s: %v", rival.Name, err)
 		}
@@ -54,8 +55,8 @@ func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 
 func TestAChangeThatMetARevocationCanBeSentAgainWithANewSecret(t *testing.T) {
 	n := newNetwork(t, 3)
-	old, fresh, leader, c := fsm.Token{Name: "alice", Hash: [32]byte{1}}, fsm.Token{Name: "alice", Hash: [32]byte{2}}, n.leader(), n.change("a")
-	send := func(token *fsm.Token) error {
+	old, fresh, leader, c := orders.Token{Name: "alice", Hash: [32]byte{1}}, orders.Token{Name: "alice", Hash: [32]byte{2}}, n.leader(), n.change("a")
+	send := func(token *orders.Token) error {
 		s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
 		s.SentWith(token)
 		return n.call(leader, func(done func(error)) { leader.Take(s, done) })
@@ -71,8 +72,8 @@ func TestAChangeThatMetARevocationCanBeSentAgainWithANewSecret(t *testing.T) {
 func TestATokenThatWasNarrowedEditsOnlyItsNewNames(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, inside, outside := n.leader(), n.change("a"), n.change("b")
-	wide := fsm.Token{Name: "alice", Hash: [32]byte{1}}
-	narrow := fsm.Token{Name: wide.Name, Hash: wide.Hash, Scope: []snapshot.Name{inside.Edits[0].Name}}
+	wide := orders.Token{Name: "alice", Hash: [32]byte{1}}
+	narrow := orders.Token{Name: wide.Name, Hash: wide.Hash, Scope: []snapshot.Name{inside.Edits[0].Name}}
 	send := func(c snapshot.Change, force bool) error {
 		s := testnet.Must(authority.NewSubmission(core.Work{}, c, force))
 		s.SentWith(&wide)
@@ -90,11 +91,11 @@ func TestATokenThatWasNarrowedEditsOnlyItsNewNames(t *testing.T) {
 // To replace a secret that has leaked, an operator revokes the token and adds it again.
 func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
 	n := newNetwork(t, 3)
-	leaked, leader, behind := fsm.Token{Name: "alice", Hash: [32]byte{1}}, n.leader(), n.followers()[0]
+	leaked, leader, behind := orders.Token{Name: "alice", Hash: [32]byte{1}}, n.leader(), n.followers()[0]
 	n.must(n.call(behind, func(done func(error)) { behind.AddToken(leaked, done) }))
 	n.cut(behind)
 	n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(fsm.Token{Name: "alice", Hash: [32]byte{2}}, done) })))
+	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "alice", Hash: [32]byte{2}}, done) })))
 	s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("a"), false))
 	s.SentWith(&leaked)
 	if err := n.call(behind, func(done func(error)) { behind.Take(s, done); n.drop = nil }); err == nil || !strings.Contains(err.Error(), "revoked") {

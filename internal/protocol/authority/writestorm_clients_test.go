@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -40,7 +41,7 @@ type submission struct {
 }
 
 type token struct {
-	fsm.Token
+	orders.Token
 	gone bool // it was refused, or its revocation has been confirmed
 }
 
@@ -214,7 +215,7 @@ func (s *storm) giveOrder(limit time.Duration) {
 		s.order("remove", string(old.peer), limit, func(r *replica, done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) },
 			func(r *replica) bool { return !r.lists(old) }, func(error) {})
 	case kind%2 == 0:
-		t := &token{Token: fsm.Token{Name: "alice", Hash: [32]byte{byte(len(o.tokens) + 1)}}}
+		t := &token{Token: orders.Token{Name: "alice", Hash: [32]byte{byte(len(o.tokens) + 1)}}}
 		o.tokens = append(o.tokens, t)
 		s.order("add "+t.ID()+" as", t.Name, limit, func(r *replica, done func(error)) { r.AddToken(t.Token, done) },
 			func(r *replica) bool { return r.knows(t) }, func(err error) { t.gone = errors.Is(err, authority.ErrConflict) })

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"

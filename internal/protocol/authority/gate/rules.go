@@ -11,7 +11,6 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
 )
@@ -102,7 +101,7 @@ func checkForm(d snapshot.Difference) error {
 		return fmt.Errorf("%w: correct the records, or remove those in the way in the same change", err)
 	}
 	if err := zone.CheckTTLs(d); err != nil {
-		return fmt.Errorf("%w: give the present TTL, or replace all those records. Only in a change of up to %d KiB does an add without a TTL take the present one", err, intake.Large>>10)
+		return fmt.Errorf("%w: give the present TTL, or replace all those records", err)
 	}
 	return nil
 }

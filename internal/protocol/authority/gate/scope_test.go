@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/protocol/authority/fsm"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/testkit/testzone"
