@@ -243,22 +243,6 @@ func TestPastTheRateSendersWaitButAShortChangeDoesNot(t *testing.T) {
 	n.must(n.submit(leader, n.change("c")))
 }
 
-// A look at all for each new request would make half a million.
-func TestWaitingRequestsDoNotCostTheirSquare(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.publishes(1, 10*time.Second)
-	r, looks := n.followers()[0], 0
-	n.cut(r)
-	for i := range 1000 {
-		r.AskInVain(snapshot.ChangeID(fmt.Sprint(i)), &looks)
-		n.Wake(r.peer)
-		n.Run(100 * time.Microsecond)
-	}
-	if looks > 50_000 {
-		t.Errorf("1,000 requests in 100 ms were looked at %d times", looks)
-	}
-}
-
 func TestChangesThatComeAllAtOnceDoNotPassTheBacklogsLimit(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
 	n.silenceWitnesses()

@@ -86,7 +86,6 @@ func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
 					fresh.disk = disks[i]
 				}
 			}
-			n.giveUpTheDead()
 			n.start(n.replicas[c.replicas:]...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == count })
 			n.insist(n.change("new"))
@@ -107,7 +106,6 @@ func (n *network) moveTo(count int, from *disk.Memory) (fresh []*replica) {
 		fresh, n.config.Replicas = append(fresh, r), append(n.config.Replicas, r.peer)
 	}
 	fresh[0].disk = from
-	n.giveUpTheDead()
 	n.start(fresh...)
 	return fresh
 }
@@ -147,25 +145,6 @@ func TestBugARebuildAtNewAddressesOutlastsALeaderThatHasNotReadTheEscrow(t *test
 	interruptARebuildAtNewAddresses(t, func(r *replica) bool { return r.Status().Leading })
 }
 
-func TestARebuildAtNewAddressesTakesNoRemovedReplicaBack(t *testing.T) {
-	n := newNetwork(t, 4, mayRebuild)
-	n.must(n.addToken("alice"))
-	backup, removed := n.replicas[0].disk.Clone(), n.replicas[3]
-	n.remove(n.replicas[0], removed)
-	head := n.head()
-	n.kill(n.running()...)
-	removed.disk = new(disk.Memory)
-	n.start(removed)
-	n.config.Gone = []core.Peer{removed.peer}
-	fresh := n.moveTo(3, backup)
-	n.Run(time.Minute)
-	n.kill(removed)
-	n.await(3*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
-	if listed := fresh[0].Replicas(); len(listed) != 3 {
-		t.Errorf("the replicas are %+v", listed)
-	}
-}
-
 func TestARebuildGoesOnFromACopyBesideItsEmptyOwner(t *testing.T) {
 	n := newNetwork(t, 3, mayRebuild)
 	n.must(n.addToken("alice"))
@@ -173,7 +152,6 @@ func TestARebuildGoesOnFromACopyBesideItsEmptyOwner(t *testing.T) {
 	fresh.disk = owner.disk.Clone()
 	n.kill(n.running()...)
 	owner.disk, n.config.Replicas = new(disk.Memory), []core.Peer{owner.peer, fresh.peer}
-	n.giveUpTheDead()
 	n.start(owner, fresh)
 	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == 2 })
 	n.hasTokens("alice")

@@ -32,7 +32,7 @@ func TestTicksAreOnTimeWhileRelaysReachWhomNoReplicaDoes(t *testing.T) {
 func TestACourierCannotMakeUpAnAnswer(t *testing.T) {
 	for name, forge := range map[string]func(*wire.Kept){
 		"its signature":     func(m *wire.Kept) { m.Signature[0]++ },
-		"who has inquired":  func(m *wire.Kept) { m.Inquired++ },
+		"who has inquired":  func(m *wire.Kept) { m.Nonce++ },
 		"another's":         func(m *wire.Kept) { m.Keeper = (m.Keeper + 1) % 9 },
 		"one of no witness": func(m *wire.Kept) { m.Keeper = 1 << 20 },
 	} {

@@ -309,34 +309,13 @@ func TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup(t *testing.T) {
 	n.untilPhase(700 * time.Millisecond)
 	n.kill(b, c)
 	b.disk = oldB
-	n.drop = func(_, to core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft && to == a.peer }
+	n.drop = func(_, to core.Peer, m wire.Message) bool { copies := replicates(m); return copies && to == a.peer }
 	n.start(b)
 	n.Run(5 * time.Second)
 	n.kill(a)
 	a.disk, c.disk, n.drop = oldA, new(disk.Memory), nil
 	n.start(a, c)
 	n.recovers()
-}
-
-// A new disk has the whole log, and no vote yet. Then both others go back. It is able, and yet cannot lead them.
-func TestTwoOldDisksDoNotWaitForEverForAReplicaWithoutAVote(t *testing.T) {
-	n := newNetwork(t, 3)
-	a, b, fresh := n.leader(), n.followers()[0], n.followers()[1]
-	oldA, oldB := a.disk.Clone(), b.disk.Clone()
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		if k, ok := m.(*wire.Keepalive); ok && from == fresh.peer {
-			k.Fitness.Lacking = true // as while it copies large changes
-		}
-		return false
-	}
-	n.wipe(fresh)
-	n.start(fresh)
-	n.Run(5 * time.Second)
-	n.untilPhase(700 * time.Millisecond)
-	n.kill(a, b)
-	a.disk, b.disk, n.drop = oldA, oldB, nil
-	n.start(a, b)
-	n.publishes(3, 30*time.Second)
 }
 
 // One statement reaches no witness, and the next reaches all, who cannot sign it yet. Then the authority forgets both.

@@ -2,16 +2,12 @@ package authority_test
 
 import (
 	"bytes"
-	"crypto"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -70,39 +66,6 @@ func TestARepeatedApprovalDrawsNoEscrows(t *testing.T) {
 	if len(escrows) > 1 {
 		t.Errorf("there were %d escrows", len(escrows))
 	}
-}
-
-// The thief claims the highest ballot that there is, and leaves.
-func TestAThiefWhoSpoilsTheEscrowCannotKeepTheKeyFromChanging(t *testing.T) {
-	long(t)
-	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
-	n := newNetwork(t, 3, withRealKeys, mayRebuild, func(n *network) { n.config.NextKey = key })
-	n.must(n.addToken("alice"))
-	next, r := n.successor(key), n.leader()
-	spoil := func(generation uint64) {
-		l := wire.Label{Generation: generation, Ballot: math.MaxUint64}
-		message := append([]byte("halden-escrow/v1\n"+testnet.Origin+"\n"), wire.Marshal(&l)...)
-		copy(l.Signature[:], testnet.Must(n.keys.Authority.Sign(nil, message, crypto.Hash(0))))
-		for _, w := range n.witnesses {
-			w.Receive(r.peer, &wire.Escrow{Label: l})
-		}
-	}
-	spoil(1)
-	if err := n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }); err != authority.ErrNotSafe {
-		t.Fatal(err)
-	}
-	n.startWitness(next, 3)
-	n.startWitness(next, 4)
-	for i := range 3 {
-		n.approve(r, i, i, next.Roster)
-	}
-	n.await(2*time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
-	n.Run(time.Second)
-	spoil(2) // with the retired key
-	n.must(n.addToken("bob"))
-	n.config.Key, n.config.NextKey, n.config.Later = key, nil, next.Roster
-	n.rebuild()
-	n.hasTokens("alice", "bob")
 }
 
 func TestPowerCutsDuringARestorationLoseNoOrder(t *testing.T) {

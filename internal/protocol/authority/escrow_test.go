@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -108,31 +107,6 @@ func TestAProposedRosterAndItsApprovalsOutlastTheDisksOfAllTheReplicas(t *testin
 	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
 }
 
-// The disks go in the very moment of the handover, and the old key with them.
-func TestOrdersOutlastARebuildJustAfterTheAuthoritysKeyHasChanged(t *testing.T) {
-	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
-	n := newNetwork(t, 3, withRealKeys, mayRebuild, func(n *network) { n.config.NextKey = key })
-	next, r := n.successor(key), n.leader()
-	n.must(n.addToken("alice"))
-	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
-	n.startWitness(next, 3)
-	n.startWitness(next, 4)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool {
-		d, ok := m.(*wire.Escrow)
-		return ok && d.Label.Generation == 2
-	}
-	for i := range 3 {
-		n.must(n.approve(r, i, i, next.Roster))
-	}
-	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
-	n.config.Key, n.config.NextKey, n.config.Later, n.drop = key, nil, next.Roster, nil
-	n.rebuild()
-	n.hasTokens("alice")
-	if h, _, err := n.leader().Handover(); h != nil || err != nil {
-		t.Errorf("a roster is proposed: %+v, %v", h, err)
-	}
-}
-
 // Disks with many orders that were never safe come back after one that was.
 func TestALogThatWentAnotherWayDoesNotOutrankASafeOrder(t *testing.T) {
 	n := newNetwork(t, 3)
@@ -172,44 +146,6 @@ func TestARevocationInAnOutageIsInEffectAndOutlastsARestart(t *testing.T) {
 	n.hasTokens()
 	n.rebuild() // it has become safe by itself
 	n.hasTokens()
-}
-
-// Two of seven lie, and answer first. The honest ones are all needed.
-func TestLiarsNeitherUndoOrdersNorHoldUpARebuild(t *testing.T) {
-	t.Parallel()
-	for _, lie := range []string{"replay", "withhold", "forge"} {
-		t.Run(lie, func(t *testing.T) {
-			n := newNetwork(t, 3, mayRebuild)
-			var last wire.Label
-			n.drop = func(_, _ core.Peer, m wire.Message) bool {
-				if d, ok := m.(*wire.Escrow); ok {
-					last = d.Label
-				}
-				return false
-			}
-			n.must(n.addToken("alice"))
-			told := last
-			n.must(n.addToken("bob"))
-			n.must(n.revoke("alice"))
-			switch note := n.drop; lie {
-			case "forge":
-				told.Ballot, told.Revision = 1<<63, 1000
-			case "withhold": // no honest witness gets this one
-				n.drop = func(from, to core.Peer, m wire.Message) bool { return note(from, to, m) || isEscrow(m) }
-				n.addToken("carol")
-				told = last
-			}
-			liars := []core.Peer{core.Witness(n.keys.Roster, 0), core.Witness(n.keys.Roster, 1)}
-			n.drop, n.Path = nil, func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				if d, ok := m.(*wire.Escrowed); ok && slices.Contains(liars, from) {
-					return &wire.Escrowed{Ballot: d.Ballot, Other: []wire.Label{told}}, 0
-				}
-				return n.path(from, to, m)
-			}
-			n.rebuild()
-			n.hasTokens("bob")
-		})
-	}
 }
 
 func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {

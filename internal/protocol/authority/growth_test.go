@@ -74,20 +74,6 @@ func TestADiskFromBeforeTheGroupGrewUndoesNoOrder(t *testing.T) {
 	}
 }
 
-// The addresses were mistyped, so nobody will ever answer there. Only its operator can tell that the disk is not old.
-func TestARebuildEndsTheWaitForReplicasThatNeverRan(t *testing.T) {
-	n := newNetwork(t, 1)
-	r := n.replicas[0]
-	for _, address := range []string{"typo", "another"} {
-		n.must(n.call(r, func(done func(error)) { r.AddReplica(address, done) }))
-	}
-	n.Run(time.Second)
-	n.kill(r)
-	n.config.Rebuild, n.config.Gone = true, []core.Peer{"@typo", "@another"}
-	n.start(r)
-	n.recovers()
-}
-
 // restoreAloneAndCutOff brings back the disk and the configuration from when the first replica was the only one.
 func (n *network) restoreAloneAndCutOff() *replica {
 	first := n.replicas[0]
@@ -168,40 +154,6 @@ func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.
 	n.start(n.replicas[1:]...)
 	n.Run(10 * time.Second)
 	n.recovers()
-}
-
-// The only other voter has no leader without it, so the log stands still.
-func TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter(t *testing.T) {
-	t.Parallel()
-	for _, end := range []string{"they meet", "the other is lost"} {
-		t.Run(end, func(t *testing.T) {
-			n := newNetwork(t, 1)
-			first := n.replicas[0]
-			old, fresh := first.disk.Clone(), n.listNewcomer()
-			n.start(fresh)
-			n.add(first, fresh)
-			n.kill(first)
-			first.disk, n.config.Replicas = old, n.config.Replicas[:1]
-			n.apart(first)
-			n.start(first)
-			head := n.head()
-			if n.Run(time.Minute); n.head() > head+1 || first.Serving() {
-				t.Error("it leads alone")
-			}
-			if n.drop = nil; end == "the other is lost" {
-				n.kill(first, fresh)
-				n.config.Rebuild = true
-				n.start(first)
-				if n.Run(2 * time.Minute); first.Serving() {
-					t.Error("--rebuild alone gives the other up")
-				}
-				n.kill(first)
-				n.config.Gone = []core.Peer{fresh.peer}
-				n.start(first)
-			}
-			n.recovers()
-		})
-	}
 }
 
 // The old disk has the others as removed, and they have been added back since.

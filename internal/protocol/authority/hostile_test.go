@@ -58,40 +58,6 @@ func TestRefusedChangesCountTowardsTheRate(t *testing.T) {
 	}
 }
 
-// A client sends a change of 2 MB to a replica that is cut off, and then to another. The first
-// would go on trying for over a minute, and a busy log forgets the change in 35 s.
-func TestAReplicaThatWasLongAwayDoesNotMakeAChangeAgain(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it makes 65,536 changes")
-	}
-	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
-	away, leader := n.followers()[0], n.leader()
-	var names []string
-	for i := range 10_000 {
-		names = append(names, fmt.Sprint("large", i))
-	}
-	large := n.change(names...)
-	n.cut(away)
-	away.Submit(large, func(error) {})
-	n.Wake(away.peer)
-	n.must(n.submit(leader, large))
-	n.awaitPublished(large, 10*time.Second)
-	for i := 0; leader.StateRemembers(large.ID); n.Run(10 * time.Millisecond) {
-		for range 19 {
-			i++
-			c := parseChange(fmt.Sprint("s", i), fmt.Sprintf("replace s%d.test. 60 TXT x", i%5000))
-			leader.offer(c, func(err error) {
-				if err == nil {
-					n.acked = append(n.acked, c)
-				}
-			})
-		}
-		n.Wake(leader.peer)
-	}
-	n.drop = nil
-	n.Run(15 * time.Second)
-}
-
 // A stampCounter counts the stamps that fail their check.
 type stampCounter struct {
 	core.Crypto

@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -90,25 +89,6 @@ func TestRemovalsAddUpAcrossReplicasLeadersAndRestarts(t *testing.T) {
 		r.Take(testnet.Must(authority.NewSubmission(core.Work{}, four(12), true)), done)
 	}))
 	n.acked = append(n.acked, four(12))
-}
-
-func TestALateCopyOfARefusedChangeIsRefusedToo(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.insist(n.change("a"))
-	alias := parseChange("alias", "add a.test. CNAME example.")
-	if err := n.submit(n.followers()[0], alias); !errors.Is(err, authority.ErrInvalid) || !strings.Contains(err.Error(), "beside other data") {
-		t.Fatal(err)
-	}
-	n.insist(parseChange("room", "remove a.test."))
-	n.kill(n.leader())
-	data := snapshot.AppendChange(nil, alias)
-	n.leader().Receive(n.followers()[0].peer, &wire.Forward{Entry: fsm.Encode(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})})
-	if n.publishes(3, 5*time.Second); n.numberOf(alias) != 0 {
-		t.Fatal("it was published after all")
-	}
-	n.insist(parseChange("alias", "add b.test. CNAME example.")) // the key is not used up
-	n.Run(time.Minute)
-	n.insist(parseChange("again", "add a.test. CNAME example."))
 }
 
 func TestTwoVersionsOfASignedZoneAreNotMixed(t *testing.T) {

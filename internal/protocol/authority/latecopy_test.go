@@ -70,7 +70,7 @@ func TestBugALargeChangeThatWasRefusedIsNotPublishedLater(t *testing.T) {
 func TestBugALargeChangeThatWasSentOnceIsNotPublishedTwice(t *testing.T) {
 	t.Parallel()
 	long(t)
-	for _, others := range []int{fsm.Retention - 5000, fsm.Retention + 5000} { // the first is the control
+	for _, others := range []int{(1 << 16) - 5000, (1 << 16) + 5000} { // the first is the control
 		t.Run(fmt.Sprint(others, " later changes"), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
 			leader, cutOff := n.leader(), n.followers()[0]

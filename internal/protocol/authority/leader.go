@@ -53,12 +53,12 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 			return
 		}
 	}
-	r.promise(s.Kept(c.Ballot))
 	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
 	if !goesOn {
 		g = r.beginLeading(term, f)
 	}
 	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil
+	r.promise(s.Kept(c.Ballot))
 	if f.Straggled {
 		g.strays = term.Adopted + cosign.Window // those bury any stamp that lost disks and liars have hidden
 	}

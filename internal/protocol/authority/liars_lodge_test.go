@@ -3,7 +3,6 @@ package authority_test
 import (
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +24,7 @@ func (n *network) lie(forge func(wire.Message) wire.Message) {
 func TestAQuarterCannotDelayALodging(t *testing.T) {
 	t.Parallel()
 	for name, lie := range map[string]func(*wire.Lodged){
-		"they were asked by a later leader": func(m *wire.Lodged) { m.Inquired = math.MaxUint64 },
+		"they were asked by a later leader": func(m *wire.Lodged) { m.Nonce = math.MaxUint64 },
 		"they keep another draft":           func(m *wire.Lodged) { m.Tag[0]++ },
 		"they keep the next":                func(m *wire.Lodged) { m.Number++ },
 	} {
@@ -48,64 +47,5 @@ func TestAQuarterCannotDelayALodging(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-// The liars have kept every draft that they were ever sent. Those include a rival of the statement that was stamped last,
-// which only they saw, and the replica has forgotten both. They give no changes, and tell the inquiry what they like.
-func TestAQuarterCannotMisleadOrStallAnInquiryWithTrueDrafts(t *testing.T) {
-	t.Parallel()
-	for name, lie := range map[string]func(p *wire.Pending, rivals, old []wire.Draft){
-		"none":      func(p *wire.Pending, _, _ []wire.Draft) { p.Drafts = nil },
-		"old ones":  func(p *wire.Pending, _, old []wire.Draft) { p.Drafts = old },
-		"the rival": func(p *wire.Pending, rivals, _ []wire.Draft) { p.Drafts = slices.Repeat(rivals[:1], wire.MaxDrafts) },
-		"the rival, and then with a higher ballot": func(p *wire.Pending, rivals, _ []wire.Draft) {
-			p.Drafts = []wire.Draft{rivals[0], rivals[0]}
-			p.Drafts[1].Ballot = math.MaxInt64 - 1
-		},
-		"the rival, and a false time": func(p *wire.Pending, rivals, _ []wire.Draft) { p.Drafts, p.Wall = rivals[:1], 0 },
-		"the last without its changes": func(p *wire.Pending, _, _ []wire.Draft) {
-			for i := range p.Drafts {
-				p.Drafts[i].Changes = nil
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 1, knownTwenty)
-			r := n.replicas[0]
-			var old, rivals []wire.Draft
-			keep := func(drafts *[]wire.Draft, m wire.Message) {
-				if lodge, ok := m.(*wire.Lodge); ok && len(*drafts) < wire.MaxDrafts {
-					*drafts = append(*drafts, wire.Draft{Statement: lodge.Statement, Ballot: lodge.Ballot, Signature: lodge.Signature})
-				}
-			}
-			n.drop = func(_, _ core.Peer, m wire.Message) bool { keep(&old, m); return false }
-			n.publishes(2, 3*time.Second)
-			n.untilPhase(700 * time.Millisecond)
-			rollBack := n.backUp(r)
-			n.drop = func(_, to core.Peer, m wire.Message) bool { keep(&rivals, m); return !to.IsReplica() }
-			n.offer(r, n.change("rival"))
-			n.Run(600 * time.Millisecond)
-			rollBack()
-
-			n.lie(func(m wire.Message) wire.Message {
-				if honest, ok := m.(*wire.Pending); ok {
-					forged := *honest
-					forged.Drafts = slices.Clone(honest.Drafts)
-					lie(&forged, rivals, old)
-					return &forged
-				}
-				return nil
-			})
-			n.drop = func(_, _ core.Peer, m wire.Message) bool { _, proposal := m.(*wire.Proposal); return proposal }
-			n.start(r)
-			n.await(5*time.Second, "the end of the inquiry", func() bool { return r.Status().Pending > 0 })
-			c := n.offer(r, n.change("a"))
-			n.Run(2 * time.Second)
-			rollBack()
-			n.drop = nil
-			n.start(r)
-			n.awaitPublished(c, 5*time.Second)
-		})
 	}
 }

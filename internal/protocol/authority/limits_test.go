@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -198,80 +195,6 @@ func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
 			n.start(n.replicas[majority:]...)
 			n.recovers() // and the audit looks for the change
 		})
-	}
-}
-
-// A removed replica still has its key and its credential, and knows the others' ids. It
-// waits until they have no leader, as in any fail-over, and sends each of them one message.
-func TestBugARemovedReplicaErasesTheLogsOfTheOthers(t *testing.T) {
-	t.Parallel()
-	for _, sends := range []bool{false, true} {
-		t.Run(fmt.Sprint("it sends ", sends), func(t *testing.T) {
-			n := newNetwork(t, 4)
-			removed, ids, group := n.followers()[0], map[core.Peer]uint64{}, uint64(0)
-			n.drop = func(from, _ core.Peer, m wire.Message) bool {
-				if k, ok := m.(*wire.Keepalive); ok {
-					ids[from], group = k.ID, k.Group
-				}
-				return false
-			}
-			leader := n.leader()
-			n.must(n.call(leader, func(done func(error)) { leader.RemoveReplica(removed.Address(), done) }))
-			n.Run(3 * time.Second)
-			n.kill(removed)
-			rest := n.running()
-
-			n.untilPhase(300 * time.Millisecond)
-			c := n.change("a")
-			n.must(n.submit(leader, c))
-			n.kill(rest...)
-			n.start(rest...)
-			for _, r := range rest {
-				if sends {
-					r.Receive(removed.peer, &wire.Raft{Group: group + 1, Body: testnet.Must(proto.Marshal(&raftpb.Message{
-						Type: raftpb.MsgPreVoteResp.Enum(), From: new(ids[removed.peer]), To: new(ids[r.peer]), Term: new(uint64(1)),
-					}))})
-				}
-			}
-			head := n.head()
-			if n.Run(time.Minute); n.head() <= head || n.numberOf(c) == 0 {
-				t.Errorf("a minute later the log has gone from %d to %d, and the acknowledged change is in statement %d", head, n.head(), n.numberOf(c))
-			}
-		})
-	}
-}
-
-// The removed replica has no token. It tells two replicas that have no leader that it leads.
-func TestBugARemovedReplicaChangesTheZone(t *testing.T) {
-	n := newNetwork(t, 4)
-	removed, seen := n.followers()[0], map[core.Peer]wire.Keepalive{}
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		if k, ok := m.(*wire.Keepalive); ok {
-			seen[from] = *k
-		}
-		return false
-	}
-	leader := n.leader()
-	n.must(n.call(leader, func(done func(error)) { leader.RemoveReplica(removed.Address(), done) }))
-	n.Run(3 * time.Second)
-	n.kill(removed)
-	n.untilPhase(800 * time.Millisecond)
-	rest := n.running()
-	n.kill(rest...)
-	n.start(rest...)
-
-	stolen := n.change("stolen")
-	data := snapshot.AppendChange(nil, stolen)
-	for _, r := range rest {
-		k := seen[r.peer]
-		r.Receive(removed.peer, &wire.Raft{Group: k.Group, Body: testnet.Must(proto.Marshal(&raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(seen[removed.peer].ID), To: &k.ID, Term: new(k.Term + 1), Index: &k.LastIndex, LogTerm: &k.LastTerm,
-			Entries: []*raftpb.Entry{{Index: new(k.LastIndex + 1), Term: new(k.Term + 1), Data: fsm.Encode(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})}},
-		}))})
-		n.Wake(r.peer)
-	}
-	if n.publishes(5, 20*time.Second); n.numberOf(stolen) != 0 {
-		t.Errorf("its change is published, in statement %d", n.numberOf(stolen))
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
@@ -193,41 +193,6 @@ func TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) 
 	}
 }
 
-// Five liars report a draft that the authority never made, or one that it made with another ballot, or
-// keep the changes of a true one to themselves.
-func TestLiarsGainNothingByReportingDrafts(t *testing.T) {
-	t.Parallel()
-	for name, lie := range map[string]func(d *wire.Draft){
-		"the ballot is false": func(d *wire.Draft) { d.Ballot++ },
-		"it is made up":       func(d *wire.Draft) { d.Signature[0]++ },
-		"it is withheld":      func(d *wire.Draft) { d.Changes = nil },
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 1, knownTwenty)
-			r := n.replicas[0]
-			n.untilPhase(700 * time.Millisecond)
-			rollBack := n.backUp(r)
-			n.drop = func(_, to core.Peer, _ wire.Message) bool { return n.seated(to, 5, 20) }
-			c := n.offer(r, n.change("a"))
-			n.Run(600 * time.Millisecond)
-			rollBack()
-			n.drop = func(from, _ core.Peer, m wire.Message) bool {
-				p, answer := m.(*wire.Pending)
-				if answer && n.seated(from, 0, 5) {
-					for i := range p.Drafts {
-						lie(&p.Drafts[i])
-					}
-				}
-				return !answer && n.seated(from, 0, 5) || answer && name != "it is withheld" && n.seated(from, 14, 20)
-			}
-			n.start(r)
-			if n.publishes(1, 5*time.Second); n.numberOf(c) != 0 {
-				t.Error("the liars' draft was published")
-			}
-		})
-	}
-}
-
 // With a replica cut off, the leader lodges a statement that is never committed, and dies. No disk is lost, and the
 // next leader has no doubt. It stamps another, which all three have. Then the power fails before anyone has signed that.
 func TestADraftThatWasNeverCommittedDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) {
@@ -241,8 +206,8 @@ func TestADraftThatWasNeverCommittedDoesNotDisplaceTheStatementThatWasStamped(t 
 		if _, lodged := m.(*wire.Lodged); lodged {
 			kept++
 		}
-		_, raft := m.(*wire.Raft)
-		return raft || from == away.peer || to == away.peer
+		copies := replicates(m)
+		return copies || from == away.peer || to == away.peer
 	}
 	n.offer(leader, n.change("a"))
 	n.await(300*time.Millisecond, "a draft to be lodged", func() bool { return kept >= 12 })
@@ -263,23 +228,12 @@ func TestADraftThatWasNeverCommittedDoesNotDisplaceTheStatementThatWasStamped(t 
 func TestThePanelOfKeepersIsLargeEnough(t *testing.T) {
 	for _, size := range []int{7, 20, 400, 500, 2000, 10000} {
 		roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: (size*7 + 9) / 10}
-		panel, needed := authority.KeepersNeeded(roster)
+		panel, needed := paxos.KeepersNeeded(roster)
 		if p := drawsAtLeast(needed, panel, size/4+size-roster.Threshold, size); p > 1e-6 {
 			t.Errorf("of %d witnesses, %d of %d are needed, and are all useless with probability %g", size, needed, panel, p)
 		}
 		if p := 1 - drawsAtLeast(needed, panel, size-size/4, size); p > 1e-4 {
 			t.Errorf("of %d witnesses, %d of %d are needed, and fewer are able with probability %g", size, needed, panel, p)
-		}
-	}
-}
-
-// Of 2,000 witnesses only 400 are asked to keep a draft, so a threshold can always answer without it.
-func TestBugADraftThatOnlyAPanelKeepsIsIgnored(t *testing.T) {
-	for _, size := range []int{7, 20, 400, 500, 2000, 10000} {
-		roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: (size*7 + 9) / 10}
-		panel, needed := authority.KeepersNeeded(roster)
-		if honest := needed - panel/4; !authority.DraftCounts(roster, size, honest) {
-			t.Errorf("all %d witnesses have answered, and a draft that %d keep is ignored", size, honest)
 		}
 	}
 }

@@ -92,7 +92,7 @@ func TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
 	n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })
 	n.refuseAlias(n.leader())
 	n.untilPhase(700 * time.Millisecond)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft }
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { copies := replicates(m); return copies }
 	followers := n.followers()
 	n.offer(n.leader(), n.change("b"))
 	n.untilPhase(200 * time.Millisecond)

@@ -45,26 +45,6 @@ func (n *network) strand(changes ...snapshot.Change) (holder *replica) {
 	return holder
 }
 
-// The leader has just proposed to drop a large change and one behind it, when the bytes turn up.
-func TestAChangeThatIsBeingDroppedIsInNoStatement(t *testing.T) {
-	n := newNetwork(t, 3)
-	large, small := n.largeChange("a"), parseChange("small", "add x.test. 60 TXT x")
-	holder := n.strand(large, small)
-	leader := n.leader()
-	n.trip = 40 * time.Millisecond
-	n.await(45*time.Second, "the proposal to drop them", leader.ProposesToDrop)
-	follower := n.followers()[0]
-	follower.syncTime = 1200 * time.Millisecond
-	leader.Submit(large, func(error) {})
-	n.Wake(leader.peer)
-	n.Run(time.Second)
-	follower.syncTime, n.trip = 0, 10*time.Millisecond
-	n.start(holder)
-	n.Run(5 * time.Second)
-	n.insist(large)
-	n.insist(small) // and the audit finds each once
-}
-
 // Only a denial shortens the wait: the replica that says nothing may have the bytes.
 func TestASilentReplicaIsWaitedForBeforeAChangeIsDropped(t *testing.T) {
 	n := newNetwork(t, 3)

@@ -102,7 +102,7 @@ func TestAKeyOfABusyZoneOutlastsARestartAndARebuild(t *testing.T) {
 	n.must(n.confirm(n.leader(), first))
 	number := n.numberOf(first)
 	n.insist(n.change("a"))
-	sendTraffic(n, n.leader(), fsm.Retention+20_000, 15)
+	sendTraffic(n, n.leader(), (1<<16)+20_000, 15)
 	for _, fault := range []func(...*replica){n.kill, n.wipe} {
 		fault(n.replicas...)
 		n.start(n.replicas...)

@@ -186,6 +186,15 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 	return m, delay + time.Duration(n.Rand.Int64N(int64(10*time.Millisecond)))
 }
 
+// replicates reports whether m is how a leader keeps a standby in step, or that standby's answer.
+func replicates(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Beat, *wire.Plan, *wire.Taken, *wire.Copied:
+		return true
+	}
+	return false
+}
+
 func isDatagram(m wire.Message) bool {
 	_, echo := m.(*wire.Echo)
 	return echo || !wire.LaneOf(m).Resent()
@@ -230,15 +239,6 @@ func (n *network) wipe(replicas ...*replica) {
 	for _, r := range replicas {
 		n.kill(r)
 		r.disk = new(disk.Memory)
-	}
-}
-
-// giveUpTheDead has the operator name as gone every replica that is dead, and not in the configuration.
-func (n *network) giveUpTheDead() {
-	for _, r := range n.replicas {
-		if r.Replica == nil && !slices.Contains(n.config.Replicas, r.peer) {
-			n.config.Gone = append(n.config.Gone, r.peer)
-		}
 	}
 }
 

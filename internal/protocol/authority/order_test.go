@@ -15,8 +15,8 @@ import (
 // lag keeps the replicated log from r. It hears all else, and so goes on serving.
 func (n *network) lag(r *replica) {
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		_, raft := m.(*wire.Raft)
-		return raft && to == r.peer
+		copies := replicates(m)
+		return copies && to == r.peer
 	}
 }
 

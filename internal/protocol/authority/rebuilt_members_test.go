@@ -228,7 +228,6 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 			n.kill(n.replicas...)
 			all := []*replica{survivor, n.newReplica(), n.newReplica()}
 			n.config.Replicas, n.config.Rebuild = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true
-			n.giveUpTheDead()
 			n.start(all...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 			for _, r := range all[1:] {
@@ -334,7 +333,6 @@ func TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo(t *testing.T) {
 	rollBack()
 	all := []*replica{survivor, n.newReplica(), n.newReplica()}
 	n.config.Replicas, n.config.Rebuild, n.config.Later = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, true, next.Roster
-	n.giveUpTheDead()
 	n.start(all...)
 	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 }

@@ -11,7 +11,7 @@ import (
 func TestBugARepeatIsPublishedTwiceInABusyZone(t *testing.T) {
 	t.Parallel()
 	long(t)
-	const many, short = fsm.Retention + 2000, 50 * time.Millisecond
+	const many, short = (1 << 16) + 2000, 50 * time.Millisecond
 	for _, c := range []struct {
 		others, replicas int
 		interval, later  time.Duration

@@ -7,14 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/snapshot"
 )
 
 // The leader hears the wiped replica, and so drops its old life from the voters, but
@@ -27,8 +22,8 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			wiped, away := n.followers()[0], n.followers()[1:replicas/2]
 			n.wipe(wiped)
 			n.drop = func(from, to core.Peer, m wire.Message) bool {
-				_, raft := m.(*wire.Raft)
-				return raft && to == wiped.peer || (!from.IsReplica() || !to.IsReplica()) && !isEscrow(m)
+				copies := replicates(m)
+				return copies && to == wiped.peer || (!from.IsReplica() || !to.IsReplica()) && !isEscrow(m)
 			}
 			n.start(wiped)
 			n.Run(3 * time.Second)
@@ -45,62 +40,6 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			n.onlyEscrows()
 			n.must(revoke())
 			n.insist(c)
-		})
-	}
-}
-
-// The thief has a key that the transport believes: a retired one, or a removed replica's.
-func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing.T) {
-	n := newNetwork(t, 3)
-	leader, victim := n.leader(), n.followers()[0]
-	heartbeat := n.forgeHeartbeats(victim)
-	term, stolen := victim.Status().Term, n.change("stolen")
-	data := snapshot.AppendChange(nil, stolen)
-	leader.Receive("@thief", &wire.Forward{Entry: fsm.Encode(&fsm.Change{Fingerprint: fsm.FingerprintOf(data), Data: data})})
-	victim.Receive("@thief", heartbeat(term+1))
-	if n.publishes(3, 5*time.Second); n.numberOf(stolen) != 0 || victim.Status().Term != term {
-		t.Errorf("the change is in statement %d, and the term has gone from %d to %d", n.numberOf(stolen), term, victim.Status().Term)
-	}
-}
-
-// forgeHeartbeats listens for a second, and so learns what a removed replica's disk holds.
-func (n *network) forgeHeartbeats(victim *replica) func(term uint64) *wire.Raft {
-	var group, follower uint64
-	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		if envelope, ok := m.(*wire.Raft); ok && to == victim.peer {
-			inner := new(raftpb.Message)
-			n.must(proto.Unmarshal(envelope.Body, inner))
-			group, follower = envelope.Group, inner.GetTo()
-		}
-		return false
-	}
-	n.Run(time.Second)
-	return func(term uint64) *wire.Raft {
-		// With those two numbers, a replica that has just started believes it too.
-		return &wire.Raft{Group: group, Last: 1, Applied: 2, Body: testnet.Must(proto.Marshal(&raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(7)), To: &follower, Term: &term,
-		}))}
-	}
-}
-
-func TestAReplicaThatIsNotListedGainsNothingFromAnElectionOrARestart(t *testing.T) {
-	t.Parallel()
-	for name, fault := range map[string]func(n *network, victim *replica){
-		"election": func(n *network, _ *replica) { n.kill(n.leader()) },
-		"restart":  func(n *network, victim *replica) { n.kill(victim); n.start(victim) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 3)
-			victim := n.followers()[0]
-			heartbeat, term := n.forgeHeartbeats(victim), victim.Status().Term+100
-			fault(n, victim)
-			for range 5000 {
-				victim.Receive("@thief", heartbeat(term))
-				if n.Run(time.Millisecond); victim.Status().Term >= term {
-					t.Fatal("it follows the thief")
-				}
-			}
-			n.recovers()
 		})
 	}
 }

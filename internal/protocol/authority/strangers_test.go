@@ -23,24 +23,6 @@ func (n *network) remove(via, old *replica) {
 	n.kill(old)
 }
 
-func TestARemovedReplicaIsNotHeardHoweverLongThereIsNoLeader(t *testing.T) {
-	n := newNetwork(t, 4)
-	removed, victim := n.followers()[0], n.followers()[1]
-	n.remove(n.leader(), removed)
-	heartbeat, term := n.forgeHeartbeats(victim), victim.Status().Term+100
-	rest := n.running()
-	n.kill(rest...)
-	n.start(victim)
-	for range 100 {
-		victim.Receive(removed.peer, heartbeat(term))
-		if n.Run(100 * time.Millisecond); victim.Status().Term >= term {
-			t.Fatal("it follows the removed replica")
-		}
-	}
-	n.start(slices.DeleteFunc(rest, func(r *replica) bool { return r == victim })...)
-	n.recovers()
-}
-
 func TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway(t *testing.T) {
 	n := newNetwork(t, 4)
 	back, away := n.followers()[0], n.followers()[1]

@@ -146,11 +146,11 @@ func TestNoUncommittedDraftIsLodgedUnderABallotThatTheLogLacks(t *testing.T) {
 		if second == nil || from != second.peer {
 			return false
 		}
-		if lodge, ok := m.(*wire.Lodge); ok && !second.Committed(lodge.Statement) {
+		if lodge, ok := m.(*wire.Lodge); ok && !second.Planned(lodge.Statement) {
 			t.Fatal("it lodges a statement that is not committed")
 		}
-		_, raft := m.(*wire.Raft)
-		return raft
+		copies := replicates(m)
+		return copies
 	}
 	n.Run(2 * time.Second)
 	n.drop = nil
@@ -191,7 +191,7 @@ func forgetADraft(t *testing.T, beforeTheCut, afterIt func(*network)) {
 	n.commit(leader, waiting)
 	beforeTheCut(n)
 	n.Run(50 * time.Millisecond)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft }
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { copies := replicates(m); return copies }
 	afterIt(n)
 	n.untilPhase(200 * time.Millisecond)
 	n.kill(n.replicas...)

@@ -17,8 +17,8 @@ func TestBugReplicasGiveAnOldHeadWhileHoldersServeTheNext(t *testing.T) {
 		if p, ok := m.(*wire.Published); ok && p.Hold {
 			stuck = true
 		}
-		_, raft := m.(*wire.Raft)
-		return raft && stuck
+		copies := replicates(m)
+		return copies && stuck
 	}
 	n.Run(time.Second)
 	var served uint64

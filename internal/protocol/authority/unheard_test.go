@@ -19,7 +19,7 @@ func TestBugReplicasGiveAnOldHeadWhileHoldersGoUnheard(t *testing.T) {
 func TestBugReplicasGiveAnOldHeadAfterTheGiverHasDied(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
-	n.dropOnceGiven(func(_ core.Peer, m wire.Message) bool { _, raft := m.(*wire.Raft); return raft })
+	n.dropOnceGiven(func(_ core.Peer, m wire.Message) bool { copies := replicates(m); return copies })
 	n.kill(leader)
 	n.noneServesBelowTheWitnesses()
 }

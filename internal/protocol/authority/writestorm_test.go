@@ -161,8 +161,8 @@ func (s *storm) strike() {
 		s.cutOff(r, lasts)
 	case 3: // it hears all else, and so goes on serving
 		s.cutFor(lasts, "the log is kept from "+string(r.peer), func(_, to core.Peer, m wire.Message) bool {
-			_, raft := m.(*wire.Raft)
-			return raft && to == r.peer
+			copies := replicates(m)
+			return copies && to == r.peer
 		})
 	case 4:
 		s.cutFor(lasts, "no replica hears another", func(from, to core.Peer, _ wire.Message) bool { return from.IsReplica() && to.IsReplica() })

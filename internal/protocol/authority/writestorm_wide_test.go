@@ -64,14 +64,14 @@ func (s *storm) strikeWide() {
 	case 5: // for longer than a refusal binds
 		r := anyOf(s, s.replicas)
 		s.cutFor(lasts, "the log is kept from "+string(r.peer), func(_, to core.Peer, m wire.Message) bool {
-			_, raft := m.(*wire.Raft)
-			return raft && to == r.peer
+			copies := replicates(m)
+			return copies && to == r.peer
 		})
 	default:
-		lasts = s.flood(fsm.MaxRefusals+1000, true)
+		lasts = s.flood(4096+1000, true)
 	}
 	if s.deep {
-		s.deep, lasts = false, s.flood(fsm.Retention+20_000, s.oneIn(2))
+		s.deep, lasts = false, s.flood((1<<16)+20_000, s.oneIn(2))
 	}
 	// The next fault may come at any point of this one, and requests go on through it.
 	rest := s.upTo(lasts + lasts/2 + time.Millisecond)
