@@ -74,9 +74,10 @@ func TestAWitnessThatMovesTakesTheEscrowAlong(t *testing.T) {
 	n.halden("witness", "import", "ann.record", n.as("ann"))
 	folder := must(disk.OpenFolder(moved.path("data")))
 	defer folder.Close()
-	keeper := must(escrow.OpenKeeper(core.Env{}, folder, nil))
+	keeper, _, err := escrow.OpenKeeper(core.Env{}, disk.Mirrored{FS: folder}, nil)
+	n.check(err)
 	defer keeper.Close()
-	if !keeper.Holds() {
+	if keeper.Held() == nil {
 		t.Error("the escrow has stayed behind")
 	}
 }
