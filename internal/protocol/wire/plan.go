@@ -42,7 +42,7 @@ type Plan struct {
 	Orders  cosign.Digest // names those, with what has been ordered since
 	Struck  []uint64      // the tokens and proposals that are revoked, but not safely yet
 	Safe    bool          // a threshold of witnesses keep all of Orders
-	Sample [16]byte // of the leader's key for escrows: see package escrow
+	Sample  [16]byte      // of the leader's key for escrows: see package escrow
 	// Unranked is for a folder of version 5, whose orders were never offered to the witnesses. Edition does not show which are newer.
 	Unranked bool
 
