@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	ordered "halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/report"
@@ -82,7 +83,7 @@ func playRefusals(s *scenario.Scenario, perSecond int) (_ *report.Report, refusa
 		refusals.insist(w, authority.ErrInvalid, func(n *node, done func(error)) { sendBadChange(n, key, done) })
 	})
 	every(7300*time.Millisecond, s.Duration.D()-12*time.Second, func(key string) {
-		token := orders.Token{Name: key}
+		token := ordered.Token{Name: key}
 		copy(token.Hash[:], key)
 		orders.insist(w, nil, func(n *node, done func(error)) { n.server.(*authority.Replica).AddToken(token, done) })
 	})

@@ -23,6 +23,8 @@ const (
 	stillFor = 1300 * time.Millisecond
 	// overdueAfter is when a leader believes a higher ballot: nobody yields to one witness.
 	overdueAfter = 600 * time.Millisecond
+	// deafAfter is when a leader that does not hear its set releases them. They may hear it, and would wait for ever.
+	deafAfter = 2 * silenceFor
 	// renewEvery parts the renewals that only make the set larger. A ballot that is not firm tries less often.
 	renewEvery, firmEvery = 2 * time.Second, 10 * time.Second
 	// forgiveAfter is when earlier defeats no longer count.
@@ -122,7 +124,7 @@ func (r *Replica) turn() (before int) {
 	}
 	own := merit(r.env.Self, wire.Fitness{Able: r.inability() == "", Head: r.head.Number})
 	for _, n := range r.inTouch() {
-		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || n.AsOf.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Peer, n.Fitness), own) > 0 {
+		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || n.HeardAt.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Peer, n.Fitness), own) > 0 {
 			before++
 		}
 	}
@@ -143,7 +145,7 @@ func rank(b bool) int {
 func (r *Replica) hasMajority() bool {
 	count := rank(slices.Contains(r.replicas(), r.env.Self))
 	for _, n := range r.inTouch() {
-		count += rank(r.now.Sub(n.AsOf) < silenceFor+n.Trip)
+		count += rank(n.Fresh(r.now))
 	}
 	return paxos.IsMost(count, len(r.replicas()))
 }
@@ -169,7 +171,7 @@ func (r *Replica) mayHandDown() bool {
 	s, running := &r.standby, 0
 	for _, m := range s.plan.Set {
 		n, inTouch := r.peers.Last(core.Peer(m.Name))
-		silent := n.Peer == s.leader && !s.beat.Resigns && n.AsOf.Before(s.ledUntil)
+		silent := n.Peer == s.leader && !s.beat.Resigns && n.HeardAt.Before(s.ledUntil)
 		running += rank(m == r.member() || inTouch && n.Life == m.Life && !silent)
 	}
 	return slices.Contains(s.plan.Set, r.member()) && paxos.IsMost(running, len(s.plan.Set)) &&
@@ -205,19 +207,21 @@ func (r *Replica) considerRenewal() {
 	case r.head.Roster != t.Roster, outbid, t.Waited() > restampEvery && r.head.Number > t.Lodged:
 		r.beginClaim()
 	case r.lacksSet():
-		if r.hasMajority() || r.standsStill(stillFor*3/4) {
+		if r.hasMajority() && r.setIsOutdated() || r.setIsSilent(deafAfter) && r.standsStill(stillFor*3/4) {
 			r.beginClaim()
 		}
-	case r.head.Number < t.Adopted || r.handingOver():
+	case r.head.Number < t.Adopted || r.handingOver() || r.stalledFor() > restampEvery: // a claim that is stuck would rule out a hand-down
 	case t.Ballot.Sub > 0, r.standby.Promised != t.Ballot, age > renewEvery && r.setIsOutdated(),
 		!t.Firm && age > firmEvery && r.directory.Reachable() >= paxos.Wide(t.Roster):
 		r.beginClaim()
 	}
 }
 
-// lacksSet reports whether most of the leader's set have fallen silent.
-func (r *Replica) lacksSet() bool {
-	g, limit := r.leading, silenceFor+r.quorumTrip()
+func (r *Replica) lacksSet() bool { return r.setIsSilent(silenceFor) }
+
+// setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip.
+func (r *Replica) setIsSilent(limit time.Duration) bool {
+	g, limit := r.leading, limit+r.quorumTrip()
 	return r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) < limit })
 }
 
@@ -253,7 +257,7 @@ func (r *Replica) keepalive() (wire.Keepalive, []core.Peer) {
 	if r.leading != nil {
 		m = r.ownWord()
 	}
-	m.Promised, m.Claims, m.Led, m.Fitness = r.standby.Promised, r.claim != nil && !r.claim.IsHandDown(), r.led(), r.fitness()
+	m.Promised, m.Claims, m.Led, m.Fitness = r.standby.Promised, r.claim != nil && r.claim.Ballot == r.standby.Promised, r.led(), r.fitness()
 	audience := union(r.others, r.peers.Speaking())
 	if !m.Led {
 		audience = union(audience, r.config.Replicas)

@@ -81,7 +81,7 @@ func (c *chain) unserved(number uint64) (before cosign.Frontier, tip *ledger.Tip
 
 // keep gives a verified certificate to its pending statement, unless there is none or it has one.
 func (c *chain) keep(certificate *cosign.Certificate) {
-	if l := c.pendingFor(certificate.Checkpoint); l != nil && l.certificate == nil {
+	if l := c.pendingFor(certificate.Checkpoint); l != nil && l.certificate == nil && l.Certificate == nil {
 		l.certificate = certificate
 	}
 }
@@ -117,17 +117,14 @@ func (r *Replica) matchChain() {
 	p := r.standby.plan
 	for i, l := range r.pending {
 		if l.Number <= p.Head {
+			l.Certificate = nil // if it were this leader's, it would have been served
 			continue
 		}
 		if l.Number > p.Top() || !bytes.Equal(l.Bytes, p.Pending[l.Number-p.Head-1].Bytes) {
 			r.pending = r.pending[:i]
 			break
 		}
-		planned := p.Pending[l.Number-p.Head-1]
-		if planned.Certificate == nil {
-			planned.Certificate = l.Certificate
-		}
-		l.Planned = planned
+		l.Planned = p.Pending[l.Number-p.Head-1]
 	}
 	r.extendChain()
 }
@@ -274,10 +271,16 @@ func (r *Replica) servePlanned() bool {
 	return err == nil && c.Checkpoint == r.pending[0].tip.Checkpoint && r.serve(c)
 }
 
+// release takes the word of the leader of a feed that a number is published. A certificate in another leader's plan may
+// not be the one that is held.
+func (r *Replica) release(number uint64, feed wire.Ballot, from core.Peer) {
+	for r.head.Number < number && feed == r.standby.plan.Feed && r.servePlanned() {
+	}
+	r.reach(number, from)
+}
+
 // reach brings the ledger up to a number that is published.
 func (r *Replica) reach(number uint64, from core.Peer) {
-	for r.head.Number < number && r.servePlanned() {
-	}
 	if r.known, r.vouched = max(r.known, number), max(r.vouched, number); r.head.Number < number {
 		r.catchup.Reach(number, from)
 	}
@@ -303,7 +306,10 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	}
 	// A replica sends only what it has verified and released, and the pairing would add to every client's wait.
 	c, err := cosign.ParseCertificate(r.head.Roster, data)
-	if r.reach(claim.Number-1, from); err != nil || len(r.pending) == 0 || r.pendingFor(claim) != r.pending[0] || !r.serve(c) {
+	if from == r.standby.leader {
+		r.release(claim.Number-1, r.standby.beat.Feed, from)
+	}
+	if err != nil || len(r.pending) == 0 || r.pendingFor(claim) != r.pending[0] || !r.serve(c) {
 		r.reach(claim.Number, from)
 	}
 }

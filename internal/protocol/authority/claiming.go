@@ -53,7 +53,7 @@ func (r *Replica) beginClaim() {
 	if r.leading != nil {
 		renews = r.leading.term.Ballot
 	}
-	b := wire.Ballot{Generation: roster.Generation, Count: r.candidacy.highest.Count + 1, Random: r.env.Rand.Uint64() >> 8}
+	b := wire.Ballot{Generation: roster.Generation, Count: termOf(r.candidacy.highest) + 1, Random: r.env.Rand.Uint64() >> 8}
 	candidates := []wire.Member{r.member()}
 	for _, n := range r.peers.InTouch(union(r.others, r.config.Replicas)) {
 		if len(candidates) < wire.MaxReplicas && (r.leading == nil || slices.Contains(r.others, n.Peer)) {
@@ -63,8 +63,10 @@ func (r *Replica) beginClaim() {
 	r.claim = &claiming{Claim: paxos.NewClaim(b, renews, roster, candidates, s.plan.Edition.Recall, r.now), labels: map[*wire.Label]*reading{}}
 	r.claim.question = wire.Claim{Ballot: b, Renews: renews}
 	r.env.Log.Info("this replica claims the lead", "ballot", b, "renews", renews != wire.Ballot{})
-	r.promise(s.Claimed(b, renews))
 }
+
+// termOf returns a number that rises with each leader.
+func termOf(b wire.Ballot) uint64 { return b.Count + b.Sub }
 
 // beginHandDown takes the next sub-ballot that is this process's: each belongs to one member of the set, in turn.
 // It promises that last of all, so that a replica which alone has lost the leader disturbs nobody.
@@ -87,10 +89,14 @@ func (r *Replica) tendClaim() {
 		r.again()
 		return
 	}
-	r.summon(c)
-	if !c.IsHandDown() && !r.askWitnesses(c) {
-		return
+	if !c.IsHandDown() {
+		if !r.signClaim(c) {
+			return // nobody is disturbed by a claimant whose signer is dead
+		}
+		r.promise(r.standby.Claimed(c.Ballot, c.Renews))
+		r.askWitnesses(c)
 	}
+	r.summon(c)
 	if r.now.Before(c.resolveAt) {
 		r.due(c.resolveAt)
 		return
@@ -135,18 +141,21 @@ func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
 	r.claim.resolveAt = time.Time{}
 }
 
-// askWitnesses asks those whose turn has come. It reports false until the signer has done its part.
-func (r *Replica) askWitnesses(c *claiming) bool {
+// signClaim reports whether the signer has done its part.
+func (r *Replica) signClaim(c *claiming) bool {
 	q := &c.question
-	if !r.seals.Ready(c.Roster) || q.Signature == [64]byte{} && copy(q.Signature[:], r.sign(c.Roster, new(q.Warrant()).Signed(c.Roster))) == 0 {
-		return false
-	}
+	return r.seals.Ready(c.Roster) && (q.Signature != [64]byte{} || copy(q.Signature[:], r.sign(c.Roster, new(q.Warrant()).Signed(c.Roster))) > 0)
+}
+
+// askWitnesses asks those whose turn has come.
+func (r *Replica) askWitnesses(c *claiming) {
+	q := &c.question
 	if q.Nonce != c.Nonce {
 		q.Nonce, c.askedAt, c.askAt = c.Nonce, make([]time.Time, len(c.Roster.Witnesses)), time.Time{}
 	}
 	if r.now.Before(c.askAt) {
 		r.due(c.askAt)
-		return true
+		return
 	}
 	priority := pacer.Draft
 	if r.leading != nil && r.stalledFor() < overdueAfter && c.Roster == r.leading.term.Roster {
@@ -162,14 +171,13 @@ func (r *Replica) askWitnesses(c *claiming) bool {
 		case !r.pacer.Ready(priority):
 			c.askAt = r.pacer.ReadyAt(priority)
 			r.due(c.askAt)
-			return true
+			return
 		default:
 			c.askedAt[i] = r.now
 			r.pacer.Send(m, core.Witness(c.Roster, i))
 		}
 	}
 	r.due(c.askAt)
-	return true
 }
 
 func (r *Replica) onPromise(from core.Peer, m *wire.Promise) {
@@ -200,9 +208,9 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 	c.doneAt = cmp.Or(c.doneAt, r.now)
 	silent := slices.ContainsFunc(c.Candidates, func(m wire.Member) bool {
 		n, inTouch := r.peers.Last(core.Peer(m.Name))
-		return inTouch && n.Life == m.Life && !c.HasHeard(m) && r.now.Sub(n.AsOf) < silenceFor+n.Trip
+		return inTouch && n.Life == m.Life && !c.HasHeard(m) && n.Fresh(r.now)
 	})
-	if waited := r.now.Sub(c.doneAt); silent && (waited < replicasFor || f.Edition.Ballot.IsOld()) ||
+	if waited := r.now.Sub(c.doneAt); silent && (waited < replicasFor+r.quorumTrip() || f.Edition.Ballot.IsOld()) ||
 		g != nil && g.term.Lodging() && g.term.Waited() < overdueAfter && !r.lacksSet() && waited < calmFor {
 		return nil
 	}
@@ -241,7 +249,7 @@ func (r source) Planned(p *wire.Plan, holder core.Peer) *orders.Orders {
 	if p.Rank == r.standby.plan.Rank && p.Orders == r.standby.plan.Orders {
 		return r.standby.orders
 	}
-	r.reach(p.Head, holder)
+	r.release(p.Head, p.Feed, holder)
 	return r.gather(p, holder)
 }
 

@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -70,25 +71,29 @@ func TestASuccessorLodgesAgainWhatFollowsAStatementThatWasNotLodged(t *testing.T
 }
 
 // A commit takes longer than the interval, so each statement is proposed before the last is committed.
-func TestAmongFarReplicasADraftGoesOutOnceTheStatementBeforeIsCommitted(t *testing.T) {
+func TestAmongFarReplicasADraftGoesOutAsSoonAsAStandbyHasIt(t *testing.T) {
 	n := newNetwork(t, 3)
 	for n.trip < 1200*time.Millisecond {
 		n.trip += 50 * time.Millisecond
 		n.Run(time.Second)
 	}
-	var newest uint64
+	planned, lodged := map[string]time.Time{}, map[string]bool{}
 	n.drop = func(_, _ core.Peer, m wire.Message) bool {
-		if l, lodge := m.(*wire.Lodge); lodge {
-			newest = max(newest, testnet.Must(cosign.ParseStatement(l.Statement)).Number)
+		switch m := m.(type) {
+		case *wire.Plan:
+			for _, p := range m.Pending {
+				planned[string(p.Bytes)] = cmp.Or(planned[string(p.Bytes)], n.Now())
+			}
+		case *wire.Lodge:
+			since, known := planned[string(m.Statement)]
+			if took := n.Now().Sub(since); known && !lodged[string(m.Statement)] && len(lodged) > 2 && (took < n.trip || took > n.trip+50*time.Millisecond) {
+				t.Errorf("a draft went out %v after its plan", took)
+			}
+			lodged[string(m.Statement)] = true
 		}
 		return false
 	}
-	n.Run(3 * time.Second)
-	for range 5 {
-		last, leader := newest, n.leader()
-		n.await(2*time.Second, "a draft", func() bool { return newest > last })
-		if committed := leader.head() + uint64(leader.Status().Pending); committed != newest-1 {
-			t.Errorf("draft %d went out when statement %d was committed", newest, committed)
-		}
+	if n.Run(9 * time.Second); len(lodged) < 8 {
+		t.Errorf("%d drafts went out", len(lodged))
 	}
 }

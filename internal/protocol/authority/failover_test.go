@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
@@ -39,15 +40,18 @@ func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
 	}
 }
 
-func TestNoWitnessSeesAStatementBeforeItIsCommitted(t *testing.T) {
+func TestNoWitnessSeesADraftThatMostOfTheSetLack(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.untilPhase(850 * time.Millisecond) // just before the statement is made
-	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from.IsReplica() && to.IsReplica() }
-	head := n.head()
-	n.Run(3 * time.Second)
-	if _, stamped := n.stamped[head+1]; stamped {
-		t.Fatal("a leader without followers stamped a statement")
+	leader, head := n.leader(), n.head()
+	term := leader.Status().Term
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if l, ok := m.(*wire.Lodge); ok && l.Ballot.Count+l.Ballot.Sub <= term && testnet.Must(cosign.ParseStatement(l.Statement)).Number > head {
+			t.Fatalf("%s lodged a draft that no other replica has, under the ballot of a set of three", from)
+		}
+		return from.IsReplica() && to.IsReplica()
 	}
+	n.publishes(3, 5*time.Second) // one of them has claimed alone
 }
 
 func TestNothingIsServedUntilWitnessesHoldItsCertificate(t *testing.T) {

@@ -102,7 +102,7 @@ type resignation struct {
 type resignTimers struct {
 	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
 	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
-	uncopiedSince, lossySince                   time.Time // likewise
+	lossySince                                  time.Time // likewise
 }
 
 // considerResigning passes the lead to the best other replica that is able. It does so at
@@ -150,15 +150,12 @@ func (r *Replica) considerResigning() {
 	if r.peers.Loss(r.others) < best.Loss+tooManyLost+tooManyLost*rank(best.Quorum > silenceFor) || g.lossySince.IsZero() {
 		g.lossySince = r.now
 	}
-	if l := r.leading; l == nil || l.term.Copied(l.serial-min(l.serial, 2)) && (l.term.Copied(l.serial) || r.now.Sub(l.planAt) < choresEvery) || r.lacksSet() || g.uncopiedSince.IsZero() {
-		g.uncopiedSince = r.now
-	}
 	reason := r.inability()
 	switch {
 	case reason != "":
 	case !slices.Contains(r.replicas(), r.env.Self) && r.leading != nil && (r.leading.book.isSafe() && r.now.Sub(g.unlistedSince) > time.Second || r.now.Sub(g.unlistedSince) > EscrowTimeout):
 		reason = "it is being removed"
-	case r.now.Sub(g.uncopiedSince) > longestCopy+4*r.quorumTrip() && paxos.IsMost(len(able), len(r.replicas())):
+	case r.leading != nil && r.now.Sub(r.leading.awaitedAt) > longestCopy+4*r.quorumTrip() && paxos.IsMost(len(able), len(r.replicas())):
 		reason, g.unableUntil = "its plans do not reach the other replicas", r.now.Add(standAsideFor)
 	case r.now.Sub(g.lossySince) > slowFor && r.couldKeepTheLead(best):
 		reason = "its links lose too many packets"

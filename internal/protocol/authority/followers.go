@@ -27,9 +27,10 @@ type followers struct {
 	heir      core.Peer // stands first if the leader falls silent; or ""
 	secured   uint64    // as it last said
 
-	fed    uint64    // the feed has been sent up to here
-	fedAt  time.Time // when it last was
-	planAt time.Time // when the last plan was
+	fed       uint64    // the feed has been sent up to here
+	fedAt     time.Time // when it last was
+	awaited   uint64    // the serial of a plan that most of the set may lack
+	awaitedAt time.Time // since when
 
 	owed     map[core.Peer]owed
 	leaving  map[core.Peer]time.Time // until when each that was removed is kept in step
@@ -50,7 +51,9 @@ func (r *Replica) tendFollowers() {
 	} else {
 		r.sendFeed()
 	}
-	r.sendPlan()
+	if r.sendPlan(); g.term.Copied(g.awaited) {
+		g.awaited, g.awaitedAt = g.serial, r.now
+	}
 	if secured := g.term.Secured(); secured > g.secured {
 		g.secured, g.beatAt = secured, core.Earliest(g.beatAt, r.now.Add(feedEvery))
 	}
@@ -99,7 +102,7 @@ func (r *Replica) sendPlan() bool {
 	}
 	g.audience = r.followers()
 	r.sendFeed()
-	g.serial, g.dirty, g.planAt = g.serial+1, false, r.now
+	g.serial, g.dirty = g.serial+1, false
 	p := &wire.Plan{
 		Rank: wire.Rank{Ballot: g.term.Ballot, Serial: g.serial}, Set: g.term.Set, Head: r.head.Number, Lodged: g.term.Lodged, Tick: g.tick,
 		Edition: g.book.edition, Orders: g.book.planned.digest, Struck: g.book.struckNonces(), Safe: g.book.isSafe() && g.term.Firm, Sample: r.seals.Sample(g.term.Roster),
@@ -156,7 +159,7 @@ func (r *Replica) beat(resigns bool) {
 	}
 	m := &wire.Beat{
 		Ballot: g.term.Ballot, Sent: r.peers.Stamp(), Head: r.safeHead(), Feed: r.backlog.Feed, Secured: g.secured,
-		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns,
+		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns || r.setIsSilent(deafAfter),
 	}
 	for _, to := range g.audience {
 		for range max(r.peers.Copies(to), 3*rank(resigns)) {

@@ -38,7 +38,10 @@ func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
 		return true
 	}
 	l := r.pendingFor(claim)
-	if l != nil && l.certificate != nil && r.claim == nil || r.leading == nil && !r.seeks() && (r.led() || claim.Number <= r.poll.highest) {
+	if l != nil && l.certificate != nil && r.leading != nil {
+		return true
+	}
+	if r.leading == nil && !r.seeks() && (r.led() || claim.Number <= r.poll.highest) {
 		return false
 	}
 	c, err := cosign.ParseCertificate(r.head.Roster, data)
@@ -46,7 +49,7 @@ func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
 		r.catchup.Hint(claim.Number, from) // it may be of a later roster
 		return false
 	}
-	if (l == nil || l.certificate == nil) && r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
+	if r.env.Crypto.CheckCertificate(r.head.Roster, c) != nil {
 		r.budget.Fine(from, budget.Forgery)
 		return false
 	}
@@ -75,7 +78,7 @@ func (r *Replica) premature(c *cosign.Certificate) bool {
 	if c.Roster().ID() != r.head.Roster.ID() || r.pendingFor(c.Checkpoint) == nil {
 		r.stepDown("another leader has published")
 	}
-	if r.seeks() || r.leading == nil && c.Number <= r.known {
+	if r.seeks() {
 		r.stopServing()
 		return false
 	}

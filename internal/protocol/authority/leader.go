@@ -72,6 +72,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		}
 	}
 	r.env.Log.Info("this replica leads", "ballot", term.Ballot, "published", r.head.Number, "pending", len(r.pending), "replicas", len(term.Set), "unheard", f.Unanswered)
+	g.awaited = 0
 	g.dirty, g.beatAt, r.choresAt = true, time.Time{}, time.Time{}
 	r.peers.Hurry()
 	r.again()
@@ -88,9 +89,12 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
 		if o.Planned != nil {
 			l.Planned = *o.Planned
 		} else {
+			l.Certificate = nil
 			r.counters.Adopted++
 		}
-		l.Batch, l.Inline, l.attempt = nil, nil, attempt{certificate: l.certificate}
+		if l.Batch, l.Inline, l.attempt = nil, nil, (attempt{certificate: l.certificate}); l.Certificate != nil {
+			l.certificate = nil
+		}
 		r.keepPayload(o.Statement.Changes, o.Tip.Changes)
 		chain = append(chain, l)
 	}

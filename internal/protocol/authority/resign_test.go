@@ -45,3 +45,60 @@ func keepBusy(t *testing.T, seeds uint64) {
 		n.recovers()
 	}
 }
+
+// The waits are of up to 300 ms here. The lead may pass for two reasons only, in that turn or the next. A follower's
+// round trip to a majority has been so short of late that the leader is meant to resign for it: the leader's is 1.5 times
+// as long and 150 ms more, or 40 ms more for three turns. A slow one is forgotten at 50 ms a second. Or a follower loses a
+// heartbeat just as its wait jumps, so that it hears none for an election timeout, as if the leader were dead.
+func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
+	t.Parallel()
+	const ms, jump, timeout = time.Millisecond, 230 * time.Millisecond, 400 * time.Millisecond
+	for seed := range uint64(8) {
+		n := newSeeded(t, seed, 3)
+		queue, jumped := map[core.Peer]time.Duration{}, map[core.Peer]time.Time{}
+		slowest, nearerTurns := map[core.Peer]time.Duration{}, map[core.Peer]int{}
+		toMajority := func(from core.Peer) time.Duration {
+			nearest := time.Hour
+			for other, wait := range queue {
+				if other != from {
+					nearest = min(nearest, wait)
+				}
+			}
+			return queue[from] + nearest + 2*n.trip
+		}
+		turn, excusedUntil := 0, 7 // the first turns are the onset
+		n.Path = func(from, to core.Peer, sent wire.Message) (wire.Message, time.Duration) {
+			m, delay := n.path(from, to, sent)
+			if _, ok := sent.(*wire.Beat); ok && m == nil && n.Now().Sub(jumped[to]) < timeout-jump {
+				excusedUntil = max(excusedUntil, turn+1)
+			}
+			return m, delay + queue[to]
+		}
+		for ; turn < 38; turn++ {
+			before := n.replicas[0].Status()
+			for _, r := range n.replicas {
+				wait := time.Duration(n.Rand.IntN(300)) * time.Millisecond
+				if wait-queue[r.peer] > jump {
+					jumped[r.peer] = n.Now()
+				}
+				queue[r.peer] = wait
+			}
+			for _, r := range n.replicas {
+				slowest[r.peer] = max(toMajority(r.peer), slowest[r.peer]-75*ms)
+				excess := toMajority(before.Leader) - slowest[r.peer]*3/2
+				if nearerTurns[r.peer]++; excess <= 40*ms {
+					nearerTurns[r.peer] = 0
+				}
+				if excess > 150*ms || nearerTurns[r.peer] >= 3 {
+					excusedUntil = max(excusedUntil, turn+1)
+				}
+			}
+			n.Run(1500 * time.Millisecond)
+			if term := n.replicas[0].Status().Term; term != before.Term && turn > excusedUntil {
+				t.Errorf("seed %d: in turn %d the term has gone from %d to %d", seed, turn, before.Term, term)
+			}
+		}
+		clear(queue)
+		n.recovers()
+	}
+}

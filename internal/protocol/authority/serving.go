@@ -90,7 +90,7 @@ func (r *Replica) judgeServing() {
 		return
 	}
 	m, asOf := r.leadersWord()
-	served := max(r.head.Number, r.vouched, m.Head)
+	served := max(r.head.Number, r.known, m.Head)
 	if r.serving.renew(word{r.now, asOf.Add(lease - m.Backed), served}, r.head.Number) {
 		r.caughtUp.Store(true)
 	}
@@ -129,5 +129,8 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 func (r *Replica) ownWord() wire.Keepalive {
 	g := r.leading
 	age := func(t time.Time) time.Duration { return min(max(r.now.Sub(t), 0), time.Hour) }
+	if r.head.Number < r.known { // an earlier leader may have served that
+		return wire.Keepalive{Leads: g.term.Ballot, Backed: time.Hour, Checked: time.Hour}
+	}
 	return wire.Keepalive{Leads: g.term.Ballot, Given: g.given, Backed: age(g.term.Backed()), Checked: age(r.checked())}
 }

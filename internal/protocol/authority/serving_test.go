@@ -75,8 +75,11 @@ func TestReplicasGiveTheirHeadThroughAFailOverAndAnOutage(t *testing.T) {
 	n.await(time.Second, "the leader's word", n.allCurrent)
 	n.staysCurrent(5*time.Second, "on an ordinary day")
 	n.untilPhase(50 * time.Millisecond)
-	n.kill(n.leader())
+	old := n.leader()
+	n.kill(old)
 	n.staysCurrent(5*time.Second, "in a fail-over")
+	n.start(old) // otherwise it might be leading, with witnesses that the others cannot reach
+	n.recovers()
 	n.untilPhase(700 * time.Millisecond)
 	n.silenceWitnesses()
 	n.staysCurrent(20*time.Second, "in an outage")

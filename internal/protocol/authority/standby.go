@@ -118,14 +118,17 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 
 func (r *Replica) onBeat(from core.Peer, m *wire.Beat) {
 	s := &r.standby
-	if m.Ballot == s.beat.Ballot && (m.Sent < s.beat.Sent || s.beat.Resigns) || !r.follow(from, m.Ballot) {
+	if m.Ballot == s.beat.Ballot && m.Resigns && s.beat.Resigns && s.Admits(m.Ballot) {
+		r.env.Net.Send(new(s.told), from) // it may yet hear that, and go on
+		return
+	}
+	if m.Ballot == s.beat.Ballot && m.Sent < s.beat.Sent || !r.follow(from, m.Ballot) {
 		return
 	}
 	if s.beat, s.ledUntil = *m, r.now.Add(silenceFor+min(m.Busy, maxBusy)); m.Resigns {
 		s.ledUntil = r.now
-		return
 	}
-	r.reach(m.Head, from)
+	r.release(m.Head, m.Feed, from)
 	r.tellLeader(true)
 }
 
@@ -279,7 +282,7 @@ func (r *Replica) turnTo(p *wire.Plan) {
 		return
 	}
 	r.extendChain()
-	r.reach(p.Head, s.leader)
+	r.release(p.Head, p.Feed, s.leader)
 	if s.plan = p; p.Feed.Above(r.backlog.Feed) {
 		r.backlog.Begin(p.Feed)
 	}

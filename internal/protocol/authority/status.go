@@ -15,7 +15,7 @@ import (
 type Status struct {
 	Leading bool      `json:"leading"`
 	Leader  core.Peer `json:"leader"` // empty if none is known
-	Term    uint64    `json:"term"`   // the count of the ballot that it has promised
+	Term    uint64    `json:"term"`   // rises with each leader, and each renewal
 	Serving bool      `json:"serving"`
 	// Problem says why this replica should not lead, or what stops it as the leader, if there is a reason.
 	Problem string `json:"problem,omitempty"`
@@ -137,8 +137,12 @@ func (r *Replica) orderOverdue() bool {
 // Status returns the replica's state.
 func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
+	ballot := r.standby.Promised
+	if r.leading != nil {
+		ballot = r.leading.term.Ballot
+	}
 	return Status{
-		Leading: r.leading != nil, Leader: r.leader(), Term: r.standby.Promised.Count, Serving: r.Serving(),
+		Leading: r.leading != nil, Leader: r.leader(), Term: termOf(ballot), Serving: r.Serving(),
 		Problem: r.problem(), Inquiring: r.leading == nil && r.claim != nil && !r.claim.IsHandDown(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),

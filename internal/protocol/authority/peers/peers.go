@@ -35,7 +35,6 @@ type Peers struct {
 
 type peer struct {
 	Neighbour
-	at        time.Time       // when its last keepalive came
 	confirmed time.Time       // when one last showed that it hears this replica
 	trips     []time.Duration // the last four round trips; a keepalive that was lost counts as the next
 	missed    uint16          // one bit for each of the last keepalives, set if it was lost
@@ -44,13 +43,18 @@ type peer struct {
 // A Neighbour is another replica, by its last keepalive.
 type Neighbour struct {
 	wire.Keepalive
-	Peer   core.Peer
-	Since  time.Time     // its process has been in touch since then
-	Trip   time.Duration // the least of the last four round trips, which leaves out its busy moments
-	Offset time.Duration // how far its clock is ahead
-	AsOf   time.Time     // what it last said was so no earlier than this
+	Peer    core.Peer
+	HeardAt time.Time     // when that came
+	Trip    time.Duration // the least of the last four round trips, which leaves out its busy moments
+	Offset  time.Duration // how far its clock is ahead
+	AsOf    time.Time     // what it last said was so no earlier than this
 	// Slowest is the longest round trip to a majority that it has reported, less 50 ms for each second since.
 	Slowest time.Duration
+}
+
+// Fresh reports whether it has missed no two keepalives.
+func (n Neighbour) Fresh(now time.Time) bool {
+	return now.Sub(n.HeardAt) < 2*keepaliveEvery+keepaliveLeaderless
 }
 
 // Member names its process.
@@ -104,7 +108,7 @@ func (p *Peers) InTouch(names []core.Peer) (all []Neighbour) {
 // Speaking returns all that have lately sent a keepalive.
 func (p *Peers) Speaking() (names []core.Peer) {
 	for _, o := range p.all {
-		if p.env.Clock.Now().Sub(o.at) < maxTrip {
+		if p.env.Clock.Now().Sub(o.HeardAt) < maxTrip {
 			names = append(names, o.Peer)
 		}
 	}
@@ -160,7 +164,7 @@ func (p *Peers) Wake(others []core.Peer, own func() (wire.Keepalive, []core.Peer
 	m.Fitness.Quorum, m.Fitness.Loss = quorumBy(p, others, func(o *peer) time.Duration { return o.trips[len(o.trips)-1] }), p.Loss(others)
 	for _, name := range audience {
 		if m.Echo = 0; p.find(name) != nil {
-			m.Echo = p.find(name).Sent + now.Sub(p.find(name).at)
+			m.Echo = p.find(name).Sent + now.Sub(p.find(name).HeardAt)
 		}
 		for range p.Copies(name) {
 			p.env.Net.Send(new(m), name)
@@ -177,7 +181,7 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	now, o := p.env.Clock.Now(), p.find(from)
 	if o == nil {
 		if len(p.all) >= 2*wire.MaxReplicas {
-			p.all = slices.DeleteFunc(p.all, func(o *peer) bool { return now.Sub(o.at) > maxTrip })
+			p.all = slices.DeleteFunc(p.all, func(o *peer) bool { return now.Sub(o.HeardAt) > maxTrip })
 		}
 		o = &peer{Neighbour: Neighbour{Peer: from}}
 		p.all = append(p.all, o)
@@ -189,8 +193,8 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 		o.confirmed = time.Time{}
 		p.Hurry()
 	}
-	o.Slowest = max(m.Fitness.Quorum, o.Slowest-now.Sub(o.at)/20)
-	o.Keepalive, o.at = *m, now
+	o.Slowest = max(m.Fitness.Quorum, o.Slowest-now.Sub(o.HeardAt)/20)
+	o.Keepalive, o.HeardAt = *m, now
 	sent := p.When(m.Echo, maxTrip)
 	if sent.IsZero() {
 		o.confirmed = time.Time{} // its word has no date
@@ -199,9 +203,6 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	// Each keepalive that was lost ages the older trips too, or a path that turns both slow and
 	// lossy would pass for quick for seconds.
 	due := int(min(max(1, (min(now.Sub(o.confirmed), maxTrip)+keepaliveEvery/2)/keepaliveEvery), 4))
-	if !p.isLive(o) {
-		o.Since = now
-	}
 	for range due {
 		o.trips, o.missed = append(o.trips[max(0, len(o.trips)-3):], now.Sub(sent)), o.missed<<1|1
 	}
