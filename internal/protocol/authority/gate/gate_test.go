@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
@@ -17,12 +19,15 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A bench is a gate whose log commits at once, and whose background works only when told.
+// A bench is a gate whose background works only when told, with the leader that it serves.
 type bench struct {
 	*Gate
 	disk.FS
 	published *snapshot.Snapshot
-	state     *fsm.State
+	backlog   intake.Backlog
+	orders    orders.Orders
+	average   wire.Average
+	refused   []wire.Attempt
 	verdicts  []string // the keys of the changes, with "no " before those that were refused
 	keys      map[[16]byte]string
 	work      []func()
@@ -30,25 +35,38 @@ type bench struct {
 }
 
 func newBench(published *snapshot.Snapshot) *bench {
-	b := &bench{published: published, state: fsm.New(), keys: map[[16]byte]string{}}
+	b := &bench{published: published, keys: map[[16]byte]string{}}
 	b.Gate = New(core.Env{Clock: testworld.New(1)}, b, b, Policy{})
 	return b
 }
 
-func (b *bench) Ahead() (*snapshot.Snapshot, []*intake.Change) { return b.published, b.state.Backlog }
-func (b *bench) Data(c *intake.Change) []byte                  { return c.Data }
-func (b *bench) State() *fsm.State                             { return b.state }
-func (b *bench) Watch() *Watch                                 { return &b.watch }
+func (b *bench) Ahead() (*snapshot.Snapshot, []*intake.Change) {
+	return b.published, b.backlog.Waiting()
+}
+func (b *bench) Data(c *intake.Change) []byte           { return c.Data }
+func (b *bench) Average() wire.Average                  { return b.average }
+func (b *bench) Token(id string) *orders.Token          { return b.orders.TokenByID(id) }
+func (b *bench) Watch() *Watch                          { return &b.watch }
+func (b *bench) SignsEmptyRecords() bool                { return true }
+func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
 
-func (b *bench) Propose(entry fsm.Entry) bool {
-	switch e := entry.(type) {
-	case *intake.Change:
-		b.verdicts = append(b.verdicts, b.keys[e.ID])
-	case *fsm.Refuse:
-		b.verdicts = append(b.verdicts, "no "+b.keys[e.ID])
-	}
-	b.state.Apply(entry)
+func (b *bench) Take(c *intake.Change, average wire.Average) bool {
+	b.verdicts, b.average = append(b.verdicts, b.keys[c.ID]), average
+	b.backlog.Take(c)
 	return true
+}
+
+func (b *bench) Refuse(c *intake.Change, _ error) {
+	b.verdicts, b.refused = append(b.verdicts, "no "+b.keys[c.ID]), append(b.refused, c.Attempt)
+}
+
+func (b *bench) Decided(c *intake.Change) bool {
+	return b.backlog.Find(c.ID) != nil || slices.Contains(b.refused, c.Attempt)
+}
+
+func changeOf(data []byte) *intake.Change {
+	f := intake.FingerprintOf(data)
+	return &intake.Change{Change: wire.Change{Fingerprint: f, Attempt: intake.AttemptOf(f, false), Data: data}}
 }
 
 func (b *bench) Background(work func()) *disk.Job {
@@ -61,7 +79,7 @@ func (b *bench) offer(key string, data []byte) {
 	id := snapshot.ChangeID(key)
 	copy(data, id[:])
 	b.keys[id] = key
-	b.Offer(&intake.Change{Fingerprint: intake.FingerprintOf(data), Data: data})
+	b.Offer(changeOf(data))
 	b.Wake()
 }
 
@@ -128,16 +146,7 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 	offer("fits later", grow...)
 	b.want(t, "no too much", "room")
 
-	b.published, b.state.Backlog = testnet.Must(full.Apply(b.state.Backlog[0].Data)), nil
+	b.published, b.backlog = testnet.Must(full.Apply(b.backlog.Waiting()[0].Data)), intake.Backlog{}
 	offer("fits later", grow...)
 	b.want(t, "no too much", "room", "fits later")
-}
-
-func (b *bench) SignsEmptyRecords() bool { return true }
-
-func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
-
-func (b *bench) Decided(c *intake.Change) bool {
-	_, _, known := b.State().Receipt(c.ID)
-	return known || slices.ContainsFunc(b.State().Refusals(), func(e *fsm.Refuse) bool { return e.Attempt == c.Attempt() })
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
@@ -44,7 +43,9 @@ func TestTheWatchVouchesForNothingThatWasForced(t *testing.T) {
 	b.offer("sound", parse("replace d0.test. NS elsewhere."))
 	b.finishOne()
 	forgery := parse("replace " + ds + "01")
-	b.Offer(&intake.Change{Fingerprint: intake.FingerprintOf(forgery), Data: forgery, Force: true})
+	c := changeOf(forgery)
+	c.Force = true
+	b.Offer(c)
 	b.offer("nothing", parse("remove absent.test."))
 	b.finishOne()
 	b.watch.Tend(b, Policy{}, b.snapshot, start)
