@@ -34,7 +34,7 @@ The plan was a second port. That keeps witnesses' packets out of Raft's queue, b
 derived and opened.
 
 A UDP socket that is *connected* to another replica, on the same port, does more and needs nothing. The kernel gives it that replica's packets and no others, and it has its own buffers in both directions and its
-own goroutine. `TestRaftHasItsOwnSocketAndReader` jams the main reader, overflows its buffer with 14 MB, and then gets 100 of 100 messages through, each sent once. Someone who can forge a replica's source
+own goroutine. `TestReplicasHaveTheirOwnSocketAndReader` jams the main reader, overflows its buffer with 14 MB, and then gets 100 of 100 messages through, each sent once. Someone who can forge a replica's source
 address can still fill that queue, as with a second port.
 
 Sharing a port takes `SO_REUSEPORT`, which would also let a second node start at the same address without an error. Setting it only after the first bind keeps that error.

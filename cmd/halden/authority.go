@@ -11,10 +11,10 @@ import (
 var authorityCommand = &cobra.Command{
 	Use:   "authority",
 	Short: "Run a replica of the authority",
-	Long: `Run one replica of the authority. The replicas elect a leader, which issues a
-statement at every tick and collects the witnesses' cosignatures. Any replica
-takes changes and serves the log. "halden keygen authority" writes the key and
-the configuration file.`,
+	Long: `Run one replica of the authority. One replica leads: it issues a statement at every
+tick and collects the witnesses' cosignatures. Any other can take over, even
+alone and with an empty data folder. Any replica takes changes and serves the
+log. "halden keygen authority" writes the key and the configuration file.`,
 	Example: "  halden authority --config /etc/halden/authority.toml",
 	Args:    cobra.NoArgs,
 }

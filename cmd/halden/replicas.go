@@ -58,8 +58,10 @@ func init() {
 
 func replicaList() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "list",
-		Short:   "List the replicas, and which of them vote",
+		Use:   "list",
+		Short: "List the replicas, and the state of each",
+		Long: `List the replicas. One that "votes" follows the leader, has a say in who succeeds it,
+and can take over at once. One that is "catching up" is not that far yet.`,
 		Example: "  halden replica list --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.NoArgs,
 	}
@@ -91,7 +93,7 @@ func replicaAdd() *cobra.Command {
 		Use:   "add ADDRESS",
 		Short: "Let a new replica join",
 		Long: `Let the replica at a UDP address join. Start it with an empty data folder and a
-list of all the replicas, itself included. It votes once it has caught up.`,
+list of all the replicas, itself included. It can take over once it has caught up.`,
 		Example: "  halden replica add d.root.example:7400 --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -99,7 +99,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No replica leads.
-          action: Bring a majority of the replicas back in touch.
+          action: One replica that reaches a threshold of witnesses is enough. halden doctor says what each lacks.
       - alert: HaldenStalled
         expr: halden_authority_pending_seconds > 10 and halden_authority_leading == 1
         labels: {severity: critical}

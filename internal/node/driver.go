@@ -109,7 +109,7 @@ func (d *driver) drain() {
 }
 
 // noteTurn tells the operator when the machine has been deaf for long enough to
-// miss a statement or lose an election.
+// miss a statement or lose the lead.
 func (d *driver) noteTurn(took time.Duration, now time.Time) {
 	if took > slowTurn && now.Sub(d.warned) > 10*time.Second {
 		d.warned = now

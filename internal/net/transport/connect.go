@@ -11,7 +11,7 @@ import (
 
 // Between two replicas, packets take a socket of their own. It has the node's port and
 // is connected to the other replica, so the kernel gives it that replica's packets and no
-// others. Raft thus has its own queues and its own reader, which neither 2,000 witnesses
+// others. The replicas thus have their own queues and their own reader, which neither 2,000 witnesses
 // nor a stranger's flood can fill, and there is no second port to open in a firewall.
 
 // sharePort lets this user's sockets bind c's port, if they ask for that too. It is done to

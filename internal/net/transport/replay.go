@@ -28,7 +28,7 @@ func (l life) began() uint64 { return binary.BigEndian.Uint64(l[:]) }
 // A node that has restarted itself remembers nothing, and so can be shown a
 // recording until the peer next speaks. So can one that has forgotten an idle peer.
 // Machines expect repeats, and what is said to or by a witness is signed, or names
-// a nonce, or can cost only time. Raft is another matter, so between replicas no
+// a nonce, or can cost only time. A replica's word is another matter, so between replicas no
 // life is taken on sight.
 type guard struct {
 	life   life

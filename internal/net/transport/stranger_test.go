@@ -63,7 +63,7 @@ func BenchmarkStranger(b *testing.B) {
 }
 
 // The main socket's reader is stuck and its queue is full, which is the worst that a flood can do.
-func TestRaftHasItsOwnSocketAndReader(t *testing.T) {
+func TestReplicasHaveTheirOwnSocketAndReader(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs all of 127/8")

@@ -55,7 +55,7 @@ type Client struct {
 	OpenSerial bool
 	// Waiting, if not nil, is told each time that the authority asks the client to wait.
 	Waiting func(*Busy)
-	// Taken, if not nil, is told each time that a change is found to be in the replicas' log.
+	// Taken, if not nil, is told each time that a change is found to have passed the gate.
 	Taken func(key string)
 	// PlainHTTP lets the token go unencrypted to another host.
 	//
@@ -317,7 +317,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 }
 
 // isLocal reports whether err is a refusal that another server might not give. Only those of
-// a change are in the replicated log: an order is refused by what one replica sees.
+// a change bind every copy: an order is refused by how things stand when it comes.
 func (req request) isLocal(err error) bool {
 	r, refused := errors.AsType[*Refusal](err)
 	return refused && (req.key == "" || !slices.Contains([]int{http.StatusConflict, http.StatusPreconditionFailed, http.StatusUnprocessableEntity}, r.Status))

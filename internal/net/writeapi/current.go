@@ -97,7 +97,7 @@ func (c *copies) remove() {
 	c.count--
 }
 
-// catchUpEvery bounds the entries that strangers can have put in the replicated log.
+// catchUpEvery bounds the checks that strangers can have the leader make.
 const catchUpEvery = 50 * time.Millisecond
 
 // catchUps lets requests share the calls of [authority.Replica.CatchUp].

@@ -172,7 +172,7 @@ func (s Server) getReplicas(r *http.Request) (any, error) {
 	return ask(r.Context(), s, s.Replica.Replicas)
 }
 
-// AddReplica lets the replica at address join. It votes once it has caught up.
+// AddReplica lets the replica at address join. It can take over once it has caught up.
 func (c *Client) AddReplica(ctx context.Context, address string) error {
 	return c.call(ctx, request{method: "PUT", path: "/replicas/" + url.PathEscape(address)}, nil)
 }

@@ -135,7 +135,7 @@ func TestRequestsByHand(t *testing.T) {
 		{"POST /handover/approvals", "", "", strings.Repeat(" ", 2000), 413, "over"},
 		{"PUT /replicas/other:1", "", "", "", 401, "Authorization"},
 		{"DELETE /replicas/r", "", "", "", 401, "Authorization"},
-		{"DELETE /replicas/r", "secret", "", "", 409, "no majority"},
+		{"DELETE /replicas/r", "secret", "", "", 409, "no other replica is in touch"},
 	} {
 		method, path, _ := strings.Cut(r.request, " ")
 		request := testnet.Must(http.NewRequest(method, c.Servers[0]+path, strings.NewReader(r.body)))

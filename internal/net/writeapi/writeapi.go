@@ -13,7 +13,7 @@
 //	GET    /handover             the proposal, and who has approved it
 //	GET    /handover/roster      the proposed roster's file
 //	POST   /handover/approvals   an operator's [Approval], which speaks for itself
-//	GET    /replicas           * the replicas, and which of them vote
+//	GET    /replicas           * the replicas, and which of them can take over at once
 //	PUT    /replicas/ADDRESS   * add a replica
 //	DELETE /replicas/ADDRESS   * remove one
 //	PUT    /serial/SERIAL      * count that serial as the highest so far, for a hidden primary's versions
@@ -33,7 +33,7 @@
 // other failure the request may or may not have taken effect, and is safe to repeat.
 //
 // A change is confirmed only by a [Receipt] with a number. With "Prefer: respond-async" the answer
-// comes as soon as the change waits in the replicas' log, with the status 202, which promises nothing.
+// comes as soon as the change has passed the gate and most replicas have it, with the status 202, which promises nothing.
 //
 // Begin with server.go, which has the routes, or with [Client].
 package writeapi
@@ -68,7 +68,7 @@ type Refusal struct {
 func (r *Refusal) Error() string { return r.Reason }
 
 // ErrNotSafe says that an order is in effect, but that an old disk could still undo it.
-var ErrNotSafe = errors.New("it is in effect, but not yet safe: a replica is away, or too few witnesses have it yet, and an old disk could undo it. Repeat the command until it succeeds")
+var ErrNotSafe = errors.New("it is in effect, but not yet safe: too few witnesses have it yet, and an old disk could undo it. Repeat the command until it succeeds")
 
 // ZoneKey begins the idempotency key of a difference from one whole zone to another. The root
 // of that first zone follows, and the change is refused with 412 unless it is made to exactly that

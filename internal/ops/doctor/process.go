@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -95,7 +96,8 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 	case s.Evidence > 0:
 		return found(Bad, "it holds evidence against the authority").fix("%s; the key may be stolen", onEvidence)
 	case s.Leader == "":
-		return found(Bad, "no replica leads").fix("start a majority of the replicas, and all of them the first time; if their disks are lost, see --rebuild")
+		return found(Bad, "no replica leads, and this one reaches %d witnesses of the %d that it needs", s.Reachable, s.Threshold).
+			fix("%s", cmp.Or(s.Problem, "one replica that a threshold of witnesses answer is enough; only the first start takes all in authorities"))
 	case s.Problem != "":
 		return found(Bad, "it cannot lead, because %s", s.Problem)
 	case s.Reachable < s.Threshold:

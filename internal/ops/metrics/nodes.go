@@ -73,7 +73,7 @@ func (m Sheet) Replica(s authority.Status) {
 	flag(m, "authority_fit", "1 while this replica's disk, clock, key and ledger would let it lead.", s.Problem == "")
 	gauge(m, "authority_replicas", "Replicas that there should be.", len(s.Replicas))
 	gauge(m, "authority_replicas_in_touch", "Replicas that this one hears, itself included.", inTouch)
-	gauge(m, "authority_pending_statements", "Statements committed and not yet published.", s.Pending)
+	gauge(m, "authority_pending_statements", "Statements drafted and not yet published.", s.Pending)
 	gauge(m, "authority_pending_seconds", "How long the oldest of them has waited.", seconds(s.StalledMS))
 	gauge(m, "authority_backlog_changes", "Changes taken and in no statement yet.", s.Backlog)
 	gauge(m, "authority_backlog_bytes", "The size of those changes.", s.BacklogBytes)

@@ -153,7 +153,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	if r.Leading {
 		role = "the leader"
 	}
-	s.line("replica", "%s, %s in term %d", strings.TrimPrefix(string(r.Name), "@"), role, r.Term)
+	s.line("replica", "%s, %s under ballot %d", strings.TrimPrefix(string(r.Name), "@"), role, r.Term)
 	s.line("head", "statement %d, roster %d; %d pending, %d changes waiting", r.Head, r.Generation, r.Pending, r.Backlog)
 	if b := r.Batch; b != nil {
 		s.line("batch", "%.1f MB; %.0f%% has reached the witnesses, and %d have applied it", float64(b.Bytes)/1e6, 100*b.Arrived, b.Kept)
@@ -186,7 +186,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.history(r.Disk, r.Catchup)
 	s.handover(r.Handover)
 	s.common(r.Evidence, time.Duration(r.ClockOffsetMS)*time.Millisecond, r.Transport)
-	s.troubleIf(r.Leader == "", "There is no leader: it takes a majority of the replicas.")
+	s.troubleIf(r.Leader == "", "There is no leader: it takes one replica that a threshold of witnesses answer.")
 	s.troubleIf(!r.Serving, "It serves no readers, for it has not caught up or is no member. If all replicas say so, the log has stopped: see their logs.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
 	s.troubleIf(r.FullOverdue, "Full certificates are overdue, so clients with a policy stand still. If all replicas say so, "+checkDisks)

@@ -43,13 +43,15 @@ function say(className, health, notice = "") {
 
 function showHealth({status, evidence, primary}) {
   const missing = status.threshold - status.witnesses.able;
-  if (!status.leading) {
+  if (status.inquiring) {
+    say("bad", "No leader", "This replica claims the lead, and is waiting to hear from a threshold of the witnesses.");
+  } else if (!status.leading) {
     say("bad", "No leader", "This replica has no word from a leader, so what follows is only its own view.");
   } else if (status.stalled_ms > stalledAfter) {
     say("bad", "Stalled", `Statement ${count(status.head + 1)} has waited ${duration(status.stalled_ms)}. ` +
       (missing > 0 ? `It needs ${count(missing)} more of the witnesses.` : status.problem ?? ""));
-  } else if (status.inquiring || status.head === 0) {
-    say("warn", "Starting", "The leader is waiting to hear from a threshold of the witnesses.");
+  } else if (status.head === 0) {
+    say("warn", "Starting", "The first statement is not published yet.");
   } else if (primary?.problem) {
     say("bad", "Behind the primary", `The hidden primary is not followed as it should be: ${primary.problem}.`);
   } else if (missing >= 0) {
