@@ -389,6 +389,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
+	r.full.Sole = len(r.others) == 0
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.full.GiveTo(r.now, r.approvedNext(), r.leading != nil)
 	r.noteRefusedWrites()
@@ -413,9 +414,9 @@ func (r *Replica) sources() []core.Peer {
 	return append(r.neighbours(), r.root.Nearest(16, nil)...)
 }
 
-// keepers lists the others that keep full certificates. A leader publishes without those that are away, and so does not wait for them.
+// keepers lists the others that keep full certificates. A leader that is alone in its set does not wait for those that are away.
 func (r *Replica) keepers() []core.Peer {
-	if r.leading != nil && !r.hasMajority() {
+	if r.leading != nil && len(r.leading.term.Set) == 1 && r.Current() {
 		return r.neighbours()
 	}
 	return r.others

@@ -1,7 +1,7 @@
 // Package full keeps a replica's full certificates: ordinary certificates, closed
 // about a second after the first, that list every witness that answered.
 //
-// They are outside Raft and the ledger, and no statement waits for them. Each is checked
+// They are outside the plan and the ledger, and no statement waits for them. Each is checked
 // against the ledger, and is served only once its statement is published, and it is on the
 // disks of some witnesses, of this replica and of another.
 //
@@ -52,6 +52,8 @@ type Keeper struct {
 	*Store
 	// Keyless, if not nil, reports whether a witness may have none of the keys that the roster in office lists.
 	Keyless func(p core.Peer, nextKey []byte) bool
+	// Sole says that no other replica is listed, and so none can have led during a pause.
+	Sole bool
 
 	env      core.Env
 	ledger   *ledger.Ledger // has the statements and rosters against which arrivals are checked
@@ -69,7 +71,7 @@ type Keeper struct {
 	seeker
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
 	others    []core.Peer // the other replicas
-	alone     bool        // it is known that there are none
+	alone     bool        // there are none to wait for
 	head      uint64      // the ledger's, at the last Tend
 	movedAt   time.Time   // when that last changed
 	wokeAt    time.Time   // by the wall clock, the last Wake
@@ -155,7 +157,7 @@ func (k *Keeper) enqueue(a arrival) {
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
 	wall := k.env.Clock.Wall()
-	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.alone {
+	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.Sole {
 		k.resumed, k.search = wall.UnixMilli(), nil
 		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited })
 	}
