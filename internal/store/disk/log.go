@@ -235,7 +235,7 @@ func (l *Log) shrink(i uint32) error {
 // create makes both files anew. A crash on the way leaves a log that is empty
 // or damaged, and never an older epoch that could pass for the newest.
 func (l *Log) create() error {
-	l.Close()
+	l.closeFiles()
 	// File 1 goes first. It may hold a first write that failed, and alone it would
 	// look like a log that has lost a file.
 	for _, i := range []int{1, 0} {
@@ -273,10 +273,14 @@ func writeSectors(f File, at int, data []byte) error {
 
 // Close closes the log's files.
 func (l *Log) Close() error {
-	var errs []error
 	if l.mirror != nil {
-		errs = append(errs, l.mirror.Close())
+		return errors.Join(l.mirror.Close(), l.closeFiles())
 	}
+	return l.closeFiles()
+}
+
+func (l *Log) closeFiles() error {
+	var errs []error
 	for i, f := range l.files {
 		if f != nil {
 			errs = append(errs, f.Close())
