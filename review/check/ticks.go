@@ -40,7 +40,7 @@ func (c *checker) checkTicks() {
 
 	end := c.Run.End
 	witnesses, replicas := c.spared(func(f Fault) bool { return f.during(end-calm, end) })
-	if c.first("equivocate") == never && witnesses >= c.log[0].roster.Threshold && 2*replicas > c.Run.Replicas {
+	if c.first("equivocate") == never && witnesses >= c.log[0].roster.Threshold && replicas > 0 {
 		n := c.head()
 		for n > 1 && c.log[n].seen > c.loadEnded() {
 			n--

@@ -90,7 +90,7 @@ five-lose-disks() {
 	expect "B23 D31 D83" "with two sound ones the log goes on by itself" moves r3 90
 	orders_stand D83 "three lost disks of five" r0
 	settled r{0..4} && wipe r1 r2 r3 r4 && start r1 r2 r3 r4
-	expect "D31 D83" "one survivor founds nothing, and a log names --rebuild" eval 'within 40 grep -q -e --rebuild "$net"/authority-*/log && ! find_leader r{0..4}'
+	orders_stand "D31 D83" "four lost disks of five" r1
 	crash r{0..4} && FLAGS=--rebuild start r{0..4}
 	orders_stand D31 "four lost disks of five, and a rebuild" r1
 	kill %% && sleep 5 && account r1

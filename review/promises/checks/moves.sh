@@ -3,13 +3,12 @@
 # moved-disks gives every replica a new address, and each a disk from before the orders.
 moved-disks() {
 	network && token r0 add thief && sleep 1 && save "${replicas[@]}" && must 20 all_vote && give_orders r0
-	local node last sum old
-	old=$(address r0),$(address r1),$(address r2)
+	local node last sum
 	publish r0 before 'add before. 60 TXT "mark-before"' && last=$(tip r0) && sum=$(log_of r0 "$last")
 	roll_back "${replicas[@]}" && crash w{0..9}
 	for node in "${replicas[@]}"; do sed -i "/^listen\|^advertise/s|= .*|= \"127.0.0.1:1900${node#r}\"|" "$(config "$node")"; done
 	lists "${replicas[@]}" && sed -i "s|^authorities = .*|$(grep '^authorities' "$(config r0)")|" "$net"/witness-*/witness.toml
-	start w{0..9} && FLAGS="--rebuild --gone $old" start "${replicas[@]}"
+	start w{0..9} && FLAGS=--rebuild start "${replicas[@]}"
 	thieve "${replicas[@]}" &
 	orders_stand "D31 D177" "old disks at new addresses" r1
 	kill %%
@@ -17,12 +16,11 @@ moved-disks() {
 	expect D177 "the replicas are those that were started" within 30 eval 'all_vote && [ "$(field $leader "replicas[].address" | sort | xargs)" = "$(echo 127.0.0.1:1900{0..2})" ]'
 }
 
+move() { local node; for node; do record "$node" export "$node.record" && forget "$node" && record "$node" import "$node.record" || give_up "see tools.log"; done; }
 # moved-witnesses moves every witness while the replicas are down, which then come back from before the orders.
 moved-witnesses() {
 	network && token r0 add thief && sleep 1 && save "${replicas[@]}" && must 20 all_vote && give_orders r0
-	local node
-	roll_back "${replicas[@]}" && crash w{0..9}
-	for node in w{0..9}; do record "$node" export "$node.record" && forget "$node" && record "$node" import "$node.record" || give_up "see tools.log"; done
+	roll_back "${replicas[@]}" && crash w{0..9} && move w{0..9}
 	start w{0..9} "${replicas[@]}"
 	thieve "${replicas[@]}" &
 	orders_stand "D50 D82 D178" "moved witnesses and old disks" r1

@@ -60,18 +60,19 @@ last-without-limits() {
 	WITHIN=30s expect D136 "it succeeds once another keeps everything" tell r1 replica remove "$(address r0)"
 }
 
-rebuild-waits() {
+# rebuild-with-old-disks rebuilds while the only replica that has the orders is away, and then with two new machines.
+rebuild-with-old-disks() {
 	network && token r0 add thief && sleep 1 && save r0 && must 20 all_vote && give_orders r0 && recruit r3 && recruit r4
+	thieve r0 r1 &
 	roll_back r0 && wipe r1 && crash r2 && FLAGS=--rebuild start r0 r1
-	expect D137 "a rebuild with an old disk waits for a replica in authorities" not within 25 find_leader r0 r1
+	orders_stand D137 "an old disk and an empty one" r0
 	FLAGS=--rebuild start r2
-	orders_stand D137 "once that is there" r0
+	orders_stand D137 "once the third is there" r2
 	crash r0 && wipe r1 r2 && lists r0 r3 r4 && FLAGS=--rebuild start r0 r3 r4
-	expect D137 "and for those that only the disk lists" not within 25 find_leader r0 r3 r4
-	expect D137 "its log names them" eval 'grep -e --gone "$(home r0)/log" | tail -1 | grep -F "$(address r1)" | grep -qF "$(address r2)"'
-	crash r0 r3 r4 && FLAGS="--rebuild --gone $(address r1),$(address r2)" start r0 r3 r4
-	expect "B23 D137" "it goes on once they are said to be gone" within 40 find_leader r0 r3 r4
 	orders_stand D137 "with two new machines" r0
+	kill %%
+	expect D137 "the replicas are those that were started" within 30 eval \
+		'find_leader r0 r3 r4 && [ "$(field $leader "replicas[].address" | sort)" = "$(for node in r0 r3 r4; do address $node; done | sort)" ]'
 }
 
 unmounted-disks() {

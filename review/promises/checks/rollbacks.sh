@@ -13,8 +13,7 @@ rebuild() {
 	must 20 eval '[ "$(wc -l <sent 2>/dev/null)" = 20 ]' 2>/dev/null
 	n=$(tip r0) && get r0 /checkpoint >last
 	wipe r0 r1 && start r0 r1 w{6..9}
-	expect D31 "with two disks of three lost, a replica names --rebuild" within 40 grep -q -e --rebuild "$net"/authority-*/log
-	expect B23 "the log goes on by itself, from the sound replica and the witnesses" within 5 past r2 $((n + 10))
+	expect "B23 D31" "with two disks of three lost, the log goes on by itself" within 40 past r2 $((n + 10))
 	crash r0 r1 r2 && FLAGS=--rebuild start r0 r1 r2
 	expect D31 "a rebuild goes on" within 60 past r0 $((n + 100))
 	expect "D31 B8" "with the same log" test "$(get r0 "/certificate/$n" | head -3)" = "$(head -3 last)"
@@ -70,27 +69,40 @@ rollback-pending() { forgets roll_back; }
 wipe-pending() { forgets wipe; }
 
 # stamped NODE is like pending, but the statement is sure to have its stamp, which takes a threshold that keep its draft.
-# So the other seven run, and sit out. Their folders from before that are saved.
+# So the other seven run, and cannot write the mirror of their signing records. No piece leaves them, so those records
+# are then put back, and only their drafts show the statement. Their folders from before all that are saved.
 stamped() {
-	local node
-	crash w{3..9}
-	for node in w{3..9}; do cp -a "$(home $node)/data" $node.old && record $node restored || give_up "witness restored"; done
-	start w{3..9} && WAIT=2 post "$1" pending 'add pending. 60 TXT "mark-pending"' >pending.answer
+	local node file
+	crash w{3..9} && pause "${replicas[@]}"
+	for node in w{3..9}; do
+		cp -a "$(home $node)/data" $node.old && start $node && must 20 is 200 ask $node /status
+		strace -f -qq -o $node.calls -p "${pid[$node]}" -e trace=write,pwrite64 -e inject=write,pwrite64:error=EIO $(printf -- '-P%s ' "$(home $node)"/mirror/*/record.?) 2>>tools.log &
+		disown
+	done
+	sleep 2 && resume "${replicas[@]}" && must 20 is 200 ask "$1" /readyz
+	WAIT=2 post "$1" pending 'add pending. 60 TXT "mark-pending"' >pending.answer
 	must 20 eval '(($(field w0 highest_signed) > $(field '"$1"' head) + 2))'
 	sleep 3 && pause w0 w1 w2 && crash w{3..9}
+	for node in w{3..9}; do for file in $node.old/record.?; do cat "$file" >"$(home $node)/data/${file##*/}"; done; done
+	as_snapshots w{3..9}
 }
-end_sit_outs() { local node; for node; do record "$node" end-sit-out --accept-the-risk || give_up end-sit-out; done; }
 rebuild-stamped() {
-	network && stamped r0 && end_sit_outs w{3..9}
+	network && stamped r0
 	wipe r0 r1 r2 && start w{3..9} && FLAGS=--rebuild start r0 r1 r2
 	moves w5 90
 	resume w0 w1 w2 && aftermath "B20 D84"
 }
 rollback-stamped() {
-	network && save r0 r1 r2 && moves r0 && stamped r0 && end_sit_outs w{3..9}
+	network && save r0 r1 r2 && moves r0 && stamped r0
 	roll_back r0 r1 r2 && start w{3..9} r0 r1 r2
 	moves w5 40
 	resume w0 w1 w2 && aftermath "B24 D84"
+}
+
+moved-witnesses-and-a-stamp() {
+	network && stamped r0 && wipe r0 r1 r2 && move w{3..9} && start w{3..9} r0 r1 r2
+	moves w5 40
+	resume w0 w1 w2 && aftermath "D84 D178"
 }
 
 # equivocate has the authority's key stamp two statements at one number, as a thief would. An honest authority does so

@@ -84,7 +84,8 @@ thief() {
 	expect D17 "no change is confirmed by way of a replica with the retired key" not within 15 is 2 post r2 stolen 'add stolen. 60 TXT "mark-stolen"'
 	expect D17 "the leader is not in touch with it" not all_vote
 	pause "$old" && sleep 6 && post r2 stolen 'add stolen. 60 TXT "mark-stolen"' >/dev/null
-	expect D17 "it makes no majority with one that has lost its leader" not find_leader "${others[@]}"
+	expect D17 "it does not lead when the leader is gone" not find_leader r2
+	expect "D17 D300" "the third does, and is not in touch with it either" eval 'within 10 find_leader "${others[@]}" && [ $leader != r2 ] && voters $leader 1'
 	resume "$old"
 	expect "B23 D17" "the log goes on, without its change" eval 'moves r0 && moves r0 && [ "$(copies r0 mark-stolen)" = 0 ]'
 }
