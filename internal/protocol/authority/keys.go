@@ -20,6 +20,8 @@ const (
 	// hold. Nodes keep that much, so a replica with an empty disk can read them back.
 	keptStatements = 600
 	keptFor        = 10 * time.Minute
+	// After that it is remembered until keptChanges later ones are published. Of those, a replica that starts reads back the last hour's.
+	keptChanges = 1 << 16
 
 	// Nodes may have pruned the rest all the same. A replica concludes that once nothing has come for prunedAfter
 	// while the log went on, or for withheldAfter if some node has the statement.
@@ -77,8 +79,16 @@ func (k *receipts) offer(number uint64, prints []wire.Fingerprint) {
 
 // remembers reports whether the index has every statement that it must, as far as anybody keeps them.
 func (r *Replica) remembers() bool {
-	k := &r.receipts
-	return k.pruned || k.From <= r.forgettable(r.head.Number)
+	return r.receipts.pruned || r.receipts.From <= r.readsBackTo()
+}
+
+// readsBackTo returns the last statement that the index need not have.
+func (r *Replica) readsBackTo() uint64 {
+	head := r.head.Number
+	if r.receipts.Count() >= keptChanges {
+		return r.forgettable(head)
+	}
+	return min(r.forgettable(head), head-min(head, recall(r.config.Interval, ledger.Limits{})))
 }
 
 func (r *Replica) tendReceipts() {
@@ -97,9 +107,9 @@ func (r *Replica) tendReceipts() {
 		case next <= r.safeHead():
 			r.beginReading(next, r.safeHead(), true)
 		case !r.remembers():
-			r.beginReading(k.From, r.forgettable(r.head.Number)+1, false)
+			r.beginReading(k.From, r.readsBackTo()+1, false)
 		default:
-			k.Forget(r.forgettable(r.head.Number))
+			k.Forget(r.forgettable(r.head.Number), keptChanges)
 			return
 		}
 	}
@@ -174,7 +184,7 @@ func (r *Replica) indexPrevious(s readStatement) {
 func (r *Replica) fetchPrevious() {
 	k := &r.receipts
 	for !r.remembers() {
-		entry, next := r.catchup.ReadBack(k.From, k.root, r.forgettable(r.head.Number)+1)
+		entry, next := r.catchup.ReadBack(k.From, k.root, r.readsBackTo()+1)
 		if entry == nil {
 			k.readAt = core.Earliest(next, r.now.Add(summonEvery))
 			break

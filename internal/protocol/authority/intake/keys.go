@@ -11,7 +11,13 @@ type Keys struct {
 	From, To uint64 // it covers the statements after From, up to To
 
 	byID     map[[16]byte]receipt
-	byNumber [][][16]byte // of each of those statements
+	byNumber []listing // of those statements that have changes, oldest first
+	count    int       // the changes in all of them
+}
+
+type listing struct {
+	number uint64
+	ids    [][16]byte
 }
 
 type receipt struct {
@@ -25,22 +31,29 @@ func (k *Keys) Find(id [16]byte) (sum [16]byte, number uint64) {
 	return r.sum, r.number
 }
 
+// Count returns how many changes it covers.
+func (k *Keys) Count() int { return k.count }
+
 // Restart forgets everything, and goes on after a statement.
 func (k *Keys) Restart(number uint64) { *k = Keys{From: number, To: number} }
 
 // Append adds the statement after To.
 func (k *Keys) Append(changes []wire.Fingerprint) {
-	k.To++
-	k.byNumber = append(k.byNumber, k.index(k.To, changes))
+	if k.To++; len(changes) > 0 {
+		k.byNumber = append(k.byNumber, k.index(k.To, changes))
+	}
 }
 
 // Prepend adds statement From.
 func (k *Keys) Prepend(changes []wire.Fingerprint) {
-	k.byNumber = slices.Insert(k.byNumber, 0, k.index(k.From, changes))
+	if len(changes) > 0 {
+		k.byNumber = slices.Insert(k.byNumber, 0, k.index(k.From, changes))
+	}
 	k.From--
 }
 
-func (k *Keys) index(number uint64, changes []wire.Fingerprint) (ids [][16]byte) {
+func (k *Keys) index(number uint64, changes []wire.Fingerprint) listing {
+	var ids [][16]byte
 	if k.byID == nil {
 		k.byID = map[[16]byte]receipt{}
 	}
@@ -49,18 +62,22 @@ func (k *Keys) index(number uint64, changes []wire.Fingerprint) (ids [][16]byte)
 			k.byID[c.ID] = receipt{c.Sum, number}
 		}
 	}
-	return ids
+	k.count += len(ids)
+	return listing{number, ids}
 }
 
-// Forget lets go of the statements up to a number.
-func (k *Keys) Forget(number uint64) {
-	for ; k.From < min(number, k.To); k.byNumber = k.byNumber[1:] {
-		k.From++
-		for _, id := range k.byNumber[0] {
-			if k.byID[id].number == k.From {
+// Forget lets go of the statements up to a number, as long as so many later changes are left.
+func (k *Keys) Forget(number uint64, left int) {
+	for ; len(k.byNumber) > 0; k.byNumber = k.byNumber[1:] {
+		first := k.byNumber[0]
+		if first.number > number || k.count-len(first.ids) < left {
+			return
+		}
+		for _, id := range first.ids {
+			if k.byID[id].number == first.number {
 				delete(k.byID, id)
 			}
 		}
-		k.byNumber[0] = nil
+		k.From, k.count, k.byNumber[0] = first.number, k.count-len(first.ids), listing{}
 	}
 }
