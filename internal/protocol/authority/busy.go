@@ -55,13 +55,13 @@ func (r *Replica) noteChange() {
 func (r *Replica) busy(c *wire.Change) bool {
 	load, size := r.backlog.Load.Plus(r.inbox.Load), len(c.Data)+c.Stored.Size
 	if r.isLight(c.Token) {
-		return r.backlogFull(c, load, mostTimes)
+		return r.backlogFull(c, load)
 	}
 	room := int(r.inbox.rate.TokensAt(r.now)) - r.inbox.Count
 	if size <= shortChange || size > intake.Large {
 		room += maxBurst
 	}
-	return room <= 0 || r.backlogFull(c, load, 1+rank(size <= shortChange)) || size > shortChange && size <= intake.Large && r.outrun(size)
+	return room <= 0 || r.backlogFull(c, load) || size > shortChange && size <= intake.Large && r.outrun(size)
 }
 
 // isLight reports whether others have most of what waits, and a token has under its share of half of what one statement can take.
@@ -125,11 +125,15 @@ func (r *Replica) notePublished() {
 	}
 }
 
-// backlogFull reports whether a load leaves no room for c, within so many times the limits. Batches and small changes
+// backlogFull reports whether a load leaves no room for c. Batches and small changes
 // are counted apart, so neither keeps the other out.
-func (r *Replica) backlogFull(c *wire.Change, load intake.Load, times int) bool {
+func (r *Replica) backlogFull(c *wire.Change, load intake.Load) bool {
 	if c.Stored.Size > 0 {
 		return load.StoredBytes+c.Stored.Size > maxBacklogBatches
+	}
+	times := 1 + rank(len(c.Data) <= shortChange)
+	if r.isLight(c.Token) {
+		times = mostTimes
 	}
 	return load.Count >= times*maxBacklogChanges || load.Bytes >= times*maxBacklogBytes
 }

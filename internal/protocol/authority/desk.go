@@ -183,7 +183,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 		}
 		if err := r.obstacleTo(c, false); err != nil {
 			r.tell(by, m.Sent, err)
-		} else if r.judgesAnew(c, by, m.Sent) && !r.backlogFull(&c.Change, r.backlog.Load, mostTimes) {
+		} else if r.judgesAnew(c, by, m.Sent) && !r.backlogFull(&c.Change, r.backlog.Load) {
 			d.gate.Offer(c)
 		}
 	}
@@ -228,7 +228,7 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 		return false
 	}
 	// Others may have filled the backlog while it waited at the gate.
-	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load, mostTimes) {
+	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load) {
 		return false
 	}
 	d.average = average
