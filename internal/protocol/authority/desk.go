@@ -32,12 +32,27 @@ type desk struct {
 
 	since    time.Time
 	backlogs []paxos.Standing // of the replicas whose backlogs are being fetched
-	heirloom []*intake.Change // what is left to judge again
-	trusted  bool             // the orders are those by which the last leader judged them
+	heirloom []heirloom       // what is left to judge again
+	trusted  bool             // the orders are those of the newest plan
+	feed     wire.Ballot      // of that plan
 	offerAt  time.Time        // when the first is next offered
 	settled  uint64           // see [wire.Plan]
 
 	putBackUntil time.Time // only a put-back is taken before this: see [gated.MayFollow]
+}
+
+// An heirloom is a change that an earlier leader has taken.
+type heirloom struct {
+	wire.Change
+	vetted bool // that leader knew of every refusal in the orders. A deposed one did not
+}
+
+// heirloomsOf returns the changes of a replica's backlog.
+func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
+	for _, c := range m.Changes {
+		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld())})
+	}
+	return all
 }
 
 // openDesk begins the leader's feed. What waited is inherited only from the newest plan's feed, and only if no statement beyond that plan
@@ -45,11 +60,11 @@ type desk struct {
 func (r *Replica) openDesk(f *paxos.Findings) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.desk
-	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders}
+	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed}
 	d.refusals.inherit(f.Orders, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
 		if !plan.Feed.Above(r.backlog.Feed) && r.standby.plan.Feed == plan.Feed {
-			d.heirloom = r.backlog.All()
+			d.heirloom = d.heirloomsOf(r.backlog.Whole())
 		}
 		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 			return s.Backlog.Size == 0 || plan.Feed.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
@@ -112,11 +127,7 @@ func (r *Replica) gatherHeirloom() bool {
 			return false
 		}
 		if data != nil && wire.Unmarshal(data, m) == nil {
-			var theirs []*intake.Change
-			for _, c := range m.Changes {
-				theirs = append(theirs, &intake.Change{Change: c})
-			}
-			d.heirloom = append(theirs, d.heirloom...)
+			d.heirloom = append(d.heirloomsOf(m), d.heirloom...)
 		}
 	}
 	return true
@@ -132,11 +143,11 @@ func (r *Replica) judgeHeirloom() {
 			r.backlog.Settle()
 			return
 		}
-		c := &intake.Change{Change: d.heirloom[0].Change}
+		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted
 		switch {
 		case d.gate.Has(c.ID):
 			return
-		case (gated{r}).Decided(c) || r.obstacleTo(c, d.trusted) != nil || d.binding(c) != nil && !d.trusted:
+		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
 			d.heirloom, d.offerAt = d.heirloom[1:], time.Time{}
 		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
 			if !r.isLost(c.Stored, inheritFor) {
