@@ -304,6 +304,8 @@ func (r *Replica) isLost(d cosign.Digest, after time.Duration) bool {
 	if it.data != nil {
 		return false
 	}
-	r.spread(it)
+	if r.spread(it); len(r.neighbours()) < len(r.others) {
+		after = blobLife // one that is silent may have it
+	}
 	return r.now.Sub(it.since) > after && !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return r.now.Sub(it.deniers[p]) > 2*remindEvery })
 }
