@@ -45,6 +45,7 @@ type receipts struct {
 	lookedAt time.Time     // when that was last added to
 	fetched  int           // the most bytes of it that have come
 	pruned   bool          // nobody has it
+	retryAt  time.Time     // when the ledger is next looked at for it all the same
 
 	reckonedAt, forgettable uint64 // the last argument and result of [Replica.forgettable]
 }
@@ -106,7 +107,7 @@ func (r *Replica) tendReceipts() {
 			k.restart(r.head)
 		case next <= r.safeHead():
 			r.beginReading(next, r.safeHead(), true)
-		case !r.remembers():
+		case k.From > r.readsBackTo() && (!k.pruned || !r.now.Before(k.retryAt)):
 			r.beginReading(k.From, r.readsBackTo()+1, false)
 		default:
 			k.Forget(r.forgettable(r.head.Number), keptChanges)
@@ -167,6 +168,8 @@ func (r *Replica) takeReading() {
 	case w.forward:
 		r.catchup.Want(k.To + 1)
 		k.readAt = r.now.Add(choresEvery)
+	case k.pruned:
+		k.retryAt = r.now.Add(prunedAfter)
 	default:
 		r.fetchPrevious()
 	}
