@@ -144,7 +144,8 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 	case *orders.Approve:
 		return e.Roster == present || r.handingOver() && e.Roster == r.top().Roster.ID(), nil
 	case *orders.AbandonHistory:
-		return e.Roster == present, nil
+		p := r.orders().Proposal // while another is proposed, the operator has mistaken the id
+		return e.Roster == present && (p == nil || p.Roster == present), nil
 	case *orders.AddReplica:
 		return false, r.admitsChangeOfList(!slices.Contains(r.replicas(), e.Peer))
 	case *orders.RemoveReplica:
