@@ -114,7 +114,11 @@ type resignTimers struct {
 // Relays and couriers can hide a cut from all that, but batches and orders need a threshold of direct answers.
 // So it also does if for 3 s only the other has the hellos of that many, or for 1 s only the other has room: see cramped.go.
 func (r *Replica) considerResigning() {
-	able := slices.DeleteFunc(r.inTouch(), func(n peers.Neighbour) bool { return !n.Able })
+	others := r.others
+	if r.leading == nil && r.claim != nil {
+		others = union(others, r.claim.Ahead(r.standby.plan.Rank)) // an old disk may not list them
+	}
+	able := slices.DeleteFunc(r.peers.InTouch(others), func(n peers.Neighbour) bool { return !n.Able })
 	g := &r.resignation
 	if len(able) == 0 || r.leading == nil && (r.claim == nil || r.now.Sub(r.claim.Began) < pollEvery) {
 		g.resignTimers = resignTimers{}

@@ -205,6 +205,16 @@ func (c *Claim) HasHeard(m wire.Member) bool {
 	return slices.ContainsFunc(c.standings, func(s Standing) bool { return string(s.Peer) == m.Name && s.Life == m.Life })
 }
 
+// Ahead returns the replicas that have promised, and have a newer plan than own.
+func (c *Claim) Ahead(own wire.Rank) (ahead []core.Peer) {
+	for _, s := range c.standings {
+		if s.Plan.Above(own) {
+			ahead = append(ahead, s.Peer)
+		}
+	}
+	return ahead
+}
+
 // Set returns the candidates that have promised.
 func (c *Claim) Set() []wire.Member {
 	return slices.DeleteFunc(slices.Clone(c.Candidates), func(m wire.Member) bool { return !c.HasHeard(m) })
