@@ -85,7 +85,7 @@ func (r *Replica) stuck() bool {
 
 func (r *Replica) pollWitnesses() {
 	p := &r.poll
-	watches := r.claim == nil && (!r.led() || r.leading != nil && r.lacksSet())
+	watches := (r.claim == nil || r.claim.IsHandDown()) && (!r.led() || r.leading != nil && r.lacksSet())
 	if age := r.now.Sub(p.sentAt); age < pollEvery && (!watches || age < watchEvery || len(p.offsets) < p.enough/2) {
 		return
 	}
