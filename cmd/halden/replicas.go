@@ -133,12 +133,16 @@ func replicaRemove() *cobra.Command {
 			remove = replicas.ExpelReplica
 		}
 		err = remove(ctx, args[0])
-		if !slices.ContainsFunc(all, func(s authority.ReplicaInfo) bool { return s.Address == args[0] }) {
-			return cmp.Or(err, fmt.Errorf("%s is not a replica: if it was removed, that is safe now; if not, spell it as \"halden replica list\" does", args[0]))
+		if err != nil && !errors.Is(err, writeapi.ErrNotSafe) {
+			return err
+		} else if !slices.ContainsFunc(all, func(s authority.ReplicaInfo) bool { return s.Address == args[0] }) {
+			if removed, unsure := replicas.Removed(ctx); !slices.Contains(removed, args[0]) {
+				return cmp.Or(unsure, fmt.Errorf(`%s is not a replica, and was not removed lately: spell it as "halden replica list" does`, args[0]))
+			}
 		}
 		if err == nil {
 			cmd.PrintErrf("%s is removed. Stop it, and destroy its data folder and its copy of the authority's key.\n", args[0])
-		} else if errors.Is(err, writeapi.ErrNotSafe) {
+		} else {
 			cmd.PrintErrf("%s is removed. Stop it. Once that is safe, destroy its data folder and its copy of the authority's key.\n", args[0])
 		}
 		return err

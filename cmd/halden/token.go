@@ -127,7 +127,9 @@ func tokenRevoke() *cobra.Command {
 		if err != nil && !errors.Is(err, writeapi.ErrNotSafe) {
 			return errors.Join(err, kept)
 		} else if i < 0 {
-			return cmp.Or(err, fmt.Errorf("there is no token called %s: if it was revoked, that is safe now; if not, spell it as \"halden token list\" does", args[0]))
+			if revoked, unsure := replicas.Revoked(ctx); !slices.Contains(revoked, args[0]) {
+				return cmp.Or(unsure, fmt.Errorf(`there is no token called %s, and none was revoked lately: spell it as "halden token list" does`, args[0]))
+			}
 		}
 		cmd.PrintErrf("%s is revoked. Changes that are waiting already may still be published.\n", args[0])
 		return errors.Join(err, kept)

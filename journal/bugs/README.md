@@ -473,3 +473,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |
 | [F1331](F1331-an-idle-resolver-wrote-every-second.md) | an idle resolver wrote to its disk every second | fixed |
 | [F1350](F1350-receipts-were-cut-off.md) | requests that waited for their receipts were cut off | fixed |
+| [F1480](F1480-a-repeated-order-never-succeeded.md) | a repeated revocation or removal never succeeded | fixed |

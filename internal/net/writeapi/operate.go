@@ -165,9 +165,18 @@ func (c *Client) Replicas(ctx context.Context) (all []authority.ReplicaInfo, err
 	return all, err
 }
 
+// Removed lists the addresses of the last replicas that were removed.
+func (c *Client) Removed(ctx context.Context) (addresses []string, err error) {
+	err = c.call(ctx, request{method: "GET", path: "/replicas?removed=1"}, &addresses)
+	return addresses, err
+}
+
 func (s Server) getReplicas(r *http.Request) (any, error) {
 	if err := s.catchUp(r.Context()); err != nil {
 		return nil, err
+	}
+	if r.URL.Query().Get("removed") == "1" {
+		return ask(r.Context(), s, func() []string { return append([]string{}, s.Replica.Removed()...) })
 	}
 	return ask(r.Context(), s, s.Replica.Replicas)
 }

@@ -189,9 +189,18 @@ func (c *Client) Tokens(ctx context.Context) (all []Token, err error) {
 	return all, err
 }
 
+// Revoked lists the names of the last [orders.MaxEnded] tokens that were revoked.
+func (c *Client) Revoked(ctx context.Context) (names []string, err error) {
+	err = c.call(ctx, request{method: "GET", path: "/tokens?revoked=1"}, &names)
+	return names, err
+}
+
 func (s Server) getTokens(r *http.Request) (any, error) {
 	if err := s.catchUp(r.Context()); err != nil {
 		return nil, err
+	}
+	if r.URL.Query().Get("revoked") == "1" {
+		return ask(r.Context(), s, func() []string { return append([]string{}, s.Replica.Revoked()...) })
 	}
 	var tokens []*orders.Token
 	err := s.await(r.Context(), func(done func(error)) {

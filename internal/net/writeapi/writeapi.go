@@ -13,11 +13,11 @@
 //	GET    /handover             the proposal, and who has approved it
 //	GET    /handover/roster      the proposed roster's file
 //	POST   /handover/approvals   an operator's [Approval], which speaks for itself
-//	GET    /replicas           * the replicas, and which of them can take over at once
+//	GET    /replicas           * the replicas, and which of them can take over at once; with ?removed=1, the addresses of former ones
 //	PUT    /replicas/ADDRESS   * add a replica
 //	DELETE /replicas/ADDRESS   * remove one
 //	PUT    /serial/SERIAL      * count that serial as the highest so far, for a hidden primary's versions
-//	GET    /tokens             * the named tokens
+//	GET    /tokens             * the named tokens; with ?revoked=1, the names of former ones
 //	POST   /tokens             * add the [Token] in the body
 //	DELETE /tokens/NAME        * revoke one
 //

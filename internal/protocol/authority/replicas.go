@@ -69,6 +69,9 @@ func (r *Replica) Replicas() (all []ReplicaInfo) {
 	return all
 }
 
+// Removed lists the addresses of the replicas that were removed last, oldest first.
+func (r *Replica) Removed() []string { return r.orders().Removed }
+
 // AddReplica lets the replica at address join. It is an order.
 func (r *Replica) AddReplica(address string, done func(error)) {
 	if peer := core.Replica(address); address == "" || len(peer) > wire.MaxName {

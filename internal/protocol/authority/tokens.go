@@ -53,6 +53,9 @@ func (r *Replica) Tokens() ([]*orders.Token, error) {
 	return slices.Clone(r.orders().Tokens), nil
 }
 
+// Revoked lists the names of the tokens that were revoked last, oldest first.
+func (r *Replica) Revoked() []string { return r.orders().Revoked }
+
 // AddToken lets t's bearer submit changes. It is an order.
 func (r *Replica) AddToken(t orders.Token, done func(error)) {
 	r.order(&orders.AddToken{Token: t}, nil, done)

@@ -18,7 +18,9 @@ const (
 	tokenEntry = 1 + iota
 	approvalEntry
 	refusalEntry
-	restEntry // the last
+	restEntry // the last in the list
+	revokedEntry
+	removedEntry
 )
 
 // Entries returns the encoding of o. The same orders give the same bytes.
@@ -26,6 +28,12 @@ func (o *Orders) Entries() (entries [][]byte) {
 	add := func(kind byte, m wire.Message) { entries = append(entries, append([]byte{kind}, wire.Marshal(m)...)) }
 	for _, t := range o.Tokens {
 		add(tokenEntry, t)
+	}
+	for _, name := range o.Revoked {
+		add(revokedEntry, (*ended)(&name))
+	}
+	for _, address := range o.Removed {
+		add(removedEntry, (*ended)(&address))
 	}
 	for _, a := range o.Approvals {
 		add(approvalEntry, &a)
@@ -54,6 +62,12 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 		case entry[0] == refusalEntry:
 			o.Refusals = append(o.Refusals, Refusal{})
 			m = &o.Refusals[len(o.Refusals)-1]
+		case entry[0] == revokedEntry:
+			o.Revoked = append(o.Revoked, "")
+			m = (*ended)(&o.Revoked[len(o.Revoked)-1])
+		case entry[0] == removedEntry:
+			o.Removed = append(o.Removed, "")
+			m = (*ended)(&o.Removed[len(o.Removed)-1])
 		case entry[0] == restEntry:
 			m = rest{o}
 		default:
@@ -65,6 +79,10 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 	}
 	return o, nil
 }
+
+type ended string
+
+func (e *ended) Code(c *wire.Codec) { c.String((*string)(e), wire.MaxName) }
 
 type list [][]byte
 

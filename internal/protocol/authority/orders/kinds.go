@@ -159,7 +159,10 @@ type RemoveReplica struct {
 }
 
 func (e *RemoveReplica) Apply(o *Orders, _ uint64) (bool, error) {
-	before := len(o.Replicas)
+	if !slices.Contains(o.Replicas, e.Peer) {
+		return false, nil
+	}
 	o.Replicas = slices.DeleteFunc(slices.Clone(o.Replicas), func(p core.Peer) bool { return p == e.Peer })
-	return len(o.Replicas) < before, nil
+	o.Removed = withEnded(o.Removed, string(e.Peer[1:]))
+	return true, nil
 }

@@ -23,6 +23,10 @@ type Orders struct {
 	Replicas []core.Peer // an access list, and no quorum; empty only before the first leader
 	Serial   Serial      // the highest that a change has taken
 
+	// The last [MaxEnded] of each, oldest first. They tell a repeated order from one with a misspelt name.
+	Revoked []string // the names of tokens
+	Removed []string // the addresses of replicas
+
 	Proposal   *Proposal   // of the next roster; or nil
 	ProposedTo cosign.Hash // the roster in office at the last proposal or withdrawal
 	Approvals  []Approve   // of Proposal, in order of arrival
@@ -31,6 +35,15 @@ type Orders struct {
 	Unlisted uint64    // the highest [Refusal.Until] of one that was told, and is not among those
 
 	byID map[string]*Token // nil until it is needed
+}
+
+// MaxEnded bounds [Orders.Revoked] and [Orders.Removed].
+const MaxEnded = 1000
+
+// withEnded returns a copy of such a list that ends with name.
+func withEnded(list []string, name string) []string {
+	list = append(slices.DeleteFunc(slices.Clone(list), func(other string) bool { return other == name }), name)
+	return list[max(0, len(list)-MaxEnded):]
 }
 
 // A Proposal puts a roster up for approval.
@@ -71,6 +84,11 @@ func (o *Orders) Has(nonce uint64) bool {
 func (o *Orders) Strike(nonce uint64) {
 	if o.Proposal != nil && o.Proposal.Nonce == nonce {
 		o.Propose(nil)
+	}
+	for _, t := range o.Tokens {
+		if t.Nonce == nonce {
+			o.Revoked = withEnded(o.Revoked, t.Name)
+		}
 	}
 	o.Tokens, o.byID = slices.DeleteFunc(slices.Clone(o.Tokens), func(t *Token) bool { return t.Nonce == nonce }), nil
 }
