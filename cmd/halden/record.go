@@ -48,24 +48,21 @@ func witnessExport() *cobra.Command {
 		Short: "Take the signing record out, to move the witness to another machine",
 		Long: `Write the signing record to a new file, for "halden witness import". The witness
 will not start from this data folder again, because two copies of it could sign
-two statements at one number. The file holds no secret. If the witness keeps the
-authority's orders in escrow, those go in FILE.escrow: take that along too.
+two statements at one number. The file holds no secret. It also has what the
+witness keeps for the authority: its promise, drafts and sealed orders.
 
 A second export from the same folder may be out of date, so a witness that
 imports it sits out, as after a restore.`,
 		Example: "  halden witness export alice.record --config witness.toml",
 		Args:    cobra.ExactArgs(1),
-	}, "Exported. Take the file, any .escrow beside it, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
+	}, "Exported. Take the file, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
 		func(folder disk.FS, args []string) error {
 			// The file comes first, so that a mistyped path does not retire the folder.
 			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 			if err != nil {
 				return err
 			}
-			var record []byte
-			if err = exportEscrow(folder, args[0]+escrowSuffix); err == nil {
-				record, err = witness.Export(folder)
-			}
+			record, err := witness.Export(folder)
 			if err == nil {
 				_, err = f.Write(record)
 			}
@@ -77,21 +74,8 @@ imports it sits out, as after a restore.`,
 		})
 }
 
-// escrowSuffix names a file of its own, so that earlier releases can still import the record.
+// escrowSuffix names the file beside the record in which a witness of version 6 exports its escrow.
 const escrowSuffix = ".escrow"
-
-func exportEscrow(folder disk.FS, name string) error {
-	data, err := escrow.Export(folder)
-	if err != nil || data == nil {
-		return err
-	}
-	f, err := os.Create(name)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
-}
 
 // maxExport bounds an exported record or escrow, with room to spare.
 const maxExport = 8 * escrow.MaxBytes
@@ -160,7 +144,10 @@ func witnessEndSitOut() *cobra.Command {
 		Long: `A sit-out ends by itself when the log moves on. This is for when it cannot,
 because too many witnesses lost their disks at once. If the authority has shown
 two statements at one number, and no peer tells this witness, it may sign the
-second, and will count as dishonest. Agree on it with the other operators first.`,
+second, and will count as dishonest. Agree on it with the other operators first.
+
+It also has a forgetful witness keep the authority's drafts and orders again,
+without being readmitted by a leader.`,
 		Example: "  halden witness end-sit-out --accept-the-risk --config witness.toml",
 		Args:    cobra.NoArgs,
 	}, "The sit-out is ended. Start the witness.",

@@ -9,4 +9,4 @@ Where that came first to four witnesses of ten, the claim never ended, and after
 
 **Cost.** One more datagram for a claim that comes late. If a threshold cannot be had without witnesses of earlier builds, restart the leader, as F730 says.
 
-**Tests.** `TestAThiefWhoOvertakesAClaimCannotKeepTheKeyFromChanging` and `TestAWitnessThatShowsAThiefsLabelHasNotAnsweredTheClaim` fail without the fix.
+**Tests.** `TestAThiefWhoOvertakesAClaimCannotKeepTheKeyFromChanging` shows it. A claim is now a message of its own, which no label is in the way of, so the keeper's half of the test cannot be written any more.

@@ -82,6 +82,9 @@ func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 		return found(Bad, "it is at statement %d, and has heard no other node for over 20 s", s.Head).fix("Check that UDP gets in and out.")
 	case s.Obstacle != "":
 		return found(Note, "it is at statement %d, and does not sign yet: %s", s.Head, s.Obstacle).fix("%s", remedies[s.Obstacle])
+	case s.Forgetful:
+		return found(Note, "it signs, but may have lost drafts or orders, and so keeps none for the authority").
+			fix(`wait: a leader readmits it within seconds, if the log moves; if it never will, see "halden witness end-sit-out --help"`)
 	case s.Stopped:
 		return found(Note, "it has been at statement %d for over 20 s", s.Head).fix("If other witnesses are further on, check the way to the authority.")
 	case s.Alarm:

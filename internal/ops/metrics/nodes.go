@@ -27,6 +27,7 @@ func (m Sheet) node(serving bool, head, generation uint64, evidence int, clockOf
 func (m Sheet) Witness(s witness.Status) {
 	m.node(s.Serving, s.Head, s.Generation, s.Evidence, s.ClockOffset.Seconds(), s.Catchup)
 	flag(m, "witness_able", "1 while the witness would sign a good statement.", s.Obstacle == "")
+	flag(m, "witness_forgetful", "1 while the witness waits for a leader to readmit it, and keeps no drafts or orders.", s.Forgetful)
 	if s.Obstacle != "" {
 		labelled(m, prometheus.GaugeValue, "witness_obstacle", "Why the witness cannot sign at all.", "reason", map[witness.Refusal]int{s.Obstacle: 1})
 	}

@@ -135,6 +135,7 @@ func (s *Summary) witness(w node.WitnessStatus) {
 	s.history(w.Disk, w.Catchup)
 	s.common(w.Evidence, w.ClockOffset, w.Transport)
 	s.troubleIf(w.Obstacle != "", "It cannot sign (%s): %s.", w.Obstacle, cmp.Or(advice[w.Obstacle], "see its log"))
+	s.troubleIf(w.Forgetful, "It may have lost drafts or orders, so it keeps none and answers no claim: a leader readmits it within seconds, once the log moves.")
 	s.troubleIf(!w.Serving, "It serves no readers, for it has not caught up with the log.")
 	s.troubleIf(w.CutOff, "It has heard no other node for over 20 s, and may be far behind: check that UDP gets in and out.")
 	s.troubleIf(w.Stopped && !w.CutOff, "It has had no new statement for over 20 s: the log has stopped, or does not reach this witness.")

@@ -32,6 +32,7 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","batch":{"waited_ms":301000}}`, "! A large change has waited 301 s"},
 	{`{"role":"authority","handover":{"waits_for":["approvals"]}}`, "handover   waits for approvals"},
 	{`{"role":"authority","handover":{"advice":"Add a replica."}}`, "! Add a replica."},
+	{`{"role":"witness","forgetful":true}`, "! It may have lost drafts or orders"},
 	{`{"role":"authority"}`, "! There is no leader"},
 	{`{"role":"witness","release":{"name":"v1.2.0","version":6}}`, "release    v1.2.0, protocol 6"},
 	{`{"role":"authority","version":5,"may_lack":50,"versions":{"5":70,"6":1900}}`, "protocol   5 is in use; 70 witnesses speak up to 5, 1900 up to 6\nnext       6 waits for 20 more witnesses"},

@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +18,6 @@ import (
 const (
 	// The escrow is the one record of a log, which is overwritten in place. Every order makes every
 	// witness write it, and to replace a file takes two syncs of metadata, which a vote on that disk waits for.
-	keptName   = "escrow"
-	keptSize   = 16 << 10 // the room set aside, which grows with the orders
 	keptFormat = "halden-escrow/v2"
 	oldFormat  = "halden-escrow/v1" // while all that it has is of version 6
 
@@ -109,7 +108,7 @@ type saving struct {
 
 // OpenKeeper reads a witness's escrow. If that is damaged it has lost it, and holds none.
 func OpenKeeper(env core.Env, folder disk.Mirrored, f *fetch.Fetcher) (_ *Keeper, lost bool, err error) {
-	log, records, err := folder.OpenLog(keptName, keptSize)
+	log, records, err := folder.OpenLog(LogName, LogSize)
 	if log == nil {
 		return nil, false, fmt.Errorf("the escrow: %w", err)
 	}
@@ -117,11 +116,18 @@ func OpenKeeper(env core.Env, folder disk.Mirrored, f *fetch.Fetcher) (_ *Keeper
 	if err == nil && len(records) == 1 {
 		k, err = parseKept(records[0])
 	}
+	if errors.Is(err, disk.ErrVersion) {
+		log.Close()
+		return nil, false, fmt.Errorf("the escrow: %w", err)
+	}
 	if err != nil || k == nil {
 		k = &kept{blobs: blobs{}}
 	}
 	return &Keeper{env: env, fs: folder.FS, log: log, fetcher: f, saved: k, latest: k}, err != nil, nil
 }
+
+// Clear replaces a damaged escrow by none. It is for a witness that is not running.
+func (k *Keeper) Clear() error { return k.log.Rewrite() }
 
 // Close closes the files, unless a write is still using them.
 func (k *Keeper) Close() error {

@@ -1,7 +1,8 @@
 package escrow
 
 import (
-	"crypto"
+	"bytes"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -22,95 +23,152 @@ type bench struct {
 	keys    *testnet.Network
 	disk    *disk.Memory
 	keeper  *Keeper
-	answers []*wire.Escrowed
+	answers []wire.Message
+}
+
+func newBench() *bench {
+	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
+	b.restart()
+	return b
 }
 
 func (b *bench) Now() time.Time  { return time.Unix(1e9, 0) }
 func (b *bench) Wall() time.Time { return b.Now() }
 
 func (b *bench) Send(m wire.Message, _ ...core.Peer) {
-	if answer, ok := m.(*wire.Escrowed); ok {
-		b.answers = append(b.answers, answer)
+	switch m.(type) {
+	case *wire.Escrowed, *wire.OldEscrowed:
+		b.answers = append(b.answers, m)
 	}
+}
+
+func (b *bench) env() core.Env {
+	return core.Env{Self: "w", Clock: b, Net: b, Log: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(1, 2))}
 }
 
 // restart cuts the power.
 func (b *bench) restart() {
 	b.disk.Crash(rand.New(rand.NewPCG(1, 2)))
-	env := core.Env{Self: "w", Clock: b, Net: b, Log: slog.New(slog.DiscardHandler)}
-	b.keeper = testnet.Must(OpenKeeper(env, b.disk, fetch.New(env, fetch.Config{})))
+	var err error
+	if b.keeper, _, err = OpenKeeper(b.env(), disk.Mirrored{FS: b.disk}, fetch.New(b.env(), fetch.Config{})); err != nil {
+		panic(err)
+	}
 }
 
-// label returns a claim, or with a serial the label of pages that the keeper can fetch.
-func (b *bench) label(ballot, serial uint64) wire.Label {
-	l, all := wire.Label{Generation: b.keys.Roster.Generation, Ballot: ballot, Serial: serial}, blobs{}
+// labelOf returns that of pages which the keeper can fetch. Without a serial it has none.
+func (b *bench) labelOf(ballot wire.Ballot, serial uint64) wire.Label {
+	l, all := wire.Label{Edition: wire.Edition{Rank: wire.Rank{Ballot: ballot, Serial: serial}}}, blobs{}
 	if serial > 0 {
-		l.Contents = new(key).paginate([][]byte{{byte(ballot), byte(serial)}}, all)
+		l.Contents = new(key).paginate([][]byte{fmt.Append(nil, ballot, serial)}, all)
 	}
 	for _, data := range all {
 		b.keeper.fetcher.Put(data)
 	}
-	copy(l.Signature[:], testnet.Must(b.keys.Authority.Sign(nil, signed(b.keys.Roster.Origin, l), crypto.Hash(0))))
+	copy(l.Signature[:], l.Contents.Root[:]) // the witness checks it, and the keeper only compares it
 	return l
+}
+
+func (b *bench) label(count, serial uint64) wire.Label {
+	return b.labelOf(wire.Ballot{Generation: 1, Count: count}, serial)
+}
+
+func (b *bench) oldLabel(ballot, serial uint64) wire.Label {
+	return b.labelOf(wire.Ballot{Count: 1, Random: ballot}, serial)
+}
+
+func answerOf[M wire.Message](b *bench, receive func()) (m M) {
+	b.answers = nil
+	receive()
+	if b.keeper.Wake(); len(b.answers) > 0 {
+		m = b.answers[0].(M)
+	}
+	return m
 }
 
 // ask returns the answer, or nil.
 func (b *bench) ask(l wire.Label) *wire.Escrowed {
-	b.answers = nil
-	b.keeper.Receive("@r", &wire.Escrow{Label: l}, b.keys.Roster)
-	if b.keeper.Wake(); len(b.answers) == 0 {
-		return nil
-	}
-	return b.answers[0]
+	return answerOf[*wire.Escrowed](b, func() { b.keeper.Receive("@r", &wire.Escrow{Label: l}) })
 }
 
+func (b *bench) askOld(l wire.Label) *wire.OldEscrowed {
+	return answerOf[*wire.OldEscrowed](b, func() { b.keeper.ReceiveOld("@r", &wire.OldEscrow{Label: wire.OldLabel(l)}) })
+}
+
+// outbid is what the witness does when it promises another ballot.
+func (b *bench) outbid() { b.keeper.Forbid(func(wire.Ballot) bool { return false }) }
+
 func TestAKeeperStandsByItsWordAcrossPowerCuts(t *testing.T) {
-	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
-	b.restart()
+	b := newBench()
 	first := b.label(1, 5)
-	if a := b.ask(first); a == nil || a.Serial != 5 {
+	if a := b.ask(first); a == nil || a.Rank != first.Rank {
 		t.Fatalf("the first escrow: %+v", a)
 	}
 	b.restart()
-	if a := b.ask(b.label(1, 4)); a == nil || a.Serial != 5 {
+	if a := b.ask(b.label(1, 4)); a == nil || a.Rank != first.Rank {
 		t.Errorf("an older one: %+v", a)
 	}
-	if a := b.ask(b.label(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
+	second := b.label(1, 5)
+	if second.Signature[0]++; b.ask(second) != nil {
+		t.Error("it says that it keeps second orders under one ballot and serial")
+	}
+	if b.restart(); b.keeper.Held().Signature != first.Signature || b.keeper.Find(first.Contents) == nil {
+		t.Errorf("it holds %+v", b.keeper.Held())
+	}
+}
+
+func TestAKeeperSaysNothingOfWhatItsDiskRefuses(t *testing.T) {
+	b := newBench()
+	b.ask(b.label(1, 5))
+	b.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	if a := b.ask(b.label(1, 6)); a != nil || b.keeper.Failure() == nil || b.keeper.Saved().Serial != 5 {
+		t.Fatalf("the answer is %+v", a)
+	}
+	b.disk.OnWrite(nil)
+	if a := b.ask(b.label(1, 6)); a == nil || a.Rank.Serial != 6 {
+		t.Errorf("with room again: %+v", a)
+	}
+}
+
+func TestAKeeperStandsByItsWordToLeadersOfVersion6(t *testing.T) {
+	b := newBench()
+	first := b.oldLabel(1, 5)
+	if a := b.askOld(first); a == nil || a.Serial != 5 {
+		t.Fatalf("the first escrow: %+v", a)
+	}
+	b.restart()
+	if a := b.askOld(b.oldLabel(1, 4)); a == nil || a.Serial != 5 {
+		t.Errorf("an older one: %+v", a)
+	}
+	if a := b.askOld(b.oldLabel(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
 		t.Errorf("a claim: %+v", a)
 	}
 	b.restart()
-	if a := b.ask(b.label(1, 6)); a == nil || a.Serial != 0 || len(a.Other) != 1 || a.Other[0].Ballot != 2 {
+	if a := b.askOld(b.oldLabel(1, 6)); a == nil || a.Serial != 0 || len(a.Other) != 1 || a.Other[0].Ballot.Random != 2 {
 		t.Errorf("the leader that was outbid: %+v", a)
-	}
-	forged := b.label(2, 7)
-	if forged.Ballot = 3; b.ask(forged) != nil {
-		t.Error("a label that the authority has not signed is answered")
 	}
 }
 
 func TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder(t *testing.T) {
-	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
-	b.restart()
+	b := newBench()
 	b.ask(b.label(1, 5))
 	var ops []string
 	b.disk.OnWrite(func(op disk.Op) disk.Fault {
 		ops = append(ops, op.Kind)
 		return disk.Works
 	})
-	if a := b.ask(b.label(1, 6)); a == nil || a.Serial != 6 || !slices.Equal(ops, []string{"write", "sync"}) {
+	if a := b.ask(b.label(1, 6)); a == nil || a.Rank.Serial != 6 || !slices.Equal(ops, []string{"write", "sync"}) {
 		t.Errorf("the answer %+v took %v", a, ops)
 	}
 }
 
 func TestAKeeperStopsFetchingForALeaderThatIsOutbid(t *testing.T) {
-	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
-	b.restart()
+	b := newBench()
 	lost := b.label(1, 5)
 	b.keeper.fetcher.Drop(lost.Contents)
 	if b.ask(lost); b.keeper.fetcher.AskedAt(lost.Contents).IsZero() {
 		t.Fatal("it does not fetch the escrow")
 	}
-	if b.ask(b.label(2, 0)); !b.keeper.fetcher.AskedAt(lost.Contents).IsZero() {
+	if b.outbid(); !b.keeper.fetcher.AskedAt(lost.Contents).IsZero() {
 		t.Error("it still fetches the escrow of the earlier ballot")
 	}
 }
@@ -119,39 +177,52 @@ func TestAKeeperStopsFetchingForALeaderThatIsOutbid(t *testing.T) {
 func TestAKeeperThatGivesUpLeavesTheFetchOfAProposedRosterAlone(t *testing.T) {
 	file := cosign.DigestOf([]byte("a roster"))
 	for _, hasPages := range []bool{false, true} {
-		b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
-		b.restart()
+		b := newBench()
 		b.keeper.fetcher.Fetch(file, 7, []core.Peer{"near"})
 		l := b.label(1, 5)
 		l.File = file
-		copy(l.Signature[:], testnet.Must(b.keys.Authority.Sign(nil, signed(b.keys.Roster.Origin, l), crypto.Hash(0))))
 		if !hasPages {
 			b.keeper.fetcher.Drop(l.Contents)
 		}
-		b.keeper.Receive("@r", &wire.Escrow{Label: l, File: true}, b.keys.Roster)
-		if b.keeper.Wake(); b.keeper.Holds() != hasPages || b.keeper.asked == nil {
+		b.keeper.Receive("@r", &wire.Escrow{Label: l, File: true})
+		if b.keeper.Wake(); (b.keeper.Held() != nil) != hasPages || b.keeper.asked == nil {
 			t.Fatal("the keeper is not fetching")
 		}
-		if b.ask(b.label(2, 0)); b.keeper.fetcher.AskedAt(file).IsZero() {
+		if b.outbid(); b.keeper.fetcher.AskedAt(file).IsZero() {
 			t.Errorf("with the pages %v: the witness's fetch is gone", hasPages)
 		}
 	}
 }
 
-func TestAKeeperThatHasMovedStandsByItsWord(t *testing.T) {
-	b := &bench{keys: testnet.New(4, 3), disk: new(disk.Memory)}
-	b.restart()
-	if file := testnet.Must(Export(b.disk)); file != nil {
-		t.Error("there is a file of no escrow")
-	}
-	first := b.label(1, 5)
-	b.ask(first)
-	file := testnet.Must(Export(b.disk))
+func TestAKeeperThatHasMovedFromVersion6StandsByItsWord(t *testing.T) {
+	b := newBench()
+	first := b.oldLabel(1, 5)
+	b.askOld(first)
+	file := b.keeper.saved.bytes()
 	if b.disk = new(disk.Memory); Import(b.disk, file[1:]) == nil || Import(b.disk, file) != nil {
 		t.Fatal("it takes a damaged file, or not a whole one")
 	}
 	b.restart()
-	if a := b.ask(b.label(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
+	if a := b.askOld(b.oldLabel(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
 		t.Errorf("a claim: %+v", a)
 	}
+}
+
+func FuzzKept(f *testing.F) {
+	b := newBench()
+	b.askOld(b.oldLabel(1, 5))
+	f.Add(wire.Marshal(record{b.keeper.saved, true}), true)
+	b.ask(b.label(1, 5))
+	f.Add(wire.Marshal(record{b.keeper.saved, false}), false)
+	f.Fuzz(func(t *testing.T, data []byte, old bool) {
+		format := map[bool]string{true: oldFormat, false: keptFormat}[old]
+		parseContents(data)
+		k, err := parseKept(disk.Seal(format, data))
+		if err != nil || k.held.Ballot.IsOld() != old {
+			return
+		}
+		if again, err := parseKept(k.bytes()); err != nil || !bytes.Equal(again.bytes(), k.bytes()) {
+			t.Errorf("%x is not read back: %v", data, err)
+		}
+	})
 }

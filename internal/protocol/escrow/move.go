@@ -1,33 +1,35 @@
 package escrow
 
-import (
-	"errors"
+import "halden.example/halden/internal/store/disk"
 
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/disk"
-)
+// LogName and LogSize are those of the [disk.Log] that holds a witness's escrow. Its room grows with the orders.
+const LogName, LogSize = "escrow", 16 << 10
 
-// Export returns a stopped witness's escrow as a file for [Import], or nil if it has never been asked to keep one.
-func Export(fsys disk.FS) ([]byte, error) {
-	k, _, err := OpenKeeper(core.Env{}, disk.Mirrored{FS: fsys}, nil)
-	if err != nil {
-		return nil, err
+// Merge is the [disk.Merge] of that log.
+func Merge(own, mirrored [][]byte) [][]byte {
+	a, err := parseKept(own[0])
+	b, mirrorErr := parseKept(mirrored[0])
+	if err != nil || mirrorErr != nil {
+		return own
 	}
-	if k.saved.promised.Ballot == (wire.Ballot{}) && k.Held() == nil {
-		return nil, k.Close()
+	if b.held.Above(a.held.Rank) || b.held.Rank == a.held.Rank && len(b.blobs) > len(a.blobs) {
+		a.held, a.blobs = b.held, b.blobs
 	}
-	return k.saved.bytes(), k.Close()
+	if b.promised.Ballot.Above(a.promised.Ballot) {
+		a.promised = b.promised
+	}
+	return [][]byte{a.bytes()}
 }
 
-// Import puts that in the folder of a witness that has moved. Until a leader asks it again, no other could.
+// Import takes the file in which a witness of version 6 has exported its escrow.
 func Import(fsys disk.FS, file []byte) error {
 	if _, err := parseKept(file); err != nil {
 		return err
 	}
-	k, _, err := OpenKeeper(core.Env{}, disk.Mirrored{FS: fsys}, nil)
-	if err != nil {
+	log, _, err := disk.OpenLog(fsys, LogName, LogSize)
+	if log == nil {
 		return err
 	}
-	return errors.Join(k.log.Rewrite(file), k.Close())
+	defer log.Close()
+	return log.Rewrite(file)
 }

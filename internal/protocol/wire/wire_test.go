@@ -2,7 +2,9 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"math"
 	"reflect"
 	"testing"
 
@@ -16,12 +18,28 @@ func FuzzDecode(f *testing.F) {
 		f.Add(Encode(k.New()))
 	}
 	f.Add(Encode(&Pending{Nonce: 300, Certificate: []byte("c"), Signed: []Proposal{{Statement: []byte("s"), Group: []int{1}}}}))
+	f.Add(Encode(&Promise{Drafts: []Draft{{Ballot: Ballot{Generation: 1}}}, Orders: []Label{{Seals: [][]byte{{1}}}}}))
+	f.Add(Encode(&Standing{Plan: Plan{Set: []Member{{"a", 1}}, Pending: []Planned{{Inline: []uint64{1, 2, 9}}}}}))
+	f.Add(Encode(&Taken{Changes: Changes{{Data: []byte("d"), Base: cosign.Hash{1}}}}))
 	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := Decode(data); err == nil && (!bytes.HasPrefix(data, Encode(m)) || len(data) > len(Encode(m))+MaxExtension) {
 			t.Errorf("%x decodes to %+v, which encodes to %x", data, m, Encode(m))
 		}
 	})
+}
+
+func TestWhatVersion6DoesNotKnowFitsAnExtension(t *testing.T) {
+	const most = math.MaxUint64
+	b := Ballot{Generation: 1 << 20, Count: 1 << 48, Random: most, Sub: 1 << 20}
+	for _, m := range [][2]Message{
+		{&Pending{}, &Pending{Promised: Warrant{Ballot: b}}},
+		{&Lodge{Draft: Draft{Ballot: Ballot{Count: b.Count}}}, &Lodge{Draft: Draft{Ballot: b}, Nonce: most}},
+	} {
+		if added, ok := bytes.CutPrefix(Encode(m[1]), Encode(m[0])); !ok || len(added) > MaxExtension {
+			t.Errorf("%T has grown by %d bytes; at its end: %v", m[0], len(added), ok)
+		}
+	}
 }
 
 func TestRoundTrip(t *testing.T) {
@@ -32,8 +50,13 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
+	// A later release writes every field of this one, and these leave some out of a message of version 6.
+	b := Ballot{Generation: 1}
+	whole := map[string]Message{
+		"Pending": &Pending{Promised: Warrant{Ballot: b}}, "Lodge": &Lodge{Draft: Draft{Ballot: b}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
+	}
 	for _, k := range Kinds() {
-		known := Encode(k.New())
+		known := Encode(cmp.Or(whole[k.Name], k.New()))
 		extended := append(bytes.Clone(known), bytes.Repeat([]byte{0xff}, MaxExtension)...)
 		if m, err := Decode(extended); err != nil || !bytes.Equal(Encode(m), known) {
 			t.Errorf("%s with new fields: %+v, %v", k.Name, m, err)

@@ -43,9 +43,39 @@ func (d *draft) Code(c *wire.Codec) {
 // A draftsHeader is the first entry of a draftStore.
 type draftsHeader struct {
 	Inquired uint64 // the highest term of a leader of version 6 that has asked for the drafts
+	Settled  uint64 // up to this number, the ledger stands for drafts that the witness has said that it keeps
 }
 
-func (h *draftsHeader) Code(c *wire.Codec) { wire.Number(c, &h.Inquired) }
+func (h *draftsHeader) Code(c *wire.Codec) {
+	wire.Number(c, &h.Inquired)
+	c.Optional(&h.Settled)
+}
+
+func (h draftsHeader) entry() []byte { return disk.Seal(draftsFormat, wire.Marshal(&h)) }
+
+func parseDraftsHeader(entry []byte) (h draftsHeader, err error) {
+	data, err := disk.Unseal(draftsFormat, entry)
+	if err == nil {
+		err = wire.Unmarshal(data, &h)
+	}
+	return h, err
+}
+
+// mergeDrafts is the [disk.Merge] of a draftStore's log.
+func mergeDrafts(own, mirrored [][]byte) [][]byte {
+	a, err := parseDraftsHeader(own[0])
+	b, mirrorErr := parseDraftsHeader(mirrored[0])
+	if err != nil || mirrorErr != nil {
+		return own
+	}
+	all := append([][]byte{draftsHeader{max(a.Inquired, b.Inquired), max(a.Settled, b.Settled)}.entry()}, own[1:]...)
+	for _, entry := range mirrored[1:] {
+		if !slices.ContainsFunc(own, func(o []byte) bool { return bytes.Equal(o, entry) }) {
+			all = append(all, entry)
+		}
+	}
+	return all
+}
 
 // A draftStore holds the drafts past the last certificate that it knows to be synced. Its files are made at the first write.
 type draftStore struct {
@@ -54,6 +84,7 @@ type draftStore struct {
 	kept []*draft  // by number, and within one by ballot; all are on disk
 	// appendable says that the log has the present header, and that the last write to it worked.
 	appendable bool
+	written    bool           // the log has a header
 	ledger     *ledger.Ledger // whose certificates take the place of drafts
 }
 
@@ -67,20 +98,29 @@ func openDrafts(folder disk.Mirrored, published *ledger.Ledger, now time.Time) (
 	if len(entries) == 0 {
 		return s, lost, nil
 	}
-	header, err := disk.Unseal(draftsFormat, entries[0])
+	s.draftsHeader, err = parseDraftsHeader(entries[0])
 	if errors.Is(err, disk.ErrVersion) {
 		log.Close()
 		return nil, false, fmt.Errorf("lodged statements: %w", err)
 	}
-	wire.Unmarshal(header, &s.draftsHeader)
+	s.written, lost = true, lost || err != nil
 	for _, entry := range entries[1:] {
-		if d := (&draft{since: now}); wire.Unmarshal(bytes.Clone(entry), d) == nil {
-			if d.statement, err = cosign.ParseStatement(d.Statement); err == nil {
-				s.kept = s.with(d)
-			}
+		if d, err := parseDraft(entry, now); err == nil {
+			s.kept = s.with(d)
+		} else {
+			lost = true
 		}
 	}
 	return s, lost, nil
+}
+
+func parseDraft(entry []byte, since time.Time) (*draft, error) {
+	d := &draft{since: since}
+	err := wire.Unmarshal(bytes.Clone(entry), d)
+	if err == nil {
+		d.statement, err = cosign.ParseStatement(d.Statement)
+	}
+	return d, err
 }
 
 // with returns the drafts that are kept once d is. Of the others at d's number, the highest ballot's stays.
@@ -121,17 +161,30 @@ func (s *draftStore) noteInquiry(term uint64) error {
 		return nil
 	}
 	s.Inquired, s.kept = term, s.unsettled(s.kept)
-	err := s.rewrite(s.kept)
-	s.appendable = err == nil
-	return err
+	return s.rewrite(s.kept)
 }
 
 func (s *draftStore) rewrite(drafts []*draft) error {
-	entries := [][]byte{disk.Seal(draftsFormat, wire.Marshal(&s.draftsHeader))}
+	entries := [][]byte{s.entry()}
 	for _, d := range drafts {
 		entries = append(entries, wire.Marshal(d))
 	}
-	return s.log.Rewrite(entries...)
+	err := s.log.Rewrite(entries...)
+	s.written, s.appendable = s.written || err == nil, err == nil
+	return err
+}
+
+// settle returns nil only if the ledger stands for a draft at that number, which it has passed.
+func (s *draftStore) settle(number uint64) error {
+	if number <= s.Settled && s.appendable {
+		return nil
+	}
+	if err := s.ledger.Sync(); err != nil {
+		return err
+	}
+	s.Settled = max(s.Settled, s.ledger.Head().Number)
+	s.kept = s.unsettled(s.kept)
+	return s.rewrite(s.kept)
 }
 
 // holds reports whether d's statement is kept, under d's ballot or a higher one.
@@ -167,5 +220,11 @@ func (s *draftStore) unsettled(drafts []*draft) []*draft {
 	if len(drafts) == 0 || s.ledger.Sync() != nil {
 		return drafts
 	}
-	return slices.DeleteFunc(drafts, func(o *draft) bool { return o.statement.Number <= s.ledger.Head().Number })
+	return slices.DeleteFunc(drafts, func(o *draft) bool {
+		settled := o.statement.Number <= s.ledger.Head().Number
+		if settled {
+			s.Settled = max(s.Settled, o.statement.Number)
+		}
+		return settled
+	})
 }

@@ -59,13 +59,12 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 		i = len(w.lodgings) - 1
 	}
 	l := w.lodgings[i]
-	l.Nonce = m.Nonce
+	if from.IsReplica() || !l.payload.from.IsReplica() {
+		l.Nonce, l.payload.from = m.Nonce, from
+	}
 	l.until, w.eagerUntil = now.Add(cosign.Freshness), now.Add(cosign.Freshness)
 	if !from.IsReplica() {
 		l.courier = from
-	}
-	if from.IsReplica() || !l.payload.from.IsReplica() {
-		l.payload.from = from
 	}
 	if changes := w.pendingChanges(s.Changes); changes != nil {
 		l.payload.Changes = changes
@@ -85,7 +84,7 @@ func (w *Witness) lodgePublished(from core.Peer, m *wire.Lodge, number uint64) {
 	}
 	w.sendCertificate(from, number)
 	if own, err := w.ledger.Statement(number); err == nil && !m.Ballot.IsOld() && bytes.Equal(own, m.Statement) && w.mayKeep(from, &m.Draft, number) &&
-		m.SignedBy(w.roster) && w.ledger.Sync() == nil && w.undertake(w.promise.Kept(m.Ballot), m.Warrant()) {
+		m.SignedBy(w.roster) && w.drafts.settle(number) == nil && w.undertake(w.promise.Kept(m.Ballot), m.Warrant()) {
 		w.sayKept(m, number, from)
 	}
 }
@@ -103,7 +102,8 @@ func (w *Witness) tendLodgings(now time.Time) {
 		if !w.mayKeep(c.from, &l.Draft, c.number()) || !w.undertake(w.promise.Kept(l.Ballot), l.Warrant()) {
 			return true
 		}
-		w.promise.oldLead = l.Ballot.IsOld()
+		// A witness could pass on a draft of a leader that is long gone.
+		w.promise.oldLead = w.promise.oldLead || l.Ballot.IsOld() && c.from.IsReplica() && notSittingOut(&request{head: w.head, record: w.record}) == ""
 		d := &draft{l.Draft, c.statement, now}
 		d.Parts, d.Changes = nil, c.Changes
 		if !w.drafts.holds(&d.Draft) {

@@ -14,13 +14,18 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-func (n *network) draft(tip *ledger.Tip, ballot int64) *wire.Lodge {
-	d := wire.Draft{Statement: tip.Bytes, Ballot: ballot, Changes: tip.Changes}
-	copy(d.Signature[:], testnet.Must(n.keys.Authority.Sign(nil, d.Signed(), crypto.Hash(0))))
+// draft returns a lodging by a leader of version 6.
+func (n *network) draft(tip *ledger.Tip, ballot uint64) *wire.Lodge {
+	return n.lodging(tip, wire.Ballot{Count: ballot})
+}
+
+func (n *network) lodging(tip *ledger.Tip, b wire.Ballot) *wire.Lodge {
+	d := wire.Draft{Statement: tip.Bytes, Ballot: b, Changes: tip.Changes}
+	copy(d.Signature[:], testnet.Must(n.keys.Authority.Sign(nil, d.Signed(n.keys.Roster), crypto.Hash(0))))
 	return &wire.Lodge{Draft: d}
 }
 
-// drafts returns what w tells a leader in doubt.
+// drafts returns what w tells a leader of version 6.
 func (n *network) drafts(w *node) []wire.Draft {
 	n.send(&wire.AskPending{Nonce: 1, Term: 7}, w)
 	answers := received[*wire.Pending](n, w)
@@ -31,7 +36,7 @@ func TestLodgedMeansOnDiskWithItsChanges(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, tip := n.nodes[0], after(n.genesis, "a")
 	bare, forged := n.draft(tip, 1), n.draft(tip, 1)
-	bare.Changes, forged.Ballot = nil, 2
+	bare.Changes, forged.Ballot.Count = nil, 2
 	n.send(bare, w)
 	n.send(forged, w)
 	w.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
@@ -48,7 +53,7 @@ func TestLodgedMeansOnDiskWithItsChanges(t *testing.T) {
 	}
 	n.restart(w, w.disk)
 	n.send(n.draft(tip, 1), w)
-	if all := received[*wire.Lodged](n, w); all[len(all)-1].Inquired != 7 {
+	if all := received[*wire.Lodged](n, w); all[len(all)-1].Nonce != 7 {
 		t.Error("after another it has forgotten that inquiry")
 	}
 }
@@ -70,14 +75,14 @@ func TestTheDraftsThatMayHaveBeenStampedAreKept(t *testing.T) {
 	w, tip := n.nodes[0], n.genesis
 	for range 20 * cosign.Window {
 		for ballot, label := range []string{"first", "highest", "stale", "staler"} {
-			n.send(n.draft(after(tip, label), []int64{3, 4, 2, 1}[ballot]), w)
+			n.send(n.draft(after(tip, label), []uint64{3, 4, 2, 1}[ballot]), w)
 		}
 		tip = after(tip, "highest")
 	}
 	n.restart(w, w.disk)
 	highest := 0
 	for _, d := range n.drafts(w) {
-		if d.Ballot == 4 {
+		if d.Ballot.Count == 4 {
 			highest++
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // The mirror only ever adds to the record. The one sit-out that it spares is that of restored
 // files, and only if its own mark shows that it was not restored with them.
 
-// openMirror takes from the mirror what the record lacks, and starts the mirror anew from both.
+// openMirror takes from the mirror what the record and the keeper lack, and starts the mirror anew from both. It opens the promise.
 func (w *Witness) openMirror() error {
 	log, entries, origin, err := openMarked(w.config.Mirror)
 	if log == nil {
@@ -26,8 +26,20 @@ func (w *Witness) openMirror() error {
 	r := w.record
 	r.mirror = log
 	whole := err == nil && origin == disk.Original
-	if kept, err := parseRecord(entries); err == nil && kept.Name == r.Name && r.recall(kept, whole) {
-		w.mirrorAhead = true
+	kept, err := parseRecord(entries)
+	own := err == nil && kept.Name == r.Name
+
+	// The keeper comes first: once the record is saved, nothing shows that there was a restore.
+	covered, failure := w.mendKeeper(own)
+	if w.promise, err = openPromise(w.keeperFolder()); err != nil {
+		return err
+	}
+	ahead := own && r.recall(kept, whole)
+	if failure != nil || ahead && !covered {
+		w.forget()
+		r.SittingOut = r.SittingOut || w.promise.unsaved
+	}
+	if ahead {
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
 		w.noteWrite(r.save())
 	} else if err := log.Rewrite(r.entries()...); err != nil {

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -14,11 +15,11 @@ import (
 // Create makes the first signing record of the named witness. Only key
 // generation may call it, for it says that the key has never signed anything.
 func Create(fsys disk.FS, name string) error {
-	return install(fsys, newRecord(recordHeader{Name: name}))
+	return install(fsys, newRecord(recordHeader{Name: name}), new(keeperFile))
 }
 
-// install puts r in a folder that has no record in use.
-func install(fsys disk.FS, r *record) error {
+// install puts r in a folder that has no record in use, after its keeper.
+func install(fsys disk.FS, r *record, keeper *keeperFile) error {
 	old, err := openRecord(fsys)
 	if old == nil {
 		return err
@@ -26,6 +27,9 @@ func install(fsys disk.FS, r *record) error {
 	defer old.log.Close()
 	if err == nil && !old.Exported {
 		return fmt.Errorf("the data folder already has a signing record, of witness %q: choose an empty folder", old.Name)
+	}
+	if err := writeKeeper(fsys, keeper); err != nil {
+		return err
 	}
 	r.log = old.log
 	return r.save()
@@ -77,7 +81,7 @@ func EndSitOut(fsys disk.FS) error {
 		if !r.SittingOut && r.Barred == 0 && !s.forgetful {
 			return errors.New("this witness is not sitting out")
 		}
-		if err := s.save(pledge{Promise: s.Promise, warrant: s.warrant}); err != nil {
+		if err := acceptLoss(fsys, s); err != nil {
 			return err
 		}
 		r.SittingOut, r.Barred, r.BarredBy, r.Excused = false, 0, 0, untilItSigns
@@ -88,13 +92,28 @@ func EndSitOut(fsys disk.FS) error {
 const exportFormat = "halden-signing-record-export/v2"
 
 // An export is a signing record as one file.
-type export struct{ entries [][]byte }
-
-func (e *export) Code(c *wire.Codec) {
-	wire.List(c, &e.entries, math.MaxInt, func(entry *[]byte) { c.Bytes(entry, math.MaxInt) })
+type export struct {
+	record entries
+	keeper *keeperFile // nil if it was damaged, or the witness of version 6
 }
 
-// Export returns the signing record as a file for [Import]. The witness will
+func (e *export) Code(c *wire.Codec) {
+	if e.record.Code(c); c.More(e.keeper != nil) {
+		e.keeper = cmp.Or(e.keeper, new(keeperFile))
+		for i := range e.keeper {
+			e.keeper[i].Code(c)
+		}
+	}
+}
+
+// entries are the records of a log.
+type entries [][]byte
+
+func (e *entries) Code(c *wire.Codec) {
+	wire.List(c, (*[][]byte)(e), math.MaxInt, func(entry *[]byte) { c.Bytes(entry, math.MaxInt) })
+}
+
+// Export returns the signing record and the keeper as a file for [Import]. The witness will
 // not start from this folder again, for two copies could sign two statements.
 //
 // Export can be repeated, but nothing here shows whether the first file was lost or
@@ -107,8 +126,12 @@ func Export(fsys disk.FS) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	keeper, err := readKeeper(fsys)
+	if err != nil {
+		return nil, err
+	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries()}))
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), keeper}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -119,7 +142,7 @@ func Export(fsys disk.FS) ([]byte, error) {
 // Import puts an exported signing record in a folder that has none. A file must
 // be imported only once: after that it is a backup, which needs [DeclareRestore].
 func Import(fsys disk.FS, file []byte) error {
-	r, err := parseExport(file)
+	r, keeper, err := parseExport(file)
 	if err != nil {
 		return fmt.Errorf("not a whole exported signing record: %w", err)
 	}
@@ -128,17 +151,18 @@ func Import(fsys disk.FS, file []byte) error {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
-	return install(fsys, r)
+	return install(fsys, r, keeper)
 }
 
-func parseExport(file []byte) (*record, error) {
+func parseExport(file []byte) (*record, *keeperFile, error) {
 	data, err := disk.Unseal(exportFormat, file)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var e export
 	if err := wire.Unmarshal(data, &e); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return parseRecord(e.entries)
+	r, err := parseRecord(e.record)
+	return r, e.keeper, err
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 // (package escrow), and tells the next leader of both. This file says whose it takes. No signing rule looks at any of that.
 const (
 	promiseName, promiseFormat = "promise", "halden-promise/v1"
+	promiseSize                = 1 << 10
 	// remindEvery is how often a witness that has forgotten asks to be readmitted.
 	remindEvery = time.Second
 )
@@ -25,12 +27,40 @@ type pledge struct {
 	warrant wire.Warrant // of Promised
 	// forgetful is set before anything is answered after a loss. It keeps nothing then, and answers no claim.
 	forgetful bool
+	// The other logs of the keeper have been written. One that is then empty has been deleted.
+	hasDrafts, hasOrders bool
 }
 
 func (p *pledge) Code(c *wire.Codec) {
 	p.Promise.Code(c)
 	p.warrant.Code(c)
-	c.Bool(&p.forgetful)
+	c.Bools(&p.forgetful, &p.hasDrafts, &p.hasOrders)
+}
+
+func (p pledge) records() [][]byte { return [][]byte{disk.Seal(promiseFormat, wire.Marshal(&p))} }
+
+func parsePledge(record []byte) (p pledge, err error) {
+	data, err := disk.Unseal(promiseFormat, record)
+	if err == nil {
+		err = wire.Unmarshal(data, &p)
+	}
+	return p, err
+}
+
+// mergePledges returns the [disk.Merge] of the promise's log. An operator who has just excused a loss has not told the mirror.
+func mergePledges(excused bool) disk.Merge {
+	return func(own, mirrored [][]byte) [][]byte {
+		a, err := parsePledge(own[0])
+		b, mirrorErr := parsePledge(mirrored[0])
+		if err != nil || mirrorErr != nil {
+			return own
+		}
+		if b.Promised.Above(a.Promised) || b.Promised == a.Promised && b.Spared.IsOld() {
+			a.Promise, a.warrant = b.Promise, b.warrant
+		}
+		a.forgetful = a.forgetful || b.forgetful && !excused
+		return a.records()
+	}
 }
 
 // A promiseStore is a pledge, and what it takes to keep it.
@@ -42,20 +72,21 @@ type promiseStore struct {
 	nonce    uint64    // of its [wire.Forgot]; new at each loss
 	recall   wire.Rank // the orders that readmit it once they are on its disk; or zero
 	remindAt time.Time
-	oldLead  bool // since its start, a leader of version 6 has lodged a draft with it
+	oldLead  bool // since its sit-out, a leader of version 6 has itself lodged a draft with it
 }
 
 func openPromise(folder disk.Mirrored) (*promiseStore, error) {
-	log, records, err := folder.OpenLog(promiseName, 1<<10)
+	log, records, err := folder.OpenLog(promiseName, promiseSize)
 	if log == nil {
 		return nil, fmt.Errorf("the promise to the authority: %w", err)
 	}
 	s := &promiseStore{log: log}
 	if err == nil && len(records) == 1 {
-		var data []byte
-		if data, err = disk.Unseal(promiseFormat, records[0]); err == nil {
-			err = wire.Unmarshal(data, &s.pledge)
-		}
+		s.pledge, err = parsePledge(records[0])
+	}
+	if errors.Is(err, disk.ErrVersion) {
+		log.Close()
+		return nil, fmt.Errorf("the promise to the authority: %w", err)
 	}
 	if err != nil {
 		s.pledge, s.unsaved = pledge{forgetful: true}, true
@@ -68,7 +99,7 @@ func (s *promiseStore) save(p pledge) error {
 	if p == s.pledge && !s.unsaved {
 		return nil
 	}
-	err := s.log.Rewrite(disk.Seal(promiseFormat, wire.Marshal(&p)))
+	err := s.log.Rewrite(p.records()...)
 	if err == nil {
 		s.pledge, s.unsaved = p, false
 	}
@@ -79,7 +110,10 @@ func (s *promiseStore) save(p pledge) error {
 func (w *Witness) forget() {
 	s := w.promise
 	s.unsaved, s.forgetful, s.nonce, s.recall = s.unsaved || !s.forgetful, true, w.env.Rand.Uint64()|1, wire.Rank{}
-	w.complain(s.save(s.pledge))
+	s.oldLead = false
+	if w.complain(s.save(s.pledge)); w.escrow != nil {
+		w.escrow.Forbid(func(b wire.Ballot) bool { return false })
+	}
 }
 
 // tendPromise asks for a recall, and ends the forgetting once one is on disk. A leader of version 6 writes
@@ -87,6 +121,7 @@ func (w *Witness) forget() {
 func (w *Witness) tendPromise(now time.Time) time.Time {
 	s := w.promise
 	if !s.forgetful {
+		w.noteKeeperLogs(now)
 		return core.Never
 	}
 	if now.Before(s.remindAt) && s.recall == (wire.Rank{}) {
@@ -94,7 +129,8 @@ func (w *Witness) tendPromise(now time.Time) time.Time {
 	}
 	next := s.pledge
 	recalled := s.recall != wire.Rank{} && !s.recall.Above(w.escrow.Saved())
-	next.forgetful = !recalled && !(s.oldLead && s.Promised.IsOld() && notSittingOut(&request{head: w.head, record: w.record}) == "")
+	next.forgetful = !recalled && !(s.oldLead && s.Promised.IsOld())
+	next.hasDrafts, next.hasOrders = w.drafts.written, w.escrow.Saved().Serial > 0
 	if w.complain(s.save(next)); !s.forgetful {
 		w.env.Log.Info("this witness keeps the authority's drafts and orders again")
 		return core.Never
@@ -106,12 +142,37 @@ func (w *Witness) tendPromise(now time.Time) time.Time {
 	return s.remindAt
 }
 
+// noteKeeperLogs has the pledge say which of the other logs there are.
+func (w *Witness) noteKeeperLogs(now time.Time) {
+	s := w.promise
+	next := s.pledge
+	next.hasDrafts, next.hasOrders = w.drafts.written, w.escrow.Saved().Serial > 0
+	if next == s.pledge || s.Promised.IsOld() || now.Before(s.remindAt) {
+		return
+	}
+	if err := s.save(next); err != nil {
+		s.remindAt = now.Add(remindEvery)
+		w.complain(err)
+	}
+}
+
+// showsAllSince reports whether the witness can show all that it has kept past a number. A restore or a
+// move may have taken certificates from it for which it had let go of drafts.
+func (w *Witness) showsAllSince(number uint64) bool {
+	for number = max(number, w.head.Number); number < w.drafts.Settled; number++ {
+		if w.record.voted[number+1] == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // admits reports whether the witness may keep something of that ballot, and otherwise tells a replica why not.
 func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	s := w.promise
 	switch {
 	case b.IsOld():
-		return s.Promised.IsOld() // no answer: that leader would count even a refusal
+		return s.Promised.IsOld() && !s.unsaved // no answer: that leader would count even a refusal
 	case !from.IsReplica():
 		return b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
 	case b.Generation > w.roster.Generation:
@@ -152,6 +213,10 @@ func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
 		!w.undertake(w.promise.Claimed(m.Ballot, m.Renews), warrant) {
 		return
 	}
+	if !w.showsAllSince(m.Published) {
+		w.catchup.Hint(w.drafts.Settled, from)
+		return
+	}
 	answer := &wire.Promise{Nonce: m.Nonce, Stamped: enclosing(w.pendingAfter(m.Published, true), false)}
 	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews && !d.Ballot.IsOld() })
 	if w.head.Number > m.Published {
@@ -184,7 +249,7 @@ func (w *Witness) receiveEscrow(from core.Peer, m *wire.Escrow) {
 func (w *Witness) receiveOldEscrow(from core.Peer, m *wire.OldEscrow) {
 	if m.Label.Ballot.Count > w.roster.Generation {
 		w.catchup.Hint(w.head.Number+1, from) // a leader in doubt proposes nothing that would show the handover
-	} else if w.promise.Promised.IsOld() && (*wire.Label)(&m.Label).SignedBy(w.roster) {
+	} else if w.admits(from, m.Label.Ballot) && (*wire.Label)(&m.Label).SignedBy(w.roster) {
 		w.escrow.ReceiveOld(from, m)
 	}
 }

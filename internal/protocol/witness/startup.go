@@ -240,7 +240,7 @@ func (w *Witness) reviewSitOut() {
 // certificateAfterStart returns the newest certificate, if the witness is sitting out
 // and that shows how far it may have signed under the roster in office.
 func (w *Witness) certificateAfterStart() *cosign.Certificate {
-	if !w.record.SittingOut || !w.sampled() {
+	if !w.record.SittingOut || !w.sampled() || w.promise.unsaved { // until then, only the sit-out marks the keeper's loss
 		return nil
 	}
 	c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate())

@@ -56,6 +56,8 @@ type Status struct {
 	Hindrance Refusal `json:"hindrance,omitempty"`
 	Trouble   string  `json:"trouble,omitempty"` // the error behind DiskFailed, or of any write in the last 3 s
 	Serving   bool    `json:"serving"`
+	// Forgetful says that it may have lost a promise, drafts or orders. It keeps none, and answers no claim, until a leader readmits it.
+	Forgetful bool `json:"forgetful,omitempty"`
 
 	Generation    uint64 `json:"generation"`
 	Head          uint64 `json:"head"`
@@ -127,7 +129,7 @@ func (c *counters) noteSync(took time.Duration) {
 func (w *Witness) Status() Status {
 	c := &w.counters
 	s := Status{
-		Obstacle: w.obstacle(), Hindrance: w.hindrance(), Serving: w.Serving(),
+		Obstacle: w.obstacle(), Hindrance: w.hindrance(), Serving: w.Serving(), Forgetful: w.promise.forgetful,
 		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
 		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
 		Stopped: w.env.Clock.Now().Sub(w.silence.movedAt) >= silentAfter, CutOff: w.cutOff(),

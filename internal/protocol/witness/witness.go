@@ -11,6 +11,7 @@
 //   - record.go and batches.go remember on disk what was signed;
 //   - promise.go says which of the authority's leaders it serves, and answers their claims;
 //   - lodge.go and drafts.go keep statements for a leader that has yet to stamp them;
+//   - keeper.go finds out whether any of that is lost, and takes it along in a move;
 //   - payload.go puts a statement's changes together from what the stream has brought;
 //   - prepare.go does the heavy work on a batch ahead of its statement;
 //   - publish.go moves the head when a certificate comes;
@@ -148,13 +149,12 @@ type Witness struct {
 	settleAt    int                   // the size of the record at which its votes are dropped
 	settleAfter time.Time             // and not before this
 
-	started     time.Time     // by the steady clock
-	forgotBy    time.Duration // how long after that it found its disk to be old, or 0
-	mirrorAhead bool          // at the start, the mirror had what the data folder had lost
-	firstHead   uint64        // the head that was on disk
-	sample      *sample       // nil until a roster lists this witness
-	nextRound   time.Time     // when the sample is next asked
-	reported    reports       // by the sample, at numbers past head
+	started   time.Time     // by the steady clock
+	forgotBy  time.Duration // how long after that it found its disk to be old, or 0
+	firstHead uint64        // the head that was on disk
+	sample    *sample       // nil until a roster lists this witness
+	nextRound time.Time     // when the sample is next asked
+	reported  reports       // by the sample, at numbers past head
 
 	rollCall     *rollCall // of roster; nil unless that lists this witness
 	nextRollCall *rollCall // of a roster that has been offered, or nil
@@ -255,9 +255,12 @@ func (w *Witness) open() (err error) {
 	}
 	w.record.Name = name
 	if w.config.Mirror != nil {
-		if err := w.openMirror(); err != nil {
-			return err
-		}
+		err = w.openMirror()
+	} else {
+		w.promise, err = openPromise(w.keeperFolder())
+	}
+	if err != nil {
+		return err
 	}
 	if w.record.restored {
 		w.env.Log.Warn("sitting out until the log has passed all that this key may have signed", "because", "the data folder is a copy, or was restored from one")
@@ -281,25 +284,6 @@ func (w *Witness) open() (err error) {
 	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.env.Log)
 	w.deposits = deposit.Open(w.env.Net, watched, files)
 	return failure()
-}
-
-// openKeeper reads what the witness keeps for the authority's leaders.
-func (w *Witness) openKeeper() (err error) {
-	folder := disk.Mirrored{FS: w.config.FS, Mirror: w.config.Mirror, Ahead: w.mirrorAhead}
-	var lostDrafts, lostOrders bool
-	if w.promise, err = openPromise(folder); err != nil {
-		return err
-	}
-	if w.drafts, lostDrafts, err = openDrafts(folder, w.ledger, w.started); err != nil {
-		return err
-	}
-	if w.escrow, lostOrders, err = escrow.OpenKeeper(w.env, folder, w.fetcher); err != nil {
-		return err
-	}
-	if lostDrafts || lostOrders || w.promise.forgetful || w.record.SittingOut {
-		w.forget()
-	}
-	return nil
 }
 
 // Close closes the witness's files.

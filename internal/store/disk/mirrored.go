@@ -1,37 +1,65 @@
 package disk
 
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
 // Mirrored is a folder with a second one, which no restore of the first reaches.
 type Mirrored struct {
 	FS     FS
-	Mirror FS   // or nil
-	Ahead  bool // FS has been restored, and the mirror has what it lost
+	Mirror FS // or nil
 }
 
-// OpenLog is like the function of that name, for a log that is kept in both folders. The error is
-// [ErrCorrupt] too if the mirror is ahead, and cannot make up for that. The log's first write must be a [Log.Rewrite].
-func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
-	log, records, err := OpenLog(m.FS, name, size)
-	if log == nil || m.Mirror == nil {
-		return log, records, err
+// A Merge returns the records that hold all that two copies of a log do. Neither is empty, and they differ.
+type Merge func(own, mirrored [][]byte) [][]byte
+
+// Mend gives a log what only its mirror has, and then the mirror all of that. Without merge, it takes nothing from the mirror.
+// A log that is damaged stays so. covered says that the mirror was sound, and had the log if the folder did.
+// After an error, the folder may lack what the mirror has.
+func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err error) {
+	log, own, damage := OpenLog(m.FS, name, size)
+	if log == nil {
+		return false, damage
 	}
-	mirror, kept, mirrorErr := OpenLog(m.Mirror, name, size)
+	defer log.Close()
+	mirror, mirrored, mirrorDamage := OpenLog(m.Mirror, name, size)
 	if mirror == nil {
-		log.Close()
-		return nil, nil, mirrorErr
+		return false, mirrorDamage
 	}
-	log.mirror = mirror
-	var failure error
+	defer mirror.Close()
+	same := func(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) }
+	covered, all := mirrorDamage == nil && (len(mirrored) > 0 || len(own) == 0), own
 	switch {
-	case !m.Ahead && len(records)+len(kept) > 0:
-		failure = mirror.Rewrite(records...)
-	case !m.Ahead:
-	case mirrorErr != nil || len(kept) == 0 && len(records) > 0:
-		err = ErrCorrupt
-	case len(kept) > 0:
-		records, err, failure = kept, nil, log.rewrite(kept)
+	case merge == nil || cmp.Or(damage, mirrorDamage) != nil || len(mirrored) == 0 || same(own, mirrored):
+	case len(own) == 0:
+		all = mirrored
+	default:
+		all = merge(own, mirrored)
 	}
-	if failure != nil && m.Ahead {
-		err = ErrCorrupt // the next start would find the folder sound, and old
+	if !same(all, own) {
+		if err := log.Rewrite(all...); err != nil {
+			return covered, err
+		}
 	}
-	return log, records, err
+	if !same(all, mirrored) || mirrorDamage != nil {
+		_ = mirror.Rewrite(all...) // so does the next write, and nothing rests on that until it has
+	}
+	return covered, nil
+}
+
+// OpenLog is like the function of that name, for a log whose writes go to both folders.
+// It reads only the first, so [Mirrored.Mend] must come before. The first write must be a [Log.Rewrite].
+func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
+	log, records, damage := OpenLog(m.FS, name, size)
+	if log == nil || m.Mirror == nil {
+		return log, records, damage
+	}
+	var err error
+	if log.mirror, _, err = OpenLog(m.Mirror, name, size); log.mirror == nil {
+		log.Close()
+		return nil, nil, err
+	}
+	return log, records, damage
 }

@@ -1,0 +1,134 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/escrow"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// The keeper is all that a witness holds for the authority's leaders: their drafts, their orders, and its promise.
+// This file keeps the three together. A witness has either all that it ever said that it keeps, or is forgetful.
+
+// keeperLogs are the keeper's files. The promise comes last, since it vouches for the others.
+var keeperLogs = [...]struct {
+	name string
+	size int
+}{{draftsName, draftsSize}, {escrow.LogName, escrow.LogSize}, {promiseName, promiseSize}}
+
+// mendKeeper takes from the mirror, if that is this witness's, what the keeper lacks. covered says that a restore has then lost nothing.
+func (w *Witness) mendKeeper(ownMirror bool) (covered bool, err error) {
+	merges := [len(keeperLogs)]disk.Merge{}
+	if ownMirror {
+		merges = [...]disk.Merge{mergeDrafts, escrow.Merge, mergePledges(w.record.Excused == untilItSigns)}
+	}
+	covered = true
+	for i, l := range keeperLogs {
+		sound, failure := w.keeperFolder().Mend(l.name, l.size, merges[i])
+		covered, err = covered && sound, errors.Join(err, failure)
+	}
+	return covered, err
+}
+
+func (w *Witness) keeperFolder() disk.Mirrored {
+	return disk.Mirrored{FS: w.config.FS, Mirror: w.config.Mirror}
+}
+
+// openKeeper reads the drafts and the orders, and holds them against the promise.
+func (w *Witness) openKeeper() (err error) {
+	var lostDrafts, lostOrders bool
+	if w.drafts, lostDrafts, err = openDrafts(w.keeperFolder(), w.ledger, w.started); err != nil {
+		return err
+	}
+	if w.escrow, lostOrders, err = escrow.OpenKeeper(w.env, w.keeperFolder(), w.fetcher); err != nil {
+		return err
+	}
+	p := &w.promise.pledge
+	unpromised := func(b wire.Ballot) bool { return !b.IsOld() && b.Above(p.Promised) }
+	lostPromise := unpromised(w.escrow.Saved().Ballot) || slices.ContainsFunc(w.drafts.kept, func(d *draft) bool { return unpromised(d.Ballot) })
+	missing := p.hasDrafts && !w.drafts.written || p.hasOrders && w.escrow.Held() == nil
+	if lostDrafts || lostOrders || lostPromise || missing || p.forgetful || w.record.SittingOut {
+		w.forget()
+	}
+	return nil
+}
+
+// A keeperFile is the records of each of the [keeperLogs].
+type keeperFile [len(keeperLogs)]entries
+
+// readKeeper returns that of a witness that is not running, or nil if any of it is damaged.
+func readKeeper(fsys disk.FS) (*keeperFile, error) {
+	k := new(keeperFile)
+	for i, l := range keeperLogs {
+		log, records, err := disk.OpenLog(fsys, l.name, l.size)
+		if log == nil {
+			return nil, err
+		}
+		if log.Close(); err != nil {
+			return nil, nil
+		}
+		k[i] = records
+	}
+	return k, nil
+}
+
+// writeKeeper replaces the keeper of a witness that is not running. With nil, the witness is forgetful.
+func writeKeeper(fsys disk.FS, k *keeperFile) error {
+	if k == nil {
+		k = &keeperFile{len(keeperLogs) - 1: pledge{forgetful: true}.records()}
+	}
+	for i, l := range keeperLogs {
+		log, records, err := disk.OpenLog(fsys, l.name, l.size)
+		if log == nil {
+			return err
+		}
+		if err != nil || len(records)+len(k[i]) > 0 {
+			err = log.Rewrite(k[i]...)
+		}
+		if err = errors.Join(err, log.Close()); err != nil {
+			return fmt.Errorf("the log %s: %w", l.name, err)
+		}
+	}
+	return nil
+}
+
+// acceptLoss has a witness that is not running go on with what is left of its keeper.
+func acceptLoss(fsys disk.FS, s *promiseStore) error {
+	folder := disk.Mirrored{FS: fsys}
+	p := pledge{Promise: s.Promise, warrant: s.warrant}
+	drafts, _, err := openDrafts(folder, nil, time.Time{})
+	if err != nil {
+		return err
+	}
+	defer drafts.log.Close()
+	orders, lost, err := escrow.OpenKeeper(core.Env{}, folder, nil)
+	if err != nil {
+		return err
+	}
+	defer orders.Close()
+	if lost {
+		err = orders.Clear()
+	}
+	var warrants []wire.Warrant
+	if l := orders.Held(); l != nil {
+		warrants = append(warrants, l.Warrant())
+	}
+	for _, d := range drafts.kept {
+		warrants = append(warrants, d.Warrant())
+	}
+	for _, w := range warrants {
+		if !w.Ballot.IsOld() && w.Ballot.Above(p.Promised) {
+			p.Promise, p.warrant = p.Kept(w.Ballot), w
+		}
+	}
+	drafts.Settled = 0
+	if err = errors.Join(err, drafts.rewrite(drafts.kept)); err != nil {
+		return err
+	}
+	return s.save(p)
+}
