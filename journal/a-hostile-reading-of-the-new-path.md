@@ -78,7 +78,7 @@ directory, the witness, catching up, the authority, policies, the ledger, the re
 | A token for a few names could stop the zone at every BIND, with one record. BIND 9.18 refuses a whole zone for an NS at a wildcard, or for odd records of 31 types that the gate takes | Such a token may add 13 ordinary types, and no NS at a wildcard. Random records of those types are given to `named-checkzone` | `TestDNSServersTakeAllThatALimitedTokenMayAdd`, `TestALimitedTokenAddsNothingThatADNSServerMightRefuse` |
 | Three liars of seven answered a leader's poll first, moved its median, and made it think that its clock was wrong | It takes a majority of those who were asked to change the verdict | `TestQuickLiarsCannotMakeALeaderDoubtItsClock` |
 | Refused changes had no limit: 10,000 went through the gate and Raft in a second | They count towards the 2,000 a second | `TestRefusedChangesCountTowardsTheRate` |
-| Each liar could answer an inquiry with 256 forged stamps, and all were checked | The first forgery ends the reading of an answer | `TestAnInquiryChecksOneForgeryOfEachLiar` |
+| Each liar could answer an inquiry with 256 forged stamps, and all were checked | The first forgery ends the reading of an answer | `TestAClaimChecksOneForgeryOfEachLiar` |
 | A reader that hung up paid nothing, and made a witness read 175 MB at once | It pays for what was read | `TestAReaderThatHangsUpPaysForWhatWasRead` |
 | `GET /handover/roster` took a turn of the replica's thread for anyone, 101 times at once | It is paced like the other such requests | `TestStrangersTakeFewTurnsOfTheMachine` |
 | Asking for 32 small blobs pushed a large one out of the cache, which was read again 5 times of 5 | The smallest goes first | `TestSmallBlobsDoNotPushOutALargeOne` |

@@ -14,5 +14,5 @@ To judge the waiting changes anew cannot be done: the log does not hold the zone
 
 **Cost.** Three more records of a few bytes at each compaction, and three numbers with each offer of an image.
 
-**Tests.** `TestAStatementThatWasNeverCommittedDropsNoWaitingChange` failed before in both cases, and passes now. So do `TestBugADraftWithAnUncommittedChangeDropsAWaitingOne` and `TestBugADraftJustAfterACompactionDropsAWaitingChange`.
+**Tests.** `TestAStatementThatNoStandbyHasDropsNoWaitingChange` failed before in both cases, and passes now. So do `TestBugADraftWithAnUncopiedChangeDropsAWaitingOne` and `TestBugADraftJustAfterACompactionDropsAWaitingChange`.
 `TestAMemoGoesWithItsStateToAFollowerAndToItsDisk` is new.

@@ -8,4 +8,6 @@
 
 **Cost.** None with a sound disk.
 
-**Tests.** `TestALiarsCertificateIsNotTakenUntilTheFolderIsMarked` fails without the fix.
+**Tests.** `TestALiarsCertificateInALedgerIsNotServedAfterARestart` fails without the fix.
+
+**Since one consensus** there is no such file: a replica that starts vouches for no head, until holders or another replica do. The test now restarts replicas whose ledgers have the liar's certificate.

@@ -8,6 +8,6 @@
 
 **Cost.** In that last case the liar has held the log for 30 s, and has evidence. It must be the only signer within reach of a statement that several replicas forgot, which is F18's open case.
 
-**Tests.** The three tests in `liars_inquiry_test.go` failed before and pass now. `TestTheLogGoesOnWithoutAStatementThatNobodyGives` has a liar that strips the enclosed changes too.
+**Tests.** The three tests in `liars_claim_test.go` failed before and pass now. `TestTheLogGoesOnWithoutAStatementThatNobodyGives` has a liar that strips the enclosed changes too.
 
 **Attack.** A second reader checked that a statement which is skipped can have no certificate, even if liars deny having signed it, and found no gap.

@@ -12,9 +12,9 @@ The first fix left out a replica that had just started or was in doubt, and a le
 
 **Cost.** A rare extra entry or sync. Only a leader follows the witnesses. An inquiry that has moved the leader's head takes one more sync and round trip; meanwhile that replica says 503, and the others do not catch up.
 
-**Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` showed the bug, and `TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` fails without `releasable`.
+**Tests.** `TestBugTheLogGoesOnAfterALiarHasShownAFollowerACertificate` showed the bug, and `TestAStatementOutlastsAPowerCutThatTakesItsOnlyCertificate` fails without `releasable`.
 These fail without the rest: `TestNoReplicaServesACertificateThatOnlyALiarHolds`, `TestBugAReplicaThatHasJustStartedServesACertificateThatOnlyALiarHolds`,
-`TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld`, `TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns` and `TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld`.
+`TestAClaimantServesALiarsCertificateOnlyOnceItIsHeld`, `TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns` and `TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld`.
 
 **Attack.** A second reader found that a disk could refuse the mark and take the ledger ([F423](F423-hearsay-without-its-mark.md)).
-`TestACertificateFromAWitnessIsCommittedBeforeItsStatementIsForgotten` could reach its case only through this bug. It now gets there in a replica's name, and asserts the same.
+`TestAStatementOutlastsAPowerCutThatTakesItsOnlyCertificate` could reach its case only through this bug. It now gets there in a replica's name, and asserts the same.

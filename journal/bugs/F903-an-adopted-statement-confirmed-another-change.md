@@ -8,4 +8,4 @@
 
 **Cost.** None. A replica of an earlier build that applies the same entry keeps the wrong sum, as before.
 
-**Tests.** `TestAnAdoptedStatementDecidesWhichChangeHasAKey` failed before and passes now. So does the tester's case.
+**Tests.** `TestAPublishedStatementDecidesWhichChangeHasAKey` failed before and passes now. So does the tester's case.

@@ -474,3 +474,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1331](F1331-an-idle-resolver-wrote-every-second.md) | an idle resolver wrote to its disk every second | fixed |
 | [F1350](F1350-receipts-were-cut-off.md) | requests that waited for their receipts were cut off | fixed |
 | [F1480](F1480-a-repeated-order-never-succeeded.md) | a repeated revocation or removal never succeeded | fixed |
+| [F1440](F1440-a-refused-change-was-inherited.md) | a refused change was inherited from a deposed leader, and published | fixed |
+| [F1441](F1441-keys-were-forgotten-too-soon.md) | one consensus forgot keys too soon | fixed |
+| [F1442](F1442-one-sender-filled-every-share.md) | one sender could fill the backlog that is kept for others | fixed |

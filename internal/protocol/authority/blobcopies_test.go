@@ -9,9 +9,8 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// Promise 3: an acknowledged change is on one replica more than a majority, and "outlasts any one lost or
-// rolled-back disk, whichever other replicas are silent". Here one follower is still copying a change when that is
-// acknowledged. Then the leader comes back with an old disk, and the other follower falls silent.
+// A confirmed change outlasts any lost or rolled-back disk. Here one follower is still copying a change when that is
+// confirmed. Then the leader comes back with an old disk, and the other follower falls silent.
 func TestBugALargeChangeOutlastsOneOldDiskWhileAReplicaIsSilent(t *testing.T) {
 	t.Parallel()
 	long(t)

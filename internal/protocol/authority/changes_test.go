@@ -58,9 +58,9 @@ func TestAChangeIsNotAcknowledgedByOneReplicaAlone(t *testing.T) {
 	}
 }
 
-// Here a commit takes 400 ms. The changes come just before a statement is made, or before their
+// Here a round trip between replicas takes 400 ms. The changes come just before a statement is made, or before their
 // leader dies, with a repeat and a rival that must not be counted.
-func TestAStatementDoesNotWaitForItsChangesToBeCommitted(t *testing.T) {
+func TestAStatementDoesNotWaitForItsChangesToBeCopied(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.trip = 400 * time.Millisecond })
 	for round := range 6 {
 		n.untilPhase(550 * time.Millisecond)
@@ -75,11 +75,9 @@ func TestAStatementDoesNotWaitForItsChangesToBeCommitted(t *testing.T) {
 			n.Wake(leader.peer)
 		}
 		n.acked = append(n.acked, first, second)
-		if dies {
-			n.Run(320 * time.Millisecond) // the followers have them, and do not know it is enough
-		}
 		next := leader.head() + uint64(leader.Status().Pending) + 1
 		if dies {
+			n.Run(320 * time.Millisecond) // the standbys have them, and the leader does not know that
 			n.kill(leader)
 		}
 		if number := n.awaitPublished(second, 5*time.Second); number != next {
@@ -214,8 +212,11 @@ func TestStoredChangesAreClearedAway(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.insist(n.largeChange("a"))
 	n.Run(time.Minute)
+	if copies := storedCopies(n, n.acked[0]); copies > 0 {
+		t.Errorf("%d replicas still have it", copies)
+	}
 	for _, r := range n.replicas {
-		if names := fmt.Sprint(testnet.Must(r.disk.List())); strings.Contains(names, "stored-") {
+		if names := fmt.Sprint(testnet.Must(r.disk.List())); strings.Count(names, "stored-") > 1 { // one has the orders
 			t.Errorf("%s still has %s", r.peer, names)
 		}
 	}
@@ -224,8 +225,8 @@ func TestStoredChangesAreClearedAway(t *testing.T) {
 func TestPastTheRateSendersWaitButAShortChangeDoesNot(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, told := n.leader(), 0
-	for i := range 1500 {
-		c := n.change(fmt.Sprint("a", i))
+	for i := range 6500 { // too long to be short, and too short to fill the backlog
+		c := parseChange(fmt.Sprint(i), fmt.Sprintf("replace a%d.test. 60 TXT %0110d", i, i))
 		leader.offer(c, func(err error) {
 			if errors.Is(err, authority.ErrBusy) {
 				told++
@@ -235,7 +236,7 @@ func TestPastTheRateSendersWaitButAShortChangeDoesNot(t *testing.T) {
 		})
 	}
 	if told != 500 {
-		t.Errorf("%d of 1,500 senders were told to wait", told)
+		t.Errorf("%d of 6,500 senders were told to wait", told)
 	}
 	short := parseChange("short", "add b.test. 60 TXT x")
 	n.must(n.submit(leader, short))
@@ -261,4 +262,23 @@ func TestChangesThatComeAllAtOnceDoNotPassTheBacklogsLimit(t *testing.T) {
 		t.Errorf("%d bytes wait", n.leader().Status().BacklogBytes)
 	}
 	n.must(n.submit(n.leader(), parseChange("short", "add z.test. 60 TXT x")))
+}
+
+// A look at all for each new request would make half a million.
+func TestWaitingRequestsDoNotCostTheirSquare(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.publishes(1, 10*time.Second)
+	r, looks := n.followers()[0], 0
+	n.cut(r)
+	for i := range 1000 {
+		before := r.NextSweep()
+		r.Submit(snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i))}, func(error) {})
+		n.Wake(r.peer)
+		if n.Run(100 * time.Microsecond); r.NextSweep() != before {
+			looks += i + 1
+		}
+	}
+	if looks < 1000 || looks > 50_000 {
+		t.Errorf("1,000 requests in 100 ms were looked at %d times", looks)
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// cutFromNine cuts the replicas off from nine witnesses of twenty, which leaves one keeper too few.
+// cutFromNine cuts the replicas off from nine witnesses of twenty, which leaves too few keepers.
 func (n *network) cutFromNine() {
 	n.drop = func(from, to core.Peer, _ wire.Message) bool {
 		return from.IsReplica() && n.seated(to, 0, 9) || to.IsReplica() && n.seated(from, 0, 9)
@@ -32,7 +32,7 @@ func TestTicksAreOnTimeWhileRelaysReachWhomNoReplicaDoes(t *testing.T) {
 func TestACourierCannotMakeUpAnAnswer(t *testing.T) {
 	for name, forge := range map[string]func(*wire.Kept){
 		"its signature":     func(m *wire.Kept) { m.Signature[0]++ },
-		"who has inquired":  func(m *wire.Kept) { m.Nonce++ },
+		"its nonce":         func(m *wire.Kept) { m.Nonce++ },
 		"another's":         func(m *wire.Kept) { m.Keeper = (m.Keeper + 1) % 9 },
 		"one of no witness": func(m *wire.Kept) { m.Keeper = 1 << 20 },
 	} {

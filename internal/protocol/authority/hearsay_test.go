@@ -1,14 +1,13 @@
 package authority_test
 
 import (
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -36,7 +35,7 @@ func (n *network) servesOnlyOnceHeld(liar core.Peer, number uint64, lost func(wi
 	n.recovers()
 }
 
-func TestALeaderInDoubtServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
+func TestAClaimantServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
 	t.Parallel()
 	for name, restarts := range map[string]int{"all restart": 2, "one goes on": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -77,48 +76,44 @@ func TestAStuckLeaderServesALiarsCertificateOnlyOnceItIsHeld(t *testing.T) {
 	n.servesOnlyOnceHeld(liar, number, pieces)
 }
 
-// A leader in doubt takes the liar's certificate and dies. The log settles without it, and then it returns.
+// A claimant with an old disk takes the liar's certificate and dies. The log settles without it, and then it returns.
 func TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns(t *testing.T) {
 	n := newNetwork(t, 3)
 	first, others := n.leader(), n.followers()
+	rollBack := n.backUp(others...)
+	n.publishes(3, 5*time.Second)
 	liar, number := n.showOnlyALiar()
-	n.kill(others...)
+	rollBack()
 	n.start(others...)
 	hidden := func(from, to core.Peer, m wire.Message) bool {
 		_, certificate := m.(*wire.Published)
 		return !to.IsReplica() && to != liar && (certificate || from == liar)
 	}
 	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
-	taker := n.leader()
+	taker := others[slices.IndexFunc(others, func(r *replica) bool { return r.head() == number })]
 	n.must(taker.Ledger().Sync())
 	n.kill(taker)
 	n.drop = func(from, to core.Peer, m wire.Message) bool { return from == liar || hidden(from, to, m) }
 	n.start(first)
-	n.await(20*time.Second, "the doubt to end", n.allServe)
+	n.await(20*time.Second, "a leader", n.allServe)
 	n.start(taker)
 	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
 }
 
-// The disks have no room for a new file, though the ledgers' own can grow.
-func TestALiarsCertificateIsNotTakenUntilTheFolderIsMarked(t *testing.T) {
+// Nothing on a disk says that the head came from a liar, so a replica that starts vouches for none.
+func TestALiarsCertificateInALedgerIsNotServedAfterARestart(t *testing.T) {
 	n := newNetwork(t, 3)
 	others := n.followers()
+	rollBack := n.backUp(others...)
+	n.publishes(3, 5*time.Second)
 	liar, number := n.showOnlyALiar()
-	n.kill(others...)
-	for _, r := range others {
-		r.disk.OnWrite(func(op disk.Op) disk.Fault {
-			if strings.Contains(op.Name, "hearsay") {
-				return disk.Lost
-			}
-			return disk.Works
-		})
-	}
+	rollBack()
 	n.start(others...)
-	if n.Run(10 * time.Second); n.head() >= number {
-		t.Error("it is in a ledger, and would be served after a restart")
-	}
+	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
 	for _, r := range others {
-		r.disk.OnWrite(nil)
+		n.must(r.Ledger().Sync())
 	}
+	n.kill(others...)
+	n.start(others...)
 	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
 }

@@ -41,20 +41,20 @@ func TestQuickLiarsCannotMakeALeaderDoubtItsClock(t *testing.T) {
 func TestRefusedChangesCountTowardsTheRate(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, refused := n.leader(), 0
-	for i := range 10_000 { // in one second
+	for i := range 60_000 { // in one second
 		leader.offer(parseChange(fmt.Sprint(i), "add outside. 60 TXT x"), func(err error) {
 			if errors.Is(err, authority.ErrInvalid) {
 				refused++
 			}
 		})
-		if i%100 == 0 {
+		if i%600 == 0 {
 			n.Wake(leader.peer)
 			n.Run(10 * time.Millisecond)
 		}
 	}
-	// A second's worth, what can be saved up, and as much again for short changes.
-	if n.Run(time.Second); refused < 2000 || refused > 4000 {
-		t.Errorf("%d changes went through the gate and the replicated log in a second", refused)
+	// At most a second's worth, what can be saved up, and as much again for short changes.
+	if n.Run(time.Second); refused < 6000 || refused > 24_000 {
+		t.Errorf("%d changes went through the gate in a second", refused)
 	}
 }
 
@@ -72,8 +72,8 @@ func (c stampCounter) CheckStamp(r *cosign.Roster, s *cosign.Stamp) error {
 	return err
 }
 
-// A new group is in doubt, and asks the witnesses what they have signed. Two answer with forgeries.
-func TestAnInquiryChecksOneForgeryOfEachLiar(t *testing.T) {
+// The first claim asks the witnesses what they have signed. Two answer with forgeries.
+func TestAClaimChecksOneForgeryOfEachLiar(t *testing.T) {
 	forged, answers := 0, 0
 	newNetwork(t, 3, func(n *network) {
 		shared := n.crypto()
@@ -81,9 +81,9 @@ func TestAnInquiryChecksOneForgeryOfEachLiar(t *testing.T) {
 		stamp := cosign.Stamp{Checkpoint: cosign.Checkpoint{Origin: testnet.Origin, Number: 9}, Statement: cosign.LeafHash(nil), Roster: n.keys.Roster.ID()}
 		n.meddle = func() {
 			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				if p, ok := m.(*wire.Pending); ok && to.IsReplica() && (from == "w0" || from == "w1") {
+				if p, ok := m.(*wire.Promise); ok && to.IsReplica() && (from == "w0" || from == "w1") {
 					answers++
-					return &wire.Pending{Nonce: p.Nonce, Wall: p.Wall, Signed: slices.Repeat([]wire.Proposal{{Stamp: stamp}}, wire.MaxPending)}, 0
+					return &wire.Promise{Nonce: p.Nonce, Stamped: slices.Repeat([]wire.Proposal{{Stamp: stamp}}, wire.MaxPending)}, 0
 				}
 				return n.path(from, to, m)
 			}
@@ -92,4 +92,38 @@ func TestAnInquiryChecksOneForgeryOfEachLiar(t *testing.T) {
 	if forged == 0 || forged > answers {
 		t.Errorf("%d answers cost %d checks", answers, forged)
 	}
+}
+
+// A client sends a change of 2 MB to a replica that is cut off, and then to another. The first
+// would go on trying for over a minute, and meanwhile more changes come than keys are kept by their count.
+func TestAReplicaThatWasLongAwayDoesNotMakeAChangeAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 65,536 changes")
+	}
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
+	away, leader := n.followers()[0], n.leader()
+	var names []string
+	for i := range 10_000 {
+		names = append(names, fmt.Sprint("large", i))
+	}
+	large := n.change(names...)
+	n.cut(away)
+	away.Submit(large, func(error) {})
+	n.Wake(away.peer)
+	n.must(n.submit(leader, large))
+	n.awaitPublished(large, 10*time.Second)
+	for i := 0; i < 1<<16+2000; n.Run(10 * time.Millisecond) {
+		for range 19 {
+			i++
+			c := parseChange(fmt.Sprint("s", i), fmt.Sprintf("replace s%d.test. 60 TXT x", i%5000))
+			leader.offer(c, func(err error) {
+				if err == nil {
+					n.acked = append(n.acked, c)
+				}
+			})
+		}
+		n.Wake(leader.peer)
+	}
+	n.drop = nil
+	n.Run(15 * time.Second)
 }

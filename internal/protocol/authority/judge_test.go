@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -132,4 +133,30 @@ func TestAChangeThatIsWrongWithoutALostOneDoesNotStopTheLog(t *testing.T) {
 	n.drop = nil
 	n.Run(70 * time.Second)
 	n.insist(n.change("a"))
+}
+
+func TestALateCopyOfARefusedChangeIsRefusedToo(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.insist(n.change("a"))
+	alias := parseChange("alias", "add a.test. CNAME example.")
+	var copies []wire.Message
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if f, ok := m.(*wire.Forward); ok && f.Changes[0].ID == alias.ID {
+			copies = append(copies, m)
+		}
+		return false
+	}
+	if err := n.submit(n.followers()[0], alias); !errors.Is(err, authority.ErrInvalid) || !strings.Contains(err.Error(), "beside other data") {
+		t.Fatal(err)
+	}
+	n.insist(parseChange("room", "remove a.test."))
+	n.kill(n.leader())
+	n.insist(n.change("c"))
+	n.leader().Receive(n.followers()[0].peer, copies[0])
+	if n.publishes(3, 5*time.Second); n.numberOf(alias) != 0 {
+		t.Fatal("it was published after all")
+	}
+	n.insist(parseChange("alias", "add b.test. CNAME example.")) // the key is not used up
+	n.Run(time.Minute)
+	n.insist(parseChange("again", "add a.test. CNAME example."))
 }

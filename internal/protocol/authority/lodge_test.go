@@ -97,11 +97,11 @@ func TestBugARebuildFindsAStatementWhoseSignersAreSilent(t *testing.T) {
 	n.publishes(5, 80*time.Second)
 }
 
-// Five liars keep nothing, and six honest keepers may be silent later. So eleven are too few.
+// A small roster lodges on a threshold, so thirteen are too few.
 func TestNoStampLeavesBeforeEnoughKeepItsDraft(t *testing.T) {
 	n := newNetwork(t, 1, knownTwenty)
 	n.untilPhase(900 * time.Millisecond)
-	keepers, number := 11, n.head()+1
+	keepers, number := 13, n.head()+1
 	n.drop = func(from, _ core.Peer, m wire.Message) bool {
 		_, lodged := m.(*wire.Lodged)
 		_, kept := m.(*wire.Kept)
@@ -115,7 +115,7 @@ func TestNoStampLeavesBeforeEnoughKeepItsDraft(t *testing.T) {
 	n.publishes(1, time.Second)
 }
 
-// The leader has committed a statement, and is suspended until the others have forgotten that and stamped another.
+// The leader has planned a statement, and is suspended until the others have forgotten that and stamped another.
 // It wakes with no sense of that, and lodges its own.
 func TestADeposedLeaderDoesNotStampWhatItHasLodgedTooLate(t *testing.T) {
 	n := newNetwork(t, 3, knownTwenty)
@@ -170,7 +170,7 @@ func TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) 
 			rollBack()
 			n.kill(has...)
 
-			// The third replica is back just as the inquiry ends, so that all three have the second statement.
+			// The third replica is back just as the claim ends, so that all three have the second statement.
 			n.drop = func(from, to core.Peer, m wire.Message) bool {
 				_, proposal := m.(*wire.Proposal)
 				_, lodge := m.(*wire.Lodge)
@@ -178,7 +178,7 @@ func TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) 
 			}
 			n.start(leader)
 			n.start(lacks...)
-			n.await(10*time.Second, "an inquiry", func() bool {
+			n.await(10*time.Second, "a claim", func() bool {
 				return slices.ContainsFunc(n.running(), func(r *replica) bool { return r.Status().Inquiring })
 			})
 			n.start(has...)
@@ -193,38 +193,30 @@ func TestAForgottenDraftDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) 
 	}
 }
 
-// With a replica cut off, the leader lodges a statement that is never committed, and dies. No disk is lost, and the
-// next leader has no doubt. It stamps another, which all three have. Then the power fails before anyone has signed that.
-func TestADraftThatWasNeverCommittedDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) {
+// The leader is cut off from the other replicas, and goes on alone. It stamps a statement that nobody signs yet, and dies. No disk is lost.
+// The others have handed the lead down meanwhile, and planned another statement at that number. Then the power fails.
+func TestAPlanThatWasNeverLodgedDoesNotDisplaceTheStatementThatWasStamped(t *testing.T) {
 	n := newNetwork(t, 3, knownTwenty)
-	leader, away := n.leader(), n.followers()[1]
-	n.cut(away)
-	n.publishes(4, 6*time.Second)
-	n.untilPhase(900 * time.Millisecond)
-	number, kept := n.head()+1, 0
+	alone, others := n.leader(), n.followers()
+	n.untilPhase(400 * time.Millisecond)
+	number := n.head() + 1
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
-		if _, lodged := m.(*wire.Lodged); lodged {
-			kept++
-		}
-		copies := replicates(m)
-		return copies || from == away.peer || to == away.peer
+		_, proposal := m.(*wire.Proposal)
+		inside := func(p core.Peer) bool { return p == others[0].peer || p == others[1].peer }
+		return proposal || inside(from) != inside(to)
 	}
-	n.offer(leader, n.change("a"))
-	n.await(300*time.Millisecond, "a draft to be lodged", func() bool { return kept >= 12 })
-	n.kill(leader)
-	n.drop = func(_, to core.Peer, _ wire.Message) bool { return !to.IsReplica() }
-	n.leader()
-	n.start(leader)
-	n.Run(2 * time.Second)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, proposal := m.(*wire.Proposal); return proposal }
-	n.await(3*time.Second, "a stamp", func() bool { _, stamped := n.stamped[number]; return stamped })
+	n.offer(alone, n.change("a"))
+	n.await(5*time.Second, "a stamp, and another plan", func() bool {
+		_, stamped := n.stamped[number+1]
+		return stamped && slices.ContainsFunc(others, func(r *replica) bool { return r.Status().Leading && r.Status().Pending > 0 })
+	})
 	n.kill(n.replicas...)
 	n.drop = nil
-	n.start(n.replicas...)
+	n.start(others...)
 	n.recovers()
 }
 
-// Liars and those whom an inquiry misses are almost never enough to lodge a draft, and the able almost always are.
+// Liars and those whom a claim misses are almost never enough to lodge a draft, and the able almost always are.
 func TestThePanelOfKeepersIsLargeEnough(t *testing.T) {
 	for _, size := range []int{7, 20, 400, 500, 2000, 10000} {
 		roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: (size*7 + 9) / 10}
@@ -283,5 +275,42 @@ func TestTheLeaderShowsWhoIsAbsentWhileNothingCanBeStamped(t *testing.T) {
 	n.publishes(3, 10*time.Second)
 	if c := n.replicas[0].Status().Witnesses; c.Able != 20 {
 		t.Errorf("with all back, it shows %+v", c)
+	}
+}
+
+// Five liars report a draft that the authority never made, or one that it made with another ballot, or
+// keep the changes of a true one to themselves.
+func TestLiarsGainNothingByReportingDrafts(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]func(d *wire.Draft){
+		"the ballot is false": func(d *wire.Draft) { d.Ballot.Random-- },
+		"it is made up":       func(d *wire.Draft) { d.Signature[0]++ },
+		"it is withheld":      func(d *wire.Draft) { d.Changes = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, knownTwenty)
+			r := n.replicas[0]
+			n.untilPhase(700 * time.Millisecond)
+			rollBack := n.backUp(r)
+			n.drop = func(_, to core.Peer, _ wire.Message) bool { return n.seated(to, 5, 20) }
+			c := n.offer(r, n.change("a"))
+			n.Run(600 * time.Millisecond)
+			rollBack()
+			lies, backAt := 0, n.Now().Add(2*time.Second) // until then a threshold answers only if the liars count
+			n.drop = func(from, _ core.Peer, m wire.Message) bool {
+				p, answer := m.(*wire.Promise)
+				if answer && n.seated(from, 0, 5) {
+					for i := range p.Drafts {
+						lie(&p.Drafts[i])
+						lies++
+					}
+				}
+				return !answer && n.seated(from, 0, 5) || answer && n.Now().Before(backAt) && n.seated(from, 14, 20)
+			}
+			n.start(r)
+			if n.publishes(1, 5*time.Second); n.numberOf(c) != 0 || lies == 0 {
+				t.Errorf("after %d lies, the liars' change is in statement %d", lies, n.numberOf(c))
+			}
+		})
 	}
 }

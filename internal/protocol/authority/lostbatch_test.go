@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// The replica that is left has the entry of a large change, and its bytes went with the other two disks.
+// The replica that is left knows of a large change, and its bytes went with the other two disks.
 func TestBugChangesWaitAfterARebuildForOneThatNobodyHas(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
 	n.untilPhase(300 * time.Millisecond)
@@ -19,7 +20,7 @@ func TestBugChangesWaitAfterARebuildForOneThatNobodyHas(t *testing.T) {
 	c := n.largeChange("a")
 	n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && to != storing.peer }
 	n.must(n.submit(leader, c))
-	n.await(time.Second, "the entry", func() bool { _, known := left.Receipt(c.ID); return known })
+	n.await(time.Second, "the feed", func() bool { _, known := left.Receipt(c.ID); return known })
 	n.wipe(leader, storing)
 	n.kill(left)
 	n.drop, n.acked = nil, nil
@@ -37,7 +38,7 @@ func (n *network) strand(changes ...snapshot.Change) (holder *replica) {
 	n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && to != holder.peer }
 	for _, c := range changes {
 		n.must(n.submit(leader, c))
-		n.await(time.Second, "the entry", func() bool { _, known := other.Receipt(c.ID); return known })
+		n.await(time.Second, "the feed", func() bool { _, known := other.Receipt(c.ID); return known })
 	}
 	n.kill(leader, holder)
 	leader.disk, n.drop = old, nil
@@ -57,6 +58,7 @@ func TestASilentReplicaIsWaitedForBeforeAChangeIsDropped(t *testing.T) {
 
 // offerBundle has two large changes wait behind a third, so that they go as one batch.
 func (n *network) offerBundle() (changes []snapshot.Change) {
+	n.untilPhase(100 * time.Millisecond)
 	changes = []snapshot.Change{n.largeChange("a"), n.largeChange("b"), n.largeChange("c")}
 	for _, c := range changes {
 		n.commit(n.leader(), c)
@@ -68,12 +70,13 @@ func (n *network) offerBundle() (changes []snapshot.Change) {
 func TestABundleIsPublishedAfterItsSymbolsWereLost(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, symbol := m.(*wire.Symbol); return symbol }
-	for _, c := range n.offerBundle() {
-		n.awaitPublished(c, time.Minute)
+	changes := n.offerBundle()
+	if n.awaitPublished(changes[0], time.Minute); n.awaitPublished(changes[1], time.Minute) != n.awaitPublished(changes[2], time.Minute) {
+		t.Error("there was no bundle")
 	}
 }
 
-// The replica that is left has the entries of a statement, and the changes in its bundle went with the other two disks.
+// The replica that is left has the plan of a statement, and the changes in its bundle went with the other two disks.
 func TestAStatementsBundleIsTakenFromTheWitnesses(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, storing, left := n.leader(), n.followers()[0], n.followers()[1]
@@ -94,4 +97,29 @@ func TestAStatementsBundleIsTakenFromTheWitnesses(t *testing.T) {
 	n.drop = nil
 	n.start(leader, storing)
 	n.await(2*time.Minute, "that statement", func() bool { return n.head() > bundled.Number })
+}
+
+// The bytes of a large change turn up about when the leader gives up on it.
+func TestAChangeThatIsBeingDroppedIsInNoStatement(t *testing.T) {
+	t.Parallel()
+	for _, off := range []time.Duration{-200, -20, 0, 20, 200} {
+		t.Run(fmt.Sprint(off*time.Millisecond), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			large, small := n.largeChange("a"), parseChange("small", "add x.test. 60 TXT x")
+			holder := n.strand(large, small)
+			leader := n.leader()
+			n.trip = 40 * time.Millisecond
+			n.Run(30*time.Second + off*time.Millisecond)
+			standby := n.followers()[0]
+			standby.syncTime = 1200 * time.Millisecond
+			leader.Submit(large, func(error) {})
+			n.Wake(leader.peer)
+			n.Run(time.Second)
+			standby.syncTime, n.trip = 0, 10*time.Millisecond
+			n.start(holder)
+			n.Run(5 * time.Second)
+			n.insist(large)
+			n.insist(small) // and the audit finds each once
+		})
+	}
 }

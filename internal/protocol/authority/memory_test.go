@@ -92,7 +92,7 @@ func TestALateForwardComesToNothing(t *testing.T) {
 	}
 }
 
-// More changes follow than the replicated state remembers, so each replica has to read its ledger.
+// More changes follow than keys are kept by their count, so only its age keeps this one.
 func TestAKeyOfABusyZoneOutlastsARestartAndARebuild(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it makes 65,536 changes")
@@ -125,7 +125,7 @@ func TestAChangeThatNobodyInTouchHasDoesNotHoldUpLaterOnes(t *testing.T) {
 	old, c := leader.disk.Clone(), n.largeChange("a")
 	n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && to != silent.peer }
 	n.must(n.submit(leader, c))
-	n.await(time.Second, "the entry", func() bool { _, known := copying.Receipt(c.ID); return known })
+	n.await(time.Second, "the feed", func() bool { _, known := copying.Receipt(c.ID); return known })
 	n.kill(leader, silent)
 	leader.disk, n.drop, n.acked = old, nil, nil
 	n.start(leader)
@@ -146,9 +146,9 @@ func TestADifferenceIsMadeOnlyToItsOwnZone(t *testing.T) {
 	n.silenceWitnesses()
 	n.insist(waiting)
 	stale := []snapshot.Change{n.change("b"), n.largeChange("b")}
-	for _, c := range stale {
+	for i, c := range stale {
 		err := difference(c, base)
-		if _, taken := n.leader().Receipt(c.ID); taken || !errors.Is(err, authority.ErrUnavailable) || n.leader().Refusals() != 1 {
+		if _, taken := n.leader().Receipt(c.ID); taken || !errors.Is(err, authority.ErrUnavailable) || n.leader().Refusals() != i+1 {
 			t.Errorf("from the published zone, while a change waits: %v; taken: %v", err, taken)
 		}
 	}
@@ -180,7 +180,6 @@ func TestABacklogFromBeforeAllThatIsReadBackIsDropped(t *testing.T) {
 	n.await(5*time.Minute, "the log to go on", func() bool { return r.head() > head+5 }) // and the audit looks for repeats
 }
 
-// The new group counts its entries from 1 again, and the one replica that has kept its disk remembers higher indexes.
 func TestChangesGoOnAfterARebuildFromTheOneDiskThatIsLeft(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
 	n.Run(2 * time.Minute)

@@ -9,7 +9,7 @@ import (
 )
 
 // docs/disks.md: whatever its limits, a node keeps its last 600 statements, and "a new node or client can start
-// from it alone". A rebuild insists on the last 1,024. Here the replicas have no limits, and lose their disks.
+// from it alone". A new leader would like an hour's. Here the replicas have no limits, and lose their disks.
 func TestBugARebuildFromWitnessesThatKeepLessEnds(t *testing.T) {
 	t.Parallel()
 	long(t)
@@ -25,6 +25,7 @@ func TestBugARebuildFromWitnessesThatKeepLessEnds(t *testing.T) {
 			if n.Run(10 * time.Minute); n.head() <= head+10 {
 				t.Fatalf("ten minutes after the rebuild began, the log is still at statement %d. The leader's problem: %q", n.head(), n.leader().Status().Problem)
 			}
+			n.insist(n.change("a"))
 			n.kill(r) // the closing audit reads the whole log
 			r.disk = whole
 			n.start(r)

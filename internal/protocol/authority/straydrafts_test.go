@@ -3,16 +3,18 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // Six witnesses get two drafts: one with a text, and the next with an alias in its place. The replica forgets both, and its
-// inquiry misses the six. The text is sent again and makes the same statement, and the alias is refused because of it.
+// claim misses the six. The text is sent again and makes the same statement, and the alias is refused because of it.
 // As soon as that is told the replica restarts, and hears of the second draft, which follows the published log.
 func TestAForgottenDraftDoesNotPublishAChangeThatWasRefusedSince(t *testing.T) {
 	t.Parallel()
@@ -62,7 +64,7 @@ func TestAWrongClockDoesNotRankAForgottenDraftAboveAStampedOne(t *testing.T) {
 			n.kill(r)
 			r.skew = skews[0]
 			n.start(r)
-			n.await(10*time.Second, "an inquiry", func() bool { return r.Status().Inquiring })
+			n.await(10*time.Second, "a claim", func() bool { return r.Status().Inquiring })
 			n.await(10*time.Second, "its end", func() bool { return !r.Status().Inquiring })
 			r.skew = 0
 			n.publishes(3, 10*time.Second)
@@ -90,9 +92,9 @@ func TestAWrongClockDoesNotRankAForgottenDraftAboveAStampedOne(t *testing.T) {
 	}
 }
 
-// As in TestADeposedLeaderDoesNotStampWhatItHasLodgedTooLate, but the old disk is from before that leader was
-// elected. Only the jump of a restarted replica's term puts its successor above it.
-func TestADeposedLeaderIsStoppedThoughItsElectionIsForgotten(t *testing.T) {
+// As in TestADeposedLeaderDoesNotStampWhatItHasLodgedTooLate, but the old disk is from before that leader
+// took over. Only the witnesses know its ballot.
+func TestADeposedLeaderIsStoppedThoughItsBallotIsForgotten(t *testing.T) {
 	n := newNetwork(t, 3, knownTwenty)
 	lacks, pair := n.leader(), n.followers()
 	rollBacks := map[*replica]func(){pair[0]: n.backUp(pair[0]), pair[1]: n.backUp(pair[1])}
@@ -125,9 +127,8 @@ func TestADeposedLeaderIsStoppedThoughItsElectionIsForgotten(t *testing.T) {
 	n.recovers()
 }
 
-// No disk is lost. A leader takes over from one that had contested the next numbers, and is cut off before it has committed anything.
-// If it lodged a draft now, its successor could not know that ballot, and might stamp another statement under no higher one.
-func TestNoUncommittedDraftIsLodgedUnderABallotThatTheLogLacks(t *testing.T) {
+// A successor asks no witness, so it must find with the set every draft that may be stamped. Here a successor's own plans are lost.
+func TestNoDraftIsLodgedBeforeMostOfTheSetHaveIt(t *testing.T) {
 	n := newNetwork(t, 5, knownTwenty)
 	n.kill(n.followers()[0])
 	first, cutOff := n.leader(), n.followers()[0]
@@ -136,41 +137,46 @@ func TestNoUncommittedDraftIsLodgedUnderABallotThatTheLogLacks(t *testing.T) {
 	n.drop = nil
 	n.untilPhase(900 * time.Millisecond)
 	n.kill(first)
-	var second *replica
+	lodged := 0
 	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		for _, r := range n.running() {
-			if second == nil && r.peer == from && r.Status().Leading {
-				second = r
+		leader := slices.IndexFunc(n.replicas, func(r *replica) bool { return r.peer == from })
+		if lodge, ok := m.(*wire.Lodge); ok && leader >= 0 {
+			set, have := 0, 0
+			for i, s := range n.replicas[leader].Replicas() {
+				if r := n.replicas[i]; s.Voter {
+					if set++; r.Replica != nil && r.Planned(lodge.Statement) {
+						have++
+					}
+				}
+			}
+			if lodged++; !paxos.IsMost(have, set) {
+				t.Fatalf("it lodges a statement that %d of a set of %d have", have, set)
 			}
 		}
-		if second == nil || from != second.peer {
-			return false
-		}
-		if lodge, ok := m.(*wire.Lodge); ok && !second.Planned(lodge.Statement) {
-			t.Fatal("it lodges a statement that is not committed")
-		}
-		copies := replicates(m)
-		return copies
+		_, plan := m.(*wire.Plan)
+		return plan && n.Now().UnixMilli()%1000 < 300
 	}
-	n.Run(2 * time.Second)
+	if n.Run(4 * time.Second); lodged == 0 {
+		t.Error("nothing was lodged")
+	}
 	n.drop = nil
 	n.publishes(3, 10*time.Second)
 }
 
 // No disk is lost. The leader is cut off from the other replicas as it makes a statement, and then the power fails.
-// The next leader finds that draft with the witnesses, and must not take it for a sign that its own log is old.
-func TestAStatementThatWasNeverCommittedDropsNoWaitingChange(t *testing.T) {
+// If the next leader finds that draft with the witnesses, it must not take it for a sign that its own backlog is old.
+func TestAStatementThatNoStandbyHasDropsNoWaitingChange(t *testing.T) {
 	t.Run("it is empty", func(t *testing.T) { forgetADraft(t, func(*network) {}, func(*network) {}) })
-	t.Run("its change is committed", func(t *testing.T) {
+	t.Run("its change was fed", func(t *testing.T) {
 		forgetADraft(t, func(n *network) { n.commit(n.leader(), n.change("b")) }, func(*network) {})
 	})
 }
 
-func TestBugADraftWithAnUncommittedChangeDropsAWaitingOne(t *testing.T) {
+func TestBugADraftWithAnUncopiedChangeDropsAWaitingOne(t *testing.T) {
 	forgetADraft(t, func(*network) {}, func(n *network) { n.offer(n.leader(), n.change("b")) })
 }
 
-// The others then have no entry that names the leader's ballot.
+// The journals are written anew, and then the leader goes on alone for some seconds.
 func TestBugADraftJustAfterACompactionDropsAWaitingChange(t *testing.T) {
 	forgetADraft(t, func(n *network) {
 		for i := range 30 {
@@ -191,7 +197,7 @@ func forgetADraft(t *testing.T, beforeTheCut, afterIt func(*network)) {
 	n.commit(leader, waiting)
 	beforeTheCut(n)
 	n.Run(50 * time.Millisecond)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { copies := replicates(m); return copies }
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { return replicates(m) }
 	afterIt(n)
 	n.untilPhase(200 * time.Millisecond)
 	n.kill(n.replicas...)

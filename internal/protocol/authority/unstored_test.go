@@ -30,10 +30,10 @@ func (n *network) publishOld(changes ...snapshot.Change) (recognised func()) {
 		n.await(20*time.Minute, "the end of the rebuild", n.allServe)
 		n.publishes(2, 5*time.Minute)
 		for i, c := range changes {
+			n.await(20*time.Minute, "the answer to a repeat", func() bool { return n.confirm(n.leader(), c) == nil })
 			if number := n.numberOf(c); number != numbers[i] {
 				n.t.Fatalf("change %d was in statement %d, and its receipt says %d", i, numbers[i], number)
 			}
-			n.insist(c)
 		}
 	}
 }
@@ -57,9 +57,7 @@ func TestARebuildReadsBackBatchesThatItDoesNotKeep(t *testing.T) {
 			n.limitReplicas(limits)
 			n.loseAllReplicas()
 			recognised()
-			if n.leader().Ledger().Floor() == 1 {
-				t.Error("it has kept everything")
-			}
+			n.await(time.Minute, "it to let go of some", func() bool { return n.leader().Ledger().Floor() > 1 })
 			n.liftLimits()
 		})
 	}
@@ -113,9 +111,9 @@ func TestTheNextLeaderReadsBackTheRest(t *testing.T) {
 	recognised := n.publishOld(changes...)
 	n.limitReplicas(tiny)
 	n.loseAllReplicas()
-	n.await(time.Minute, "the first key", func() bool { return n.numberOf(changes[0]) > 0 })
-	if n.numberOf(changes[49]) > 0 {
-		t.Fatal("it has adopted them all, which is too soon for this test")
+	n.await(time.Minute, "the last key", func() bool { return n.numberOf(changes[49]) > 0 })
+	if n.numberOf(changes[0]) > 0 {
+		t.Fatal("it has read them all, which is too soon for this test")
 	}
 	leader := n.leader()
 	n.kill(leader)

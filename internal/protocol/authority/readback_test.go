@@ -1,0 +1,117 @@
+package authority_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+// repeatAfterARebuild sends a change again that is older than the 600 statements which are always read back.
+func repeatAfterARebuild(t *testing.T, since, meanwhile func(*network)) {
+	long(t)
+	n := newNetwork(t, 1, mayRebuild)
+	first := n.change("a")
+	n.must(n.confirm(n.leader(), first))
+	number := n.numberOf(first)
+	n.Run(10 * time.Second)
+	since(n)
+	n.Run(700 * time.Second)
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	meanwhile(n)
+	n.await(10*time.Minute, "the answer to a repeat", func() bool { return n.confirm(n.replicas[0], first) == nil })
+	if again, _ := n.replicas[0].Receipt(first.ID); again != number {
+		t.Errorf("it was in statement %d, and is in %d", number, again)
+	}
+}
+
+func TestARebuildReadsBackPastLargeBatches(t *testing.T) {
+	repeatAfterARebuild(t, func(n *network) {
+		for i := range 8 {
+			c := snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint("large", i))}
+			for j := range 150 {
+				record := snapshot.Record{Type: 65280, Data: []byte(strings.Repeat(fmt.Sprint(i), 60_000))}
+				c.Edits = append(c.Edits, snapshot.Edit{Op: snapshot.Replace, Name: n.change(fmt.Sprint("b", j)).Edits[0].Name, Type: record.Type, Records: []snapshot.Record{record}})
+			}
+			n.await(2*time.Minute, "a batch", func() bool { return n.confirm(n.leader(), c) == nil })
+		}
+	}, func(*network) {})
+}
+
+func TestARebuildDoesNotTakeSilentWitnessesForPrunedOnes(t *testing.T) {
+	repeatAfterARebuild(t, func(*network) {}, func(n *network) {
+		n.await(time.Minute, "the head", func() bool { return n.replicas[0].Ledger().Head().Number > 700 })
+		n.Run(time.Second)
+		n.drop = func(_, _ core.Peer, _ wire.Message) bool { return true }
+		n.Run(10 * time.Second)
+		n.drop = nil
+	})
+}
+
+// Nobody serves the statements while the leader looks for them, so it goes on without their keys, and reads those later.
+func TestKeysThatARebuildHasReadLateOutlastARestart(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, mayRebuild)
+	n.Run(5 * time.Minute)
+	first := n.change("a")
+	n.must(n.confirm(n.leader(), first))
+	number := n.numberOf(first)
+	n.Run(5 * time.Minute)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		ask, ok := m.(*wire.AskEntries)
+		return ok && ask.First <= number
+	}
+	n.rebuild()
+	b := n.change("b")
+	n.await(2*time.Minute, "a change", func() bool { return n.confirm(n.replicas[0], b) == nil })
+	n.drop = nil
+	n.Run(time.Minute)
+	for range 2 {
+		n.await(time.Minute, "the answer to a repeat", func() bool { return n.confirm(n.replicas[0], first) == nil })
+		if again, _ := n.replicas[0].Receipt(first.ID); again != number {
+			t.Fatalf("it was in statement %d, and is in %d", number, again)
+		}
+		n.kill(n.replicas...)
+		n.start(n.replicas...)
+	}
+}
+
+// Nobody serves the old statements, and the witnesses answer only every other few seconds.
+func TestARebuildGivesUpOnPrunedStatementsThoughTheWitnessesComeAndGo(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, mayRebuild)
+	n.Run(700 * time.Second)
+	c := n.change("a")
+	n.wipe(n.replicas...)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		ask, old := m.(*wire.AskEntries)
+		return old && ask.First < 20 || to.IsReplica() && n.Now().Unix()%6 < 3
+	}
+	n.start(n.replicas...)
+	n.await(3*time.Minute, "a change", func() bool { return n.confirm(n.replicas[0], c) == nil })
+	n.drop = nil
+	n.Run(time.Minute)
+}
+
+// The statements are slow to come, and the leader is paused twice meanwhile.
+func TestARebuildDoesNotTakeItsOwnPauseForPruning(t *testing.T) {
+	repeatAfterARebuild(t, func(*network) {}, func(n *network) {
+		r := n.replicas[0]
+		n.await(time.Minute, "the head", func() bool { return r.Ledger().Head().Number > 700 })
+		n.drop = func(_, _ core.Peer, m wire.Message) bool { _, entries := m.(*wire.Entries); return entries }
+		for range 2 {
+			n.Run(1500 * time.Millisecond)
+			r.paused = true
+			n.Run(8 * time.Second)
+			r.paused = false
+			n.Wake(r.peer)
+		}
+		n.Run(100 * time.Millisecond)
+		n.drop = nil
+	})
+}
