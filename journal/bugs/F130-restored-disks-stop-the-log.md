@@ -19,8 +19,8 @@ The log cannot go on without one of them, and in the second run that one would s
 
 **Cost.** Across a boot the sit-out is 33 s again, and not 24, and `amnesia` has its outage back. `five-replicas-storm`, which restores 4 of 30 witnesses every 9 s and held with the shorter wait, now stops for good across a boot. In the simulator's storms, operators end these sit-outs in the calm if they leave no threshold.
 
-**Tests.** `amnesia`, `rollback-storm-in-one-boot` and `handovers-under-fire-in-one-boot` pass, and `TestRestoresWithinABootBeginNoSitOut` fails without the mirror. `amnesia-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire`
-are played with `--reboot`, and are expected to fail. `fewer-lost-disks` restores 3% at a time across a boot, and passes.
+**Tests.** `amnesia`, `rollback-storm-in-one-boot` and `handovers-under-fire-in-one-boot` pass, and `TestRestoresWithinABootBeginNoSitOut` fails without the mirror. `five-replicas-across-a-boot`, `witness-rollback-storm` and `handovers-under-fire`
+are played with `--reboot`, and are expected to fail. `amnesia-across-a-boot` fails only if few of the restored relays are among those whose disks then fill. `fewer-lost-disks` restores 3% at a time across a boot, and passes.
 
 **A changed test.** `BenchmarkEveryFault` demanded that a rolled-back witness signs again within 7 s, which F36's fix forbade for a while. It demands that again, since that rollback is within one boot.
 

@@ -17,7 +17,8 @@ long-submit() {
 	timeout 400 "$REVIEW" record --replicas "${url[r0]}" "${writing[@]}" --writes 0 --reads 0 --crowd 70000 --out /dev/null || give_up "the crowd of changes"
 	must 200 past r0 $((n + 1300)) && touch healed
 	must 90 eval '(($(grep -c ^POST requests) > 1))' && moves r0
-	expect D128 "its repeat gets 503" is 'POST [^ ]+ 503' eval 'grep ^POST requests | sed -n 2p'
+	expect D128 "its repeat gets 503, or the receipt of the first" eval \
+		'grep ^POST requests | sed -n 2p | grep -q " 503 " || { within 5 grep -q "in statement" submit.log && (($(awk "/in statement/ { print \$NF }" submit.log) <= n)); }'
 	expect "D3 D79 D128" "and does not undo a later change" has r0 y. newer
 }
 

@@ -22,7 +22,7 @@ signed-zones() {
 	}
 	sign 1 1 "$ksk" "$zsk" >first.zone && network --zone "$out/first.zone" --witnesses 4 && feed running && must 20 fed NSEC3
 	expect D123 "the gate refuses a false Ed448 signature" spurns 'signature' "replace x. 60 DS 1 13 2 $(printf '2%.0s' {1..64})"
-	expect D123 "a broken NSEC3 chain" spurns NSEC3 'remove n1.'
+	expect D123 "a broken NSEC3 chain" spurns NSEC3 --serial keep 'remove n1.'
 	sign 2 1 "$other" "$zsk" >next.zone
 	expect D123 "and keys that no present key-signing key signs" spurns 'key-signing' --zone next.zone
 	sign 2 2 "$ksk" "$zsk" >next.zone && { cat next.zone && grep -P '^x\.\t.*RRSIG\tDS' first.zone; } >both.zone

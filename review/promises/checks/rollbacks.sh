@@ -79,8 +79,8 @@ stamped() {
 		strace -f -qq -o $node.calls -p "${pid[$node]}" -e trace=write,pwrite64 -e inject=write,pwrite64:error=EIO $(printf -- '-P%s ' "$(home $node)"/mirror/*/record.?) 2>>tools.log &
 		disown
 	done
-	sleep 2 && resume "${replicas[@]}" && must 20 is 200 ask "$1" /readyz
-	WAIT=2 post "$1" pending 'add pending. 60 TXT "mark-pending"' >pending.answer
+	sleep 2 && resume "${replicas[@]}"
+	must 10 eval 'WAIT=2 post '"$1"' pending "add pending. 60 TXT \"mark-pending\"" >pending.answer; ! grep -q ^503 pending.answer'
 	must 20 eval '(($(field w0 highest_signed) > $(field '"$1"' head) + 2))'
 	sleep 3 && pause w0 w1 w2 && crash w{3..9}
 	for node in w{3..9}; do for file in $node.old/record.?; do cat "$file" >"$(home $node)/data/${file##*/}"; done; done
