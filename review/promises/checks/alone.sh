@@ -25,7 +25,7 @@ reviewed() {
 	account "$1"
 	"$REVIEW" check --roster "$net/roster" --record record.jsonl --faults faults.jsonl >review.txt 2>&1
 	grep -q 'acknowledged changes$' review.txt || give_up "see review.txt"
-	grep -aE '^[0-9]+ violations map' review.txt | sed -E 's/^[^[]*.//; s/([0-9]+)[] ]/\1\n/g' | grep . >violations
+	grep -aE '^[1-9][0-9]* violations map' review.txt | sed -E 's/^[^[]*.//; s/([0-9]+)[] ]/\1\n/g' | grep . >violations
 	grep -a VIOLATION review.txt | sort -t: -k1,1 -u | cut -c1-250 | sed 's/^/        /'
 	expect "B20 B21 B22 B24 B25 B28" "the record of $(wc -l <record.jsonl) requests has no loss or wrong answer" not grep -qvE '^(full certificates|later changes go on):' violations
 	expect "D54 D77" "its full certificates are as promised" not grep -q '^full certificates:' violations

@@ -22,7 +22,7 @@ cramped-replicas() {
 	expect "B23 D120" "with 2 MB free at the leader, a change of 3 MB is published" large a 60s "$first" "${others[@]}"
 	expect D120 "that replica says so, and another leads" within 10 eval 'troubled "$first" && find_leader "${others[@]}"'
 	rm "$(home "$first")/data/ballast" && must 60 all_vote && must 60 has "$first" a1. 000
-	must 60 not compgen -G "$net/authority-*/data/stored-*" >/dev/null # or room would come back when they go
+	must 60 eval '[ -z "$(find "$net" -name "stored-*" -size +1M)" ]' # or room would come back when they go
 	for node in "${replicas[@]}"; do leave "$node" 2M; done
 	large b 10s "${replicas[@]}" && give_up "there was room"
 	expect D120 "with room at none, ticks go on" moves w0
