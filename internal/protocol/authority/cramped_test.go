@@ -106,7 +106,8 @@ func TestAReplicaKnowsThatItsNewestFullCertificateIsOutdated(t *testing.T) {
 			} else {
 				after, n.drop = 5, func(_, to core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full && to == r.peer }
 			}
-			if n.publishes(after, 6*time.Second); !outdated() {
+			want := n.head() + uint64(after)
+			if n.await(6*time.Second, "the statements", func() bool { return r.head() >= want }); !outdated() {
 				t.Error("it would give an old one as the newest")
 			}
 			n.drop = nil
@@ -171,7 +172,7 @@ func TestASlowLeaderGivesWayThoughAllAreCramped(t *testing.T) {
 	n.insist(large)
 }
 
-// The witnesses go on signing, since a vote takes no new file.
+// The witnesses go on signing, since a vote takes no new file. Their disks refuse the orders too.
 func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
@@ -181,7 +182,7 @@ func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
 	}
 	for _, fs := range n.witnessDisks {
 		fs.OnWrite(func(op disk.Op) disk.Fault {
-			if op.Kind == "create" {
+			if op.Kind == "create" || op.Kind == "write" && strings.HasPrefix(op.Name, "escrow") {
 				return disk.Lost
 			}
 			return disk.Works

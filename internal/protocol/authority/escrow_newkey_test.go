@@ -18,7 +18,7 @@ import (
 // proposeNewKey returns a network in which a roster with another key for the authority is proposed, and running.
 func proposeNewKey(t *testing.T) (n *network, next *testnet.Network) {
 	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
-	n = newNetwork(t, 3, withRealKeys, mayRebuild, func(n *network) { n.config.NextKey = key })
+	n = newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
 	next, r := n.successor(key), n.leader()
 	n.must(n.addToken("alice"))
 	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))

@@ -80,7 +80,7 @@ func TestANewLeadersFirstEscrowKeepsThePagesThatTheWitnessesHave(t *testing.T) {
 	for _, event := range []string{"failover", "rebuild"} {
 		t.Run(event, func(t *testing.T) {
 			keys := fakebls.NewNetwork(witnesses, threshold)
-			n := newNetwork(t, 3, mayRebuild, func(n *network) { n.keys, n.loss = keys, 0 })
+			n := newNetwork(t, 3, func(n *network) { n.keys, n.loss = keys, 0 })
 			next := testnet.Must(keys.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, keys.Authority.Verifier(), threshold, keys.Roster.Listings()[1:])))
 			r := n.leader()
 			n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))

@@ -66,6 +66,7 @@ func (n *network) hasTokens(names ...string) {
 	}
 }
 
+// rebuild starts every replica with an empty disk.
 func (n *network) rebuild() {
 	n.t.Helper()
 	head := n.head()
@@ -90,7 +91,7 @@ func (n *network) restoreAll(disks []*disk.Memory) {
 }
 
 func TestAProposedRosterAndItsApprovalsOutlastTheDisksOfAllTheReplicas(t *testing.T) {
-	n := newNetwork(t, 3, withRealKeys, mayRebuild)
+	n := newNetwork(t, 3, withRealKeys)
 	next, r := n.successor(n.keys.Authority), n.followers()[0]
 	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
 	n.must(n.approve(r, 0, 0, next.Roster))
@@ -131,7 +132,7 @@ func TestALogThatWentAnotherWayDoesNotOutrankASafeOrder(t *testing.T) {
 }
 
 func TestARevocationInAnOutageIsInEffectAndOutlastsARestart(t *testing.T) {
-	n := newNetwork(t, 3, mayRebuild)
+	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	n.silenceWitnesses()
 	if err := n.revoke("alice"); err != authority.ErrNotSafe {
@@ -144,13 +145,14 @@ func TestARevocationInAnOutageIsInEffectAndOutlastsARestart(t *testing.T) {
 	n.start(n.replicas...)
 	n.drop = nil
 	n.hasTokens()
-	n.rebuild() // it has become safe by itself
+	n.Run(time.Second) // it becomes safe by itself, once the statements of the outage are published
+	n.rebuild()
 	n.hasTokens()
 }
 
 func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {
 	long(t)
-	n := newNetwork(t, 1, mayRebuild, func(n *network) { n.config.LogSize = 0 })
+	n := newNetwork(t, 1, func(n *network) { n.config.LogSize = 0 })
 	var names []string
 	fetched, secret := 0, tokenOf("registrar7")
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
@@ -199,7 +201,7 @@ func TestARemovalOutlastsOldDisksEverywhere(t *testing.T) {
 
 // The disk of the replica that was replaced is gone, and so is the newcomer's.
 func TestARebuildFromADiskFromBeforeAReplacementUndoesNoOrder(t *testing.T) {
-	n := newNetwork(t, 2, mayRebuild)
+	n := newNetwork(t, 2)
 	n.must(n.addToken("alice"))
 	removed, restored, fresh := n.leader(), n.followers()[0], n.listNewcomer()
 	n.add(removed, fresh)

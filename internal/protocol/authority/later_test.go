@@ -35,7 +35,7 @@ func TestARebuildNeedsNeitherTheFirstRosterNorTheFirstStatement(t *testing.T) {
 }
 
 func TestWitnessesThatMoveGetTheOrdersAgainAtOnce(t *testing.T) {
-	n := newNetwork(t, 3, mayRebuild)
+	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	old := n.backUpAll()
 	n.must(n.revoke("alice"))
@@ -51,7 +51,7 @@ func TestWitnessesThatMoveGetTheOrdersAgainAtOnce(t *testing.T) {
 }
 
 func TestAProposalWhoseFileIsLostKeepsNoReplicaFromVoting(t *testing.T) {
-	n := newNetwork(t, 3, withRealKeys, mayRebuild)
+	n := newNetwork(t, 3, withRealKeys)
 	next := n.successor(n.keys.Authority).Roster
 	propose := func() error {
 		r := n.leader()

@@ -75,7 +75,7 @@ func TestNoRefusalIsToldToASenderThatGivesNoTimeBeforeItIsInEscrow(t *testing.T)
 }
 
 func TestARefusalOfACopyThatGivesItsTimeBindsOneThatDoesNot(t *testing.T) {
-	n := newNetwork(t, 3, mayRebuild)
+	n := newNetwork(t, 3)
 	n.insist(parseChange("text", "add x.test. 60 TXT hello"))
 	c, r := parseChange("alias", "add x.test. 60 CNAME ns.test."), n.leader()
 	dated := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
@@ -105,7 +105,7 @@ func TestAForgottenDraftKeepsNoSenderWaitingThatGivesNoTime(t *testing.T) {
 
 func TestALongerIntervalEndsNoRefusalEarly(t *testing.T) {
 	long(t)
-	n := newNetwork(t, 3, mayRebuild)
+	n := newNetwork(t, 3)
 	c := n.refuseAlias(n.leader())
 	n.Run(4 * time.Minute)
 	n.config.Interval = 10 * time.Second
@@ -120,7 +120,7 @@ func TestALongerIntervalEndsNoRefusalEarly(t *testing.T) {
 }
 
 func TestARefusalOutlastsTwoRebuildsAndHoldsUpNoOtherChange(t *testing.T) {
-	n := newNetwork(t, 3, mayRebuild)
+	n := newNetwork(t, 3)
 	c := n.refuseAlias(n.leader())
 	for range 2 {
 		n.rebuild()
@@ -132,7 +132,7 @@ func TestARefusalOutlastsTwoRebuildsAndHoldsUpNoOtherChange(t *testing.T) {
 
 func TestARefusalAmongTooManyToListOutlastsARebuild(t *testing.T) {
 	long(t)
-	n := newNetwork(t, 3, mayRebuild)
+	n := newNetwork(t, 3)
 	c := n.refuseAlias(n.leader())
 	for i := range 5000 {
 		if n.leader().Submit(parseChange(fmt.Sprint(i), "add outside. 60 TXT x"), func(error) {}); i%10 == 0 {

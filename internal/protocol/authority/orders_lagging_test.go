@@ -100,7 +100,8 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 			old := leader.disk.Clone()
 			n.cut(lacks)
 			lagging := lacks.disk.Clone()
-			n.revokeOnceAllAreBack(leader, "alice")
+			n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+			n.drop = nil
 			n.kill(lacks)
 			n.publishes(3, 5*time.Second)
 

@@ -31,7 +31,7 @@ func (n *network) hasHighestSerial(want uint32) {
 }
 
 func TestTheHighestSerialOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
-	n := newNetwork(t, 3, mayPutBack, withRealKeys, mayRebuild)
+	n := newNetwork(t, 3, mayPutBack, withRealKeys)
 	n.must(n.confirm(n.leader(), writesSerial(900)))
 	if order := n.leader().Serial(); order.Given {
 		t.Errorf("no serial was put back, and the order is %+v", order)

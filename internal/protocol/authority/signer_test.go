@@ -94,21 +94,26 @@ func TestAnotherReplicaTakesOverFromOneWhoseSignerFails(t *testing.T) {
 }
 
 func TestTheLogResumesAfterEverySignerHasBeenDead(t *testing.T) {
-	n := newNetwork(t, 3, withOutsideKeys)
-	for _, r := range n.replicas {
-		r.signerDead = true
+	t.Parallel()
+	for first := range 3 {
+		t.Run(fmt.Sprint("replica ", first), func(t *testing.T) {
+			n := newNetwork(t, 3, withOutsideKeys)
+			for _, r := range n.replicas {
+				r.signerDead = true
+			}
+			c := n.largeChange("a")
+			n.insist(c)
+			n.Run(time.Minute)
+			n.replicas[first].signerDead = false
+			n.publishes(1, 3*time.Second)
+			n.awaitPublished(c, 5*time.Second)
+		})
 	}
-	c := n.largeChange("a")
-	n.insist(c)
-	n.Run(time.Minute)
-	n.followers()[0].signerDead = false
-	n.publishes(1, 3*time.Second)
-	n.awaitPublished(c, 5*time.Second)
 }
 
 // Each leader would seal the escrow with a key of its own.
 func TestNoOrderIsConfirmedThroughASignerWhoseSignaturesVary(t *testing.T) {
-	n := newNetwork(t, 3, withOutsideKeys, mayRebuild, func(n *network) {
+	n := newNetwork(t, 3, withOutsideKeys, func(n *network) {
 		for _, r := range n.replicas {
 			r.signerVaries = true
 		}

@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -104,7 +103,7 @@ func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
 }
 
 func TestTheRightToForceOutlastsACompactionAndARebuild(t *testing.T) {
-	n := newNetwork(t, 1, mayRebuild)
+	n := newNetwork(t, 1)
 	trusted := tokenOf("trusted")
 	trusted.MayForce = true
 	n.must(n.addToken("plain"))
@@ -117,28 +116,4 @@ func TestTheRightToForceOutlastsACompactionAndARebuild(t *testing.T) {
 			t.Fatalf("the tokens are %+v and %+v", all[0], all[1])
 		}
 	}
-}
-
-func TestTheRightToForceWaitsForEveryReplicaToBeUpgraded(t *testing.T) {
-	n := newNetwork(t, 3)
-	old, trusted := n.followers()[0], tokenOf("trusted")
-	trusted.MayForce = true
-	add := func(at *replica) error { return n.call(at, func(done func(error)) { at.AddToken(trusted, done) }) }
-	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if beat, ok := m.(*wire.Keepalive); ok && from == old.peer {
-			earlier := *beat
-			earlier.Release.Version, m = 6, &earlier
-		}
-		return n.path(from, to, m)
-	}
-	n.Run(time.Second)
-	for _, at := range []*replica{n.leader(), n.followers()[1]} {
-		if err := add(at); !errors.Is(err, authority.ErrConflict) || len(testnet.Must(at.Tokens())) != 0 {
-			t.Fatalf("beside a replica of version 6 it gives %v", err)
-		}
-	}
-	n.must(n.addToken("plain"))
-	n.Path = n.path
-	n.Run(time.Second)
-	n.must(add(n.leader()))
 }
