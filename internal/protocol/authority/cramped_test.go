@@ -136,13 +136,19 @@ func TestACrampedLeaderGivesWayOnceThoughAReplicaIsFar(t *testing.T) {
 		leader, far, near := n.leader(), n.followers()[0], n.followers()[1]
 		far.delay = 120 * time.Millisecond
 		n.Run(5 * time.Second)
-		term, all := leader.Status().Term, []*replica{leader, near}
+		terms := func() (sum uint64) {
+			for _, r := range n.replicas {
+				sum += r.Status().Counters.TermsLed
+			}
+			return sum
+		}
+		before, all := terms(), []*replica{leader, near}
 		for _, r := range all[:cramped] {
 			r.refuse("write", "full")
 		}
 		n.Run(30 * time.Second)
-		if got, want := n.leader(), []*replica{near, far}[cramped-1]; got != want || got.Status().Term > term+uint64(cramped) {
-			t.Errorf("with %d cramped, %s leads after %d elections", cramped, got.peer, got.Status().Term-term)
+		if got, want := n.leader(), []*replica{near, far}[cramped-1]; got != want || terms() > before+uint64(cramped) {
+			t.Errorf("with %d cramped, %s leads after %d changes of leader", cramped, got.peer, terms()-before)
 		}
 		for _, r := range all {
 			r.disk.OnWrite(nil)

@@ -83,7 +83,7 @@ func TestPowerCutsDuringARestorationLoseNoOrder(t *testing.T) {
 				n.restoreAll(old)
 				claimed := false
 				n.drop = func(_, _ core.Peer, m wire.Message) bool {
-					_, answer := m.(*wire.Escrowed)
+					_, answer := m.(*wire.Promise)
 					claimed = claimed || answer
 					return false
 				}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -301,5 +302,68 @@ func TestAHandoverWaitsForAConfirmedOrderThatTheNextWitnessesLack(t *testing.T) 
 	}
 	if n.Run(10 * time.Second); r.Status().Generation != 1 {
 		t.Error("the log was handed over to witnesses of whom too few hold a confirmed order")
+	}
+}
+
+// The disks go in the very moment of the handover, and the old key with them.
+func TestOrdersOutlastARebuildJustAfterTheAuthoritysKeyHasChanged(t *testing.T) {
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
+	next, r := n.successor(key), n.leader()
+	n.must(n.addToken("alice"))
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		d, ok := m.(*wire.Escrow)
+		return ok && d.Label.Ballot.Generation == 2
+	}
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.config.Key, n.config.NextKey, n.config.Later, n.drop = key, nil, next.Roster, nil
+	n.rebuild()
+	n.hasTokens("alice")
+	if h, _, err := n.leader().Handover(); h != nil || err != nil {
+		t.Errorf("a roster is proposed: %+v, %v", h, err)
+	}
+}
+
+// Two of seven lie, and answer first. The honest ones are all needed.
+func TestLiarsNeitherUndoOrdersNorHoldUpARebuild(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []string{"replay", "withhold", "forge"} {
+		t.Run(lie, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			var last wire.Label
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				if d, ok := m.(*wire.Escrow); ok {
+					last = d.Label
+				}
+				return false
+			}
+			n.must(n.addToken("alice"))
+			told := last
+			n.must(n.addToken("bob"))
+			n.must(n.revoke("alice"))
+			switch note := n.drop; lie {
+			case "forge":
+				told.Serial = 1000
+			case "withhold": // no honest witness gets this one
+				n.drop = func(from, to core.Peer, m wire.Message) bool { return note(from, to, m) || isEscrow(m) }
+				n.addToken("carol")
+				told = last
+			}
+			liars := []core.Peer{core.Witness(n.keys.Roster, 0), core.Witness(n.keys.Roster, 1)}
+			n.drop, n.Path = nil, func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if p, ok := m.(*wire.Promise); ok && slices.Contains(liars, from) {
+					return &wire.Promise{Nonce: p.Nonce, Orders: []wire.Label{told}}, 0
+				}
+				return n.path(from, to, m)
+			}
+			n.rebuild()
+			n.hasTokens("bob")
+		})
 	}
 }

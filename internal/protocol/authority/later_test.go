@@ -119,7 +119,8 @@ func TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked(t *testing.T) {
 		t.Fatalf("a revocation that no witness keeps gives %v", err)
 	}
 	for i := 1; i < 90; i++ {
-		n.leader().EnterToken(orders.Token{Name: fmt.Sprint("t", i)})
+		n.leader().RevokeToken(fmt.Sprint("t", i), func(error) {})
+		n.Wake(n.leader().peer)
 		n.Run(100 * time.Millisecond)
 	}
 	n.Run(time.Minute)

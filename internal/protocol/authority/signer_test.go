@@ -197,3 +197,28 @@ func TestAnOlderEscrowThatOpensHidesNoNewerOneThatDoesNot(t *testing.T) {
 	restart(current, true)
 	n.recovers()
 }
+
+// A claim has left a ballot that is far higher than that of the old disks.
+func TestAnEscrowOfALaterBallotThatDoesNotOpenStopsOldDisksToo(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	n.must(n.addToken("alice"))
+	old := n.backUpAll()
+	n.startEscrowThief(new(escrowThief))
+	n.Run(2 * time.Second)
+	n.await(time.Minute, "the revocation", func() bool { return n.revoke("alice") == nil })
+	for _, r := range n.replicas {
+		r.signerSalted = true
+	}
+	n.restoreAll(old)
+	head := n.head()
+	if n.Run(20 * time.Second); n.head() > head+cosign.Window {
+		t.Error("the log goes on, with the token")
+	}
+	for _, r := range n.replicas {
+		r.signerSalted = false
+	}
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.recovers()
+	n.hasTokens()
+}
