@@ -23,8 +23,9 @@ import (
 
 // An escrowThief has the authority's key, and does to the witnesses what a leader does. It takes the highest count that they allow.
 type escrowThief struct {
-	stays   bool     // it claims a higher ballot ten times a second
-	entries [][]byte // what it escrows; or nil
+	stays   bool                   // it claims a higher ballot ten times a second
+	entries [][]byte               // what it escrows; or nil
+	nextKey cosign.AuthoritySigner // or nil
 
 	env     core.Env
 	roster  *cosign.Roster
@@ -41,6 +42,9 @@ func (n *network) stolenSignature(_ *cosign.Roster, message []byte) []byte {
 func (n *network) startEscrowThief(h *escrowThief) {
 	n.Start(core.Replica("thief"), n.crypto(), func(env core.Env) core.Machine {
 		link, keys := pacer.New(env), &escrow.Keys{Sign: n.stolenSignature, SignNext: func([]byte) []byte { return nil }}
+		if h.nextKey != nil {
+			keys.SignNext = func(message []byte) []byte { return testnet.Must(h.nextKey.Sign(nil, message, crypto.Hash(0))) }
+		}
 		h.env, h.roster, h.config = env, n.keys.Roster, escrow.Config{Directory: directory.NewServer(env, link, n.keys.Roster), Pacer: link, Keys: keys}
 		h.fetcher = fetch.New(env, fetch.Config{Find: func(_ uint64, d cosign.Digest) []byte { return h.writer.Find(d) }})
 		return h
@@ -112,8 +116,10 @@ func TestAThiefWhoSpoilsTheEscrowCannotKeepTheKeyFromChanging(t *testing.T) {
 	n.must(n.addToken("alice"))
 	next, r := n.successor(key), n.leader()
 	spoil := func(roster *cosign.Roster) {
-		for _, count := range []uint64{math.MaxUint64, uint64(n.Now().UnixMilli())} {
-			n.spoil(wire.Ballot{Generation: roster.Generation, Count: count, Random: math.MaxUint64, Sub: math.MaxUint64}, roster)
+		now := uint64(n.Now().UnixMilli())
+		for _, b := range []wire.Ballot{{Count: math.MaxUint64}, {Count: now, Sub: math.MaxUint64}, {Count: now, Sub: now}, {Count: now}} {
+			b.Generation, b.Random = roster.Generation, math.MaxUint64
+			n.spoil(b, roster)
 		}
 	}
 	spoil(n.keys.Roster)
@@ -138,9 +144,14 @@ func TestAThiefWhoSealsItsLabelsCannotKeepTheKeyFromChanging(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, next := proposeNewKey(t)
-			ballot := n.leader().Status().Term
+			outbid := false
+			n.drop = func(_, to core.Peer, m wire.Message) bool {
+				_, is := m.(*wire.Outbid)
+				outbid = outbid || is && to != core.Replica("thief")
+				return false
+			}
 			n.startEscrowThief(thief)
-			if n.Run(4 * time.Second); n.leader().Status().Term == ballot {
+			if n.Run(4 * time.Second); !outbid {
 				t.Fatal("the leader was not outbid")
 			}
 			n.changeTheKey(next)
@@ -224,10 +235,7 @@ func TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey(t *testing.T) {
 // Here the other writer stands for a second set of replicas, which has withdrawn the roster and revoked a token.
 func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T) {
 	n, _ := proposeNewKey(t)
-	other := &escrowThief{entries: new(orders.Orders).Entries()}
-	n.startEscrowThief(other)
-	other.config.Keys.SignNext = func(message []byte) []byte { return testnet.Must(n.config.NextKey.Sign(nil, message, crypto.Hash(0))) }
-	other.claim()
+	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries(), nextKey: n.config.NextKey})
 	n.Run(4 * time.Second)
 	n.hasTokens()
 	if h, _, err := n.leader().Handover(); h != nil || err != nil {
@@ -235,7 +243,7 @@ func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T)
 	}
 }
 
-func meetAThiefWith(t *testing.T, nextKey func(cosign.AuthoritySigner) cosign.AuthoritySigner) {
+func meetAThiefWith(t *testing.T, problem string, nextKey func(cosign.AuthoritySigner) cosign.AuthoritySigner) {
 	n, _ := proposeNewKey(t)
 	key := n.config.NextKey
 	restart := func(next cosign.AuthoritySigner) {
@@ -251,7 +259,7 @@ func meetAThiefWith(t *testing.T, nextKey func(cosign.AuthoritySigner) cosign.Au
 	if h, _, _ := n.leader().Handover(); h == nil {
 		t.Error("the proposal is gone")
 	}
-	n.standsStillBecause("next key")
+	n.standsStillBecause(problem)
 	restart(key)
 	if h, _, _ := n.leader().Handover(); h == nil {
 		t.Error("with the next key, the proposal is gone")
@@ -259,11 +267,11 @@ func meetAThiefWith(t *testing.T, nextKey func(cosign.AuthoritySigner) cosign.Au
 }
 
 func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
-	meetAThiefWith(t, func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
+	meetAThiefWith(t, "next key", func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
 }
 
 func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
-	meetAThiefWith(t, func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
+	meetAThiefWith(t, "does not sign", func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
 		return outsideKey{key, &replica{signerDead: true}}
 	})
 }

@@ -109,6 +109,7 @@ func TestTooManyImportedNamesAreReportedUntilEnoughAreRevoked(t *testing.T) {
 	label := "\x3c" + strings.Repeat("a", 60)
 	for i := range 150 {
 		token := tokenOf(fmt.Sprint("t", i))
+		token.Nonce = uint64(i + 1)
 		token.Scope = slices.Repeat([]snapshot.Name{snapshot.Name(strings.Repeat(label, 4) + "\x00")}, orders.MaxScope)
 		n.leader().EnterToken(token)
 		n.Run(100 * time.Millisecond)
