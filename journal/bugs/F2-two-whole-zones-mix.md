@@ -6,7 +6,7 @@
 
 **Fix.** The key has always named the root of that zone. Now the gate refuses the change, with 412, unless all earlier changes leave exactly that root. The sender reads the zone again and starts over. A receipt is believed, and no later zone is consulted. Hidden primaries take the same path, and so do clients of the last release.
 
-**Cost.** A whole zone gets in only when no other change comes between its sender's reading and the gate. In a zone that others change every second it fails, and says so.
+**Cost.** A whole zone gets in only when no other change comes between its sender's reading and the gate. In a zone that others change every second it needs [a turn](F1481-a-whole-zone-starved.md).
 
 **Tests.** `TestBugTwoWholeZonesMix`, `TestBugAWholeZoneLeavesAnEarlierChangeInPlace`, `TestADifferenceIsMadeOnlyToItsOwnZone`, `TestAZoneStartsAgainIfASingleChangeComesBetween`; the scripts `submit-zones-mix` and `submit-zone-then-change`.
 

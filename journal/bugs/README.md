@@ -477,3 +477,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1440](F1440-a-refused-change-was-inherited.md) | a refused change was inherited from a deposed leader, and published | fixed |
 | [F1441](F1441-keys-were-forgotten-too-soon.md) | one consensus forgot keys too soon | fixed |
 | [F1442](F1442-one-sender-filled-every-share.md) | one sender could fill the backlog that is kept for others | fixed |
+| [F1481](F1481-a-whole-zone-starved.md) | a whole zone never got into a busy one | fixed |

@@ -28,7 +28,7 @@ type Writer interface {
 
 const (
 	inDoubt   = "the zone may be published all the same; it is safe to send it again, which will tell: %w"
-	overtaken = "another change came first, and this zone was not taken; send it again, and if others keep changing the zone, have them pause: %w"
+	overtaken = "another change came first, and this zone was not taken; send it again, with a longer --timeout: %w"
 )
 
 // Publish makes target the published zone, with one change that holds the

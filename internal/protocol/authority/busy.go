@@ -54,7 +54,7 @@ func (r *Replica) noteChange() {
 // busy reports whether the sender of a new change must be told to wait.
 func (r *Replica) busy(c *wire.Change) bool {
 	load, size := r.backlog.Load.Plus(r.inbox.Load), len(c.Data)+c.Stored.Size
-	if r.isLight(c.Token) {
+	if r.isFavoured(c) {
 		return r.backlogFull(c, load)
 	}
 	room := int(r.inbox.rate.TokensAt(r.now)) - r.inbox.Count
@@ -63,6 +63,9 @@ func (r *Replica) busy(c *wire.Change) bool {
 	}
 	return room <= 0 || r.backlogFull(c, load) || size > shortChange && size <= intake.Large && r.outrun(size)
 }
+
+// isFavoured reports whether c is taken while others must wait. Those that wait for a whole zone's [turn] must not keep it out.
+func (r *Replica) isFavoured(c *wire.Change) bool { return r.isLight(c.Token) || r.isWholeZone(c) }
 
 // isLight reports whether others have most of what waits, and a token has under its share of half of what one statement can take.
 func (r *Replica) isLight(token string) bool {
@@ -132,7 +135,7 @@ func (r *Replica) backlogFull(c *wire.Change, load intake.Load) bool {
 		return load.StoredBytes+c.Stored.Size > maxBacklogBatches
 	}
 	times := 1 + rank(len(c.Data) <= shortChange)
-	if r.isLight(c.Token) {
+	if r.isFavoured(c) {
 		times = mostTimes
 	}
 	return load.Count >= times*maxBacklogChanges || load.Bytes >= times*maxBacklogBytes

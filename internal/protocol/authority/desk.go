@@ -24,6 +24,7 @@ const inheritFor = 3 * time.Second
 type desk struct {
 	gate    *gate.Gate
 	average wire.Average
+	turn    turn
 	refusals
 
 	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
@@ -189,7 +190,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 	d := &r.leading.desk
 	for _, sent := range m.Changes {
 		c, by := &intake.Change{Change: sent}, asker{from, sent.Seq}
-		if r.hasTaken(c.ID) {
+		if r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
 			continue
 		}
 		if err := r.obstacleTo(c, false); err != nil {
@@ -242,7 +243,9 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load) {
 		return false
 	}
-	d.average = average
+	if d.average = average; r.isWholeZone(&c.Change) {
+		d.turn.served(r.head.Number)
+	}
 	r.backlog.Take(c)
 	r.noteTaken(c)
 	r.again()

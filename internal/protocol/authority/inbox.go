@@ -156,7 +156,7 @@ func (r *Replica) addChange(q *request) {
 		q.done(err)
 	case len(b.byID[id]) >= maxRepeats:
 		q.done(fmt.Errorf("%w: the same request is waiting %d times already", ErrUnavailable, maxRepeats))
-	case len(b.byNumber) >= maxRequests+maxRequests/2*rank(r.isLight(q.change.Token)):
+	case len(b.byNumber) >= maxRequests+maxRequests/2*rank(r.isFavoured(&q.change)):
 		q.done(fmt.Errorf("%w: %d requests are waiting at this replica", ErrBusy, maxRequests))
 	default:
 		r.enter(q)

@@ -89,7 +89,9 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 	if late := e.final - min(e.final, head+2); late > 0 {
 		e.toldUntil, e.Until = e.toldUntil+late, e.Until+late
 	}
-	m.add(e)
+	if m.add(e); reason == ErrStaleBase {
+		r.noteOvertaken(c, e.final)
+	}
 	m.unwritten = append(m.unwritten, e)
 	r.noteChange() // it has cost the gate as much as one that was taken
 }
