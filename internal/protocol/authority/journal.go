@@ -145,6 +145,7 @@ func (r *Replica) openStandby() (err error) {
 		err = r.importFolder()
 	}
 	s.Promised = s.plan.Ballot
+	r.sawBallot(s.Promised)
 	if r.noteOrders(); r.journal.full {
 		r.journal.rewrite(r.bookmark(), r.journalRecords())
 	}
