@@ -17,4 +17,4 @@ The 9.7 s was not traced, and was still there with this fix alone. What is left 
 
 **Cost.** None is known.
 
-**Tests.** `TestAmongFarReplicasADraftGoesOutOnceTheStatementBeforeIsCommitted` fails without the change, and if a draft goes sooner.
+**Tests.** `TestAmongFarReplicasADraftGoesOutWithItsPlan`: since [one consensus](../one-consensus.md) a draft waits for no replica, and only its stamp does.

@@ -108,7 +108,7 @@ var mutants = []mutant{
 
 	// Rules 11 to 13.
 	{"restarted-replica-hands-down", "hand-down", twoStamps, func(w *world) { w.isOfSet = func(s standing) bool { return s.inSet } }},
-	{"draft-goes-out-first", "hand-down", twoStamps, func(w *world) { w.maySendDraft = func(*run, uint8, uint8) bool { return true } }},
+	{"stamp-goes-out-first", "hand-down", twoStamps, func(w *world) { w.isCopied = func(*run, uint8, uint8) bool { return true } }},
 	{"orders-go-out-first", "hand-down-of-orders", publishedBarred, func(w *world) { w.maySendOrders = func(*run, uint8, uint8) bool { return true } }},
 	{"sub-ballot-is-promised-twice", "two-hand-downs", twoStamps, func(w *world) { w.handsDown = admits }},
 	{"minority-hands-down", "hand-down", twoStamps, func(w *world) {

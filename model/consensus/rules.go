@@ -30,7 +30,7 @@ type rules struct {
 
 	startsTooLate func(g *leader) bool
 	isOfSet       func(s standing) bool
-	maySendDraft  func(r *run, l, n uint8) bool
+	isCopied      func(r *run, l, n uint8) bool
 	maySendOrders func(r *run, l, serial uint8) bool
 	handsDown     func(p promise, b ballot) bool
 	hasSucceeded  func(r *run, l uint8) bool
@@ -49,7 +49,7 @@ var design = rules{
 	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, adopts, stillStand,
 	mayDraft, keepers, isLodged, mayStamp, syncs,
 	mayWrite, areSafe, mayTell, mayHandOver, spreads,
-	startsTooLate, isOfSet, maySendDraft, maySendOrders, handsDown, hasSucceeded,
+	startsTooLate, isOfSet, isCopied, maySendOrders, handsDown, hasSucceeded,
 	remembers, remembers, recallsBehind, readmits, askedInTime,
 	panelSuffices, isFirm,
 }
@@ -167,12 +167,12 @@ func startsTooLate(g *leader) bool { return g.phase == claiming }
 // ...and answered it. One that restarts is another process.
 func isOfSet(s standing) bool { return s.inSet && !s.restarted }
 
-// A draft goes to no witness before most of the set have a plan with it...
-func maySendDraft(r *run, l, n uint8) bool {
+// A draft is not stamped before most of the set have a plan with it...
+func isCopied(r *run, l, n uint8) bool {
 	return r.mostOfSet(l, func(s standing) bool { return s.drafts >= n })
 }
 
-// ...and nor do orders.
+// ...and orders go to no witness before then.
 func maySendOrders(r *run, l, serial uint8) bool {
 	return r.mostOfSet(l, func(s standing) bool { return s.writes >= serial })
 }

@@ -137,6 +137,7 @@ func (r *run) copyPlan(l uint8, p *replica) {
 	p.revoked |= r.spreads(g.entries)
 	if r.isOfSet(*s) {
 		s.drafts, s.writes, s.revoked = g.chain.number(), g.writes, g.entries&revocation
+		r.stamp(l)
 	}
 	// The operator is told "in effect, but not yet safe", which binds only while the replicas are sound.
 	if r.soundReplicas && !r.sent && 2*r.countReplicas(l, func(s standing) bool { return s.revoked != 0 }) > r.standbys {
@@ -164,12 +165,13 @@ func (r *run) keepDraft(l uint8, w *witness, n uint8) {
 			r.see(lodgedWhileRenewing, g.ballot == w.spared)
 		}
 	}
-	r.stamp(g)
+	r.stamp(l)
 }
 
-func (r *run) stamp(g *leader) {
+func (r *run) stamp(l uint8) {
+	g := &r.leaders[l]
 	for n := g.lodged + 1; n <= g.chain.number(); n++ {
-		if r.mayStamp(r, g, n) {
+		if r.mayStamp(r, g, n) && r.isCopied(r, l, n) {
 			g.lodged = n
 			r.see(successorStampsAdopted, g.ballot.sub() > 0 && n <= g.adopted)
 			r.see(secondSuccessorStamps, g.ballot.sub() > 1)

@@ -220,7 +220,7 @@ func (r *run) lies(g *leader) []holding {
 // eachSent visits the drafts and the orders that leader l may have sent to witnesses.
 func (r *run) eachSent(l uint8, draft, orders func(uint8)) {
 	g := &r.leaders[l]
-	for n := g.base + 1; n <= g.chain.number() && r.maySendDraft(r, l, n); n++ {
+	for n := g.base + 1; n <= g.chain.number(); n++ {
 		draft(n)
 	}
 	for serial := uint8(1); serial <= g.writes && r.maySendOrders(r, l, serial); serial++ {

@@ -7,7 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/stream"
 )
 
-// A statement is made before its tick, by as long as a plan and the last lodging took. So it is copied and
+// A statement is made before its tick, by as long as the last one took to be copied and lodged. So it is copied and
 // lodged while the tick is awaited. It is never stamped before the tick.
 //
 // While the paths are slow, it is made just before the last cut, a whole [lead] early. The shortest changes
@@ -17,21 +17,16 @@ const (
 	usualHeadStart = lead - stream.Transit - lookAgain
 	// The paths count as slow if a lodging takes slowPaths, or a statement waits that long for its certificate.
 	slowPaths = 550 * time.Millisecond
-	// longestHeadStart is for when the replicas are as far apart. Four slow steps then come to nearly 2 s, and a change that just misses a statement to 3.
-	longestHeadStart = lead * 6 / 5
 	// lookAgain is how often a leader looks whether the segments have arrived, in its usual head start.
 	lookAgain = 10 * time.Millisecond
 )
 
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
-	g, took := r.leading, r.quorumTrip()+r.leading.term.Takes()
+	g, took := r.leading, max(r.quorumTrip(), r.leading.term.Takes())
 	slow, headStart := max(took, r.stalledFor()) >= slowPaths, min(took, usualHeadStart)
 	if slow {
 		headStart = lead
-	}
-	if r.quorumTrip() >= slowPaths {
-		headStart = longestHeadStart
 	}
 	headStart = min(headStart, r.config.Interval/2)
 	switch {

@@ -70,8 +70,8 @@ func TestASuccessorLodgesAgainWhatFollowsAStatementThatWasNotLodged(t *testing.T
 	n.publishes(3, 5*time.Second)
 }
 
-// A commit takes longer than the interval, so each statement is proposed before the last is committed.
-func TestAmongFarReplicasADraftGoesOutAsSoonAsAStandbyHasIt(t *testing.T) {
+// A copy takes longer than the interval, so the lodging must not wait for it.
+func TestAmongFarReplicasADraftGoesOutWithItsPlan(t *testing.T) {
 	n := newNetwork(t, 3)
 	for n.trip < 1200*time.Millisecond {
 		n.trip += 50 * time.Millisecond
@@ -86,7 +86,7 @@ func TestAmongFarReplicasADraftGoesOutAsSoonAsAStandbyHasIt(t *testing.T) {
 			}
 		case *wire.Lodge:
 			since, known := planned[string(m.Statement)]
-			if took := n.Now().Sub(since); known && !lodged[string(m.Statement)] && len(lodged) > 2 && (took < n.trip || took > n.trip+50*time.Millisecond) {
+			if took := n.Now().Sub(since); known && !lodged[string(m.Statement)] && len(lodged) > 2 && took > 50*time.Millisecond {
 				t.Errorf("a draft went out %v after its plan", took)
 			}
 			lodged[string(m.Statement)] = true

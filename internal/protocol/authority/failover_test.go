@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
@@ -40,14 +39,17 @@ func TestAStatementAtEveryTickAndNeverBefore(t *testing.T) {
 	}
 }
 
-func TestNoWitnessSeesADraftThatMostOfTheSetLack(t *testing.T) {
+func TestNothingIsStampedThatMostOfTheSetLack(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.untilPhase(850 * time.Millisecond) // just before the statement is made
 	leader, head := n.leader(), n.head()
-	term := leader.Status().Term
+	term, claimed := leader.Status().Term, false
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
-		if l, ok := m.(*wire.Lodge); ok && l.Ballot.Count+l.Ballot.Sub <= term && testnet.Must(cosign.ParseStatement(l.Statement)).Number > head {
-			t.Fatalf("%s lodged a draft that no other replica has, under the ballot of a set of three", from)
+		if l, ok := m.(*wire.Lodge); ok {
+			claimed = claimed || l.Ballot.Count+l.Ballot.Sub > term
+		}
+		if p, ok := m.(*wire.Proposal); ok && p.Stamp.Number > head && !claimed {
+			t.Fatalf("%s stamped a draft that no other replica has, under the ballot of a set of three", from)
 		}
 		return from.IsReplica() && to.IsReplica()
 	}

@@ -158,7 +158,7 @@ func (r *Replica) lead() {
 	}
 }
 
-// lodge has the witnesses keep l, once most of the set have the next plan.
+// lodge has the witnesses keep l, and the set have it in the next plan.
 func (r *Replica) lodge(l *pendingStatement) {
 	g := r.leading
 	g.dirty = true

@@ -36,6 +36,8 @@ type lodging struct {
 	askAt  time.Time // when the panel is next asked
 	began  time.Time // when it first was; or zero
 
+	copiedAt time.Time // since when most of the set have that plan; or zero
+
 	panel    []int         // those whose word counts, by index in the roster
 	everyone bool          // the panel is not enough, so all are asked
 	asked    int           // how often
@@ -84,7 +86,7 @@ func (t *Term) Takes() time.Duration { return max(t.lastTook, t.Waited()) }
 // Waited returns for how long the witnesses have been asked for something that they have yet to give.
 func (t *Term) Waited() (longest time.Duration) {
 	for _, o := range t.lodgings {
-		if !o.done && !o.began.IsZero() {
+		if !o.done && !o.began.IsZero() && (o.enoughAt.IsZero() || !o.copiedAt.IsZero()) {
 			longest = max(longest, t.env.Clock.Now().Sub(o.began))
 		}
 	}
@@ -109,12 +111,18 @@ func (t *Term) Check(since time.Time) {
 func (t *Term) Tend(listed []core.Peer, sign func([]byte) []byte, lodged func(number uint64, took time.Duration)) time.Time {
 	now, next := t.env.Clock.Now(), core.Never
 	for _, o := range append(slices.Clip(t.lodgings), t.check) {
-		if o == nil || o.done || !t.Copied(o.serial) {
+		if o == nil || o.done {
 			continue
 		}
-		if o.done = t.isLodged(o, listed, now); !o.done {
+		if o.copiedAt.IsZero() && t.Copied(o.serial) {
+			o.copiedAt = now
+		}
+		if !t.isLodged(o, listed, now) && (o.enoughAt.IsZero() || !o.copiedAt.IsZero()) {
 			next = core.Earliest(next, t.ask(o, listed, sign, now))
 			continue
+		}
+		if o.done = !o.copiedAt.IsZero(); !o.done {
+			continue // the witnesses have done their part
 		}
 		if o.began.After(t.witnessed) {
 			t.witnessed = o.began
@@ -165,7 +173,7 @@ func (t *Term) ask(o *lodging, listed []core.Peer, sign func([]byte) []byte, now
 		o.panel, o.news = t.env.Rand.Perm(len(t.Roster.Witnesses))[:size], true
 	}
 	hopeless := !IsMost(t.countListed(listed, func(*Copy) bool { return true }), len(listed))
-	o.everyone = o.everyone || o.number > 0 && (hopeless || !o.enoughAt.IsZero() && now.Sub(o.enoughAt) > askEvery)
+	o.everyone = o.everyone || o.number > 0 && (hopeless || !o.enoughAt.IsZero() && min(now.Sub(o.enoughAt), now.Sub(o.copiedAt)) > askEvery)
 	silent := slices.DeleteFunc(slices.Clone(o.panel), o.keepers.Has)
 	if o.everyone {
 		silent = slices.Collect(o.keepers.Complement(len(t.Roster.Witnesses)).All())

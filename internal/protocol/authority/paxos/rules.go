@@ -74,7 +74,7 @@ func (t *Term) MayStamp(number uint64) bool { return number <= t.Lodged }
 // MayWrite is rule 8: a leader writes orders only once all that it adopted is published. A successor writes none.
 func (t *Term) MayWrite(head uint64) bool { return head >= t.Adopted && t.Ballot.Sub == 0 }
 
-// Copied is rule 11: no draft or orders go to a witness until most of the set have a plan with them.
+// Copied is rule 11: no draft is stamped, and no orders go to a witness, until most of the set have a plan with them.
 func (t *Term) Copied(serial uint64) bool {
 	return serial <= mostOf(t.set, func(c *Copy) uint64 { return c.Has })
 }
