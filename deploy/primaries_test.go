@@ -133,6 +133,8 @@ func TestEachStockPrimaryIsFollowedByIXFR(t *testing.T) {
 				t.Errorf("only the first version should take a whole transfer")
 			}
 			awaitText(t, "ipv6hint=::ffff:192.0.2.1", s.axfr)
+			// The witnesses that hold a certificate serve it before the replicas do.
+			awaitText(t, "proved to be in statement", func() string { return n.lookup("odd.") })
 			if got := n.lookup("gone.") + n.lookup("retimed."); !strings.Contains(got, "proved absent") || strings.Count(got, "retimed. 90 IN TXT") != 2 {
 				t.Errorf("the published zone has:\n%s", got)
 			}
