@@ -50,6 +50,8 @@ type applier struct {
 	moving    bool // what the steps leave alone is copied too: see [sweeping]
 	reapplied int  // see [Prepared.Reapplied]
 
+	ahead map[*page]*node // not nil within a subtree that [applier.readAhead] has been through
+
 	// Scratch space, used again for each run.
 	olds, news []entry
 	edited     []byte
@@ -73,6 +75,10 @@ func (a *applier) apply(n *node, depth int, steps []step) *node {
 	case n.isHidden():
 		a.blind = true
 		return n
+	}
+	if a.paged && a.ahead == nil && len(steps) <= aheadSteps {
+		a.readAhead(n, depth, steps)
+		defer func() { a.ahead = nil }()
 	}
 	loose, open := a.loose, a.open(n)
 	var next *node
@@ -111,8 +117,14 @@ func (a *applier) apply(n *node, depth int, steps []step) *node {
 
 // open is [node.open], and counts the memory that a page of branches will hold.
 func (a *applier) open(n *node) *node {
-	open := n.open()
-	if open != n && open.isBranch() {
+	if !n.isPaged() {
+		return n
+	}
+	open := a.ahead[n.page]
+	if open == nil {
+		open = n.open()
+	}
+	if open.isBranch() {
 		a.loose += pageBytes
 	}
 	return open

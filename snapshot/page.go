@@ -73,6 +73,14 @@ type page struct {
 type source struct {
 	Shelf
 	pager *Pager
+	// hot has some pages that lookups have read, by the first byte of their hashes: the same few names are looked up for every change.
+	// It is nil but in a saved snapshot.
+	hot *[256]atomic.Pointer[hotPage]
+}
+
+type hotPage struct {
+	at Place
+	*node
 }
 
 // A DamageError is the panic of any function that needs a page, and cannot read it or finds it
@@ -112,6 +120,21 @@ func (n *node) open() *node {
 		return n
 	}
 	return n.page.read(n.hash)
+}
+
+// openHot is [node.open] for a page that may soon be needed again.
+func (n *node) openHot() *node {
+	if !n.isPaged() || n.page.source.hot == nil || n.page.kept.Load() != nil || n.page.Size > runSize+1 {
+		return n.open()
+	}
+	at, hot := n.page.Place, n.page.source.hot
+	slot := &hot[n.hash[0]]
+	if h := slot.Load(); h != nil && h.at == at && h.hash == n.hash {
+		return h.node
+	}
+	open := n.open()
+	slot.Store(&hotPage{at, open})
+	return open
 }
 
 var pageBuffers = sync.Pool{New: func() any { return new([runSize + 1]byte) }}
@@ -245,7 +268,7 @@ func (w *pageWriter) appendBranch(dst []byte, n *node, depth int, parent *ref) [
 			continue
 		} else if w.keeps(child) {
 			r = child.page.ref
-		} else if child = child.open(); child.isBranch() && (depth+1)%pageLevels != 0 {
+		} else if child = child.openWhole(); child.isBranch() && (depth+1)%pageLevels != 0 {
 			dst = w.appendBranch(dst, child, depth+1, parent)
 			continue
 		} else {

@@ -31,6 +31,8 @@ type Draft interface {
 type Shelf interface {
 	// ReadPage fills page, which has the place's size.
 	ReadPage(at Place, page []byte) error
+	// Prefetch says that a page will soon be read, and does not wait for it.
+	Prefetch(at Place)
 }
 
 // A Pager keeps large snapshots in a [Store], so that their memory follows their recent changes and not
@@ -145,7 +147,7 @@ func (p *Pager) write(d Draft, n *node, depth int) (*node, error) {
 	if err != nil || n == nil {
 		return nil, err
 	}
-	return &node{hash: n.hash, page: &page{ref: r, depth: depth, source: &source{shelf, p}}}, nil
+	return &node{hash: n.hash, page: &page{ref: r, depth: depth, source: &source{Shelf: shelf, pager: p}}}, nil
 }
 
 // Save writes to the draft that begin returns what the store lacks of s. It returns what
@@ -168,6 +170,9 @@ func (p *Pager) Save(begin func() Draft, s *Snapshot) (head []byte, total int64,
 
 func (p *Pager) note(root *node) uint64 {
 	next := &saved{root: root, serial: 1}
+	if root != nil {
+		root.page.source.hot = new([256]atomic.Pointer[hotPage])
+	}
 	if last := p.saved.Load(); last != nil {
 		next.serial += last.serial
 	}
@@ -191,7 +196,7 @@ func (p *Pager) Load(head []byte, shelf Shelf) (*Snapshot, error) {
 		*n = int(c.wide())
 	}
 	if s.names > 0 {
-		s.root = &node{page: &page{source: &source{shelf, p}}}
+		s.root = &node{page: &page{source: &source{Shelf: shelf, pager: p}}}
 		copy(s.root.hash[:], c.take(len(Hash{})))
 		s.root.page.ref = c.ref()
 	}

@@ -15,6 +15,7 @@ func (p *pile) Spill() Draft                 { return p }
 func (p *pile) Damaged(*DamageError)         {}
 func (p *pile) Keeps(uint32) bool            { return true }
 func (p *pile) Commit(uint32) (Shelf, error) { return p, nil }
+func (p *pile) Prefetch(Place)               {}
 func (p *pile) Close()                       {}
 
 func (p *pile) Append(page []byte) (Place, error) {

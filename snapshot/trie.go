@@ -102,8 +102,16 @@ func (n *node) children(depth int) [2]*node {
 // runs yields the runs under n from left to right, and nil for what is hidden.
 // It returns false if it was stopped.
 func (n *node) runs(yield func(*run) bool) bool {
-	if n = n.open(); n.isBranch() {
-		return n.child[0].runs(yield) && n.child[1].runs(yield)
+	// Many callers want only the first name, so the way to it is not read ahead.
+	if n = n.openHot(); n.isBranch() {
+		return n.child[0].runs(yield) && n.child[1].laterRuns(yield)
+	}
+	return n == nil || yield(n.run)
+}
+
+func (n *node) laterRuns(yield func(*run) bool) bool {
+	if n = n.openWhole(); n.isBranch() {
+		return n.child[0].laterRuns(yield) && n.child[1].laterRuns(yield)
 	}
 	return n == nil || yield(n.run)
 }
@@ -111,9 +119,9 @@ func (n *node) runs(yield func(*run) bool) bool {
 // find returns the records of a name. ok is false if its path is hidden.
 func (n *node) find(name Name) (records []Record, ok bool) {
 	k := keyOf([]byte(name))
-	n = n.open()
+	n = n.openHot()
 	for depth := 0; n.isBranch(); depth++ {
-		n = n.child[k.bit(depth)].open()
+		n = n.child[k.bit(depth)].openHot()
 	}
 	if n == nil || n.isHidden() {
 		return nil, n == nil

@@ -77,6 +77,8 @@ type File interface {
 	// Discard turns bytes of the file into zeros, and frees the blocks that lie wholly among them.
 	// It needs no room. Not every file system can.
 	Discard(offset, size int64) error
+	// Prefetch says that those bytes will soon be read. It does not wait for them, and may do nothing.
+	Prefetch(offset, size int64)
 	// Sync makes the file's contents and size durable, but not its name.
 	Sync() error
 	// WriteSectors writes one or more whole sectors, and makes those durable. It is

@@ -27,6 +27,10 @@ func (f *folderFile) Discard(offset, size int64) error {
 	return nil
 }
 
+func (f *folderFile) Prefetch(offset, size int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
+}
+
 // writeInPlace is "chattr +C", which btrfs obeys. Other file systems refuse it, and most have no need of it.
 func (f *folderFile) writeInPlace() {
 	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL

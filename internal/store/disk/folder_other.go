@@ -10,3 +10,5 @@ import (
 func syncData(f *os.File) error { return f.Sync() }
 
 func (f *folderFile) Discard(offset, size int64) error { return errors.ErrUnsupported }
+
+func (f *folderFile) Prefetch(offset, size int64) {}

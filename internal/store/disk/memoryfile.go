@@ -135,6 +135,8 @@ func (f *memoryFile) Discard(offset, size int64) error {
 	})
 }
 
+func (f *memoryFile) Prefetch(offset, size int64) {}
+
 func (f *memoryFile) Sync() error {
 	return f.change("sync", func(lost bool) {
 		f.m.counts.Syncs++

@@ -363,3 +363,11 @@ func (s shelf) ReadPage(at snapshot.Place, page []byte) error {
 	}
 	return nil
 }
+
+// Prefetch implements [snapshot.Shelf].
+func (s shelf) Prefetch(at snapshot.Place) {
+	if f := s.find(at.File); f != nil {
+		f.Prefetch(int64(at.Offset), int64(at.Size))
+		runtime.KeepAlive(f)
+	}
+}

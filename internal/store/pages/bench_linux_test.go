@@ -2,13 +2,19 @@ package pages_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/internal/testkit/testnet"
@@ -41,11 +47,22 @@ func signed(r *rand.Rand, i int, whole bool) snapshot.Edit {
 	return e
 }
 
+// evict takes the files of a folder out of the system's cache.
+func evict(b *testing.B, dir string) {
+	for _, path := range testnet.Must(filepath.Glob(filepath.Join(dir, "*"))) {
+		f := testnet.Must(os.Open(path))
+		if err := errors.Join(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close()); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 // BenchmarkRegistry keeps a zone as a ledger does. An update signs one name again, and its time includes its share of the saves.
 //
 //	go test -run - -bench Registry -cpu 1 ./internal/store/pages -names 6000000
 func BenchmarkRegistry(b *testing.B) {
-	folder := testnet.Must(disk.OpenFolder(b.TempDir()))
+	dir := b.TempDir()
+	folder := testnet.Must(disk.OpenFolder(dir))
 	defer folder.Close()
 	r, names := rand.New(rand.NewPCG(1, 1)), *delegations
 	var store *pages.Store
@@ -99,6 +116,26 @@ func BenchmarkRegistry(b *testing.B) {
 			report(b, b.N*count)
 		})
 	}
+	b.Run("updates=3000,cold", func(b *testing.B) {
+		for b.Loop() {
+			evict(b, dir)
+			publish(3000, func(int) snapshot.Edit { return signed(r, r.IntN(names), false) })
+		}
+		report(b, b.N*3000)
+	})
+	b.Run("part,cold", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			evict(b, dir)
+			b.StartTimer()
+			head.Part(r.IntN(head.Parts()), head.Parts())
+		}
+	})
+	b.Run("apex", func(b *testing.B) {
+		for b.Loop() {
+			zone.SealsOf(head)
+		}
+	})
 	b.Run("proof", func(b *testing.B) {
 		for b.Loop() {
 			head.Prove(snapshot.Name(fmt.Sprintf("\x09%09d\x03tld\x00", r.IntN(names))))
