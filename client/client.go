@@ -67,6 +67,9 @@ type Config struct {
 	// by default 250 ms.
 	Hedge time.Duration
 
+	// Pager, if not nil, keeps the snapshots that [Client.Snapshot] returns. Otherwise they are in memory.
+	Pager *snapshot.Pager
+
 	HTTP *http.Client
 	Log  *slog.Logger     // hears of servers that fail
 	Now  func() time.Time // the clock by which age is judged

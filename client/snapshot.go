@@ -41,5 +41,5 @@ func (s server) snapshotOf(e *Entry) (*snapshot.Snapshot, error) {
 		return nil, err
 	}
 	defer body.Close()
-	return snapshot.ReadProven(body, e.Statement.Snapshot)
+	return s.config.Pager.ReadProven(body, e.Statement.Snapshot)
 }

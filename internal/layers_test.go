@@ -40,7 +40,7 @@ var mayImport = map[string]string{
 	"internal/node/procs": "",
 	"internal/node/slack": "",
 	"internal/net":        "snapshot cosign internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
-	"internal/dns":        "snapshot cosign client internal/store/disk internal/net/writeapi internal/userfile",
+	"internal/dns":        "snapshot cosign client internal/store/disk internal/store/pages internal/net/writeapi internal/userfile",
 	"internal/node":       product,
 	"internal/ops":        product + " deploy",
 	"cmd/halden":          product,

@@ -44,6 +44,7 @@ type follower struct {
 	firstHead uint64        // the first head that this process was shown; 0 until then
 	polled    *client.Entry // the head of the last poll, or nil
 	savedRoot snapshot.Hash // of the snapshot on disk
+	unsaved   bool          // the last try has failed
 	savedAt   time.Time     // when that was last tried
 	notedAt   time.Time     // when the zone's age was last recorded
 }
@@ -108,6 +109,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 			return nil
 		}
 	}
+	f.pages.Abandon() // any earlier one that broke off
 	s, head, err := f.client.Snapshot(ctx)
 	if err != nil {
 		return err

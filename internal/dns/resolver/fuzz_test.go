@@ -20,12 +20,12 @@ func positionAfter(edits ...string) position {
 
 func FuzzLoad(f *testing.F) {
 	seed := new(disk.Memory)
-	store(seed, positionAfter(firstSOA))
+	store(seed, noPages(), positionAfter(firstSOA))
 	f.Add(must(disk.ReadFile(seed, snapshotFile)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fsys := new(disk.Memory)
 		disk.WriteFile(fsys, snapshotFile, data)
-		if at, err := load(fsys, ""); err == nil && at.snapshot.Len() != 1 {
+		if at, err := load(fsys, noPages(), ""); err == nil && at.snapshot.Len() != 1 {
 			t.Fatal("a damaged file was accepted")
 		}
 	})

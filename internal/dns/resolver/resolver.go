@@ -30,6 +30,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/pages"
 )
 
 // DefaultMaxAge is the [Config.MaxAge] of "halden resolver", unless it is given another.
@@ -56,6 +57,7 @@ type Config struct {
 
 	http  *http.Client // nil for the client's own
 	store client.Store // for the client, in the data folder
+	pages pages.Config // zero but in tests
 }
 
 // A Resolver follows one log and serves its zone.
@@ -63,6 +65,7 @@ type Resolver struct {
 	config Config
 	client *client.Client
 	folder *disk.Folder
+	pages  *pages.Store      // of a large zone
 	mark   *client.HeldStore // the client's store; nil in a [Light], which acts on every statement that it sees
 	mirror *mirror           // may be nil
 	port   *dnsserver.Port
@@ -113,9 +116,17 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 	if err := r.checkNotStopped(); err != nil {
 		return nil, err
 	}
+	names, err := r.folder.List()
+	if err != nil {
+		return nil, err
+	}
+	if config.pages.Name = "pages"; config.pages.Damaged == nil {
+		config.pages.Damaged = pages.Exit(config.Log)
+	}
+	r.pages = pages.Open(r.folder, names, config.pages)
 	if r.client, err = client.New(client.Config{
 		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: config.store, MaxAge: config.MaxAge,
-		Log: slog.New(&quiet{Handler: config.Log.Handler()}), HTTP: config.http,
+		Log: slog.New(&quiet{Handler: config.Log.Handler()}), HTTP: config.http, Pager: r.pages.Pager,
 	}); err != nil {
 		return nil, err
 	}
@@ -153,6 +164,7 @@ func (r *Resolver) Addr() string { return r.port.Addr().String() }
 // if its port does.
 func (r *Resolver) Run(ctx context.Context) error {
 	defer r.folder.Close()
+	defer r.pages.Close()
 	defer r.mirror.close()
 	r.config.Log.Info("listening for zone transfers", "address", r.Addr())
 	f := newFollower(r)

@@ -23,7 +23,10 @@ const notesInMaxAge = 24
 
 func newFollower(r *Resolver) *follower {
 	f := &follower{Resolver: r}
-	at, err := load(r.folder, r.config.Roster.Origin)
+	at, err := load(r.folder, r.pages, r.config.Roster.Origin)
+	if err != nil {
+		r.pages.Clear()
+	}
 	switch mark := r.client.Mark(); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
@@ -104,6 +107,8 @@ func (f *follower) remember() {
 	case f.good == nil:
 	case f.good.snapshot.Root() != f.savedRoot && time.Since(f.savedAt) > saveEvery:
 		f.save()
+	case f.good.snapshot.Large() && (!f.unsaved || time.Since(f.savedAt) > saveEvery) && f.pages.Due(f.good.snapshot):
+		f.save()
 	case f.refused == nil && time.Since(f.notedAt) > min(f.config.MaxAge, DefaultMaxAge)/notesInMaxAge:
 		f.note()
 	}
@@ -117,7 +122,8 @@ func (f *follower) save() {
 	}
 	f.note()
 	f.savedAt = time.Now()
-	if err := store(f.folder, v.position); err != nil {
+	err := store(f.folder, f.pages, v.position)
+	if f.unsaved = err != nil; f.unsaved {
 		f.config.Log.Error("cannot store the snapshot; the next start will fetch one", "reason", err)
 		return
 	}

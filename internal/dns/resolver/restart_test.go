@@ -27,7 +27,7 @@ func (r *running) crash() string {
 
 // stores waits for the first snapshot to be on disk.
 func (r *running) stores() {
-	eventually(r.t, "the snapshot's file", func() bool { _, err := load(r.folder, ""); return err == nil })
+	eventually(r.t, "the snapshot's file", func() bool { _, err := load(r.folder, noPages(), ""); return err == nil })
 }
 
 func (r *running) refuses() {

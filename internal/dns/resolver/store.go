@@ -9,10 +9,11 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/snapshot"
 )
 
-// The file of a position is a sealed header, and then the snapshot. Like the
+// The file of a position is a sealed header, and then the snapshot or the checkpoint of its pages. Like the
 // client's mark beside it, it is checked for damage but otherwise trusted.
 //
 // A snapshot is written only when it changes. So a second file has a header alone: that of
@@ -49,17 +50,25 @@ func (h header) seal() []byte {
 	return disk.Seal(snapshotFormat, data)
 }
 
-func store(fsys disk.FS, at position) error {
-	return disk.WriteStream(fsys, snapshotFile, func(w io.Writer) error {
+func store(fsys disk.FS, large *pages.Store, at position) error {
+	staged, err := large.Stage(at.snapshot)
+	if err != nil {
+		return err
+	}
+	err = disk.WriteStream(fsys, snapshotFile, func(w io.Writer) error {
 		if _, err := w.Write(at.header().seal()); err != nil {
 			return err
 		}
-		_, err := at.snapshot.WriteTo(w)
+		_, err := staged.WriteTo(w)
 		return err
 	})
+	if err == nil {
+		large.Saved(at.snapshot.Large())
+	}
+	return err
 }
 
-func load(fsys disk.FS, origin string) (position, error) {
+func load(fsys disk.FS, large *pages.Store, origin string) (position, error) {
 	file, err := fsys.Open(snapshotFile)
 	if err != nil {
 		return position{}, err
@@ -74,7 +83,7 @@ func load(fsys disk.FS, origin string) (position, error) {
 	if err != nil {
 		return position{}, err
 	}
-	s, err := snapshot.Read(r)
+	s, err := large.Restore(r, large.Pager)
 	if err != nil {
 		return position{}, err
 	}

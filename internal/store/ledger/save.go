@@ -100,10 +100,10 @@ type state struct {
 	snapshot               *snapshot.Snapshot
 
 	// Not in the file.
-	checkpoint []byte // nil unless the snapshot is in pages
-	places     map[slot]place
-	jumps      int
-	refused    error // if not nil, history lacks some of what it refers to, so it can only make room
+	staged  io.WriterTo // what follows the header
+	places  map[slot]place
+	jumps   int
+	refused error // if not nil, history lacks some of what it refers to, so it can only make room
 }
 
 type keptPlace struct {
@@ -176,8 +176,8 @@ func (l *Ledger) save(s *state) error {
 	if err == nil {
 		err = l.store.saveIndex(s.places)
 	}
-	if err == nil && s.snapshot.Large() {
-		s.checkpoint, err = l.pages.Save(s.snapshot)
+	if err == nil {
+		s.staged, err = l.pages.Stage(s.snapshot)
 	}
 	if err == nil {
 		err = disk.WriteStream(l.fsys, stateFile, s.write)
@@ -185,7 +185,7 @@ func (l *Ledger) save(s *state) error {
 	if err == nil {
 		l.store.forget(s.places)
 		l.noteSaved(s)
-		l.pages.Saved(s.checkpoint != nil)
+		l.pages.Saved(s.snapshot.Large())
 	}
 	var undeleted error
 	if s.floor > 0 && err == nil {
@@ -218,15 +218,15 @@ func (l *Ledger) noteSaved(s *state) {
 }
 
 func (s *state) write(w io.Writer) error {
-	name, rest := format, io.WriterTo(s.snapshot)
-	if s.checkpoint != nil {
-		name, rest = pagedFormat, bytes.NewReader(s.checkpoint)
+	name := format
+	if s.snapshot.Large() {
+		name = pagedFormat
 	}
 	header := disk.Seal(name, wire.Marshal(s))
 	if _, err := w.Write(append(be.AppendUint32(nil, uint32(len(header))), header...)); err != nil {
 		return err
 	}
-	_, err := rest.WriteTo(w)
+	_, err := s.staged.WriteTo(w)
 	return err
 }
 
@@ -260,17 +260,8 @@ func (l *Ledger) readState() (*state, error) {
 	if err := wire.Unmarshal(header, s); err != nil {
 		return nil, err
 	}
-	if name == pagedFormat {
-		if s.checkpoint, err = io.ReadAll(in); err == nil {
-			s.snapshot, err = l.pages.Load(s.checkpoint)
-		}
-		return s, err
+	if s.snapshot, err = l.pages.Restore(in, l.pager); err == nil && name == format {
+		l.config.Work.Charge(core.Loading, s.snapshot.Size())
 	}
-	l.pages.Clear()
-	if s.snapshot, err = l.pager.Read(in); err != nil {
-		return nil, err
-	}
-	l.config.Work.Charge(core.Loading, s.snapshot.Size())
-	l.plan.due = s.snapshot.Large() // an earlier release wrote it
-	return s, nil
+	return s, err
 }

@@ -11,9 +11,12 @@
 package pages
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -165,6 +168,30 @@ func (s *Store) Load(saved []byte) (*snapshot.Snapshot, error) {
 	return snap, nil
 }
 
+// Stage returns what stands for a snapshot in the caller's file: a checkpoint if it is large, and otherwise all of it.
+// Once that file is durable, the caller must call [Store.Saved].
+func (s *Store) Stage(snap *snapshot.Snapshot) (io.WriterTo, error) {
+	if !snap.Large() {
+		return snap, nil
+	}
+	saved, err := s.Save(snap)
+	return bytes.NewReader(saved), err
+}
+
+// Restore is [Store.Load] or [Store.Clear], whichever fits what [Store.Stage] returned. A large snapshot that
+// was written whole goes into pages as it is read, and is then [Store.Due]. pager is the store's, or nil.
+func (s *Store) Restore(r *bufio.Reader, pager *snapshot.Pager) (*snapshot.Snapshot, error) {
+	if start, _ := r.Peek(len(format)); string(start) != format {
+		s.Clear()
+		return pager.Read(r)
+	}
+	saved, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	return s.Load(saved)
+}
+
 // Clear deletes all the files, for a caller that has no checkpoint to load.
 func (s *Store) Clear() {
 	s.Forget()
@@ -247,12 +274,12 @@ func (s *Store) remove(gone func(*file) bool) {
 	}
 }
 
-// Due reports whether a large snapshot should be saved: to free memory, or room on the disk.
+// Due reports whether a large snapshot should be saved: to have a checkpoint at all, or to free memory or room on the disk.
 func (s *Store) Due(snap *snapshot.Snapshot) bool {
 	loose := snap.Rebased().Loose()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return loose > s.config.Large/2 || s.lapping() || s.wasteful()
+	return s.written.head == nil || loose > s.config.Large/2 || s.lapping() || s.wasteful()
 }
 
 // lapping and wasteful need s.mu.
