@@ -1,14 +1,18 @@
 package pages_test
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +30,17 @@ var (
 	inMemory    = flag.Bool("in-memory", false, "BenchmarkRegistry uses no pages")
 )
 
+func delegation(i int) snapshot.Name { return snapshot.Name(fmt.Sprintf("\x09%09d\x03tld\x00", i)) }
+
+// peak returns the most MiB that the process has held since the last call.
+func peak() (mib float64) {
+	_, status, _ := strings.Cut(string(testnet.Must(os.ReadFile("/proc/self/status"))), "VmHWM:")
+	testnet.Must(fmt.Sscan(status, &mib))
+	debug.FreeOSMemory()
+	testnet.Must(0, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0))
+	return mib / 1024
+}
+
 // signed returns a delegation of 300 bytes, as ECDSA and NSEC make it, or only its signatures.
 func signed(r *rand.Rand, i int, whole bool) snapshot.Edit {
 	noise := func(data []byte, size int) []byte {
@@ -37,7 +52,7 @@ func signed(r *rand.Rand, i int, whole bool) snapshot.Edit {
 	signature := func(covers byte) snapshot.Record {
 		return snapshot.Record{Type: 46, TTL: 3600, Data: noise(append(append([]byte{0, covers}, make([]byte, 16)...), "\x03tld\x00"...), 64)}
 	}
-	name := snapshot.Name(fmt.Sprintf("\x09%09d\x03tld\x00", i))
+	name := delegation(i)
 	e := snapshot.Edit{Op: snapshot.Replace, Name: name, Type: 46, Records: []snapshot.Record{signature(43), signature(47)}}
 	if whole {
 		e.Type, e.Records = 0, append(e.Records,
@@ -92,22 +107,26 @@ func BenchmarkRegistry(b *testing.B) {
 		applying, saving = applying+applied.Sub(began), saving+time.Since(applied)
 	}
 	report := func(b *testing.B, updates int) {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&m)
 		b.ReportMetric(0, "ns/op")
 		b.ReportMetric(float64(updates)/(applying+saving).Seconds(), "updates/s")
 		b.ReportMetric(1e6*applying.Seconds()/float64(updates), "µs-applying")
-		b.ReportMetric(float64(m.HeapAlloc>>20), "MiB-live")
+		b.ReportMetric(peak(), "MiB-peak")
 		b.ReportMetric(float64(store.Bytes()>>20), "MiB-disk")
 		applying, saving = 0, 0
 	}
-	const most = 800_000 // that fit in a batch
+	order := make([]uint64, names) // of their paths, so that each page is written once
+	for i := range order {
+		path := sha256.Sum256([]byte(delegation(i)))
+		order[i] = uint64(binary.BigEndian.Uint32(path[:]))<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	const most = 100_000
 	for at := 0; at < names; at += most {
-		publish(min(most, names-at), func(i int) snapshot.Edit { return signed(r, at+i, true) })
+		publish(min(most, names-at), func(i int) snapshot.Edit { return signed(r, int(uint32(order[at+i])), true) })
 	}
 	fmt.Printf("%d names, %d MiB, loaded in %v\n", head.Len(), head.Size()>>20, (applying + saving).Round(time.Millisecond))
-	applying, saving = 0, 0
+	applying, saving, order = 0, 0, nil
+	peak()
 	for _, count := range []int{60, 3000, 50_000, min(names, 1_000_000)} {
 		b.Run(fmt.Sprint("updates=", count), func(b *testing.B) {
 			for b.Loop() {
@@ -131,6 +150,12 @@ func BenchmarkRegistry(b *testing.B) {
 			head.Part(r.IntN(head.Parts()), head.Parts())
 		}
 	})
+	b.Run("whole,cold", func(b *testing.B) {
+		for b.Loop() {
+			evict(b, dir)
+			testnet.Must(head.WriteTo(io.Discard))
+		}
+	})
 	b.Run("apex", func(b *testing.B) {
 		for b.Loop() {
 			zone.SealsOf(head)
@@ -138,7 +163,7 @@ func BenchmarkRegistry(b *testing.B) {
 	})
 	b.Run("proof", func(b *testing.B) {
 		for b.Loop() {
-			head.Prove(snapshot.Name(fmt.Sprintf("\x09%09d\x03tld\x00", r.IntN(names))))
+			head.Prove(delegation(r.IntN(names)))
 		}
 	})
 	if head.Large() {
