@@ -38,21 +38,3 @@ func (a *applier) readAhead(n *node, depth int, steps []step) {
 		}
 	}
 }
-
-// openWhole is [node.open] for a caller that will read all below n. It asks for the pages that n's refers to.
-func (n *node) openWhole() *node {
-	open := n.open()
-	if open != n {
-		open.prefetch()
-	}
-	return open
-}
-
-func (n *node) prefetch() {
-	if n.isPaged() {
-		n.page.source.Prefetch(n.page.Place)
-	} else if n.isBranch() {
-		n.child[0].prefetch()
-		n.child[1].prefetch()
-	}
-}

@@ -33,7 +33,7 @@ type sink interface {
 
 // writeWhole writes n with nothing hidden. After an error it enters no further branch.
 func writeWhole(w sink, n *node) {
-	switch n = n.openWhole(); {
+	switch n = n.open(); {
 	case n == nil:
 		w.WriteByte(tagEmpty)
 	case n.isBranch():

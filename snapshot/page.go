@@ -268,7 +268,7 @@ func (w *pageWriter) appendBranch(dst []byte, n *node, depth int, parent *ref) [
 			continue
 		} else if w.keeps(child) {
 			r = child.page.ref
-		} else if child = child.openWhole(); child.isBranch() && (depth+1)%pageLevels != 0 {
+		} else if child = child.open(); child.isBranch() && (depth+1)%pageLevels != 0 {
 			dst = w.appendBranch(dst, child, depth+1, parent)
 			continue
 		} else {

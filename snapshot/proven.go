@@ -26,7 +26,7 @@ func (p Proven) WriteTo(w io.Writer) (int64, error) {
 
 // writeProven stops at the first error, which w keeps.
 func writeProven(w *bufio.Writer, n *node) {
-	if n = n.openWhole(); !n.isBranch() {
+	if n = n.open(); !n.isBranch() {
 		writeWhole(w, n)
 		return
 	}

@@ -102,7 +102,7 @@ func (n *node) children(depth int) [2]*node {
 // runs yields the runs under n from left to right, and nil for what is hidden.
 // It returns false if it was stopped.
 func (n *node) runs(yield func(*run) bool) bool {
-	// Many callers want only the first name, so the way to it is not read ahead.
+	// Many callers want only the first name, so the way to it is kept.
 	if n = n.openHot(); n.isBranch() {
 		return n.child[0].runs(yield) && n.child[1].laterRuns(yield)
 	}
@@ -110,7 +110,7 @@ func (n *node) runs(yield func(*run) bool) bool {
 }
 
 func (n *node) laterRuns(yield func(*run) bool) bool {
-	if n = n.openWhole(); n.isBranch() {
+	if n = n.open(); n.isBranch() {
 		return n.child[0].laterRuns(yield) && n.child[1].laterRuns(yield)
 	}
 	return n == nil || yield(n.run)

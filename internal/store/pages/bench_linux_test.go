@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -135,27 +134,6 @@ func BenchmarkRegistry(b *testing.B) {
 			report(b, b.N*count)
 		})
 	}
-	b.Run("updates=3000,cold", func(b *testing.B) {
-		for b.Loop() {
-			evict(b, dir)
-			publish(3000, func(int) snapshot.Edit { return signed(r, r.IntN(names), false) })
-		}
-		report(b, b.N*3000)
-	})
-	b.Run("part,cold", func(b *testing.B) {
-		for b.Loop() {
-			b.StopTimer()
-			evict(b, dir)
-			b.StartTimer()
-			head.Part(r.IntN(head.Parts()), head.Parts())
-		}
-	})
-	b.Run("whole,cold", func(b *testing.B) {
-		for b.Loop() {
-			evict(b, dir)
-			testnet.Must(head.WriteTo(io.Discard))
-		}
-	})
 	b.Run("apex", func(b *testing.B) {
 		for b.Loop() {
 			zone.SealsOf(head)
@@ -167,6 +145,13 @@ func BenchmarkRegistry(b *testing.B) {
 		}
 	})
 	if head.Large() {
+		b.Run("updates=3000,cold", func(b *testing.B) {
+			for b.Loop() {
+				evict(b, dir)
+				publish(3000, func(int) snapshot.Edit { return signed(r, r.IntN(names), false) })
+			}
+			report(b, b.N*3000)
+		})
 		save()
 		b.Run("start", func(b *testing.B) {
 			for b.Loop() {
