@@ -78,6 +78,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A signed zone is checked by its difference](a-signed-zone-is-checked-by-its-difference.md) | Indexes that are sums make an update take 1 ms, where it took 16 s |
 | [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |
 | [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |
+| [The snapshot on disk](the-snapshot-on-disk.md) | Six million names in 140 MiB and open in 2 ms; scattered updates are three times slower, and Pebble and bbolt slower still |
 | [A million names](a-million-names.md) | A witness takes 282 MiB in place of 410, and a batch of 21 MB takes 27 s in place of over 60 |
 | [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
 | [Catching up with a busy log](catching-up-with-a-busy-log.md) | The distance is bytes, not statements: back in 2 s, where it took over 10 |

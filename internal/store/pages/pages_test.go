@@ -397,7 +397,47 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 	}
 }
 
-// The node restarts more often than a lap ends, and some batches and transfers come to nothing.
+func TestASaveThatFailsGivesItsRoomBack(t *testing.T) {
+	r, d := rand.New(rand.NewPCG(5, 7)), &fullDisk{new(disk.Memory), 1 << 30}
+	n, p := saved(t, d, 400)
+	p = p.apply(changes(r, 1, 400, 0))
+	same(t, "a save", n.save(p.paged), nil)
+	before := used(d.Memory)
+	d.room = before + 100
+	if err := n.save(p.apply(changes(r, 1, 400, 0)).paged); err == nil || used(d.Memory) != before {
+		t.Fatalf("the save gives error %v, and keeps %d bytes", err, used(d.Memory)-before)
+	}
+}
+
+func TestACheckpointIsDurableBeforeItsCallerHasIt(t *testing.T) {
+	m := new(disk.Memory)
+	n, p := saved(t, m, 400)
+	p = p.apply(changes(rand.New(rand.NewPCG(5, 8)), 400, 400, 0))
+	checkpoint := testnet.Must(n.Save(p.paged))
+	m.Crash(nil)
+	pair{p.plain, testnet.Must(pages.Open(m, testnet.Must(m.List()), pages.Config{Name: "pages"}).Load(checkpoint))}.compare(t)
+}
+
+// Most pages never change, so no old file would ever be free by itself. The node restarts more often than a lap ends.
+func TestLapsBoundTheDisk(t *testing.T) {
+	t.Parallel()
+	r, m := rand.New(rand.NewPCG(7, 9)), new(disk.Memory)
+	n, p := saved(t, m, 600)
+	whole := used(m)
+	for i := range 800 {
+		p = p.apply(changes(r, 1, 5, 30))
+		if same(t, "a save", n.save(p.paged), nil); i%10 == 0 {
+			n = testnet.Must(open(m))
+			p.paged = n.head
+		}
+		if used(m) > 4*whole {
+			t.Fatalf("step %d: a snapshot of %d bytes takes %d", i, whole, used(m))
+		}
+	}
+	p.compare(t)
+}
+
+// Some batches and transfers come to nothing.
 func TestTheDiskAndTheMemoryAreBounded(t *testing.T) {
 	t.Parallel()
 	const names = 600
