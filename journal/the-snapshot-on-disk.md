@@ -33,7 +33,7 @@ so a version is a root, a checkpoint is a root whose files are synced, and there
 needs no swap. But the gate would write 5 kB for each trial, rounds would wait for writes, and one failed sync would lose the head. Only work that leaves over 64 MiB loose writes as it goes.
 
 **Cleaning goes by path, and not by age.** Each place carries the oldest file below it, so the root says which files are dead. The first plan moved the live pages of the oldest file. They are scattered, so each
-costs its own pages of branches: by arithmetic three times its bytes for small runs, and the cleaning need never end. A lap writes each page once, in order, and ends. Its price is room: three times the zone was measured, and four is the bound at 3,000 updates a second.
+costs its own pages of branches: by arithmetic three times its bytes for small runs, and the cleaning need never end. A lap writes each page once, in order, and ends. Its price is room: three times the zone was measured, and by arithmetic it is four at 3,000 updates a second.
 
 **Damage stops the node.** Giving `Lookup` an error would put a new case into every rule of the gate and the witness, and one that forgot it would refuse a good change or accuse the authority. So a bad page
 is a panic of its own type, before which a real node leaves an empty file and exits. The next start reads everything. A read that failed once then costs seconds, and real damage costs a transfer of the whole zone.
