@@ -43,6 +43,7 @@ type bench struct {
 	payloads map[string][]byte // by statement
 	missing  map[wire.Rank]bool
 	void     map[wire.Rank]bool
+	replicas []core.Peer // as the orders of every plan list them
 }
 
 func newBench(t *testing.T, witnesses int) *bench {
@@ -83,7 +84,7 @@ func (b *bench) Planned(p *wire.Plan, _ core.Peer) *orders.Orders {
 	if b.missing[p.Rank] {
 		return nil
 	}
-	return &orders.Orders{Revision: p.Edition.Serial}
+	return &orders.Orders{Revision: p.Edition.Serial, Replicas: b.replicas}
 }
 
 // next returns a statement whose one change has that key.

@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
 )
 
@@ -377,4 +381,52 @@ func TestTheNumbersOfTheRules(t *testing.T) {
 			t.Errorf("of %d, %d are wide, and %d of %d lodge", size, Wide(roster), needed, panel)
 		}
 	}
+}
+
+func TestTheListAmongTheOrdersSaysWhoAreMostReplicas(t *testing.T) {
+	b := newBench(t, 2000)
+	b.replicas = []core.Peer{"@a", "@b", "@c", "@d", "@e"}
+	b.stand(members[1], wire.Plan{})
+	b.upTo(1400)
+	b.waits("it is not wide")
+	if b.Run(2 * time.Second); b.finds().Firm {
+		t.Error("two of five make it firm")
+	}
+}
+
+func TestAStampOfAnotherHistoryHidesNoDraft(t *testing.T) {
+	b := newBench(t, 20)
+	one := b.next(b.head, "one")
+	two := b.next(one, "two")
+	b.answer(0, 1, b.stamp(b.next(b.next(b.head, "a thief's"), "its second")))
+	b.answer(1, 14, b.drafts(first, one, two))
+	b.finds(one, two)
+}
+
+func TestBehindAHandoverOnlyWhatAPlanHasStampedIsAdopted(t *testing.T) {
+	b := newBench(t, 20)
+	b.keys = testnet.New(20, 14)
+	b.head = ledger.Genesis(b.keys.Roster)
+	b.begin(own, wire.Ballot{})
+	next := b.keys.Edited(2, func(int, *cosign.Witness) {}).Roster
+	handover := testnet.Must(b.head.Next(next.Bytes(), nil, b.keys.Approve(next)))
+	empty := testnet.Must(handover.Next(nil, nil, nil))
+	b.payloads[string(handover.Bytes)], b.payloads[string(empty.Bytes)] = handover.Payload(), nil
+	p := plan(first, 1, handover, empty)
+	b.stand(members[1], p)
+	b.upTo(14)
+	b.finds(handover)
+	p.Lodged = 2
+	b.stand(members[1], p)
+	b.finds(handover, empty)
+}
+
+// The key may stay when the roster changes. What a witness kept for another roster must not count, or keep its answer from counting.
+func TestADraftOfAnotherRosterIsIgnored(t *testing.T) {
+	b := newBench(t, 20)
+	foreign := b.next(ledger.Genesis(fakebls.NewNetwork(20, 15).Roster), "foreign")
+	kept := b.next(b.head, "kept")
+	b.answer(0, 1, b.drafts(second, foreign))
+	b.answer(1, 14, b.drafts(first, kept))
+	b.finds(kept)
 }

@@ -261,3 +261,22 @@ func TestACheckNeedsMostOfTheSetAndEitherAPanelOrEveryReplica(t *testing.T) {
 	g = b.lead(members...)
 	checked(false, "a successor that no panel has admitted", follow(members...))
 }
+
+func TestAPanelThatIsAskedInVainIsDrawnAgain(t *testing.T) {
+	g := newBench(t, 2000).lead(members...)
+	g.draft()
+	g.copied(1, true, members...)
+	if g.run(5 * time.Second); len(g.asked[1]) <= 400 {
+		t.Errorf("%d were asked", len(g.asked[1]))
+	}
+}
+
+func TestAChangeIsSecuredOnceMostOfTheSetHaveStoredIt(t *testing.T) {
+	g := newBench(t, 20).lead(members...)
+	for i, stored := range []uint64{9, 2, 5} {
+		g.HearCopied(listed[i], &wire.Copied{Life: members[i].Life, Fed: 9, Stored: stored}, g.b.Now())
+	}
+	if g.Secured() != 5 {
+		t.Errorf("up to %d", g.Secured())
+	}
+}
