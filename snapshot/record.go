@@ -70,12 +70,16 @@ func appendBytes(dst, data []byte) []byte {
 }
 
 // decodeRecords decodes records that were checked when they arrived.
-func decodeRecords(data []byte) (records []Record) {
+func decodeRecords(data []byte) []Record {
+	if len(data) == 0 {
+		return nil
+	}
+	records := make([]Record, 0, 16) // on the stack, so that most names cost one allocation
 	for len(data) > 0 {
 		r, size := nextRecord(data)
 		records, data = append(records, r), data[size:]
 	}
-	return records
+	return slices.Clone(records)
 }
 
 // nextRecord returns the first of some checked records, and its encoded size.

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // An entry is a leaf of the trie: a name, then its encoded records with their length.
@@ -62,6 +63,7 @@ func (r run) end(i int) int {
 }
 
 func (r run) appendEntries(dst []entry) []entry {
+	dst = slices.Grow(dst, r.count())
 	for i := range r.count() {
 		dst = append(dst, r[:r.end(i)].from(i))
 	}

@@ -11,16 +11,22 @@ import (
 
 // FindApex returns the owner of the SOA record, in constant time, or "" if s is no
 // zone. Unlike [Apex], it does not check that all of s lies within that.
-func FindApex(s *snapshot.Snapshot) (apex snapshot.Name) {
-	for name := range s.All() {
-		for ; ; name = name.Parent() {
-			if has(s.Lookup(name), dns.TypeSOA) {
-				apex = name
-			}
-			if len(name) == 1 {
-				return apex
-			}
+func FindApex(s *snapshot.Snapshot) snapshot.Name {
+	for name := range s.Names() {
+		return highestSOA(s, name)
+	}
+	return ""
+}
+
+// highestSOA returns the highest of a name and its ancestors that has an SOA record, or "". It looks at none below that.
+func highestSOA(s *snapshot.Snapshot, name snapshot.Name) snapshot.Name {
+	if len(name) > 1 {
+		if apex := highestSOA(s, name.Parent()); apex != "" {
+			return apex
 		}
+	}
+	if has(s.Lookup(name), dns.TypeSOA) {
+		return name
 	}
 	return ""
 }
