@@ -60,7 +60,9 @@ type applier struct {
 
 func newApplier(s *Snapshot, c script, steps []step) *applier {
 	a := &applier{Snapshot: *s, script: c, runSize: runSize}
-	if a.loose = s.Loose(); len(steps) <= fewEdits {
+	if a.loose = s.Loose(); s.fine && len(steps) <= fineEdits {
+		a.runSize = fineRunSize
+	} else if len(steps) <= fewEdits {
 		a.runSize = editedRunSize
 	}
 	return a
@@ -147,7 +149,7 @@ func (a *applier) join(left, right *node, depth int) *node {
 			size += len(*n.run) // with its marks, which errs towards small runs
 		}
 	}
-	if size > editedRunSize && left != nil && right != nil {
+	if size > min(a.runSize, editedRunSize) && left != nil && right != nil {
 		return branch(left, right)
 	}
 	a.news = a.news[:0]

@@ -85,7 +85,7 @@ func (p *Pager) Adopt(s *Snapshot) *Snapshot {
 	if p == nil || s.pager == p {
 		return s
 	}
-	return &Snapshot{s.root, s.tally, paging{pager: p, paged: s.paged, loose: s.loose}}
+	return &Snapshot{s.root, s.tally, paging{pager: p, paged: s.paged, loose: s.loose}, s.fine}
 }
 
 // Rebased returns a snapshot with the same records, which holds in memory only its differences from

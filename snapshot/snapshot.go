@@ -38,6 +38,15 @@ type Snapshot struct {
 	root *node
 	tally
 	paging
+	fine bool // see [Snapshot.Fine]
+}
+
+// Fine returns s for a series of very small changes. Those leave the names that they touch in shorter runs, which
+// saves a fifth of the next one's time, and takes more memory. So it is for a trie that is soon let go.
+func (s *Snapshot) Fine() *Snapshot {
+	fine := *s
+	fine.fine = true
+	return &fine
 }
 
 // Empty returns the snapshot without records. Its root is all zeros.

@@ -14,6 +14,8 @@ const (
 	// A second of 300 changes makes 500 to 1,000 steps, which should count as few.
 	editedRunSize = 640
 	fewEdits      = 2048
+	// Those are smaller still in a [Snapshot.Fine].
+	fineRunSize, fineEdits = 128, 8
 )
 
 // A node is an immutable subtree. It is one of:

@@ -168,7 +168,7 @@ func (g *Gate) open() {
 		g.env.Work.Charge(core.Applying, size)
 		ahead, _ = base.Apply(lists...) // each has been applied before
 	}
-	g.finish = func() { g.snapshot, g.opened = ahead, g.env.Clock.Now() }
+	g.finish = func() { g.snapshot, g.opened = ahead.Fine(), g.env.Clock.Now() }
 	if size > quickBytes {
 		g.job = g.fs.Background(apply)
 		return
