@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"halden.example/halden/internal/protocol/authority"
 )
 
 // A bundle is many requests in one, which share a connection and the cost of HTTP, and nothing else.
@@ -169,20 +171,36 @@ func (b *bundle) serve(ctx context.Context, from string) {
 	b.flush()
 }
 
-// begin hands the changes to the replica, and lists the questions.
+// begin lists the questions, and hands the changes to the replica.
 func (b *bundle) begin(ctx context.Context, from string, verdicts chan<- *taken) {
-	var changes []*taken
-	o := b.newOutlook(ctx)
+	var changes []int
 	for i, it := range b.items {
-		if it.Ask {
-			if q, err := b.by.asks(Receipt{Key: it.Key, Sum: it.Sum}); err != nil {
-				b.answer(i, Receipt{}, err)
-			} else {
-				b.waiting = append(b.waiting, asked{index: i, question: q})
-			}
-			continue
+		if !it.Ask {
+			changes = append(changes, i)
+		} else if q, err := b.by.asks(Receipt{Key: it.Key, Sum: it.Sum}); err != nil {
+			b.answer(i, Receipt{}, err)
+		} else {
+			b.waiting = append(b.waiting, asked{index: i, question: q})
 		}
-		c, err := it.change(b.by, from)
+	}
+	d, o := b.doorOf(b.by), b.newOutlook(ctx)
+	admitted := d.enter(len(changes))
+	for some := range slices.Chunk(changes, perTurn) {
+		if admitted && d.isOpen() {
+			b.hand(ctx, b.read(ctx, some, from, o), d, verdicts)
+		} else {
+			for _, i := range some {
+				b.answer(i, Receipt{}, authority.ErrBusy)
+			}
+		}
+		d.leave(len(some))
+	}
+}
+
+// read prepares the changes at those indexes, and answers any that the replica need not see.
+func (b *bundle) read(ctx context.Context, indexes []int, from string, o *outlook) (changes []*taken) {
+	for _, i := range indexes {
+		c, err := b.items[i].change(b.by, from)
 		if err == nil {
 			err = b.advance(c, o)
 		}
@@ -194,16 +212,31 @@ func (b *bundle) begin(ctx context.Context, from string, verdicts chan<- *taken)
 			changes = append(changes, t)
 		}
 	}
-	for some := range slices.Chunk(changes, perTurn) {
-		err := b.inTurn(ctx, func() {
-			for _, t := range some {
-				b.take(t.change, func(v verdict) { t.verdict = v; verdicts <- t })
-			}
-		})
-		if err != nil {
-			for _, t := range some {
-				b.answer(t.index, Receipt{}, err)
-			}
+	return changes
+}
+
+// hand shows the machine changes in one turn. If it has room for none, the door shuts.
+func (b *bundle) hand(ctx context.Context, changes []*taken, d *door, verdicts chan<- *taken) {
+	if len(changes) == 0 {
+		return
+	}
+	err := b.inTurn(ctx, func() {
+		busy := 0
+		for _, t := range changes {
+			b.take(t.change, func(v verdict) {
+				if t.verdict = v; errors.Is(v.err, authority.ErrBusy) {
+					busy++
+				}
+				verdicts <- t
+			})
+		}
+		if busy == len(changes) {
+			d.shut()
+		}
+	})
+	if err != nil {
+		for _, t := range changes {
+			b.answer(t.index, Receipt{}, err)
 		}
 	}
 }
