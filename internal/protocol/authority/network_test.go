@@ -149,14 +149,19 @@ func (n *network) newReplica() *replica {
 func (n *network) startWitness(keys *testnet.Network, i int) {
 	w, fs := keys.Roster.Witnesses[i], new(disk.Memory)
 	n.witnessDisks = append(n.witnessDisks, fs)
-	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: fakebls.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far, Ledger: n.ledgers}
-	if len(keys.Keys) > 0 {
-		c.Signer = keys.Keys[i]
-	}
 	if n.witnesses[core.Peer(w.Name)] == nil {
 		n.must(witness.Create(fs, w.Name))
 	} else { // it has lost its disk, and its operator spares it the sit-out
 		n.must(witness.EndSitOut(fs))
+	}
+	n.runWitness(keys, i, fs)
+}
+
+func (n *network) runWitness(keys *testnet.Network, i int, fs *disk.Memory) {
+	w := keys.Roster.Witnesses[i]
+	c := witness.Config{Roster: n.keys.Roster, FS: fs, Signer: fakebls.SignerOf(w), TransportKey: keys.TransportKeys[i], Replicas: n.config.Replicas, Address: w.Name, Far: n.far, Ledger: n.ledgers}
+	if len(keys.Keys) > 0 {
+		c.Signer = keys.Keys[i]
 	}
 	n.Start(core.Peer(w.Name), n.crypto(), func(env core.Env) core.Machine {
 		n.witnesses[env.Self] = testnet.Must(witness.New(env, c))

@@ -35,6 +35,9 @@ func (s *storm) check() {
 	}
 	for _, c := range s.submissions {
 		last, in := c.errands[len(c.errands)-1].answer, numbers[c]
+		if c.banned {
+			s.reach("a revoked token is used")
+		}
 		switch {
 		case len(in) > 1:
 			s.t.Errorf("%s is published twice, in %v", c.name, in)
@@ -81,7 +84,13 @@ func (s *storm) probe(r *replica) {
 	before := maps.Clone(s.operator.holds)
 	r.CatchUp(func(err error) {
 		for subject, p := range before {
-			if err == nil && s.operator.holds[subject] == p && !p.kept(r) {
+			if err != nil || s.operator.holds[subject] != p {
+				continue
+			}
+			if s.emptied[p] {
+				s.reach("an order is found after the loss of every disk")
+			}
+			if !p.kept(r) {
 				s.t.Errorf("%q was confirmed, and does not hold at %s at %s", p.order, r.peer, s.Now().Format("04:05.000"))
 			}
 		}

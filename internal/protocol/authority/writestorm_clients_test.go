@@ -87,6 +87,7 @@ func (s *storm) send(name string, isChange bool, limit time.Duration, ask func(r
 			if r.Replica != nil && !r.paused {
 				s.tell("%s reaches %s after %v", name, r.peer, s.Now().Sub(sent))
 				ask(r, s.Now().Sub(dated)+time.Millisecond, func(err error) {
+					s.noteAnswer(isChange, err)
 					s.after(s.transit(attemptLimit), func() {
 						unanswered = slices.DeleteFunc(unanswered, sent.Equal)
 						if s.Now().Sub(sent) < attemptLimit && !errors.Is(err, authority.ErrUnavailable) && !errors.Is(err, authority.ErrBusy) {
@@ -203,13 +204,13 @@ func (s *storm) submit(c *submission, limit time.Duration) *errand {
 func (s *storm) giveOrder(limit time.Duration) {
 	o := &s.operator
 	switch kind := s.Rand.IntN(6); {
-	case kind == 0 && s.harm != anyDisk && len(s.replicas) < 6:
+	case kind == 0 && (s.harm != anyDisk || s.harsh) && len(s.replicas) < 6:
 		fresh := s.newReplica()
 		s.config.Replicas = append(slices.Clone(s.config.Replicas), fresh.peer)
 		s.start(fresh)
 		s.order("add", string(fresh.peer), limit, func(r *replica, done func(error)) { r.AddReplica(string(fresh.peer[1:]), done) },
 			func(r *replica) bool { return r.lists(fresh) }, func(error) {})
-	case kind == 1 && s.harm != anyDisk && o.replicas >= 3:
+	case kind == 1 && (s.harm != anyDisk || s.harsh) && o.replicas >= 3:
 		old := anyOf(s, s.replicas)
 		o.replicas--
 		s.order("remove", string(old.peer), limit, func(r *replica, done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) },

@@ -102,7 +102,7 @@ func (s *storm) propose(from *cosign.Roster, limit time.Duration) *proposal {
 	return p
 }
 
-// mayHaveHandedOver allows for a ledger that is behind the replicated state.
+// mayHaveHandedOver allows for a ledger that is behind the plan.
 func (s *storm) mayHaveHandedOver(p *proposal) bool {
 	return slices.ContainsFunc(s.replicas, func(other *replica) bool {
 		return other.Replica != nil && other.Ledger().Head().Roster.Generation >= p.Generation
@@ -120,6 +120,7 @@ func (s *storm) withdraw(limit time.Duration) {
 		})
 	}, func(r *replica) bool { h, _, _ := r.Handover(); return h == nil }, func(err error) {
 		if err == nil {
+			s.reach("a withdrawal is confirmed")
 			void(earlier, generation, "its withdrawal was confirmed")
 		}
 	})
@@ -146,6 +147,7 @@ func (s *storm) approveAll(p *proposal, count int, limit time.Duration) {
 			})
 		}, func(err error) {
 			if err == nil && confirmed {
+				s.reach("an approval is confirmed")
 				p.approved = append(p.approved, w.Name)
 			} else if err == nil {
 				s.t.Errorf("%s's approval of %s was confirmed while another was proposed", w.Name, p.name)
@@ -178,6 +180,7 @@ func (s *storm) probeApprovals(r *replica) {
 }
 
 func (s *storm) checkHandover(number uint64, to cosign.Hash) {
+	s.reach("a roster takes office")
 	if p := s.proposalOf(to); p.voidedBy != "" {
 		s.t.Errorf("statement %d hands over to %s, and %s", number, p.name, p.voidedBy)
 	}

@@ -19,9 +19,22 @@ var (
 
 // Submitters and an operator (writestorm_clients_test.go) go on while replicas fail. Every answer
 // that they get is then held against what happened (writestorm_check_test.go). -v tells the story.
-func TestEveryAnswerHoldsThroughAStorm(t *testing.T) { playStorms(t, *firstWriteStorm, *writeStorms) }
+func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
+	playStorms(t, *firstWriteStorm, *writeStorms, "a change is confirmed", "an order is confirmed", "a refusal is told", "a difference is stale",
+		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used")
+}
 
-func playStorms(t *testing.T, first uint64, count int) {
+// playStorms demands that the storms bring about each situation, if two dozen or more are played.
+func playStorms(t *testing.T, first uint64, count int, want ...string) {
+	reached := &situations{times: map[string]int{}}
+	t.Cleanup(func() {
+		for _, situation := range want {
+			if reached.times[situation] == 0 && reached.times["a storm is played"] >= 24 {
+				t.Errorf("in no storm %s", situation)
+			}
+		}
+		t.Log(reached.times)
+	})
 	for i := range uint64(count) {
 		if testing.Short() && i == 6 {
 			break
@@ -29,7 +42,8 @@ func playStorms(t *testing.T, first uint64, count int) {
 		seed := first + i
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newStorm(t, seed)
+			s := newStorm(t, seed, reached)
+			s.reach("a storm is played")
 			for range 14 {
 				s.strike()
 				s.play(s.upTo(3*time.Second), 3)
@@ -46,7 +60,7 @@ type harm int
 const (
 	noDisk  harm = iota
 	oneDisk      // one at a time is lost or goes back
-	anyDisk      // any number at once, with rebuilds; the replicas stay the same
+	anyDisk      // any number at once; the replicas stay the same, unless the storm is harsh
 )
 
 type storm struct {
@@ -59,8 +73,10 @@ type storm struct {
 	over    bool
 	// diskLost excuses the loss of a change that was only waiting.
 	diskLost bool
+	reached  *situations
 	clients
 	wider
+	harsher
 }
 
 // An appointment is kept at its time, or as soon after that as do reports true.
@@ -74,9 +90,10 @@ type cut struct {
 	until time.Time
 }
 
-func newStorm(t *testing.T, seed uint64) *storm {
-	s := &storm{harm: harm(seed % 3), backups: map[*replica][]*disk.Memory{}}
-	s.network = newSeeded(t, seed, []int{3, 3, 3, 5, 1}[seed%5], func(n *network) { n.config.Rebuild = s.harm == anyDisk }, s.widen(seed))
+func newStorm(t *testing.T, seed uint64, reached *situations) *storm {
+	s := &storm{harm: harm(seed % 3), backups: map[*replica][]*disk.Memory{}, reached: reached}
+	s.harsher = harsher{harsh: seed >= harshStorms, emptied: map[*promise]bool{}, folders: map[int]*disk.Memory{}}
+	s.network = newSeeded(t, seed, []int{3, 3, 3, 5, 1}[seed%5], s.widen(seed))
 	s.operator = operator{replicas: len(s.replicas), holds: map[string]*promise{}}
 	s.drop = func(from, to core.Peer, m wire.Message) bool {
 		return slices.ContainsFunc(s.cuts, func(c *cut) bool { return s.Now().Before(c.until) && c.drops(from, to, m) })
@@ -86,6 +103,7 @@ func newStorm(t *testing.T, seed uint64) *storm {
 			r := s.replicas[slices.IndexFunc(s.replicas, func(r *replica) bool { return r.peer == to })]
 			s.after(s.upTo(2*time.Minute), func() {
 				if r.Replica != nil {
+					s.reach("a late copy is forwarded")
 					r.Receive(from, m)
 					s.Wake(to)
 				}
@@ -128,6 +146,7 @@ func (s *storm) play(d time.Duration, requests int) {
 		}
 		if s.Now().Sub(s.Now().Truncate(time.Second)) < step {
 			s.noteWaiting()
+			s.noteLeaders()
 		}
 		due := s.agenda
 		s.agenda = nil
@@ -138,6 +157,10 @@ func (s *storm) play(d time.Duration, requests int) {
 
 // strike begins one fault. Most are over within the lease or soon after, and overlap with the next.
 func (s *storm) strike() {
+	if s.harsh && s.oneIn(2) {
+		s.strikeHarsh()
+		return
+	}
 	if s.wide && s.oneIn(4) {
 		s.strikeWide()
 		return
@@ -160,14 +183,11 @@ func (s *storm) strike() {
 	case 2:
 		s.cutOff(r, lasts)
 	case 3: // it hears all else, and so goes on serving
-		s.cutFor(lasts, "the log is kept from "+string(r.peer), func(_, to core.Peer, m wire.Message) bool {
-			copies := replicates(m)
-			return copies && to == r.peer
-		})
+		s.keepFrom(r, lasts, "a plan", replicates)
 	case 4:
 		s.cutFor(lasts, "no replica hears another", func(from, to core.Peer, _ wire.Message) bool { return from.IsReplica() && to.IsReplica() })
 	case 5:
-		s.cutFor(lasts, "batches are kept from "+string(r.peer), func(_, to core.Peer, m wire.Message) bool { return to == r.peer && carriesBatch(m) })
+		s.keepFrom(r, lasts, "a batch", carriesBatch)
 	case 6:
 		s.tell("the gate of %s takes %v", r.peer, lasts)
 		r.gateTime = lasts
@@ -200,6 +220,16 @@ func (s *storm) pause(r *replica, d time.Duration) {
 func (s *storm) cutOff(r *replica, d time.Duration) {
 	s.cutFor(d, string(r.peer)+" is cut off from the replicas", func(from, to core.Peer, _ wire.Message) bool {
 		return from.IsReplica() && to.IsReplica() && (from == r.peer || to == r.peer)
+	})
+}
+
+func (s *storm) keepFrom(r *replica, d time.Duration, what string, is func(wire.Message) bool) {
+	s.cutFor(d, what+" is kept from "+string(r.peer), func(_, to core.Peer, m wire.Message) bool {
+		if to != r.peer || !is(m) {
+			return false
+		}
+		s.reach(what + " is kept from a replica")
+		return true
 	})
 }
 
@@ -239,7 +269,7 @@ func (s *storm) harmDisks(r *replica) {
 			s.tell("%s gets backup %d", other.peer, i)
 			other.disk = s.backups[other][i].Clone()
 			other.disk.Crash(s.Rand)
-		} else if s.harm == anyDisk || s.operator.replicas >= 3 {
+		} else if s.harm == anyDisk || s.harsh || s.operator.replicas >= 3 {
 			s.tell("%s gets an empty disk", other.peer)
 			other.disk = new(disk.Memory)
 		}
@@ -256,13 +286,6 @@ func (s *storm) calm() {
 		a.at = s.Now()
 	}
 	s.play(3*time.Second, 0)
-	// Of two replicas, one disk is a majority. The replicas then ask for a rebuild.
-	if s.diskLost && s.operator.replicas <= 2 && !slices.ContainsFunc(s.running(), func(r *replica) bool { return r.Status().Leading }) {
-		s.tell("the operator orders a rebuild")
-		s.config.Rebuild = true
-		s.kill(s.replicas...)
-		s.start(s.replicas...)
-	}
 	for _, c := range []func() *submission{s.small, s.large} {
 		last := s.submit(c(), 3*time.Minute)
 		for !last.over {

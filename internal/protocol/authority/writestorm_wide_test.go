@@ -25,7 +25,9 @@ const (
 var wideWriteStorms = flag.Int("wide-write-storms", 24, "how many seeds TestEveryAnswerHoldsThroughAWideStorm plays")
 
 // Other seeds are played with -first-write-storm and TestEveryAnswerHoldsThroughAStorm.
-func TestEveryAnswerHoldsThroughAWideStorm(t *testing.T) { playStorms(t, wideStorms, *wideWriteStorms) }
+func TestEveryAnswerHoldsThroughAWideStorm(t *testing.T) {
+	playStorms(t, wideStorms, *wideWriteStorms, "a roster takes office", "a withdrawal is confirmed", "an approval is confirmed")
+}
 
 type wider struct {
 	wide    bool
@@ -37,7 +39,7 @@ type wider struct {
 
 func (s *storm) widen(seed uint64) func(*network) {
 	return func(n *network) {
-		if s.wide, s.deep = seed >= wideStorms, seed >= deepStorms; !s.wide {
+		if s.wide, s.deep = seed >= wideStorms, seed >= deepStorms && !s.harsh; !s.wide {
 			return
 		}
 		if s.signed, s.flooded = seed%2 == 0 && !s.deep, map[[16]byte]bool{}; seed%4 != 3 {
@@ -62,11 +64,7 @@ func (s *storm) strikeWide() {
 			return from == r.peer && !to.IsReplica() || to == r.peer && !from.IsReplica()
 		})
 	case 5: // for longer than a refusal binds
-		r := anyOf(s, s.replicas)
-		s.cutFor(lasts, "the log is kept from "+string(r.peer), func(_, to core.Peer, m wire.Message) bool {
-			copies := replicates(m)
-			return copies && to == r.peer
-		})
+		s.keepFrom(anyOf(s, s.replicas), lasts, "a plan", replicates)
 	default:
 		lasts = s.flood(4096+1000, true)
 	}
