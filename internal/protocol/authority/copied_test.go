@@ -8,15 +8,13 @@ import (
 
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestReplicasGoOnFromTheBackupOfAnother(t *testing.T) {
 	for restored := 1; restored <= 3; restored++ {
 		t.Run(fmt.Sprint(restored), func(t *testing.T) {
-			n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = restored == 3 })
+			n := newNetwork(t, 3)
 			n.must(n.addToken("before"))
 			backup := n.replicas[0].disk.Clone()
 			n.must(n.addToken("after"))
@@ -25,7 +23,7 @@ func TestReplicasGoOnFromTheBackupOfAnother(t *testing.T) {
 				r.disk = backup.Clone()
 			}
 			n.start(n.replicas[3-restored:]...)
-			n.await(time.Minute, "three voters", func() bool { return n.allServe() && n.votersInTouch() == 3 })
+			n.await(time.Minute, "a set of three", func() bool { return n.allServe() && n.votersInTouch() == 3 })
 			n.insist(n.change("new"))
 			n.hasTokens("before", "after")
 		})
@@ -39,7 +37,7 @@ func TestANewcomerMayBeginWithTheBackupOfAnother(t *testing.T) {
 	n.config.Replicas, fresh.disk = append(slices.Clip(n.config.Replicas), fresh.peer), n.leader().disk.Clone()
 	n.start(fresh)
 	n.add(n.leader(), fresh)
-	n.await(10*time.Second, "four voters", func() bool { return n.votersInTouch() == 4 })
+	n.await(10*time.Second, "a set of four", func() bool { return n.votersInTouch() == 4 })
 }
 
 func (n *network) votersInTouch() int {
@@ -62,7 +60,7 @@ func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
 		"an old one":     {3, []int{0, 1}, stay, func(n *network) { n.must(n.revoke("alice")) }, nil},
 		"a changed list": {4, []int{0, 1, 2}, func(n *network) { n.remove(n.replicas[0], n.replicas[3]) }, stay, []string{"alice"}},
 		"an old escrow": {3, []int{0, 1, 2}, func(n *network) {
-			n.drop = func(_, _ core.Peer, m wire.Message) bool { return isEscrow(m) }
+			n.withoutEscrow()
 			n.must(inEffect(n.revoke("alice")))
 		}, stay, nil},
 	} {
@@ -119,7 +117,7 @@ func interruptARebuildAtNewAddresses(t *testing.T, moment func(founder *replica)
 	n.must(n.revoke("alice"))
 	head := n.head()
 	n.kill(n.running()...)
-	n.Kill(core.Witness(n.keys.Roster, 0)) // so the leader waits for a minute
+	n.Kill(core.Witness(n.keys.Roster, 0))
 	fresh := n.moveTo(3, backup)
 	n.await(time.Minute, "the moment", func() bool { return slices.ContainsFunc(fresh, moment) })
 	n.kill(fresh...)
@@ -139,10 +137,13 @@ func TestARebuildAtNewAddressesOutlastsItsFirstLeader(t *testing.T) {
 }
 
 func TestBugARebuildAtNewAddressesOutlastsALeaderThatHasNotReadTheEscrow(t *testing.T) {
-	if knownbug.Open(t, "F950") {
-		return
+	t.Parallel()
+	for name, moment := range map[string]func(*replica) bool{
+		"it claims": func(r *replica) bool { return r.Status().Inquiring },
+		"it leads":  func(r *replica) bool { return r.Status().Leading },
+	} {
+		t.Run(name, func(t *testing.T) { interruptARebuildAtNewAddresses(t, moment) })
 	}
-	interruptARebuildAtNewAddresses(t, func(r *replica) bool { return r.Status().Leading })
 }
 
 func TestARebuildGoesOnFromACopyBesideItsEmptyOwner(t *testing.T) {
@@ -155,4 +156,23 @@ func TestARebuildGoesOnFromACopyBesideItsEmptyOwner(t *testing.T) {
 	n.start(owner, fresh)
 	n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 && n.votersInTouch() == 2 })
 	n.hasTokens("alice")
+}
+
+func TestARebuildAtNewAddressesTakesNoRemovedReplicaBack(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.must(n.addToken("alice"))
+	backup, removed := n.replicas[0].disk.Clone(), n.replicas[3]
+	n.remove(n.replicas[0], removed)
+	head := n.head()
+	n.kill(n.running()...)
+	removed.disk, n.config.Rebuild = new(disk.Memory), false
+	n.start(removed)
+	n.config.Rebuild = true
+	fresh := n.moveTo(3, backup)
+	n.Run(time.Minute)
+	n.kill(removed)
+	n.await(3*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
+	if listed := fresh[0].Replicas(); len(listed) != 3 || fresh[0].lists(removed) {
+		t.Errorf("the replicas are %+v", listed)
+	}
 }

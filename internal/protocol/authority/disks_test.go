@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -29,46 +28,62 @@ func TestAFollowerIsRolledBackUnderALeaderThatRemembersMore(t *testing.T) {
 	n.recovers()
 }
 
-// The leader and one follower hold a change. The leader comes back without it, at
-// a moment when the follower that never had it is the first to ask for votes.
-func TestAnOldDiskDoesNotElectTheReplicaThatMissedAChange(t *testing.T) {
+// The leader and one follower hold a change that is waiting. The leader comes back without it. The log does
+// not wait for a follower that is silent just then, so the sender must repeat the change, which nothing has confirmed.
+func TestAnOldDiskTakesAWaitingChangeFromTheReplicaThatHasIt(t *testing.T) {
 	t.Parallel()
-	for _, age := range []string{"a moment old", "older than the group"} {
-		t.Run(age, func(t *testing.T) {
-			var old *disk.Memory
-			n := newNetwork(t, 3, func(n *network) { n.meddle = func() { old = n.replicas[0].disk.Clone() } })
-			leader, has, lacks := n.replicas[0], n.replicas[1], n.replicas[2]
-			if age == "a moment old" {
-				old = leader.disk.Clone()
-			}
-			n.cut(lacks)
-			n.commit(leader, n.change("a"))
-			n.kill(leader)
-			leader.disk = old
-			n.start(leader)
-			n.cut(has)
-			n.Run(1200 * time.Millisecond)
-			n.drop = nil
-			n.recovers()
-		})
+	for _, age := range []string{"a moment old", "older than the log"} {
+		for _, silence := range []time.Duration{0, 1200 * time.Millisecond} {
+			t.Run(fmt.Sprint(age, ", silent for ", silence), func(t *testing.T) {
+				var old *disk.Memory
+				n := newNetwork(t, 3, func(n *network) { n.meddle = func() { old = n.replicas[0].disk.Clone() } })
+				leader, has, lacks, c := n.replicas[0], n.replicas[1], n.replicas[2], n.change("a")
+				if age == "a moment old" {
+					old = leader.disk.Clone()
+				}
+				n.cut(lacks)
+				n.must(n.submit(leader, c))
+				n.kill(leader)
+				leader.disk = old
+				n.start(leader)
+				n.cut(has)
+				n.Run(silence)
+				n.drop = nil
+				if n.recovers(); silence > 0 {
+					n.must(n.confirm(lacks, c))
+				}
+			})
+		}
 	}
 }
 
-func TestAnEmptyDiskHasNoVote(t *testing.T) {
+// The only replica that has a confirmed change and order is silent.
+func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, has, lacks := n.leader(), n.followers()[0], n.followers()[1]
+	n.must(n.addToken("alice"))
 	n.cut(lacks)
-	n.commit(leader, n.change("a"))
+	n.must(n.revoke("alice"))
+	n.must(n.confirm(leader, n.change("a")))
+	head := n.head()
+	n.Run(2 * time.Second) // for the lease of the one that is cut off
 	n.wipe(leader)
 	n.start(leader)
 	n.cut(has)
-	n.Run(20 * time.Second)
-	if leader.Status().Leading || lacks.Status().Leading || leader.Serving() {
-		t.Fatal("an empty replica took part")
+	for range 2000 {
+		n.Run(10 * time.Millisecond)
+		for _, r := range []*replica{leader, lacks} {
+			if alice, sure := r.Bearer(tokenOf("alice").Hash); sure && (alice != nil || r.head() < head) {
+				t.Fatalf("%s serves at %d of %d, with the token %v", r.peer, r.head(), head, alice)
+			}
+		}
+	}
+	if !leader.Serving() || !lacks.Serving() {
+		t.Error("they wait for the third")
 	}
 	n.drop = nil
 	n.recovers()
-	n.kill(has) // the new life has a vote now
+	n.kill(has)
 }
 
 func TestEachReplicaIsWipedInTurn(t *testing.T) {
@@ -169,9 +184,7 @@ func TestASoleReplicaIsRolledBackPastItsPendingStatements(t *testing.T) {
 	n.recovers()
 }
 
-// Beyond the promise: two faults. The third replica holds entries as committed that
-// the group has lost, which would make Raft panic.
-func TestTwoOldDisksOutvoteTheGoodOne(t *testing.T) {
+func TestTwoOldDisksGoOnWithoutTheGoodOne(t *testing.T) {
 	n := newNetwork(t, 3)
 	a, b, good := n.replicas[0], n.replicas[1], n.replicas[2]
 	oldA, oldB := a.disk.Clone(), b.disk.Clone()
@@ -187,39 +200,38 @@ func TestTwoOldDisksOutvoteTheGoodOne(t *testing.T) {
 	n.recovers()
 }
 
-func TestRebuildingFromTheWitnesses(t *testing.T) {
+// The replicas are simply started. Of the disks that are not lost, none is known not to be old.
+func TestLostAndOldDisksGoOnFromTheWitnessesWithinFiveSeconds(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []int{2, 3} {
-		t.Run(fmt.Sprint(lost, " disks lost"), func(t *testing.T) {
+	for _, c := range []struct{ lost, old, started int }{{2, 0, 3}, {3, 0, 3}, {0, 3, 3}, {1, 2, 3}, {3, 0, 1}, {0, 3, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			n := newNetwork(t, 3)
-			published := n.largeChange("a")
+			n.must(n.addToken("alice"))
+			old, published := n.backUpAll(), n.largeChange("a")
+			n.must(n.revoke("alice"))
+			n.must(n.addToken("bob"))
 			n.insist(published)
 			number := n.awaitPublished(published, 5*time.Second)
 			n.pendStatements()
 			head := n.head()
-			n.wipe(n.replicas[:lost]...)
-			n.kill(n.replicas[lost:]...) // so a disk that is left may be an old one
-			n.start(n.replicas...)
+			n.wipe(n.replicas[:c.lost]...)
+			n.kill(n.replicas[c.lost:]...)
+			for i := c.lost; i < c.lost+c.old; i++ {
+				n.replicas[i].disk = old[i]
+			}
+			n.start(n.replicas[:c.started]...)
 			n.drop = nil
-			if n.Run(15 * time.Second); n.head() > head {
-				t.Fatal("it went on without an operator's word")
-			}
-			if err := n.submit(n.replicas[0], n.change("b")); !errors.Is(err, authority.ErrUnavailable) {
-				t.Fatalf("a change meanwhile: %v", err)
-			}
-
-			n.config.Rebuild = true
-			n.kill(n.replicas...)
-			n.start(n.replicas...)
-			n.recovers()
+			n.await(5*time.Second, "the log to go on", func() bool { return n.head() > head+3 && n.allServe() })
 			if n.insist(published); n.awaitPublished(published, time.Second) != number {
 				t.Error("it forgot a published change")
 			}
+			n.hasTokens("bob")
+			n.must(n.addToken("carol"))
 		})
 	}
 }
 
-func TestADamagedLogIsTakenForAnOldOne(t *testing.T) {
+func TestADamagedJournalIsTakenForAnOldOne(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 1 << 20 })
 	n.insist(n.change("a"))
 	n.publishes(10, 11*time.Second)
@@ -227,12 +239,14 @@ func TestADamagedLogIsTakenForAnOldOne(t *testing.T) {
 	n.kill(r)
 	names, _ := r.disk.List()
 	for _, name := range names {
-		if f, _ := r.disk.Open(name); len(name) > 4 && name[:4] == "raft" {
-			_, err := f.WriteAt([]byte("rot"), 4200)
-			n.must(err)
+		if strings.HasPrefix(name, "journal") {
+			testnet.Must(testnet.Must(r.disk.Open(name)).WriteAt([]byte("rot"), 4200))
 		}
 	}
-	n.start(r)
+	r.log = new(strings.Builder)
+	if n.start(r); !strings.Contains(r.log.String(), "the journal is damaged") {
+		t.Errorf("it says:\n%s", r.log)
+	}
 	n.recovers()
 }
 
@@ -241,7 +255,7 @@ func TestALeaderWithAFullDiskSaysSoAndHandsOver(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.LogSize = 0 })
 	full := n.leader()
 	full.disk.OnWrite(func(op disk.Op) disk.Fault {
-		if op.Kind == "write" && !strings.HasPrefix(op.Name, "raft") {
+		if op.Kind == "write" && !strings.HasPrefix(op.Name, "journal") {
 			return disk.Lost
 		}
 		return disk.Works
@@ -296,10 +310,8 @@ func TestAStoredChangeThatIsFoundAtTheStartIsSynced(t *testing.T) {
 	}
 }
 
-// After a rebuild, one old disk hears of the new group, and gives up its log for it. Then that group is lost too.
-// The one log that is left still lists that replica, which can no longer vote for it.
-func TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+func TestTheLogGoesOnThroughThreeRoundsOfLostAndOldDisks(t *testing.T) {
+	n := newNetwork(t, 3)
 	a, b, c := n.replicas[0], n.replicas[1], n.replicas[2]
 	oldA, oldB := a.disk.Clone(), b.disk.Clone()
 	n.untilPhase(700 * time.Millisecond)
@@ -309,7 +321,7 @@ func TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup(t *testing.T) {
 	n.untilPhase(700 * time.Millisecond)
 	n.kill(b, c)
 	b.disk = oldB
-	n.drop = func(_, to core.Peer, m wire.Message) bool { copies := replicates(m); return copies && to == a.peer }
+	n.drop = func(_, to core.Peer, m wire.Message) bool { return replicates(m) && to == a.peer }
 	n.start(b)
 	n.Run(5 * time.Second)
 	n.kill(a)
@@ -319,16 +331,16 @@ func TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup(t *testing.T) {
 }
 
 // One statement reaches no witness, and the next reaches all, who cannot sign it yet. Then the authority forgets both.
-func TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
+func TestBugAnEmptyDiskDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
 	forgetAnUnsignedStamp(t, 1)
 }
 
-func TestBugARebuildOfThreeDoesNotContradictAStampThatNobodyHasSigned(t *testing.T) {
+func TestBugThreeEmptyDisksDoNotContradictAStampThatNobodyHasSigned(t *testing.T) {
 	forgetAnUnsignedStamp(t, 3)
 }
 
 func forgetAnUnsignedStamp(t *testing.T, replicas int) {
-	n := newNetwork(t, replicas, func(n *network) { n.config.Rebuild = true })
+	n := newNetwork(t, replicas)
 	r := n.leader()
 	n.Run(10 * time.Second)
 	n.untilPhase(700 * time.Millisecond)
@@ -352,4 +364,23 @@ func forgetAnUnsignedStamp(t *testing.T, replicas int) {
 			t.Fatalf("%s holds evidence against an honest authority", name)
 		}
 	}
+}
+
+// A new disk has the whole log, and is not of the set yet. Then both others go back.
+func TestTwoOldDisksDoNotWaitForEverForAReplicaThatIsOfNoSet(t *testing.T) {
+	n := newNetwork(t, 3)
+	a, b, fresh := n.leader(), n.followers()[0], n.followers()[1]
+	oldA, oldB := a.disk.Clone(), b.disk.Clone()
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, summons := m.(*wire.Summons)
+		return summons && to == fresh.peer
+	}
+	n.wipe(fresh)
+	n.start(fresh)
+	n.Run(5 * time.Second)
+	n.untilPhase(700 * time.Millisecond)
+	n.kill(a, b)
+	a.disk, b.disk, n.drop = oldA, oldB, nil
+	n.start(a, b)
+	n.publishes(3, 30*time.Second)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -20,7 +19,7 @@ func (n *network) listNewcomer() *replica {
 	return fresh
 }
 
-// The guide adds a replica first, and starts it afterwards. Once it has had a vote, its disk counts.
+// The guide adds a replica first, and starts it afterwards. No order needs its disk.
 func TestAReplicaIsAddedBeforeItRuns(t *testing.T) {
 	t.Parallel()
 	for size := 1; size <= 4; size++ {
@@ -36,9 +35,10 @@ func TestAReplicaIsAddedBeforeItRuns(t *testing.T) {
 			}
 			n.wipe(fresh)
 			n.Run(2 * time.Second)
-			r := n.leader()
-			if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != authority.ErrNotSafe {
-				t.Errorf("with two disks of three: %v", err)
+			n.must(n.addToken("alice"))
+			n.rebuild()
+			if n.hasTokens("alice"); !n.leader().lists(fresh) {
+				t.Error("the newcomer is out")
 			}
 		})
 	}
@@ -122,7 +122,7 @@ func TestAnOldDiskWithAnOldConfigurationSeesTheLogGoOnWithoutIt(t *testing.T) {
 	n.recovers()
 }
 
-func TestASoleLeaderInDoubtGivesWayToTheOnlyOtherVoter(t *testing.T) {
+func TestASoleOldDiskThatWasCutOffJoinsTheOnlyOtherReplica(t *testing.T) {
 	n := newNetwork(t, 1)
 	first, token := n.replicas[0], orders.Token{Name: "alice", Hash: [32]byte{1}}
 	old, fresh := first.disk.Clone(), n.listNewcomer()
@@ -142,13 +142,13 @@ func TestASoleLeaderInDoubtGivesWayToTheOnlyOtherVoter(t *testing.T) {
 }
 
 // The others are down when it comes back, so the log stands still.
-func TestBugAnOldDiskWithAnOldConfigurationLeadsAloneWhileItIsCutOff(t *testing.T) {
+func TestAnOldDiskWithAnOldConfigurationLeadsByTheListOfTheWitnesses(t *testing.T) {
 	n := newNetwork(t, 1)
 	first := n.restoreAloneAndCutOff()
 	n.kill(n.replicas[1:]...)
 	n.apart(first)
-	if n.Run(20 * time.Second); first.Serving() {
-		t.Error("it leads alone")
+	if n.Run(20 * time.Second); !first.Serving() || len(first.Replicas()) != 3 {
+		t.Errorf("it does not serve, or lists %+v", first.Replicas())
 	}
 	n.drop, n.config.Replicas = nil, []core.Peer{first.peer, n.replicas[1].peer, n.replicas[2].peer}
 	n.start(n.replicas[1:]...)
@@ -225,4 +225,63 @@ func TestTheLeaderOfTwoIsRemovedWhileANewcomerDoesNotRunYet(t *testing.T) {
 	n.kill(old)
 	n.start(fresh)
 	n.recovers()
+}
+
+// By its disk it is a majority, so it claims first. The other two have promised that, and only they reach the witnesses.
+func TestBugAnOldDiskThatReachesNoWitnessGivesWayToThoseThatItDoesNotList(t *testing.T) {
+	n := newNetwork(t, 1)
+	first := n.restoreAloneAndCutOff()
+	n.kill(n.replicas...)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from == first.peer && !to.IsReplica() || to == first.peer && !from.IsReplica()
+	}
+	n.start(first)
+	n.Run(100 * time.Millisecond)
+	n.config.Replicas = []core.Peer{first.peer, n.replicas[1].peer, n.replicas[2].peer}
+	n.start(n.replicas[1:]...)
+	n.publishes(3, 10*time.Second)
+}
+
+// The addresses were mistyped, so nobody will ever answer there.
+func TestNothingWaitsForReplicasThatNeverRan(t *testing.T) {
+	n := newNetwork(t, 1)
+	r, typos := n.replicas[0], []string{"typo", "another"}
+	for _, address := range typos {
+		n.must(n.call(r, func(done func(error)) { r.AddReplica(address, done) }))
+	}
+	n.Run(time.Second)
+	n.kill(r)
+	n.start(r)
+	n.recovers()
+	for _, address := range typos {
+		n.must(n.call(r, func(done func(error)) { r.ExpelReplica(address, done) }))
+	}
+}
+
+// Each reaches the witnesses, and neither is a majority. They must not take the lead from each other for ever.
+func TestAnOldDiskThatIsCutOffFromTheOnlyOtherReplicaStopsNothing(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"they meet", "the other is lost"} {
+		t.Run(end, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			first := n.replicas[0]
+			old, fresh := first.disk.Clone(), n.listNewcomer()
+			n.start(fresh)
+			n.add(first, fresh)
+			n.kill(first)
+			first.disk, n.config.Replicas = old, n.config.Replicas[:1]
+			n.apart(first)
+			n.start(first)
+			if n.publishes(55, time.Minute); first.Serving() == fresh.Serving() {
+				t.Errorf("that each serves is %v", first.Serving())
+			}
+			if n.drop = nil; end == "the other is lost" {
+				n.kill(first, fresh)
+				n.start(first)
+			}
+			if n.recovers(); !first.lists(fresh) {
+				t.Error("the other is out")
+			}
+		})
+	}
 }

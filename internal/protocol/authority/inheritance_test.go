@@ -141,7 +141,7 @@ func TestARebuildTakesTheHistoryFromARetiredWitnesssFolder(t *testing.T) {
 			n.must(disk.WriteFile(n.replicas[1].disk, name, testnet.Must(disk.ReadFile(retired, name))))
 		}
 	}
-	n.config.Later, n.config.Rebuild = next.Roster, true
+	n.config.Later = next.Roster
 	n.start(n.replicas...)
 	n.await(2*time.Minute, "the first certificate on every replica", func() bool {
 		return n.allServe() && !slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.Ledger().Lacks(ledger.Certificates, 1) })

@@ -197,7 +197,7 @@ func TestAnOrderToAbandonTheHistoryOutlastsTheReplicasDisks(t *testing.T) {
 	next := n.proposeStrangers()
 	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
 	n.loseAllReplicas()
-	n.Run(2 * time.Minute) // and the replicated log is compacted
+	n.Run(2 * time.Minute) // and the journal is compacted
 	n.restartWith(n.replicas[0], n.config.Ledger)
 	n.recovers()
 	n.approveAll(next)

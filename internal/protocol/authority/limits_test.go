@@ -73,8 +73,8 @@ func TestBugSitOutsStopTheLogForGood(t *testing.T) {
 	}
 }
 
-// L11, first case. No disk is rolled back: the folders are empty, and the guide's rebuild is followed.
-func TestBugARebuildEquivocates(t *testing.T) {
+// L11, first case. No disk is rolled back: the folders are empty.
+func TestBugEmptyDisksEquivocate(t *testing.T) {
 	t.Parallel()
 	for _, late := range []time.Duration{0, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint("the signers answer ", late, " later"), func(t *testing.T) {
@@ -88,7 +88,7 @@ func TestBugARebuildEquivocates(t *testing.T) {
 			n.commit(n.leader(), n.knownMayBeLost(n.change("pending")))
 			n.Run(3 * time.Second)
 			n.wipe(n.replicas...)
-			n.config.Rebuild, n.acked, n.drop = true, nil, nil
+			n.acked, n.drop = nil, nil
 			direct := n.Path
 			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
 				m, delay := direct(from, to, m)
@@ -103,7 +103,7 @@ func TestBugARebuildEquivocates(t *testing.T) {
 	}
 }
 
-// knownForgetAStatement has the leader and one follower commit a statement, which six witnesses of
+// knownForgetAStatement has the leader and one follower hold a statement, which six witnesses of
 // twenty sign. The leader returns with a disk from a second before, that follower is silent, and
 // the six are 300 ms further away than the rest.
 func (n *network) knownForgetAStatement(rollBack bool) {
@@ -145,7 +145,7 @@ func TestBugOneOldReplicaDiskEquivocates(t *testing.T) {
 	}
 }
 
-// What L11 does not say. Five liars answer the inquiry, and then sign nothing. The other fifteen
+// What L11 does not say. Five liars answer the claim, and then sign nothing. The other fifteen
 // and two replicas are able, but six have signed one statement and nine the other.
 func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
 	t.Parallel()
@@ -173,7 +173,7 @@ func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
 	}
 }
 
-// Promise 3 excepts two old disks, and a sole replica's. The change has been acknowledged.
+// The change has been confirmed.
 func TestBugOldDisksLoseAnAcknowledgedChange(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ replicas, old int }{{3, 1}, {3, 2}, {1, 1}} {

@@ -6,13 +6,9 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestBugAMinorityDoesNotFetchTheLastCertificate(t *testing.T) {
-	if knownbug.Open(t, "F907") {
-		return
-	}
 	n := newNetwork(t, 5)
 	n.untilPhase(700 * time.Millisecond)
 	leader, followers, next := n.leader(), n.followers(), n.head()+1

@@ -115,10 +115,11 @@ func TestEveryReplicaIsReplacedWhileTheLogGoesOn(t *testing.T) {
 		n.kill(old)
 	}
 	n.kill(n.leader())
-	r := n.leader()
+	n.kill(n.followers()...)
+	r := n.running()[0]
 	n.Run(2 * time.Second)
-	if err := n.call(r, func(done func(error)) { r.RemoveReplica(string(r.peer[1:]), done) }); !errors.Is(err, authority.ErrConflict) {
-		t.Errorf("removing one of the last two that run: %v", err)
+	if err := n.call(r, func(done func(error)) { r.ExpelReplica(r.Address(), done) }); !errors.Is(err, authority.ErrConflict) {
+		t.Errorf("removing the last that runs: %v", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// lag keeps the replicated log from r. It hears all else, and so goes on serving.
+// lag keeps the leader's plans from r. It hears all else, and so goes on serving.
 func (n *network) lag(r *replica) {
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
 		copies := replicates(m)
@@ -70,13 +71,13 @@ func TestALateCopyOfAnOrderDoesNotUndoALaterOne(t *testing.T) {
 func TestALateCopyOfAnOrderIsRefusedWhateverTheReplicasLose(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(n *network, restore func()){
-		"a restart":     func(n *network, _ func()) { n.restartFromTheState() },
-		"an empty disk": func(n *network, _ func()) { r := n.followers()[0]; n.wipe(r); n.start(r) },
-		"old disks":     func(_ *network, restore func()) { restore() },
-		"two rebuilds":  func(n *network, _ func()) { n.rebuild(); n.rebuild() },
+		"a restart":        func(n *network, _ func()) { n.restartFromTheState() },
+		"an empty disk":    func(n *network, _ func()) { r := n.followers()[0]; n.wipe(r); n.start(r) },
+		"old disks":        func(_ *network, restore func()) { restore() },
+		"all disks, twice": func(n *network, _ func()) { n.rebuild(); n.rebuild() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 3, mayRebuild)
+			n := newNetwork(t, 3)
 			sent := n.Now()
 			before := n.backUpAll()
 			n.must(n.addToken("ops"))
@@ -95,42 +96,40 @@ func TestALateCopyOfAnOrderIsRefusedWhateverTheReplicasLose(t *testing.T) {
 	}
 }
 
-// The lost disk of one replica still has its vote. Without another replica there would never be a majority again.
-func TestNoReplicaIsRemovedWhileALostDiskHasTheVoteThatIsNeeded(t *testing.T) {
+// The leader does not hear of the new disk, so without the replica that leaves it is alone in its set.
+func TestTheLogGoesOnAfterARemovalBesideALostDisk(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, lost, other := n.leader(), n.followers()[0], n.followers()[1]
 	n.wipe(lost)
 	n.start(lost)
-	// The leader does not hear of the new disk, so it leaves the old one its vote. The other replica does.
 	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == lost.peer && to == leader.peer }
 	n.Run(2 * time.Second)
-	if err := n.call(other, func(done func(error)) { other.RemoveReplica(string(other.peer[1:]), done) }); !errors.Is(err, authority.ErrConflict) {
-		t.Errorf("the removal: %v", err)
-	}
+	n.must(n.call(other, func(done func(error)) { other.RemoveReplica(other.Address(), done) }))
+	n.kill(other)
+	n.publishes(3, 10*time.Second)
 	n.drop = nil
 	n.publishes(3, 10*time.Second)
 }
 
-// Twice a replica comes back with an old disk, and elects a leader while another is silent. That leader's term
-// is far ahead. If the second were behind the first, the replica that was silent would overrule all that came since.
-func TestATermAfterAnOldDiskIsAheadOfOneThatNobodyRemembers(t *testing.T) {
+// Twice a replica comes back with an old disk, and takes an order while another is silent.
+// If the second ballot were behind the first, the replica that was silent would overrule all that came since.
+func TestABallotAfterAnOldDiskIsAheadOfOneThatNobodyRemembers(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		n := newSeeded(t, seed, 3)
 		r, old := n.replicas[0], n.replicas[0].disk.Clone()
-		var terms []uint64
-		for _, silent := range n.replicas[1:] {
+		for i, silent := range n.replicas[1:] {
 			n.untilPhase(700 * time.Millisecond)
 			n.kill(r)
 			r.disk = old.Clone()
 			n.cut(silent)
 			n.start(r)
 			n.publishes(4, 15*time.Second)
-			terms = append(terms, r.Status().Term)
+			n.must(n.call(r, func(done func(error)) { r.AddToken(tokenOf(fmt.Sprint("t", i)), done) }))
 		}
-		if terms[1] <= terms[0] {
-			t.Errorf("seed %d: the terms were %v", seed, terms)
-		}
+		n.kill(r)
+		n.drop = nil
+		n.hasTokens("t0", "t1")
 	}
 }
 

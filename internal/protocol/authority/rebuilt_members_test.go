@@ -3,7 +3,6 @@ package authority_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +50,7 @@ func TestAReplacementOutlastsARebuildAndThenOldDisks(t *testing.T) {
 }
 
 // All start without their disks, and with a configuration from before the removal. Then the disks are back.
-func TestAGroupThatKnowsNothingLeavesTheEscrowAlone(t *testing.T) {
+func TestAStartWithoutDisksUndoesNoRemoval(t *testing.T) {
 	n := newNetwork(t, 3)
 	old := n.backUpAll()
 	n.remove(n.replicas[0], n.replicas[2])
@@ -66,7 +65,6 @@ func TestAGroupThatKnowsNothingLeavesTheEscrowAlone(t *testing.T) {
 	n.recovers()
 }
 
-// A clock that is behind gives the new group a lower number than the old one has.
 func TestADiskFromBeforeARebuildAndAReplacementRejoins(t *testing.T) {
 	for seed := range uint64(4) {
 		for _, skew := range []time.Duration{0, -time.Hour} {
@@ -84,7 +82,7 @@ func TestADiskFromBeforeARebuildAndAReplacementRejoins(t *testing.T) {
 	}
 }
 
-// It has been elected by the time that it hears the others.
+// It has claimed the lead by the time that it hears the others.
 func TestASoleDiskFromBeforeARebuildGivesWay(t *testing.T) {
 	n := newNetwork(t, 1)
 	first := n.replicas[0]
@@ -106,35 +104,30 @@ func TestASoleDiskFromBeforeARebuildGivesWay(t *testing.T) {
 	n.recovers()
 }
 
-// The other of two is sound, and goes on by itself only if its log is taken for the better one.
-func TestALogFromAfterARebuildIsBetterThanOneFromBefore(t *testing.T) {
+func TestOneOfTwoGetsADiskFromBeforeBothWereLost(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			n := newSeeded(t, seed, 2)
 			r, old := n.replicas[0], n.replicas[0].disk.Clone()
-			n.config.Rebuild = true
 			n.rebuild()
 			n.kill(r)
-			r.disk, n.config.Rebuild = old, false
+			r.disk = old
 			n.start(r)
 			n.publishes(3, 30*time.Second)
 		})
 	}
 }
 
-// withoutEscrow has the replicas neither read nor write it.
+// withoutEscrow lets no orders reach the witnesses.
 func (n *network) withoutEscrow() {
 	n.drop = func(_, _ core.Peer, m wire.Message) bool {
-		if p, ok := m.(*wire.Pending); ok {
-			p.Escrow = false
-		}
 		_, escrow := m.(*wire.Escrow)
 		return escrow
 	}
 }
 
-// No order was ever given, so nothing is escrowed.
+// No operator has ever given an order.
 func TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder(t *testing.T) {
 	n := newNetwork(t, 3, mayRebuild)
 	old, first, second := n.backUpAll(), n.replicas[0], n.replicas[1]
@@ -143,6 +136,7 @@ func TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder(t *testing.T) {
 	n.config.Replicas = []core.Peer{first.peer, second.peer, fresh.peer}
 	n.start(first, second, fresh)
 	n.recovers()
+	n.publishes(1, 2*time.Second) // a new one: the first were only fetched
 	n.kill(first, second, fresh)
 	first.disk, second.disk, n.config.Rebuild = old[0], old[1], false
 	n.start(first, second)
@@ -153,8 +147,7 @@ func TestBugTheReplicasOfARebuildOutlastOldDisksWithoutAnyOrder(t *testing.T) {
 	}
 }
 
-// The restored log has no marker and goes on for a while, just as a rebuild by version 5 does.
-func TestAnUpgradeAfterARollbackWithABackupRemovesAReplicaAgain(t *testing.T) {
+func TestOldDisksThatCouldWriteNoOrdersUndoNoRemoval(t *testing.T) {
 	n := newNetwork(t, 3)
 	old, founders := n.backUpAll(), slices.Clone(n.replicas)
 	for range 2 {
@@ -231,43 +224,36 @@ func TestARebuildGoesOnFromASurvivorThatListsDeadMachines(t *testing.T) {
 			n.start(all...)
 			n.await(2*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
 			for _, r := range all[1:] {
-				err := n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) })
-				if len(dead) > 2 {
-					err = inEffect(err) // half of those that are listed are dead
-				}
-				n.must(err)
+				n.must(n.call(survivor, func(done func(error)) { survivor.AddReplica(string(r.peer[1:]), done) }))
 			}
 			n.recovers()
 			for _, r := range dead {
-				n.must(inEffect(n.call(survivor, func(done func(error)) { survivor.RemoveReplica(string(r.peer[1:]), done) })))
+				n.must(n.call(survivor, func(done func(error)) { survivor.RemoveReplica(string(r.peer[1:]), done) }))
 			}
-			n.must(n.addToken("bob")) // orders are safe again once the dead are off the list
+			n.must(n.addToken("bob"))
 			n.kill(survivor)
 			n.publishes(3, 10*time.Second)
 		})
 	}
 }
 
-func TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself(t *testing.T) {
+func TestAReplicaThatTheLogHasLeftBehindUndoesNothingBesideEmptyDisks(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.Run(10 * time.Second)
 	behind, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
+	n.must(n.addToken("alice"))
 	n.cut(behind)
+	n.must(n.revoke("alice"))
+	n.must(n.confirm(rest[0], n.change("a")))
 	n.Run(20 * time.Second)
 	n.wipe(rest...)
 	n.drop = nil
 	n.start(rest...)
-	if n.Run(30 * time.Second); behind.Status().Leader != "" {
-		t.Error("it has founded a group")
-	}
-	n.kill(n.replicas...)
-	n.config.Rebuild = true
-	n.start(n.replicas...)
-	n.recovers()
+	n.Run(30 * time.Second)
+	n.hasTokens()
 }
 
-// It cannot tell whether the witnesses kept an escrow while it had a leader.
-func TestASurvivorThatStartedInAnOutageGoesOnByARebuild(t *testing.T) {
+func TestASurvivorThatStartedInAnOutageGoesOn(t *testing.T) {
 	n := newNetwork(t, 3)
 	survivor, rest := n.followers()[0], []*replica{n.leader(), n.followers()[1]}
 	n.drop = func(from, to core.Peer, _ wire.Message) bool { return !from.IsReplica() || !to.IsReplica() }
@@ -276,13 +262,13 @@ func TestASurvivorThatStartedInAnOutageGoesOnByARebuild(t *testing.T) {
 	n.Run(10 * time.Second)
 	n.wipe(rest...)
 	n.kill(survivor)
-	n.drop, n.config.Rebuild = nil, true
+	n.drop = nil
 	n.start(n.replicas...)
 	n.publishes(3, 30*time.Second)
 }
 
 // No statement shows the replica what it has missed. Then the others start without their disks.
-func TestARemovalOutlastsAGroupThatTheRemovedReplicaFounds(t *testing.T) {
+func TestARemovalOutlastsAStartWithoutDisksBesideTheRemovedReplica(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	n.Run(30 * time.Second)
@@ -291,8 +277,8 @@ func TestARemovalOutlastsAGroupThatTheRemovedReplicaFounds(t *testing.T) {
 		_, proposal := m.(*wire.Proposal)
 		return proposal || from == removed.peer || to == removed.peer
 	}
-	n.must(n.call(rest[0], func(done func(error)) { rest[0].ExpelReplica(removed.Address(), done) }))
 	n.must(n.revoke("alice"))
+	n.must(n.call(rest[0], func(done func(error)) { rest[0].ExpelReplica(removed.Address(), done) }))
 	n.kill(rest...)
 	disks := []*disk.Memory{rest[0].disk, rest[1].disk}
 	rest[0].disk, rest[1].disk, n.drop = new(disk.Memory), new(disk.Memory), nil
@@ -338,7 +324,7 @@ func TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo(t *testing.T) {
 }
 
 // The revocation is not in escrow, so only the sound replica has it. That one starts late.
-func TestARebuildWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
+func TestARevocationComesBackWithAReplicaThatTheConfigurationLacks(t *testing.T) {
 	t.Parallel()
 	for _, configured := range []int{2, 3} {
 		t.Run(fmt.Sprint(configured, " founders are listed"), func(t *testing.T) {
@@ -354,11 +340,11 @@ func TestARebuildWaitsForAReplicaThatTheConfigurationLacks(t *testing.T) {
 			head := n.head()
 			n.wipe(first, second)
 			n.kill(sound)
-			first.disk, first.log = old, new(strings.Builder)
-			n.drop, n.config.Replicas, n.config.Rebuild = nil, founders[:configured], true
+			first.disk = old
+			n.drop, n.config.Replicas = nil, founders[:configured]
 			n.start(first, second)
-			if n.Run(3 * time.Minute); n.head() > head+1 || !strings.Contains(first.log.String(), "--gone r3") {
-				t.Fatalf("it is at %d, from %d, and says:\n%s", n.head(), head, first.log)
+			if n.Run(3 * time.Minute); n.head() < head+170 {
+				t.Fatalf("it is at %d, from %d", n.head(), head)
 			}
 			n.config.Replicas = []core.Peer{first.peer, second.peer, sound.peer}
 			n.start(sound)
@@ -373,8 +359,11 @@ func TestARestoreWaitsForAThresholdOfAnswersToItsClaim(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(5, 3) })
 	silent := func(first, end int) {
 		n.drop = func(_, to core.Peer, m wire.Message) bool {
-			_, escrow := m.(*wire.Escrow)
-			return escrow && n.seated(to, first, end)
+			switch m.(type) {
+			case *wire.Escrow, *wire.Claim:
+				return n.seated(to, first, end)
+			}
+			return false
 		}
 	}
 	n.must(n.addToken("alice"))
@@ -383,7 +372,9 @@ func TestARestoreWaitsForAThresholdOfAnswersToItsClaim(t *testing.T) {
 	n.must(n.revoke("alice"))
 	silent(0, 3)
 	n.restoreAll(old)
-	n.Run(30 * time.Second)
+	if n.Run(30 * time.Second); slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.Serving() }) {
+		t.Error("it went on with the answers of two")
+	}
 	n.drop, n.Path = nil, n.path
 	n.Run(time.Minute)
 	n.hasTokens()

@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // loseMostDisks spares a follower, and as many others as leave no majority.
@@ -39,7 +38,7 @@ func TestTheLogGoesOnByItselfFromAReplicaThatIsSound(t *testing.T) {
 }
 
 // The sound replica missed the statement, and the two witnesses that signed it are away for 30 s.
-func TestARebuildByItselfWaitsForSilentWitnesses(t *testing.T) {
+func TestLostDisksAdoptAStatementWhoseSignersAreSilent(t *testing.T) {
 	n := newNetwork(t, 3)
 	sound, signers := n.followers()[1], []core.Peer{"w0", "w1"}
 	n.untilPhase(900 * time.Millisecond)
@@ -51,16 +50,13 @@ func TestARebuildByItselfWaitsForSilentWitnesses(t *testing.T) {
 	n.Run(2 * time.Second)
 	n.loseMostDisks()
 	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return slices.Contains(signers, from) }
-	head := n.head()
-	if n.Run(30 * time.Second); n.head() > head {
-		t.Error("it did not wait")
-	}
+	n.publishes(25, 30*time.Second)
 	n.drop = nil
 	n.recovers()
 }
 
 // The sound replica was away while the group grew to five. The other two that have disks can be heard only by those that have none.
-func TestNoGroupIsFoundedBesideReplicasThatTheSoundOneHasMissed(t *testing.T) {
+func TestASoundReplicaThatWasAwayDropsNoneThatJoinedMeanwhile(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, away, first := n.leader(), n.followers()[0], n.config.Replicas
 	lost := []*replica{r, n.followers()[1]}
@@ -68,7 +64,7 @@ func TestNoGroupIsFoundedBesideReplicasThatTheSoundOneHasMissed(t *testing.T) {
 	for range 2 {
 		fresh := n.listNewcomer()
 		n.start(fresh)
-		n.must(inEffect(n.call(r, func(done func(error)) { r.AddReplica(string(fresh.peer[1:]), done) })))
+		n.must(n.call(r, func(done func(error)) { r.AddReplica(string(fresh.peer[1:]), done) }))
 		n.publishes(3, 5*time.Second)
 	}
 	n.drop = func(from, to core.Peer, _ wire.Message) bool { return to == away.peer && !slices.Contains(first, from) }
@@ -76,18 +72,19 @@ func TestNoGroupIsFoundedBesideReplicasThatTheSoundOneHasMissed(t *testing.T) {
 	n.config.Replicas, away.inbox = first, nil
 	n.start(lost...)
 	n.resume(away)
-	if n.Run(20 * time.Second); away.Status().Leader != "" {
-		t.Error("it has founded a group")
+	if n.Run(20 * time.Second); len(n.leader().Replicas()) != 5 {
+		t.Errorf("the replicas are %+v", n.leader().Replicas())
 	}
-	n.drop, n.config.Rebuild = nil, true
+	n.publishes(3, 4*time.Second)
+	n.drop = nil
 	n.config.Replicas = append(first[:3:3], n.replicas[3].peer, n.replicas[4].peer)
 	n.kill(n.replicas...)
 	n.start(n.replicas...)
 	n.recovers()
 }
 
-// The two disks were only not mounted, and are a majority of the group that they know.
-func TestDisksThatComeBackAfterARebuildUndoNoOrder(t *testing.T) {
+// The two disks were only not mounted.
+func TestDisksThatComeBackAfterTheyWereTakenForLostUndoNoOrder(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
@@ -105,9 +102,6 @@ func TestDisksThatComeBackAfterARebuildUndoNoOrder(t *testing.T) {
 }
 
 func TestBugTheLogGoesOnByItselfFromAReplicaThatWasRestarted(t *testing.T) {
-	if knownbug.Open(t, "F271") {
-		return
-	}
 	n := newNetwork(t, 3)
 	n.wipe(n.replicas[:2]...)
 	n.kill(n.replicas[2])
@@ -115,8 +109,8 @@ func TestBugTheLogGoesOnByItselfFromAReplicaThatWasRestarted(t *testing.T) {
 	n.recovers()
 }
 
-// All three start without their disks, and found a group that knows nothing. Then two get theirs back.
-func TestAGroupInDoubtIsNotFoundedAnewByItself(t *testing.T) {
+// All three start without their disks. Then two get theirs back.
+func TestATokenOutlastsAStartWithoutDisks(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(r, func(done func(error)) { r.AddToken(token, done) }))
@@ -133,14 +127,17 @@ func TestAGroupInDoubtIsNotFoundedAnewByItself(t *testing.T) {
 	}
 }
 
-// Four of five secure a statement. Their disks may be only not mounted, and its signers are away for longer than the wait.
-func TestOneSurvivorOfFiveFoundsNoGroupByItself(t *testing.T) {
+// Four of five stamp a statement. Their disks are only not mounted, and its signers are away for long.
+func TestOneSurvivorOfFiveAdoptsWhatTheOthersHaveStamped(t *testing.T) {
 	n := newNetwork(t, 5)
 	behind, signers := n.followers()[0], []core.Peer{"w0", "w1"}
 	behind.paused = true
 	n.Run(5 * time.Second)
 	n.untilPhase(900 * time.Millisecond)
-	n.drop = func(_, to core.Peer, _ wire.Message) bool { return !to.IsReplica() && !slices.Contains(signers, to) }
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, lodge := m.(*wire.Lodge) // or it would not be stamped
+		return !to.IsReplica() && !slices.Contains(signers, to) && !lodge
+	}
 	n.insist(n.change("pending"))
 	n.Run(2 * time.Second)
 	lost := n.running()
@@ -151,14 +148,14 @@ func TestOneSurvivorOfFiveFoundsNoGroupByItself(t *testing.T) {
 	n.start(lost...)
 	behind.inbox = nil
 	n.resume(behind)
-	n.Run(70 * time.Second)
+	n.publishes(65, 70*time.Second)
 	n.drop = nil
 	n.restoreAll(disks)
 	n.recovers()
 }
 
-// The survivor slept while the two, with their old disks back, went on in the old group. It wakes as they restart.
-func TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed(t *testing.T) {
+// The survivor slept while the two, with their old disks back, went on. It wakes as they restart.
+func TestASurvivorThatSleptUndoesNothingConfirmed(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	survivor, first, second := n.followers()[1], n.leader().disk, n.followers()[0].disk
@@ -169,7 +166,7 @@ func TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed(t *testing.T) {
 	lost[0].disk, lost[1].disk = first, second
 	n.start(lost...)
 	n.publishes(5, 20*time.Second)
-	n.must(inEffect(n.revoke("alice")))
+	n.must(n.revoke("alice"))
 	n.must(n.confirm(n.leader(), n.change("a")))
 	n.kill(lost...)
 	n.start(lost...)

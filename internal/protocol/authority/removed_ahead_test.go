@@ -3,16 +3,13 @@ package authority_test
 import (
 	"testing"
 	"time"
-
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 )
 
 // The third replica goes down, the others are restored from before it got ahead, and it is removed. Then it boots.
 func TestAReplicaThatWasRemovedAfterARestoreIsNotTakenForAddedBack(t *testing.T) {
 	t.Parallel()
 	for name, getAhead := range map[string]func(*network){
-		"in a later group": func(n *network) {
+		"under a later ballot": func(n *network) {
 			n.wipe(n.replicas[1:]...)
 			n.start(n.replicas[1:]...)
 			n.recovers()
@@ -29,14 +26,8 @@ func TestAReplicaThatWasRemovedAfterARestoreIsNotTakenForAddedBack(t *testing.T)
 			n.Run(20 * time.Second)
 			n.remove(n.leader(), removed)
 			n.kill(rest...)
-			n.drop = func(from, to core.Peer, m wire.Message) bool {
-				if _, asks := m.(*wire.Challenge); asks && to == removed.peer {
-					t.Fatal("it is asked for the key")
-				}
-				return false
-			}
 			n.start(rest[0], removed)
-			n.Run(10 * time.Second)
+			n.staysRemoved(removed, rest[0], 10*time.Second)
 			n.kill(removed)
 			n.start(rest[1])
 			n.recovers()

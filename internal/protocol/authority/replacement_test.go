@@ -7,7 +7,6 @@ import (
 
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 )
 
 // replaceOneOfTwo replaces the leader, which runs on. Then the other replica's power
@@ -25,7 +24,7 @@ func (n *network) replaceOneOfTwo() (removed, restored *replica) {
 	return removed, restored
 }
 
-func TestBugAReplacedReplicaOfTwoIsNotElectedByAnOldDisk(t *testing.T) {
+func TestBugAReplacedReplicaOfTwoDoesNotLeadAnOldDisk(t *testing.T) {
 	n := newNetwork(t, 2)
 	removed, restored := n.replaceOneOfTwo()
 	n.start(restored)
@@ -71,8 +70,8 @@ func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
 	}
 }
 
-// The disk and the configuration are from before the newcomer, which has no leader without them.
-func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
+// The disk and the configuration are from before the newcomer.
+func TestAnOldDiskLearnsOfTheOnlyOtherReplica(t *testing.T) {
 	t.Parallel()
 	for size := 1; size <= 2; size++ {
 		t.Run(fmt.Sprint("from ", size), func(t *testing.T) {
@@ -98,9 +97,9 @@ func TestAnOldDiskLearnsOfTheOnlyOtherVoter(t *testing.T) {
 }
 
 // The removed replica runs on, and hears only the old disk.
-func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
+func TestAnOldDiskTakesNoRemovedReplicaBack(t *testing.T) {
 	t.Parallel()
-	for _, role := range []string{"leader", "follower", "follower that knows its vote is gone"} {
+	for _, role := range []string{"leader", "follower", "follower that has seen the next leader"} {
 		t.Run(role, func(t *testing.T) {
 			n := newNetwork(t, 2)
 			restored, removed, fresh := n.leader(), n.followers()[0], n.listNewcomer()
@@ -110,7 +109,7 @@ func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
 			n.must(n.call(restored, func(done func(error)) { restored.AddReplica(string(fresh.peer[1:]), done) }))
 			old := restored.disk.Clone()
 			n.must(n.call(restored, func(done func(error)) { restored.RemoveReplica(removed.Address(), done) }))
-			if role == "follower that knows its vote is gone" {
+			if role == "follower that has seen the next leader" {
 				n.Run(100 * time.Millisecond)
 				n.kill(restored)
 				n.start(restored)
@@ -122,17 +121,14 @@ func TestARemovedReplicaDoesNotHelpAnOldDiskToLead(t *testing.T) {
 			restored.disk = old
 			n.cut(fresh)
 			n.start(restored)
-			led := removed.Status().Counters.TermsLed
-			if n.Run(20 * time.Second); restored.Status().Counters.TermsLed > 0 || removed.Status().Counters.TermsLed > led {
-				t.Error("one of the two has led")
-			}
+			n.staysRemoved(removed, restored, 20*time.Second)
 			n.drop = nil
 			n.publishes(3, 15*time.Second)
 		})
 	}
 }
 
-// The disk is from when the newcomer's address had been removed, and the only other voter that it knows is gone.
+// The disk is from when the newcomer's address had been removed, and the only other replica that it knows is gone.
 func TestTheLogGoesOnWithADiskFromBeforeAReplicaWasAddedBack(t *testing.T) {
 	n := newNetwork(t, 3)
 	leaving, restored, back := n.leader(), n.followers()[0], n.followers()[1]
@@ -171,20 +167,40 @@ func TestAnOldDiskFollowsAGroupOfWhichAllOthersWereAddedBack(t *testing.T) {
 }
 
 // It has the authority's key and runs on, and the configuration still lists it.
-func TestARemovedReplicaThatWasNotAddedBackIsNotAskedForTheKey(t *testing.T) {
+func TestARemovedReplicaThatRunsOnStaysRemoved(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, victim, removed := n.leader(), n.followers()[0], n.followers()[1]
 	n.remove(r, removed)
 	n.kill(r, victim)
-	n.drop = func(from, to core.Peer, m wire.Message) bool {
-		if _, asks := m.(*wire.Challenge); asks && from == victim.peer && to == removed.peer {
-			t.Fatal("it asks")
-		}
-		return false
-	}
 	n.start(victim, removed)
-	n.Run(20 * time.Second)
+	n.staysRemoved(removed, victim, 20*time.Second)
 	n.kill(removed)
 	n.start(r)
 	n.recovers()
+}
+
+// staysRemoved runs while a replica that was removed does too. Another, which may be alone, must go on without it.
+func (n *network) staysRemoved(removed, other *replica, d time.Duration) {
+	n.t.Helper()
+	led := removed.Status().Counters.TermsLed
+	if n.Run(d); removed.Status().Counters.TermsLed > led || removed.Serving() {
+		n.t.Error("the removed replica has led, or serves")
+	}
+	if !other.Serving() || other.lists(removed) {
+		n.t.Errorf("%s does not serve, or lists %+v", other.peer, other.Replicas())
+	}
+}
+
+func TestTheLeaderOfTwoCanBeStoppedOnceItsRemovalIsConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, asked := range []string{"leader", "follower"} {
+		t.Run("at the "+asked, func(t *testing.T) {
+			n := newNetwork(t, 2)
+			leaving := n.leader()
+			via := map[string]*replica{"leader": leaving, "follower": n.followers()[0]}[asked]
+			n.must(n.call(via, func(done func(error)) { via.RemoveReplica(leaving.Address(), done) }))
+			n.kill(leaving)
+			n.publishes(3, 10*time.Second)
+		})
+	}
 }

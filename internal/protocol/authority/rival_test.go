@@ -10,13 +10,15 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// split keeps some replicas from the others, and fails the test if one of them stamps or lodges a statement.
-func (n *network) split(side ...*replica) {
+// split keeps some replicas from the others. Their disks may say that they are a majority, so they may take the lead
+// until they have read the list. It fails the test if one of them stamps or lodges a statement once that time is over.
+func (n *network) split(grace time.Duration, side ...*replica) {
 	in := func(p core.Peer) bool { return slices.ContainsFunc(side, func(r *replica) bool { return r.peer == p }) }
+	until := n.Now().Add(grace)
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
 		switch m.(type) {
 		case *wire.Proposal, *wire.Lodge:
-			if in(from) {
+			if in(from) && n.Now().After(until) {
 				n.t.Fatalf("%s is a second leader", from)
 			}
 		}
@@ -37,12 +39,12 @@ func (n *network) growAndRestore(more, restored int) []*replica {
 		r.disk = old[i]
 	}
 	n.config.Replicas = config
-	n.split(side...)
+	n.split(5*time.Second, side...)
 	n.start(side...)
 	return side
 }
 
-// The third is a voter in their log, but it follows the other leader.
+// The third is on their list, but it follows the other leader.
 func TestTwoDisksFromBeforeThreeGrewToFiveMakeNoSecondLeader(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
@@ -53,12 +55,11 @@ func TestTwoDisksFromBeforeThreeGrewToFiveMakeNoSecondLeader(t *testing.T) {
 	n.hasTokens("alice")
 }
 
-// Their log has the list from the escrow by then, so the next leader finds nothing new there.
-func TestTheNextLeaderOfOldDisksWaitsToo(t *testing.T) {
+func TestOldDisksThatHaveReadTheListLeaveTheLeadAlone(t *testing.T) {
 	n := newNetwork(t, 3)
 	side := n.growAndRestore(4, 3)
 	n.Run(10 * time.Second)
-	first := side[slices.IndexFunc(side, func(r *replica) bool { return r.Status().Leading })]
+	first := side[0]
 	first.paused = true
 	n.Run(3 * time.Second)
 	n.resume(first)
@@ -77,19 +78,19 @@ func TestTwoThatWereRemovedMakeNoSecondLeader(t *testing.T) {
 	n.publishes(3, 5*time.Second)
 	n.remove(sole, side[1])
 	side[1].disk = old
-	n.split(side...)
+	n.split(0, side...)
 	n.start(side...)
 	n.publishes(20, 30*time.Second)
 	n.kill(side...)
 }
 
-// It is elected, since its own vote is all that it knows of. Nothing may come of that.
+// It claims the lead, since it knows of no other replica. Nothing may come of that.
 func TestAnOldDiskThatIsCutOffFromEveryoneDoesNoHarm(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.must(n.addToken("alice"))
 	first := n.restoreAloneAndCutOff()
 	r := n.replicas[1]
-	n.must(inEffect(n.call(r, func(done func(error)) { r.RevokeToken("alice", done) })))
+	n.must(n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }))
 	refuses := func() {
 		t.Helper()
 		_, sure := first.Bearer(tokenOf("alice").Hash)
@@ -102,7 +103,7 @@ func TestAnOldDiskThatIsCutOffFromEveryoneDoesNoHarm(t *testing.T) {
 	}
 	refuses()
 	for range 3 {
-		n.split(first)
+		n.split(5*time.Second, first)
 		n.Run(10 * time.Second)
 		refuses()
 		n.kill(first)
@@ -113,7 +114,7 @@ func TestAnOldDiskThatIsCutOffFromEveryoneDoesNoHarm(t *testing.T) {
 }
 
 // The old disk claims ballots at the witnesses too.
-func TestALeaderInDoubtKeepsNoOrderFromBeingSafe(t *testing.T) {
+func TestAnOldDiskThatIsApartKeepsNoOrderFromBeingSafe(t *testing.T) {
 	n := newNetwork(t, 1)
 	first := n.growAndRestore(4, 1)[0]
 	var names []string
@@ -130,8 +131,8 @@ func TestALeaderInDoubtKeepsNoOrderFromBeingSafe(t *testing.T) {
 	n.hasTokens(names...)
 }
 
-// The others stop soon after they have joined, with a change waiting, and the old disk has the later term when they are back.
-func TestAnOldDiskThatLedAloneDoesNotOutlogTwoGoodOnes(t *testing.T) {
+// The others stop soon after they have joined, with a change waiting. The log goes on without that, so its sender repeats it.
+func TestAnOldDiskThatLedAloneIsJoinedByTwoGoodOnes(t *testing.T) {
 	t.Parallel()
 	for restarts := range 3 {
 		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
@@ -142,10 +143,11 @@ func TestAnOldDiskThatLedAloneDoesNotOutlogTwoGoodOnes(t *testing.T) {
 			n.publishes(2, 5*time.Second)
 			n.silenceWitnesses()
 			n.Run(8 * time.Second)
-			n.commit(n.leader(), n.change("waiting"))
+			waiting := n.change("waiting")
+			n.commit(n.leader(), waiting)
 			n.Run(time.Second)
 			n.kill(others...)
-			n.split(first)
+			n.apart(first)
 			n.start(first)
 			n.Run(30 * time.Second)
 			for range restarts {
@@ -157,11 +159,12 @@ func TestAnOldDiskThatLedAloneDoesNotOutlogTwoGoodOnes(t *testing.T) {
 			n.start(others...)
 			n.Run(10 * time.Second)
 			n.recovers()
+			n.must(n.confirm(first, waiting))
 		})
 	}
 }
 
-// The two old disks have the later term, so two more follow them once the rest are down. What the witnesses first said is old by then.
+// Two more join the old disks once the rest are down. What the witnesses first said is old by then.
 func TestOldDisksThatWaitedForTheRestAskTheWitnessesAgain(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
@@ -180,13 +183,13 @@ func TestOldDisksThatWaitedForTheRestAskTheWitnessesAgain(t *testing.T) {
 	n.recovers()
 }
 
-// The other two lose their disks after a revocation, and follow the old one, which has led all along.
+// The other two lose their disks after a revocation, and join the old one, which has stood by.
 func TestASoleOldDiskThatWaitedAsksTheWitnessesAgain(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.must(n.addToken("alice"))
 	first, others := n.growAndRestore(2, 1)[0], n.replicas[1:]
 	n.Run(20 * time.Second)
-	n.must(inEffect(n.call(others[0], func(done func(error)) { others[0].RevokeToken("alice", done) })))
+	n.must(n.call(others[0], func(done func(error)) { others[0].RevokeToken("alice", done) }))
 	n.untilPhase(50 * time.Millisecond)
 	n.wipe(others...)
 	n.drop, n.config.Replicas = nil, []core.Peer{first.peer, others[0].peer, others[1].peer}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A bare majority takes a change. The moment that it is acknowledged, one of them
@@ -41,27 +43,27 @@ func TestAnOldDiskLosesNothingWhileTheOtherHoldersAreSilent(t *testing.T) {
 	}
 }
 
-// A change is confirmed by its statement alone. An order needs its escrow, and one copy more than a majority.
-func TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority(t *testing.T) {
+// A change is confirmed by its statement alone, and an order by its escrow. No number of replicas stands in for those.
+func TestAConfirmationWaitsForTheWitnesses(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			n := newNetwork(t, replicas)
 			away, c := n.followers()[:replicas/2], n.change("a")
 			n.kill(away[1:]...)
-			for _, want := range []error{nil, authority.ErrNotSafe} {
+			for range 2 {
 				n.silenceWitnesses()
 				for _, r := range n.running() {
 					if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != authority.ErrNotSafe {
 						t.Errorf("%s, an order with no witnesses: %v", r.peer, err)
 					}
 				}
-				n.onlyEscrows()
+				n.withoutSignatures()
 				for _, r := range n.running() {
 					if err := n.confirm(r, c); !errors.Is(err, authority.ErrUnavailable) {
-						t.Errorf("%s, a change with no witnesses: %v", r.peer, err)
+						t.Errorf("%s, a change with no signatures: %v", r.peer, err)
 					}
-					if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != want {
+					if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != nil {
 						t.Errorf("%s, an order with %d replicas: %v", r.peer, len(n.running()), err)
 					}
 				}
@@ -70,5 +72,13 @@ func TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority(t *testi
 			n.drop = nil
 			n.must(n.confirm(n.leader(), c))
 		})
+	}
+}
+
+// withoutSignatures lets no stamp reach the witnesses, who do all else.
+func (n *network) withoutSignatures() {
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		_, stamp := m.(*wire.Proposal)
+		return stamp
 	}
 }

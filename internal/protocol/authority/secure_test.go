@@ -12,9 +12,8 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// The leader hears the wiped replica, and so drops its old life from the voters, but
-// cannot get the log to the new one.
-func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *testing.T) {
+// The leader hears the wiped replica, but cannot get its plans to it.
+func TestAWipedReplicaLowersNoBarForAConfirmation(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
@@ -22,8 +21,7 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			wiped, away := n.followers()[0], n.followers()[1:replicas/2]
 			n.wipe(wiped)
 			n.drop = func(from, to core.Peer, m wire.Message) bool {
-				copies := replicates(m)
-				return copies && to == wiped.peer || (!from.IsReplica() || !to.IsReplica()) && !isEscrow(m)
+				return replicates(m) && to == wiped.peer || !from.IsReplica() || !to.IsReplica()
 			}
 			n.start(wiped)
 			n.Run(3 * time.Second)
@@ -37,7 +35,8 @@ func TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds(t *t
 			if err := revoke(); err != authority.ErrNotSafe {
 				t.Errorf("an order with a bare majority: %v", err)
 			}
-			n.onlyEscrows()
+			n.drop = nil
+			n.recovers()
 			n.must(revoke())
 			n.insist(c)
 		})
@@ -55,7 +54,7 @@ func TestAReplicaFollowsALeaderThatJoinedWhileItWasAway(t *testing.T) {
 		n.start(fresh)
 		n.must(n.call(old, func(done func(error)) { old.AddReplica(string(fresh.peer[1:]), done) }))
 		n.recovers()
-		n.must(inEffect(n.call(fresh, func(done func(error)) { fresh.RemoveReplica(string(old.peer[1:]), done) })))
+		n.must(n.call(fresh, func(done func(error)) { fresh.RemoveReplica(string(old.peer[1:]), done) }))
 		n.publishes(3, 4*time.Second)
 		n.kill(old)
 	}
@@ -64,39 +63,61 @@ func TestAReplicaFollowsALeaderThatJoinedWhileItWasAway(t *testing.T) {
 	n.recovers()
 }
 
-// The order to add it overtakes the new leader's entry that strikes it off. One time in twenty it comes
-// before that entry is even made. The replica then keeps its vote, and orders rightly wait for its disk.
 func TestAReplicaThatIsAddedAgainAtOnceHoldsUpNoOrder(t *testing.T) {
 	t.Parallel()
-	struckOff := 0
 	for seed := range uint64(8) {
-		if newSeeded(t, seed, 3).addAgainAtOnce() {
-			struckOff++
-		}
-	}
-	if struckOff < 5 {
-		t.Errorf("it was struck off in only %d runs of 8", struckOff)
+		n := newSeeded(t, seed, 3)
+		old, r := n.leader(), n.followers()[0]
+		n.must(n.call(r, func(done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) }))
+		n.kill(old)
+		n.must(n.call(r, func(done func(error)) { r.AddReplica(string(old.peer[1:]), done) }))
+		n.must(n.addToken("alice"))
+		n.start(old)
+		n.recovers()
+		n.kill(old)
+		n.must(n.revoke("alice"))
 	}
 }
 
-func (n *network) addAgainAtOnce() (struckOff bool) {
-	old, r := n.leader(), n.followers()[0]
-	n.must(n.call(r, func(done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) }))
-	n.kill(old)
-	err := n.call(r, func(done func(error)) { r.AddReplica(string(old.peer[1:]), done) })
-	struckOff = slices.ContainsFunc(n.leader().Replicas(), func(s authority.ReplicaInfo) bool { return !s.Voter })
-	if struckOff {
-		n.must(err)
-		n.must(n.addToken("alice"))
-	} else if err != authority.ErrNotSafe {
-		n.t.Errorf("while it has its vote, an order without it: %v", err)
+// The thief has a key that the transport believes: a retired one, or a removed replica's. A listed replica is the control.
+func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing.T) {
+	t.Parallel()
+	for _, listed := range []bool{false, true} {
+		t.Run(fmt.Sprint("listed ", listed), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			leader, victim, sender, c := n.leader(), n.followers()[0], core.Peer("@thief"), n.change("stolen")
+			if listed {
+				sender, n.acked = n.followers()[1].peer, append(n.acked, c)
+			}
+			leader.Receive(sender, &wire.Forward{Changes: wire.Changes{n.forgeChange(c)}})
+			if n.publishes(3, 5*time.Second); (n.numberOf(c) != 0) != listed {
+				t.Errorf("the change is in statement %d", n.numberOf(c))
+			}
+			if victim.hear(sender, forgeLead()); victim.heardTheThief() != listed {
+				t.Errorf("its status is %+v", victim.Status())
+			}
+		})
 	}
+}
 
-	n.start(old)
-	n.recovers()
-	n.kill(old)
-	if err := n.revoke("alice"); err != authority.ErrNotSafe {
-		n.t.Errorf("once it has voted again, an order without it: %v", err)
+func TestAReplicaThatIsNotListedGainsNothingFromAFailOverOrARestart(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(n *network, victim *replica){
+		"fail-over": func(n *network, _ *replica) { n.kill(n.leader()) },
+		"restart":   func(n *network, victim *replica) { n.kill(victim); n.start(victim) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			victim := n.followers()[0]
+			n.Run(time.Second)
+			fault(n, victim)
+			for range 5000 {
+				victim.hear("@thief", forgeLead())
+				if n.Run(time.Millisecond); victim.heardTheThief() {
+					t.Fatal("it follows the thief")
+				}
+			}
+			n.recovers()
+		})
 	}
-	return struckOff
 }

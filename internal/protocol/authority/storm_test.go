@@ -15,18 +15,18 @@ import (
 var storms = flag.Int("storms", 30, "how many seeds TestStormsBeyondThePromise plays")
 
 // Here any number of replicas lose their disks or get old ones, while they are cut
-// off from each other. Acknowledged changes may be lost that way. But Raft must not
-// panic, and once the storm is over the replicas must publish one log again.
+// off from each other. Changes that only wait may be lost that way. But no number is stamped
+// twice, and once the storm is over the replicas must publish one log again, without an operator.
 func TestStormsBeyondThePromise(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{1095} // a disk from before a rebuild voted without doubt
+	seeds := []uint64{1095}
 	for seed := range uint64(*storms) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			n := newSeeded(t, seed, 3+2*int(seed%3/2), func(n *network) { n.config.Rebuild = true })
+			n := newSeeded(t, seed, 3+2*int(seed%3/2))
 			backups := map[*replica]*disk.Memory{}
 			for step := range 25 {
 				// Without edits, so that the audit need not know which are lost. They still make statements differ.
@@ -43,8 +43,6 @@ func TestStormsBeyondThePromise(t *testing.T) {
 				case 0, 1:
 					backups[r] = r.disk.Clone()
 				case 2, 3:
-					// Between statements: one that is in flight to the witnesses while a
-					// majority forgets it is a known limit.
 					n.untilPhase(700 * time.Millisecond)
 					if n.kill(r); backups[r] != nil {
 						r.disk = backups[r].Clone()

@@ -105,11 +105,29 @@ func TestTwoReplicasGoOnWhenOneOfThemIsRestarted(t *testing.T) {
 func TestARestartedReplicaThatHearsOnlyTheLeaderCatchesUp(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, restarted, other := n.leader(), n.followers()[0], n.followers()[1]
-	term := leader.Status().Term
 	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == other.peer && to == restarted.peer }
 	n.kill(restarted)
 	n.start(restarted)
-	if n.recovers(); leader.Status().Term != term {
-		t.Error("there was an election")
+	if n.recovers(); n.leader() != leader || leader.Status().Counters.TermsLed != 1 {
+		t.Error("the lead has changed hands")
 	}
+}
+
+func TestARemovedReplicaIsNotHeardHoweverLongThereIsNoLeader(t *testing.T) {
+	n := newNetwork(t, 4)
+	removed, victim := n.followers()[0], n.followers()[1]
+	n.remove(n.leader(), removed)
+	n.silenceWitnesses() // or the victim would lead
+	rest := n.running()
+	n.kill(rest...)
+	n.start(victim)
+	for range 100 {
+		victim.hear(removed.peer, forgeLead())
+		if n.Run(100 * time.Millisecond); victim.heardTheThief() {
+			t.Fatal("it follows the removed replica")
+		}
+	}
+	n.drop = nil
+	n.start(slices.DeleteFunc(rest, func(r *replica) bool { return r == victim })...)
+	n.recovers()
 }

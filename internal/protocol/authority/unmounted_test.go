@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// startUnmounted has all the replicas found a group on empty disks. It returns their real ones.
+// startUnmounted starts all the replicas on empty disks. It returns their real ones.
 func (n *network) startUnmounted() []*disk.Memory {
 	n.kill(n.running()...)
 	disks := n.backUpAll()
@@ -38,7 +38,7 @@ func TestDisksThatAreMountedOneAtATimeKeepTheirLogs(t *testing.T) {
 }
 
 // The configuration still lists the third replica, and only the first disk turns out to be sound.
-func TestARemovalOutlastsAnUnmountedStartAndARebuild(t *testing.T) {
+func TestARemovalOutlastsAnUnmountedStart(t *testing.T) {
 	t.Parallel()
 	for _, late := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("the sound one is late by ", late), func(t *testing.T) {
@@ -47,7 +47,7 @@ func TestARemovalOutlastsAnUnmountedStartAndARebuild(t *testing.T) {
 			n.remove(sound, removed)
 			disks := n.startUnmounted()
 			n.kill(n.replicas...)
-			sound.disk, n.config.Rebuild = disks[0], true
+			sound.disk = disks[0]
 			n.start(n.replicas[1:]...)
 			n.Run(late)
 			n.start(sound)
@@ -61,7 +61,8 @@ func TestARemovalOutlastsAnUnmountedStartAndARebuild(t *testing.T) {
 	}
 }
 
-func TestAWaitingChangeOutlastsAnUnmountedStartAndARebuild(t *testing.T) {
+// The log goes on without the disks, and so without the change. That is published only if its sender repeats it.
+func TestAChangeThatWaitedOnUnmountedDisksUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	for sound := 1; sound <= 2; sound++ {
 		t.Run(fmt.Sprint(sound, " sound of 3"), func(t *testing.T) {
@@ -74,22 +75,25 @@ func TestAWaitingChangeOutlastsAnUnmountedStartAndARebuild(t *testing.T) {
 			n.kill(n.replicas...)
 			n.drop = nil
 			disks := n.startUnmounted()
+			n.acked = nil
+			n.must(n.confirm(n.leader(), n.change("waiting")))
 			n.kill(n.replicas...)
 			for i, r := range n.replicas[:sound] {
 				r.disk = disks[i]
 			}
-			n.config.Rebuild = true
 			n.start(n.replicas...)
-			n.await(20*time.Second, "the change", func() bool { return n.numberOf(waiting) > 0 })
+			if n.Run(20 * time.Second); n.numberOf(waiting) != 0 {
+				t.Fatal("it has undone a later change")
+			}
+			n.must(n.confirm(n.leader(), waiting))
 		})
 	}
 }
 
-func TestARebuildGoesOnFromAnUnmountedStartIfAllDisksAreLost(t *testing.T) {
+func TestTheLogGoesOnFromAnUnmountedStartIfAllDisksAreLost(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.startUnmounted()
 	n.kill(n.replicas...)
-	n.config.Rebuild = true
 	n.start(n.replicas...)
 	n.recovers()
 }
