@@ -8,6 +8,8 @@
 
 **Cost.** After all replicas restart, changes wait for the inquiry, as statements do.
 
-**Tests.** `TestBugAChangeThatIsAcknowledgedInDoubtIsPublished`.
+**Tests.** `TestBugNoChangeIsTakenBeforeAForgottenStatementIsFound`.
 
 **Attack.** Write storms with old disks found nothing wrong with changes that came in doubt, but did with those that were in the old log already: F190.
+
+**With [one consensus](../one-consensus.md).** There is no leader until the claim has ended, so nothing takes the change.

@@ -12,4 +12,6 @@
 
 **Attack.** A second reader checked the first proof for groups of two to four, and found no gap. The second trusts that a heartbeat is newer than the restart; no test was made of one that is not.
 
-**Late heartbeats** did deceive it: two from before the restart show an entry committed without this replica. The end of the leader's log is now taken from a keepalive that echoes this run's clock. `TestLateHeartbeatsDoNotMakeAnOldDiskBelieveADeposedLeader`.
+**Late heartbeats** did deceive it: two from before the restart show an entry committed without this replica. The end of the leader's log is now taken from a keepalive that echoes this run's clock. `TestLateBeatsDoNotMakeAnOldDiskAnswerForADeposedLeader`.
+
+**With [one consensus](../one-consensus.md).** A restart forgets the promise, so the replica may follow the deposed leader. Witnesses keep none of that leader's drafts, and the test holds that neither says it is up to date.

@@ -10,4 +10,6 @@ A sibling: two old disks waited for ever for a new one that had a better log, an
 
 **Cost.** None.
 
-**Tests.** `TestARebuildDoesNotWaitForAVoterThatHasLeftForALostGroup` fails without the fix, as does `TestTwoOldDisksDoNotWaitForEverForAReplicaWithoutAVote`. The storms that showed it passed with it.
+**Tests.** `TestTheLogGoesOnThroughThreeRoundsOfLostAndOldDisks` fails without the fix, as does `TestTwoOldDisksDoNotWaitForEverForAReplicaThatIsOfNoSet`. The storms that showed it passed with it.
+
+**With [one consensus](../one-consensus.md).** No replica has a vote. The tests play the same losses, without `--rebuild`.

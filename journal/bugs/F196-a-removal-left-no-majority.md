@@ -8,4 +8,6 @@
 
 **Cost.** Such a removal is refused until the lost disk has been struck off.
 
-**Tests.** `TestNoReplicaIsRemovedWhileALostDiskHasTheVoteThatIsNeeded` fails without the fix.
+**Tests.** `TestTheLogGoesOnAfterARemovalBesideALostDisk` fails without the fix.
+
+**With [one consensus](../one-consensus.md).** No majority is needed, so the removal succeeds, and the test holds that the log goes on.

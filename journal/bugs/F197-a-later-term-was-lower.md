@@ -8,4 +8,6 @@
 
 **Cost.** After a jump a term has 16 digits, and takes five bytes more.
 
-**Tests.** `TestATermAfterAnOldDiskIsAheadOfOneThatNobodyRemembers` fails without the fix. The conversation `rolled-back-and-alone` has the new term.
+**Tests.** `TestABallotAfterAnOldDiskIsAheadOfOneThatNobodyRemembers` fails without the fix. The conversation `rolled-back-and-alone` has the new term.
+
+**With [one consensus](../one-consensus.md).** The witnesses order the ballots. The test holds that the orders of both leaders outlast the return of the silent replica.

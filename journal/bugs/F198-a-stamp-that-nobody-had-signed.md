@@ -7,6 +7,6 @@
 **Fix.** Every statement is lodged, with its changes, before it is stamped: see [F18](F18-an-honest-authority-stamped-two-statements.md), also for the cost. And a witness tells an inquiry of every
 stamped statement that it has found valid, whether or not it could sign.
 
-**Tests.** `TestBugARebuildDoesNotContradictAStampThatNobodyHasSigned` and `TestARebuildFindsAStampThatItsWitnessesCouldNotSignYet` failed before and pass now. So did `TestBugARebuildOfThreeDoesNotContradictAStampThatNobodyHasSigned`.
+**Tests.** `TestBugAnEmptyDiskDoesNotContradictAStampThatNobodyHasSigned` and `TestARebuildFindsAStampThatItsWitnessesCouldNotSignYet` failed before and pass now. So did `TestBugThreeEmptyDisksDoNotContradictAStampThatNobodyHasSigned`.
 
 **Attack.** See [F18](F18-an-honest-authority-stamped-two-statements.md). The test that moved into a helper is unchanged for a sole replica.

@@ -8,6 +8,8 @@
 
 **Cost.** A replica that is left running with `--rebuild` lacks that protection of F8.
 
-**Tests.** `TestARebuildEndsTheWaitForReplicasThatNeverRan` failed before and passes now.
+**Tests.** `TestNothingWaitsForReplicasThatNeverRan` failed before and passes now.
 
-**Since [F702](F702-a-rebuild-waited-for-dead-machines.md),** `--rebuild` ends no wait for a replica. Only `--gone` does, for those that it names, so that cost is gone. `TestAnOldDiskThatIsCutOffWaitsForTheOnlyOtherVoter` has it.
+**Since [F702](F702-a-rebuild-waited-for-dead-machines.md),** `--rebuild` ends no wait for a replica. Only `--gone` does, for those that it names, so that cost is gone. `TestAnOldDiskThatIsCutOffFromTheOnlyOtherReplicaStopsNothing` has it.
+
+**With [one consensus](../one-consensus.md).** Nothing waits for a listed replica, and `--gone` is deleted.

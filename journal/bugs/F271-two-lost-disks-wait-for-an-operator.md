@@ -14,8 +14,8 @@ If the lost disks were only not mounted and come back, they leave the election t
 **Tests.** `TestTheLogGoesOnByItselfFromAReplicaThatIsSound` and `two-lost-disks-wait-for-an-operator` in `review/findings/` failed before and pass now. Each condition has a test in `refound_test.go`.
 
 **Attack.** A second reader found that one survivor of five was taken for enough ([F452](F452-one-survivor-of-five-rebuilt-by-itself.md)). If the unmounted disks come back and go on while the survivor sleeps, and it wakes just as both restart,
-its log wins: changes that were only waiting are lost, and nothing that was confirmed (`TestASurvivorOfAnAbandonedGroupUndoesNothingConfirmed`). 300 storms of lost and old disks, with `--rebuild` only at the end, kept every answer.
+its log wins: changes that were only waiting are lost, and nothing that was confirmed (`TestASurvivorThatSleptUndoesNothingConfirmed`). 300 storms of lost and old disks, with `--rebuild` only at the end, kept every answer.
 Two earlier ones that stalled were waits that the logs named: four of five disks were harmed, and an empty group was newer than the survivor's. The survivor counts as serving meanwhile, but gives no head and confirms nothing without a leader.
-`TestRebuildingFromTheWitnesses` now restarts the survivor, and so still tests the wait.
+`TestLostAndOldDisksGoOnFromTheWitnessesWithinFiveSeconds` now restarts the survivor, and so still tests the wait.
 
-**Still open.** If all the replicas lose their disks, or all but one of four or five, or a majority do and the rest are restarted before those are back, the log does not resume by itself. Their logs say so; [rebuild](../../docs/authority.md#rebuild).
+**With [one consensus](../one-consensus.md).** What was left has ended: the log had still waited if all disks were lost, or the survivors had restarted. Any replica now claims the lead from the witnesses. `TestBugTheLogGoesOnByItselfFromAReplicaThatWasRestarted` passes, and `TestLostAndOldDisksGoOnFromTheWitnessesWithinFiveSeconds` holds the time, with one replica and with three.

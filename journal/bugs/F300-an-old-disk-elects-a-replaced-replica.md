@@ -10,4 +10,6 @@ The old disk learns of the newcomer from the newcomer (F302), and does not vote 
 
 **Cost.** A restarted replica without a leader waits 1.5 s for a silent one that its log gives no vote, as it does for a silent voter. An old disk whose newcomer never ran waits until that is started.
 
-**Tests.** `TestBugAReplacedReplicaOfTwoIsNotElectedByAnOldDisk` failed before and passes now, and so does `TestARemovedReplicaDoesNotHelpAnOldDiskToLead`, in which the newcomer is cut off.
+**Tests.** `TestBugAReplacedReplicaOfTwoDoesNotLeadAnOldDisk` failed before and passes now, and so does `TestAnOldDiskTakesNoRemovedReplicaBack`, in which the newcomer is cut off.
+
+**With [one consensus](../one-consensus.md).** The old disk may lead alone. The tests hold that the removed replica neither leads, nor serves, nor is listed again.

@@ -9,6 +9,8 @@ The other is then as if its disk were newer, and the rules for old disks stay as
 
 **Cost.** A message, `Committed`, and two numbers in a keepalive. Version 5 neither tells nor is told.
 
-**Tests.** `TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced` and `TestAnOldDiskLearnsOfTheOnlyOtherVoter` failed before and pass now. So does `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer`.
+**Tests.** `TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced` and `TestAnOldDiskLearnsOfTheOnlyOtherReplica` failed before and pass now. So does `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer`.
 
-**Attack.** A second reader gave a forked old disk the later term and restarted it, and the good disks kept their log (`TestAnOldDiskThatLedAloneDoesNotOutlogTwoGoodOnes`). Two replicas that were removed made no second leader (`TestTwoThatWereRemovedMakeNoSecondLeader`).
+**Attack.** A second reader gave a forked old disk the later term and restarted it, and the good disks kept their log (`TestAnOldDiskThatLedAloneIsJoinedByTwoGoodOnes`). Two replicas that were removed made no second leader (`TestTwoThatWereRemovedMakeNoSecondLeader`).
+
+**With [one consensus](../one-consensus.md).** The log goes on without replicas that are down, and so without a change that only waits on their disks. Its sender repeats it.

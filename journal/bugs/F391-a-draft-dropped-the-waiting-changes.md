@@ -15,4 +15,4 @@ To judge the waiting changes anew cannot be done: the log does not hold the zone
 **Cost.** Three more records of a few bytes at each compaction, and three numbers with each offer of an image.
 
 **Tests.** `TestAStatementThatNoStandbyHasDropsNoWaitingChange` failed before in both cases, and passes now. So do `TestBugADraftWithAnUncopiedChangeDropsAWaitingOne` and `TestBugADraftJustAfterACompactionDropsAWaitingChange`.
-`TestAMemoGoesWithItsStateToAFollowerAndToItsDisk` is new.
+A third held the memo, which went with Raft.

@@ -9,4 +9,6 @@ So did three old disks of seven, once their first leader had been paused.
 
 **Cost.** Up to a round trip more in doubt, for such a log. If half of its list have never run, it waits for them, or for `--rebuild`.
 
-**Tests.** `TestTwoDisksFromBeforeThreeGrewToFiveMakeNoSecondLeader` and `TestTheNextLeaderOfOldDisksWaitsToo` failed before and pass now.
+**Tests.** `TestTwoDisksFromBeforeThreeGrewToFiveMakeNoSecondLeader` and `TestOldDisksThatHaveReadTheListLeaveTheLeadAlone` failed before and pass now.
+
+**With [one consensus](../one-consensus.md).** Old disks that take themselves for a majority claim once, which costs a fail-over. The tests hold that no number is stamped twice, and that after 5 s they leave the lead to the majority.

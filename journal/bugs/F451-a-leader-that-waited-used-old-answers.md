@@ -9,4 +9,4 @@ While it waited, an order at the real leader also failed with "another request c
 
 **Cost.** One more inquiry.
 
-**Tests.** `TestASoleOldDiskThatWaitedAsksTheWitnessesAgain` and `TestALeaderInDoubtKeepsNoOrderFromBeingSafe` failed before and pass now.
+**Tests.** `TestASoleOldDiskThatWaitedAsksTheWitnessesAgain` and `TestAnOldDiskThatIsApartKeepsNoOrderFromBeingSafe` failed before and pass now.

@@ -9,4 +9,6 @@ An operator would have mounted the disks.
 
 **Cost.** With fewer, the replicas ask for `--rebuild`, as they did before.
 
-**Tests.** `TestOneSurvivorOfFiveFoundsNoGroupByItself` failed before and passes now.
+**Tests.** `TestOneSurvivorOfFiveAdoptsWhatTheOthersHaveStamped` failed before and passes now.
+
+**With [one consensus](../one-consensus.md).** One survivor does go on, and the test holds that it adopts what the others have stamped.

@@ -9,4 +9,4 @@ In the simulator it was enough that all replicas once started with their disks n
 
 **Cost.** A restore may take one entry more.
 
-**Tests.** `TestAReplacementOutlastsARebuildAndThenOldDisks` and `TestAGroupThatKnowsNothingLeavesTheEscrowAlone` failed before and pass now.
+**Tests.** `TestAReplacementOutlastsARebuildAndThenOldDisks` and `TestAStartWithoutDisksUndoesNoRemoval` failed before and pass now.

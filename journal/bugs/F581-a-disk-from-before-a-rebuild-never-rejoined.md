@@ -10,4 +10,4 @@ with a leader of another group that is in no doubt, and with none such of its ow
 
 **Cost.** Five bytes more in each message between the replicas of a new group. A leader of version 5 does not say whether it is in doubt, and nobody gives way to it like this.
 
-**Tests.** `TestADiskFromBeforeARebuildAndAReplacementRejoins`, `TestALogFromAfterARebuildIsBetterThanOneFromBefore` and `TestASoleDiskFromBeforeARebuildGivesWay` failed before and pass now.
+**Tests.** `TestADiskFromBeforeARebuildAndAReplacementRejoins`, `TestOneOfTwoGetsADiskFromBeforeBothWereLost` and `TestASoleDiskFromBeforeARebuildGivesWay` failed before and pass now.

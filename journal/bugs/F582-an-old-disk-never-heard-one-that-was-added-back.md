@@ -10,4 +10,6 @@ of its removal. It is heard once it has shown the key, and a proof from before i
 **Cost.** A thief of a removed replica's folder can make such a claim. He is then heard as a stranger is: only if the key answers in that replica's name. So stop a replica that you have removed, as the guide says.
 
 **Tests.** `TestTheLogGoesOnWithADiskFromBeforeAReplicaWasAddedBack` and `TestAnOldDiskFollowsAGroupOfWhichAllOthersWereAddedBack` failed before and pass now.
-`TestARemovedReplicaThatWasNotAddedBackIsNotAskedForTheKey` and `TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard` guard the limits of the rule.
+`TestARemovedReplicaThatRunsOnStaysRemoved` and `TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard` guard the limits of the rule.
+
+**With [one consensus](../one-consensus.md).** The removed replica is asked for the key. The test holds that it stays removed.

@@ -20,10 +20,12 @@ Approvals share a round, and each waits for it (F470). Each witness has one more
 Whoever has the authority's key can escrow orders of their own. Witnesses and leaders of version 5 give no protection.
 
 **Tests.** `TestBugAnOrderOutlastsAnOldDiskAndAVoterThatHasNotHeardOfANewcomer`, `TestBugARevocationOutlastsOneOldDisk`, all of `authority/escrow_test.go`, and the write storms, which now excuse no lost order; by hand, `revoked-token` and `withdrawn-roster`.
-Two tests demanded that an order be confirmed with all witnesses silent, and now let the escrow through: `TestAConfirmationWaitsForTheWitnessesOrForOneCopyMoreThanAMajority` and `TestAWipedReplicaStillCountsTowardsTheCopiesThatAnAcknowledgementNeeds`.
+Two tests demanded that an order be confirmed with all witnesses silent, and now let the escrow through: `TestAConfirmationWaitsForTheWitnesses` and `TestAWipedReplicaLowersNoBarForAConfirmation`.
 
 **Attack.** A second reader found F470 and F471, and tested earlier builds of version 6, as witnesses and as the leader. These held: power cuts throughout a restoration; a rebuild at twenty moments of a change of key; the retired key; two witnesses of seven dead, silent or replaying old labels
 while all replicas restarted, which took no longer than with no order; the guide's rebuild with real processes, which now has tokens. `(ballot)` is in no listing, and its name cannot be added or revoked.
 With an ssh-agent that takes 300 ms an order takes 1.1 s; at 450 ms the ticks use it up, and the first is "not yet safe". A rebuild from an old disk restores a list of dead replicas and goes on alone, as the guide now says.
 A rolling upgrade from 8b69e1c with real processes held up no order, restart or handover, and a rebuild after it had every token.
 The changed tests are right, for an order cannot be confirmed without witnesses any more, and they count copies as strictly as before. So is `TestBugAPowerCutDuringAReplacementDoesNotStopTheLog`, which cut earlier than before, and now also around the confirmation.
+
+**With [one consensus](../one-consensus.md).** Only the witnesses make an order safe, and no count of replicas does. The tests hold that, with the same faults.

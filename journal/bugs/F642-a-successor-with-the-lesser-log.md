@@ -9,4 +9,4 @@ made the other's pre-vote fail. Nobody led for 1.9 s.
 
 **Cost.** None is known.
 
-**Tests.** `TestASuccessorWithTheLesserLogCostsNoElection` takes two terms without the change.
+**Tests.** `TestAnHeirWithTheOlderPlanCostsNoSecondFailOver` takes two terms without the change.

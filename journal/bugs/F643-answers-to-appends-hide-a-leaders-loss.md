@@ -11,4 +11,4 @@ A leader that had just synced also counted the heartbeat as answered, whatever i
 
 **Cost.** A few bytes in each answer, in the field `Beat`, which earlier builds ignore there. Followers of those builds number nothing, and are judged as before. A leader that loses half of what comes in resigns somewhat more often.
 
-**Tests.** `TestBugAnswersToAppendsHideALeadersLoss` failed before and passes now. The case of `TestBugALeaderThatLosesWhatComesInKeepsTheLead`, cut to six statements, passed with each of 1,000 seeds.
+**Tests.** `TestBugAnswersToTheFeedHideALeadersLoss` failed before and passes now. The case of `TestBugALeaderThatLosesWhatComesInKeepsTheLead`, cut to six statements, passed with each of 1,000 seeds.

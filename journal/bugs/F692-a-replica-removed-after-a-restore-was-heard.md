@@ -11,4 +11,6 @@ It was heard, the others dropped their logs for its group, and it led until the 
 
 **Tests.** `TestAReplicaThatWasRemovedAfterARestoreIsNotTakenForAddedBack` failed before and passes now. The thief in `TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard` now claims a late term too, so that it is still the key that stops him.
 
-**Attack.** A second reader would not rest this on clocks and terms alone. The replica must now also be in `authorities`, which the guide says to bring up to date after a removal: `TestARemovedReplicaThatTheConfigurationLeavesOutIsNotTakenForAddedBack` fails without that.
+**Attack.** A second reader would not rest this on clocks and terms alone. The replica must now also be in `authorities`, which the guide says to bring up to date after a removal: `TestAThiefThatClaimsToHaveBeenAddedBackIsNotHeard` fails without that.
+
+**With [one consensus](../one-consensus.md).** The removed replica is asked for the key. The tests hold that it stays removed, and that a thief without the key is not heard.

@@ -9,6 +9,6 @@ A tester so had a confirmed removal undone, which is worse than this halt.
 
 **Cost.** None.
 
-**Tests.** `TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5` and `TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5` are expected to fail. `TestAnUpgradeAfterARollbackWithABackupRemovesAReplicaAgain` fails with the rule that was undone.
+**Tests.** `TestAnUpgradeKeepsTheReplicasOfARebuildByVersion5` and `TestBugAnUpgradeKeepsOneNewReplicaOfARebuildByVersion5` are expected to fail. `TestOldDisksThatCouldWriteNoOrdersUndoNoRemoval` fails with the rule that was undone.
 
 **The end.** The leader asks, as in [F708](F708-an-upgrade-undoes-orders-after-a-restore.md), whose test has two lists of replicas too.

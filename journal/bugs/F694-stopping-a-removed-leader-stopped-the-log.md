@@ -8,4 +8,6 @@
 
 **Cost.** Such a removal takes a change of leader longer, and a second more if it is sent to the leaver, which learns of its departure by the others' silence.
 
-**Tests.** `TestTheLeaderOfTwoCanBeStoppedOnceItsVoteIsNotNeeded` fails without the wait.
+**Tests.** `TestTheLeaderOfTwoCanBeStoppedOnceItsRemovalIsConfirmed` fails without the wait.
+
+**With [one consensus](../one-consensus.md).** No vote is needed, so the leader may be stopped as soon as its removal is confirmed.

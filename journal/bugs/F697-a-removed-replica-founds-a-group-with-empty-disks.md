@@ -14,9 +14,11 @@ when it was last current. They must also have just said that the log has not gon
 So does the tester's case.
 
 **Attack.** A first fix went only by the witnesses' escrow. A tester rolled the other two back while the replica was cut off, so that they wrote none. A second went only by the statements, and another tester had the removal confirmed while the witnesses
-were stopped for their upgrade. The orders were undone each time, so now both must hold. `TestAReplicaThatTheLogHasLeftBehindFoundsNoGroupByItself` and `TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself` failed before.
-The second fix had let a survivor that started in an outage found by itself. Its test now has the operator rebuild: `TestASurvivorThatStartedInAnOutageGoesOnByARebuild`.
+were stopped for their upgrade. The orders were undone each time, so now both must hold. `TestAReplicaThatTheLogHasLeftBehindUndoesNothingBesideEmptyDisks` and `TestAReplicaThatWasCutOffBeforeTheWitnessesUpgradeFoundsNoGroupByItself` failed before.
+The second fix had let a survivor that started in an outage found by itself. Its test now has the operator rebuild: `TestASurvivorThatStartedInAnOutageGoesOn`.
 
 **What is left.** The replica sees neither sign if the others are rolled back to version 5 and remove it during an outage of the witnesses. Only never to found by itself would stop that, which is the halt of [F271](F271-two-lost-disks-wait-for-an-operator.md). `TestBugAReplicaThatVersion5RemovedInAnOutageFoundsAGroupByItself` is expected to fail.
 
-**The end.** Version 5 no longer runs beside this release, so every confirmed removal is in escrow, and a removed replica that founds a group reads it before it takes anything. `TestARemovalOutlastsAGroupThatTheRemovedReplicaFounds` takes the place of the marked test. Folders that version 5 has written are imported with all replicas stopped: see [F708](F708-an-upgrade-undoes-orders-after-a-restore.md).
+**The end.** Version 5 no longer runs beside this release, so every confirmed removal is in escrow, and a removed replica that founds a group reads it before it takes anything. `TestARemovalOutlastsAStartWithoutDisksBesideTheRemovedReplica` takes the place of the marked test. Folders that version 5 has written are imported with all replicas stopped: see [F708](F708-an-upgrade-undoes-orders-after-a-restore.md).
+
+**With [one consensus](../one-consensus.md).** No group is founded. Whoever leads has the orders from the witnesses, and the tests hold that nothing is undone.

@@ -18,6 +18,8 @@ The protection is whole once every replica is upgraded: not for a folder from be
 `TestAReplicaFollowsALeaderThatWasAddedBackWhileItWasAway` has the way back, and `TestReplicasOfVersion5AreHeardWithoutAProof` the mix.
 
 **Attack.** A second reader got a thief past the file `removed` in three ways, which F241 closes.
-The bit in the vote was only read, and tried by `lab/upgrade/run`, which rolls back to version 5 and forward again. `TestAReplicaThatHasSeenARemovalDoesNotEvenAskForTheKey` still forbids what its name says.
+The bit in the vote was only read, and tried by `lab/upgrade/run`, which rolls back to version 5 and forward again. `TestAReplicaThatHasALeaderDoesNotEvenAskARemovedOneForTheKey` still forbids what its name says.
 
 **Without version 5,** every replica is asked for its proof, whatever it claims to run, so the protection is whole.
+
+**With [one consensus](../one-consensus.md).** A replica without a leader asks any other for the authority's key, also one that it knows to be removed. A stolen folder still gains nothing: `thieves_test.go` forges the new messages.

@@ -22,4 +22,6 @@ A tester restored a backup from before half of the witnesses were replaced, and 
 **What is left.** An escrow from before the witnesses were rolled back looks current once they are upgraded again, since version 5 leaves no trace in it.
 This much is new with the fix. It stays, since before it the only way to end such a rebuild was to delete the last disk or reuse the dead addresses. `TestBugARebuildGivesUpAReplicaForAnEscrowFromBeforeARollback` is expected to fail.
 
-**The end.** No silence gives a replica up. The operator names the dead with `--gone`, and the log says whom the rebuild waits for. The poll for an escrow went. `TestARebuildWaitsForAReplicaThatTheConfigurationLacks` has an order that only the late replica holds, and takes the place of the three tests above.
+**The end.** No silence gives a replica up. The operator names the dead with `--gone`, and the log says whom the rebuild waits for. The poll for an escrow went. `TestARevocationComesBackWithAReplicaThatTheConfigurationLacks` has an order that only the late replica holds, and takes the place of the three tests above.
+
+**With [one consensus](../one-consensus.md).** Nothing waits for a replica. A revocation that only a late one has comes back with it, by rule 10.

@@ -10,4 +10,6 @@ The third's ledger also ended under a key that had since been retired, and any m
 
 **Cost.** None. The rebuild stays the operator's to order: the silent replica may have the best log, or be running elsewhere.
 
-**Tests.** `TestOldDisksThatCanElectNobodySayWhatToDo`, `TestASurvivorBetweenADeadReplicaAndAnEmptyOneSaysWhatToDo` and `TestADiskFromBeforeAChangeOfTheKeyAsksForNoKey` fail without the fix. The first two also follow the advice.
+**Tests.** `TestDisksOfDifferentAgesGoOnByThemselves`, `TestASurvivorBetweenADeadReplicaAndAnEmptyOneGoesOn` and `TestADiskFromBeforeAChangeOfTheKeyAsksForNoKey` fail without the fix. The first two also follow the advice.
+
+**With [one consensus](../one-consensus.md).** Such replicas go on within 5 s, so there is nothing to say.

@@ -10,6 +10,6 @@ One entry stands for the rest, as it did for those beyond 4,096, and binds as lo
 
 **Cost.** After more refusals than that in 10 s, and then a loss of disks, or a restart of most replicas before the next statement, every new change without `Halden-Sent` gets 503 until eleven minutes after the last of them. Before, that took 4,096 refusals.
 
-**Tests.** `TestBugBadChangesKeepOrdersAndGoodChangesWaiting` in `lab/sim`, with `-large`, plays that case. `TestAnEscrowListsOnlyWhatAllWitnessesCanFetchAndStandsForTheRest` holds the bound, and that each refusal binds for its whole time.
+**Tests.** `TestBugBadChangesKeepOrdersAndGoodChangesWaiting` in `lab/sim`, with `-large`, plays that case. `TestARefusalAmongTooManyToListOutlastsARebuild` holds that a refusal which is not listed still binds.
 
 **Attack.** A tester restarted two replicas after a burst, with their disks whole, and met that cost. A log that has the escrow's marker and a later statement lacks none of those refusals, and now goes by its own (`TestARestartAfterManyRefusalsKeepsNoSenderWaitingThatGivesNoTime`).

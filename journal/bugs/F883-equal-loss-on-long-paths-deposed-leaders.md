@@ -12,4 +12,4 @@ So the leader seemed to lose 19%, and the others 4%. [F89](F89-replicas-at-the-e
 
 **Cost.** Among replicas that are 400 to 500 ms apart, a leader that loses between 40 and 75% more than the others keeps the lead for longer. Under 400 ms, chance still brings a needless election now and then: at 300 ms such a tick took up to 2,980 ms. That is part of F89.
 
-**Tests.** `TestEqualLossOnLongPathsSeldomCostsAnElection` saw 30 terms begin in five minutes without the fix, at each of two distances.
+**Tests.** `TestEqualLossOnLongPathsSeldomCostsAFailOver` saw 30 terms begin in five minutes without the fix, at each of two distances.

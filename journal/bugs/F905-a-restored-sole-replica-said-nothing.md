@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
-**Tests.** `TestASoleReplicaThatIsRestoredFromBeforeARemovalSaysWhatToDo` failed before and passes now, and follows the advice. So does the tester's case.
+**Tests.** `TestASoleReplicaThatIsRestoredFromBeforeARemovalGoesOn` failed before and passes now, and follows the advice. So does the tester's case.
+
+**With [one consensus](../one-consensus.md).** It goes on within 5 s, so there is nothing to say.

@@ -7,6 +7,6 @@ After a storm of faults, replicas have also said 503 for a few seconds of a full
 
 **Not tried.** A replica without a leader could ask a panel itself. That is a second way to publish, for one statement that the witnesses serve anyway, at a time when the log stands still.
 
-**Tests.** `TestBugAMinorityDoesNotFetchTheLastCertificate` is expected to fail.
+**Tests.** `TestBugAMinorityDoesNotFetchTheLastCertificate` passes since [one consensus](../one-consensus.md), in which a minority takes the lead. `TestBugAFullCertificateIsMissingWhileItsMakerIsCutOff` is expected to fail.
 
-**Still open.** If most replicas fail just as a statement is published, the others can say 503 of it until there is a leader again. The witnesses serve it, so give clients a witness's address too. And if the replicas that have a new full certificate are cut off, the others can say 503 of that for some seconds.
+**Still open.** If the replicas that have a new full certificate are cut off, the others can say 503 of that for some seconds.

@@ -15,8 +15,8 @@ As in a rebuild from nothing, the replicas are then those that the operator has 
 Another tester attacked the second fix. A removed replica that was running again became a founder, and so was listed again (`TestARebuildAtNewAddressesTakesNoRemovedReplicaBack`). Only the first leader knew the new list, so the rebuild halted if that was interrupted;
 now the group's first state has it (`TestARebuildAtNewAddressesOutlastsItsFirstLeader`). And a copy beside its empty owner did not count as moved (`TestARebuildGoesOnFromACopyBesideItsEmptyOwner`).
 
-**What is left.** A later leader cannot tell the addresses from which its log has moved from replicas that have replaced its own, and to guess would undo removals, as in [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md). `TestBugARebuildAtNewAddressesOutlastsALeaderThatHasNotReadTheEscrow` is expected to fail.
+**What was left.** A later leader could not tell the addresses from which its log has moved from replicas that have replaced its own, and to guess would undo removals, as in [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md).
 
 A third tester found no order undone and no new halt, and played the way out over 25 times.
 
-**Still open.** A rebuild from a backup at new addresses fails if its first leader is interrupted before it has taken over the orders from the witnesses: it halts, or one replica publishes alone and takes no orders. One from a copy of a replica's folder may halt if the copy has been started before and some replica keeps its address. Stop the replicas, move `data/raft.*` away and nothing else, and rebuild again. The orders are then those that the witnesses have: check `halden token list`.
+**With [one consensus](../one-consensus.md).** A replica has no identity but its address, and `--rebuild` only replaces the list, so an interrupted one is simply started again. `TestBugARebuildAtNewAddressesOutlastsALeaderThatHasNotReadTheEscrow` passes, and so does `TestARebuildGoesOnFromCopiesThatHaveBeenStartedBefore`.

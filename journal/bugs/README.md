@@ -158,7 +158,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F244](F244-an-old-disk-never-heard-those-added-back.md) | a sole replica's old disk never heard those that had been added back | fixed |
 | [F260](F260-a-zone-was-not-sent-during-a-stall.md) | `halden submit --zone` gave up after a second and a half, whatever its `--timeout` | fixed |
 | [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
-| [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | **open** |
+| [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | fixed |
 | [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | fixed |
 | [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas denied a statement that only its holders served, if those went unheard or the leader had died | fixed |
 | [F274](F274-a-full-certificate-that-others-serve.md) | a replica said 404 of a full certificate that others served, until it had got it from them | fixed |
@@ -390,7 +390,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
 | [F948](F948-history-that-only-a-far-witness-kept-was-never-fetched.md) | history that only a far witness kept was never fetched | fixed |
 | [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
-| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | **open** |
+| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
 | [F951](F951-witnesses-that-were-away-never-heard-of-a-new-replica.md) | witnesses that were away when a replica was added never learned of it | fixed |
 | [F952](F952-a-rebuild-needed-the-first-statement.md) | with the first roster gone, a rebuild needed the first statement | fixed |
 | [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |

@@ -138,7 +138,7 @@ func (n *network) must(err error) {
 // audit checks that the log has a certificate at every number, each acknowledged
 // change exactly once, and the snapshot that their order gives.
 func (n *network) audit() {
-	if n.t.Failed() {
+	if n.t.Failed() || n.unaudited {
 		return
 	}
 	n.drop = nil

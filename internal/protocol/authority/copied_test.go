@@ -176,3 +176,19 @@ func TestARebuildAtNewAddressesTakesNoRemovedReplicaBack(t *testing.T) {
 		t.Errorf("the replicas are %+v", listed)
 	}
 }
+
+// The copies are first started without --rebuild, and stand by. One replica keeps its address.
+func TestARebuildGoesOnFromCopiesThatHaveBeenStartedBefore(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	all := []*replica{n.replicas[0], n.newReplica(), n.newReplica()}
+	n.kill(n.running()...)
+	n.config.Replicas, all[1].disk, all[2].disk = []core.Peer{all[0].peer, all[1].peer, all[2].peer}, all[0].disk.Clone(), all[0].disk.Clone()
+	n.start(all[1:]...)
+	n.Run(20 * time.Second)
+	n.kill(all[1:]...)
+	n.config.Rebuild = true
+	n.start(all...)
+	n.await(10*time.Second, "a set of three", func() bool { return n.allServe() && n.votersInTouch() == 3 })
+	n.hasTokens("alice")
+}

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestBugAMinorityDoesNotFetchTheLastCertificate(t *testing.T) {
@@ -22,4 +23,24 @@ func TestBugAMinorityDoesNotFetchTheLastCertificate(t *testing.T) {
 		t.Errorf("it has %d, and %d is published", followers[0].head(), next)
 	}
 	n.start(leader, followers[2], followers[3])
+}
+
+// The others hear the witnesses all the while, and publish without it.
+func TestBugAFullCertificateIsMissingWhileItsMakerIsCutOff(t *testing.T) {
+	if knownbug.Open(t, "F907") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.Run(5 * time.Second)
+	leader := n.leader()
+	served := n.justAfterAFull()
+	n.cut(leader)
+	n.Run(time.Second)
+	for number := range served {
+		for _, r := range n.replicas {
+			if r.Full().Certificate(number) == nil {
+				t.Errorf("a second after another has served it, %s lacks that of %d", r.peer, number)
+			}
+		}
+	}
 }

@@ -51,6 +51,8 @@ type network struct {
 	stamped map[uint64]cosign.Hash
 	acked   []snapshot.Change // in order
 	sent    int
+
+	unaudited bool // a replica has lied, so nothing is promised
 }
 
 type replica struct {
