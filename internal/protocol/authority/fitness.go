@@ -52,7 +52,10 @@ func (r *Replica) fitness() wire.Fitness {
 }
 
 // inability says why this replica could not even keep time as the leader, if there is a reason.
-func (r *Replica) inability() string {
+func (r *Replica) inability() string { return r.inabilityFor(r.peeked) }
+
+// inabilityFor is that, if next is the proposed roster or nil.
+func (r *Replica) inabilityFor(next *cosign.Roster) string {
 	switch {
 	case r.journal.failure != nil || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero():
 		return refusesWrites
@@ -62,14 +65,14 @@ func (r *Replica) inability() string {
 		return "its plans have not reached the other replicas"
 	case r.clockIsWrong():
 		return "its clock is wrong"
-	case r.keyFor(r.head.Roster) == nil || r.peeked != nil && r.keyFor(r.peeked) == nil:
+	case r.keyFor(r.head.Roster) == nil || next != nil && r.keyFor(next) == nil:
 		if later := core.Awaited(r.config.Later, r.head.Roster); later != nil && r.keyFor(later) != nil {
 			return "it is catching up" // the key that it lacks has been retired
 		}
 		return "it lacks the authority's new key"
-	case r.keyFor(r.head.Roster).seed.varies || r.peeked != nil && r.keyFor(r.peeked).seed.varies:
+	case r.keyFor(r.head.Roster).seed.varies || next != nil && r.keyFor(next).seed.varies:
 		return "its ssh-agent does not sign deterministically"
-	case r.keyFor(r.head.Roster).failure != nil || r.peeked != nil && r.keyFor(r.peeked).failure != nil:
+	case r.keyFor(r.head.Roster).failure != nil || next != nil && r.keyFor(next).failure != nil:
 		return "its ssh-agent does not sign"
 	case r.standby.plan.Ballot.Generation == r.head.Roster.Generation && r.standby.plan.Sample != [16]byte{} && r.seals.Ready(r.head.Roster) && r.standby.plan.Sample != r.seals.Sample(r.head.Roster):
 		return "its ssh-agent signs otherwise than the leader's, so it could not read the orders back from the witnesses"
@@ -155,6 +158,9 @@ func (r *Replica) considerResigning() {
 		g.lossySince = r.now
 	}
 	reason := r.inability()
+	if best.Proposal != r.fitness().Proposal { // it may lack the next key too, and would take the proposal only to resign as well
+		reason = r.inabilityFor(nil)
+	}
 	switch {
 	case reason != "":
 	case !slices.Contains(r.replicas(), r.env.Self) && r.leading != nil && (r.leading.book.isSafe() && r.now.Sub(g.unlistedSince) > time.Second || r.now.Sub(g.unlistedSince) > EscrowTimeout):
