@@ -119,7 +119,8 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 		return m, r.now
 	}
 	s := &r.standby
-	if n, _ := r.peers.Last(s.leader); s.followed && !n.Leads.IsOld() && s.Admits(n.Leads) && !s.plan.Ballot.Above(n.Leads) {
+	// One that serves goes on through a change of leader. Any other may have orders from long ago, until it has that leader's plan.
+	if n, _ := r.peers.Last(s.leader); s.followed && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.plan.Ballot)) {
 		return n.Keepalive, n.AsOf
 	}
 	return wire.Keepalive{}, time.Time{}
