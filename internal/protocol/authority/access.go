@@ -49,13 +49,25 @@ func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	if listed && age < renewAfter {
 		return true
 	}
-	known := from == r.standby.leader || r.leading != nil && slices.Contains(r.leading.audience, from) ||
-		slices.ContainsFunc(r.standby.plan.Set, func(m wire.Member) bool { return m.Name == string(from) })
-	if from == r.env.Self || !listed && !known && r.led() {
+	if from == r.env.Self || r.isStranger(from) && r.led() {
 		return false
 	}
 	_, asks := m.(*wire.Challenge)
 	return r.hasKey(from) || asks || listed && age < reasonLife
+}
+
+// isStranger reports whether a replica is neither listed, nor has any part in the leader's term.
+func (r *Replica) isStranger(p core.Peer) bool {
+	return !slices.Contains(r.others, p) && p != r.standby.leader && (r.leading == nil || !slices.Contains(r.leading.audience, p)) &&
+		!slices.ContainsFunc(r.standby.plan.Set, func(m wire.Member) bool { return m.Name == string(p) })
+}
+
+// noteListed takes a time at which the list was a leader's. What a replica proved before its removal then counts no more.
+func (r *Replica) noteListed(at time.Time) {
+	if at.After(r.access.listedAt) {
+		r.access.listedAt = at
+		maps.DeleteFunc(r.access.challenges, func(p core.Peer, _ *challenge) bool { return r.isStranger(p) })
+	}
 }
 
 // hasKey reports whether a replica has lately shown that it has the authority's key, and asks it to before that lapses.

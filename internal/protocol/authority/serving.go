@@ -95,8 +95,8 @@ func (r *Replica) judgeServing() {
 		r.caughtUp.Store(true)
 	}
 	r.current.renew(word{r.now, asOf.Add(lease - m.Checked), max(served, m.Given)}, r.head.Number)
-	if m.Backed < lease && asOf.After(r.access.listedAt) {
-		r.access.listedAt = asOf
+	if m.Backed < lease {
+		r.noteListed(asOf)
 	}
 }
 
