@@ -43,12 +43,18 @@ const (
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), History: r.history(), Greeted: r.directory.Greeted(),
-		Cramped: r.refusedWrite != nil, NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
+		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
 	}
 	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
 		f.Proposal = p.Nonce
 	}
 	return f
+}
+
+// lacksWaiting reports whether the leader may have taken changes, before its present plan, of which this replica has no copy.
+func (r *Replica) lacksWaiting() bool {
+	p := r.standby.plan
+	return r.blobs.lacking || p.Settled == 0 || r.backlog.Position().Ballot != p.Feed || r.backlog.Fed+1 < p.Settled
 }
 
 // inability says why this replica could not even keep time as the leader, if there is a reason.

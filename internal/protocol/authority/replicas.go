@@ -44,7 +44,7 @@ func addresses(replicas []core.Peer) string {
 type ReplicaInfo struct {
 	Address string `json:"address"`
 	Leader  bool   `json:"leader"`
-	// Voter says that its process is of the leader's set, and so can take over at once.
+	// Voter says that its process is of the leader's set, and has copied the waiting changes. So it can take over at once.
 	Voter   bool   `json:"voter"`
 	InTouch bool   `json:"in_touch"`
 	Head    uint64 `json:"head"`
@@ -57,13 +57,13 @@ func (r *Replica) Replicas() (all []ReplicaInfo) {
 	for _, p := range r.replicas() {
 		n, inTouch := r.peers.Last(p)
 		s := ReplicaInfo{Address: string(p[1:]), Leader: p == r.leader(), InTouch: inTouch, Release: n.Release}
-		member := n.Member()
+		member, lacking := n.Member(), n.Lacking
 		if p == r.env.Self {
-			s.InTouch, s.Head, s.Release, member = true, r.head.Number, wire.ReleaseCalled(r.env.Release), r.member()
+			s.InTouch, s.Head, s.Release, member, lacking = true, r.head.Number, wire.ReleaseCalled(r.env.Release), r.member(), r.lacksWaiting()
 		} else if inTouch {
 			s.Head = n.Head
 		}
-		s.Voter = slices.Contains(r.standby.plan.Set, member)
+		s.Voter = slices.Contains(r.standby.plan.Set, member) && !lacking
 		all = append(all, s)
 	}
 	return all

@@ -47,6 +47,7 @@ type Fitness struct {
 	History  History       // how much of the published log it lacks
 	Greeted  bool          // a threshold of witnesses have lately said hello to it
 	Cramped  bool          // its disk refuses writes that no tick waits for
+	Lacking  bool          // it has yet to copy some of the changes that are waiting
 	NextKey  bool          // it has a key of the authority that is not in office yet
 	Proposal uint64        // the ID of the proposal whose roster it has read, or 0
 }
@@ -88,7 +89,7 @@ func (m *Keepalive) Code(c *Codec) {
 
 func (f *Fitness) code(c *Codec) {
 	h := &f.History
-	c.Bools(&f.Able, &f.Greeted, &f.Cramped, &f.NextKey, &h.Limited)
+	c.Bools(&f.Able, &f.Greeted, &f.Cramped, &f.Lacking, &f.NextKey, &h.Limited)
 	Number(c, &f.Answers)
 	Number(c, &f.Quorum)
 	Number(c, &f.Loss)
