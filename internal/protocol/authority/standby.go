@@ -283,7 +283,7 @@ func (r *Replica) turnTo(p *wire.Plan) {
 	}
 	r.extendChain()
 	r.release(p.Head, p.Feed, s.leader)
-	if s.plan = p; p.Feed.Above(r.backlog.Feed) {
+	if s.plan = p; p.Feed != r.backlog.Feed { // a renewal keeps its feed, which may be below that of a rival that it has outbid
 		r.backlog.Begin(p.Feed)
 	}
 	if p.Feed == r.backlog.Feed {
