@@ -200,6 +200,7 @@ func (r *Replica) resign(reason string, heir core.Peer) {
 		r.beat(true)
 	}
 	r.stepDown("it has resigned")
+	r.standby.ledUntil = r.now // its turn counts from now, even if it only claimed
 	r.claim, r.candidacy.asideUntil, r.resignation.resignTimers = nil, r.now.Add(standAsideFor), resignTimers{}
 	r.peers.Hurry()
 }
