@@ -36,6 +36,7 @@ type desk struct {
 	heirloom []heirloom       // what is left to judge again
 	trusted  bool             // the orders are those of the newest plan
 	feed     wire.Ballot      // of that plan
+	lodged   uint64           // the last statement that the claim has shown to be stamped
 	offerAt  time.Time        // when the first is next offered
 	settled  uint64           // see [wire.Plan]
 
@@ -51,6 +52,9 @@ type heirloom struct {
 // heirloomsOf returns the changes of a replica's backlog.
 func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 	for _, c := range m.Changes {
+		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
+			continue // the log has gone on without the imported folder
+		}
 		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld())})
 	}
 	return all
@@ -61,10 +65,10 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 func (r *Replica) openDesk(f *paxos.Findings) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.desk
-	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed}
+	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed, lodged: f.Lodged}
 	d.refusals.inherit(f.Orders, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
-		if !plan.Feed.Above(r.backlog.Feed) && r.standby.plan.Feed == plan.Feed {
+		if !plan.Feed.Above(r.backlog.Feed) && r.standby.plan.Feed == plan.Feed && (!imported || f.Newest.Peer == r.env.Self) {
 			d.heirloom = d.heirloomsOf(r.backlog.Whole())
 		}
 		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {

@@ -48,18 +48,30 @@ func (s *Server) Common(most int) int {
 	if most <= wire.Oldest {
 		return wire.Oldest
 	}
-	have, lack := 0, 0
-	for version, n := range s.Versions() {
-		if version >= most {
+	if have, lack := Speakers(s.Versions(), most); have >= s.roster.Threshold && lack <= MayLack(s.roster) {
+		return most
+	}
+	return s.Common(most - 1)
+}
+
+// Speakers returns how many of [Server.Versions] speak a version, and how many do not.
+func Speakers(versions map[int]int, version int) (have, lack int) {
+	for newest, n := range versions {
+		if newest >= version {
 			have += n
 		} else {
 			lack += n
 		}
 	}
-	if have >= s.roster.Threshold && lack <= MayLack(s.roster) {
-		return most
-	}
-	return s.Common(most - 1)
+	return have, lack
+}
+
+// ShortOf returns how many more witnesses must speak a version before a log that stands still goes on with it.
+// That takes what [Server.Common] does, or else a threshold and [MayLack] more, so that liars cannot keep it standing.
+func (s *Server) ShortOf(version int) int {
+	have, lack := Speakers(s.Versions(), version)
+	margin := MayLack(s.roster)
+	return max(0, s.roster.Threshold-have, min(lack-margin, s.roster.Threshold+margin-have))
 }
 
 // A Switch holds the version in use. It is kept in no file and in no log, so that there is

@@ -9,6 +9,9 @@ const (
 	Oldest  = 6
 )
 
+// FirstBallots is the first version whose witnesses answer a [Claim].
+const FirstBallots = 7
+
 // MaxExtension bounds the fields that a later release may add to the end of a message.
 // [Decode] passes over them.
 const MaxExtension = 128
