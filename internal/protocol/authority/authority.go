@@ -4,7 +4,7 @@
 // Package paxos has the rules by which one replica leads. A replica is in one of three states, and a leader may claim beside leading:
 //
 //	standby.go    it follows the leader's plans, and journal.go keeps them on disk
-//	candidacy.go  when it stands; poll.go and fitness.go help to judge that
+//	candidacy.go  when it stands; poll.go, fitness.go and lossy.go help to judge that
 //	claiming.go   it finds out what earlier leaders have done; hearsay.go is for certificates that only a witness has shown
 //	leader.go     it leads, and followers.go keeps the standbys in step
 //
@@ -124,6 +124,7 @@ type Replica struct {
 	chain
 	standby     standby
 	journal     *journal
+	beats       beatWatch
 	candidacy   candidacy
 	claim       *claiming // nil unless it is claiming
 	leading     *leader   // nil unless it leads

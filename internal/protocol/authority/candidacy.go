@@ -126,7 +126,7 @@ func (r *Replica) turn() (before int) {
 	}
 	own := merit(r.env.Self, wire.Fitness{Able: r.inability() == "", Head: r.head.Number})
 	for _, n := range r.inTouch() {
-		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || n.HeardAt.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Peer, n.Fitness), own) > 0 {
+		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || r.shuns(n.Peer) || n.HeardAt.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Peer, n.Fitness), own) > 0 {
 			before++
 		}
 	}

@@ -23,6 +23,7 @@ const (
 // followers is a leader's state for keeping the standbys in step.
 type followers struct {
 	beatAt    time.Time // when the next beat is due
+	beats     uint64    // how many there have been
 	busyUntil time.Time // the leader computes until then, and has said so
 	heir      core.Peer // stands first if the leader falls silent; or ""
 	secured   uint64    // as it last said
@@ -161,8 +162,12 @@ func (r *Replica) beat(resigns bool) {
 		Ballot: g.term.Ballot, Sent: r.peers.Stamp(), Head: r.safeHead(), Feed: r.backlog.Feed, Secured: g.secured,
 		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns || r.setIsSilent(deafAfter),
 	}
+	first := *m
+	g.beats++
+	first.Number = g.beats
 	for _, to := range g.audience {
-		for range max(r.peers.Copies(to), 3*rank(resigns)) {
+		r.env.Net.Send(&first, to)
+		for range max(r.peers.Copies(to), 3*rank(resigns)) - 1 {
 			r.env.Net.Send(m, to)
 		}
 	}

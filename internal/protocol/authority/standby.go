@@ -101,6 +101,9 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 		r.env.Net.Send(&wire.Copied{Ballot: b, Life: r.peers.Life, Refuses: true, Promised: s.Promised}, from)
 		return false
 	}
+	if r.shuns(from) {
+		return false
+	}
 	if r.promise(s.Kept(b)); r.leading != nil {
 		return false
 	}
@@ -118,6 +121,9 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 
 func (r *Replica) onBeat(from core.Peer, m *wire.Beat) {
 	s := &r.standby
+	if from == s.leader {
+		r.countBeat(from, m.Number)
+	}
 	if m.Ballot == s.beat.Ballot && m.Resigns && s.beat.Resigns && s.Admits(m.Ballot) {
 		r.env.Net.Send(new(s.told), from) // it may yet hear that, and go on
 		return
@@ -364,7 +370,10 @@ func (r *Replica) blobsOfPlan() (tried, saved bool) {
 // onSummons promises a claimant's ballot, and shows it the plan. A hand-down is only for a leader that this replica has given up too.
 func (r *Replica) onSummons(from core.Peer, m *wire.Summons) {
 	s := &r.standby
-	if m.Ballot.IsOld() || !ballot.Possible(m.Ballot, r.env.Clock.Wall()) || m.Ballot.Sub > 0 && m.Ballot != s.Promised && r.led() {
+	if m.Ballot.Sub > 0 {
+		r.noteSuccessor(from)
+	}
+	if m.Ballot.IsOld() || r.shuns(from) || !ballot.Possible(m.Ballot, r.env.Clock.Wall()) || m.Ballot.Sub > 0 && m.Ballot != s.Promised && r.led() {
 		return
 	}
 	if s.Promised.Above(m.Ballot) {

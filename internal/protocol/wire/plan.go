@@ -137,6 +137,7 @@ func (c *Codec) Runs(numbers *[]uint64) {
 type Beat struct {
 	Ballot  Ballot
 	Sent    time.Duration // by the leader's steady clock
+	Number  uint64        // counts the leader's beats; 0 in a second copy
 	Head    uint64        // as in a [Plan]
 	Feed    Ballot        // likewise
 	Secured uint64        // most of the set have the feed up to here
@@ -148,6 +149,7 @@ type Beat struct {
 func (m *Beat) Code(c *Codec) {
 	m.Ballot.Code(c)
 	Number(c, &m.Sent)
+	Number(c, &m.Number)
 	Number(c, &m.Head)
 	m.Feed.Code(c)
 	Number(c, &m.Secured)

@@ -21,6 +21,8 @@ const (
 	maxTrip = 3 * time.Second
 	// Small messages go twice over a round trip of longTrip, where more are lost and a repeat takes longer.
 	longTrip = 100 * time.Millisecond
+	// A link counts as mended once so many keepalives in a row have come.
+	mendedAfter = 8
 )
 
 // Peers is a deterministic part of a replica.
@@ -48,6 +50,7 @@ type Neighbour struct {
 	Trip    time.Duration // the least of the last four round trips, which leaves out its busy moments
 	Offset  time.Duration // how far its clock is ahead
 	AsOf    time.Time     // what it last said was so no earlier than this
+	Missed  int           // of its last 16 keepalives; 0 once the link is mended
 	// Slowest is the longest round trip to a majority that it has reported, less 50 ms for each second since.
 	Slowest time.Duration
 }
@@ -209,6 +212,10 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	if o.missed &^= 1; o.confirmed.IsZero() {
 		o.missed = 0
 	}
+	if bits.TrailingZeros16(o.missed) >= mendedAfter {
+		o.missed = 0 // or for seconds it would excuse a leader whose own link has turned bad since
+	}
+	o.Missed = bits.OnesCount16(o.missed)
 	o.confirmed, o.Trip, o.AsOf = now, slices.Min(o.trips), sent
 	o.Offset = time.UnixMilli(m.Wall).Add(o.Trip / 2).Sub(p.env.Clock.Wall())
 }

@@ -1,0 +1,75 @@
+package authority
+
+import (
+	"math/bits"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/core"
+)
+
+// A leader that loses half of its packets is heard too often to count as silent, needs seconds for a statement, and may not
+// hear enough to resign. So it numbers its beats, and a standby that misses too many shuns it. If most do, one of them succeeds it.
+const (
+	// tooManyMissed of the last 16 beats is the loss at which a leader's ticks begin to be late.
+	tooManyMissed = 6
+	// shunFor is long enough for the other standbys to come to the same view, and for a hand-down.
+	shunFor = time.Second
+	// listenFor is how long a standby that nobody has joined then follows, before it tries again.
+	listenFor = 4 * shunFor
+)
+
+// A beatWatch is a standby's count of one leader's beats.
+type beatWatch struct {
+	watched   core.Peer
+	number    uint64    // the highest that has come
+	heardAt   time.Time // when it did
+	missed    uint16    // one bit for each number up to that, with the latest lowest
+	shunUntil time.Time
+}
+
+// shuns reports whether the replica takes no beat, plan or summons from another.
+func (r *Replica) shuns(p core.Peer) bool {
+	return p == r.beats.watched && r.now.Before(r.beats.shunUntil)
+}
+
+// countBeat takes the number of one from the leader that the replica follows.
+func (r *Replica) countBeat(from core.Peer, number uint64) {
+	switch w := &r.beats; {
+	case number == 0:
+	case from != w.watched || number+16 < w.number || r.now.Sub(w.heardAt) > listenFor:
+		*w = beatWatch{watched: from, number: number, heardAt: r.now}
+	case number <= w.number:
+		w.missed &^= 1 << (w.number - number)
+	default:
+		// One silence counts for no more than it takes to stand, since this replica may have been cut off itself.
+		gap := number - w.number
+		lost := min(gap-1, uint64(silenceFor/beatEvery))
+		w.missed, w.number, w.heardAt = w.missed<<gap|(1<<lost-1)<<1, number, r.now
+		if r.now.Sub(w.shunUntil) > listenFor {
+			r.shunIf(tooManyMissed)
+		}
+	}
+}
+
+// noteSuccessor is for when another standby has given the leader up. Half the evidence is then enough, or each might wait for the other's luck.
+func (r *Replica) noteSuccessor(from core.Peer) {
+	if w := &r.beats; from != w.watched && w.watched == r.leader() && r.now.Sub(w.heardAt) < shunFor {
+		r.shunIf(tooManyMissed / 2)
+	}
+}
+
+// shunIf shuns the leader if its link has lost so many more of 16 than the links to a majority without
+// it. If those are as bad, the fault may be this replica's own, and a successor would not help.
+func (r *Replica) shunIf(excess int) {
+	w, better := &r.beats, 1
+	for _, n := range r.inTouch() {
+		// Between replicas so far apart, a hand-down costs more than the loss does, and able paths lose a fifth by themselves.
+		needed := n.Missed + excess + tooManyMissed*rank(n.Trip > silenceFor)
+		better += rank(n.Peer != w.watched && bits.OnesCount16(w.missed) >= needed)
+	}
+	if paxos.IsMost(better, len(r.replicas())) {
+		w.shunUntil, r.standby.ledUntil = r.now.Add(shunFor), core.Earliest(r.standby.ledUntil, r.now)
+		r.again()
+	}
+}
