@@ -61,6 +61,9 @@ type witness struct {
 
 	askedAt time.Time // when it was last asked; zero if it may be at once
 	asks    int       // how often it has been asked the present question
+
+	boot      uint64 // of its last hello, at the last look
+	restarted bool   // it has not shown since that it still holds the escrow
 }
 
 // NewWriter returns a writer that has written nothing.
@@ -168,7 +171,7 @@ func (d *Writer) Receive(from core.Peer, m *wire.Escrowed) {
 	}
 	serial := min(m.Rank.Serial, d.label.Serial)
 	if serial == d.label.Serial {
-		w.readmits = 0
+		w.readmits, w.restarted = 0, false
 	} else if serial > w.serial {
 		w.askedAt = time.Time{} // it is ready for the next
 	}
@@ -221,8 +224,12 @@ func (d *Writer) Send(awaited bool) (more bool) {
 }
 
 func (d *Writer) isDue(w *witness, now time.Time, awaited bool) bool {
+	e := d.Directory.Find(w.peer)
+	if e != nil && e.Boot() != w.boot { // it may have moved, or had its sit-out ended
+		w.restarted, w.boot, w.asks = w.boot != 0, e.Boot(), 0
+	}
 	wait := askEvery
-	if w.serial >= d.label.Serial && (w.hasFile || !w.inPanel) && w.readmits == 0 {
+	if w.serial >= d.label.Serial && (w.hasFile || !w.inPanel) && w.readmits == 0 && !w.restarted {
 		wait = refreshEvery // its loss may have gone unnoticed
 	} else if !awaited {
 		wait = min(askEvery<<min(w.asks, 10), refreshEvery)
@@ -231,6 +238,5 @@ func (d *Writer) isDue(w *witness, now time.Time, awaited bool) bool {
 		return false
 	}
 	// One that has not said hello yet may still be within reach. One of neither roster is not.
-	e := d.Directory.Find(w.peer)
 	return e != nil && (e.Index >= 0 || e.Contact.Address != "")
 }
