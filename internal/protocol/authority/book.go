@@ -230,6 +230,9 @@ func (r *Replica) considerWriting() {
 		(r.next == nil || b.writer.OpensFor(r.next) || !r.seals.Ready(r.next)) {
 		return
 	}
+	if b.planned.digest.Size > escrow.MaxBytes*15/16 {
+		return // no witness would keep them, and no later write could begin. The rest is room for the pages' seals
+	}
 	next := wire.Edition{Rank: wire.Rank{Ballot: t.Ballot, Serial: b.kept + 1}, Head: head, Recall: b.edition.Recall}
 	if recalls {
 		next.Recall, b.recallAt = next.Rank, r.now.Add(recallEvery)
