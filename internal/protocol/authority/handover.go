@@ -196,7 +196,7 @@ func (r *Replica) tendRosters() {
 		r.admit()
 	}
 	r.tendHeirsNeed()
-	if p != nil && r.led() && r.isLost(p.File, withheldAfter) {
+	if p != nil && r.led() && r.isLost(p.File, prunedAfter) {
 		r.complain("no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it")
 	}
 	if r.leading != nil && r.next != nil && r.approved() {
