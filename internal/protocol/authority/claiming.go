@@ -144,7 +144,7 @@ func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
 // signClaim reports whether the signer has done its part.
 func (r *Replica) signClaim(c *claiming) bool {
 	q := &c.question
-	return r.seals.Ready(c.Roster) && (q.Signature != [64]byte{} || copy(q.Signature[:], r.sign(c.Roster, new(q.Warrant()).Signed(c.Roster))) > 0)
+	return (r.seals.Ready(c.Roster) || r.keyFor(c.Roster).seed.varies) && (q.Signature != [64]byte{} || copy(q.Signature[:], r.sign(c.Roster, new(q.Warrant()).Signed(c.Roster))) > 0)
 }
 
 // askWitnesses asks those whose turn has come.
@@ -254,6 +254,9 @@ func (r source) Planned(p *wire.Plan, holder core.Peer) *orders.Orders {
 }
 
 func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, void bool) {
+	if !r.seals.Ready(r.Roster) {
+		return nil, r.config.Rebuild // its signatures vary, so it can lead only with the orders of a plan
+	}
 	w := r.labels[l]
 	if w == nil {
 		w = &reading{reader: r.seals.Open(r.Roster, l)}
