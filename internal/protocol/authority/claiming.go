@@ -260,8 +260,7 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 	w := r.labels[l]
 	if w == nil {
 		w = &reading{reader: r.seals.Open(r.Roster, l)}
-		// What the authority's key has signed is a thief's only if this replica's key is known to open what leaders seal.
-		w.void = w.reader == nil && (r.config.Rebuild || r.standby.plan.Sample == r.seals.Sample(r.Roster) || !l.SignedBy(r.Roster))
+		w.void = w.reader == nil && (r.config.Rebuild || r.opensAllOwnOrders() || !l.SignedBy(r.Roster))
 		r.labels[l] = w
 	}
 	if r.isGuarded() {
@@ -283,6 +282,16 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 		return nil, false
 	}
 	return w.orders, false
+}
+
+// opensAllOwnOrders reports whether orders that do not open must be a thief's: every listed replica has run since the
+// last claim, and this one's key opens what that leader seals. An old disk knows nothing of signers that have come since.
+func (r *Replica) opensAllOwnOrders() bool {
+	plan := r.standby.plan
+	return plan.Sample == r.seals.Sample(r.head.Roster) && !slices.ContainsFunc(r.replicas(), func(p core.Peer) bool {
+		n, inTouch := r.peers.Last(p)
+		return p != r.env.Self && (!inTouch || !slices.Contains(plan.Set, n.Member()))
+	}) && slices.Contains(plan.Set, r.member())
 }
 
 func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {
