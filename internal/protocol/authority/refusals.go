@@ -98,7 +98,8 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 
 // expired returns the statement before which no copy that can still come was sent.
 func (r *Replica) expired() uint64 {
-	return r.head.Number - min(r.head.Number, r.statementsIn(keptFor)+r.statementsIn(bindsFor))
+	oldest := r.forgettable(r.head.Number)
+	return oldest - min(oldest, r.statementsIn(bindsFor))
 }
 
 // forgetRefusals lets go of those that are too old or too many. One that is forgotten is no longer told.

@@ -125,7 +125,8 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 		return
 	}
 	if q.change.AsOf, q.change.First = head, r.safeHead(); s.Age == 0 { // it may have been on its way for ten minutes
-		q.change.AsOf = r.safeHead() - min(r.safeHead(), r.statementsIn(keptFor))
+		head, _ = r.inbox.headAt(r.now.Add(-keptFor))
+		q.change.AsOf = min(r.safeHead(), max(head, r.forgettable(r.head.Number)))
 	}
 	if s.FirstAge > 0 {
 		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)
