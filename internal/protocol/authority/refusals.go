@@ -46,6 +46,7 @@ type refusal struct {
 	toldAt    uint64    // the head when it last was, or 0
 	final     uint64    // and not before this one is
 	version   uint64    // of the first orders that cover it, or 0
+	madeAt    time.Time // zero if an earlier leader made it
 	passedAt  time.Time // when the gate last found nothing wrong with a copy
 }
 
@@ -84,7 +85,7 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 		reason = fmt.Errorf("%w: %s", ErrInvalid, reason)
 	}
 	r.forgetRefusals()
-	e := &refusal{Refusal: orders.Refusal{Attempt: c.Attempt, Until: head + r.statementsIn(bindsFor)}, reason: reason, final: max(r.top().Number+1, g.strays)}
+	e := &refusal{Refusal: orders.Refusal{Attempt: c.Attempt, Until: head + r.statementsIn(bindsFor)}, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.strays)}
 	e.toldUntil = head + max(uint64(toldFor/r.config.Interval), 4)
 	if late := e.final - min(e.final, head+2); late > 0 {
 		e.toldUntil, e.Until = e.toldUntil+late, e.Until+late
@@ -105,7 +106,10 @@ func (r *Replica) expired() uint64 {
 // forgetRefusals lets go of those that are too old or too many. One that is forgotten is no longer told.
 func (r *Replica) forgetRefusals() {
 	m := &r.leading.desk.refusals
-	for ; len(m.all) > 0 && (len(m.all) >= keptRefusals || m.all[0].Until < r.expired()); m.all = m.all[1:] {
+	isOld := func(e *refusal) bool { // in an outage no statement counts the time, and no refusal is told
+		return e.Until < r.expired() || e.toldAt == 0 && e.reason != nil && r.now.Sub(e.madeAt) > keptFor+bindsFor
+	}
+	for ; len(m.all) > 0 && (len(m.all) >= keptRefusals || isOld(m.all[0])); m.all = m.all[1:] {
 		e := m.all[0]
 		if e.toldUntil = 0; m.byAttempt[e.Attempt] != e {
 			continue
