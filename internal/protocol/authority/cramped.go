@@ -21,10 +21,14 @@ func (r *Replica) noteRefusedWrites() {
 // problem says why this replica should not lead, or what stops it as the leader, if there is a reason.
 func (r *Replica) problem() string {
 	switch reason := r.inability(); {
+	case r.claim != nil && r.now.Before(r.complaints.until):
+		return r.complaints.problem // it names the way out
 	case reason != "":
 		return reason
 	case r.refusedWrite != nil:
 		return refusesWrites
+	case r.fileIsLost:
+		return lostFile
 	case r.candidacy.unlisted:
 		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild`
 	case r.now.Before(r.complaints.until):

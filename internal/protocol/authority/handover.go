@@ -16,6 +16,8 @@ import (
 // marginGrace is how long a bare threshold waits to become a comfortable one.
 const marginGrace = time.Second
 
+const lostFile = "no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it"
+
 // A margin decides when enough of the next roster's witnesses are ready. With a bare
 // threshold, its first statement would wait for the slowest of them, or on one death.
 type margin struct {
@@ -40,6 +42,8 @@ type rosters struct {
 	vetter    ledger.Vetter  // checks the keys of the proposed one, a few at a time
 	rejected  cosign.Hash    // the id of the last proposed one that was invalid
 	nextReady margin         // whether enough of next's witnesses can sign
+
+	fileIsLost bool // no replica in touch has that of the proposed one
 
 	heirsNeed uint64 // they are to fetch the log up to here: see keeper.go
 
@@ -196,8 +200,8 @@ func (r *Replica) tendRosters() {
 		r.admit()
 	}
 	r.tendHeirsNeed()
-	if p != nil && r.led() && r.isLost(p.File, prunedAfter) {
-		r.complain("no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it")
+	if r.fileIsLost = p != nil && r.led() && r.isLost(p.File, prunedAfter); r.fileIsLost {
+		r.logProblem(lostFile)
 	}
 	if r.leading != nil && r.next != nil && r.approved() {
 		r.nextIsReady()
