@@ -131,6 +131,14 @@ func (d *Writer) Write(e wire.Edition, entries func() [][]byte, file cosign.Dige
 	return true
 }
 
+// Subject returns that of the last label's warrant, or zero.
+func (d *Writer) Subject() cosign.Hash {
+	if d.label == nil {
+		return cosign.Hash{}
+	}
+	return d.label.Warrant().Subject
+}
+
 // OpensFor reports whether the authority of a roster can open the last escrow.
 func (d *Writer) OpensFor(roster *cosign.Roster) bool {
 	return roster.Authority == d.roster.Authority || d.sealedAt > 0

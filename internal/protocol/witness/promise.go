@@ -171,6 +171,7 @@ func (w *Witness) showsAllSince(number uint64) bool {
 func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	s := w.promise
 	switch {
+	case w.shutsOut(b) && b.Generation <= w.roster.Generation:
 	case b.IsOld():
 		return s.Promised.IsOld() && !s.unsaved // no answer: that leader would count even a refusal
 	case !from.IsReplica():
@@ -236,7 +237,7 @@ func (w *Witness) receiveAskAdmits(from core.Peer, m *wire.AskAdmits) {
 
 func (w *Witness) receiveEscrow(from core.Peer, m *wire.Escrow) {
 	s, l := w.promise, &m.Label
-	if s.forgetful && m.Readmits != s.nonce || l.Ballot.IsOld() || l.Serial == 0 || !w.admits(from, l.Ballot) || !l.SignedBy(w.roster) ||
+	if s.forgetful && m.Readmits != s.nonce || l.Ballot.IsOld() || l.Serial == 0 || !w.admits(from, l.Ballot) || w.shutsOutOrders(l) || !l.SignedBy(w.roster) ||
 		!w.undertake(s.Kept(l.Ballot), l.Warrant()) {
 		return
 	}

@@ -118,6 +118,7 @@ type Witness struct {
 	ledger   *ledger.Ledger // the published log
 	record   *record        // what it has signed; never behind a piece that has left
 	promise  *promiseStore  // to the authority's leaders
+	guards   guards         // against a thief of the key
 	drafts   *draftStore    // what leaders have lodged with it
 	batches  *batches       // the batches that those two name, and a few spare
 	evidence *evidenceStore // against the authority
@@ -342,6 +343,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receivePending(from, m)
 	case *wire.Claim:
 		w.receiveClaim(from, m)
+	case *wire.Guard:
+		w.receiveGuard(from, m)
 	case *wire.AskAdmits:
 		w.receiveAskAdmits(from, m)
 	case *wire.Escrow:
