@@ -22,6 +22,7 @@
 //	order.go      any replica takes it to the leader: tokens.go, replicas.go, serial.go and handover.go have the kinds
 //	book.go       the leader carries it out, and has the witnesses keep the result
 //	verdicts.go   it is confirmed once they do
+//	guard.go      keeps a thief of the key from holding up its change
 //
 // serving.go says when a replica may answer clients, and access.go which other replicas it hears. history.go and
 // keeper.go see that the log's history stays. Package full keeps the full certificates.
@@ -360,6 +361,7 @@ func (r *Replica) step() {
 	r.tendStandby()
 	r.extendChain()
 	r.stand()
+	r.tendGuard()
 	r.tendHearsay()
 	if r.leading != nil {
 		r.publish()

@@ -268,6 +268,10 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 			return nil, sure
 		}
 	}
+	if next := cmp.Or(r.next, r.peeked); next != nil && next.Authority != r.Roster.Authority && r.keyFor(next) == nil && r.setIsWhole() {
+		r.complain("somebody else has written orders, and only the authority's next key can tell whether that was a thief: give this replica that key")
+		return nil, false
+	}
 	if w.reader == nil && !w.void {
 		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas")
 	}
@@ -284,14 +288,18 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 	return w.orders, false
 }
 
-// opensAllOwnOrders reports whether orders that do not open must be a thief's: every listed replica has run since the
-// last claim, and this one's key opens what that leader seals. An old disk knows nothing of signers that have come since.
+// opensAllOwnOrders reports whether orders that do not open must be a thief's. An old disk knows nothing of signers that have come since.
 func (r *Replica) opensAllOwnOrders() bool {
-	plan := r.standby.plan
-	return plan.Sample == r.seals.Sample(r.head.Roster) && !slices.ContainsFunc(r.replicas(), func(p core.Peer) bool {
+	return r.setIsWhole() && r.standby.plan.Sample == r.seals.Sample(r.head.Roster)
+}
+
+// setIsWhole reports whether every listed replica has run since the last claim, so that none has written orders unseen.
+func (r *Replica) setIsWhole() bool {
+	set := r.standby.plan.Set
+	return slices.Contains(set, r.member()) && !slices.ContainsFunc(r.others, func(p core.Peer) bool {
 		n, inTouch := r.peers.Last(p)
-		return p != r.env.Self && (!inTouch || !slices.Contains(plan.Set, n.Member()))
-	}) && slices.Contains(plan.Set, r.member())
+		return !inTouch || !slices.Contains(set, n.Member())
+	})
 }
 
 func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {

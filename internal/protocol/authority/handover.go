@@ -43,7 +43,8 @@ type rosters struct {
 	rejected  cosign.Hash    // the id of the last proposed one that was invalid
 	nextReady margin         // whether enough of next's witnesses can sign
 
-	fileIsLost bool // no replica in touch has that of the proposed one
+	guarding   guarding // against a thief of the present key
+	fileIsLost bool     // no replica in touch has that of the proposed one
 
 	heirsNeed uint64 // they are to fetch the log up to here: see keeper.go
 
@@ -196,7 +197,7 @@ func (r *Replica) tendRosters() {
 		r.retired = nil
 	}
 	if next != r.next || expired {
-		r.next, r.nextReady = next, margin{}
+		r.next, r.nextReady, r.guarding = next, margin{}, guarding{}
 		r.admit()
 	}
 	r.tendHeirsNeed()
