@@ -39,7 +39,11 @@ func (p Promise) Kept(b wire.Ballot) Promise {
 }
 
 // Possible is rule 2: no count is above the clock in Unix milliseconds, so a thief of the key cannot use them up.
-func Possible(b wire.Ballot, wall time.Time) bool { return b.Count <= uint64(max(wall.UnixMilli(), 0)) }
+// The next count is above the sub-ballot too, so that counts with it.
+func Possible(b wire.Ballot, wall time.Time) bool {
+	limit := uint64(max(wall.UnixMilli(), 0))
+	return b.Count <= limit && b.Sub <= limit-b.Count
+}
 
 func (p *Promise) Code(c *wire.Codec) {
 	p.Promised.Code(c)
