@@ -167,14 +167,14 @@ func startsTooLate(g *leader) bool { return g.phase == claiming }
 // ...and answered it. One that restarts is another process.
 func isOfSet(s standing) bool { return s.inSet && !s.restarted }
 
-// A draft is not stamped before most of the set have a plan with it...
+// A draft is not stamped before half of the set have a plan with it...
 func isCopied(r *run, l, n uint8) bool {
-	return r.mostOfSet(l, func(s standing) bool { return s.drafts >= n })
+	return r.halfOfSet(l, func(s standing) bool { return s.drafts >= n })
 }
 
 // ...and orders go to no witness before then.
 func maySendOrders(r *run, l, serial uint8) bool {
-	return r.mostOfSet(l, func(s standing) bool { return s.writes >= serial })
+	return r.halfOfSet(l, func(s standing) bool { return s.writes >= serial })
 }
 
 // Rule 12: a process promises each sub-ballot to one successor...

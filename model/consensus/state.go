@@ -157,6 +157,11 @@ func (r *run) mostOfSet(l uint8, is func(standing) bool) bool {
 	return size == 0 || 2*r.countReplicas(l, is) > size
 }
 
+// halfOfSet is the same for half, which any majority meets.
+func (r *run) halfOfSet(l uint8, is func(standing) bool) bool {
+	return 2*r.countReplicas(l, is) >= r.setSize(l)
+}
+
 // lastRecall returns the highest that anybody has written.
 func (r *run) lastRecall() (last rank) {
 	for i := range r.allLeaders() {

@@ -245,7 +245,7 @@ func (r *Replica) considerWriting() {
 	b.edition, b.written, g.dirty = next, &written{revision: b.planned, plan: g.serial + 1}, true
 }
 
-// sendOrders is for once most of the set have the plan with their edition.
+// sendOrders is for once the plan with their edition is copied.
 func (r *Replica) sendOrders() {
 	b := &r.leading.book
 	var file cosign.Digest

@@ -206,11 +206,13 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 		return f
 	}
 	c.doneAt = cmp.Or(c.doneAt, r.now)
-	silent := slices.ContainsFunc(c.Candidates, func(m wire.Member) bool {
-		n, inTouch := r.peers.Last(core.Peer(m.Name))
-		return inTouch && n.Life == m.Life && !c.HasHeard(m) && n.Fresh(r.now)
-	})
-	if waited := r.now.Sub(c.doneAt); silent && (waited < replicasFor+r.quorumTrip() || f.Edition.Ballot.IsOld()) ||
+	silent, trip := false, r.quorumTrip()
+	for _, m := range c.Candidates {
+		if n, inTouch := r.peers.Last(core.Peer(m.Name)); inTouch && n.Life == m.Life && !c.HasHeard(m) && n.Fresh(r.now) {
+			silent, trip = true, max(trip, n.Trip*time.Duration(rank(g != nil))) // a renewal holds up no tick
+		}
+	}
+	if waited := r.now.Sub(c.doneAt); silent && (waited < replicasFor+trip || f.Edition.Ballot.IsOld()) ||
 		g != nil && g.term.Lodging() && g.term.Waited() < overdueAfter && !r.lacksSet() && waited < calmFor {
 		return nil
 	}

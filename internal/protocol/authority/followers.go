@@ -30,7 +30,7 @@ type followers struct {
 
 	fed       uint64    // the feed has been sent up to here
 	fedAt     time.Time // when it last was
-	awaited   uint64    // the serial of a plan that most of the set may lack
+	awaited   uint64    // the serial of a plan that may not be copied yet
 	awaitedAt time.Time // since when
 
 	owed     map[core.Peer]owed
@@ -90,6 +90,9 @@ func (r *Replica) sendFeed() {
 		m := r.backlog.Piece(g.fed+1, pieceBytes)
 		g.fed = m.Last
 		r.env.Net.Send(m, g.audience...)
+		if g.fed == r.backlog.Fed { // a plan that names a lost piece would wait for a round trip
+			r.env.Net.Send(m, slices.DeleteFunc(slices.Clone(g.audience), func(p core.Peer) bool { return r.peers.Copies(p) == 1 })...)
+		}
 		r.journal.append(bookmark{r.standby.plan.Rank, wire.Rank{Ballot: m.Feed, Serial: m.Last}}, record(takenRecord, wire.Marshal(m)))
 		r.again()
 	}

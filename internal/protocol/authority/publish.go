@@ -157,7 +157,7 @@ func (r *Replica) publish() {
 	}
 }
 
-// mayServe reports whether l's certificate would outlast the authority, and most of the set have it.
+// mayServe reports whether l's certificate would outlast the authority, and any successor would find it.
 func (r *Replica) mayServe(l *pendingStatement) bool {
 	return l.held() && l.plannedIn != 0 && r.leading.term.Copied(l.plannedIn)
 }

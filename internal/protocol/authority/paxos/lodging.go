@@ -36,7 +36,7 @@ type lodging struct {
 	askAt  time.Time // when the panel is next asked
 	began  time.Time // when it first was; or zero
 
-	copiedAt time.Time // since when most of the set have that plan; or zero
+	copiedAt time.Time // since when that plan is copied; or zero
 
 	panel    []int         // those whose word counts, by index in the roster
 	everyone bool          // the panel is not enough, so all are asked

@@ -74,9 +74,16 @@ func (t *Term) MayStamp(number uint64) bool { return number <= t.Lodged }
 // MayWrite is rule 8: a leader writes orders only once all that it adopted is published. A successor writes none.
 func (t *Term) MayWrite(head uint64) bool { return head >= t.Adopted && t.Ballot.Sub == 0 }
 
-// Copied is rule 11: no draft is stamped, and no orders go to a witness, until most of the set have a plan with them.
+// Copied is rule 11: no draft is stamped, and no orders go to a witness, until half of the set have a plan with them.
+// A successor hears most, and so one of those. In a set of two, the leader waits for nobody.
 func (t *Term) Copied(serial uint64) bool {
-	return serial <= mostOf(t.set, func(c *Copy) uint64 { return c.Has })
+	have := 0
+	for _, c := range t.set {
+		if c.Has >= serial {
+			have++
+		}
+	}
+	return 2*have >= len(t.set)
 }
 
 // Rule 12: a successor leads once most of the set have promised, if the newest plan among them is of that claim.
