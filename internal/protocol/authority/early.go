@@ -24,7 +24,8 @@ const (
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	g, took := r.leading, max(r.quorumTrip(), r.leading.term.Takes())
-	slow, headStart := max(took, r.stalledFor()) >= slowPaths, min(took, usualHeadStart)
+	stalled := min(r.stalledFor(), r.now.Sub(g.opensAt)) >= slowPaths && r.pending[0].certificate == nil
+	slow, headStart := took >= slowPaths || stalled, min(took, usualHeadStart)
 	if slow {
 		headStart = lead
 	}

@@ -33,6 +33,8 @@ const (
 	longestCopy = 1500 * time.Millisecond
 	// tooManyLost more of 16 than another replica's is the loss at which a leader's ticks begin to be late.
 	tooManyLost = 5
+	// tooRemote, beyond twice another replica's round trip to the witnesses, is more than any two continents differ by.
+	tooRemote = 250 * time.Millisecond
 	// standAsideFor is long enough for the others to find a leader among themselves.
 	standAsideFor = 5 * time.Second
 
@@ -42,7 +44,7 @@ const (
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
-		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), History: r.history(), Greeted: r.directory.Greeted(),
+		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted(),
 		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
 	}
 	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
@@ -111,7 +113,7 @@ type resignation struct {
 type resignTimers struct {
 	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
 	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
-	lossySince                                  time.Time // likewise
+	lossySince, remoteSince                     time.Time // likewise
 }
 
 // considerResigning passes the lead to the best other replica that is able. It does so at
@@ -163,6 +165,10 @@ func (r *Replica) considerResigning() {
 	if r.peers.Loss(r.others) < best.Loss+tooManyLost+tooManyLost*rank(best.Quorum > silenceFor) || g.lossySince.IsZero() {
 		g.lossySince = r.now
 	}
+	// Two replicas are as far from each other both ways. Only the witnesses can tell whose link is slow.
+	if remote := best.Reach > 0 && r.poll.reach > 2*best.Reach+tooRemote; !remote || g.remoteSince.IsZero() {
+		g.remoteSince = r.now
+	}
 	reason := r.inability()
 	if best.Proposal != r.fitness().Proposal { // it may lack the next key too, and would take the proposal only to resign as well
 		reason = r.inabilityFor(nil)
@@ -183,6 +189,8 @@ func (r *Replica) considerResigning() {
 		reason, best = refusesWrites, able[roomy]
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && r.couldKeepTheLead(best):
 		reason = "its disk or its network is slow"
+	case r.now.Sub(g.remoteSince) > slowFor && best.AsOf.After(g.remoteSince) && r.couldKeepTheLead(best):
+		reason = "another replica is much nearer to the witnesses"
 	case r.now.Sub(g.farSince) > 3*time.Second && len(r.pending) == 0 && r.couldKeepTheLead(best):
 		reason = "another replica is nearer to the rest"
 	}

@@ -20,6 +20,8 @@ type issuer struct {
 	tick  int64  // of the last draft
 	seen  uint64 // the changes that had been taken by then
 	begun bool   // the first zone is on its way
+
+	opensAt time.Time // see [Replica.firstDraftAt]
 }
 
 // keepTime issues a statement if one is due, and sends ahead the changes of the next.
@@ -46,6 +48,11 @@ func (r *Replica) issue(tick int64) {
 	top := r.top()
 	// The new roster signs nothing before it has seen the handover's certificate.
 	if top.Number >= r.head.Number+cosign.Window || top.Roster.ID() != r.head.Roster.ID() {
+		return
+	}
+
+	if r.now.Before(g.opensAt) {
+		r.due(g.opensAt)
 		return
 	}
 
@@ -111,6 +118,16 @@ func (r *Replica) issue(tick int64) {
 	r.counters.Issued++
 	g.tick, g.seen = tick, r.backlog.Fed
 	g.named(p)
+}
+
+// firstDraftAt is for a new leader. Changes have waited for it at every replica, and one that misses its first statement waits an interval more.
+func (r *Replica) firstDraftAt() time.Time {
+	const judging, longest = 15 * time.Millisecond, 300 * time.Millisecond
+	var trip time.Duration
+	for _, n := range r.inTouch() {
+		trip = max(trip, n.Trip*time.Duration(rank(n.Fresh(r.now) && n.Trip < longest)))
+	}
+	return r.now.Add(trip + judging)
 }
 
 // queue returns the changes that no statement has taken.

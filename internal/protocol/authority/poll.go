@@ -31,6 +31,7 @@ type poll struct {
 	offsets []time.Duration // one for each answer
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
+	reach   time.Duration   // how long half of those last took; 0 if that is not known
 
 	findings
 }
@@ -104,7 +105,7 @@ func (r *Replica) pollWitnesses() {
 	}
 	roster := r.head.Roster
 	size := min(pollSize, len(roster.Witnesses))
-	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
+	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), reach: p.reach, enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
 	// Every replica draws the same sample, so that luck has no part in comparing them.
 	draw := rand.New(rand.NewPCG(r.head.Number, uint64(r.env.Clock.Wall().Unix()/16)))
 	if watches && len(r.inTouch()) == 0 {
@@ -143,7 +144,9 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	}
 	// The silent count for the last verdict. So it takes a majority of those asked to move it,
 	// and not of those who answer first, as liars can.
-	p.offsets = append(p.offsets, offset)
+	if p.offsets = append(p.offsets, offset); len(p.offsets) == (p.enough+1)/2 {
+		p.reach = clock.Now().Sub(p.sentAt)
+	}
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
 	slices.Sort(all)
 	if p.offset = all[len(all)/2]; 3*len(p.offsets) >= 2*p.enough {

@@ -42,6 +42,7 @@ type Fitness struct {
 	Able     bool          // its disk, clock, key and ledger are in order
 	Head     uint64        // the newest statement that it serves
 	Answers  int           // to its latest poll of witnesses, if it has had reason for one
+	Reach    time.Duration // its round trip to a third of those, or 0
 	Quorum   time.Duration // its round trip to a majority of replicas
 	Loss     int           // how many packets in 16 its best links to a majority lose
 	History  History       // how much of the published log it lacks
@@ -91,6 +92,7 @@ func (f *Fitness) code(c *Codec) {
 	h := &f.History
 	c.Bools(&f.Able, &f.Greeted, &f.Cramped, &f.Lacking, &f.NextKey, &h.Limited)
 	Number(c, &f.Answers)
+	Number(c, &f.Reach)
 	Number(c, &f.Quorum)
 	Number(c, &f.Loss)
 	for _, v := range []*uint64{&f.Head, &f.Proposal, &h.Pruned, &h.Missing, &h.Unhashed.AtLeast, &h.Unhashed.AtMost} {
