@@ -11,4 +11,4 @@ A sole replica's clock so plays no part. One of several uses its own only if it 
 
 **Cost.** A new leader's first statement is lodged after its commit, and not beside it.
 
-**Tests.** `TestAWrongClockDoesNotRankAForgottenDraftAboveAStampedOne` failed before and passes now. A second test was about ballots in the log of Raft, which has gone. `TestNoDraftIsLodgedBeforeMostOfTheSetHaveIt` checks the rule that took their place.
+**Tests.** `TestAWrongClockDoesNotRankAForgottenDraftAboveAStampedOne` failed before and passes now. A second test was about ballots in the log of Raft, which has gone. `TestNoDraftIsStampedBeforeMostOfTheSetHaveIt` checks the rule that took their place.

@@ -128,7 +128,7 @@ func TestADeposedLeaderIsStoppedThoughItsBallotIsForgotten(t *testing.T) {
 }
 
 // A successor asks no witness, so it must find with the set every draft that may be stamped. Here a successor's own plans are lost.
-func TestNoDraftIsLodgedBeforeMostOfTheSetHaveIt(t *testing.T) {
+func TestNoDraftIsStampedBeforeMostOfTheSetHaveIt(t *testing.T) {
 	n := newNetwork(t, 5, knownTwenty)
 	n.kill(n.followers()[0])
 	first, cutOff := n.leader(), n.followers()[0]
@@ -137,27 +137,27 @@ func TestNoDraftIsLodgedBeforeMostOfTheSetHaveIt(t *testing.T) {
 	n.drop = nil
 	n.untilPhase(900 * time.Millisecond)
 	n.kill(first)
-	lodged := 0
+	stamps := 0
 	n.drop = func(from, _ core.Peer, m wire.Message) bool {
 		leader := slices.IndexFunc(n.replicas, func(r *replica) bool { return r.peer == from })
-		if lodge, ok := m.(*wire.Lodge); ok && leader >= 0 {
+		if p, ok := m.(*wire.Proposal); ok && leader >= 0 && p.Stamp.Number > n.head() {
 			set, have := 0, 0
 			for i, s := range n.replicas[leader].Replicas() {
 				if r := n.replicas[i]; s.Voter {
-					if set++; r.Replica != nil && r.Planned(lodge.Statement) {
+					if set++; r.Replica != nil && r.Planned(p.Statement) {
 						have++
 					}
 				}
 			}
-			if lodged++; !paxos.IsMost(have, set) {
-				t.Fatalf("it lodges a statement that %d of a set of %d have", have, set)
+			if stamps++; !paxos.IsMost(have, set) {
+				t.Fatalf("it stamps a statement that %d of a set of %d have", have, set)
 			}
 		}
 		_, plan := m.(*wire.Plan)
 		return plan && n.Now().UnixMilli()%1000 < 300
 	}
-	if n.Run(4 * time.Second); lodged == 0 {
-		t.Error("nothing was lodged")
+	if n.Run(4 * time.Second); stamps == 0 {
+		t.Error("nothing was stamped")
 	}
 	n.drop = nil
 	n.publishes(3, 10*time.Second)

@@ -97,18 +97,18 @@ func (g *led) mayStampUpTo(number uint64) {
 	}
 }
 
-func TestNoDraftLeavesUntilMostOfTheSetHaveItsPlan(t *testing.T) {
+func TestNoDraftIsStampedUntilMostOfTheSetHaveItsPlan(t *testing.T) {
 	g := newBench(t, 20).lead(members...)
 	g.copied(0, true, members...)
 	g.draft()
 	g.copied(1, true, members[0], wire.Member{Name: "@b", Life: 22}, wire.Member{Name: "@d", Life: 4})
-	if g.run(time.Second); len(g.asked) > 0 {
-		t.Fatal("it has left, and one process of the set has it")
-	}
+	g.run(0)
+	g.keep(1, 20)
+	g.run(time.Second)
+	g.mayStampUpTo(0)
 	g.copied(1, false, members[2])
-	if g.run(0); len(g.asked[1]) != 20 {
-		t.Errorf("%d were asked", len(g.asked[1]))
-	}
+	g.run(0)
+	g.mayStampUpTo(1)
 }
 
 func TestHalfOfASetAreNotMost(t *testing.T) {
