@@ -10,6 +10,6 @@ With `--rebuild`, a blank log from an earlier run votes only while every listed 
 
 **Cost.** A bit in keepalives, which are no longer. Such a rebuild waits for a replica that is down, and says so. An earlier release does not say that its log is blank, and is ranked as before.
 
-**Tests.** `TestARemovalOutlastsAnUnmountedStart` and `TestAChangeThatWaitedOnUnmountedDisksUndoesNoLaterOne` failed before and pass now. `TestTheLogGoesOnFromAnUnmountedStartIfAllDisksAreLost` guards the way on.
+**Tests.** `TestARemovalOutlastsAnUnmountedStartAndARebuild` and `TestAChangeThatWaitedOnUnmountedDisksUndoesNoLaterOne` failed before and pass now. `TestTheLogGoesOnFromAnUnmountedStartIfAllDisksAreLost` guards the way on.
 
 **With [one consensus](../one-consensus.md).** The start without disks publishes, with every order. A change that only waited on those disks is dropped, or it could undo a later one.

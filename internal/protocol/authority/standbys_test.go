@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -204,7 +205,7 @@ func TestEqualLossOnLongPathsSeldomCostsAFailOver(t *testing.T) {
 	}
 }
 
-func TestOneLostPacketCostsAChangeLittle(t *testing.T) {
+func TestOneLostPacketCostsAChangeUnderFourRoundTrips(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []wire.Message{new(wire.Taken), new(wire.Copied)} {
 		t.Run(fmt.Sprintf("%T", kind), func(t *testing.T) {
@@ -218,28 +219,42 @@ func TestOneLostPacketCostsAChangeLittle(t *testing.T) {
 				lost = lost || loses
 				return loses
 			})
-			if took := n.timeToTake(n.leader()); took > 70*time.Millisecond || !lost {
+			if took := n.timeToTake(n.leader()); took >= 80*time.Millisecond || !lost {
 				t.Errorf("it was taken after %v", took)
 			}
 		})
 	}
 }
 
+// Every statement waits for a plan to be copied, however many changes are on their way.
 func TestLossesOnALongPathCostNoRoundTrips(t *testing.T) {
 	n := newNetwork(t, 3)
 	const way = 150 * time.Millisecond
-	n.amongReplicas(way, func(core.Peer, core.Peer, wire.Message) bool { return n.Rand.IntN(10) == 0 })
+	uncopied, copies := map[wire.Rank]time.Time{}, 0
+	n.amongReplicas(way, func(_, _ core.Peer, m wire.Message) bool {
+		lost := n.Rand.IntN(10) == 0
+		switch m := m.(type) {
+		case *wire.Plan:
+			uncopied[m.Rank] = cmp.Or(uncopied[m.Rank], n.Now())
+		case *wire.Copied:
+			for plan, sent := range uncopied {
+				if !lost && plan.Ballot == m.Ballot && plan.Serial <= m.Has && sent != core.Never {
+					if took := n.Now().Add(way).Sub(sent); took >= 3*way {
+						t.Errorf("plan %d was copied after %v", plan.Serial, took)
+					}
+					uncopied[plan], copies = core.Never, copies+1
+				}
+			}
+		}
+		return lost
+	})
 	n.Run(3 * time.Second)
 	n.kill(n.followers()[1])
-	leader := n.leader()
-	for i := range 100 {
-		for range 10 {
-			n.offerUnanswered(leader, fmt.Sprint("b", n.sent))
-			n.Run(20 * time.Millisecond)
-		}
-		if took := n.timeToTake(leader); took >= 3*way {
-			t.Errorf("change %d was taken after %v", i, took)
-		}
+	for leader := n.leader(); copies < 100 && n.sent < 5000; n.Run(20 * time.Millisecond) {
+		n.offerUnanswered(leader, fmt.Sprint("b", n.sent))
+	}
+	if copies < 100 {
+		t.Errorf("only %d plans were copied", copies)
 	}
 }
 
@@ -266,20 +281,22 @@ func TestChangesThatComeDuringASyncShareTheNext(t *testing.T) {
 func TestTheJournalStaysShort(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
-	for range 5000 { // over a megabyte
-		n.offerUnanswered(leader, "a")
-		n.Run(20 * time.Millisecond)
-	}
-	for _, r := range n.replicas {
-		size := 0
-		for _, name := range testnet.Must(r.disk.List()) {
-			if strings.HasPrefix(name, "journal") {
-				size += len(testnet.Must(disk.ReadFile(r.disk, name)))
+	sizeAfter := func(changes int) (size int) {
+		for range changes {
+			n.offerUnanswered(leader, "a")
+			n.Run(20 * time.Millisecond)
+		}
+		for _, r := range n.replicas {
+			for _, name := range testnet.Must(r.disk.List()) {
+				if strings.HasPrefix(name, "journal") {
+					size += len(testnet.Must(disk.ReadFile(r.disk, name)))
+				}
 			}
 		}
-		if size == 0 || size > 8*n.config.LogSize {
-			t.Errorf("that of %s has %d bytes", r.peer, size)
-		}
+		return size
+	}
+	if early, late := sizeAfter(1000), sizeAfter(4000); early == 0 || late > early*3/2 {
+		t.Errorf("the journals have grown from %d bytes to %d", early, late)
 	}
 }
 

@@ -38,7 +38,7 @@ func TestDisksThatAreMountedOneAtATimeKeepTheirLogs(t *testing.T) {
 }
 
 // The configuration still lists the third replica, and only the first disk turns out to be sound.
-func TestARemovalOutlastsAnUnmountedStart(t *testing.T) {
+func TestARemovalOutlastsAnUnmountedStartAndARebuild(t *testing.T) {
 	t.Parallel()
 	for _, late := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("the sound one is late by ", late), func(t *testing.T) {
@@ -47,7 +47,7 @@ func TestARemovalOutlastsAnUnmountedStart(t *testing.T) {
 			n.remove(sound, removed)
 			disks := n.startUnmounted()
 			n.kill(n.replicas...)
-			sound.disk = disks[0]
+			sound.disk, n.config.Rebuild = disks[0], true
 			n.start(n.replicas[1:]...)
 			n.Run(late)
 			n.start(sound)
