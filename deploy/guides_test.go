@@ -156,7 +156,7 @@ func TestTheAuthoritysRecoveriesWorkAsWritten(t *testing.T) {
 		n.stop(replicas...)
 		for _, name := range replicas {
 			n.loseDisk(name, "authority.toml", "roster", "token", "authority.key")
-			n.follow(name, commands("authority.md", "Rebuild")[0])
+			n.follow(name, commands("authority.md", "Lost machines")[0])
 		}
 		n.awaitSigning("ann", "bob", "cat")
 		awaitVotes := func() {
@@ -173,12 +173,14 @@ func TestTheAuthoritysRecoveriesWorkAsWritten(t *testing.T) {
 		}
 		for _, name := range replicas {
 			awaitVotes()
+			n.follow(name, commands("authority.md", "Rebuild")[0])
+			awaitVotes()
 			n.follow(name, "systemctl start halden-authority")
 		}
 
 		awaitVotes()
 		if _, said, _ := n.try(token("list")...); !strings.Contains(said, "kept") || strings.Contains(said, "revoked") || strings.Contains(said, "ballot") {
-			t.Errorf("the tokens after the rebuild:\n%s", said)
+			t.Errorf("the tokens after the loss:\n%s", said)
 		}
 
 		// One loses its disk, keys and all. No replica has the first zone any more.

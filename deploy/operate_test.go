@@ -152,7 +152,33 @@ func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 	n.await("FAIL  replicas", "doctor", n.as("ann"), n.server())
 }
 
-func TestTheAuthorityIsRebuiltAfterEveryDiskIsLost(t *testing.T) {
+func TestARebuildMovesTheAuthorityToNewAddresses(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob")
+	n.halden("token", "add", "kept", n.server())
+	n.stop("a", "ann", "bob")
+	old := n.hosts["a"]
+	n.authorities, n.servers = nil, nil
+	fresh := n.placeReplica("b")
+	n.cloneReplica(old, fresh)
+	n.copy(old.path("roster"), fresh.dir)
+	for _, name := range []string{"ann", "bob"} {
+		write(t, n.hosts[name].config(), adapt(t, n.hosts[name].config(), old.address, fresh.address))
+		n.start(name)
+	}
+	n.start("b")
+	awaitText(t, "--rebuild", func() string { _, said, _ := n.try("status", n.server()); return said })
+	n.stop("b")
+	n.start("b", "--rebuild")
+	n.halden("token", "add", "new", n.server())
+	n.restart("b")
+	n.awaitSigning("ann", "bob")
+	if tokens, list := n.halden("token", "list", n.server()), n.halden("replica", "list", n.server()); !strings.Contains(tokens, "kept") || strings.Contains(list, old.address) {
+		t.Errorf("after the rebuild:\n%s%s", tokens, list)
+	}
+}
+
+func TestTheAuthorityGoesOnAfterEveryDiskIsLost(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "abc", 2, "ann", "bob", "cat")
 	// None of the keys in the first roster is left, so it alone would find nobody.
@@ -184,7 +210,7 @@ func TestTheAuthorityIsRebuiltAfterEveryDiskIsLost(t *testing.T) {
 		h := n.hosts[name]
 		n.check(os.Rename(h.path("authority.key.next"), h.path("authority.key")))
 		n.copy(present, h.dir)
-		n.start(name, "--rebuild")
+		n.start(name)
 	}
 	n.awaitSigning(witnesses...)
 	if again := submit("before"); again != receipt {
@@ -197,7 +223,7 @@ func TestTheAuthorityIsRebuiltAfterEveryDiskIsLost(t *testing.T) {
 		n.restart(name)
 	}
 	if log := n.halden("follow", "--roster", "roster", "--from", "1", "--count", fmt.Sprint(n.head()), n.server()); !strings.Contains(log, "hands over") {
-		t.Errorf("the rebuilt replicas serve a log without the handover:\n%s", log)
+		t.Errorf("the replicas serve a log without the handover:\n%s", log)
 	}
 	for _, name := range witnesses {
 		n.halden("doctor", n.as(name), n.server()) // which fails if it holds evidence
