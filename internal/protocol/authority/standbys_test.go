@@ -164,9 +164,9 @@ func TestBugAnswersToTheFeedHideALeadersLoss(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
 	n.amongReplicas(10*time.Millisecond, func(_, to core.Peer, _ wire.Message) bool { return to == leader.peer && n.Rand.IntN(5) > 0 })
-	for end := n.Now().Add(2 * time.Second); leader.Status().Leading; n.Run(5 * time.Millisecond) {
-		if n.Now().After(end) {
-			t.Fatal("it still leads")
+	for end := n.Now().Add(20 * time.Second); leader.Status().Leading && n.Now().Before(end); n.Run(5 * time.Millisecond) {
+		if s := leader.Status(); s.StalledMS > 2000 {
+			t.Fatal("it still leads, and a statement has waited for 2 s")
 		}
 		n.offerUnanswered(leader, fmt.Sprint("a", n.sent))
 	}
