@@ -18,8 +18,8 @@ watched() {
 }
 reviewed() {
 	kill "${load[@]}"
-	jq -nc --argjson from "$watched_since" --argjson until "$(now_ms)" '{do: "cut", victims: $ARGS.positional, from_ms: $from, until_ms: $until}' \
-		--args "${!url[@]}" >faults.jsonl
+	struck_all_along() { jq -nc --argjson from "$watched_since" --argjson until "$(now_ms)" '{do: "cut", victims: $ARGS.positional, from_ms: $from, until_ms: $until}' --args "$@"; }
+	{ struck_all_along "${replicas[@]}" && { [ ! -e struck ] || struck_all_along "${witnesses[@]}"; }; } >faults.jsonl
 	orders_stand D82 "in the end" "$1"
 	sleep 15 && kill $recorder && wait $recorder
 	account "$1"

@@ -99,10 +99,20 @@ rollback-stamped() {
 	resume w0 w1 w2 && aftermath "B24 D84"
 }
 
+# only_drafts HOW does that to the seven whose drafts are all that shows the stamp.
+only_drafts() {
+	network && stamped r0 && wipe r0 r1 r2 && $1 w{3..9} && start w{3..9} r0 r1 r2
+	expect "B23 $2" "those seven are enough" moves w5 40
+	resume w0 w1 w2 && aftermath "D84 $2"
+}
 moved-witnesses-and-a-stamp() {
-	network && stamped r0 && wipe r0 r1 r2 && move w{3..9} && start w{3..9} r0 r1 r2
-	moves w5 40
-	resume w0 w1 w2 && aftermath "D84 D178"
+	# They get their ledgers too, for nobody else who runs has the log.
+	move_with_ledgers() { local node; move "$@"; for node; do cp -a "$node.old"/ledger.* "$(home "$node")/data"; [ ! -e "$node.old/archive" ] || cp -a "$node.old/archive" "$(home "$node")/data"; done; }
+	only_drafts move_with_ledgers D178
+}
+restored-witnesses-and-a-stamp() {
+	restore() { local node; for node; do rm -rf "$(home "$node")/data" && cp -a "$node.old" "$(home "$node")/data"; done; }
+	only_drafts restore D90
 }
 
 # equivocate has the authority's key stamp two statements at one number, as a thief would. An honest authority does so

@@ -127,6 +127,20 @@ change_replicas() {
 	done
 }
 
+# send_bundles sends 400 changes a second, each to two replicas, and notes the answers for account.
+send_bundles() {
+	local i delay
+	for ((i = 0; ; i++)); do
+		[ ! -e ending ] || return
+		for delay in 0 $((1 + RANDOM % 7)); do
+			{ sleep "$delay" && jq -nc --arg b "b${i}x" 'range(200) | {key: "\($b)\(.)", edits: "replace b\(.). 60 TXT mark-\($b)\(.)-"}'; } >"bundle$i.$delay" &&
+				curl -fsN -m 15 -H "$(bearer)" --data-binary "@bundle$i.$delay" "${url[$(anyone)]}/bundle" |
+				jq -r --unbuffered 'select(.status != 429) | "mark-\(.key)- \(.status) \(tojson)"' >>sent 2>/dev/null &
+		done
+		sleep 0.5
+	done
+}
+
 # storm SEED [CLIENT] has 14 witnesses, of whom 10 must sign.
 storm() {
 	local -A ports asleep=() forgot=()
@@ -162,4 +176,5 @@ storm() {
 }
 tempest() { storm 1; }
 tempest-and-handovers() { storm 2 change_rosters; }
+tempest-and-bundles() { storm 4 send_bundles; }
 tempest-and-removals() { storm 3 change_replicas; }
