@@ -308,7 +308,7 @@ func (r *run) forget(w *witness, lost loss) {
 
 // restart never tells a replica what its disk has lost.
 func (r *run) restart(p *replica, lost loss) {
-	if lost&ofPromise != 0 {
+	if lost&ofPromise != 0 || !r.resumed { // a replica has its promise only in memory
 		p.promise = promise{}
 	}
 	if lost&ofOrders != 0 {
