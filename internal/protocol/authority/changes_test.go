@@ -3,6 +3,7 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,10 @@ func TestAReplicaThatLacksABatchDoesNotStayLeader(t *testing.T) {
 		n.commit(n.leader(), free)
 		n.awaitPublished(free, 2*time.Second)
 		n.start(leader)
-		n.recovers()
+		n.await(10*time.Second, "it to be of the set again", func() bool {
+			return n.allServe() && n.leader().Replicas()[slices.Index(n.replicas, leader)].Voter
+		})
+		n.publishes(2, 3*time.Second)
 		leader = n.leader()
 	}
 }
