@@ -23,7 +23,7 @@ import (
 
 // An escrowThief has the authority's key, and does to the witnesses what a leader does. It takes the highest count that they allow.
 type escrowThief struct {
-	stays   bool                   // it claims a higher ballot ten times a second
+	every   time.Duration          // it claims a higher ballot so often; 0 for once
 	entries [][]byte               // what it escrows; or nil
 	nextKey cosign.AuthoritySigner // or nil
 
@@ -60,7 +60,7 @@ func (h *escrowThief) Receive(from core.Peer, m wire.Message) {
 
 func (h *escrowThief) Wake() time.Time {
 	now := h.env.Clock.Now()
-	if h.writer == nil || h.stays && !now.Before(h.claimAt) {
+	if h.writer == nil || h.every > 0 && !now.Before(h.claimAt) {
 		h.claim()
 	}
 	h.writer.Send(true)
@@ -74,7 +74,7 @@ func (h *escrowThief) claim() {
 	for i := range h.roster.Witnesses {
 		h.env.Net.Send(m, core.Witness(h.roster, i))
 	}
-	h.claimAt, h.writer = h.env.Clock.Now().Add(100*time.Millisecond), escrow.NewWriter(h.env, h.config, h.roster)
+	h.claimAt, h.writer = h.env.Clock.Now().Add(h.every), escrow.NewWriter(h.env, h.config, h.roster)
 	if h.entries != nil {
 		h.writer.Write(wire.Edition{Rank: wire.Rank{Ballot: m.Ballot, Serial: 1}}, func() [][]byte { return h.entries }, cosign.Digest{}, nil)
 	}
@@ -138,9 +138,10 @@ func TestAThiefWhoSealsItsLabelsCannotKeepTheKeyFromChanging(t *testing.T) {
 	t.Parallel()
 	for name, thief := range map[string]*escrowThief{
 		"a ballot that leaves no room":    {},
-		"ever higher ballots":             {stays: true},
+		"ever higher ballots":             {every: 100 * time.Millisecond},
+		"faster than a round trip":        {every: 20 * time.Millisecond},
 		"orders that cannot be read":      {entries: [][]byte{{255}}},
-		"ever higher ballots with orders": {stays: true, entries: new(orders.Orders).Entries()},
+		"ever higher ballots with orders": {every: 100 * time.Millisecond, entries: new(orders.Orders).Entries()},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, next := proposeNewKey(t)
@@ -282,11 +283,14 @@ func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *test
 	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
 	n := newNetwork(t, 3, withRealKeys)
 	n.must(n.addToken("alice"))
-	n.startEscrowThief(&escrowThief{stays: true})
+	n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
 	n.Run(5 * time.Second)
-	n.kill(n.replicas...)
 	n.config.NextKey = key
-	n.start(n.replicas...)
+	for _, r := range n.replicas {
+		n.kill(r)
+		n.start(r)
+		n.Run(10 * time.Second)
+	}
 	next, r := n.successor(key), n.replicas[0]
 	n.await(time.Minute, "the proposal", func() bool {
 		n.Run(time.Second)

@@ -1,17 +1,83 @@
 package authority_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
-// Each of these storms is one of 20,000.
+// Each of these stories was one storm in 20,000. A seed tells another whenever a message changes, so they are written out.
 
+// A leader is cut off with a draft of its own. The others publish another at that number, stamp the next, and lose their disks.
+// The first hears of that stamp before it can fetch the statement that it follows.
 func TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished(t *testing.T) {
-	playStorms(t, 218000, 1)
+	n := newNetwork(t, 3)
+	n.untilPhase(400 * time.Millisecond)
+	stray, others, number := n.leader(), n.followers(), n.head()+1
+	n.cut(stray)
+	stray.Submit(n.change("stray"), func(error) {})
+	n.Wake(stray.peer)
+	n.await(2*time.Second, "its draft", func() bool { return stray.Status().Pending > 0 })
+	n.kill(stray)
+
+	var stamped *wire.Proposal
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		if p, ok := m.(*wire.Proposal); ok && p.Stamp.Number > number && stamped == nil {
+			stamped = p
+		}
+		_, piece := m.(*wire.Piece)
+		return piece && stamped != nil
+	}
+	n.await(5*time.Second, "the next stamp", func() bool { return stamped != nil })
+	n.Run(200 * time.Millisecond)
+	if head := n.head(); head != number {
+		t.Fatalf("the head is %d, and the stray draft is number %d", head, number)
+	}
+	n.wipe(others...)
+
+	told := false
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		p, promise := m.(*wire.Promise)
+		told = told || promise && len(p.Stamped) > 0
+		_, entries := m.(*wire.Entries)
+		_, piece := m.(*wire.Piece)
+		return piece || entries && to == stray.peer
+	}
+	n.start(stray)
+	n.start(others...)
+	n.await(10*time.Second, "a report of the stamp", func() bool { return told })
+	if n.Run(3 * time.Second); stray.head() >= number {
+		t.Fatal("it has the true statement already")
+	}
+	n.drop = nil
+	n.recovers()
+	if got := testnet.Must(stray.Ledger().Statement(number + 1)); cosign.LeafHash(got) != stamped.Stamp.Statement {
+		t.Error("another statement is published than was stamped")
+	}
 }
 
-func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) { playStorms(t, 208353, 1) }
-
-func TestBugAChangeThatWaitsOutlastsTheTakeoverOfADraft(t *testing.T) {
-	playStorms(t, 207336, 1)
+// The replicas are apart for eleven minutes, and the leader dies. Of the other two, only one has the bytes of a waiting change.
+func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) {
+	t.Parallel()
+	for has := range 2 {
+		t.Run(fmt.Sprint("standby ", has), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			n.untilPhase(200 * time.Millisecond)
+			leader, holder, other := n.leader(), n.followers()[has], n.followers()[1-has]
+			c := n.largeChange("a")
+			n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && to != holder.peer }
+			n.must(n.submit(leader, c))
+			n.await(time.Second, "the feed", func() bool { _, known := other.Receipt(c.ID); return known })
+			n.cut(n.replicas...)
+			n.kill(leader)
+			n.Run(11 * time.Minute)
+			n.drop = nil
+			n.awaitPublished(c, 20*time.Second)
+		})
+	}
 }
