@@ -37,3 +37,6 @@ func (r *Replica) EnterToken(t orders.Token) {
 	o.Tokens, o.Replicas, o.Revision = append(slices.Clone(r.orders().Tokens), &t), r.replicas(), r.orders().Revision+1
 	r.revise(o, true)
 }
+
+// SetSize returns how many processes the last plan names.
+func (r *Replica) SetSize() int { return len(r.standby.plan.Set) }

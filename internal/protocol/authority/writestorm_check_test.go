@@ -45,7 +45,7 @@ func (s *storm) check() {
 			s.t.Errorf("%s was confirmed in %v, and is in %v", c.name, c.numbers, in)
 		case len(in) > 0 && last != nil && !errors.Is(last, authority.ErrUnavailable):
 			s.t.Errorf("%s was refused, and is published in %v", c.name, in)
-		case len(in) == 0 && c.waited && !s.diskLost:
+		case len(in) == 0 && c.waited && !c.excused && !s.diskLost:
 			s.t.Errorf("%s was waiting, no disk was lost, and it is not published", c.name)
 		case len(in) > 0 && c.banned:
 			s.t.Errorf("%s is published in %v, and its token was gone before", c.name, in)
@@ -53,13 +53,29 @@ func (s *storm) check() {
 	}
 }
 
+// noteWaiting follows the changes that most of the replicas have, or that were answered with 202. While no disk is lost, such a change
+// is published, unless a minority goes on without it, or its token is revoked before the next leader judges it.
 func (s *storm) noteWaiting() {
-	for _, r := range s.running() {
-		for _, c := range s.submissions {
-			_, known := r.Receipt(c.ID)
-			c.waited = c.waited || known
+	running := s.running()
+	alone := slices.ContainsFunc(running, (*replica).leadsAMinority)
+	for _, c := range s.submissions {
+		have := 0
+		for _, r := range running {
+			if _, known := r.Receipt(c.ID); known {
+				have++
+			}
+		}
+		c.waited = c.waited || 2*have > len(s.replicas)
+		if c.waited && !c.dropped {
+			c.excused = c.excused || alone || c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return r.Serving() && !r.knows(c.token) })
+			c.dropped = have == 0 && len(running) == len(s.replicas)
 		}
 	}
+}
+
+func (r *replica) leadsAMinority() bool {
+	s := r.Status()
+	return s.Leading && 2*r.SetSize() <= len(s.Replicas)
 }
 
 func (n *network) payload(r *replica, number uint64) (payload []byte) {

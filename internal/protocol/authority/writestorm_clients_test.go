@@ -36,7 +36,9 @@ type submission struct {
 	first   time.Time // when it was first sent
 	errands []*errand
 	numbers []uint64 // that its confirmations gave
-	waited  bool     // a replica has had it in its backlog
+	waited  bool     // see [storm.noteWaiting]
+	excused bool     // from being published all the same
+	dropped bool     // no replica has it any more, so nothing that comes later is an excuse
 	banned  bool     // its token's revocation was confirmed before it was first sent
 }
 
@@ -194,6 +196,7 @@ func (s *storm) submit(c *submission, limit time.Duration) *errand {
 			if number, _ := r.Receipt(c.ID); err == nil {
 				c.numbers = append(c.numbers, number)
 			}
+			c.waited = c.waited || err == authority.ErrPending
 			done(err)
 		})
 	}, func(error) {})

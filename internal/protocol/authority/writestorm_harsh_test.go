@@ -48,10 +48,10 @@ func (s *storm) noteAnswer(isChange bool, err error) {
 		what = "a change is confirmed"
 	case err == nil:
 		what = "an order is confirmed"
-	case errors.Is(err, authority.ErrInvalid) && isChange:
-		what = "a refusal is told"
 	case errors.Is(err, authority.ErrStaleBase):
 		what = "a difference is stale"
+	case errors.Is(err, authority.ErrInvalid) && isChange:
+		what = "a refusal is told"
 	default:
 		return
 	}

@@ -144,7 +144,7 @@ func (s *storm) play(d time.Duration, requests int) {
 		if s.upTo(d) < time.Duration(requests)*step {
 			s.request()
 		}
-		if s.Now().Sub(s.Now().Truncate(time.Second)) < step {
+		if s.Now().Sub(s.Now().Truncate(250*time.Millisecond)) < step {
 			s.noteWaiting()
 			s.noteLeaders()
 		}
