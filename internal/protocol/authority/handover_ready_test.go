@@ -3,6 +3,7 @@ package authority_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,5 +125,44 @@ func TestALeaderInDoubtTakesNoWithdrawal(t *testing.T) {
 	n.drop = nil
 	if n.Run(20 * time.Second); withdrawn && asked.Status().Generation == 2 {
 		t.Error("the withdrawal was confirmed, and the roster has taken office")
+	}
+}
+
+// The witnesses have the handover's certificate, and answer no claim of the old roster. No replica has published it yet.
+func TestTheLastReplicaGetsPastAHandoverThatOnlyTheWitnessesHaveTaken(t *testing.T) {
+	t.Parallel()
+	for name, survives := range map[string]func(*network) *replica{
+		"the leader": (*network).leader,
+		"a standby":  func(n *network) *replica { return n.followers()[0] },
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restarts ", restarts), func(t *testing.T) {
+				n := newNetwork(t, 3, withRealKeys)
+				next, leader, last := n.successor(n.keys.Authority), n.leader(), survives(n)
+				n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
+				n.startWitness(next, 3)
+				n.startWitness(next, 4)
+				given := false
+				n.drop = func(from, to core.Peer, m wire.Message) bool {
+					if p, ok := m.(*wire.Published); ok && p.Hold && leader.HandoverIssued() {
+						given = true
+					}
+					return given && from.IsReplica() && to.IsReplica()
+				}
+				for i := range 3 {
+					n.must(n.approve(leader, i, i, next.Roster))
+				}
+				n.await(time.Minute, "the certificate", func() bool { return given })
+				n.Run(20 * time.Millisecond)
+				n.kill(slices.DeleteFunc(slices.Clone(n.replicas), func(r *replica) bool { return r == last && !restarts })...)
+				if n.drop = nil; restarts {
+					n.start(last)
+				}
+				if last.Status().Generation != 1 {
+					t.Fatal("it has published the handover already")
+				}
+				n.publishes(3, 10*time.Second)
+			})
+		}
 	}
 }
