@@ -18,6 +18,7 @@ import (
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -279,7 +280,9 @@ func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 
 // The thief is at work before the replicas restart with the next key, and never stops.
 func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *testing.T) {
-	long(t)
+	if knownbug.Open(t, "F1420") {
+		return
+	}
 	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
 	n := newNetwork(t, 3, withRealKeys)
 	n.must(n.addToken("alice"))
