@@ -319,6 +319,9 @@ func keepAnEarlierFork(t *testing.T, earlierCommit string) {
 	}
 	n.kill("dan")
 	for _, name := range forkers {
+		if n.hosts[name].role == "witness" { // dan's evidence may have shown it that its disk is old, and a claim needs all three
+			n.try("witness", "end-sit-out", "--accept-the-risk", n.as(name))
+		}
 		n.start(name)
 	}
 	n.await("kind two-certificates", lookup...)

@@ -478,3 +478,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1441](F1441-keys-were-forgotten-too-soon.md) | one consensus forgot keys too soon | fixed |
 | [F1442](F1442-one-sender-filled-every-share.md) | one sender could fill the backlog that is kept for others | fixed |
 | [F1481](F1481-a-whole-zone-starved.md) | a whole zone never got into a busy one | fixed |
+| [F1460](F1460-a-moved-witness-forgot-its-promise.md) | a witness that had moved forgot its promise and drafts | fixed |
+| [F1461](F1461-a-restore-overwrote-the-mirror-of-the-keeper.md) | a restore could overwrite the mirror of the promise, drafts and orders | fixed |
+| [F1462](F1462-a-deleted-log-of-the-keeper-went-unnoticed.md) | a deleted promise, drafts or escrow went unnoticed | fixed |
+| [F1463](F1463-a-replayed-draft-ended-the-forgetting.md) | a replayed draft of version 6 readmitted a forgetful witness | fixed |
+| [F1464](F1464-the-first-claim-did-not-wait-for-the-witnesses.md) | the first claim did not wait for the witnesses to be upgraded | fixed |
+| [F1465](F1465-a-stale-folders-changes-were-imported.md) | the waiting changes of a folder that was behind were imported | fixed |

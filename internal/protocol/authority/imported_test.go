@@ -3,89 +3,90 @@ package authority_test
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
 )
 
-// restartAsImported restarts the running replicas from logs as version 5 wrote them, without the high bit of each vote.
-func (n *network) restartAsImported() []*replica {
-	all := n.running()
-	n.kill(all...)
-	for _, r := range all {
-		log, records, err := disk.OpenLog(r.disk, "raft", n.config.LogSize)
-		n.must(err)
-		for i, record := range records[1:] {
-			_, at := binary.Uvarint(record)
-			vote, size := binary.Uvarint(record[at:])
-			records[i+1] = slices.Concat(record[:at], binary.AppendUvarint(nil, vote&^(1<<62)), record[at+size:])
+// The tests of package deploy import the folders that earlier releases have really written.
+
+// writeRaftLog gives a replica the log of version 6, with changes that a leader of that term has taken.
+func (n *network) writeRaftLog(r *replica, term uint64, changes ...snapshot.Change) {
+	numbers := func(data []byte, all ...uint64) []byte {
+		for _, v := range all {
+			data = binary.AppendUvarint(data, v)
 		}
-		n.must(log.Rewrite(records...))
+		return data
 	}
-	n.drop = nil
-	n.start(all...)
-	return all
+	record := numbers(nil, term, 1<<62, 0, 1, uint64(len(changes)))
+	for _, c := range changes {
+		data := snapshot.AppendChange(nil, c)
+		f := intake.FingerprintOf(data)
+		entry := slices.Concat([]byte{1}, f.ID[:], f.Sum[:], numbers(nil, uint64(len(data))), data, numbers(nil, 0, 0, 0, 0))
+		record = append(numbers(record, term, 0, uint64(len(entry))), entry...)
+	}
+	log, _, err := disk.OpenLog(r.disk, "raft", 32<<10)
+	n.must(err)
+	n.must(log.Rewrite(disk.Seal("halden-raft/v1", make([]byte, 6)), record))
 }
 
-// The witnesses hold one token and four replicas. A backup from before that goes on without the escrow, and gets another token.
-func TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks(t *testing.T) {
+// A leader that was cut off has a change which the next never had. It could undo one that was sent later.
+func TestOnlyTheNewestFoldersWaitingChangesAreImported(t *testing.T) {
 	t.Parallel()
-	for answer, want := range map[authority.OrderSource]struct {
-		token    string
-		replicas int
-	}{authority.FromFolder: {"bob", 3}, authority.FromWitnesses: {"alice", 4}} {
-		t.Run(string(answer), func(t *testing.T) {
-			n := newNetwork(t, 3)
-			old := n.backUpAll()
-			n.must(n.addToken("alice"))
-			n.must(inEffect(n.call(n.leader(), func(done func(error)) { n.leader().AddReplica("elsewhere", done) })))
-			n.withoutEscrow()
-			n.restoreAll(old)
-			n.recovers()
-			n.must(inEffect(n.addToken("bob")))
-			head, all := n.head(), n.restartAsImported()
-			n.Run(20 * time.Second)
-
-			// The question passes to replicas that have the log only from the others.
-			for _, r := range all {
-				n.wipe(r)
-				n.start(r)
-				n.Run(20 * time.Second)
+	for behind := range 3 {
+		var stale, waiting snapshot.Change
+		n := newSeeded(t, 1, 3, func(n *network) {
+			stale, waiting = n.change("a"), n.change("b")
+			n.config.Zone = func() ([]byte, error) { return nil, nil }
+			for i, r := range n.replicas {
+				if i == behind {
+					n.writeRaftLog(r, 1, stale)
+				} else {
+					n.writeRaftLog(r, 2, waiting)
+				}
 			}
-			if n.hasProblem("only the folder has the token bob"); n.head() > head+1 {
-				t.Fatal("the log has gone on")
-			}
-
-			n.kill(all...)
-			n.config.Orders = answer
-			n.start(all...)
-			n.recovers()
-			n.Run(5 * time.Second)
-
-			n.kill(all...)
-			n.config.Orders = authority.Undecided
-			n.start(all...)
-			n.recovers()
-			if n.hasTokens(want.token); len(n.leader().Replicas()) != want.replicas {
-				t.Errorf("the replicas are %v", n.leader().Replicas())
-			}
-			n.config.Rebuild = true
-			n.rebuild()
-			n.hasTokens(want.token)
 		})
+		n.expect(waiting, nil)
+		if n.awaitPublished(waiting, 5*time.Second); n.numberOf(stale) != 0 {
+			t.Errorf("replica %d was behind, and its change is published", behind)
+		}
 	}
 }
 
-func TestAnImportThatHasGoneOnFromTheEscrowAsksNothing(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.must(n.addToken("alice"))
-	n.withoutEscrow()
-	n.must(inEffect(n.revoke("alice")))
-	n.restartAsImported()
-	n.recovers()
-	n.hasTokens()
+// The witnesses of version 6 answer no claim. Any other that did would no longer serve the old release.
+func TestTheFirstClaimWaitsForWitnessesThatCanAnswerIt(t *testing.T) {
+	newNetwork(t, 3, func(n *network) {
+		old, claims := 3, 0
+		n.drop = func(from, _ core.Peer, m wire.Message) bool {
+			if hello, ok := m.(*wire.Hello); ok {
+				i, _ := n.keys.Roster.Index(string(from))
+				if hello.Release.Version = wire.Version; i < old {
+					hello.Release.Version = 6
+				}
+			}
+			if _, ok := m.(*wire.Claim); ok {
+				claims++
+			}
+			return false
+		}
+		n.meddle = func() {
+			n.Run(time.Minute)
+			for _, r := range n.replicas {
+				if problem := r.Status().Problem; claims > 0 || !strings.Contains(problem, "waits for 1 more witnesses that speak version 7") {
+					t.Fatalf("after %d claims, the problem is %q", claims, problem)
+				}
+			}
+			old = 2
+			n.await(time.Minute, "a claim", func() bool { return claims > 0 })
+		}
+	})
 }
 
 func TestOnlyAnImportedFolderCanOverruleTheEscrow(t *testing.T) {

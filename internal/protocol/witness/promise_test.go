@@ -240,6 +240,7 @@ func TestARestoreWithinABootForgetsNothingOfTheKeeper(t *testing.T) {
 
 func TestARestoreThatTheMirrorCannotMendIsALoss(t *testing.T) {
 	n, w := mirrored(t)
+	n.escrows(w, 1, 1, 0)
 	backup := w.disk.Clone()
 	n.entrust(w)
 	n.propose(after(n.genesis, "a"), w)

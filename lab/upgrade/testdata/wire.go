@@ -12,8 +12,7 @@ type Gazette struct{ Text string }
 
 func (m *Gazette) Code(c *Codec) { c.String(&m.Text, 60) }
 
-// remark is a new field that an older node can do without. It ends every piece and every
-// message of Raft.
+// remark is a new field that an older node can do without. It ends every piece and every beat.
 func (c *Codec) remark() {
 	if text := "a remark"; !c.decoding || len(c.data) > 0 {
 		c.String(&text, 16)
