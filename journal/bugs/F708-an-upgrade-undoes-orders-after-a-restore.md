@@ -10,3 +10,5 @@ The log's state keeps no revoked tokens, and other orders can make the two revis
 **Tests.** `TestBugAnUpgradeUndoesWhatVersion5OrderedAfterARestore` is expected to fail.
 
 **The end.** The proof shows that no replica can choose. It does not show that one must. A log that version 5 wrote last lacks a bit in its vote, and that mark now travels with the log to followers. If an escrow outranks such a log and has other orders, the leader stops, lists the differences, and waits for `--orders folder` or `--orders witnesses` (`authority/imported.go`). The cost is that a true old backup of version 5 needs that answer too. `TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks` takes the place of the marked test. A witness that keeps no escrow is no longer counted as if it did, which ends the other half.
+
+With [one consensus](../one-consensus.md) no log travels to followers. The folder stays as it is until the question is answered, and the test runs the real releases.

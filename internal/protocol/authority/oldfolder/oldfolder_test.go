@@ -82,7 +82,7 @@ func TestALogThatMakesNoSenseIsNotImportedInPart(t *testing.T) {
 	}
 }
 
-func FuzzParse(f *testing.F) {
+func FuzzWhatEarlierReleasesWrote(f *testing.F) {
 	for _, records := range samples(f) {
 		for _, record := range records[1:3] {
 			f.Add(testnet.Must(disk.Unseal(logFormat, records[0])), record)
