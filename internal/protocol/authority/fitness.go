@@ -67,7 +67,7 @@ func (r *Replica) inabilityFor(next *cosign.Roster) string {
 	switch {
 	case r.journal.failure != nil || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero():
 		return refusesWrites
-	case r.journal.stalled(r.now) > followerStall && r.leading == nil, r.journal.stalled(r.now) > leaderStall:
+	case r.journal.slowness(r.now) > followerStall && r.leading == nil, r.journal.stalled(r.now) > leaderStall:
 		return "its disk is slow"
 	case r.now.Before(r.resignation.unableUntil):
 		return "its plans have not reached the other replicas"

@@ -37,6 +37,8 @@ type journal struct {
 	full          bool     // it is time to write it anew
 	failure       error    // of the last write. Nothing is appended until it has been written anew
 	failedAt      time.Time
+	took          time.Duration // by the last write
+	endedAt       time.Time
 }
 
 // A bookmark is how far a replica had come.
@@ -104,6 +106,7 @@ func (j *journal) advance(now time.Time) {
 		if !w.job.Done() {
 			return
 		}
+		j.took, j.endedAt = now.Sub(w.began), now
 		if j.writing, j.tried, j.failure = nil, w.bookmark, w.err; w.err != nil {
 			j.failedAt = now
 		} else {
@@ -118,6 +121,14 @@ func (j *journal) stalled(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(j.writing.began)
+}
+
+// slowness is like stalled, but the last write counts for as long again. A slow disk does not seem quick at the start of each.
+func (j *journal) slowness(now time.Time) time.Duration {
+	if now.Sub(j.endedAt) < j.took {
+		return max(j.took, j.stalled(now))
+	}
+	return j.stalled(now)
 }
 
 // openStandby reads the journal, and makes good whatever the ledger had not synced. Without one, it reads the folder of an earlier release.
