@@ -41,7 +41,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	rebuilds := r.rebuilds()
 	if len(f.Orders.Replicas) == 0 || rebuilds {
 		f.Orders, f.Firm = f.Orders.Clone(), f.Firm || rebuilds
-		f.Orders.Replicas = r.config.Replicas
+		f.Orders.Replicas = r.configured(f.Orders)
 	}
 	var lastTook time.Duration
 	if g != nil {

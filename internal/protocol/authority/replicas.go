@@ -23,6 +23,18 @@ func (r *Replica) replicas() []core.Peer {
 // rebuilds reports whether the configuration is to replace the list: see [Config.Rebuild].
 func (r *Replica) rebuilds() bool { return r.config.Rebuild && !r.standby.followed && r.leading == nil }
 
+// configured returns the list with which a rebuild replaces that of o. A configuration may be older than a removal,
+// so one that was removed stays out, unless no other is named.
+func (r *Replica) configured(o *orders.Orders) []core.Peer {
+	list := slices.DeleteFunc(slices.Clone(r.config.Replicas), func(p core.Peer) bool {
+		return slices.Contains(o.Removed, string(p[1:])) && !slices.Contains(o.Replicas, p)
+	})
+	if len(list) == 0 {
+		return r.config.Replicas
+	}
+	return list
+}
+
 func (r *Replica) otherReplicas() []core.Peer {
 	return slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return p == r.env.Self })
 }
