@@ -40,6 +40,7 @@ type peer struct {
 	confirmed time.Time       // when one last showed that it hears this replica
 	trips     []time.Duration // the last four round trips; a keepalive that was lost counts as the next
 	missed    uint16          // one bit for each of the last keepalives, set if it was lost
+	halved    uint16          // likewise, set if it was sent twice and came once
 }
 
 // A Neighbour is another replica, by its last keepalive.
@@ -190,6 +191,9 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 		p.all = append(p.all, o)
 	}
 	if m.Life == o.Life && m.Sent <= o.Sent {
+		if m.Sent == o.Sent {
+			o.halved &^= 1
+		}
 		return
 	}
 	if m.Life != o.Life {
@@ -215,7 +219,11 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	if bits.TrailingZeros16(o.missed) >= mendedAfter {
 		o.missed = 0 // or for seconds it would excuse a leader whose own link has turned bad since
 	}
-	o.Missed = bits.OnesCount16(o.missed)
+	if o.halved <<= due; o.Trip > longTrip*5/4 { // so the sender too finds the path long
+		o.halved |= 1
+	}
+	// Each copy counts, since only one copy of a beat does.
+	o.Missed = bits.OnesCount16(o.missed) + bits.OnesCount16(o.halved&^1)/2
 	o.confirmed, o.Trip, o.AsOf = now, slices.Min(o.trips), sent
 	o.Offset = time.UnixMilli(m.Wall).Add(o.Trip / 2).Sub(p.env.Clock.Wall())
 }
