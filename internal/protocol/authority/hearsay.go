@@ -38,7 +38,12 @@ func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
 		return true
 	}
 	l := r.pendingFor(claim)
+	// Witnesses that have a handover's certificate answer no claim of this roster, so the ledger must take it first.
+	handsOver := l != nil && l.tip.Roster.ID() != r.head.Roster.ID()
 	if l != nil && l.certificate != nil && r.leading != nil {
+		if handsOver && r.claim != nil && r.lacksSet() {
+			r.stepDown("it has lost its set during a handover")
+		}
 		return true
 	}
 	if r.leading == nil && !r.seeks() && (r.led() || claim.Number <= r.poll.highest) {
@@ -62,7 +67,7 @@ func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
 		r.premature(c)
 		return true
 	case r.seeks():
-		if r.known, r.shown = c.Number, c; l == nil || l != r.pending[0] {
+		if r.known, r.shown = c.Number, c; l == nil || l != r.pending[0] || handsOver {
 			r.catchup.Reach(c.Number, from)
 		}
 		return true
