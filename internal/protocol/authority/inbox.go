@@ -38,6 +38,8 @@ const (
 	copyPerByte = 30 * time.Microsecond
 	// sweepEvery is how often all requests are looked at, while any has yet to reach the leader. New ones go at most every forwardEvery.
 	sweepEvery, forwardEvery = 25 * time.Millisecond, time.Millisecond
+	// restFor is how long sweeps pass over a change that the leader has taken. Its receipt ends it, and a new leader wakes it.
+	restFor = 500 * time.Millisecond
 )
 
 // An inbox is the requests that have come to this replica. Each is sent to whoever leads until it has an answer, so
@@ -85,6 +87,7 @@ type request struct {
 
 	deadline time.Time     // when an outcome that is not final becomes the answer
 	sendAt   time.Time     // when it is next sent
+	restsTo  time.Time     // see [restFor]
 	sends    int           // to this leader
 	taken    bool          // the leader's feed has a change with its ID
 	verdict  *wire.Verdict // the leader's last, or nil
@@ -220,7 +223,7 @@ func (r *Replica) tendRequests() {
 	if to := (addressee{r.leader(), r.backlog.Feed, r.standby.plan.Settled != 0}); to != b.addressee {
 		b.addressee, b.sweepAt = to, time.Time{}
 		for _, q := range slices.Concat(b.changes, b.orders) {
-			q.sendAt, q.sends = time.Time{}, 0
+			q.sendAt, q.restsTo, q.sends = time.Time{}, time.Time{}, 0
 		}
 	}
 	if secured := r.secured(); secured != b.secured {
@@ -260,9 +263,10 @@ func (r *Replica) tendRequests() {
 func (r *Replica) forward(changes []*request) {
 	m, size := &wire.Forward{Sent: r.peers.Stamp()}, 0
 	for _, q := range changes {
-		if q.done == nil {
+		if q.done == nil || q.taken && r.now.Before(q.restsTo) {
 			continue
 		}
+		q.restsTo = core.Earliest(r.now.Add(restFor), q.deadline)
 		if final, err := r.outcomeOf(q); final || !r.now.Before(q.deadline) {
 			r.end(q, err)
 			continue
