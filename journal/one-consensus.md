@@ -183,17 +183,19 @@ Otherwise an outbox on an old disk publishes a change twice, or after its refusa
 | refusals, and since when they are complete | Dropping one, for age or for room, moves that time |
 | the replicas | After a removal the leader renews, which ends the removed process's warrant |
 
-## Keys and thieves [r]
+## Keys and thieves
 
-Today a thief of the key can spoil the escrow while the log goes on. With one ballot, it can outbid the leader, and have every claim adopt orders that lack the proposal. The key must change all the same.
+Under Raft a thief of the key could spoil the escrow while the log went on. With one ballot, it can outbid the leader, and have every claim adopt orders that lack the proposal. The key must change all the same. The model has none of this.
 
-1. A proposal that changes the key is signed by the next key. It and its approvals prove themselves, so any replica takes and serves them without a leader, and they join the union of rule 10.
-2. A replica that has the next key dates its warrants and signs them with both, and seals its orders for both. It renews every 30 s while the proposal stands.
-3. A witness knows which roster its operator approved last. If that has another key, then for a minute from the date in a warrant that this key has signed, even one that is too low, the witness admits no ballot without that signature.
-   To refuse is always safe, and rule 2 lets the owner outbid the thief within seconds.
-4. Orders that do not open or do not parse count as none. Once every replica in `authorities` has said that it has the next key, so do orders without its seal that outrank the plan's.
+1. A leader that is outbid still takes the proposal and its approvals, as "in effect". If the approved handover is then held up, it sends the witnesses a **guard**: the approvals, and its own ballots and label, signed by the next key.
+2. A witness checks the approvals, and reads that key in the roster's file. For the guard's 10 s it takes no other ballot and no other label. To refuse is always safe, and rule 2 lets the owner outbid what the thief has left.
+3. Orders that do not parse count as none. So do orders that do not open, but only if every listed replica has run since the last claim: an old disk knows nothing of a signer that has come since.
+4. Once every replica has said that it has the proposed key, so do orders without its seal that outrank the plan's. Before, those of a second set of replicas without that key could be taken over, by withdrawing the roster.
 
-Until enough operators have approved, a thief can so stall the log. It can already end it, by two stamps at one number.
+Against a thief that claims every 20 or 100 ms, or that sends a label of the leader's ballot before each of its writes, only the guard gets the key changed. The design had each witness remember what its own operator had approved, and every warrant signed twice.
+But `halden roster approve` does not reach the witness's process, and a guard costs nothing until it is needed.
+
+Until enough operators have approved, a thief can stall the log. It can already end it, by two stamps at one number. No replica takes a proposal without a leader, which is [F1420](bugs/F1420-a-thief-who-outbids-leaves-no-leader.md).
 
 ## After a handover [r]
 
@@ -232,7 +234,7 @@ The threat model must say these things.
 | `readmitted-without-its-draft` | the same | A lodges on u and w. w forgets, and is readmitted with the orders only. B hears v and w | rule 13: the recall's head includes it |
 | `adopted-refusal-stands` | adopted orders are confirmed once they are written again | A writes a refusal, which only a liar gets. B publishes the change. C adopts both, and tells the refusal | rule 5 |
 | `drafts-of-every-replica-count` | replicas' answers add to the witnesses' | A.1 has a revocation on two replicas. The deposed A then drafts that token's change, on the third. A.2 adopts it | rule 3: the newest plan only |
-| `next-key-outranks` | a claim by an approved next roster's key outranks all others | Witnesses promise such a claim, and the roster is withdrawn. Nobody can outbid it, ever | no such rank, but [a filter](#keys-and-thieves-r) |
+| `next-key-outranks` | a claim by an approved next roster's key outranks all others | Witnesses promise such a claim, and the roster is withdrawn. Nobody can outbid it, ever | no such rank, but [a filter](#keys-and-thieves) |
 | `drops-drafts-before-the-sync` | as in [F1102](bugs/F1102-a-draft-went-before-its-certificate-was-synced.md), a witness drops drafts for a certificate that is not synced, since votes then show the statement | A lodges on u and w. v answers B, and only then signs, with u. w drops the draft, loses the certificate in a power cut, and answers B | rule 7 |
 
 The first version also had a circle, which needed no search. A leader that adopted a handover could write no orders until it had lodged that, and could not lodge it until the next roster held its orders. Rule 9 ends it.

@@ -6,4 +6,4 @@
 
 **Fix.** That order gets 409 while any replica is known to run version 6.
 
-**Tests.** `TestTheRightToForceWaitsForEveryReplicaToBeUpgraded`.
+**Tests.** None can be written any more. Under one consensus no replica of version 6 runs beside a newer one, and the 409 went with that.

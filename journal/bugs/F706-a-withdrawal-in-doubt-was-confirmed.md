@@ -8,4 +8,4 @@
 
 **Cost.** After a restart of all replicas, an order waits up to 1.5 s more if a witness is silent, and a minute in a rebuild.
 
-**Tests.** `TestALeaderInDoubtTakesNoWithdrawal` failed before and passes now, and so does the tester's case.
+**Tests.** `TestOldDisksTakeNoWithdrawalOfAStampedHandover` failed before and passes now, and so does the tester's case.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAProposalWhoseFileIsLostKeepsNoReplicaFromVoting` failed before.
+**Tests.** `TestAProposalWhoseFileIsLostKeepsNoReplicaOutOfTheSet` failed before.

@@ -4,10 +4,10 @@
 
 **Cause.** Its inquiry found the stamped 7 before its ledger had the true 6. That 7 did not follow its own 6, so it was skipped, for good.
 
-**Fix.** A report that does not follow a statement is skipped only for as long as that statement is in the chain ([`takeover.go`](../../internal/protocol/authority/takeover.go)).
+**Fix.** A report that does not follow a statement is skipped only for as long as that statement is in the chain ([`claim.go`](../../internal/protocol/authority/paxos/claim.go)).
 
 **Cost.** None.
 
-**Tests.** `TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished` plays that storm, and failed before.
+**Tests.** `TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished` plays that story.
 
 **Attack.** A reader found that such a report would have had no time to fetch its payload again. Its wait now begins anew; no test shows that.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestANewLeaderAsksForAChangeBeforeItGivesThatUp` plays that storm, and failed before.
+**Tests.** `TestANewLeaderAsksForAChangeBeforeItGivesThatUp` plays that story.

@@ -56,7 +56,7 @@ func TestAChangeThatIsTooLargeForEveryDiskStopsNothingElse(t *testing.T) {
 		n.publishes(1, 1500*time.Millisecond)
 	}
 	if now := n.leader().Status().Term; now != term {
-		t.Errorf("there were %d elections", now-term)
+		t.Errorf("there were %d new ballots", now-term)
 	}
 	for _, r := range n.replicas {
 		n.blamesItsDisk(r)

@@ -49,11 +49,11 @@ func TestTheKeyIsNotChangedWhileAReplicaThatHasBeenAwayLacksIt(t *testing.T) {
 			n.start(away)
 			n.recovers()
 			n.cut(away)
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
 			n.startWitness(next, 3)
 			n.startWitness(next, 4)
 			for _, i := range []int{0, 1, 3} {
-				n.must(inEffect(n.approve(leader, i, i, next.Roster)))
+				n.must(n.approve(leader, i, i, next.Roster))
 			}
 			n.untilPhase(phase)
 			n.drop, away.delay = nil, 40*time.Millisecond
@@ -87,8 +87,8 @@ func TestAReplicaThatIsAddedAfterTheNewcomersHaveStartedHandsOver(t *testing.T) 
 }
 
 // The handover is pending. Two replicas come back with disks from just before it, and the third, which has
-// run all along, is asked while their leader waits for the last witness.
-func TestALeaderInDoubtTakesNoWithdrawal(t *testing.T) {
+// run all along, is asked from the moment that they can claim.
+func TestOldDisksTakeNoWithdrawalOfAStampedHandover(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 3, withRealKeys)
 	next, leader := n.successor(n.keys.Authority), n.leader()

@@ -50,7 +50,7 @@ func TestWitnessesThatMoveGetTheOrdersAgainAtOnce(t *testing.T) {
 	n.hasTokens()
 }
 
-func TestAProposalWhoseFileIsLostKeepsNoReplicaFromVoting(t *testing.T) {
+func TestAProposalWhoseFileIsLostKeepsNoReplicaOutOfTheSet(t *testing.T) {
 	n := newNetwork(t, 3, withRealKeys)
 	next := n.successor(n.keys.Authority).Roster
 	propose := func() error {
@@ -70,7 +70,7 @@ func TestAProposalWhoseFileIsLostKeepsNoReplicaFromVoting(t *testing.T) {
 	n.wipe(emptied)
 	n.start(emptied)
 	n.Run(5 * time.Second)
-	n.await(time.Minute, "three voters", func() bool { return n.votersInTouch() == 3 })
+	n.await(time.Minute, "a set of three", func() bool { return n.votersInTouch() == 3 })
 	n.hasProblem("propose it again")
 	n.must(propose())
 	if n.recovers(); n.leader().Status().Problem != "" {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestBugATokenOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+	n := newNetwork(t, 3)
 	leader, token := n.leader(), orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
 	n.wipe(n.replicas...)

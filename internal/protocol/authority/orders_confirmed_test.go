@@ -53,7 +53,7 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 			if cut {
 				n.cut(behind)
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
 			for i := range 60 { // so that catching up takes more than one message
 				var names []string
 				for j := range 50 {
@@ -61,7 +61,7 @@ func TestBugARevocationIsConfirmedByAnEarlierOne(t *testing.T) {
 				}
 				n.commit(leader, n.change(names...))
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(second, done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.AddToken(second, done) }))
 			n.Run(100 * time.Millisecond)
 
 			err := n.call(behind, func(done func(error)) { behind.RevokeToken("alice", done); n.drop = nil })
@@ -85,7 +85,7 @@ func TestBugALaggingReplicaConfirmsAWithdrawal(t *testing.T) {
 			if cut {
 				n.cut(behind)
 			}
-			n.must(inEffect(propose(leader, next)))
+			n.must(propose(leader, next))
 			n.Run(10 * time.Second)
 
 			err := propose(behind, nil)
@@ -108,7 +108,7 @@ func TestBugACutOffReplicaConfirmsARemoval(t *testing.T) {
 			if cut {
 				n.cut(behind)
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddReplica(newcomer, done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.AddReplica(newcomer, done) }))
 			n.Run(10 * time.Second)
 
 			err := n.call(behind, func(done func(error)) { behind.RemoveReplica(newcomer, done) })
@@ -132,7 +132,7 @@ func TestBugAWokenLeaderIsSureOfWhatItLacks(t *testing.T) {
 	old.paused = true
 	n.publishes(3, 10*time.Second)
 	leader := n.leader()
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(token, done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
 	n.publishes(20, 30*time.Second)
 
 	// A request that waited in its socket is answered before the replica's next step.

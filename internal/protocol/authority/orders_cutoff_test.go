@@ -20,10 +20,10 @@ func TestBugACutOffReplicaConfirmsAWithdrawal(t *testing.T) {
 			if cutOff {
 				n.cut(asked)
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
 			n.Run(2 * time.Second)
 			for _, i := range []int{0, 1, 3} {
-				n.must(inEffect(n.approve(leader, i, i, next.Roster)))
+				n.must(n.approve(leader, i, i, next.Roster))
 			}
 			n.Run(time.Minute)
 
@@ -55,11 +55,11 @@ func TestBugARevocationIsConfirmedAndTheTokenStays(t *testing.T) {
 			if cutOff {
 				n.cut(asked)
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
 			for range 10 {
 				n.must(n.submit(leader, n.change("a")))
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(second, done) })))
+			n.must(n.call(leader, func(done func(error)) { leader.AddToken(second, done) }))
 			n.Run(time.Second)
 
 			if err := n.call(asked, func(done func(error)) { asked.RevokeToken("alice", done); n.drop = nil }); errors.Is(err, authority.ErrUnavailable) {
@@ -87,7 +87,7 @@ func TestAWithdrawalThatTheHandoverOvertookFails(t *testing.T) {
 	n.Run(2 * time.Second)
 	n.cut(asked)
 	for _, i := range []int{0, 1, 3} {
-		n.must(inEffect(n.approve(leader, i, i, next.Roster)))
+		n.must(n.approve(leader, i, i, next.Roster))
 	}
 	n.await(time.Minute, "the handover", func() bool { return leader.Status().Generation == 2 })
 	if err := n.call(leader, func(done func(error)) { leader.ProposeRoster(nil, done) }); !errors.Is(err, authority.ErrConflict) {

@@ -31,7 +31,7 @@ func TestBugAWithdrawalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
 	next, leader, away := n.successor(n.keys.Authority), n.leader(), n.followers()[0]
 	n.cut(away)
 	n.Run(10 * time.Second)
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.ProposeRoster(next.Roster, done) }))
 	err := n.call(away, func(done func(error)) { away.ProposeRoster(nil, done) })
 	n.drop = nil
 	n.recovers()
@@ -56,13 +56,13 @@ func TestBugARemovalAtAReplicaThatIsCutOffIsNotReportedAsDone(t *testing.T) {
 	n.config.Replicas = append(slices.Clone(n.config.Replicas), fresh.peer)
 	n.start(fresh)
 	address := string(fresh.peer[1:])
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddReplica(address, done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.AddReplica(address, done) }))
 	n.Run(10 * time.Second)
 	err := n.call(away, func(done func(error)) { away.RemoveReplica(address, done) })
 	n.drop = nil
 	n.Run(10 * time.Second)
 	if err == nil && slices.ContainsFunc(n.leader().Replicas(), func(r authority.ReplicaInfo) bool { return r.Address == address && r.Voter }) {
-		t.Error("the removal succeeded, and that replica still votes")
+		t.Error("the removal succeeded, and that replica is still of the set")
 	}
 }
 
@@ -73,9 +73,9 @@ func TestBugARevocationAtAReplicaThatIsCatchingUpTakesEffect(t *testing.T) {
 	leader, away := n.leader(), n.followers()[0]
 	leaked := orders.Token{Name: "alice", Hash: [32]byte{1}}
 	n.cut(away)
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "bob", Hash: [32]byte{2}}, done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "bob", Hash: [32]byte{2}}, done) }))
 	n.Run(5 * time.Minute) // more entries than the leader sends at once
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(leaked, done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(leaked, done) }))
 	n.Run(5 * time.Second)
 	n.drop = nil
 	err := n.call(away, func(done func(error)) { away.RevokeToken("alice", done) })
@@ -121,7 +121,7 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 	}
 }
 
-// The withdrawal reaches the leader a moment before the handover's statement is made, or while that is committed, or just before its tick.
+// The withdrawal reaches the leader a moment before the handover's statement is made, or while that is lodged, or just before its tick.
 func TestBugARosterThatWasWithdrawnDoesNotTakeOffice(t *testing.T) {
 	t.Parallel()
 	for _, phase := range []time.Duration{500, 870, 880, 995} { // the first is the control

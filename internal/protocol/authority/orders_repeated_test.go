@@ -21,7 +21,7 @@ func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *net
 			if n.Run(5 * time.Second); cut {
 				n.cut(away)
 			}
-			n.must(inEffect(n.call(leader, func(done func(error)) { undo(leader, done) })))
+			n.must(n.call(leader, func(done func(error)) { undo(leader, done) }))
 			n.Run(time.Minute)
 			err := n.call(away, func(done func(error)) { do(away, done) })
 			n.drop = nil

@@ -43,7 +43,7 @@ func withOutsideKeys(n *network) {
 	}
 }
 
-// From the commit, which takes up to 30 ms, and the draft's signature, the other two take 600 ms and the holders up to 100. The
+// From the plan, which takes up to 30 ms, and the draft's signature, the other two take 600 ms and the holders up to 100. The
 // round, of at least 80 ms, must not add to that.
 func TestASlowSignerSignsTheCheckpointDuringTheRound(t *testing.T) {
 	n := newNetwork(t, 3, withOutsideKeys)

@@ -92,7 +92,7 @@ func TestFollowersWithStaleStoresDoNotHoldUpAHandover(t *testing.T) {
 			next := n.proposeStrangers()
 			spoil(n)
 			for i := range n.keys.Roster.Threshold {
-				n.must(inEffect(n.approve(n.leader(), i, i, next.Roster)))
+				n.must(n.approve(n.leader(), i, i, next.Roster))
 			}
 			n.await(time.Minute, "the handover", n.hasHandedOver)
 		})

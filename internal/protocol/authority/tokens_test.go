@@ -27,7 +27,7 @@ func TestARevokedTokenIsNoUseAtAReplicaThatHasNotHeard(t *testing.T) {
 	}
 
 	n.cut(behind)
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
 	if known, _ := behind.Bearer(token.Hash); known == nil {
 		t.Fatal("the replica that is cut off has heard")
 	}
@@ -93,8 +93,8 @@ func TestANewTokenOfTheSameNameDoesNotReviveTheOldSecret(t *testing.T) {
 	leaked, leader, behind := orders.Token{Name: "alice", Hash: [32]byte{1}}, n.leader(), n.followers()[0]
 	n.must(n.call(behind, func(done func(error)) { behind.AddToken(leaked, done) }))
 	n.cut(behind)
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) })))
-	n.must(inEffect(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "alice", Hash: [32]byte{2}}, done) })))
+	n.must(n.call(leader, func(done func(error)) { leader.RevokeToken("alice", done) }))
+	n.must(n.call(leader, func(done func(error)) { leader.AddToken(orders.Token{Name: "alice", Hash: [32]byte{2}}, done) }))
 	s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("a"), false))
 	s.SentWith(&leaked)
 	if err := n.call(behind, func(done func(error)) { behind.Take(s, done); n.drop = nil }); err == nil || !strings.Contains(err.Error(), "revoked") {

@@ -61,7 +61,7 @@ func TestARefusalIsNotToldWhenItIsAboutToBeForgotten(t *testing.T) {
 }
 
 func TestBugARebuildForgetsARefusalForASenderThatGivesNoTime(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
+	n := newNetwork(t, 3)
 	c := n.refuseAlias(n.leader())
 	n.rebuild()
 	n.neverTakes(c)

@@ -8,14 +8,14 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// The certificate is committed, and the replicas never hear that its holders have it.
+// The certificate is given out, and the replicas never hear that its holders have it.
 func TestBugReplicasGiveAnOldHeadWhileHoldersGoUnheard(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.dropOnceGiven(func(from core.Peer, _ wire.Message) bool { return !from.IsReplica() })
 	n.noneServesBelowTheWitnesses()
 }
 
-// The only replica that knows of the certificate dies, and the other two can commit nothing.
+// The only replica that knows of the certificate dies, and the other two get no plan through.
 func TestBugReplicasGiveAnOldHeadAfterTheGiverHasDied(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
