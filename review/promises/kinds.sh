@@ -44,14 +44,16 @@ releases() {
 	[ "$(speaks new)" != "$(speaks old)" ] || lab/upgrade/next "$out/bin/new"
 }
 
-# upgrade FOLDER WITNESSES is CI's run, and rolling the same with the recorder. The version must rise, fall and rise.
+# upgrade FOLDER WITNESSES is CI's run, and rolling the same with the recorder. The version must rise, fall and rise,
+# but from version 6 there is no way back.
 upgrade() { alone lab/upgrade/run "$1" --witnesses "$2" --force; }
 rolling() {
-	local old new
-	old=$(speaks old) new=$(speaks new)
-	CHECK=--mixed HALDEN=$out/bin/old play "$1" rolling --witnesses "$2" --new-halden "$out/bin/new" || return
-	[ "$(jq '.versions[]?.version' "$1/report.json" | grep -x -e "$old" -e "$new" | uniq | xargs)" = "$old $new $old $new" ] ||
-		broken "the version did not rise, fall and rise"
+	local old new steps=rolling wanted
+	old=$(speaks old) new=$(speaks new) wanted="$old $new $old $new"
+	[ "$old" != 6 ] || steps=switch wanted="$old $new"
+	CHECK=--mixed HALDEN=$out/bin/old play "$1" $steps --witnesses "$2" --new-halden "$out/bin/new" || return
+	[ "$(jq '.versions[]?.version' "$1/report.json" | grep -x -e "$old" -e "$new" | uniq | xargs)" = "$wanted" ] ||
+		broken "the versions in use were not $wanted"
 }
 
 # checker shows that the check can fail: by its planted cases, and by spoiling the record of a run that held.
