@@ -249,6 +249,11 @@ func (r *Replica) tendBlobs() {
 			return append(r.neighbours(), escrow.Draw(r.env.Rand, r.seals.Panel(r.head.Roster, file))...)
 		})
 	}
+	for _, a := range r.orders().Annexes {
+		if a.Until >= r.expired() {
+			r.blobs.fetch(a.File, 0, r.neighbours)
+		}
+	}
 	if r.leading != nil {
 		for _, d := range r.leading.desk.gate.Batches() {
 			if r.blobs.get(d) != nil {

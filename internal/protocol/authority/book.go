@@ -184,7 +184,7 @@ func (r *Replica) tendBook() {
 		b.spreading = r.fileOrders()
 	}
 	if v := b.spreading; v != nil {
-		if r.spread(r.blobs.name(v.digest)); r.setHas(v.digest) {
+		if r.spread(r.blobs.name(v.digest)); r.newAnnexIsStored(v) && r.setHas(v.digest) {
 			b.planned, b.spreading, b.tendAt, g.dirty = v, nil, time.Time{}, true
 		}
 	}

@@ -66,7 +66,7 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.desk
 	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed, lodged: f.Lodged}
-	d.refusals.inherit(f.Orders, g.term.Adopted)
+	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
 		if !plan.Feed.Above(r.backlog.Feed) && r.standby.plan.Feed == plan.Feed && (!imported || f.Newest.Peer == r.env.Self) {
 			d.heirloom = d.heirloomsOf(r.backlog.Whole())

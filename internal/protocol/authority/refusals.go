@@ -2,8 +2,10 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -16,8 +18,8 @@ import (
 //     that does not say when it was sent may be ten minutes old.
 //   - It is told for a shorter time than that. Afterwards the gate may refuse a bound copy anew, but not take it.
 //   - It is told only once a later statement is published, and a threshold of witnesses keep it among the orders.
-//   - The orders cannot list every one. They say until when the others bind, and a leader that
-//     finds that judges no copy which was sent before its own first statement.
+//   - The orders cannot list every one. The rest are in annexes, which only the replicas keep. A leader
+//     that lacks one judges no copy which was sent before its own first statement.
 //
 // All those times are counted in statements.
 const (
@@ -29,6 +31,8 @@ const (
 	// A leader remembers keptRefusals, and the orders list listedRefusals. Every witness fetches each that they list, and
 	// orders wait behind that. So one write adds only so many that listedCopies go out: 65 for 2,000 witnesses.
 	keptRefusals, listedRefusals, listedCopies = 1 << 16, 4096, 128 << 10
+	// The annexes have room for about as many as a leader remembers.
+	maxAnnexes, annexBytes = 256, 24 * keptRefusals
 )
 
 // refusals is a leader's memory of them.
@@ -54,9 +58,18 @@ type refusal struct {
 func (e *refusal) isFresh(head uint64) bool { return e.reason != nil && head < e.toldUntil }
 
 // inherit takes the refusals of earlier leaders, who told none after the last statement that they drafted.
-func (m *refusals) inherit(o *orders.Orders, drafted uint64) {
-	m.byAttempt, m.horizon = map[wire.Attempt]*refusal{}, min(o.Unlisted, drafted+1)
-	for _, listed := range o.Refusals {
+func (m *refusals) inherit(o *orders.Orders, file func(cosign.Digest) []byte, drafted uint64) {
+	var all []orders.Refusal
+	unknown := o.Unlisted
+	for _, a := range o.Annexes {
+		if annex, err := orders.Parse(file(a.File)); err == nil {
+			all = append(all, annex.Refusals...)
+		} else {
+			unknown = max(unknown, a.Until)
+		}
+	}
+	m.byAttempt, m.horizon = map[wire.Attempt]*refusal{}, min(unknown, drafted+1)
+	for _, listed := range append(all, o.Refusals...) {
 		m.add(&refusal{Refusal: listed, toldAt: drafted})
 	}
 }
@@ -145,17 +158,52 @@ func (r *Replica) listRefusals() {
 	if ripe == 0 {
 		return
 	}
-	o := g.book.current.Clone()
+	o, annex := g.book.current.Clone(), new(orders.Orders)
 	for i, e := range m.unwritten[:ripe] {
 		if e.version = g.book.version + 1; i*len(r.head.Roster.Witnesses) < listedCopies {
 			o.Refusals = append(o.Refusals, e.Refusal)
 		} else {
-			o.Unlisted = max(o.Unlisted, e.Until)
+			annex.Refusals = append(annex.Refusals, e.Refusal)
 		}
 	}
-	for ; len(o.Refusals) > 0 && (len(o.Refusals) > listedRefusals || o.Refusals[0].Until < r.expired()); o.Refusals = o.Refusals[1:] {
+	for ; len(o.Refusals) > 0 && o.Refusals[0].Until < r.expired(); o.Refusals = o.Refusals[1:] {
 		o.Unlisted = max(o.Unlisted, o.Refusals[0].Until)
 	}
+	if over := len(o.Refusals) - listedRefusals*3/4; len(o.Refusals) > listedRefusals {
+		annex.Refusals, o.Refusals = append(annex.Refusals, o.Refusals[:over]...), o.Refusals[over:]
+	}
+	r.annex(o, annex)
 	m.unwritten = m.unwritten[ripe:]
 	r.revise(o, false)
+}
+
+// annex adds one to o, unless it is empty, and drops those that are too old or too many.
+func (r *Replica) annex(o, annex *orders.Orders) {
+	if len(annex.Refusals) > 0 {
+		data := annex.Bytes()
+		a := orders.Annex{File: cosign.DigestOf(data)}
+		for _, e := range annex.Refusals {
+			a.Until = max(a.Until, e.Until)
+		}
+		r.blobs.put(a.File, data)
+		o.Annexes = append(o.Annexes, a)
+	}
+	size := 0
+	for _, a := range o.Annexes {
+		size += a.File.Size
+	}
+	for ; len(o.Annexes) > 0 && (len(o.Annexes) > maxAnnexes || size > annexBytes || o.Annexes[0].Until < r.expired()); o.Annexes = o.Annexes[1:] {
+		o.Unlisted, size = max(o.Unlisted, o.Annexes[0].Until), size-o.Annexes[0].File.Size
+	}
+}
+
+// newAnnexIsStored has most of the set store the annex that v adds to the planned orders, if there is one.
+func (r *Replica) newAnnexIsStored(v *revision) bool {
+	all := v.orders.Annexes
+	if len(all) == 0 || slices.Contains(r.leading.book.planned.orders.Annexes, all[len(all)-1]) {
+		return true
+	}
+	file := all[len(all)-1].File
+	r.spread(r.blobs.name(file))
+	return r.setHas(file)
 }

@@ -21,6 +21,7 @@ const (
 	restEntry // the last in the list
 	revokedEntry
 	removedEntry
+	annexEntry
 )
 
 // Entries returns the encoding of o. The same orders give the same bytes.
@@ -40,6 +41,9 @@ func (o *Orders) Entries() (entries [][]byte) {
 	}
 	for _, r := range o.Refusals {
 		add(refusalEntry, &r)
+	}
+	for _, a := range o.Annexes {
+		add(annexEntry, &a)
 	}
 	add(restEntry, rest{o})
 	return entries
@@ -62,6 +66,9 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 		case entry[0] == refusalEntry:
 			o.Refusals = append(o.Refusals, Refusal{})
 			m = &o.Refusals[len(o.Refusals)-1]
+		case entry[0] == annexEntry:
+			o.Annexes = append(o.Annexes, Annex{})
+			m = &o.Annexes[len(o.Annexes)-1]
 		case entry[0] == revokedEntry:
 			o.Revoked = append(o.Revoked, "")
 			m = (*ended)(&o.Revoked[len(o.Revoked)-1])
@@ -163,6 +170,11 @@ func (e *Approve) Code(c *wire.Codec) {
 func (r *Refusal) Code(c *wire.Codec) {
 	c.Fixed(r.Attempt[:])
 	wire.Number(c, &r.Until)
+}
+
+func (a *Annex) Code(c *wire.Codec) {
+	c.Digest(&a.File)
+	wire.Number(c, &a.Until)
 }
 
 func (s *Serial) Code(c *wire.Codec) {

@@ -32,7 +32,8 @@ type Orders struct {
 	Approvals  []Approve   // of Proposal, in order of arrival
 
 	Refusals []Refusal // oldest first
-	Unlisted uint64    // the highest [Refusal.Until] of one that was told, and is not among those
+	Annexes  []Annex   // likewise
+	Unlisted uint64    // the highest [Refusal.Until] of one that was told, and is in neither
 
 	byID map[string]*Token // nil until it is needed
 }
@@ -60,10 +61,17 @@ type Refusal struct {
 	Until   uint64
 }
 
+// An Annex names refusals that only the replicas keep. Its file is orders that have nothing else.
+type Annex struct {
+	File  cosign.Digest
+	Until uint64 // the highest in it
+}
+
 // Clone returns a copy to change. Its slices are shared, and must be replaced and not written to.
 func (o *Orders) Clone() *Orders {
 	c := *o
 	c.Tokens, c.Replicas, c.Approvals, c.Refusals = slices.Clip(o.Tokens), slices.Clip(o.Replicas), slices.Clip(o.Approvals), slices.Clip(o.Refusals)
+	c.Annexes = slices.Clip(o.Annexes)
 	return &c
 }
 
