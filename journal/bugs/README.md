@@ -486,3 +486,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1465](F1465-a-stale-folders-changes-were-imported.md) | the waiting changes of a folder that was behind were imported | fixed |
 | [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | **open** |
 | [F1421](F1421-no-claim-got-past-a-handover.md) | no claim got past a handover that only the witnesses had taken | fixed |
+| [F1400](F1400-a-replica-served-orders-from-long-ago.md) | a replica that had been away served before it had the leader's orders | fixed |
+| [F1401](F1401-a-proof-outlasted-a-removal.md) | a proof of the key outlasted a removal | fixed |
+| [F1402](F1402-a-voter-lacked-the-waiting-changes.md) | a replica was shown as a voter before it had the waiting changes | fixed |
+| [F1403](F1403-a-rival-never-took-the-feed.md) | a replica that had led for a moment never took the leader's feed again | fixed |
+| [F1404](F1404-a-claimant-without-witnesses-stopped-the-log.md) | an old disk that reached no witness stopped the log | fixed |

@@ -148,10 +148,16 @@ func TestBugARemovedReplicaChangesTheZone(t *testing.T) {
 	n.kill(removed)
 	n.untilPhase(800 * time.Millisecond)
 	rest, stolen := n.running(), n.change("stolen")
+	lead := forgeLead(n.forgeChange(stolen))
+	for _, m := range lead {
+		if plan, ok := m.(*wire.Plan); ok {
+			plan.Head = n.head() // or its feed would count as too old to inherit
+		}
+	}
 	n.kill(rest...)
 	n.start(rest...)
 	for _, r := range rest {
-		r.hear(removed.peer, forgeLead(n.forgeChange(stolen)))
+		r.hear(removed.peer, lead)
 		n.Wake(r.peer)
 	}
 	if n.publishes(5, 20*time.Second); n.numberOf(stolen) != 0 {
