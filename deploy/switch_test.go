@@ -113,6 +113,9 @@ func TestTheSwitchFromVersion6LosesNothingAndWaitsForTheWitnesses(t *testing.T) 
 	for _, name := range []string{"a", "b", "c"} {
 		doctor(name, `waits for 1 more witnesses that speak version 7: start or upgrade those that "halden status --releases" names`+"\n")
 	}
+	if list, _, _ := n.try("status", "--releases", "--server", n.servers[1]); !strings.Contains(list, "protocol 6: 2\n  cat\n  dan\n") {
+		t.Errorf("the status does not name the witnesses:\n%s", list)
+	}
 	n.restartAs(old, "b", "c")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	order("token", "add", "later")

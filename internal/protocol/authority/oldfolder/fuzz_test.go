@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // Records whose checksums hold are read or refused. Nothing in them may panic.
@@ -13,6 +14,9 @@ func FuzzParse(f *testing.F) {
 	base := []byte{1, 1, 1, 1, 1, 7, 2, '@', 'a', 1, 0}
 	for kind := range byte(20) {
 		f.Add(base, []byte{1, 1, 1, 2, 1, 1, 0, 3, kind, 0, 0})
+	}
+	for _, records := range samples(f) {
+		f.Add(testnet.Must(disk.Unseal(logFormat, records[0])), records[1])
 	}
 	f.Fuzz(func(t *testing.T, base, record []byte) {
 		if folder, err := parse([][]byte{disk.Seal(logFormat, base), record}, time.Unix(0, 0), 1); err == nil {

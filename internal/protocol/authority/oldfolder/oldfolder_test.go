@@ -81,18 +81,3 @@ func TestALogThatMakesNoSenseIsNotImportedInPart(t *testing.T) {
 		t.Errorf("an empty folder gives %v, %v", f, err)
 	}
 }
-
-func FuzzWhatEarlierReleasesWrote(f *testing.F) {
-	for _, records := range samples(f) {
-		for _, record := range records[1:3] {
-			f.Add(testnet.Must(disk.Unseal(logFormat, records[0])), record)
-		}
-	}
-	f.Fuzz(func(t *testing.T, base, record []byte) {
-		if folder, err := parse([][]byte{disk.Seal(logFormat, base), record}, time.Unix(0, 0), 600); err == nil {
-			folder.Orders.Bytes()
-		}
-		Escrowed([][]byte{record}, time.Unix(0, 0), 600)
-		wire.Unmarshal(base, coded((&state{drafted: map[uint64]uint64{}}).restore))
-	})
-}
