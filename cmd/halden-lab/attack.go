@@ -55,8 +55,8 @@ Any number is a strategy. To share the work among machines, give each its own nu
 	// stream. It is off because the slow paths then make most of the wait, and not the strategy. Give it after a change to
 	// a round's timing. See journal/an-adversary-that-is-not-a-list-of-tricks.md.
 	flags.BoolVar(&f.Edge, "edge", false, "put every honest witness at the limit of able: 300 ms and 10% each way")
-	// It lets the liars attack an inquiry too, and with --edge it found a tick of 5.0 s. It is off because the promise
-	// does not cover the ticks around the restart. Give it after a change to lodging or the inquiry. See
+	// It lets the liars attack a claim too, and with --edge it found a tick of 5.0 s. It is off because the promise
+	// does not cover the ticks around the restart. Give it after a change to lodging or claims. See
 	// journal/bugs/F443-a-restart-on-the-worst-paths.md.
 	flags.BoolVar(&f.Sole, "sole", false, "play one replica, which restarts halfway")
 	flags.Int64Var(&f.first, "strategy", 1, "the `number` of the first strategy, and the seed of the network for --tactics")
