@@ -28,13 +28,6 @@ func isEscrow(m wire.Message) bool {
 	return false
 }
 
-// onlyEscrows makes an outage in which the witnesses still keep orders.
-func (n *network) onlyEscrows() {
-	n.drop = func(from, to core.Peer, m wire.Message) bool {
-		return (!from.IsReplica() || !to.IsReplica()) && !isEscrow(m)
-	}
-}
-
 func mayRebuild(n *network) { n.config.Rebuild = true }
 
 func tokenOf(name string) orders.Token {

@@ -131,3 +131,20 @@ func TestARemovedReplicaIsNotHeardHoweverLongThereIsNoLeader(t *testing.T) {
 	n.start(slices.DeleteFunc(rest, func(r *replica) bool { return r == victim })...)
 	n.recovers()
 }
+
+// In a set of two the leader publishes without the other, so no standstill tells it to renew.
+func TestALeaderServesAgainOnceTheOtherOfItsSetHasGone(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("it restarts ", restarts), func(t *testing.T) {
+			n := newNetwork(t, 2)
+			other := n.followers()[0]
+			n.kill(other)
+			if n.Run(2 * time.Second); restarts {
+				n.start(other)
+			}
+			n.await(3*time.Second, "all to serve", func() bool { return n.allServe() && n.votersInTouch() == len(n.running()) })
+			n.must(n.addToken("alice"))
+		})
+	}
+}
