@@ -216,7 +216,7 @@ func (r *Replica) considerRenewal() {
 	case r.head.Roster != t.Roster, outbid, t.Waited() > restampEvery && r.head.Number > t.Lodged:
 		r.beginClaim()
 	case r.lacksSet():
-		if r.hasMajority() && r.setIsOutdated() || r.setIsSilent(deafAfter) && r.standsStill(stillFor*3/4) {
+		if r.hasMajority() && r.setIsOutdated() || r.setIsSilent(deafAfter) && (r.goesOnWithHalf() || r.standsStill(stillFor*3/4)) {
 			r.beginClaim()
 		}
 	case r.head.Number < t.Adopted || r.handingOver() || r.stalledFor() > restampEvery: // a claim that is stuck would rule out a hand-down
@@ -227,6 +227,13 @@ func (r *Replica) considerRenewal() {
 }
 
 func (r *Replica) lacksSet() bool { return r.setIsSilent(silenceFor) }
+
+// goesOnWithHalf reports whether the leader hears half of its set, and knows of no rival. It then publishes, so the log never
+// stands still. But it serves nobody until it has renewed.
+func (r *Replica) goesOnWithHalf() bool {
+	return !r.candidacy.highest.Above(r.standby.Promised) &&
+		!r.leading.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) >= silenceFor+r.quorumTrip() })
+}
 
 // setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip.
 func (r *Replica) setIsSilent(limit time.Duration) bool {
