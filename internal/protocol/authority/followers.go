@@ -170,8 +170,11 @@ func (r *Replica) beat(resigns bool) {
 	first.Number = g.beats
 	for _, to := range g.audience {
 		r.env.Net.Send(&first, to)
-		// Over a long path, to wait and see whether the plan was lost would cost a tick a round trip.
-		if c := g.term.Copy(to); r.peers.Copies(to) > 1 && c != nil && c.Seen < g.serial && r.now.Sub(c.HeardAt) < time.Second && r.standby.plan.Ballot == g.term.Ballot {
+		// Over a long path, to wait and see whether the plan or its changes were lost would cost a tick a round trip.
+		if c := g.term.Copy(to); r.peers.Copies(to) > 1 && c != nil && c.Has < g.serial && r.now.Sub(c.HeardAt) < time.Second && r.standby.plan.Ballot == g.term.Ballot {
+			if c.Fed < g.fed {
+				r.env.Net.Send(r.backlog.Piece(c.Fed+1, pieceBytes), to)
+			}
 			r.env.Net.Send(r.standby.plan, to)
 		}
 		for range max(r.peers.Copies(to), 3*rank(resigns)) - 1 {
