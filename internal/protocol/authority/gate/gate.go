@@ -55,6 +55,8 @@ const (
 	// quickBytes bounds the changes that one [Gate.Wake] examines, and those that the
 	// replica waits for when the gate opens. That is about 10 ms of work.
 	quickBytes = 256 << 10
+	// perChange is the work of the shortest change, in such bytes.
+	perChange = 1 << 10
 	// reopenAfter bounds how long the gate has a trie of its own. That comes to share less
 	// and less memory with the statements' trie.
 	reopenAfter = time.Minute
@@ -205,7 +207,7 @@ func (g *Gate) tryQuickly(w *waiter) int {
 		w.allowed = x.err == ErrStaleBase || allows(w.token, data, w.Force) // the first can be large, and is only refused
 		g.conclude(w, x)
 	}
-	return len(w.Data) + x.weight
+	return perChange + len(w.Data) + x.weight
 }
 
 func (g *Gate) trySlowly(w *waiter) {
