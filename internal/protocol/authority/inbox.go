@@ -307,7 +307,10 @@ func (r *Replica) isDue(q *request) bool {
 	}
 	// The first few copies do not wait to see whether one was lost: the leader may be far.
 	wait := 50*time.Millisecond + time.Duration(len(q.change.Data))*5*time.Microsecond
-	q.sendAt = r.now.Add(wait << min(q.sends/2, 3))
+	if wait <<= min(q.sends/2, 3); q.order == nil {
+		wait = max(wait, time.Duration(r.inbox.Count)*time.Second/maxRate) // it may be queued behind the others, and copies would only slow the gate
+	}
+	q.sendAt = r.now.Add(wait)
 	q.sends++
 	return true
 }
