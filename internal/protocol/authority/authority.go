@@ -100,6 +100,8 @@ const (
 	choresEvery = 100 * time.Millisecond
 	// Waking costs more than the chores do, so they wait this long for something else to.
 	choresMayWait = choresEvery / 2
+	// longWake is when a replica with more to do first looks at what has arrived.
+	longWake = 5 * time.Millisecond
 )
 
 // A Replica is a [core.Machine]. Its methods are for the machine's thread, unless
@@ -340,10 +342,11 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 // Wake implements [core.Machine].
 func (r *Replica) Wake() time.Time {
 	// One step often makes work for a part that has had its turn, and a statement
-	// should not wait for the driver to come round again.
+	// should not wait for the driver to come round again. But packets must not wait for long either.
+	began := r.env.Clock.Now()
 	for range 8 {
 		r.wakeAt = core.Never
-		if r.step(); r.wakeAt.After(r.now) {
+		if r.step(); r.wakeAt.After(r.now) || r.env.Clock.Now().Sub(began) > longWake {
 			break
 		}
 	}

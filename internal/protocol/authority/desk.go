@@ -142,7 +142,7 @@ func (r *Replica) gatherHeirloom() bool {
 func (r *Replica) judgeHeirloom() {
 	g := r.leading
 	d := &g.desk
-	for range 1024 {
+	for range 256 { // about 10 ms
 		if len(d.heirloom) == 0 {
 			d.settled, g.dirty = r.backlog.Fed+1, true
 			r.backlog.Settle()
