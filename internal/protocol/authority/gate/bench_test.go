@@ -31,3 +31,15 @@ func BenchmarkSmallChanges(b *testing.B) {
 		b.Fatalf("%d of %d changes were taken", g.backlog.Count, b.N)
 	}
 }
+
+// F1484
+func TestOneWakeJudgesOnlySoManyShortChanges(t *testing.T) {
+	g := newBench(testnet.Must(zone.Load(strings.NewReader("test. 60 SOA a. b. 1 1 1 1 1\n"), "test")))
+	for i := range 1000 {
+		edits := testnet.Must(zone.ParseEdits(strings.NewReader(fmt.Sprintf("add n%d.test. A 192.0.2.1\n", i))))
+		g.Offer(changeOf(snapshot.AppendChange(nil, snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i)), Edits: edits})))
+	}
+	if again := g.Wake(); !again || g.backlog.Count > 300 {
+		t.Errorf("it took %d changes in one wake, and wants another: %v", g.backlog.Count, again)
+	}
+}
