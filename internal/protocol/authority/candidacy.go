@@ -208,6 +208,8 @@ func (r *Replica) considerRenewal() {
 	t, age := g.term, r.now.Sub(g.term.Began)
 	outbid := c.highest.Above(r.standby.Promised) && (g.refused || t.Waited() > overdueAfter || g.book.waited(r.now) > 2*overdueAfter)
 	switch {
+	case outbid && c.highest.Claim() == t.Ballot.Claim():
+		r.stepDown("it has a successor")
 	case outbid && !r.hasMajority():
 		r.stepDown("a higher ballot holds it up")
 		r.defeated()
@@ -215,8 +217,8 @@ func (r *Replica) considerRenewal() {
 		r.due(c.notBefore)
 	case r.head.Roster != t.Roster, outbid, t.Waited() > restampEvery && r.head.Number > t.Lodged:
 		r.beginClaim()
-	case r.lacksSet():
-		if r.hasMajority() && r.setIsOutdated() || r.setIsSilent(deafAfter) && (r.goesOnWithHalf() || r.standsStill(stillFor*3/4)) {
+	case r.lacksSet(): // standbys that still run get the time for a hand-down, which a claim would undo
+		if r.hasMajority() && r.setIsOutdated() || r.setIsSilent(deafAfter+shunFor*time.Duration(min(len(r.inTouch()), 1))) && (r.goesOnWithHalf() || r.standsStill(stillFor*3/4)) {
 			r.beginClaim()
 		}
 	case r.head.Number < t.Adopted || r.handingOver() || r.stalledFor() > restampEvery: // a claim that is stuck would rule out a hand-down
@@ -238,7 +240,7 @@ func (r *Replica) goesOnWithHalf() bool {
 // setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip.
 func (r *Replica) setIsSilent(limit time.Duration) bool {
 	g, limit := r.leading, limit+r.quorumTrip()
-	return r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) < limit })
+	return !r.hasStalled() && r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) < limit })
 }
 
 // setIsOutdated reports whether the set lacks a process that follows the leader, or has a replica that is no longer listed.

@@ -162,7 +162,7 @@ func (r *Replica) considerResigning() {
 	if slices.Contains(r.replicas(), r.env.Self) || g.unlistedSince.IsZero() {
 		g.unlistedSince = r.now
 	}
-	if r.peers.Loss(r.others) < best.Loss+tooManyLost+tooManyLost*rank(best.Quorum > silenceFor) || g.lossySince.IsZero() {
+	if max(r.peers.Loss(r.others), r.lostAnswers()-tooManyLost/2) < best.Loss+tooManyLost+tooManyLost*rank(best.Quorum > silenceFor) || g.lossySince.IsZero() {
 		g.lossySince = r.now
 	}
 	// Two replicas are as far from each other both ways. Only the witnesses can tell whose link is slow.

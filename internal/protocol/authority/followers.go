@@ -23,6 +23,7 @@ const (
 // followers is a leader's state for keeping the standbys in step.
 type followers struct {
 	beatAt    time.Time // when the next beat is due
+	beatenAt  time.Time // when the last was; or zero
 	beats     uint64    // how many there have been
 	busyUntil time.Time // the leader computes until then, and has said so
 	heir      core.Peer // stands first if the leader falls silent; or ""
@@ -33,6 +34,7 @@ type followers struct {
 	awaited   uint64    // the serial of a plan that may not be copied yet
 	awaitedAt time.Time // since when
 
+	answers  map[core.Peer]answers
 	owed     map[core.Peer]owed
 	leaving  map[core.Peer]time.Time // until when each that was removed is kept in step
 	audience []core.Peer             // as of the last step
@@ -58,6 +60,9 @@ func (r *Replica) tendFollowers() {
 	if secured := g.term.Secured(); secured > g.secured {
 		g.secured, g.beatAt = secured, core.Earliest(g.beatAt, r.now.Add(feedEvery))
 	}
+	if r.hasStalled() {
+		g.busyUntil = r.now
+	}
 	if !r.now.Before(g.beatAt) {
 		r.beat(false)
 	}
@@ -67,6 +72,12 @@ func (r *Replica) tendFollowers() {
 	for _, p := range g.audience {
 		r.resend(p)
 	}
+}
+
+// hasStalled reports whether the leader has missed its own beats. The silence of its set then shows nothing.
+func (r *Replica) hasStalled() bool {
+	g := r.leading
+	return len(g.audience) > 0 && !g.beatenAt.IsZero() && r.now.Sub(g.beatenAt) > silenceFor
 }
 
 // followers lists those that the leader keeps in step.
@@ -181,7 +192,7 @@ func (r *Replica) beat(resigns bool) {
 			r.env.Net.Send(m, to)
 		}
 	}
-	g.beatAt = r.now.Add(beatEvery)
+	g.beatenAt, g.beatAt = r.now, r.now.Add(beatEvery)
 }
 
 // nameHeir chooses the nearest standby that is able, since it is the first to notice a silence.
@@ -223,6 +234,7 @@ func (r *Replica) onCopied(from core.Peer, m *wire.Copied) {
 			g.refused = true // so that claim has died
 		}
 	default:
+		g.countAnswer(from, m.Echo, r.now)
 		g.term.HearCopied(from, m, r.peers.When(m.Echo, time.Minute))
 		r.strike(m.Struck)
 	}

@@ -42,14 +42,51 @@ func (r *Replica) countBeat(from core.Peer, number uint64) {
 	case number <= w.number:
 		w.missed &^= 1 << (w.number - number)
 	default:
-		// One silence counts for no more than it takes to stand, since this replica may have been cut off itself.
-		gap := number - w.number
-		lost := min(gap-1, uint64(silenceFor/beatEvery))
-		w.missed, w.number, w.heardAt = w.missed<<gap|(1<<lost-1)<<1, number, r.now
+		w.missed, w.number, w.heardAt = afterGap(w.missed, number-w.number), number, r.now
 		if r.now.Sub(w.shunUntil) > listenFor {
 			r.shunIf(tooManyMissed)
 		}
 	}
+}
+
+// afterGap returns the bits of missed once a beat has come that is gap later than the last.
+// One silence counts for no more than it takes to stand, since this replica may have been cut off itself.
+func afterGap(missed uint16, gap uint64) uint16 {
+	return missed<<gap | (1<<min(gap-1, uint64(silenceFor/beatEvery))-1)<<1
+}
+
+// answers is a leader's count of the beats that one standby has answered. Only that shows a loss on the way back quickly.
+type answers struct {
+	echo   time.Duration // of the last
+	at     time.Time     // when that came
+	missed uint16        // as in a [beatWatch]
+}
+
+func (g *followers) countAnswer(from core.Peer, echo time.Duration, now time.Time) {
+	if g.answers == nil {
+		g.answers = map[core.Peer]answers{}
+	}
+	if a := g.answers[from]; a.echo == 0 {
+		g.answers[from] = answers{echo: echo, at: now}
+	} else if echo-a.echo > beatEvery/2 {
+		g.answers[from] = answers{echo, now, afterGap(a.missed, uint64((echo-a.echo+beatEvery/2)/beatEvery))}
+	}
+}
+
+// lostAnswers returns how many round trips in 16 the leader's best link loses.
+func (r *Replica) lostAnswers() int {
+	if r.leading == nil {
+		return 0
+	}
+	least := 16
+	for _, p := range r.others {
+		a := r.leading.answers[p]
+		if overdue := r.now.Sub(a.at) / beatEvery; overdue > 1 && a.echo != 0 {
+			a.missed = afterGap(a.missed, uint64(min(overdue, silenceFor/beatEvery+1)))
+		}
+		least = min(least, bits.OnesCount16(a.missed))
+	}
+	return least
 }
 
 // noteSuccessor is for when another standby has given the leader up. Half the evidence is then enough, or each might wait for the other's luck.
