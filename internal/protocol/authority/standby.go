@@ -322,8 +322,8 @@ func (r *Replica) tellLeader(asked bool) {
 	if s.told.Ballot == m.Ballot {
 		m.Has, m.Saved = s.told.Has, s.told.Saved
 	}
-	m.Fed, m.Stored = serial(r.backlog.Position(), feed), serial(j.tried.feed, feed)
-	if j.stalled(r.now) > diskFor || j.writing == nil {
+	m.Fed, m.Stored = serial(r.backlog.Position(), feed), serial(j.saved.feed, feed)
+	if j.writing == nil && j.failure == nil {
 		m.Stored = m.Fed
 	}
 	if own := serial(s.plan.Rank, m.Ballot); m.Saved < own {
