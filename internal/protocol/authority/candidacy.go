@@ -121,12 +121,13 @@ func (r *Replica) considerStanding() {
 // turn returns how many replicas stand before this one.
 func (r *Replica) turn() (before int) {
 	heir, list := core.Peer(r.standby.beat.Heir), r.replicas()
-	merit := func(p core.Peer, f wire.Fitness) []int {
-		return []int{rank(f.Able), rank(p == heir), rank(f.Head+cosign.Window >= r.known), -slices.Index(list, p)}
+	merit := func(m wire.Member, f wire.Fitness) []int {
+		p := core.Peer(m.Name)
+		return []int{rank(f.Able), rank(slices.Contains(r.standby.plan.Set, m)), rank(p == heir), rank(f.Head+cosign.Window >= r.known), -slices.Index(list, p)}
 	}
-	own := merit(r.env.Self, wire.Fitness{Able: r.inability() == "", Head: r.head.Number})
+	own := merit(r.member(), wire.Fitness{Able: r.inability() == "", Head: r.head.Number})
 	for _, n := range r.inTouch() {
-		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || r.shuns(n.Peer) || n.HeardAt.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Peer, n.Fitness), own) > 0 {
+		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || r.shuns(n.Peer) || n.HeardAt.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Member(), n.Fitness), own) > 0 {
 			before++
 		}
 	}

@@ -166,6 +166,7 @@ func (r *Replica) considerResigning() {
 		g.lossySince = r.now
 	}
 	// Two replicas are as far from each other both ways. Only the witnesses can tell whose link is slow.
+	// Among more, the round trips to a majority tell that sooner, and the polls would only pass the lead round.
 	if remote := best.Reach > 0 && r.poll.reach > 2*best.Reach+tooRemote; !remote || g.remoteSince.IsZero() {
 		g.remoteSince = r.now
 	}
@@ -189,7 +190,7 @@ func (r *Replica) considerResigning() {
 		reason, best = refusesWrites, able[roomy]
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && r.couldKeepTheLead(best):
 		reason = "its disk or its network is slow"
-	case r.now.Sub(g.remoteSince) > slowFor && best.AsOf.After(g.remoteSince) && r.couldKeepTheLead(best):
+	case r.now.Sub(g.remoteSince) > slowFor+2*pollEvery*time.Duration(rank(len(able) > 1)) && best.AsOf.After(g.remoteSince) && r.couldKeepTheLead(best):
 		reason = "another replica is much nearer to the witnesses"
 	case r.now.Sub(g.farSince) > 3*time.Second && len(r.pending) == 0 && r.couldKeepTheLead(best):
 		reason = "another replica is nearer to the rest"

@@ -371,7 +371,9 @@ func (r *Replica) blobsOfPlan() (tried, saved bool) {
 func (r *Replica) onSummons(from core.Peer, m *wire.Summons) {
 	s := &r.standby
 	if m.Ballot.Sub > 0 {
-		r.noteSuccessor(from)
+		if r.noteSuccessor(from); r.now.Before(r.resignation.unableUntil) {
+			return // the successor would wait for a plan that cannot reach it
+		}
 	}
 	if m.Ballot.IsOld() || r.shuns(from) || !ballot.Possible(m.Ballot, r.env.Clock.Wall()) || m.Ballot.Sub > 0 && m.Ballot != s.Promised && r.led() {
 		return
