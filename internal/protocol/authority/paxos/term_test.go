@@ -111,10 +111,17 @@ func TestNoDraftIsStampedUntilMostOfTheSetHaveItsPlan(t *testing.T) {
 	g.mayStampUpTo(1)
 }
 
-func TestHalfOfASetAreNotMost(t *testing.T) {
-	g := newBench(t, 20).lead(members[:2]...)
-	if g.copied(1, true, members[0]); g.Copied(1) || g.MostOfSet(func(c *Copy) bool { return c.Has > 0 }) {
-		t.Error("one of two is enough")
+// A successor hears most of the set. So those who have a plan must be too many for it to miss, and need be no more.
+func TestAPlanIsCopiedOnceEveryMajorityMeetsThoseWhoHaveIt(t *testing.T) {
+	b, all := newBench(t, 20), append(slices.Clone(members), wire.Member{Name: "@d", Life: 4}, wire.Member{Name: "@e", Life: 5})
+	for size, needed := range map[int]int{1: 1, 2: 1, 3: 2, 4: 2, 5: 3} {
+		g := b.lead(all[:size]...)
+		for have := range size + 1 {
+			g.copied(1, true, all[:have]...)
+			if most := g.MostOfSet(func(c *Copy) bool { return c.Has > 0 }); g.Copied(1) != (have >= needed) || most != (have > size/2) {
+				t.Errorf("%d of %d have it: copied %v, most %v", have, size, g.Copied(1), most)
+			}
+		}
 	}
 }
 
