@@ -14,6 +14,8 @@ import (
 const (
 	// The first three asks are askEvery apart, and together reach 99 in 100 on the worst able paths. Later gaps are up to four times that.
 	askEvery = 60 * time.Millisecond
+	// No ask is repeated while answers come at a pace that is enough within flowsWithin of those gaps. See [Term.isFlowing] for eagerFor.
+	flowsWithin, eagerFor = 8, 8
 	// A panel that has been asked this often in vain is drawn again.
 	asksPerPanel = 12
 	// overdue is when those who have yet to keep a draft are shown as absent.
@@ -43,6 +45,8 @@ type lodging struct {
 	asked    int           // how often
 	chased   cosign.Set    // the witnesses that have had to be asked again
 	keepers  cosign.Set    // the witnesses that have said that they keep the draft
+	counted  int           // how many of those there were at the last look
+	waited   bool          // a repeat has been put off
 	news     bool          // one has, since they were last counted
 	enoughAt time.Time     // since when enough of the panel have; or zero
 	done     bool          // every later claim will find it
@@ -160,6 +164,10 @@ func (t *Term) ask(o *lodging, listed []core.Peer, sign func([]byte) []byte, now
 	if now.Before(o.askAt) {
 		return o.askAt
 	}
+	if t.isFlowing(o) {
+		o.askAt = now.Add(askEvery)
+		return o.askAt
+	}
 	if o.began.IsZero() && o.number > 0 && copy(o.Signature[:], sign(o.Signed(t.Roster))) == 0 {
 		return core.Never // the signer wakes the machine
 	}
@@ -195,6 +203,22 @@ func (t *Term) ask(o *lodging, listed []core.Peer, sign func([]byte) []byte, now
 	}
 	o.askAt, o.asked = now.Add(wait), o.asked+1
 	return o.askAt
+}
+
+// isFlowing reports whether answers come so fast that a repeat would only make work. If such a lodging needs one
+// after all, packets are being lost, and the next ones do not wait.
+func (t *Term) isFlowing(o *lodging) bool {
+	_, needed := KeepersNeeded(t.Roster)
+	have := o.keepers.Count()
+	gained := have - o.counted
+	if o.counted = have; o.number <= t.eagerTo || o.everyone || !o.enoughAt.IsZero() {
+		return false
+	}
+	flowing := gained > 0 && gained*flowsWithin >= needed-have
+	if o.waited = o.waited || flowing; o.waited && gained == 0 {
+		t.eagerTo = o.number + eagerFor
+	}
+	return flowing
 }
 
 // sendCouriers takes other couriers each time, since any may lie.

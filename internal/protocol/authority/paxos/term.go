@@ -28,6 +28,7 @@ type Term struct {
 	lodgings  []*lodging    // of the statements after Lodged, in order
 	check     *lodging      // one without a draft, or nil
 	lastTook  time.Duration // by the last lodging
+	eagerTo   uint64        // up to this statement, no repeat is put off
 	witnessed time.Time     // a panel has admitted the ballot since then; or zero
 }
 
