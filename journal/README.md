@@ -74,6 +74,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Asking the servers](asking-the-servers.md) | The gate's rules are what BIND, Knot, NSD and Unbound were seen to refuse, and what has taken registries down |
 | [What a sender leaves open](what-a-sender-leaves-open.md) | The gate fills in a TTL and the API a serial, and a repeat is held against what was published |
 | [Changes in bundles](changes-in-bundles.md) | Many changes share one request. HTTP/2 saved the connections, and none of the CPU |
+| [Ten thousand changes a second](ten-thousand-changes-a-second.md) | The rate is met, at 115 Âµs a change. Long wakes, and not repeats, made a flood cost the lead |
 | [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |
 | [A signed zone is checked by its difference](a-signed-zone-is-checked-by-its-difference.md) | Indexes that are sums make an update take 1 ms, where it took 16 s |
 | [A batch is paid for before its statement](a-batch-is-paid-for-before-its-statement.md) | Witnesses apply a batch in the background, so its tick is like any other |

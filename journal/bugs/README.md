@@ -480,6 +480,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1481](F1481-a-whole-zone-starved.md) | a whole zone never got into a busy one | fixed |
 | [F1482](F1482-bundles-queued-without-bound.md) | bundles queued without bound, and got no 429 | fixed |
 | [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
+| [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
 | [F1460](F1460-a-moved-witness-forgot-its-promise.md) | a witness that had moved forgot its promise and drafts | fixed |
 | [F1461](F1461-a-restore-overwrote-the-mirror-of-the-keeper.md) | a restore could overwrite the mirror of the promise, drafts and orders | fixed |
 | [F1462](F1462-a-deleted-log-of-the-keeper-went-unnoticed.md) | a deleted promise, drafts or escrow went unnoticed | fixed |
