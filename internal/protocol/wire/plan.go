@@ -121,9 +121,13 @@ func (c *Codec) Runs(numbers *[]uint64) {
 			runs = append(runs, run{first: n})
 		}
 	}
+	before := run{more: math.MaxUint8}
 	List(c, &runs, MaxChanges, func(r *run) {
 		Number(c, &r.first)
-		Number(c, &r.more)
+		if Number(c, &r.more); c.decoding && before.more < math.MaxUint8 && r.first == before.first+uint64(before.more)+1 {
+			c.fail(errNumber) // the two are one run
+		}
+		before = *r
 		for i := uint64(0); c.decoding && i <= uint64(r.more); i++ {
 			*numbers = append(*numbers, r.first+i)
 		}

@@ -51,7 +51,9 @@ func (e *Change) Code(c *Codec) {
 	c.String(&e.Token, MaxName)
 	hasBase := e.Base != cosign.Hash{}
 	if c.Bools(&e.Force, &hasBase); hasBase {
-		c.Hash(&e.Base)
+		if c.Hash(&e.Base); e.Base == (cosign.Hash{}) {
+			c.fail(errNumber)
+		}
 	}
 	Number(c, &e.AsOf)
 	Number(c, &e.First)

@@ -23,7 +23,17 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Encode(&Taken{Changes: Changes{{Data: []byte("d"), Base: cosign.Hash{1}}}}))
 	f.Add(Encode(&Chunk{Index: 1, Data: []byte("d"), Proof: make([]cosign.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := Decode(data); err == nil && (!bytes.HasPrefix(data, Encode(m)) || len(data) > len(Encode(m))+MaxExtension) {
+		m, err := Decode(data)
+		ignored := MaxExtension
+		switch m.(type) {
+		case *Hello, *Symbol, *AskEntries:
+			if bytes.HasPrefix(Encode(m), data) {
+				return // one of an earlier release ends sooner
+			}
+		case *Pending, *Lodge, *PassOn:
+			ignored *= 2 // a later release writes their last fields before its own, even if they are zero
+		}
+		if err == nil && (!bytes.HasPrefix(data, Encode(m)) || len(data) > len(Encode(m))+ignored) {
 			t.Errorf("%x decodes to %+v, which encodes to %x", data, m, Encode(m))
 		}
 	})
@@ -82,6 +92,7 @@ func TestMalformed(t *testing.T) {
 		"list over limit":       Encode(&Want{Chunks: make([]int, MaxWanted+1)}),
 		"negative number":       Encode(&Want{Chunks: []int{-1}}),
 		"message over limit":    append(bytes.Clone(held), make([]byte, MaxSize)...),
+		"a run in two pieces":   bytes.Replace(Encode(&Plan{Pending: []Planned{{Batch: []uint64{77, 79}}}}), []byte{79}, []byte{78}, 1),
 		"flag neither 0 or 1":   {Encode(new(Published))[0], 0, 2},
 	} {
 		if m, err := Decode(data); err == nil {
