@@ -494,3 +494,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1402](F1402-a-voter-lacked-the-waiting-changes.md) | a replica was shown as a voter before it had the waiting changes | fixed |
 | [F1403](F1403-a-rival-never-took-the-feed.md) | a replica that had led for a moment never took the leader's feed again | fixed |
 | [F1404](F1404-a-claimant-without-witnesses-stopped-the-log.md) | an old disk that reached no witness stopped the log | fixed |
+| [F1405](F1405-a-leader-with-half-of-its-set-never-served.md) | a leader with half of its set published, and never served again | fixed |
