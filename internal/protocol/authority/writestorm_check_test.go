@@ -57,7 +57,7 @@ func (s *storm) check() {
 // is published, unless a minority goes on without it, or its token is revoked before the next leader judges it.
 func (s *storm) noteWaiting() {
 	running := s.running()
-	alone := slices.ContainsFunc(running, (*replica).leadsAMinority)
+	alone := slices.ContainsFunc(running, s.leadsAMinority)
 	for _, c := range s.submissions {
 		have := 0
 		for _, r := range running {
@@ -73,9 +73,14 @@ func (s *storm) noteWaiting() {
 	}
 }
 
-func (r *replica) leadsAMinority() bool {
-	s := r.Status()
-	return s.Leading && 2*r.SetSize() <= len(s.Replicas)
+// leadsAMinority reports whether r can publish without most of the listed replicas. Half of its set are enough for that.
+func (s *storm) leadsAMinority(r *replica) bool {
+	status := r.Status()
+	if !status.Leading {
+		return false
+	}
+	following := len(slices.DeleteFunc(s.running(), func(other *replica) bool { return other.Status().Leader != r.peer }))
+	return 2*r.SetSize() <= len(status.Replicas) || 2*following <= len(status.Replicas) && 2*following >= r.SetSize()
 }
 
 func (n *network) payload(r *replica, number uint64) (payload []byte) {
