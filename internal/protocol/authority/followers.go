@@ -34,6 +34,7 @@ type followers struct {
 	awaited   uint64    // the serial of a plan that may not be copied yet
 	awaitedAt time.Time // since when
 
+	stamps   []time.Duration // of the last beats
 	answers  map[core.Peer]answers
 	owed     map[core.Peer]owed
 	leaving  map[core.Peer]time.Time // until when each that was removed is kept in step
@@ -177,7 +178,7 @@ func (r *Replica) beat(resigns bool) {
 		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns || r.setIsSilent(deafAfter),
 	}
 	first := *m
-	g.beats++
+	g.beats, g.stamps = g.beats+1, append(g.stamps[max(0, len(g.stamps)-63):], m.Sent)
 	first.Number = g.beats
 	for _, to := range g.audience {
 		r.env.Net.Send(&first, to)
@@ -234,7 +235,7 @@ func (r *Replica) onCopied(from core.Peer, m *wire.Copied) {
 			g.refused = true // so that claim has died
 		}
 	default:
-		g.countAnswer(from, m.Echo, r.now)
+		g.countAnswer(from, m.Echo)
 		g.term.HearCopied(from, m, r.peers.When(m.Echo, time.Minute))
 		r.strike(m.Struck)
 	}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/paxos"
@@ -56,35 +57,37 @@ func afterGap(missed uint16, gap uint64) uint16 {
 }
 
 // answers is a leader's count of the beats that one standby has answered. Only that shows a loss on the way back quickly.
+// It goes by their numbers, so a stall at either end is no loss.
 type answers struct {
-	echo   time.Duration // of the last
-	at     time.Time     // when that came
-	missed uint16        // as in a [beatWatch]
+	number uint64 // of the last
+	missed uint16 // as in a [beatWatch]
 }
 
-func (g *followers) countAnswer(from core.Peer, echo time.Duration, now time.Time) {
+func (g *followers) countAnswer(from core.Peer, echo time.Duration) {
+	i := slices.Index(g.stamps, echo)
+	if i < 0 {
+		return
+	}
 	if g.answers == nil {
 		g.answers = map[core.Peer]answers{}
 	}
-	if a := g.answers[from]; a.echo == 0 {
-		g.answers[from] = answers{echo: echo, at: now}
-	} else if echo-a.echo > beatEvery/2 {
-		g.answers[from] = answers{echo, now, afterGap(a.missed, uint64((echo-a.echo+beatEvery/2)/beatEvery))}
+	number := g.beats - uint64(len(g.stamps)-1-i)
+	if a := g.answers[from]; a.number == 0 {
+		g.answers[from] = answers{number, 0}
+	} else if number > a.number {
+		g.answers[from] = answers{number, afterGap(a.missed, number-a.number)}
 	}
 }
 
 // lostAnswers returns how many round trips in 16 the leader's best link loses.
 func (r *Replica) lostAnswers() int {
-	if r.leading == nil {
+	g := r.leading
+	if g == nil {
 		return 0
 	}
 	least := 16
 	for _, p := range r.others {
-		a := r.leading.answers[p]
-		if overdue := r.now.Sub(a.at) / beatEvery; overdue > 1 && a.echo != 0 {
-			a.missed = afterGap(a.missed, uint64(min(overdue, silenceFor/beatEvery+1)))
-		}
-		least = min(least, bits.OnesCount16(a.missed))
+		least = min(least, bits.OnesCount16(g.answers[p].missed))
 	}
 	return least
 }
