@@ -487,6 +487,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1463](F1463-a-replayed-draft-ended-the-forgetting.md) | a replayed draft of version 6 readmitted a forgetful witness | fixed |
 | [F1464](F1464-the-first-claim-did-not-wait-for-the-witnesses.md) | the first claim did not wait for the witnesses to be upgraded | fixed |
 | [F1465](F1465-a-stale-folders-changes-were-imported.md) | the waiting changes of a folder that was behind were imported | fixed |
+| [F1466](F1466-a-restarted-leader-claimed-before-its-set.md) | a leader that restarted at once claimed before its set could hand down | fixed |
 | [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | **open** |
 | [F1421](F1421-no-claim-got-past-a-handover.md) | no claim got past a handover that only the witnesses had taken | fixed |
 | [F1400](F1400-a-replica-served-orders-from-long-ago.md) | a replica that had been away served before it had the leader's orders | fixed |

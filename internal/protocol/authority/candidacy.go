@@ -118,14 +118,14 @@ func (r *Replica) considerStanding() {
 	}
 }
 
-// turn returns how many replicas stand before this one.
+// turn returns how many replicas stand before this one. One that has just started knows few addresses, and its claim would take seconds.
 func (r *Replica) turn() (before int) {
 	heir, list := core.Peer(r.standby.beat.Heir), r.replicas()
 	merit := func(m wire.Member, f wire.Fitness) []int {
 		p := core.Peer(m.Name)
-		return []int{rank(f.Able), rank(slices.Contains(r.standby.plan.Set, m)), rank(p == heir), rank(f.Head+cosign.Window >= r.known), -slices.Index(list, p)}
+		return []int{rank(f.Able), rank(slices.Contains(r.standby.plan.Set, m)), rank(f.Greeted), rank(p == heir), rank(f.Head+cosign.Window >= r.known), -slices.Index(list, p)}
 	}
-	own := merit(r.member(), wire.Fitness{Able: r.inability() == "", Head: r.head.Number})
+	own := merit(r.member(), wire.Fitness{Able: r.inability() == "", Greeted: r.directory.Greeted(), Head: r.head.Number})
 	for _, n := range r.inTouch() {
 		if gone := n.Peer == r.standby.leader && (r.standby.beat.Resigns || r.shuns(n.Peer) || n.HeardAt.Before(r.standby.ledUntil)); !gone && slices.Compare(merit(n.Member(), n.Fitness), own) > 0 {
 			before++
