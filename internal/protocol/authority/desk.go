@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -17,7 +18,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// inheritFor is how long a new leader waits for what other replicas have of the last one's changes. None of them is confirmed.
+// inheritFor is how long a new leader waits for what a replica that has fallen silent has of the last one's changes. None of them is confirmed.
 const inheritFor = 3 * time.Second
 
 // A desk is a leader's state for judging changes. It begins with those that waited for the last leader, in their order, and then takes new ones.
@@ -33,9 +34,11 @@ type desk struct {
 
 	since    time.Time
 	backlogs []paxos.Standing // of the replicas whose backlogs are being fetched
+	own      *wire.Taken      // the leader's own, until it is among the heirloom
 	heirloom []heirloom       // what is left to judge again
 	trusted  bool             // the orders are those of the newest plan
 	feed     wire.Ballot      // of that plan
+	ancestor wire.Ballot      // see [wire.Plan.Since]
 	lodged   uint64           // the last statement that the claim has shown to be stamped
 	offerAt  time.Time        // when the first is next offered
 	settled  uint64           // see [wire.Plan]
@@ -60,21 +63,23 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 	return all
 }
 
-// openDesk begins the leader's feed. What waited is inherited only from the newest plan's feed, and only if no statement beyond that plan
-// may have been published: a change from an old disk could undo a later one.
+// openDesk begins the leader's feed. What waited is inherited only from the feeds that the newest plan names, and only if no statement
+// beyond that plan may have been published: a change from an old disk could undo a later one.
 func (r *Replica) openDesk(f *paxos.Findings) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.desk
-	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed, lodged: f.Lodged}
+	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed, ancestor: g.term.Ballot, lodged: f.Lodged}
 	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
-		if !plan.Feed.Above(r.backlog.Feed) && r.standby.plan.Feed == plan.Feed && (!imported || f.Newest.Peer == r.env.Self) {
-			d.heirloom = d.heirloomsOf(r.backlog.Whole())
+		if d.own = r.backlog.Whole(); !imported {
+			d.ancestor = plan.Since
 		}
 		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
-			return s.Backlog.Size == 0 || plan.Feed.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
+			return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
 		})
-		slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int { return a.Feed.Compare(b.Feed) })
+		slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int {
+			return cmp.Or(rank(a.Feed.Ballot == plan.Feed)-rank(b.Feed.Ballot == plan.Feed), a.Feed.Compare(b.Feed))
+		})
 	}
 	r.backlog.Begin(g.term.Ballot)
 	adopted := slices.Clone(r.pending)
@@ -113,6 +118,9 @@ func (r *Replica) tendDesk() {
 	if d.settled == 0 && r.gatherHeirloom() && r.isOpen() {
 		r.judgeHeirloom()
 	}
+	if d.settled != 0 && d.ancestor != r.backlog.Feed && g.secured+1 >= d.settled {
+		d.ancestor, g.dirty = r.backlog.Feed, true
+	}
 	if d.gate.Wake() {
 		r.again()
 	}
@@ -123,8 +131,13 @@ func (r *Replica) gatherHeirloom() bool {
 	d := &r.leading.desk
 	for ; len(d.backlogs) > 0; d.backlogs = d.backlogs[1:] {
 		s := d.backlogs[0]
+		if s.Peer == r.env.Self {
+			d.heirloom, d.own = append(d.heirloomsOf(d.own), d.heirloom...), nil
+			continue
+		}
 		data, m := r.fetcher.Get(s.Backlog), new(wire.Taken)
-		if data == nil && r.now.Sub(d.since) < inheritFor {
+		n, inTouch := r.peers.Last(s.Peer)
+		if waited := r.now.Sub(d.since); data == nil && (waited < inheritFor || inTouch && n.Life == s.Life && waited < blobLife) {
 			if r.now.Sub(r.fetcher.AskedAt(s.Backlog)) > refetchAfter {
 				r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
 				r.fetcher.Retry(s.Backlog, refetchAfter)

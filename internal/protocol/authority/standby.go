@@ -293,7 +293,7 @@ func (r *Replica) turnTo(p *wire.Plan) {
 		r.backlog.Begin(p.Feed)
 	}
 	if p.Feed == r.backlog.Feed {
-		if r.backlog.Skip(p.Oldest); p.Settled != 0 && r.backlog.Fed+1 >= p.Settled {
+		if r.backlog.Skip(p.Oldest); p.Settled != 0 && r.backlog.Fed+1 >= p.Settled || p.Since.Above(r.backlog.Former) {
 			r.backlog.Settle()
 		}
 	}
@@ -387,7 +387,7 @@ func (r *Replica) onSummons(from core.Peer, m *wire.Summons) {
 	}
 	r.promise(s.Claimed(m.Ballot, m.Renews))
 	answer := r.standing(m.Ballot)
-	if answer.Feed.Above(m.Feed) || answer.Feed.Ballot.IsOld() {
+	if answer.Feed.Ballot != m.Feed.Ballot || answer.Feed.Above(m.Feed) || answer.Feed.Ballot.IsOld() || !r.backlog.IsSettled() {
 		if whole := r.backlog.Whole(); len(whole.Changes) > 0 {
 			answer.Backlog = r.fetcher.Put(wire.Marshal(whole))
 		}

@@ -47,6 +47,7 @@ type Plan struct {
 	Unranked bool
 
 	Feed    Ballot  // under which the leader began to take changes: see [Taken]
+	Since   Ballot  // the oldest feed that may have changes which most of the set lack in this one
 	Oldest  uint64  // no change before this one waits any more
 	Settled uint64  // if not 0, the changes before this one include all that the leader has inherited
 	Average Average // what the gate remembers
@@ -100,6 +101,7 @@ func (m *Plan) Code(c *Codec) {
 	c.Bools(&m.Safe, &m.Unranked)
 	c.Fixed(m.Sample[:])
 	m.Feed.Code(c)
+	m.Since.Code(c)
 	Number(c, &m.Oldest)
 	Number(c, &m.Settled)
 	m.Average.Code(c)

@@ -14,7 +14,9 @@ import (
 type Backlog struct {
 	Feed wire.Ballot // names the feed
 	Fed  uint64      // it has every change up to here that is not published
-	Load             // of the changes of this feed that are in no draft
+	// Former is the last feed before it that has left a change here.
+	Former wire.Ballot
+	Load   // of the changes of this feed that are in no draft
 
 	changes []*Change            // of this feed, in rising order of Seq
 	former  []*Change            // of earlier feeds, in the order in which they were taken
@@ -62,11 +64,17 @@ func (b *Backlog) Position() wire.Rank { return wire.Rank{Ballot: b.Feed, Serial
 
 // Begin turns to a later feed. The changes so far stay known, with no Seq, until [Backlog.Settle].
 func (b *Backlog) Begin(feed wire.Ballot) {
-	*b = Backlog{Feed: feed, former: b.All(), byID: b.byID}
+	if len(b.changes) > 0 {
+		b.Former = b.Feed
+	}
+	*b = Backlog{Feed: feed, Former: b.Former, former: b.All(), byID: b.byID}
 	for _, c := range b.former {
 		c.Seq, c.number = 0, 0
 	}
 }
+
+// IsSettled reports whether it has no change of an earlier feed.
+func (b *Backlog) IsSettled() bool { return len(b.former) == 0 }
 
 // Settle forgets the changes of earlier feeds.
 func (b *Backlog) Settle() {
@@ -121,6 +129,9 @@ func (b *Backlog) Receive(m *wire.Taken, published func(id [16]byte) bool) (adde
 	}
 	if m.Feed != b.Feed {
 		return nil
+	}
+	if slices.ContainsFunc(m.Changes, func(c wire.Change) bool { return c.Seq == 0 }) {
+		b.Former = m.Feed // a journal does not say which
 	}
 	for _, c := range m.Changes {
 		if _, found := b.search(c.Seq); (c.Seq > b.Fed || c.Seq == 0) && !found && !published(c.ID) {
