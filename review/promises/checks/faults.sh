@@ -126,6 +126,10 @@ couriers() {
 	expect D122 "with five of ten cut from all replicas, statements go on" within 40 past r0 $(($(tip r0) + 30))
 	expect D122 "with a change" published r0 small 'add small. 60 TXT "x"'
 }
+couriers-and-a-restart() {
+	couriers && crash "${replicas[@]}" && start "${replicas[@]}"
+	expect "D30 D122" "and after a restart of all the replicas" moves w0
+}
 
 # deaf-leader drops four in five of the packets that come to a busy leader.
 deaf-leader() {

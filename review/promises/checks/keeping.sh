@@ -89,3 +89,48 @@ slow-readers() {
 	done
 	expect "D20 D98" "and the log goes on" moves r0
 }
+
+# paged-zone has 140,000 names in 38 MiB, so every node keeps it in pages. Each second 1,000 of them change, while nodes are
+# killed, wiped, rolled back and have a page damaged. A node that exits is started again, as its unit would.
+paged-zone() {
+	local padding nodes=(r0 r1 r2 w{0..4}) node round file size how n
+	padding=$(printf '%0250d' 0)
+	{ printf '%s\n' '. 60 SOA a.example. b.example. 1 1800 900 604800 60' '. 60 NS a.example.' 'a.example. 60 A 192.0.2.1' && seq -f "p%g. 60 TXT $padding" 140000; } >first.zone
+	watched --witnesses 5 --zone "$out/first.zone" && audit w3 && url[w5]=${url[w4]}
+	churn() {
+		local i
+		for ((i = 1; ; i++)); do
+			seq -f "replace p%g. 60 TXT v$i $padding" $((i % 140 + 1)) 140 140000 >edits
+			PATIENCE=90 published "r$((i % 3))" "churn$i" @edits && echo "p$((i % 140 + 1)). v$i" >>churned
+		done
+	}
+	churn &
+	load+=($!)
+	revived() { local node; for node in "${nodes[@]}"; do ! gone "${pid[$node]}" || start "$node"; done; "$@"; }
+	current() { is 200 ask "$1" /readyz && past "$1" "$n"; }
+	RANDOM=1 && must 60 eval '[ "$(dirname "$net"/*/data/ledger.pages.* | sort -u | wc -l)" = 8 ]' && save w1 r1
+	for how in crash crash damage crash wipe crash roll_back damage crash; do
+		sleep "$((1 + RANDOM % 3)).$((RANDOM % 10))"
+		case $how in
+		crash) draw $((2 + RANDOM % 7)) "${nodes[@]}" && crash "${drawn[@]}" ;;
+		wipe) drawn=("${replicas[@]}") && wipe "${drawn[@]}" ;;
+		roll_back) drawn=(w1 r1) && roll_back_in_one_boot w1 r1 ;;
+		damage)
+			drawn=("w$((RANDOM % 5))" "r$((RANDOM % 3))") && crash "${drawn[@]}"
+			for node in "${drawn[@]}"; do
+				file=$(ls -S "$(home "$node")"/data/ledger.pages.* | head -1) && size=$(stat -c %s "$file")
+				for round in {1..40}; do printf spoilt | dd of="$file" bs=1 seek=$((size * round / 41)) conv=notrunc status=none; done
+			done ;;
+		esac
+		start "${drawn[@]}"
+		expect "B23 D311" "$how of ${drawn[*]}: the log goes on" within 90 revived moves w0 5
+	done
+	kill "${load[-1]}" && unset 'load[-1]' && sleep 5 && n=$(tip w0)
+	proves() { local name value; while read -r name value; do has "$1" "$name" "$value\b" || return; done <churned; for name in {1..140000..2857}; do has "$1" "p$name." "$padding" || return; done; }
+	for round in "${nodes[@]}"; do
+		expect "B28 D311" "$round proves each of $(wc -l <churned) batches, and 50 other names" within 90 revived eval 'current $round && proves $round'
+	done
+	reviewed r0
+	expect B6 "no witness signed twice" one_each
+	expect D20 "no node has crashed" not grep -aE -m1 '^(panic|fatal error)' "$net"/*/log
+}
