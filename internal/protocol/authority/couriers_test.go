@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // cutFromNine cuts the replicas off from nine witnesses of twenty, which leaves too few keepers.
@@ -57,4 +58,16 @@ func TestACourierCannotMakeUpAnAnswer(t *testing.T) {
 			n.publishes(3, 5*time.Second)
 		})
 	}
+}
+
+func TestBugReplicasRestartWhileOnlyCouriersReachAThreshold(t *testing.T) {
+	if knownbug.Open(t, "F1501") {
+		return
+	}
+	n := newNetwork(t, 3, knownTwenty)
+	n.cutFromNine()
+	n.publishes(3, 6*time.Second)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.publishes(3, 30*time.Second)
 }
