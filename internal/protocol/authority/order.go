@@ -142,6 +142,9 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 		d.after = r.leading.strays
 		return false, r.admitsProposal(e.From, cosign.Hash{})
 	case *orders.Approve:
+		if r.handingOver() && e.Roster == r.top().Roster.ID() && !r.orders().Approved(e.Witness) {
+			return false, errWaiting // nothing is written behind a handover, so it succeeds once that is published
+		}
 		return e.Roster == present || r.handingOver() && e.Roster == r.top().Roster.ID(), nil
 	case *orders.AbandonHistory:
 		p := r.orders().Proposal // while another is proposed, the operator has mistaken the id
