@@ -235,6 +235,9 @@ func (r *Replica) onCopied(from core.Peer, m *wire.Copied) {
 			g.refused = true // so that claim has died
 		}
 	default:
+		if c := g.term.Copy(from); c == nil || c.Life != m.Life {
+			g.dirty = true // a process serves only once it has taken a plan, and its disk may have the last
+		}
 		g.countAnswer(from, m.Echo)
 		g.term.HearCopied(from, m, r.peers.When(m.Echo, time.Minute))
 		r.strike(m.Struck)
