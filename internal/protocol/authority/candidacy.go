@@ -222,6 +222,8 @@ func (r *Replica) considerRenewal() {
 		if r.hasMajority() && r.setIsOutdated() || r.setIsSilent(deafAfter+shunFor*time.Duration(min(len(r.inTouch()), 1))) && (r.goesOnWithHalf() || r.standsStill(stillFor*3/4)) {
 			r.beginClaim()
 		}
+	case t.Ballot.Sub > 0 && r.quorumTrip() >= slowPaths && len(r.inTouch()) == 1 && r.directory.Greeted(): // in a set of two, nothing waits for the slow one
+		r.beginClaim()
 	case r.head.Number < t.Adopted || r.handingOver() || r.stalledFor() > restampEvery: // a claim that is stuck would rule out a hand-down
 	case t.Ballot.Sub > 0, r.standby.Promised != t.Ballot, age > renewEvery && r.setIsOutdated(),
 		!t.Firm && age > firmEvery && r.directory.Reachable() >= paxos.Wide(t.Roster):

@@ -118,7 +118,7 @@ func (r *Replica) tendDesk() {
 	if d.settled == 0 && r.gatherHeirloom() && r.isOpen() {
 		r.judgeHeirloom()
 	}
-	if d.settled != 0 && d.ancestor != r.backlog.Feed && g.secured+1 >= d.settled {
+	if d.settled != 0 && d.ancestor != r.backlog.Feed && g.term.Stored()+1 >= d.settled {
 		d.ancestor, g.dirty = r.backlog.Feed, true
 	}
 	if d.gate.Wake() {

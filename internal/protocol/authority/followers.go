@@ -58,7 +58,7 @@ func (r *Replica) tendFollowers() {
 	if r.sendPlan(); g.term.Copied(g.awaited) {
 		g.awaited, g.awaitedAt = g.serial, r.now
 	}
-	if secured := g.term.Secured(); secured > g.secured {
+	if secured := g.term.Secured(r.replicas()); secured > g.secured {
 		g.secured, g.beatAt = secured, core.Earliest(g.beatAt, r.now.Add(feedEvery))
 	}
 	if r.hasStalled() {

@@ -45,3 +45,31 @@ func TestWaitingChangesOutlastManyHandDownsInARow(t *testing.T) {
 		})
 	}
 }
+
+// The others could go on without such a change, though no disk is lost.
+func TestTheLastReplicaSaysOfNoChangeThatItIsWaiting(t *testing.T) {
+	n := newNetwork(t, 3)
+	last := n.leader()
+	n.kill(n.followers()...)
+	n.publishes(4, 10*time.Second)
+	n.commit(last, n.change("published"))
+	n.silenceWitnesses()
+	c := n.change("waiting")
+	if n.submit(last, c) == nil {
+		t.Error("it is acknowledged")
+	}
+	n.drop = nil
+	n.insist(c)
+}
+
+// No statement is made, so the leader has no reason of its own for a new plan.
+func TestAReplicaThatRestartsWithTheLastPlanServesInAnOutage(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.silenceWitnesses()
+	n.Run(6 * time.Second)
+	r := n.followers()[0]
+	n.kill(r)
+	n.start(r)
+	n.await(3*time.Second, "it to serve", r.Serving)
+	n.drop = nil
+}

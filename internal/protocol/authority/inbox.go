@@ -47,7 +47,7 @@ const (
 type inbox struct {
 	changes  []*request              // oldest first; some may have ended
 	fresh    []*request              // those of them that have not been looked at yet
-	securing []*request              // those that want to be told as soon as most of the set have them
+	securing []*request              // those that want to be told as soon as most of the replicas have them
 	byID     map[[16]byte][]*request // all that have not ended
 	byNumber map[uint64]*request     // the same, and the orders
 	orders   []*request
@@ -183,7 +183,7 @@ func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 	return false, errWaiting // another with its key may yet be lost, and this one be taken in its place
 }
 
-// secured returns how far most of the leader's set have its feed, or zero if that is not the feed of this replica.
+// secured returns how far most of the replicas have the leader's feed, or zero if that is not the feed of this replica.
 func (r *Replica) secured() wire.Rank {
 	if g := r.leading; g != nil {
 		return wire.Rank{Ballot: r.backlog.Feed, Serial: g.secured}

@@ -146,7 +146,7 @@ type Beat struct {
 	Number  uint64        // counts the leader's beats; 0 in a second copy
 	Head    uint64        // as in a [Plan]
 	Feed    Ballot        // likewise
-	Secured uint64        // most of the set have the feed up to here
+	Secured uint64        // most of the replicas have the feed up to here
 	Heir    string        // the replica that is to stand first
 	Busy    time.Duration // how long the leader expects to be silent
 	Resigns bool

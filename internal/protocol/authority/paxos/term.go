@@ -107,8 +107,18 @@ func (t *Term) MostOfSet(holds func(*Copy) bool) bool {
 	return IsMost(n, len(t.set))
 }
 
-// Secured returns how far most of the set have the feed.
-func (t *Term) Secured() uint64 { return mostOf(t.set, func(c *Copy) uint64 { return c.Stored }) }
+// Stored returns how far most of the set have the feed.
+func (t *Term) Stored() uint64 { return mostOf(t.set, func(c *Copy) uint64 { return c.Stored }) }
+
+// Secured returns how far most of the listed replicas have it too. No majority can go on without those changes.
+func (t *Term) Secured(listed []core.Peer) (secured uint64) {
+	for _, c := range t.set {
+		if c.Stored > secured && IsMost(t.countListed(listed, func(o *Copy) bool { return o.Stored >= c.Stored }), len(listed)) {
+			secured = c.Stored
+		}
+	}
+	return min(secured, t.Stored())
+}
 
 // Backed returns a time since which most of the set have followed this leader, and so had no successor. It may be zero.
 func (t *Term) Backed() time.Time {

@@ -278,12 +278,12 @@ func TestAPanelThatIsAskedInVainIsDrawnAgain(t *testing.T) {
 	}
 }
 
-func TestAChangeIsSecuredOnceMostOfTheSetHaveStoredIt(t *testing.T) {
+func TestTheFeedIsStoredAsFarAsMostOfTheSetHaveIt(t *testing.T) {
 	g := newBench(t, 20).lead(members...)
 	for i, stored := range []uint64{9, 2, 5} {
 		g.HearCopied(listed[i], &wire.Copied{Life: members[i].Life, Fed: 9, Stored: stored}, g.b.Now())
 	}
-	if g.Secured() != 5 {
-		t.Errorf("up to %d", g.Secured())
+	if g.Stored() != 5 {
+		t.Errorf("up to %d", g.Stored())
 	}
 }
