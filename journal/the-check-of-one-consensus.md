@@ -16,7 +16,7 @@ so nearly every run was starved. That excuses no wrong answer, but **it shows li
 | `no-operator@40` | the first two in the lab, with delay and loss | none of 57 ticks late |
 | four `tempest`s | 150 s of random faults that overlap: cuts that leave each replica its witnesses, one-way paths, paused leaders, old and lost disks, and witnesses that forget beside claims. One has handovers, one removals, and one 400 changes a second in bundles | ten plays, three of them before the record was judged rightly. None lost anything; one alone had 31,235 confirmed changes |
 | two `…-witnesses-and-a-stamp` | only the drafts of seven moved or restored witnesses show a stamp | held |
-| `paged-zone` | a zone of 38 MiB, with kills, lost and old disks, and damaged pages | no loss or wrong answer. In the first play the leaders kept changing, and one replica did not give its 52 proofs within 90 s |
+| `paged-zone` | a zone of 38 MiB, with kills, lost and old disks, and damaged pages | no loss or wrong answer. The second play held. In the first the leaders kept changing, and one replica did not give its 52 proofs within 90 s |
 
 In a tempest every try of a change may meet a fault, so there a change that is passed over is printed, and is no violation.
 
@@ -30,7 +30,7 @@ In a tempest every try of a change may meet a fault, so there a change that is p
 | after thousands of refusals and a fail-over, changes without a date got 503 for ten minutes | `refusal-among-thousands` | fixed |
 | a leader that had stalled renewed its ballot just as its successor took over, and both stepped down | `couriers`, `sudden-flood` | fixed |
 | standbys kept a lossy leader, and one that lost what came in stayed for 18 s | `a-lossy-leader-is-late`, `deaf-leader` | fixed |
-| [F1500](bugs/F1500-leaders-in-quick-succession-drop-waiting-changes.md): changes with an early receipt were dropped | `busy-shifts`, `flood-and-drain` | open |
+| [F1500](bugs/F1500-leaders-in-quick-succession-drop-waiting-changes.md): changes with an early receipt were dropped | `busy-shifts`, `flood-and-drain` | fixed |
 | [F1501](bugs/F1501-a-claim-takes-no-courier.md): a claim takes no courier | `couriers-and-a-restart` | open |
 
 **The lossy leader,** in the simulator, by seeds with a late tick:
@@ -46,11 +46,13 @@ each stall was a loss, and one run had 180 ballots in four minutes. It now count
 
 ## Not settled
 
-- `rolled-back-in-an-outage` was broken in both plays: the recorder got no full certificate of the last one or two statements before an outage. It had held under Raft.
-- With the first way of counting losses, and at the highest load, `outage@40`, `outage+flood@40`, `slow-ticks@40`, `five-far-replicas@40`, `busy-shifts` and `flood-and-drain` had many late ticks. They were not played again.
-- `upgrade` had late ticks, and `operate` late full certificates and a late DNS server. Nothing was lost.
+- `rolled-back-in-an-outage` was broken in all three plays, the last with room: the recorder got no full certificate of the last one or two statements before an outage. It held at d201303, and is broken too on the last Raft, so one consensus is not the cause.
+- With the first way of counting losses, and at the highest load, `outage@40`, `outage+flood@40`, `slow-ticks@40`, `five-far-replicas@40`, `busy-shifts` and `flood-and-drain` had many late ticks. With the second way, and with room, `outage@40`, `slow-ticks@40` and `busy-shifts` held, and so did `upgrade`, `upgrade+flood@40`, `busy+flood@40`, `lossy-leader@40`, `sick-leader@40`, `last-replica` and `simply-started`.
+  `five-far-replicas@40` then had one late tick of 130, at 3,359 ms. The two with floods were not played again.
+- On starved cores `operate` had late full certificates and a late DNS server. Nothing was lost.
 - `overdue`, `damaged-replica` and `moved-witnesses` held, and were broken in a second play at the highest load. The last takes every witness's ledger, so its old disks must be within a window of the head.
   In that play `last-replica` once took 39 s, while another network stood still too, and eleven runs could not be set up in time.
+- `a-replica-away-in-the-worst-round`, in `review/findings`, has a worst tick of 2,905 ms at 65aeb1ae, and of 3,282 at c78f9a83.
 - Not played: the groups `large`, `larger` and `hour`, the simulated runs, `same-release`, most of `wider`, and the runs that F78, F89 and F130 break. So no roster of over 400 has met rival leaders with real processes.
 
 ## Checks that were replaced

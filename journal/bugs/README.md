@@ -496,7 +496,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1403](F1403-a-rival-never-took-the-feed.md) | a replica that had led for a moment never took the leader's feed again | fixed |
 | [F1404](F1404-a-claimant-without-witnesses-stopped-the-log.md) | an old disk that reached no witness stopped the log | fixed |
 | [F1405](F1405-a-leader-with-half-of-its-set-never-served.md) | a leader with half of its set published, and never served again | fixed |
-| [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession drop waiting changes | **open** |
+| [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession dropped waiting changes | fixed |
 | [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | **open** |
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
