@@ -25,6 +25,7 @@ cramped-replicas() {
 	must 60 eval '[ -z "$(find "$net" -name "stored-*" -size +1M)" ]' # or room would come back when they go
 	for node in "${replicas[@]}"; do leave "$node" 2M; done
 	large b 10s "${replicas[@]}" && echo "        it was published all the same"
+	for node in "${replicas[@]}"; do (($(df -k --output=avail "$(home "$node")/data" | tail -1) < 2900)) || give_up "there was room"; done
 	expect D120 "with room at none, ticks go on" moves w0
 	expect D120 "and so do small changes" published r0 small 'add small. 60 TXT "x"'
 	rm "$net"/authority-*/data/ballast

@@ -31,7 +31,7 @@ newcomers() {
 	expect D134 "and no longer 8 s after it has died" within 8 ready 10
 	cp -a "$(home w10)/data" w10.old && forget w10 && start w10 && must 20 past w10 3 && approve r0 w{0..6}
 	expect "B23 D134" "one that has lost its data folder brings no handover about" not within 15 handed_over r0
-	wipe w9 && start w9 && sleep 8 && roll_back w10 && as_snapshots w10 && as_snapshots w10 && start w10
+	wipe w9 && start w9 && sleep 8 && roll_back w10 && as_snapshots w10 && start w10
 	expect "B23 D134" "nor does a witness in office that sits out" not within 12 handed_over r0
 	expect "B23 D127" "once that signs again, the roster takes office" eval 'within 90 handed_over r0 && moves r0'
 }
