@@ -4,7 +4,7 @@
 
 **Cause.** nginx's lock holds them for an answer to share, and it has none.
 
-**Fix.** None yet. A short `proxy_cache_lock_timeout` would send every follower to an origin that is in trouble, and the specification forbids keeping those answers.
+**Still open.** There is no fix yet. A short `proxy_cache_lock_timeout` would send every follower to an origin that is in trouble, and the specification forbids keeping those answers.
 [F1253](F1253-a-crowd-queued-for-a-redirection.md)'s cure does not fit them. nginx cannot intercept a 200. After a 503 the origin should be spared the crowd. And anyone can draw a 404 by asking for the next
 payload early, which would then send all its readers around the cache. Halden's own follower asks for no run beyond a head that it has seen.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Without `forward only`, BIND asks the copy once a forwarder has refused. So the question about the empty zone gets the right answer.
 
-**Fix.** None yet. From outside this looks like a forward zone for those names, which is allowed. With the line inside the root's zone statement, BIND does not start if the view or the options have forwarders. To read BIND's configuration would show it.
+**Still open.** There is no fix yet. From outside this looks like a forward zone for those names, which is allowed. With the line inside the root's zone statement, BIND does not start if the view or the options have forwarders. To read BIND's configuration would show it.
 
 **Tests.** `TestBugReadyWhileAViewsForwarderAnswersForSomeNames`, which is expected to fail.

@@ -8,7 +8,7 @@ So this is a loss against a1858023, which by its code and its tests changed the 
 **What is done.** A leader that lives on takes the proposal and the approvals as "in effect", and then shuts the thief out with [a guard](../one-consensus.md#keys-and-thieves). So the key does change if the replicas had the next key before the thief began,
 or if the thief leaves a round trip between two claims.
 
-**What is left.** Any replica must take and serve such a proposal and its approvals without a leader, since they prove themselves. It must do so without serving one whose withdrawal has been confirmed elsewhere, which is why it is not built yet.
+**Still open.** Any replica must take and serve such a proposal and its approvals without a leader, since they prove themselves. It must do so without serving one whose withdrawal has been confirmed elsewhere, which is why it is not built yet.
 The thief gains nothing that it lacked: two stamps at one number end the log for good.
 
 **Tests.** `TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed` is expected to fail.

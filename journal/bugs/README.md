@@ -1,7 +1,7 @@
 # The bugs
 
-One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the README's
-[known issues](../../README.md#known-issues), and have a test that is expected to fail. So has each that is proved to be a limit, and is stated in [the threat model](../../docs/threat-model.md#what-is-not-promised).
+One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the
+[known issues](../../docs/known-issues.md), and have a test that is expected to fail. So has each that is proved to be a limit, and is stated in [the threat model](../../docs/threat-model.md#what-is-not-promised).
 
 | | what went wrong | |
 | --- | --- | --- |
