@@ -17,7 +17,7 @@ const (
 	// Chunks asked of one peer over all blobs: its places in that peer's queue. It would drop more.
 	peerWindow = 2 * window
 	// A replica has only one source for a new change, and its submitter is waiting. This is over
-	// all blobs. The rest of what the transport can put together at a time is left to Raft.
+	// all blobs. The rest of what the transport can put together at a time is left to plans.
 	replicaWindow = wire.MaxInTransit * 3 / 4
 
 	overtakenBy       = 50 * time.Millisecond  // a source serves in order, so a chunk is lost if one that was asked for so much later has come

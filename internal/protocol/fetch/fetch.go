@@ -1,6 +1,6 @@
 // Package fetch gets bytes by their digest from whichever peers have them, in chunks
 // that are verified one by one. It is how a node gets what it has missed: the payload
-// of a statement, a change that another replica has stored, or an image of Raft's log.
+// of a statement, a change that another replica has stored, or the authority's orders.
 //
 // Chunks move only when asked for, so the receiver sets the pace, and a node
 // never has to hold anything that it did not want. Begin with [Fetcher.Fetch];

@@ -2,7 +2,7 @@
 // pass in a few tens of milliseconds.
 //
 // Asking every witness directly takes megabytes, and a batch takes hundreds. If they
-// were sent at once, Raft's heartbeats would wait behind them until another replica
+// were sent at once, the leader's beats would wait behind them until another replica
 // took over, and that one would begin by sending the same.
 //
 // Nobody configures the link's speed. The pacer assumes [leastRate], and learns of more
@@ -19,7 +19,7 @@ import (
 )
 
 // A Priority is the longest queue behind which a kind of message is still sent. So
-// what comes first always finds room, and Raft, which is not paced, waits about 50 ms.
+// what comes first always finds room, and a plan, which is not paced, waits about 50 ms.
 type Priority time.Duration
 
 // The priorities, first to last.

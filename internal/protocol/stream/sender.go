@@ -22,7 +22,7 @@ const Transit = 250 * time.Millisecond
 const slowTransit = 600 * time.Millisecond
 
 // slice is how long the sender keeps the replica's thread. A block for 16 groups is a
-// thousand packets, or 20 ms, for which Raft and a round's reports must not wait.
+// thousand packets, or 20 ms, for which plans and a round's reports must not wait.
 const slice = 2 * time.Millisecond
 
 // blocksKept is how many of a batch's last blocks the leader can repair: what [batchRate]

@@ -12,7 +12,7 @@ const (
 	lotSize = 32
 
 	// sliceOpen is the pairings between two looks at the replica's messages: 70 ms on
-	// one core, which costs Raft no election. A round that is done gets an eighth of that.
+	// one core, well under the time for which standbys wait. A round that is done gets an eighth of that.
 	sliceOpen, sliceDone = 64, 8
 
 	// An audit of over longAudit pieces can take over 100 ms on four cores. There, one pairing
