@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/testkit/testport"
 )
 
 // restartAs restarts nodes one by one, as a package does. Without a commit they run this tree.
@@ -168,7 +170,7 @@ func TestTheSwitchFromVersion6LosesNothingAndWaitsForTheWitnesses(t *testing.T) 
 	n.awaitHandover()
 }
 
-// A backup of version 5 has the token bob. Under version 6 that is revoked, and the witnesses get the token alice.
+// A backup of version 5 has the token bob. Under version 6 that is revoked, and the witnesses get the token alice and a second replica.
 func TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks(t *testing.T) {
 	t.Parallel()
 	for answer, token := range map[string]string{"folder": "bob", "witnesses": "alice"} {
@@ -183,6 +185,8 @@ func TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks(t *testing.T) {
 			n.awaitSigning("ann")
 			n.halden("token", "revoke", "bob", n.server())
 			n.halden("token", "add", "alice", n.server())
+			second := testport.Free()
+			n.halden("replica", "add", second, n.server())
 			n.stop("a")
 			n.check(os.RemoveAll(a.path("data")))
 			n.check(os.Rename(a.path("backup"), a.path("data")))
@@ -192,6 +196,7 @@ func TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks(t *testing.T) {
 			signed := must(n.hosts["ann"].status()).HighestSigned
 			n.start("a")
 			n.await("only the folder has the token bob", "doctor", n.as("a"))
+			n.await(second, "doctor", n.as("a"))
 			if must(n.hosts["ann"].status()).HighestSigned > signed {
 				t.Fatal("the log has gone on")
 			}
@@ -200,6 +205,9 @@ func TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks(t *testing.T) {
 				n.start("a", flags...)
 				n.awaitSigning("ann")
 				n.hasOnlyToken(token)
+				if list := n.halden("replica", "list", n.server()); strings.Contains(list, second) != (answer == "witnesses") {
+					t.Errorf("the replicas are:\n%s", list)
+				}
 				n.halden("token", "add", fmt.Sprint("other", len(flags)), n.server()) // once that is safe, so are the rest
 				a.stop(syscall.SIGKILL)
 				n.check(os.RemoveAll(a.path("data")))

@@ -27,8 +27,8 @@ func FuzzDecode(f *testing.F) {
 		ignored := MaxExtension
 		switch m.(type) {
 		case *Hello, *Symbol, *AskEntries:
-			if bytes.HasPrefix(Encode(m), data) {
-				return // one of an earlier release ends sooner
+			if missing, sooner := bytes.CutPrefix(Encode(m), data); sooner && len(bytes.Trim(missing, "\x00")) == 0 {
+				return // one of an earlier release ends sooner, and what it lacks is zero
 			}
 		case *Pending, *Lodge, *PassOn:
 			ignored *= 2 // a later release writes their last fields before its own, even if they are zero
