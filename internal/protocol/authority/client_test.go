@@ -29,8 +29,8 @@ func (n *network) call(r *replica, start func(done func(error))) error {
 	return outcomes[0]
 }
 
-// submit returns once a change is waiting in the replicated log. That confirms nothing, but
-// while the replicas' disks last it must be published, and the audit holds the authority to that.
+// submit returns once a change is waiting at most of the leader's set. That confirms nothing, but
+// while one of those takes part it must be published, and the audit holds the authority to that.
 func (n *network) submit(r *replica, c snapshot.Change) error {
 	n.t.Helper()
 	return n.expect(c, n.call(r, func(done func(error)) { r.offer(c, done) }))
@@ -61,7 +61,7 @@ func (n *network) expect(c snapshot.Change, err error) error {
 	return err
 }
 
-// inEffect is the outcome of an order for a test that has a replica away, and so cannot have it safe.
+// inEffect is the outcome of an order for a test in which it may not become safe.
 func inEffect(err error) error {
 	if err == authority.ErrNotSafe {
 		return nil
@@ -69,13 +69,13 @@ func inEffect(err error) error {
 	return err
 }
 
-// commit submits a change, and holds the authority to it as soon as a majority have
+// commit submits a change, and holds the authority to it as soon as r knows that the leader has taken
 // it, whatever the answer.
 func (n *network) commit(r *replica, c snapshot.Change) {
 	n.t.Helper()
 	r.Submit(c, func(error) {})
 	n.Wake(r.peer)
-	n.await(3*time.Second, "a commit", func() bool { _, known := r.Receipt(c.ID); return known })
+	n.await(3*time.Second, "it to be taken", func() bool { _, known := r.Receipt(c.ID); return known })
 	n.acked = append(n.acked, c)
 }
 

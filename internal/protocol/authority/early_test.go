@@ -77,7 +77,7 @@ func TestAmongFarReplicasADraftGoesOutWithItsPlan(t *testing.T) {
 		n.trip += 50 * time.Millisecond
 		n.Run(time.Second)
 	}
-	planned, lodged := map[string]time.Time{}, map[string]bool{}
+	planned, lodged, timed := map[string]time.Time{}, map[string]bool{}, 0
 	n.drop = func(_, _ core.Peer, m wire.Message) bool {
 		switch m := m.(type) {
 		case *wire.Plan:
@@ -88,12 +88,14 @@ func TestAmongFarReplicasADraftGoesOutWithItsPlan(t *testing.T) {
 			since, known := planned[string(m.Statement)]
 			if took := n.Now().Sub(since); known && !lodged[string(m.Statement)] && len(lodged) > 2 && took > 50*time.Millisecond {
 				t.Errorf("a draft went out %v after its plan", took)
+			} else if known && !lodged[string(m.Statement)] {
+				timed++
 			}
 			lodged[string(m.Statement)] = true
 		}
 		return false
 	}
-	if n.Run(9 * time.Second); len(lodged) < 8 {
-		t.Errorf("%d drafts went out", len(lodged))
+	if n.Run(9 * time.Second); timed < 8 {
+		t.Errorf("%d drafts went out with their plans", timed)
 	}
 }

@@ -43,12 +43,12 @@ func TestNothingIsStampedThatMostOfTheSetLack(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.untilPhase(850 * time.Millisecond) // just before the statement is made
 	leader, head := n.leader(), n.head()
-	term, claimed := leader.Status().Term, false
+	term, claimed := leader.Status().Term, map[core.Peer]bool{}
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
 		if l, ok := m.(*wire.Lodge); ok {
-			claimed = claimed || l.Ballot.Count+l.Ballot.Sub > term
+			claimed[from] = l.Ballot.Count > term
 		}
-		if p, ok := m.(*wire.Proposal); ok && p.Stamp.Number > head && !claimed {
+		if p, ok := m.(*wire.Proposal); ok && from.IsReplica() && p.Stamp.Number > head && !claimed[from] {
 			t.Fatalf("%s stamped a draft that no other replica has, under the ballot of a set of three", from)
 		}
 		return from.IsReplica() && to.IsReplica()
@@ -182,7 +182,7 @@ func TestReplicasOnThreeContinentsKeepTheirLeader(t *testing.T) {
 	term := leader.Status().Term
 	n.publishes(120, 122*time.Second)
 	if leader.Status().Term != term {
-		t.Error("there was an election")
+		t.Error("there was a new ballot")
 	}
 	n.kill(leader)
 	n.publishes(2, 5*time.Second)
@@ -196,7 +196,7 @@ func TestAFollowerThatHearsNothingCannotDeposeTheLeader(t *testing.T) {
 	n.Run(5 * time.Second)
 	n.drop = nil
 	if n.recovers(); leader.Status().Term != term {
-		t.Error("there was an election")
+		t.Error("there was a new ballot")
 	}
 }
 
@@ -238,15 +238,15 @@ func TestTenStatementsASecondAreReleasedInOrder(t *testing.T) {
 		return false
 	}
 	n.publishes(200, 22*time.Second)
-	// A statement is always in flight, and the log must be compacted all the same.
+	// A statement is always in flight, and the journal must be written anew all the same.
 	for _, r := range n.replicas {
-		if _, records, err := disk.OpenLog(r.disk.Clone(), "raft", n.config.LogSize); err != nil || len(records) > 200 {
+		if _, records, err := disk.OpenLog(r.disk.Clone(), "journal", n.config.LogSize); err != nil || len(records) == 0 || len(records) > 200 {
 			t.Errorf("%s has %d records: %v", r.peer, len(records), err)
 		}
 	}
 }
 
-func TestAFollowerThatWasLongAwayGetsAnImage(t *testing.T) {
+func TestAFollowerThatWasLongAwayCatchesUp(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.Interval = 100 * time.Millisecond })
 	away, early := n.followers()[0], n.change("a")
 	n.kill(away)
@@ -285,8 +285,8 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 	}
 }
 
-// Ticks come faster than commits here, so every leader leaves statements that are not
-// committed yet. One that its successor built without them would stop the log.
+// Ticks come faster than plans are copied here, so every leader leaves statements that are not
+// stamped yet. One that its successor built without them would stop the log.
 func TestASuccessorBuildsOnTheStatementsThatItInherits(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.trip, n.config.Interval = 400*time.Millisecond, 250*time.Millisecond })
 	var sent []snapshot.Change

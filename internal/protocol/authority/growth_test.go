@@ -44,7 +44,7 @@ func TestAReplicaIsAddedBeforeItRuns(t *testing.T) {
 	}
 }
 
-// The old disk and those that it hears are a majority of the group that it remembers, and half of the present one.
+// The old disk and those that it hears are a majority of the list that it remembers, and half of the present one.
 func TestADiskFromBeforeTheGroupGrewUndoesNoOrder(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{1, 3} {

@@ -52,8 +52,8 @@ func TestRefusedChangesCountTowardsTheRate(t *testing.T) {
 			n.Run(10 * time.Millisecond)
 		}
 	}
-	// At most a second's worth, what can be saved up, and as much again for short changes.
-	if n.Run(time.Second); refused < 6000 || refused > 24_000 {
+	// Each counts towards the rate, and once more while its refusal waits to be safe. That wait alone would let 12,000 through.
+	if n.Run(time.Second); refused < 9000 || refused > 11_000 {
 		t.Errorf("%d changes went through the gate in a second", refused)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// The two sound followers have missed heartbeats, and each one's campaign reminds the other
-// of it. They cannot elect anyone without the old leader, which has the longest log.
+// The two sound followers have missed beats, and each one's summons reminds the other
+// of it. They are no majority without the old leader or the replica whose disk is full.
 func TestALeaderThatWasCutOffIsNotIgnoredForGood(t *testing.T) {
 	n := newNetwork(t, 5)
 	leader, followers := n.leader(), n.followers()
@@ -55,7 +55,7 @@ func TestAFollowerThatNobodyJoinsGoesOnFollowing(t *testing.T) {
 	}
 }
 
-// Every replica is as slow and lossy as an able one may be, so no other would lead better, and an election takes 4 s.
+// Every replica is as slow and lossy as an able one may be, so no other would lead better, and a fail-over takes seconds.
 func TestReplicasThatAreAllFarAndLossyKeepTheirLeader(t *testing.T) {
 	n := newNetwork(t, 3)
 	for n.trip < 1200*time.Millisecond {
@@ -67,11 +67,11 @@ func TestReplicasThatAreAllFarAndLossyKeepTheirLeader(t *testing.T) {
 	}
 	term := n.leader().Status().Term
 	if n.Run(2 * time.Minute); n.leader().Status().Term != term {
-		t.Errorf("there were %d elections", n.leader().Status().Term-term)
+		t.Errorf("there were %d new ballots", n.leader().Status().Term-term)
 	}
 }
 
-// Its heartbeats all arrive, so the followers see nothing wrong. They are able, and could lead.
+// Its beats all arrive, so the followers see nothing wrong. They are able, and could lead.
 func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
@@ -88,7 +88,7 @@ func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
 // Every path turns slow and lossy at once. The answers that are late then look as if they were lost.
 func TestALeaderDoesNotTakeASuddenDelayForItsOwnLoss(t *testing.T) {
 	t.Parallel()
-	elections := 0
+	deposed := 0
 	for seed := range uint64(20) {
 		n := newSeeded(t, seed, 3)
 		term := n.leader().Status().Term
@@ -96,11 +96,11 @@ func TestALeaderDoesNotTakeASuddenDelayForItsOwnLoss(t *testing.T) {
 		n.Run(6 * time.Second)
 		n.trip, n.loss = 10*time.Millisecond, 0
 		if n.recovers(); n.leader().Status().Term != term {
-			elections++
+			deposed++
 		}
 	}
-	if elections > 1 {
-		t.Errorf("%d of 20 runs had an election", elections)
+	if deposed > 1 {
+		t.Errorf("%d of 20 runs had a new ballot", deposed)
 	}
 }
 

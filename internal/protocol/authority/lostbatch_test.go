@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,14 +103,37 @@ func TestAStatementsBundleIsTakenFromTheWitnesses(t *testing.T) {
 // The bytes of a large change turn up about when the leader gives up on it.
 func TestAChangeThatIsBeingDroppedIsInNoStatement(t *testing.T) {
 	t.Parallel()
+	stranded := func(t *testing.T) (n *network, large, small snapshot.Change, holder *replica) {
+		n = newSeeded(t, 1, 3, func(n *network) {
+			log := new(strings.Builder)
+			for _, r := range n.replicas {
+				r.log = log
+			}
+		})
+		large, small = n.largeChange("a"), parseChange("small", "add x.test. 60 TXT x")
+		holder = n.strand(large, small)
+		n.leader()
+		n.trip = 40 * time.Millisecond
+		return n, large, small, holder
+	}
+	dropped := func(r *replica) bool { return strings.Contains(r.log.String(), "a waiting change is dropped") }
+	var givesUpAt time.Time // the same in each run, since they have one seed
+	t.Run("never", func(t *testing.T) {
+		n, _, _, holder := stranded(t)
+		n.await(45*time.Second, "the leader to drop it", func() bool { return dropped(holder) })
+		givesUpAt, n.acked = n.Now(), n.acked[1:]
+	})
 	for _, off := range []time.Duration{-200, -20, 0, 20, 200} {
 		t.Run(fmt.Sprint(off*time.Millisecond), func(t *testing.T) {
-			n := newNetwork(t, 3)
-			large, small := n.largeChange("a"), parseChange("small", "add x.test. 60 TXT x")
-			holder := n.strand(large, small)
+			if givesUpAt.IsZero() {
+				t.Skip("it needs the first case")
+			}
+			n, large, small, holder := stranded(t)
 			leader := n.leader()
-			n.trip = 40 * time.Millisecond
-			n.Run(30*time.Second + off*time.Millisecond)
+			n.Run(givesUpAt.Add(off * time.Millisecond).Sub(n.Now()))
+			if dropped(leader) != (off >= 0) {
+				t.Fatalf("that the leader has dropped it is %v", dropped(leader))
+			}
 			standby := n.followers()[0]
 			standby.syncTime = 1200 * time.Millisecond
 			leader.Submit(large, func(error) {})

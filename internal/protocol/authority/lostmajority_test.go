@@ -95,7 +95,9 @@ func TestAForwardFromALogThatWasLostComesToNothing(t *testing.T) {
 		return false
 	}
 	c := n.refuseAlias(n.followers()[0])
-	n.drop = nil
+	if n.drop = nil; len(held) == 0 {
+		t.Fatal("nothing was forwarded")
+	}
 	n.wipe(n.replicas...)
 	n.start(n.replicas...)
 	n.Run(10 * time.Second)

@@ -66,7 +66,7 @@ type replica struct {
 	delay              time.Duration
 	paused             bool
 	inbox              []func()
-	syncTime           time.Duration // of the replicated log
+	syncTime           time.Duration // of the journal
 	syncs              []pendingSync
 	gateTime           time.Duration // of each examination in the background
 	signTime           time.Duration // if not 0, its key is an outsideKey
@@ -329,7 +329,7 @@ func (n *network) publishes(count int, limit time.Duration) {
 	n.await(limit, fmt.Sprint("statement ", want), func() bool { return n.head() >= want })
 }
 
-// recovers waits until every running replica serves new statements, and votes.
+// recovers waits until every running replica serves new statements, and is of the set.
 func (n *network) recovers() {
 	n.t.Helper()
 	want := n.head() + 2

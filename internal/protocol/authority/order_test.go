@@ -13,11 +13,11 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// lag keeps the leader's plans from r. It hears all else, and so goes on serving.
+// lag keeps the leader's plans and feed from r. It hears all else, and so goes on serving.
 func (n *network) lag(r *replica) {
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		copies := replicates(m)
-		return copies && to == r.peer
+		_, beat := m.(*wire.Beat)
+		return replicates(m) && !beat && to == r.peer
 	}
 }
 

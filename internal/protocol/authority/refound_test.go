@@ -55,7 +55,7 @@ func TestLostDisksAdoptAStatementWhoseSignersAreSilent(t *testing.T) {
 	n.recovers()
 }
 
-// The sound replica was away while the group grew to five. The other two that have disks can be heard only by those that have none.
+// The sound replica was away while the list grew to five. The other two that have disks can be heard only by those that have none.
 func TestASoundReplicaThatWasAwayDropsNoneThatJoinedMeanwhile(t *testing.T) {
 	n := newNetwork(t, 3)
 	r, away, first := n.leader(), n.followers()[0], n.config.Replicas

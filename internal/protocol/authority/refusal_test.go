@@ -71,8 +71,8 @@ func TestAnOldDiskDoesNotBringBackAChangeThatWasRefusedSince(t *testing.T) {
 	n.Run(10 * time.Second) // and the audit finds the difference in the snapshot
 }
 
-// A change that was refused is sent again, with copies to two replicas. The leader has started from
-// a compacted log since, and the follower has not.
+// A change that was refused is sent again, with copies to two replicas. The leader has started with
+// an empty disk since, and the follower has not.
 func TestTwoReplicasDoNotRefuseAndPublishTheSameRequest(t *testing.T) {
 	t.Parallel()
 	for _, wait := range []time.Duration{10 * time.Second, 30 * time.Second, 50 * time.Second, 2 * time.Minute} {

@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// forgetAllBut has the other replicas start from a compacted log, and one of those lead.
+// forgetAllBut has the other replicas start with empty disks, and one of those lead.
 func (n *network) forgetAllBut(remembers *replica) {
 	for _, r := range n.replicas {
 		if r != remembers {
@@ -41,7 +41,7 @@ func (n *network) refuseOthers(count int) {
 }
 
 // A change is refused, and its sender is told. After an outage a copy that was sent with it comes to
-// a replica that remembers, while the leader has started from a compacted log.
+// a replica that remembers, while the leader has started with an empty disk.
 func TestAnOutageDoesNotLetALateCopyOfARefusedChangeThrough(t *testing.T) {
 	n := newNetwork(t, 3)
 	remembers, sent := n.followers()[0], n.Now()
@@ -50,14 +50,14 @@ func TestAnOutageDoesNotLetALateCopyOfARefusedChangeThrough(t *testing.T) {
 	n.Run(70 * time.Second)
 	n.drop = nil
 	n.recovers()
-	n.refuseOthers(400) // the log is compacted
+	n.refuseOthers(400)
 	n.forgetAllBut(remembers)
 	if err := n.late(remembers, c, sent); err == nil {
 		t.Error("it was refused, and is published")
 	}
 }
 
-// The replicated state keeps 4,096 refusals, and a replica that starts from it knows no others.
+// More changes are refused than the orders list, and a replica that starts with an empty disk has seen none of them.
 func TestManyRefusalsDoNotMakeTwoReplicasRefuseAndPublishTheSameRequest(t *testing.T) {
 	n := newNetwork(t, 3)
 	remembers := n.followers()[0]
@@ -84,15 +84,17 @@ func TestOutagesDoNotKeepAChangeRefusedForEver(t *testing.T) {
 	}
 }
 
-// A follower hears all but the log, and so serves from a state in which the refusal never grows old.
+// A follower hears all but the plans, and so serves with orders in which the refusal never grows old. It must ask the leader.
 func TestAReplicaThatLagsTellsNoRefusalThatOthersHaveLetGo(t *testing.T) {
 	n := newNetwork(t, 3)
 	stale := n.followers()[0]
 	c := n.refuseAlias(n.leader())
 	n.lag(stale)
-	n.Run(70 * time.Second)
+	if n.Run(70 * time.Second); !stale.Serving() {
+		t.Fatal("it does not serve")
+	}
 	sent := n.Now().Add(-time.Millisecond)
-	if here, there := n.late(stale, c, sent), n.late(n.leader(), c, sent); n.expect(c, there) != nil || !errors.Is(here, authority.ErrUnavailable) {
+	if here, there := n.late(stale, c, sent), n.late(n.leader(), c, sent); n.expect(c, there) != nil || here != nil {
 		t.Fatalf("the follower says %v, and the leader %v", here, there)
 	}
 }

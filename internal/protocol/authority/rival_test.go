@@ -39,7 +39,7 @@ func (n *network) growAndRestore(more, restored int) []*replica {
 		r.disk = old[i]
 	}
 	n.config.Replicas = config
-	n.split(5*time.Second, side...)
+	n.split(2500*time.Millisecond, side...)
 	n.start(side...)
 	return side
 }
@@ -103,7 +103,7 @@ func TestAnOldDiskThatIsCutOffFromEveryoneDoesNoHarm(t *testing.T) {
 	}
 	refuses()
 	for range 3 {
-		n.split(5*time.Second, first)
+		n.split(2500*time.Millisecond, first)
 		n.Run(10 * time.Second)
 		refuses()
 		n.kill(first)

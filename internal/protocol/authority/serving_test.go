@@ -26,7 +26,7 @@ func TestAReplicaThatHearsOfStatementsAndCannotGetThemIsNotCurrent(t *testing.T)
 	n.recovers()
 }
 
-// The witnesses that hold a certificate serve it at once. The replica does when that is committed, which its disk refuses.
+// The witnesses that hold a certificate serve it at once. The replica does when its ledger has it, which its disk refuses.
 func TestASoleReplicaWithAFullDiskDoesNotGiveAnOldHeadAsTheNewest(t *testing.T) {
 	n := newNetwork(t, 1)
 	r := n.replicas[0]
@@ -85,7 +85,7 @@ func TestReplicasGiveTheirHeadThroughAFailOverAndAnOutage(t *testing.T) {
 	n.staysCurrent(20*time.Second, "in an outage")
 }
 
-// The next leader can commit, and has a statement of which it cannot know that holders serve it.
+// The next leader has its set, and a statement of which it cannot know that holders serve it.
 func TestANewLeaderDoesNotDenyWhatItInherits(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()

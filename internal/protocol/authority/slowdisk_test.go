@@ -106,9 +106,14 @@ func TestTwoSlowDisksOfThreeHoldUpNoTick(t *testing.T) {
 	leader := n.leader()
 	term := leader.Status().Term
 	leader.syncTime, n.followers()[0].syncTime = 1500*time.Millisecond, 1500*time.Millisecond
-	n.publishes(1, time.Second)
-	if n.publishes(2, 3*time.Second); leader.Status().Term != term {
-		t.Error("there was an election")
+	for range 3 {
+		head := n.head()
+		if n.untilPhase(450 * time.Millisecond); n.head() == head { // with quick disks it takes 280
+			t.Error("a tick is late")
+		}
+	}
+	if leader.Status().Term != term {
+		t.Error("there was a new ballot")
 	}
 	for _, r := range n.replicas {
 		r.syncTime = 0

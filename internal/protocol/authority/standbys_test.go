@@ -164,9 +164,9 @@ func TestBugAnswersToTheFeedHideALeadersLoss(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
 	n.amongReplicas(10*time.Millisecond, func(_, to core.Peer, _ wire.Message) bool { return to == leader.peer && n.Rand.IntN(5) > 0 })
-	for end := n.Now().Add(20 * time.Second); leader.Status().Leading && n.Now().Before(end); n.Run(5 * time.Millisecond) {
-		if s := leader.Status(); s.StalledMS > 2000 {
-			t.Fatal("it still leads, and a statement has waited for 2 s")
+	for end := n.Now().Add(2 * time.Second); leader.Status().Leading; n.Run(5 * time.Millisecond) {
+		if n.Now().After(end) {
+			t.Fatal("it still leads")
 		}
 		n.offerUnanswered(leader, fmt.Sprint("a", n.sent))
 	}
@@ -219,9 +219,38 @@ func TestOneLostPacketCostsAChangeUnderFourRoundTrips(t *testing.T) {
 				lost = lost || loses
 				return loses
 			})
-			if took := n.timeToTake(n.leader()); took >= 80*time.Millisecond || !lost {
+			if took := n.timeToTake(n.leader()); took > 70*time.Millisecond || !lost {
 				t.Errorf("it was taken after %v", took)
 			}
+		})
+	}
+}
+
+// The third replica hears nothing of the leader's, so the stamp waits for the very packet that is lost.
+func TestOneLostPacketCostsATickNothing(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []wire.Message{new(wire.Plan), new(wire.Copied)} {
+		t.Run(fmt.Sprintf("%T", kind), func(t *testing.T) {
+			n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+			n.amongReplicas(10*time.Millisecond, nil)
+			n.untilPhase(800 * time.Millisecond)
+			third, number, planned, lost := n.followers()[1], n.head()+1, false, false
+			n.amongReplicas(10*time.Millisecond, func(_, to core.Peer, m wire.Message) bool {
+				if to == third.peer {
+					return replicates(m)
+				}
+				plan, _ := m.(*wire.Plan)
+				planned = planned || plan != nil && len(plan.Pending) > 0
+				loses := planned && !lost && reflect.TypeOf(m) == reflect.TypeOf(kind)
+				lost = lost || loses
+				return loses
+			})
+			n.untilPhase(0)
+			n.Run(time.Millisecond)
+			if _, stamped := n.stamped[number]; !stamped || !lost {
+				t.Errorf("at the tick, that it is stamped is %v, and that a packet was lost is %v", stamped, lost)
+			}
+			n.amongReplicas(10*time.Millisecond, nil)
 		})
 	}
 }

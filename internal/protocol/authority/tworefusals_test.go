@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 )
 
-// restartFromTheState has every replica start from a log whose entries so far have been compacted away.
+// restartFromTheState has every replica start from a journal that has been written anew since.
 func (n *network) restartFromTheState() {
 	n.refuseOthers(1000)
 	n.Run(5 * time.Second)

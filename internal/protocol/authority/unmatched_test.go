@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A leader is cut off with a statement that was never committed, and crashes. The others go on
+// A leader is cut off with a statement that no other replica has, and crashes. The others go on
 // for longer than a rebuild reads back, and then lose their disks.
 func TestARebuildConfirmsNothingOfAStatementThatWasNeverPublished(t *testing.T) {
 	long(t)

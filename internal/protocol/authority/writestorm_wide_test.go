@@ -46,7 +46,7 @@ func (s *storm) widen(seed uint64) func(*network) {
 			s.rosters = newRosterOrders(n)
 		}
 		if s.deep {
-			n.config.LogSize = 1 << 20 // the state is large, and is written at each compaction
+			n.config.LogSize = 1 << 20 // the backlog is large, and is in each journal that is written anew
 		}
 	}
 }
