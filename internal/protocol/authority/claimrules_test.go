@@ -209,13 +209,7 @@ func TestAMinorityOfTheReplicasConfirmsNoOrderUntilItsClaimIsWide(t *testing.T) 
 // A plan names its head as one that may be served.
 func TestAClaimantDoesNotLeadFromAHeadThatOnlyALiarHolds(t *testing.T) {
 	n := newNetwork(t, 3)
-	others := n.followers()
-	rollBack := n.backUp(others...)
-	n.publishes(3, 5*time.Second)
-	liar, number := n.showOnlyALiar()
-	rollBack()
-	n.start(others...)
-	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
+	others, liar, number := n.oldDisksLearnFromALiar()
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
 		return !to.IsReplica() && to != liar && (isA[*wire.Published](m) || from == liar)
 	}

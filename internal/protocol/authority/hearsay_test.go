@@ -100,9 +100,8 @@ func TestALiarsCertificateStaysHiddenWhenTheLeaderThatTookItReturns(t *testing.T
 	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
 }
 
-// Nothing on a disk says that the head came from a liar, so a replica that starts vouches for none.
-func TestALiarsCertificateInALedgerIsNotServedAfterARestart(t *testing.T) {
-	n := newNetwork(t, 3)
+// oldDisksLearnFromALiar leaves two replicas, which start from backups, with a head that only a liar holds.
+func (n *network) oldDisksLearnFromALiar() ([]*replica, core.Peer, uint64) {
 	others := n.followers()
 	rollBack := n.backUp(others...)
 	n.publishes(3, 5*time.Second)
@@ -110,6 +109,13 @@ func TestALiarsCertificateInALedgerIsNotServedAfterARestart(t *testing.T) {
 	rollBack()
 	n.start(others...)
 	n.await(10*time.Second, "the liar's certificate", func() bool { return n.head() == number })
+	return others, liar, number
+}
+
+// Nothing on a disk says that the head came from a liar, so a replica that starts vouches for none.
+func TestALiarsCertificateInALedgerIsNotServedAfterARestart(t *testing.T) {
+	n := newNetwork(t, 3)
+	others, liar, number := n.oldDisksLearnFromALiar()
 	for _, r := range others {
 		n.must(r.Ledger().Sync())
 	}

@@ -22,6 +22,22 @@ func (n *network) isRefused(from, to core.Peer) bool {
 		!slices.ContainsFunc(n.Admitted(to), func(r *cosign.Roster) bool { _, listed := r.Index(string(from)); return listed })
 }
 
+// handsOverAfterAnAbsence sets away for longer than a replica keeps the log, and then expects next to take office.
+func (n *network) handsOverAfterAnAbsence(next *testnet.Network, away *bool) {
+	n.Run(10 * time.Second)
+	*away = true
+	n.Run(150 * time.Second)
+	*away = false
+	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
+	n.approveAll(next)
+	n.await(time.Minute, "the handover", n.hasHandedOver)
+
+	n.config.Ledger = ledger.Config{} // the closing audit reads the whole log
+	n.drop = nil
+	n.loseAllReplicas()
+	n.Run(time.Minute)
+}
+
 // Only the witnesses in office keep everything.
 func TestANewcomerThatWasAwayLongerThanAnyReplicaKeepsCatchesUp(t *testing.T) {
 	long(t)
@@ -31,18 +47,7 @@ func TestANewcomerThatWasAwayLongerThanAnyReplicaKeepsCatchesUp(t *testing.T) {
 		_, isNew := next.Roster.Index(string(from))
 		return isNew && away || n.isRefused(from, to)
 	}
-	n.Run(10 * time.Second)
-	away = true
-	n.Run(150 * time.Second)
-	away = false
-	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
-	n.approveAll(next)
-	n.await(time.Minute, "the handover", n.hasHandedOver)
-
-	n.config.Ledger = ledger.Config{} // the closing audit reads the whole log
-	n.drop = nil
-	n.loseAllReplicas()
-	n.Run(time.Minute)
+	n.handsOverAfterAnAbsence(next, &away)
 }
 
 // It has lost its keys, and the next roster, which needs all four, gives it new ones.
@@ -67,16 +72,5 @@ func TestAWitnessWithNewKeysThatWasAwayLongerThanAnyReplicaKeepsCatchesUp(t *tes
 	}
 	n.Kill(rekeyed)
 	n.startWitness(next, 3)
-	n.Run(10 * time.Second)
-	away = true
-	n.Run(150 * time.Second)
-	away = false
-	n.must(n.abandonHistory(n.leader(), next.Roster.ID()))
-	n.approveAll(next)
-	n.await(time.Minute, "the handover", n.hasHandedOver)
-
-	n.config.Ledger = ledger.Config{} // the closing audit reads the whole log
-	n.drop = nil
-	n.loseAllReplicas()
-	n.Run(time.Minute)
+	n.handsOverAfterAnAbsence(next, &away)
 }
