@@ -61,7 +61,7 @@ Each has a function in [`rules.go`](../model/consensus/rules.go), under this num
 
 **Hand-downs**
 
-11. A claim's **set** is the processes of its warrant that answered it, the leader's own included. One that restarts is another process. No draft or orders go to a witness until most of the set have a plan with them, payloads and pages included.
+11. A claim's **set** is the processes of its warrant that answered it, the leader's own included. One that restarts is another process. No draft is stamped, and no orders go to a witness, until half of the set have a plan with them, payloads and pages included. Every hand-down meets that half.
 12. A process of the set promises each sub-ballot to one successor. That leads once most of the set have promised, if the newest plan among them is of this claim. It goes on by rule 4 from that plan alone.
 
 **Witnesses that forget**
@@ -112,7 +112,7 @@ ID, never by a name that can be used again, and is dropped once safe orders have
 | `base ≤ plan.lodged ≤` the chain's number | every draft above `base` and up to `lodged` is lodged under this ballot. Nothing above `lodged` is stamped |
 | `adopted` | the chain's number when the claim ended. No orders are written until that is certified |
 | `entries` | have all that a lower ballot has confirmed or ever will, and refuse or withdraw nothing that the chain holds |
-| `copied[replica]` | the plan's serial that a process of the set has. Witnesses are sent only what most of those cover |
+| `copied[replica]` | the plan's serial that a process of the set has. Stamps and orders wait until half of those cover them |
 | `firm` | no lower ballot can lodge a draft that it makes after this claim's end, with up to 799 liars |
 | `safe`, `inherited` | the highest serial of orders that a threshold of this roster keep, and of the next |
 

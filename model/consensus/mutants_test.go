@@ -114,6 +114,16 @@ var mutants = []mutant{
 	{"minority-hands-down", "hand-down", twoStamps, func(w *world) {
 		w.hasSucceeded = func(r *run, l uint8) bool { return hasPlan(&r.leaders[l]) }
 	}},
+	{"half-hands-down", "hand-down", twoStamps, func(w *world) {
+		w.hasSucceeded = func(r *run, l uint8) bool {
+			return r.halfOfSet(l, func(s standing) bool { return s.handsDown }) && hasPlan(&r.leaders[l])
+		}
+	}},
+	{"one-copy-is-enough", "hand-down", twoStamps, func(w *world) {
+		w.isCopied = func(r *run, l, n uint8) bool {
+			return r.setSize(l) == 0 || r.countReplicas(l, func(s standing) bool { return s.drafts >= n }) > 0
+		}
+	}},
 	{"succeeds-without-a-plan", "hand-down-and-claim", twoStamps, func(w *world) { w.hasSucceeded = mostHandDown }},
 	{"forgetful-witness-keeps-anything", "loss", twoStamps, func(w *world) { w.mayKeep = func(*witness) bool { return true } }},
 	{"forgetful-witness-answers", "loss", lostOrder, func(w *world) { w.mayAnswer = func(*witness) bool { return true } }},
