@@ -39,7 +39,7 @@ type peer struct {
 	Neighbour
 	confirmed time.Time       // when one last showed that it hears this replica
 	trips     []time.Duration // the last four round trips; a keepalive that was lost counts as the next
-	missed    uint16          // one bit for each of the last keepalives, set if it was lost
+	missed    uint32          // one bit for each of the last keepalives, set if it was lost
 	halved    uint16          // likewise, set if it was sent twice and came once
 }
 
@@ -134,7 +134,7 @@ func (p *Peers) QuorumTrip(others []core.Peer) time.Duration {
 
 // Loss returns how many keepalives in 16 those links lose.
 func (p *Peers) Loss(others []core.Peer) int {
-	return quorumBy(p, others, func(o *peer) int { return bits.OnesCount16(o.missed) })
+	return quorumBy(p, others, func(o *peer) int { return bits.OnesCount16(uint16(o.missed)) })
 }
 
 func quorumBy[T cmp.Ordered](p *Peers, others []core.Peer, value func(*peer) T) (worst T) {
@@ -216,14 +216,18 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	if o.missed &^= 1; o.confirmed.IsZero() {
 		o.missed = 0
 	}
-	if bits.TrailingZeros16(o.missed) >= mendedAfter {
+	if bits.TrailingZeros32(o.missed) >= mendedAfter {
 		o.missed = 0 // or for seconds it would excuse a leader whose own link has turned bad since
+	}
+	// Sound paths lose one now and then, and that must not bring back the losses of a very bad link: 9 of the 22 before the last 10.
+	if recent := o.missed & (1<<10 - 1); bits.OnesCount32(recent) <= 1 && bits.OnesCount32(o.missed^recent) >= 9 {
+		o.missed = recent
 	}
 	if o.halved <<= due; o.Trip > longTrip*5/4 { // so the sender too finds the path long
 		o.halved |= 1
 	}
 	// Each copy counts, since only one copy of a beat does.
-	o.Missed = bits.OnesCount16(o.missed) + bits.OnesCount16(o.halved&^1)/2
+	o.Missed = bits.OnesCount16(uint16(o.missed)) + bits.OnesCount16(o.halved&^1)/2
 	o.confirmed, o.Trip, o.AsOf = now, slices.Min(o.trips), sent
 	o.Offset = time.UnixMilli(m.Wall).Add(o.Trip / 2).Sub(p.env.Clock.Wall())
 }
