@@ -9,7 +9,7 @@ Its first version had been read twice for holes, and the model showed seven more
 [twelve more](#holes-in-the-second-version). This is the third.
 
 Numbers are for 2,000 witnesses. A **threshold** is 1,400, and a draft is **lodged** on 263 of a panel of 400. A claim is **wide** with 1,699 answers: the other 301 and 799 liars cannot lodge a draft.
-A roster of up to 400 lodges on a threshold, so there every claim is wide.
+A roster of up to 100 lodges on a threshold, so there every claim is wide.
 
 ## The values
 
@@ -75,7 +75,7 @@ Each has a function in [`rules.go`](../model/consensus/rules.go), under this num
 14. A panel is enough only for a draft that processes of the set have at most of the **listed** replicas. Any other draft is lodged on a threshold.
     A ballot is **firm** if its claim heard most of the listed replicas, or was wide. Only a firm one confirms an order or tells a refusal. Any other publishes and writes orders as usual, calls them "not yet safe", and renews when it can be firm.
 
-Rule 14 has three more parts, which matter only to rosters of over 400 [r]. Only a firm ballot changes the list, by one replica in a write. `--rebuild` makes a process's first claim firm, on the operator's word that no other runs.
+Rule 14 has three more parts, which matter only to rosters of over 100 [r]. Only a firm ballot changes the list, by one replica in a write. `--rebuild` makes a process's first claim firm, on the operator's word that no other runs.
 And after a claim that had to wait by rule 3, no refusal or withdrawal is told until eight more statements are certified, as today. Those bury any stamp that lost disks and liars have hidden.
 
 ## What each node holds

@@ -42,10 +42,11 @@ func (st *storm) schedule(w *world) {
 // endSitOuts plays the operators of witnesses that have found their own signature in a certificate
 // and not in their record, after an old disk or a spell of lying. A storm can do that to more than
 // the threshold can spare, and then nothing else would start the log again: see F130. Fewer are left alone.
+// The same goes for those that have lost their drafts: only a threshold that remember can readmit them.
 func (st *storm) endSitOuts(w *world) {
 	spare := len(w.keys.Roster.Witnesses) - w.scenario.Threshold
 	for _, n := range w.nodes {
-		if n.sitsOut() {
+		if n.sitsOut() || n.isForgetful() {
 			spare--
 		}
 	}
@@ -53,12 +54,12 @@ func (st *storm) endSitOuts(w *world) {
 		return
 	}
 	for _, s := range w.director.Strikes {
-		if f := s.Fault; f.Do != scenario.Lie && (f.Do != scenario.Rollback || f.How == corrupt) {
+		if f := s.Fault; f.Do != scenario.Lie && f.Do != scenario.Rollback {
 			continue
 		}
 		for _, id := range s.Victims {
 			n := w.nodes[id]
-			if n.past.wiped || !n.sitsOut() {
+			if n.past.wiped || n.sitsOut() && s.Fault.How == corrupt || !n.sitsOut() && !n.isForgetful() {
 				continue
 			}
 			w.note("the operator of %s ends its sit-out", n)
@@ -69,6 +70,11 @@ func (st *storm) endSitOuts(w *world) {
 			n.start()
 		}
 	}
+}
+
+func (n *node) isForgetful() bool {
+	m, ok := n.server.(*witness.Witness)
+	return ok && m.Status().Forgetful
 }
 
 func (n *node) sitsOut() bool {

@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// panelSize witnesses are drawn for each draft. A roster of up to so many lodges on a threshold.
+	// panelSize witnesses are drawn for each draft.
 	panelSize = 400
+	// A roster of up to smallRoster lodges on a threshold, so that every claim is wide. In a larger one, that many answers take too long on poor paths.
+	smallRoster = 100
 	// stragglersFor is five more questions, and the longest round trip of a witness that is able.
 	stragglersFor = 1500 * time.Millisecond
 )
@@ -35,7 +37,7 @@ func isWide(roster *cosign.Roster, counted int) bool { return counted >= Wide(ro
 // Wide returns how many answers make a claim wide: 1,699 of 2,000.
 func Wide(roster *cosign.Roster) int {
 	n := len(roster.Witnesses)
-	if n <= panelSize {
+	if n <= smallRoster {
 		return roster.Threshold
 	}
 	return max(roster.Threshold, min(n, n-unfound(roster)+2*roster.Threshold-n-1))
@@ -56,15 +58,16 @@ func hides(orders wire.Edition, draft wire.Ballot) bool {
 }
 
 // Rule 7: a draft is lodged once more of its panel keep it than can be among the [unfound], by 4.75 standard
-// deviations. That is 263 of 400, which 1,100 of 2,000 are one time in a million.
+// deviations. That is 264 of 400, which 1,100 of 2,000 are one time in a million.
 func KeepersNeeded(roster *cosign.Roster) (panel, needed int) {
 	n := len(roster.Witnesses)
-	if n <= panelSize {
+	if n <= smallRoster {
 		return n, roster.Threshold
 	}
 	share := float64(unfound(roster)) / float64(n)
-	luck := 4.75 * math.Sqrt(panelSize*share*(1-share)*float64(n-panelSize)/float64(n))
-	return panelSize, min(panelSize*unfound(roster)/n+int(math.Ceil(luck))+1, panelSize*roster.Threshold/n)
+	panel = min(n, panelSize)
+	luck := 4.75 * math.Sqrt(float64(panel)*share*(1-share)*float64(n-panel)/float64(n))
+	return panel, min(panel*unfound(roster)/n+int(math.Ceil(luck))+1, panel*roster.Threshold/n)
 }
 
 // MayStamp is the rest of rule 7: a draft is stamped once it and all before it are lodged under this very ballot.
