@@ -26,7 +26,7 @@ type Arena struct {
 	Burst     int     // delegations in one batch, 5 s in; or 0
 	// Edge puts every honest witness at the limit of able: 300 ms and 10% each way.
 	Edge bool
-	// Sole leaves one replica. It restarts halfway, with a draft out, and so inquires.
+	// Sole leaves one replica. It restarts halfway, with a draft out, and claims the lead again.
 	Sole bool
 	Data string // see [sim.Options]
 }

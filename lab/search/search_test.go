@@ -68,9 +68,9 @@ func TestPesterersLearn(t *testing.T) {
 	}
 }
 
-// Liars that keep no draft slow a lodging, and those that do not answer prolong the inquiry. The first costs
+// Liars that keep no draft slow a lodging, and those that do not answer prolong a claim. The first costs
 // a tick some 25 ms, and chance moves a restart by up to a second. So it is judged by the ticks before that.
-func TestASoleReplicaExposesItsLodgingAndItsInquiry(t *testing.T) {
+func TestASoleReplicaExposesItsLodgingAndItsClaim(t *testing.T) {
 	t.Parallel()
 	sole := Arena{Witnesses: 40, Duration: 10, Changes: 5, Sole: true}
 	play := func(tactics string) (beforeTheRestart, all report.Millis) {
@@ -91,7 +91,7 @@ func TestASoleReplicaExposesItsLodgingAndItsInquiry(t *testing.T) {
 	if attacked, _ := play("ignore Lodge"); attacked <= lodgings {
 		t.Errorf("four ticks wait %v in all, and %v without the attack", attacked, lodgings)
 	}
-	if _, attacked := play("drop Pending to=replicas"); attacked <= all {
+	if _, attacked := play("drop Promise"); attacked <= all {
 		t.Errorf("the ticks wait %v in all, and %v without the attack", attacked, all)
 	}
 }
