@@ -8,7 +8,7 @@ import (
 
 // A forger plays the authority without its key. Ahead of each proposal and
 // certificate that it passes on goes one of its own making, and it tells a
-// witness that is starting of statements that were never proposed.
+// witness that is starting, or a replica that claims the lead, of statements that were never proposed.
 type forger struct{ honest }
 
 func (f forger) send(m wire.Message, to []core.Peer) {
@@ -22,15 +22,20 @@ func (f forger) send(m wire.Message, to []core.Peer) {
 			f.env.Net.Send(&wire.Published{Certificate: c}, to...)
 		}
 	case *wire.Pending:
-		told := wire.Pending{Nonce: honest.Nonce, Uptime: honest.Uptime, Wall: honest.Wall - 60_000, Certificate: f.certificate(honest.Certificate)}
-		for i := range honest.Signed {
-			if p := f.proposal(&honest.Signed[i]); p != nil {
-				told.Signed = append(told.Signed, *p)
-			}
-		}
-		m = &told
+		m = &wire.Pending{Nonce: honest.Nonce, Uptime: honest.Uptime, Wall: honest.Wall - 60_000, Certificate: f.certificate(honest.Certificate), Signed: f.proposals(honest.Signed)}
+	case *wire.Promise:
+		m = &wire.Promise{Nonce: honest.Nonce, Certificate: f.certificate(honest.Certificate), Stamped: f.proposals(honest.Stamped)}
 	}
 	f.env.Net.Send(m, to...)
+}
+
+func (f forger) proposals(honest []wire.Proposal) (rivals []wire.Proposal) {
+	for i := range honest {
+		if p := f.proposal(&honest[i]); p != nil {
+			rivals = append(rivals, *p)
+		}
+	}
+	return rivals
 }
 
 // proposal returns a rival of p that is right in all but the stamp's signature.

@@ -202,7 +202,7 @@ func (s *staller) wake() time.Time {
 }
 
 // An accomplice signs whatever it is shown. It also hides what would give the
-// authority away, and tells a witness that is starting that nothing is pending.
+// authority away, and tells a witness that is starting, or a replica that claims the lead, that nothing is pending.
 type accomplice struct{ honest }
 
 func (a accomplice) receive(from core.Peer, m wire.Message) bool {
@@ -217,6 +217,8 @@ func (a accomplice) send(m wire.Message, to []core.Peer) {
 	case *wire.Gossip, *wire.Evidence:
 	case *wire.Pending:
 		a.env.Net.Send(&wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: m.Wall}, to...)
+	case *wire.Promise:
+		a.env.Net.Send(&wire.Promise{Nonce: m.Nonce}, to...)
 	default:
 		a.env.Net.Send(m, to...)
 	}
