@@ -14,9 +14,9 @@ Eight seeds had 2 to 11 elections each, and gaps of up to 6.3 s. With waits of u
 
 **Tests.** `TestBugBusyReplicasPassTheLeadRound` failed before and passes now.
 
-**Attack.** A second reader played the test with 40 seeds: 17 elections, and four seeds with a gap of over 4 s, at most 5.0. In the one that was traced, the leader still resigned at the onset. `TestBugBusyReplicasAreNeverLate` shows that, and is marked.
+**Attack.** A second reader played the test with 40 seeds: 17 elections, and four seeds with a gap of over 4 s, at most 5.0. In the one that was traced, the leader still resigned at the onset. `TestBugBusyReplicasAreNeverLate` showed that.
 The fix changed the worst tick of `sick-leader` in none of six seeds. In `rough/lossy-leader` it added 0.1 to 0.6 s in six of 36, and made one tick late ([F453](F453-a-lossy-leader-is-now-and-then-late.md)).
 `TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader` was wrong to forbid the two that are meant. In the cases that another reader traced, nobody led for 0.1 s and 0.9 s. The test has its first workload, and excuses only the turns in which one of them has occurred.
 [F534](F534-a-test-took-a-wait-for-a-round-trip.md) made the first of those excuses exact.
 
-**Still open.** If all replicas are so busy that messages wait for up to 0.7 s, the leader still now and then gives up the lead, and a tick is late by a second or two. Nothing is lost. Give the replicas processors of their own.
+**Closed** by [one consensus](../one-consensus.md). `TestBugBusyReplicasAreNeverLate` passes its 200 seeds, with the same workload and the same limit of 4 s. In 60 seeds of that workload the longest gap was 3.5 s.

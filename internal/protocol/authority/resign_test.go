@@ -6,18 +6,19 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // All replicas are busy alike: what comes to each waits for up to 700 ms, and that changes every 1.5 s.
 // A leader that stays publishes at least every 2.7 s. A gap of over 4 s means a late tick.
 func TestBugBusyReplicasPassTheLeadRound(t *testing.T) { keepBusy(t, 8) }
 
-// About one seed in ten shows it.
+// F380: about one seed in ten had such a gap.
 func TestBugBusyReplicasAreNeverLate(t *testing.T) {
-	if !knownbug.Open(t, "F380") {
-		keepBusy(t, 200)
+	if testing.Short() {
+		t.Skip("it plays 200 seeds")
 	}
+	t.Parallel()
+	keepBusy(t, 200)
 }
 
 func keepBusy(t *testing.T, seeds uint64) {
