@@ -375,6 +375,7 @@ func (r *Replica) step() {
 		r.lead()
 	}
 	r.due(r.peers.Wake(r.others, r.keepalive))
+	r.full.Led(r.now, r.unrivalled())
 	r.due(r.full.Wake(r.now))
 	if !r.now.Before(r.choresAt) {
 		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
@@ -418,6 +419,15 @@ func (r *Replica) again() { r.due(r.now) }
 // sources lists those from whom to fetch what this replica lacks, best first.
 func (r *Replica) sources() []core.Peer {
 	return append(r.neighbours(), r.root.Nearest(16, nil)...)
+}
+
+// unrivalled returns a time at which this replica had no successor, or zero unless it leads.
+func (r *Replica) unrivalled() time.Time {
+	if r.leading == nil {
+		return time.Time{}
+	}
+	// A term that was handed down is not checked until its first lodging.
+	return slices.MaxFunc([]time.Time{r.checked(), r.leading.term.Began}, time.Time.Compare)
 }
 
 // keepers lists the others that keep full certificates. A leader that is alone in its set does not wait for those that are away.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -69,4 +71,28 @@ func TestAStatementHasOneFullCertificateThroughAStormOfLeaders(t *testing.T) {
 			n.servesAgain(served, time.Minute)
 		})
 	}
+}
+
+// The leader is cut off between a statement and its full certificate, and leads on. It reaches the witnesses again before it hears of its successor.
+func TestALeaderThatWasCutOffDepositsNoCertificateFromBefore(t *testing.T) {
+	n, served := newNetwork(t, 3), map[uint64][]byte{}
+	n.recovers()
+	old, closed := n.leader(), uint64(0)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if d, ok := m.(*wire.Deposit); ok && closed == 0 {
+			closed = d.Grade.Number
+		}
+		return closed != 0 && (from == old.peer || to == old.peer)
+	}
+	n.await(20*time.Second, "the successor to put the first certificate in its place", func() bool {
+		n.watchFulls(served, 10*time.Millisecond)
+		return served[closed] != nil
+	})
+	n.drop = func(_, to core.Peer, _ wire.Message) bool { return to == old.peer }
+	n.watchFulls(served, 2*time.Second)
+	n.drop = nil
+	n.watchFulls(served, 10*time.Second)
+	n.loseAllReplicas()
+	n.watchFulls(served, 30*time.Second)
+	n.servesAgain(served, time.Minute)
 }

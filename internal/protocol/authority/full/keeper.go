@@ -43,6 +43,9 @@ const (
 	overdue = 4 * time.Second
 	// A replica that has not woken for pausedAfter may have had a successor for a while.
 	pausedAfter = overdue
+	// A replica deposits nothing once it may have had a successor for rivalledAfter. That one begins
+	// to search 2 s after a certificate is overdue, which is 5 s after it would have been closed.
+	rivalledAfter = 3 * time.Second
 	// tellEvery is how often the leader tells each witness whether it is counted.
 	tellEvery = time.Minute
 )
@@ -69,6 +72,9 @@ type Keeper struct {
 	giving  *giving   // nil unless most witnesses are about to leave, and this replica has led since that was approved
 	depositor
 	seeker
+	unrivalled time.Time // the latest that [Keeper.Led] has taken
+	rivalled   bool      // that is older than [rivalledAfter]
+
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
 	others    []core.Peer // the other replicas
 	alone     bool        // there are none to wait for
@@ -158,11 +164,28 @@ func (k *Keeper) enqueue(a arrival) {
 func (k *Keeper) Wake(now time.Time) time.Time {
 	wall := k.env.Clock.Wall()
 	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.Sole {
-		k.resumed, k.search = wall.UnixMilli(), nil
-		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited })
+		k.forgo()
 	}
 	k.wokeAt = wall
 	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
+}
+
+// Led takes a time at which this replica led, and no later leader had begun. It must be called before each [Keeper.Wake],
+// with zero if there is none. A leader that is cut off never hears of its successor, so it has to go by the age of that.
+func (k *Keeper) Led(now, unrivalled time.Time) {
+	if unrivalled.After(k.unrivalled) {
+		k.unrivalled = unrivalled
+	}
+	if k.rivalled = now.Sub(k.unrivalled) > rivalledAfter; k.rivalled {
+		k.forgo()
+	}
+}
+
+// forgo gives up all that the witnesses do not hold yet. Another leader may search for it in vain,
+// and a later search must find what that one serves.
+func (k *Keeper) forgo() {
+	k.resumed, k.search = k.env.Clock.Wall().UnixMilli(), nil
+	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited })
 }
 
 // checkGap is [checkEvery], or less if the checks would fall behind the ticks.
@@ -251,7 +274,7 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	}
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
-	if k.seek(now, leading); leading {
+	if k.seek(now, leading && !k.rivalled); leading {
 		k.moveDeposits()
 	} else {
 		k.resumed = k.env.Clock.Wall().UnixMilli()
