@@ -45,6 +45,7 @@ func TestAChosenQuarterCannotStallTheDeposits(t *testing.T) {
 		}
 		return false
 	}
+	n.await(3*time.Second, "a deposit", func() bool { return len(panel) > 0 })
 	n.justAfterAFull()
 	for _, p := range panel[:35] {
 		n.Kill(p)
