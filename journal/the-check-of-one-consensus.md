@@ -52,7 +52,7 @@ each stall was a loss, and one run had 180 ballots in four minutes. It now count
 - On starved cores `operate` had late full certificates and a late DNS server. Nothing was lost.
 - `overdue`, `damaged-replica` and `moved-witnesses` held, and were broken in a second play at the highest load. The last takes every witness's ledger, so its old disks must be within a window of the head.
   In that play `last-replica` once took 39 s, while another network stood still too, and eleven runs could not be set up in time.
-- `a-replica-away-in-the-worst-round`, in `review/findings`, has a worst tick of 2,905 ms at 65aeb1ae, and of 3,282 at c78f9a83.
+- `a-replica-away-in-the-worst-round`, in `review/findings`, has a worst tick of 2,905 ms at c1bd47da, and of 3,282 at 10cad557.
 - Not played: the groups `large`, `larger` and `hour`, the simulated runs, `same-release`, most of `wider`, and the runs that F78, F89 and F130 break. So no roster of over 400 has met rival leaders with real processes.
 
 ## Checks that were replaced

@@ -17,7 +17,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// knownTwenty is the brief's network at a hundredth of its size: 14 must sign, and 5 may lie.
+// knownTwenty is the full network at a hundredth of its size: 14 must sign, and 5 may lie.
 func knownTwenty(n *network) { n.keys = fakebls.NewNetwork(20, 14) }
 
 // knownWipeWitness starts a witness again with its key and an empty disk.
