@@ -41,7 +41,7 @@ func hasAnchor(document, anchor string) bool {
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
 	repository := os.DirFS("..")
-	for _, pattern := range []string{"*.md", "*/*.md", "docs/*/*.md"} {
+	for _, pattern := range []string{"*.md", "*/*.md", "*/*/*.md", "internal/*/*/*.md"} {
 		names, _ := fs.Glob(repository, pattern)
 		for _, name := range names {
 			for _, link := range relativeLink.FindAllStringSubmatch(prose(t, repository, name), -1) {

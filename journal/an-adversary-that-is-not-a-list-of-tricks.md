@@ -10,7 +10,7 @@ Our liars followed seven scripts, and each script was one that the tree had been
 - **false restarts and changes of ability**, which cleared a relay's record and drew every open proposal.
 
 Three more scripts would have found those three. We wanted something that finds the fourth, in a protocol that was about to
-be replaced. [docs/adversary.md](../docs/adversary.md) says how to use it.
+be replaced. [docs/adversary.md](../lab/strategy/README.md) says how to use it.
 
 ## Decisions
 

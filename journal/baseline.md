@@ -5,7 +5,7 @@ versions are measured against it. It passed six of the eleven public scenarios a
 
 Each scenario was played once, at its full size and length, on a virtual machine that ran nothing else: AMD EPYC,
 32 cores, 126 GiB, Linux 6.18, Go 1.26.8. There are 2,000 witnesses, except in `ten-hertz` (500) and `smoke` (60). The
-witnesses were given the first zone as a file before time 0. [docs/lab.md](../docs/lab.md) defines the figures.
+witnesses were given the first zone as a file before time 0. [docs/lab.md](../lab/README.md) defines the figures.
 
 ## Waits
 

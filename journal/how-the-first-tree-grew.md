@@ -3,7 +3,7 @@
 *Overtaken: these figures are of an earlier tree. [Growth](../docs/growth/README.md) has the present ones.*
 
 `steady` for 40 s, from 250 witnesses to 10,000. Costs are for one statement. The simulated runs are of `7558788`: every node
-has a processor of its own there, and CPU time is [a model](../docs/simulator.md) that is about half of what processes use.
+has a processor of its own there, and CPU time is [a model](../lab/sim/README.md) that is about half of what processes use.
 
 ![The wait and the leader's messages, against the number of witnesses](first-tree/growth.svg)
 

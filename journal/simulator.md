@@ -4,7 +4,7 @@
 
 Halden's worst bugs need three misfortunes in one second, and a run of real processes meets one such second in minutes
 and never the same one twice. The machines are deterministic, so that they can be run by the thousand, from a seed.
-[docs/simulator.md](../docs/simulator.md) says how to use it. This says why it is as it is, and what it found.
+[docs/simulator.md](../lab/sim/README.md) says how to use it. This says why it is as it is, and what it found.
 
 ## Decisions
 

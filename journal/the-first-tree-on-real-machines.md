@@ -2,8 +2,8 @@
 
 *Overtaken: these runs are of an earlier tree. [Halden on real machines](../docs/real-machines.md) has the present ones.*
 
-The runs were made with [the lab's files](../docs/lab-hosts.md). The fields are defined in
-[the lab's guide](../docs/lab.md#the-report), and [another entry](what-real-machines-showed.md) says what we learned.
+The runs were made with [the lab's files](../lab/hosts/README.md). The fields are defined in
+[the lab's guide](../lab/README.md#the-report), and [another entry](what-real-machines-showed.md) says what we learned.
 
 **The full run was made on 100 machines, not on 1,000.** We asked for 1,000 twice, for 252 and for 200, and none of those
 could be had. So each machine had 20 or 21 witnesses instead of two, and a leader that talks to 1,000 machines is unmeasured.

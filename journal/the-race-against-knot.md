@@ -1,6 +1,6 @@
 # The race against Knot
 
-**The problem.** The aims for a registry are stated against a Knot secondary, and nothing in the repository measured one. [`halden-lab race`](../docs/lab.md#the-race-against-knot) does.
+**The problem.** The aims for a registry are stated against a Knot secondary, and nothing in the repository measured one. [`halden-lab race`](../lab/README.md#the-race-against-knot) does.
 
 **How it looks.** It asks each side for the SOA record every 20 ms, as a DNS server would, so it needs no hook in either. A serial proves nothing of the records, so both zones are transferred and compared after each phase.
 It has no limit on time by which to fail: CI plays it on machines of any speed.

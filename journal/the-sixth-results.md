@@ -102,7 +102,7 @@ scenario unchanged, it took 275 / 554 / 776 with no late tick, in 287 MiB a witn
 
 Three replicas and a client with eight cores each, and 50 machines of four cores for the witnesses, in six regions 20 to 280 ms from the replicas, with 1% loss.
 They were virtual machines in one place. Their traffic went through tunnels that share their cores, and their processors may differ by a factor of two. The hosts
-[caused the faults themselves](../docs/lab-hosts.md), so the nearest witnesses stood for the relays. `quarter` lacks its cut, and `registry` its fail-over. The simulator had the same regions and sizes.
+[caused the faults themselves](../lab/hosts/README.md), so the nearest witnesses stood for the relays. `quarter` lacks its cut, and `registry` its fail-over. The simulator had the same regions and sizes.
 
 | scenario | witnesses | machines | simulator | medians differ by | the first set: machines, simulator |
 | --- | --: | --- | --- | --: | --- |

@@ -1,5 +1,5 @@
 // Halden-lab plays scenarios against Halden, and checks its promises. See
-// docs/lab.md.
+// lab/README.md.
 //
 // Each command is one file, which adds itself to the root command.
 package main

@@ -4,12 +4,12 @@
 
 **Cause.** A statement was stamped as soon as a majority of the replicas had it. One old disk could make them forget it, and a statement whose signers are all silent looks just like none.
 
-**Fix.** No stamp leaves until every later leader is sure to find its statement ([`lodge.go`](../../internal/protocol/authority/lodge.go)). Every statement is lodged:
+**Fix.** No stamp leaves until every later leader is sure to find its statement (`lodge.go`). Every statement is lodged:
 263 of 400 witnesses have synced it as a draft, with its payload, so any 1,400 answers to an inquiry include an honest one that knows it.
 
 - A draft is signed, so liars cannot make one up, but not as a stamp, so it is never evidence. In a roster of up to 400, one that a threshold do not have was never stamped, and is ignored. In a larger one [that shows nothing](F460-a-draft-that-only-a-panel-keeps.md).
 - Witnesses say the highest term whose inquiry they have answered. A deposed leader thus learns that its draft came too late.
-- Of two drafts at one number, the later leader's counts ([`contest.go`](../../internal/protocol/authority/contest.go)).
+- Of two drafts at one number, the later leader's counts (`contest.go`).
 
 The inquiry also still waits 1.5 s for the witnesses beyond the threshold, and a minute in a rebuild.
 

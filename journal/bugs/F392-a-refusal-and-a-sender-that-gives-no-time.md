@@ -9,7 +9,7 @@ And such a sender was told a refusal until the moment when it was forgotten, so 
 and the state keeps it that long. A replica that has lost one of those to a flood says 503 to such senders.
 
 **Lost disks.** The state's refusals go into the escrow with the orders, and one is told only once the witnesses hold it. A leader in doubt lists in its log those that it lacks, and a copy without the header gets 503 until they have run out
-([`lost.go`](../../internal/protocol/authority/fsm/lost.go)). Witnesses that keep no escrow cannot help in this.
+(`lost.go`). Witnesses that keep no escrow cannot help in this.
 
 **Tried.** To say 503 to all such senders for eleven minutes after a log has turned out to be old failed `TestStormsBeyondThePromise` and `TestASurvivorThatSleptUndoesNothingConfirmed`, which demand that changes go on.
 To do so only after a recent refusal passed those, and broke five runs of the check of the promises in the same way.

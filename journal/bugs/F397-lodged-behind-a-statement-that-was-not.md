@@ -4,7 +4,7 @@
 
 **Cause.** A successor stamps at once what the replicated log says is lodged. That is safe if it could have been stamped then, since every later inquiry takes it up. But an inquiry stops at a statement that it does not find, so a rival of the one behind could get a higher ballot.
 
-**Fix** ([`lodge.go`](../../internal/protocol/authority/lodge.go)). A lodging counts, and is noted in the log, only once those before it do.
+**Fix** (`lodge.go`). A lodging counts, and is noted in the log, only once those before it do.
 
 **Cost.** None. It could not be stamped sooner.
 

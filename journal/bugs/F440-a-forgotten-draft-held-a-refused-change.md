@@ -5,7 +5,7 @@ refused a change that was in the second, and said so. At its next start the inqu
 
 **Cause.** A refusal was final once one later statement was published. But a draft that one inquiry has missed may lie up to a window ahead, and the next inquiry cannot tell that it was never stamped.
 
-**Fix.** The entry that ends an inquiry says so ([`contest.go`](../../internal/protocol/authority/contest.go)). No refusal that comes after it is told until that whole window is published, and so no such draft is left. A replica that starts from a compacted log assumes that an inquiry ended just there.
+**Fix.** The entry that ends an inquiry says so (`contest.go`). No refusal that comes after it is told until that whole window is published, and so no such draft is left. A replica that starts from a compacted log assumes that an inquiry ended just there.
 
 **Cost.** For 8 statements after a restart of the whole authority, and at a replica that has just been sent the state, a change that the gate refuses waits, or is answered with 503 and has to be sent again.
 

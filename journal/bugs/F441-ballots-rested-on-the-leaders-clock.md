@@ -5,7 +5,7 @@ With no disk lost, a new leader could lodge an uncommitted draft under a ballot 
 
 **Cause.** A ballot was the time of the leader's election by its own clock, and was not always in the replicated log.
 
-**Fix** ([`contest.go`](../../internal/protocol/authority/contest.go)). After an inquiry the ballot is the median of the witnesses' clocks, if that is above all that it has seen. Any other leader takes one more than the log's last, and commits it before it lodges anything uncommitted.
+**Fix** (`contest.go`). After an inquiry the ballot is the median of the witnesses' clocks, if that is above all that it has seen. Any other leader takes one more than the log's last, and commits it before it lodges anything uncommitted.
 A sole replica's clock so plays no part. One of several uses its own only if it is elected without an inquiry, and has seen no ballot since it started from a compacted log. Replicas whose clocks disagree give way to each other, and
 [L11](../../docs/threat-model.md#what-is-not-promised) keeps that assumption, on which the jump of a restarted replica's term rests too.
 

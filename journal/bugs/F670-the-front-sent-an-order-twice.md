@@ -12,7 +12,7 @@ It first catches up for one without a date, so that a close which came with the 
 **Tests.** `TestTheFrontDatesEveryCopyOfAnOrder` and `TestAnOrderIsNotBegunForASenderWhoHasHungUp` failed before and pass now. The tester's case holds with either half of the fix alone.
 
 **A copy on a connection that stays open** is byte for byte a new order. But it does harm only if the same order was reversed since. So the replicas remember for ten minutes what has been taken back, and say 503 to an order without a date
-that would bring such a thing about again ([`reversals.go`](../../internal/protocol/authority/reversals.go)). The cost is that whoever really means that must send the header, or wait.
+that would bring such a thing about again (`reversals.go`). The cost is that whoever really means that must send the header, or wait.
 `TestAnOrderWithoutADateIsRefusedOnlyWhileItMayUndoItsReversal` and `TestAProposalOrWithdrawalWithoutADateUndoesNoLaterOne` have each kind of order.
 
 **Attack.** A tester held the copy up on its way to the front, which then dated it as new. The front now says whose date it is (`TestALateOrderThatAFrontHasDatedUndoesNoLaterOne`); install the new file. That keeps out every order but a revocation, which the tester's was: see below.

@@ -6,7 +6,7 @@
 The advice to rebuild came only once every listed replica had answered. The same silence met a survivor between a dead replica and an empty one.
 The third's ledger also ended under a key that had since been retired, and any missing key was called the new one.
 
-**Fix** ([`lostmajority.go`](../../internal/protocol/authority/consensus/lostmajority.go)). After 10 s they name the silent replica, and say to start it, or else to rebuild without it. A replica that has the key of `roster.now` says that it is catching up.
+**Fix** (`lostmajority.go`). After 10 s they name the silent replica, and say to start it, or else to rebuild without it. A replica that has the key of `roster.now` says that it is catching up.
 
 **Cost.** None. The rebuild stays the operator's to order: the silent replica may have the best log, or be running elsewhere.
 

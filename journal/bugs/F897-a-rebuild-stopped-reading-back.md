@@ -5,7 +5,7 @@ That took 64 MiB of batches since, or witnesses that were silent for 7 s while t
 
 **Cause.** The leader stopped at 64 MiB, which no guide said. And it took 5 s without a statement to mean that every node had pruned it.
 
-**Fix** ([`adopt.go`](../../internal/protocol/authority/adopt.go)). Beyond 600 statements it stops only once it has as many changes as any replica remembers. The 5 s count only while a threshold's share of the witnesses answer, and no payload is on its way.
+**Fix** (`adopt.go`). Beyond 600 statements it stops only once it has as many changes as any replica remembers. The 5 s count only while a threshold's share of the witnesses answer, and no payload is on its way.
 
 **Cost.** After a rebuild or a restore, the log waits until the leader has fetched up to an hour of batches, however large.
 

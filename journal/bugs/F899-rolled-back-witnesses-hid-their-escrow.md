@@ -4,7 +4,7 @@
 
 **Cause.** A witness of version 5 counts as having answered a claim, with nothing. The leader marked its old log with a new ballot, which outranked the escrow that those witnesses still had on disk.
 
-**Fix.** While 40% of the witnesses keep no escrow, a claim can miss a safe one. A leader whose claim finds nothing newer then sets no marker, and sends no escrow. It claims again once fewer are left (`Blind` in [`claim.go`](../../internal/protocol/escrow/claim.go)).
+**Fix.** While 40% of the witnesses keep no escrow, a claim can miss a safe one. A leader whose claim finds nothing newer then sets no marker, and sends no escrow. It claims again once fewer are left (`Blind` in `claim.go`).
 Liars are under 40%, so they cannot bring that about by themselves. With a lower threshold than 70%, it also takes that the rest are no threshold.
 
 **Cost.** Until over 60% of the witnesses are upgraded, those that are may get no orders. An order was only as safe as the replicas' disks then anyway.

@@ -5,7 +5,7 @@ Eight minutes after the second refusal, a copy without `Halden-Sent` was publish
 
 **Cause.** Of the refusals in its state that were over a minute old, a replica that started noted only the first for each change. That one ended four minutes too soon.
 
-**Fix.** It notes the later one too ([`memory.go`](../../internal/protocol/authority/memory.go)).
+**Fix.** It notes the later one too (`memory.go`).
 
 **Cost.** None.
 

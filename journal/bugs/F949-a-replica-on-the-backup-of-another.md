@@ -4,7 +4,7 @@
 
 **Cause.** The copy kept its owner's ID in Raft. The leader took that for a new life of the replica, and a new group was founded with one ID twice.
 
-**Fix.** A replica whose ID belongs to another, which is in its configuration or speaks with that ID, takes a new one and keeps the log ([`members.go`](../../internal/protocol/authority/consensus/members.go)). A new life counts only at its own address, and founders need distinct IDs.
+**Fix.** A replica whose ID belongs to another, which is in its configuration or speaks with that ID, takes a new one and keeps the log (`members.go`). A new life counts only at its own address, and founders need distinct IDs.
 
 **Cost.** None. Such a disk counts as a lost one until it has caught up.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The founders were those whom the log lists, and the newcomers among the others. A replica that the log knew only by its old address was neither.
 
-**Fix.** When a rebuild gives up the old addresses ([F702](F702-a-rebuild-waited-for-dead-machines.md)), such a replica is a founder too, and its log counts like any other ([`members.go`](../../internal/protocol/authority/consensus/members.go)).
+**Fix.** When a rebuild gives up the old addresses ([F702](F702-a-rebuild-waited-for-dead-machines.md)), such a replica is a founder too, and its log counts like any other (`members.go`).
 As in a rebuild from nothing, the replicas are then those that the operator has named, and it waits while an old one runs that is not among them.
 
 **Cost.** None. Without an escrow it waits, as before.

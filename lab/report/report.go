@@ -15,7 +15,7 @@ import (
 	"halden.example/halden/lab/scenario"
 )
 
-// A Report is the outcome of one run. docs/lab.md defines its fields.
+// A Report is the outcome of one run. lab/README.md defines its fields.
 type Report struct {
 	Scenario *scenario.Scenario `json:"scenario"` // as played, after any resizing
 	Commit   string             `json:"commit"`

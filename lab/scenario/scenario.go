@@ -19,7 +19,7 @@ import (
 	"halden.example/halden/lab/signer"
 )
 
-// A Scenario is a network, its traffic and its faults. See docs/lab.md.
+// A Scenario is a network, its traffic and its faults. See lab/README.md.
 type Scenario struct {
 	Name        string  `json:"name"`
 	About       string  `json:"about,omitempty"`

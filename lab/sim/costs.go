@@ -12,7 +12,7 @@ import (
 
 // A node's clock moves on as it works, so that a leader which checks every piece
 // singly is as late here as it would be on a real processor. BenchmarkCosts measures
-// the prices by the byte, and docs/simulator.md says where the others come from.
+// the prices by the byte, and lab/sim/README.md says where the others come from.
 const (
 	signCost    = 190 * time.Microsecond
 	verifyCost  = 1040 * time.Microsecond

@@ -15,7 +15,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// docs/threat-model.md: a token for some names can cost 256 MiB of memory at one
+// internal/protocol/wire/README.md: a token for some names can cost 256 MiB of memory at one
 // replica. This token may edit one name, and sends a quarter of the largest body.
 func TestBugALimitedTokenTakesGigabytes(t *testing.T) {
 	c, _ := newAPI(t)

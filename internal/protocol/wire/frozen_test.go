@@ -74,7 +74,7 @@ func TestReleasedMessagesOnlyGrowAtTheEnd(t *testing.T) {
 			case !released:
 				t.Errorf("%s is new: run go test ./internal/protocol/wire -update", name)
 			case !strings.HasPrefix(now, then):
-				t.Errorf("the last release would misread %s (see docs/upgrades.md):\nit was %s\nit is  %s", name, then, now)
+				t.Errorf("the last release would misread %s (see README.md):\nit was %s\nit is  %s", name, then, now)
 			}
 			delete(frozen, name)
 		}

@@ -17,7 +17,7 @@ const ShutOut = 2 * time.Second
 
 // A Rule says who may send a kind of message, and bounds what it can cost. The
 // transport and package budget enforce it before a machine sees the message, and
-// docs/threat-model.md lists it.
+// README.md lists it.
 type Rule struct {
 	From Senders
 	Size int  // the most bytes, encoded

@@ -12,7 +12,7 @@ import (
 var update = flag.Bool("update", false, "rewrite the threat model's table of messages, and add new ones to testdata/frozen.txt")
 
 func TestTheThreatModelListsEveryRule(t *testing.T) {
-	const path, head = "../../../docs/threat-model.md", "| message | from | most bytes | dearest work | sure | each | all |\n"
+	const path, head = "README.md", "| message | from | most bytes | dearest work | sure | each | all |\n"
 	senders := map[Senders]string{Witnesses: "witnesses", Replicas: "replicas", Anyone: "any node"}
 	work := map[Work]string{Lookup: "lookup", Transfer: "transfer", Signature: "signature", Pairing: "pairing"}
 	var want strings.Builder

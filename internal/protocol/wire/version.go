@@ -3,7 +3,7 @@ package wire
 import "errors"
 
 // Version is the newest version of the protocol that this release speaks, and Oldest the
-// oldest: the one before it, if there is one. docs/upgrades.md has the rules for raising them.
+// oldest: the one before it, if there is one. README.md has the rules for raising them.
 const (
 	Version = 7
 	Oldest  = 6
