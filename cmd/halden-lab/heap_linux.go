@@ -12,8 +12,9 @@ import (
 // block, which is never touched, keep the advice.
 func useHugePages() {
 	var machine unix.Sysinfo_t
-	if unix.Sysinfo(&machine) == nil {
-		unix.Madvise(make([]byte, min(uint64(machine.Totalram)*uint64(machine.Unit)/4, 16<<30)), unix.MADV_HUGEPAGE)
+	var data unix.Rlimit
+	if unix.Sysinfo(&machine) == nil && unix.Getrlimit(unix.RLIMIT_DATA, &data) == nil {
+		unix.Madvise(make([]byte, min(uint64(machine.Totalram)*uint64(machine.Unit)/4, data.Cur/4*3, 16<<30)), unix.MADV_HUGEPAGE)
 		runtime.GC()
 	}
 }
