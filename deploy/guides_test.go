@@ -173,7 +173,7 @@ func TestTheAuthoritysRecoveriesWorkAsWritten(t *testing.T) {
 		}
 		for _, name := range replicas {
 			awaitVotes()
-			n.follow(name, commands("authority.md", "Rebuild")[0])
+			n.follow(name, commands("authority.md", "New addresses")[0])
 			awaitVotes()
 			n.follow(name, "systemctl start halden-authority")
 		}

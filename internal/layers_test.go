@@ -1,4 +1,4 @@
-// Package internal_test holds the direction of imports, as docs/architecture.md draws it.
+// Package internal_test holds the direction of imports, as README.md draws it.
 package internal_test
 
 import (

@@ -41,6 +41,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [Limits that no rule can end](limits-that-no-rule-can-end.md) | Five pairs of runs that no honest node can tell apart |
 | [Holes in the signing rules](holes-in-the-signing-rules.md) | A piece signs a whole branch, so the rules must too. That closed five gaps |
 | [Four ways to forget a signature](four-ways-to-forget-a-signature.md) | All four are mended; a sit-out now starts again at a handover |
 | [How a starting witness samples its peers](how-a-starting-witness-samples-its-peers.md) | Two thirds of any prefix of one random order, from 32 up |
@@ -105,6 +106,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [A manual for an evening](a-manual-for-an-evening.md) | Half the words, and the details that left the guides |
 | [A handover is also a change of connections](a-handover-is-also-a-change-of-connections.md) | With real keys, a handover could stop the log. The old roster is now heard for two more minutes |
 | [Who keeps the history through a handover](who-keeps-the-history.md) | A replica must have it all, or an operator give it up. A wait for the newcomers that time-outs ended failed |
 | [Two thousand new keys](two-thousand-new-keys.md) | They are checked ahead of the handover, 16 at a time |

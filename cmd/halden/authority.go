@@ -20,7 +20,7 @@ log. "halden keygen authority" writes the key and the configuration file.`,
 }
 
 const rebuildWarning = `a rebuild replaces the list of replicas with authorities, and so shuts out any other. Lost or old
-disks need none. See "Rebuild" in docs/authority.md.`
+disks need none. See "New addresses" in docs/authority.md.`
 
 func init() {
 	flags := authorityCommand.Flags()
