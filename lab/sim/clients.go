@@ -189,7 +189,7 @@ func (c *clients) read(n *node, number uint64) (history.Read, error) {
 	l := n.server.Ledger()
 	read := history.Read{Server: n.label(), At: unix(c.now), Number: number}
 	statement, err1 := l.Statement(number)
-	payload, err2 := l.Payload(number)
+	payload, err2 := c.payloadAt(l, number)
 	if err := errors.Join(err1, err2); err != nil {
 		return read, err
 	}

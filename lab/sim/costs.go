@@ -28,6 +28,7 @@ const (
 
 	// Nanoseconds a byte.
 	writeCost = 2.0 // into the page cache, with a checksum
+	readCost  = 1.0 // with its hash
 	syncCost  = 1.5 // of waiting, for what has been written since the last sync
 
 	replicaCores = 4 // among which a replica shares a search for liars; a witness has one
@@ -46,7 +47,9 @@ var taskCosts = [...]float64{
 
 // Charge implements [core.Meter].
 func (n *node) Charge(task core.Task, size int) {
-	n.spend(time.Duration(taskCosts[task] * float64(size)))
+	if n.spend(time.Duration(taskCosts[task] * float64(size))); task == core.Rehashing && n.world.paged {
+		n.spend(pagedLevelCost * time.Duration(size))
+	}
 }
 
 // spend takes the processor. While a witness's works in the background too, each
@@ -103,7 +106,7 @@ func (f folder) Background(work func()) *disk.Job {
 	n, took, handle := f.n, new(job), new(disk.Job)
 	n.job = took
 	if work(); n.isReplica() && n.world.scenario.Signed() {
-		n.chargeVerifier(work)
+		n.chargeGate(work)
 	}
 	n.job = nil
 	ends := n.time() + took.cpu

@@ -9,6 +9,8 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/snapshot"
 )
 
@@ -28,20 +30,19 @@ func (v verification) cost() time.Duration {
 	return time.Duration(v.names)*indexCost + time.Duration(v.signatures)*ecdsaCost
 }
 
-// chargeVerifier charges a replica's job for checking a signed zone. The verifier tells no [core.Meter] of its
-// signatures, so its two callers are known by their names, and the work is counted from what they were given.
-func (n *node) chargeVerifier(work func()) {
-	var v verification
-	switch name := runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(); {
-	case strings.Contains(name, "(*Gate).trySlowly"):
-		n.spend(examineCost)
-		v = verificationOf(n.job.shared)
-	case strings.Contains(name, "(*Watch).Tend"):
-		v = n.watchHead()
-	}
+func (n *node) chargeFor(v verification) {
 	cost := v.cost()
 	n.spend(cost)
 	n.job.waits -= cost - cost/time.Duration(min(1+v.names/namesTogether, replicaCores-1))
+}
+
+// chargeGate charges a replica's job if it was the gate's check of a change to a signed zone. The verifier tells no
+// [core.Meter] of its signatures, so the job is known by its name, and the work is counted from what it was given.
+func (n *node) chargeGate(work func()) {
+	if strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "(*Gate).trySlowly") {
+		n.spend(examineCost)
+		n.chargeFor(verificationOf(n.job.shared))
+	}
 }
 
 func verificationOf(data []byte) (v verification) {
@@ -58,12 +59,43 @@ func verificationOf(data []byte) (v verification) {
 	return v
 }
 
-// watchHead returns the work of reading the published zone by its difference from the last that was read.
-// After a start that is all of it. Later the leader is spared the signatures, which its gate has checked.
-func (n *node) watchHead() verification {
+// checker returns nil unless the scenario signs its zone.
+func (n *node) checker() gate.Checker {
+	if !n.world.scenario.Signed() {
+		return nil
+	}
+	return n.check
+}
+
+// check is the [gate.Checker] of a replica's watch. The verdict does not depend on which zone has passed before, so it is
+// reached from the last that any replica read. The charge is for the difference from this replica's own: after a start, all.
+func (n *node) check(_ *zone.Verified, s *snapshot.Snapshot, trusted bool) (*zone.Verified, error) {
+	w := n.world
+	if n.watched != nil || n.boot > 1 || w.first == nil { // or else the founding has read it
+		v := n.difference(cmp.Or(n.watched, snapshot.Empty()), s)
+		if trusted {
+			v.signatures = 0
+		}
+		n.chargeFor(v)
+	}
+	type checked snapshot.Hash
+	type verdict struct {
+		good *zone.Verified
+		err  error
+	}
+	v := n.Once(checked(s.Root()), func() any {
+		good, err := gate.Check(w.verified, s, trusted)
+		return verdict{good, err}
+	}).(verdict)
+	if v.err == nil {
+		w.verified, n.watched = v.good, s
+	}
+	return v.good, v.err
+}
+
+func (n *node) difference(old, next *snapshot.Snapshot) verification {
 	type step struct{ old, next snapshot.Hash }
-	w, old, next := n.world, cmp.Or(n.watched, snapshot.Empty()), n.server.Ledger().Head().Snapshot
-	v := n.Once(step{old.Root(), next.Root()}, func() any {
+	return n.Once(step{old.Root(), next.Root()}, func() any {
 		var v verification
 		for d := range snapshot.Differences(old, next) {
 			v.names++
@@ -75,9 +107,4 @@ func (n *node) watchHead() verification {
 		}
 		return v
 	}).(verification)
-	if n.watched != nil && w.leaderAt(w.now-w.zero) == n.id {
-		v.signatures = 0
-	}
-	n.watched = next
-	return v
 }

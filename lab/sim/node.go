@@ -88,16 +88,16 @@ const never = time.Duration(1 << 62)
 func newNode(w *world, id int) *node {
 	n := &node{world: w, id: id, disk: new(disk.Memory), replica: w.scenario.IsReplica(id)}
 	n.uplink, n.downlink = newQueue(n), newQueue(n)
+	if w.handedOut != nil && (!n.isReplica() || w.first != nil) {
+		n.disk = w.handedOut.Clone()
+	}
 	if n.isReplica() {
 		n.name = core.Replica(n.String())
 		return n
 	}
 	n.name = core.Peer(w.witnesses()[id].Name)
-	if w.handedOut != nil {
-		n.disk = w.handedOut.Clone()
-	}
 	n.disk.Keep = n.keep
-	if err := witness.Create(n.disk, string(n.name)); err != nil {
+	if err := witness.CreateSettled(n.disk, string(n.name), w.observer.certified); err != nil {
 		w.fail(Broken, "%s cannot make its first record: %v", n, err)
 	}
 	return n
@@ -169,7 +169,7 @@ func (n *node) assemble() (err error) {
 			Roster: w.keys.Roster, FS: folder{n.disk, n}, Key: w.keys.Authority, Replicas: w.replicas,
 			Interval: w.scenario.Interval.D(), Rebuild: w.mayRebuild(), Policy: gate.Policy{Off: !w.scenario.Signed()},
 			Zone:   func() ([]byte, error) { return w.zone, nil },
-			Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery, Large: w.tuning.large}, LogSize: w.tuning.logSize,
+			Ledger: n.ledgerConfig(), LogSize: w.tuning.logSize, Check: n.checker(),
 		})
 	} else {
 		signer := pricedSigner{n, fakebls.SignerOf(w.witnesses()[n.id])}
@@ -198,8 +198,17 @@ func (n *node) witnessConfig(fs disk.FS, signer core.Signer) witness.Config {
 	w := n.world
 	return witness.Config{
 		Roster: w.keys.Roster, FS: fs, Signer: signer, TransportKey: w.keys.TransportKeys[n.id],
-		Replicas: w.replicas, Address: n.address(), Ledger: ledger.Config{SaveEvery: w.tuning.saveEvery, Large: w.tuning.large}, Far: w.tuning.far,
+		Replicas: w.replicas, Address: n.address(), Ledger: n.ledgerConfig(), Far: w.tuning.far,
 	}
+}
+
+func (n *node) ledgerConfig() ledger.Config {
+	w := n.world
+	c := ledger.Config{SaveEvery: w.tuning.saveEvery, Large: w.tuning.large}
+	if w.paged {
+		c.Keeper = &keeper{world: w, spend: n.spend}
+	}
+	return c
 }
 
 // stop ends the process. What it wrote stays, unless the power goes with it.

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
@@ -38,22 +39,26 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	traffic := scenario.NewTraffic(s, names)
-	if err := traffic.Check(); err != nil {
+	w := emptyWorld(plan{
+		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
+		zone: zone.FirstChanges(names), handedOut: new(disk.Memory), paged: names.Size() > pages.Large, trace: o.Trace, warmUp: 10,
+		cores: make([]time.Duration, o.Cores),
+	})
+	switch {
+	case o.SendZone:
+	case w.paged:
+		if w.handedOut, err = w.found(); err == nil {
+			names = w.first.Snapshot
+		}
+	default:
+		err = disk.WriteFile(w.handedOut, witness.BatchFile(cosign.DigestOf(w.zone)), w.zone)
+	}
+	if err != nil {
 		return nil, "", err
 	}
-	first := zone.FirstChanges(names)
-	handedOut := new(disk.Memory)
-	if !o.SendZone {
-		if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
-			return nil, "", err
-		}
-	}
-	return newWorld(plan{
-		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
-		zone: first, handedOut: handedOut, names: names, traffic: traffic, trace: o.Trace, warmUp: 10,
-		cores: make([]time.Duration, o.Cores),
-	}), source, nil
+	w.names, w.traffic = names, scenario.NewTraffic(s, names)
+	w.populate()
+	return w, source, w.traffic.Check()
 }
 
 // Play plays a scenario, and returns its report and its history.
@@ -97,6 +102,9 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
 		fmt.Sprintf("Of %d packets, %d were dropped at full queues.", w.packets, w.overCap),
 		fmt.Sprintf("Round trips are from %s, and the log started from %s.", w.places.Source, source))
+	if w.paged {
+		r.Notes = append(r.Notes, "The nodes shared one copy of the zone, and were charged for pages that are in the system's cache.")
+	}
 	return r, h, nil
 }
 

@@ -96,12 +96,13 @@ func (n *node) Share(data []byte) []byte {
 }
 
 // Once implements [core.Meter].
-func (n *node) Once(key any, compute func() any) any {
-	results := &n.world.shared.results
-	result, ok := results.get(key)
+func (n *node) Once(key any, compute func() any) any { return n.world.shared.once(key, compute) }
+
+func (s *shared) once(key any, compute func() any) any {
+	result, ok := s.results.get(key)
 	if !ok {
 		result = compute()
-		results.put(key, result)
+		s.results.put(key, result)
 	}
 	return result
 }

@@ -10,7 +10,8 @@
 //
 // What is not real: sockets and packets (net.go models them), HTTP (clients.go
 // reads the ledgers), BLS (package fakebls), and the time that work takes
-// (costs.go charges measured prices for it, and share.go has it done only once).
+// (costs.go charges measured prices for it, and share.go has it done only once). A large zone is
+// loaded before the nodes start (founding.go), and they share it in place of their pages (pages.go).
 package sim
 
 import (
@@ -20,8 +21,10 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
@@ -48,6 +51,7 @@ type plan struct {
 	keys      *testnet.Network
 	zone      []byte             // the first changes
 	handedOut *disk.Memory       // what each witness's folder starts with, or nil
+	paged     bool               // the zone is so large that real nodes keep it on disk: see pages.go
 	names     *snapshot.Snapshot // from which the traffic is drawn
 	traffic   *scenario.Traffic  // nil unless it has been drawn already
 	trace     io.Writer
@@ -86,6 +90,10 @@ type world struct {
 	weather  weather
 	shared   shared
 
+	first     *ledger.Tip                          // nil unless the log was begun by [world.found]
+	snapshots map[snapshot.Hash]*snapshot.Snapshot // every head's, if the zone is paged
+	verified  *zone.Verified                       // the last published zone that has passed, or nil
+
 	nodes    []*node // as a scenario numbers them
 	byName   map[core.Peer]*node
 	replicas []core.Peer
@@ -103,31 +111,41 @@ type world struct {
 }
 
 func newWorld(p plan) *world {
+	w := emptyWorld(p)
+	w.populate()
+	return w
+}
+
+func emptyWorld(p plan) *world {
 	s := p.scenario
 	var joiners []string
 	for _, joiner := range p.witnesses()[len(p.keys.Roster.Witnesses):] {
 		joiners = append(joiners, joiner.Name)
 	}
 	w := &world{
-		plan:     p,
-		rand:     rand.New(rand.NewPCG(uint64(s.Seed), 0x68616c64656e)),
-		recorder: history.NewRecorder(p.keys.Roster, s.Authorities, s.Interval.D().Milliseconds(), joiners...),
-		director: scenario.NewDirector(s, p.places),
-		byName:   map[core.Peer]*node{},
-		gangs:    map[lie]*liar.Gang{},
-		backups:  map[*scenario.Strike][]backup{},
+		plan:      p,
+		rand:      rand.New(rand.NewPCG(uint64(s.Seed), 0x68616c64656e)),
+		recorder:  history.NewRecorder(p.keys.Roster, s.Authorities, s.Interval.D().Milliseconds(), joiners...),
+		director:  scenario.NewDirector(s, p.places),
+		snapshots: map[snapshot.Hash]*snapshot.Snapshot{},
+		byName:    map[core.Peer]*node{},
+		gangs:     map[lie]*liar.Gang{},
+		backups:   map[*scenario.Strike][]backup{},
 	}
 	w.mirrors = s.RestoresWithinABoot()
 	w.observer = observer{world: w, stamped: map[stampKey]bool{}}
 	w.clients = clients{world: w, roots: []cosign.Hash{{}}}
-	for id := range s.Nodes() {
+	return w
+}
+
+func (w *world) populate() {
+	for id := range w.scenario.Nodes() {
 		n := newNode(w, id)
 		w.nodes, w.byName[n.name] = append(w.nodes, n), n
 		if n.isReplica() {
 			w.replicas = append(w.replicas, n.name)
 		}
 	}
-	return w
 }
 
 // warmUpLimit is how long a network without faults may take to get going.

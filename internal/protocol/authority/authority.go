@@ -74,6 +74,8 @@ type Config struct {
 
 	// Policy is what the gate refuses beyond what the witnesses would. The leader's counts.
 	Policy gate.Policy
+	// Check is for the simulator: see [gate.Watch].
+	Check gate.Checker
 
 	// Zone, if not nil, returns the changes of the first statement. Reading a zone is
 	// slow, so it is called only if the ledger is empty.
@@ -176,6 +178,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	paced := pacer.New(env)
 	env.Net = paced.Net()
 	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env)}
+	r.dnssec.watch.Check = c.Check
 	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {

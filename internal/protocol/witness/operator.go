@@ -14,8 +14,12 @@ import (
 
 // Create makes the first signing record of the named witness. Only key
 // generation may call it, for it says that the key has never signed anything.
-func Create(fsys disk.FS, name string) error {
-	return install(fsys, newRecord(recordHeader{Name: name}), new(keeperFile))
+func Create(fsys disk.FS, name string) error { return CreateSettled(fsys, name, 0) }
+
+// CreateSettled is [Create] for the simulator, whose logs may begin before their witnesses start. It says
+// that the key has signed nothing but the published statements up to that number, which the folder holds.
+func CreateSettled(fsys disk.FS, name string, settled uint64) error {
+	return install(fsys, newRecord(recordHeader{Name: name, Settled: settled}), new(keeperFile))
 }
 
 // install puts r in a folder that has no record in use, after its keeper.

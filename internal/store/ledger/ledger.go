@@ -67,6 +67,8 @@ type Config struct {
 	// Large is the size above which the snapshot is on disk, and not in memory. The default is [pages.Large], but
 	// none if Work has a Meter: simulated nodes share their snapshots, and each has a disk of its own.
 	Large int
+	// Keeper, if not nil, stands in for the pages. With it, simulated nodes share a snapshot of any size.
+	Keeper Keeper
 	// Damaged hears that a page of the snapshot is lost, and should end the process. If it is nil or returns, whatever
 	// needed the page panics. The next Open checks all of the snapshot, and if need be does without, so that it is fetched again.
 	Damaged func(error)
@@ -84,7 +86,7 @@ type Ledger struct {
 	pinned *cosign.Roster
 	store  *store
 	pages  *pages.Store
-	pager  *snapshot.Pager // that of pages, or nil if all snapshots are in memory
+	keeper Keeper // pages, unless [Config.Keeper] stands in for them
 	opened atomic.Bool
 	// startedOver is set if it was opened without its state, and has not scanned its history.
 	startedOver bool
@@ -240,7 +242,7 @@ func (l *Ledger) setHead(t *Tip, certificate []byte) {
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
 	l.recent = append(l.recent, version{t.Number, t.Snapshot, l.replaced})
-	for t.Snapshot.Large() && len(l.recent) > leastRecent && l.replaced-l.recent[0].replaced > 2*int64(cmp.Or(l.config.Large, pages.Large)) {
+	for l.keeper.Large(t.Snapshot) && len(l.recent) > leastRecent && l.replaced-l.recent[0].replaced > 2*int64(cmp.Or(l.config.Large, pages.Large)) {
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
 }
@@ -251,7 +253,7 @@ func (l *Ledger) NewAssembler(root snapshot.Hash, parts int) (*snapshot.Assemble
 		l.pages.Abandon()
 		l.saving.Unlock()
 	}
-	return l.pager.NewAssembler(root, parts)
+	return l.keeper.NewAssembler(root, parts)
 }
 
 // Jump moves the head straight to a statement, leaving a hole. before is the log
@@ -266,7 +268,7 @@ func (l *Ledger) Jump(before cosign.Frontier, statement []byte, snap *snapshot.S
 	if err != nil {
 		return err
 	}
-	head, tip := l.Head(), newTip(l.config.Work, s, statement, before.Append(cosign.LeafHash(statement)), l.pager.Adopt(snap), roster)
+	head, tip := l.Head(), newTip(l.config.Work, s, statement, before.Append(cosign.LeafHash(statement)), l.keeper.Adopt(snap), roster)
 	if tip.Checkpoint != c.Checkpoint || s.Number != c.Number || snap.Root() != s.Snapshot || c.Number <= head.Number {
 		return fmt.Errorf("certificate %d is not of a later statement with that snapshot", c.Number)
 	}

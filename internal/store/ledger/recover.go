@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -75,9 +76,11 @@ func (l *Ledger) openPages(names []string) {
 			l.config.Damaged(err)
 		}
 	}})
+	own := inPages{Store: l.pages}
 	if l.config.Large > 0 || l.config.Work.Meter == nil {
-		l.pager = l.pages.Pager
+		own.Pager = l.pages.Pager
 	}
+	l.keeper = cmp.Or(l.config.Keeper, Keeper(own))
 }
 
 // startOver makes up for a state that cannot be read, and returns the place from which
@@ -118,7 +121,7 @@ func (l *Ledger) startOver(why error, first era, segments []int) (place, error) 
 
 func (l *Ledger) genesis() *Tip {
 	t := Genesis(l.pinned)
-	t.work, t.Snapshot = l.config.Work, l.pager.Empty()
+	t.work, t.Snapshot = l.config.Work, l.keeper.Adopt(snapshot.Empty())
 	return t
 }
 

@@ -57,8 +57,8 @@ func (l *Ledger) saveRequired() bool {
 
 func (l *Ledger) saveIfDue() {
 	size, pressing := l.head.Snapshot.Size(), false // size is what a save would write whole
-	if snap := l.pager.Adopt(l.head.Snapshot); snap.Large() {
-		size, pressing = 0, l.pages.Due(snap)
+	if snap := l.keeper.Adopt(l.head.Snapshot); l.keeper.Large(snap) {
+		size, pressing = 0, l.keeper.Due(snap)
 	}
 	l.mu.Lock()
 	p := &l.plan
@@ -100,6 +100,7 @@ type state struct {
 	snapshot               *snapshot.Snapshot
 
 	// Not in the file.
+	paged   bool
 	staged  io.WriterTo // what follows the header
 	places  map[slot]place
 	jumps   int
@@ -148,9 +149,10 @@ func (l *Ledger) capture() *state {
 		statement: l.head.Bytes, certificate: l.certificate, frontier: l.head.Frontier.Bytes(),
 		eras:     slices.Clone(l.eras),
 		holes:    [2]spans{slices.Clone(l.holes[0]), slices.Clone(l.holes[1])},
-		snapshot: l.pager.Adopt(l.head.Snapshot), jumps: l.plan.jumps,
+		snapshot: l.keeper.Adopt(l.head.Snapshot), jumps: l.plan.jumps,
 		time: l.time, growth: l.growth, oldest: l.segments.oldest, oldestWeight: l.segments.oldestWeight,
 	}
+	s.paged = l.keeper.Large(s.snapshot)
 	store := l.store
 	store.mu.RLock()
 	defer store.mu.RUnlock()
@@ -177,7 +179,7 @@ func (l *Ledger) save(s *state) error {
 		err = l.store.saveIndex(s.places)
 	}
 	if err == nil {
-		s.staged, err = l.pages.Stage(s.snapshot)
+		s.staged, err = l.keeper.Stage(s.snapshot)
 	}
 	if err == nil {
 		err = disk.WriteStream(l.fsys, stateFile, s.write)
@@ -185,7 +187,7 @@ func (l *Ledger) save(s *state) error {
 	if err == nil {
 		l.store.forget(s.places)
 		l.noteSaved(s)
-		l.pages.Saved(s.snapshot.Large())
+		l.pages.Saved(s.paged)
 	}
 	var undeleted error
 	if s.floor > 0 && err == nil {
@@ -219,7 +221,7 @@ func (l *Ledger) noteSaved(s *state) {
 
 func (s *state) write(w io.Writer) error {
 	name := format
-	if s.snapshot.Large() {
+	if s.paged {
 		name = pagedFormat
 	}
 	header := disk.Seal(name, wire.Marshal(s))
@@ -260,7 +262,7 @@ func (l *Ledger) readState() (*state, error) {
 	if err := wire.Unmarshal(header, s); err != nil {
 		return nil, err
 	}
-	if s.snapshot, err = l.pages.Restore(in, l.pager); err == nil && name == format {
+	if s.snapshot, err = l.keeper.Restore(in); err == nil && name == format {
 		l.config.Work.Charge(core.Loading, s.snapshot.Size())
 	}
 	return s, err

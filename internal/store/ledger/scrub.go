@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"io"
 	"time"
 
 	"halden.example/halden/internal/store/disk"
@@ -98,7 +97,7 @@ func (l *Ledger) scrubPages(now time.Time) {
 func (l *Ledger) readBack(n uint64) {
 	if l.holdsLarge(n) { // which has read only the end of the batch
 		if s, err := l.Parsed(n); err == nil {
-			l.StreamPayload(s).WriteTo(io.Discard) // it notes what is damaged
+			l.keeper.Scrub(l.StreamPayload(s), s.PayloadSize())
 		}
 	}
 	for _, lack := range []Lack{Statements, Certificates} {

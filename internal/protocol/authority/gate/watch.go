@@ -16,6 +16,8 @@ const rereadAfter = 10 * time.Second
 // new leader's gate begins with a zone that has passed. That saves work, and alters no verdict.
 type Watch struct {
 	Past Past // the rest of what a new gate takes over
+	// Check, if not nil, stands in for [Check].
+	Check Checker
 
 	last   reading         // the newest that has ended
 	job    *disk.Job       // nil unless a zone is being read
@@ -46,16 +48,27 @@ func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.T
 	i := slices.Index(w.passed, s.Root())
 	next := new(w.last)
 	w.next, w.of, w.began, w.passed = next, s.Root(), now, w.passed[i+1:]
-	w.job = fs.Background(func() { next.read(s, i >= 0 || policy.Off) }) // with the policy off, only the expiry is used
+	w.job = fs.Background(func() { w.read(next, s, i >= 0 || policy.Off) }) // with the policy off, only the expiry is used
 	w.collect()
 }
 
-func (r *reading) read(s *snapshot.Snapshot, trusted bool) {
-	check := r.good.Next
+// A Checker verifies s by its difference from old. If s is trusted, that is only to make its indexes.
+type Checker func(old *zone.Verified, s *snapshot.Snapshot, trusted bool) (*zone.Verified, error)
+
+// Check is the [Checker] of a real replica.
+func Check(old *zone.Verified, s *snapshot.Snapshot, trusted bool) (*zone.Verified, error) {
 	if trusted {
-		check = r.good.Recall
+		return old.Recall(s)
 	}
-	if good, err := check(s); err == nil {
+	return old.Next(s)
+}
+
+func (w *Watch) read(r *reading, s *snapshot.Snapshot, trusted bool) {
+	check := w.Check
+	if check == nil {
+		check = Check
+	}
+	if good, err := check(r.good, s, trusted); err == nil {
 		*r = reading{good, good.Expiry(), zone.SealsOf(s).ZONEMD}
 	} else {
 		r.expiry, r.whole = zone.Expiry(s), true
