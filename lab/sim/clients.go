@@ -143,7 +143,7 @@ func (c *clients) look(n *node) {
 		c.lookForFull(n)
 	}
 	head := n.server.Ledger().Head()
-	if head.Number <= n.offered {
+	if n.noteHead(head.Number); head.Number <= n.offered {
 		return
 	}
 	c.observer.certified = max(c.observer.certified, head.Number)

@@ -42,7 +42,8 @@ type node struct {
 	disk    *disk.Memory
 	mirror  *disk.Memory // of a witness's signing record; nil until it has started in this boot, and if the world has none
 	conditions
-	past past // what the observer knows of a witness
+	comeback *comeback // its last, or nil
+	past     past      // what the observer knows of a witness
 
 	boot    int // counts starts and stops
 	server  server
@@ -139,6 +140,7 @@ func (n *node) start() {
 	n.Admit()
 	n.disk.OnWrite(n.onWrite)
 	w.observer.starting(n)
+	n.noteStart()
 	n.guard(func() {
 		err := n.assemble()
 		switch {
@@ -178,6 +180,7 @@ func (n *node) assemble() (err error) {
 		config := n.witnessConfig(folder{n.disk, n}, signer)
 		config.Audit = func(r witness.AuditEntry) error {
 			w.observer.released(n, r)
+			n.noteSignature()
 			return nil
 		}
 		if w.mirrors {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/snapshot"
 )
 
@@ -35,9 +34,9 @@ func (k *keeper) Adopt(s *snapshot.Snapshot) *snapshot.Snapshot {
 	return k.snapshots[s.Root()]
 }
 
-func (k *keeper) Large(s *snapshot.Snapshot) bool { return s.Size() > pages.Large }
+func (k *keeper) Large(s *snapshot.Snapshot) bool { return s.Size() > k.large }
 
-// Due is the rule of [pages.Store.Due] for memory. Laps are in the price of a level.
+// Due is the rule of package pages for memory. Laps are in the price of a level.
 func (k *keeper) Due(s *snapshot.Snapshot) bool {
 	if k.saved == nil {
 		return true
@@ -46,7 +45,7 @@ func (k *keeper) Due(s *snapshot.Snapshot) bool {
 	return k.shared.once(loose{k.saved.Root(), s.Root()}, func() any {
 		size := 0
 		for range snapshot.Differences(k.saved, s) {
-			if size += looseBytes; size > pages.Large/2 {
+			if size += looseBytes; size > k.large/2 {
 				return true
 			}
 		}
@@ -73,7 +72,7 @@ func (k *keeper) Restore(r *bufio.Reader) (*snapshot.Snapshot, error) {
 
 // NewAssembler returns one that checks each part, and keeps only its hash.
 func (k *keeper) NewAssembler(root snapshot.Hash, parts int) (*snapshot.Assembler, error) {
-	return snapshot.NewPager(sink{k.spend}, pages.Large).NewAssembler(root, parts)
+	return snapshot.NewPager(sink{k.spend}, k.large).NewAssembler(root, parts)
 }
 
 // Scrub reads nothing, since no scenario's fault changes a byte.

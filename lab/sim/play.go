@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ type Options struct {
 	// machine. Then whatever makes work for some of them slows them all.
 	Cores int
 	Trace io.Writer
+
+	large int // takes the place of [pages.Large], if it is not 0
 }
 
 // worldFor also says where the first zone is from.
@@ -39,9 +42,10 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
+	large := cmp.Or(o.large, pages.Large)
 	w := emptyWorld(plan{
 		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
-		zone: zone.FirstChanges(names), handedOut: new(disk.Memory), paged: names.Size() > pages.Large, trace: o.Trace, warmUp: 10,
+		zone: zone.FirstChanges(names), handedOut: new(disk.Memory), large: large, paged: names.Size() > large, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
 	switch {
@@ -102,6 +106,9 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 		"Packets, HTTP and the time that work takes are modelled, so CPU and bytes are estimates, and memory is not measured.",
 		fmt.Sprintf("Of %d packets, %d were dropped at full queues.", w.packets, w.overCap),
 		fmt.Sprintf("Round trips are from %s, and the log started from %s.", w.places.Source, source))
+	if len(w.comebacks) > 0 {
+		r.Notes = append(r.Notes, w.describeComebacks())
+	}
 	if w.paged {
 		r.Notes = append(r.Notes, "The nodes shared one copy of the zone, and were charged for pages that are in the system's cache.")
 	}

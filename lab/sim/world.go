@@ -51,7 +51,8 @@ type plan struct {
 	keys      *testnet.Network
 	zone      []byte             // the first changes
 	handedOut *disk.Memory       // what each witness's folder starts with, or nil
-	paged     bool               // the zone is so large that real nodes keep it on disk: see pages.go
+	large     int                // the size above which real nodes keep a zone on disk
+	paged     bool               // the first zone is over that: see pages.go
 	names     *snapshot.Snapshot // from which the traffic is drawn
 	traffic   *scenario.Traffic  // nil unless it has been drawn already
 	trace     io.Writer
@@ -98,11 +99,12 @@ type world struct {
 	byName   map[core.Peer]*node
 	replicas []core.Peer
 
-	zero     time.Duration // the scenario's time 0
-	leaders  []leadership
-	backups  map[*scenario.Strike][]backup
-	gangs    map[lie]*liar.Gang
-	failures []history.Violation
+	zero      time.Duration // the scenario's time 0
+	leaders   []leadership
+	backups   map[*scenario.Strike][]backup
+	gangs     map[lie]*liar.Gang
+	comebacks []*comeback
+	failures  []history.Violation
 
 	packets, overCap int // since time 0: sent, and dropped at a full queue
 
