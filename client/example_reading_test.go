@@ -5,27 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"net/http"
 	"os"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/snapshot"
 )
 
 // exampleClient returns a client of a log with a statement for each edit. The package's
 // own example shows how to make one for real servers.
-func exampleClient(store client.Store, edits ...string) *client.Client {
-	published := testlog.New(network)
-	for _, edit := range edits {
-		published.Publish(edit)
-	}
-	return must(client.New(client.Config{
-		Roster: network.Roster, Store: store, Servers: []string{"http://cache.example"},
-		HTTP: &http.Client{Transport: direct{testlog.Handler(published.Config())}},
-	}))
-}
-
 func ExampleClient_Lookup() {
 	ctx, c := context.Background(), exampleClient(nil, "add nl. 172800 NS ns1.dns.nl.")
 	name, err := snapshot.ParseName("www.example.nl")

@@ -5,17 +5,7 @@ import (
 	"log"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/testkit/testnet"
 )
-
-// exampleFiles returns a roster, and two certificates of different logs at number 7.
-func exampleFiles() (roster, mine, theirs []byte) {
-	n := testnet.New(4, 3)
-	certify := func(root cosign.Hash) []byte {
-		return n.Certify(cosign.Checkpoint{Origin: testnet.Origin, Number: 7, Root: root}, 1_800_000_000_000).Bytes()
-	}
-	return n.Roster.Bytes(), certify(cosign.Hash{1}), certify(cosign.Hash{2})
-}
 
 // A certificate, as any server has it at /checkpoint, is checked with the roster alone.
 func ExampleRoster_OpenCertificate() {
@@ -35,8 +25,19 @@ func ExampleRoster_OpenCertificate() {
 // Two certificates that disagree make a file of evidence, which names who signed both.
 func ExampleRoster_CheckEvidence() {
 	rosterFile, mine, theirs := exampleFiles()
-	roster := testnet.Must(cosign.ParseRoster(rosterFile))
-	file := cosign.NewTwoCertificates(testnet.Must(roster.OpenCertificate(mine)), testnet.Must(roster.OpenCertificate(theirs))).Bytes()
+	roster, err := cosign.ParseRoster(rosterFile)
+	if err != nil {
+		log.Fatal(err)
+	}
+	a, err := roster.OpenCertificate(mine)
+	if err != nil {
+		log.Fatal(err)
+	}
+	b, err := roster.OpenCertificate(theirs)
+	if err != nil {
+		log.Fatal(err)
+	}
+	file := cosign.NewTwoCertificates(a, b).Bytes()
 
 	// Whoever is sent the file need not trust the sender.
 	evidence, err := cosign.ParseEvidence(file)

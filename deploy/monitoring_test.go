@@ -116,6 +116,7 @@ func TestAnOutageCanBeSeen(t *testing.T) {
 
 	// Three of the four must sign.
 	witnesses := n.nodes[len(n.nodes)-4:]
+	awaitText(t, `"good">Signing`, func() string { return fetch(witnesses[0].URL + "/") })
 	for _, w := range witnesses[2:] {
 		if err := syscall.Kill(w.Pid, syscall.SIGKILL); err != nil {
 			t.Fatal(err)
@@ -126,6 +127,8 @@ func TestAnOutageCanBeSeen(t *testing.T) {
 	awaitText(t, "has waited", status(n.nodes[0].URL))
 	awaitText(t, "halden_witness_pending_alarm 1", func() string { return fetch(witnesses[0].URL + "/metrics") })
 	awaitText(t, "has had no certificate", status(witnesses[0].URL))
+	awaitText(t, "has had no certificate", func() string { return fetch(witnesses[0].URL + "/") })
+	awaitText(t, "Too few witnesses are left: 2 of the 4", n.log)
 	awaitText(t, "connection refused", status(witnesses[3].URL))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/status"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/lab/liar"
 )
@@ -38,7 +39,7 @@ func runLyingWitness(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return node.RunWitness(ctx, c, obey(liar.NewWitness(keys)))
+	return node.RunWitness(ctx, c, status.WitnessPage, obey(liar.NewWitness(keys)))
 }
 
 func runLyingReplica(ctx context.Context, path string) error {

@@ -91,7 +91,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 				}
 			}
 		case <-silence.C:
-			fmt.Fprintf(out, "Nothing is being published. That takes two replicas and %d witnesses; the first replica's log is %s\n",
+			fmt.Fprintf(out, "Nothing is being published. That takes one replica and %d witnesses; the first replica's log is %s\n",
 				n.Roster.Threshold, dev.LogOf(n.Replicas[0]))
 		case e := <-entries:
 			if first {

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/status"
 )
 
 var witnessCommand = &cobra.Command{
@@ -26,7 +27,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return node.RunWitness(cmd.Context(), c, node.Hooks{})
+		return node.RunWitness(cmd.Context(), c, status.WitnessPage, node.Hooks{})
 	}
 	root.AddCommand(witnessCommand)
 }

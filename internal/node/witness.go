@@ -37,8 +37,8 @@ func (s WitnessStatus) Measure(m metrics.Sheet) {
 }
 
 // RunWitness runs a witness until ctx ends. It tunes the garbage collector, and
-// so expects to have the process to itself.
-func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
+// so expects to have the process to itself. It serves what page makes of its status at "/".
+func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus) []byte, hooks Hooks) error {
 	secrets, err := config.ReadKeys(&c.Node, config.ReadWitnessKey)
 	if err != nil {
 		return err
@@ -87,9 +87,17 @@ func RunWitness(ctx context.Context, c *config.Witness, hooks Hooks) error {
 	n.attach(w)
 	go keepHeapSmall(ctx, w.Ledger())
 
-	mux := n.newMux(w.Ready, func() metrics.Source {
+	status := func() WitnessStatus {
 		return WitnessStatus{"witness", key.Name, wire.ReleaseCalled(n.env.Release), w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
-	})
+	}
+	mux := n.newMux(w.Ready, func() metrics.Source { return status() })
+	mux.Handle("GET /{$}", shared(plain(func(ctx context.Context) ([]byte, error) {
+		var s WitnessStatus
+		if err := n.driver.do(ctx, func() { s = status() }); err != nil {
+			return nil, err
+		}
+		return page(s), nil
+	})))
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want: func(number uint64) { n.driver.post(func() { w.Want(number) }) },

@@ -7,7 +7,7 @@ func (n *Network) Shortage(ended []Exit) string {
 	role := ended[len(ended)-1].Role
 	kind, all, needed := "witnesses", len(n.Witnesses), n.Roster.Threshold
 	if role == "authority" {
-		kind, all, needed = "replicas", len(n.Replicas), len(n.Replicas)/2+1
+		kind, all, needed = "replicas", len(n.Replicas), 1
 	}
 	left := all
 	for _, exit := range ended {
@@ -18,6 +18,6 @@ func (n *Network) Shortage(ended []Exit) string {
 	if left >= needed {
 		return ""
 	}
-	return fmt.Sprintf("Too few %s are left: %d of the %d that were started here, and %d are needed. Nothing is published unless you start some again, as %s/nodes.json says.",
+	return fmt.Sprintf("Too few %s are left: %d of the %d that were started here, and it takes %d. Nothing is published unless you start some again, as %s/nodes.json says.",
 		kind, left, all, needed, n.Dir)
 }

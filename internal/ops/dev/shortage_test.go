@@ -13,7 +13,7 @@ func TestAShortageIsToldOnceTooFewAreLeft(t *testing.T) {
 	n.Roster.Threshold = 3
 	var ended []Exit
 	for _, step := range []struct{ role, want string }{
-		{"witness", ""}, {"authority", ""}, {"witness", "Too few witnesses are left: 2 of the 4"}, {"authority", "Too few replicas are left: 1 of the 3"},
+		{"witness", ""}, {"authority", ""}, {"witness", "Too few witnesses are left: 2 of the 4"}, {"authority", ""}, {"authority", "Too few replicas are left: 0 of the 3"},
 	} {
 		ended = append(ended, Exit{Member: config.Member{Role: step.role}})
 		if got, _, _ := strings.Cut(n.Shortage(ended), " that were"); got != step.want {

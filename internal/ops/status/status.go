@@ -1,6 +1,6 @@
 // Package status puts what a node serves at /status into words for its operator.
 //
-// Begin at status.go. releases.go and shares.go are for the flags of those names.
+// Begin at status.go. releases.go and shares.go are for the flags of those names, and page.go is a witness's status page.
 package status
 
 import (

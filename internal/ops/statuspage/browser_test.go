@@ -18,6 +18,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/primary"
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
@@ -144,6 +146,17 @@ func TestInABrowser(t *testing.T) {
 	b.sees("#detail", `example. 60 IN TXT "<img src=x>"`, "statement 4")
 	b.search("#find-name", "missing.")
 	b.sees("#detail", "no records")
+
+	t.Log("a large batch from a hidden primary")
+	p.primary.Store(&primary.Status{Serial: 7, BehindMS: 42_000})
+	p.change(func() { p.batch = &authority.BatchProgress{Bytes: 120e6, Arrived: 0.25, Kept: 3, WaitedMS: 8000} })
+	b.sees("#primary", "42.0 s behind the hidden primary")
+	b.sees("#batch", "120.0 MB", "8.0 s", "25.0%", "3 have applied")
+	b.await(`document.getElementById("batch-bar").position`, "0.25")
+	p.primary.Store(&primary.Status{Serial: 7})
+	p.change(func() { p.batch = nil })
+	b.sees("#primary", "in step", "serial 7")
+	b.await(`document.getElementById("batch").checkVisibility()`, "false")
 
 	t.Log("no margin")
 	p.change(func() { copy(p.states, slices.Repeat([]tree.State{tree.Absent}, 3)) })

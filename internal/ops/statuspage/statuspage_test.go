@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/core"
@@ -31,6 +33,8 @@ type pair struct {
 	leader, standby *replica
 	states          []tree.State
 	stalledMS       int64
+	batch           *authority.BatchProgress
+	primary         atomic.Pointer[primary.Status]
 	cut             bool
 }
 
@@ -64,7 +68,7 @@ func newPair() *pair {
 func (p *pair) newReplica(self core.Peer) *replica {
 	r := &replica{pair: p, ServeMux: http.NewServeMux()}
 	r.page = New(Config{
-		Self: self, Replica: r,
+		Self: self, Replica: r, Primary: p.primary.Load,
 		Do: func(_ context.Context, f func()) error {
 			p.change(func() { r.calls++; f() })
 			return nil
@@ -102,7 +106,7 @@ func (r *replica) Evidence() []*cosign.Evidence {
 func (r *replica) Status() authority.Status {
 	s := authority.Status{
 		Leading: r == r.leader, Leader: r.leader.page.Self, Head: r.Ledger().Head().Number,
-		Generation: r.Ledger().Head().Roster.Generation, Threshold: 14, StalledMS: r.stalledMS,
+		Generation: r.Ledger().Head().Roster.Generation, Threshold: 14, StalledMS: r.stalledMS, Batch: r.batch,
 		Full: r.Full().Summarize(r.Ledger().Head().Roster),
 	}
 	for _, state := range r.states {

@@ -1,4 +1,4 @@
-import {$, count, duration, el, get, linkTo} from "./common.js";
+import {$, count, duration, el, get, linkTo, percent} from "./common.js";
 import {showDetail} from "./detail.js";
 import {showFull, showShares} from "./shares.js";
 import {showStatements} from "./statements.js";
@@ -19,6 +19,7 @@ async function refresh() {
   if (roster.generation !== live.status.generation) live.states = "";
   showHealth(live);
   showPrimary(live);
+  showBatch(live.status);
   showStatements(live);
   showWitnesses(live, roster);
   showReplicas(live);
@@ -66,6 +67,15 @@ function showPrimary({primary}) {
   if (!primary) return;
   $("primary").textContent = primary.behind_ms > stalledAfter || primary.problem && primary.behind_ms ?
     `up to ${duration(primary.behind_ms)} behind the hidden primary` : `in step with the hidden primary, at serial ${primary.serial}`;
+}
+
+function showBatch({batch}) {
+  $("batch").hidden = !batch;
+  if (!batch) return;
+  $("batch-bar").value = batch.arrived;
+  const size = batch.bytes < 1e6 ? `${Math.round(batch.bytes / 1e3)} kB` : `${(batch.bytes / 1e6).toFixed(1)} MB`;
+  $("batch-note").textContent = `a batch of ${size}, on its way for ${duration(batch.waited_ms)}: ` +
+    `the median witness has ${percent(batch.arrived)}, and ${count(batch.kept)} have applied it`;
 }
 
 function showReplicas({self, from, status}) {
