@@ -42,7 +42,8 @@ func bindForZone(file, apex string) []byte {
 		return []byte(file)
 	}
 	// Other names may still be forwarded. BIND allows this form for any zone but the root.
-	return forZone(strings.Replace(file, "    };\n    forwarders { };", "        forwarders { };\n    };", 1), apex)
+	const off = "    forward only; forwarders { };"
+	return forZone(strings.Replace(file, "    };\n"+off, "    "+off+"\n    };", 1), apex)
 }
 
 // forZone puts another zone in the root's place. Its name is as in a zone file, with any quote escaped.

@@ -238,7 +238,7 @@ func TestALightResolverIsNotReadyWhileBINDForwards(t *testing.T) {
 	s.startLight("--max-age", "1h")
 	runUnbound(t, forwarder, `local-zone: "." static`, "")
 	options := fmt.Sprintf("dnssec-validation no; forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder))
-	runBIND(t, s.address, options, strings.Replace(string(LightBIND(s.apex)), "forwarders { };", "", 1))
+	runBIND(t, s.address, options, strings.Replace(string(LightBIND(s.apex)), "forward only; forwarders { };", "", 1))
 	awaitText(t, "answers without asking here", s.ready)
 }
 

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -204,12 +202,15 @@ func TestForwardersGetNoQuestionWhileItIsReady(t *testing.T) {
 	})
 }
 
+// noForwarders matches the line that turns BIND's forwarders off.
+const noForwarders = `forward only; forwarders \{ \};`
+
 // F1161: an operator who has views copies the file's lines by hand, and may leave some out.
 func TestNotReadyWhileAViewGoesAroundTheCopy(t *testing.T) {
 	need(t, "named", "dig", "ldns-signzone")
 	t.Parallel()
 	for _, apex := range []string{".", "tld."} {
-		for name, lost := range map[string]string{"forwarders": `forwarders \{ \};`, "zones": `zone "[^"]*" \{\s*type static-stub;[^}]*\};(\s*forwarders \{ \};)?\s*\};(\s*forwarders \{ \};)?`} {
+		for name, lost := range map[string]string{"forwarders": noForwarders, "zones": `zone "[^"]*" \{\s*type static-stub;[^}]*\};(\s*` + noForwarders + `)?\s*\};(\s*` + noForwarders + `)?`} {
 			t.Run(apex+" without "+name, func(t *testing.T) {
 				t.Parallel()
 				s, forwarder := newSite(t, "bind", apex), testport.Free()
@@ -229,31 +230,9 @@ func TestNotReadyWhileAForwarderFailsForTheEmptyZone(t *testing.T) {
 	s, forwarder := newSite(t, "bind", "."), testport.Free()
 	runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;",
 		fmt.Sprintf(`zone "." { type primary; file %q; }; zone "_halden." { type primary; file "missing"; };`, s.path("zone")))
-	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "forwarders { };", fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder))))
-	s.serve("", "")
-	awaitText(t, "sends questions around it", s.ready)
-}
-
-// The forwarder refuses the question about the empty zone, and BIND then asks the copy.
-func TestBugReadyWhileAViewsForwarderAnswersForSomeNames(t *testing.T) {
-	if knownbug.Open(t, "F1254") {
-		return
-	}
-	need(t, "named", "dig", "ldns-signzone")
-	s, forwarder := newSite(t, "bind", "."), testport.Free()
-	runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;",
-		fmt.Sprintf(`zone "child." { type primary; file %q; };`, write(t, s.path("child"), "@ 1 SOA . . 1 1 1 1 1\n@ 1 NS .\n* 1 TXT forwarded\n")))
 	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "forwarders { };", fmt.Sprintf("forwarders { 127.0.0.1 port %s; };", portOf(forwarder))))
 	s.serve("", "")
-	awaitText(t, "forwarded", func() string { return dig(s.address, "+cd", "a.child.", "TXT") })
-	eventually(t, func() error {
-		if said := s.ready(); strings.HasPrefix(said, "serving") {
-			t.Errorf("the forwarder answers, and /readyz says: %s", said)
-		} else if !strings.Contains(said, "sends questions around it") {
-			return errors.New(said)
-		}
-		return nil
-	})
+	awaitText(t, "sends questions around it", s.ready)
 }
 
 // F1161: each view inherits the options. With these BIND did not start, and dropped its own questions.

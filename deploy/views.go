@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,4 +33,16 @@ func JoinBIND(files ...[]byte) []byte {
 		}
 	}
 	return []byte(joined)
+}
+
+// BINDView returns what an operator's own view must include of BIND's file: all that the view "resolver" has but its choice of clients.
+// An included file comes whole, and BIND does not start if the view has forwarders beside those of the file.
+func BINDView(file []byte) []byte {
+	lines := []byte("// Include this in each view of your own that resolves. See docs/resolver.md.\n")
+	for _, s := range statement.FindAll(view.FindSubmatch(file)[2], -1) {
+		if !bytes.Contains(s, []byte("match-recursive-only")) {
+			lines = append(lines, s...)
+		}
+	}
+	return lines
 }

@@ -1,9 +1,24 @@
-# F1254: `/readyz` does not see a view's forwarder that answers only for some names
+# F1254: `/readyz` did not see a view's forwarder that answers only for some names
 
-**How it showed.** The line `forwarders { };` was taken out of the view, and the forwarder served one TLD and refused all else. BIND gave its answers for that TLD, and `/readyz` succeeded. A forwarder that resolves every name is seen.
+**How it showed.** A forwarder took the place of the view's `forwarders { };`. It served one TLD and refused all else. BIND gave its answers for that TLD, and `/readyz` succeeded.
 
-**Cause.** Without `forward only`, BIND asks the copy once a forwarder has refused. So the question about the empty zone gets the right answer.
+**Cause.** Without `forward only`, BIND asks the copy once a forwarder has refused. So the question about the empty zone gets the right answer. And operators with views of their own copied our lines by hand.
 
-**Still open.** There is no fix yet. From outside this looks like a forward zone for those names, which is allowed. With the line inside the root's zone statement, BIND does not start if the view or the options have forwarders. To read BIND's configuration would show it.
+**Fix.** The line is now `forward only; forwarders { };`, and an operator's view includes `bind-view.conf`, which `setup` writes.
 
-**Tests.** `TestBugReadyWhileAViewsForwarderAnswersForSomeNames`, which is expected to fail.
+| the operator | BIND 9.18 |
+| --- | --- |
+| has forwarders among the options | does not ask them |
+| has forwarders in a view that includes the file | does not start, for the root; for another zone, does not ask them |
+| deletes the list | does not start |
+| puts a forwarder into the list | never asks the copy, so `/readyz` fails |
+| deletes the whole line | may go round the copy unseen |
+
+BIND now logs at each start that it has seen no forwarders.
+
+**Not chosen.** With the line inside the root's zone statement, BIND does not start if the options have forwarders, which is the common case. BIND's configuration on disk need not be what it runs, and the unit cannot read it.
+BIND should stop minimising a question once it has tried a forwarder. We did not try to see that, since it would take zone files for the canary, and overrule the operator's `qname-minimization`.
+
+**A limit.** The last row is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised). It is the same as a forward zone for those names.
+
+**Tests.** Those in `deploy/forwarders_test.go`. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` shows the limit, and is marked.

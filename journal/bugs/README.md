@@ -462,7 +462,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1251](F1251-a-large-change-reset-a-ttl.md) | in a large change, an add without a TTL reset the RRset's | fixed |
 | [F1252](F1252-a-forwarders-failure-passed-for-unbounds.md) | a forwarder's SERVFAIL passed for Unbound's | fixed |
 | [F1253](F1253-a-crowd-queued-for-a-redirection.md) | a crowd queued at the cache for a redirection | fixed |
-| [F1254](F1254-a-forwarder-for-some-names-is-not-seen.md) | `/readyz` does not see a view's forwarder that answers only for some names | **open** |
+| [F1254](F1254-a-forwarder-for-some-names-is-not-seen.md) | `/readyz` did not see a view's forwarder that answers only for some names | fixed, but for the limit L15 |
 | [F1270](F1270-the-resolver-left-records-out.md) | a DNS server was given less than was cosigned | fixed |
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |

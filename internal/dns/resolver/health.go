@@ -34,7 +34,7 @@ const (
 	unwatched trouble = "the zone is verified, but nothing shows that a DNS server holds it: name that server with --notify"
 	forwards  trouble = "the zone is verified, but a DNS server sends questions around it: remove its forward-zone, and give it (each view of BIND) all of the halden.conf of this release"
 	credulous trouble = "the zone is verified, but a DNS server answers from it without validating: give it the halden.conf of this release"
-	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log and its trust anchor"
+	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log, its trust anchor and its forwarders"
 )
 
 // freshFor is the age up to which the DNS servers' copy counts as fresh. It allows for the time between two polls.

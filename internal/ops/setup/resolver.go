@@ -126,7 +126,9 @@ func (m Machine) writeResolver(s seat, all []seat, servers []string) error {
 			return err
 		}
 	}
-	return errors.Join(write(s.dir(), "resolver.env", settings), write(s.dir(), "unbound.conf", s.file(s.kind.unbound)), write(resolverDir, "bind.conf", bindFile(all)))
+	bind := bindFile(all)
+	return errors.Join(write(s.dir(), "resolver.env", settings), write(s.dir(), "unbound.conf", s.file(s.kind.unbound)),
+		write(resolverDir, "bind.conf", bind), write(resolverDir, "bind-view.conf", deploy.BINDView(bind)))
 }
 
 // zoneOf returns the apex of the log's zone, unless one is given.
