@@ -130,6 +130,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [BIND asks itself](bind-asks-itself.md) | Two views keep validation and allow no fall-back, and an empty zone shows whether Unbound forwards |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |
 | [Spare NSEC and NSEC3 records are dropped before a zone is cosigned](spare-denial-records.md) | What a signer leaves behind neither stops the zone nor reaches Unbound |
+| [A registrant's unfit record is set aside](setting-a-record-aside.md) | A DS record that BIND would refuse costs only its own name |
 | [A serial is not a name](a-serial-is-not-a-name.md) | Every serial is on disk before it is offered, so IXFR never starts from the wrong zone |
 | [An IXFR across a restart](an-ixfr-across-a-restart.md) | The mirror vouches for the serials, so a restart costs BIND 22 ms in place of 4 s |
 | [Who raises the serial](who-raises-the-serial.md) â€  | An edit that adds one, which cannot race |

@@ -1,6 +1,6 @@
-# F1042: beside ZONEMD, spare records spoil denials; some rare signed zones are refused
+# F1042: beside ZONEMD, spare records spoil denials; some rare signed zones were refused
 
-**Still open.**
+**A limit.** The first two of these are L16 of [the threat model](../../docs/threat-model.md#what-is-not-promised). The third is fixed.
 
 **With a ZONEMD record,** spare records ([F1041](F1041-spare-denial-records.md)) cannot be dropped, because Unbound checks the digest. Knot 3.2 leaves an NSEC record below a domain that is put on hold and released.
 That used to stop the zone, takedowns too. It has no signature, so it can deny nothing falsely, and it is now published. Unbound then answers SERVFAIL in place of NXDOMAIN for the absent names between that domain and the next.
@@ -8,6 +8,7 @@ Spare NSEC3 records do the same until they are gone. Part of an NSEC chain besid
 
 **A label that is an NSEC3 hash** makes the digest of Knot 3.2.6 false: `ldns-verify-zone -Z` refuses the same three versions as the gate. It meets only a zone with both NSEC3 and ZONEMD.
 
-**A CNAME record whose owner is an NSEC3 hash** stands beside that NSEC3 record. The form that every witness checks forbids that, and witnesses of all versions must agree on it. It meets only a zone with NSEC3 that lets others add CNAME records directly below its apex.
+**A CNAME record whose owner is an NSEC3 hash** stands beside that NSEC3 record. The form that every witness checks forbids that, and witnesses of all versions must agree on it. It is now [set aside](../setting-a-record-aside.md), so only that name fails.
 
 **Tests.** `TestBugAHiddenNSECRecordBesideADigestSpoilsDenials` is marked. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.
+`TestUnboundDropsAZoneThatLacksARecordOrItsDigest` shows why nothing can be left out, and `TestARegistrantsUnfitRecordCostsOnlyItsName` has the CNAME record.

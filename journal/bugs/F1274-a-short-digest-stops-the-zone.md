@@ -1,7 +1,11 @@
-# F1274: a registrant's record that BIND refuses stops the zone
+# F1274: a registrant's record that BIND refuses stopped the zone
 
-**Still open.** A primary sends a DS record whose digest is too short for its type. The gate refuses the version, and every later one until the record is removed, so no other name changes meanwhile. There is an alarm, and the replica's log names the record.
+**How it showed.** A primary sent a DS record whose digest is too short for its type. The gate refused the version, and every later one until the record was removed, so no other name changed meanwhile.
 
-**Why it is not fixed.** To publish the record makes BIND refuse the whole zone. To drop it breaks the signature of its RRset, and the chain that lists its type. Only the signer can leave it out.
+**Cause.** No witness signs such a record, and BIND would refuse the whole zone. To drop it breaks the signature of its RRset, and the chain that lists its type.
 
-**Test.** `TestBugARegistrantsShortDigestStopsTheZone`.
+**Fix.** The record is [set aside](../setting-a-record-aside.md) under a private type, and the checks give it its own type back. Only its name fails to validate.
+
+**A limit.** That cannot be done in a zone with ZONEMD, which is L16 of [the threat model](../../docs/threat-model.md#what-is-not-promised). As it stands, BIND refuses that zone. With any record changed, or without its digest, Unbound drops it.
+
+**Tests.** `TestARegistrantsUnfitRecordCostsOnlyItsName`, `TestOnlyWhatTheSignerSignedAndNoWitnessWouldIsSetAside` and `TestBugARegistrantsShortDigestStopsTheZone`. `TestBugAShortDigestStopsAZoneWithZONEMD` shows the limit, and is marked.

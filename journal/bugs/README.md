@@ -422,7 +422,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
-| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones are refused | **open** |
+| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | fixed, but for the limit L16 |
 | [F1043](F1043-dates-counted-unused-signatures.md) | a zone's dates counted signatures that no validator uses | fixed |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
@@ -467,7 +467,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |
 | [F1273](F1273-a-false-ixfr-is-cosigned.md) | a false IXFR is cosigned until the next comparison | the limit L14 |
-| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stops the zone | **open** |
+| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | fixed, but for the limit L16 |
 | [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
 | [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
 | [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |

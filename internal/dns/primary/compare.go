@@ -63,7 +63,7 @@ func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 	isFalse := whole.Root() != believed.Root()
 	if f.health.compared(isFalse); isFalse {
 		// Without a step, this is another zone under a serial that is taken, and may be an old version.
-		if trimmed, err := zone.WithoutSpares(believed, nil); err == nil && f.stepped {
+		if trimmed, err := zone.Publishable(believed, nil); err == nil && f.stepped {
 			f.believed = new(recordsOf(trimmed, f.Zone))
 		}
 		for d := range snapshot.Differences(believed, whole) {

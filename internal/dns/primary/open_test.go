@@ -22,10 +22,8 @@ func TestBugAZoneThatThePrimaryNeverHadIsCosigned(t *testing.T) {
 	a.want(t, "1 a revoked", "2 a b")
 }
 
+// F1274
 func TestBugARegistrantsShortDigestStopsTheZone(t *testing.T) {
-	if knownbug.Open(t, "F1274") {
-		return
-	}
 	s := &site{authority: newAuthority("1 a")}
 	s.offered = must(zone.Apply(zoneOf("2 a b"), []snapshot.Edit{{Op: snapshot.Add, Name: "\x01d\x00", Records: []snapshot.Record{
 		{Type: dns.TypeNS, Data: []byte("\x01a\x00")},

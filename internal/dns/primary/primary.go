@@ -73,7 +73,7 @@ type Follower struct {
 
 	// The rest belongs to [Follower.follow].
 	copy      *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
-	trimmed   *snapshot.Snapshot // an earlier copy without its spare records, by which those of the next are found; or nil
+	trimmed   *snapshot.Snapshot // an earlier copy as [Follower.trim] left it, which bounds the work for the next; or nil
 	stepped   bool               // an IXFR may have moved the copy on, since it was last known to be true
 	believed  *snapshot.Hash     // [recordsOf] a copy that IXFRs have made false, and that may have been published; or nil
 	unchecked unchecked          // as on disk
@@ -169,7 +169,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 	}
 	version, err := f.fetch(ctx)
 	if err == nil {
-		f.trimmed, err = zone.WithoutSpares(version, f.trimmed)
+		f.trimmed, err = f.trim(version)
 	}
 	if err != nil {
 		f.health.failed("no transfer from the primary succeeds: this replica's log says why")

@@ -29,10 +29,10 @@ func Apply(s *snapshot.Snapshot, edits []snapshot.Edit) (*snapshot.Snapshot, err
 	return s.Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: edits}))
 }
 
-// FirstChanges returns the changes that make s, [WithoutSpares], of the empty snapshot. They
+// FirstChanges returns the changes that make the [Publishable] form of s out of the empty snapshot. They
 // depend on nothing else, so replicas that load the same zone agree on them.
 func FirstChanges(s *snapshot.Snapshot) []byte {
-	if trimmed, err := WithoutSpares(s, nil); err == nil { // or else the gate says what is wrong with it
+	if trimmed, err := Publishable(s, nil); err == nil { // or else the gate says what is wrong with it
 		s = trimmed
 	}
 	return s.AsChange(snapshot.ChangeID("first zone"))

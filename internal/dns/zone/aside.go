@@ -1,0 +1,83 @@
+package zone
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// A registrant can have a signer send two records that no witness would sign: a DS record whose digest has the wrong length, which BIND
+// refuses too, and a CNAME record at a label that is an NSEC3 hash. Such a record is set aside: it is published with a private type.
+// DNS servers ignore it, so validators fail for that one name. The checks here give it its own type back, so they lose nothing.
+
+// asideBy is added to the type of a record that is set aside. The sum is in the private range of RFC 6895.
+const asideBy = 0xff00
+
+// Publishable returns a signer's zone as it is published: [WithoutSpares], and with those records set aside. It returns s itself if
+// a ZONEMD record covers them. last is nil, or an earlier result whose chain was whole: the cost then follows their difference.
+func Publishable(s, last *snapshot.Snapshot) (_ *snapshot.Snapshot, err error) {
+	if errors.Is(s.Check(), snapshot.ErrMalformed) && !SealsOf(s).ZONEMD {
+		if s, err = setAside(s, last); err != nil {
+			return nil, err
+		}
+	}
+	return WithoutSpares(s, last)
+}
+
+func setAside(s, last *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+	if last == nil || last.Check() != nil {
+		last = snapshot.Empty()
+	}
+	var edits []snapshot.Edit
+	apex := FindApex(s)
+	for d := range snapshot.Differences(last, s) {
+		for _, r := range d.New {
+			if mayBeSetAside(d.Name, r, apex) && (r.Type == dns.TypeDS || has(d.New, dns.TypeNSEC3)) {
+				edits = append(edits,
+					snapshot.Edit{Op: snapshot.Remove, Name: d.Name, Records: []snapshot.Record{r}},
+					snapshot.Edit{Op: snapshot.Add, Name: d.Name, Records: []snapshot.Record{{Type: r.Type + asideBy, TTL: r.TTL, Data: r.Data}}})
+			}
+		}
+	}
+	if edits == nil {
+		return s, nil
+	}
+	return Apply(s, edits)
+}
+
+// mayBeSetAside does not ask for the NSEC3 record beside a CNAME record, for that may have been dropped as spare.
+func mayBeSetAside(name snapshot.Name, r snapshot.Record, apex snapshot.Name) bool {
+	switch r.Type {
+	case dns.TypeDS:
+		return r.Check() != nil
+	case dns.TypeCNAME:
+		_, isHash := hashIn(name, apex)
+		return isHash && r.Check() == nil
+	}
+	return false
+}
+
+// SetAside returns the record that r stands for in the zone at apex, if r has been set aside.
+func SetAside(name snapshot.Name, r snapshot.Record, apex snapshot.Name) (_ snapshot.Record, ok bool) {
+	own := snapshot.Record{Type: r.Type - asideBy, TTL: r.TTL, Data: r.Data}
+	return own, r.Type >= asideBy && mayBeSetAside(name, own, apex)
+}
+
+// asSigned returns a name's records as its signer had them.
+func asSigned(name snapshot.Name, records []snapshot.Record, apex snapshot.Name) []snapshot.Record {
+	if len(records) == 0 || records[len(records)-1].Type < asideBy {
+		return records
+	}
+	records = slices.Clone(records)
+	for i, r := range records {
+		if own, ok := SetAside(name, r, apex); ok {
+			records[i] = own
+		}
+	}
+	slices.SortStableFunc(records, func(a, b snapshot.Record) int { return cmp.Compare(a.Type, b.Type) })
+	return records
+}

@@ -1,0 +1,88 @@
+package zone
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testport"
+	"halden.example/halden/snapshot"
+)
+
+// knotSigns returns what Knot makes of a registry's zone with some more lines.
+func knotSigns(t *testing.T, settings, lines string) *snapshot.Snapshot {
+	s := &signer{bench: newBench(t, "knotd"), registry: newRegistry(1, 0, false)}
+	s.write("policy", "policy:\n  - id: p\n")
+	s.write("zone", s.file()+lines)
+	s.address, _ = s.serve("knotd", "", knotConfig+settings)
+	var b Builder
+	for envelope := range must(new(dns.Transfer).In(new(dns.Msg).SetAxfr("test."), s.address)) {
+		for _, rr := range must(envelope.RR, envelope.Error) {
+			name, r, _ := Record(rr) // which returns a malformed record too
+			must(0, b.AddUnchecked(name, r))
+		}
+	}
+	return must(b.Snapshot())
+}
+
+var shortDigest = fmt.Sprintf("bad.test. 60 NS a.\nbad.test. 60 DS \\# 24 00010d02%040d\n", 1)
+
+// The type of a record that is set aside gives a token's holder no way round a signature.
+func TestOnlyWhatTheSignerSignedAndNoWitnessWouldIsSetAside(t *testing.T) {
+	t.Parallel()
+	signed := knotSigns(t, "", shortDigest+fmt.Sprintf("good.test. 60 NS a.\ngood.test. 60 DS 1 13 2 %064d\nalias.test. 60 CNAME a.\n", 1))
+	s := must(Publishable(signed, nil))
+	v := must(nothingVerified.Next(s))
+	if again := must(Publishable(signed, s)); again.Root() != s.Root() || len(snapshot.Diff(signed, s)) > 2 {
+		t.Errorf("other records are set aside: %v", snapshot.Diff(signed, again))
+	}
+	const bad, good, alias = "\x03bad" + testApex, "\x04good" + testApex, "\x05alias" + testApex
+	record := func(name snapshot.Name, rrtype uint16) snapshot.Record {
+		return signed.Lookup(name)[slices.IndexFunc(signed.Lookup(name), func(r snapshot.Record) bool { return r.Type == rrtype })]
+	}
+	aside := func(name snapshot.Name, r snapshot.Record) snapshot.Edit {
+		r.Type += asideBy
+		return snapshot.Edit{Op: snapshot.Add, Name: name, Records: []snapshot.Record{r}}
+	}
+	short := record(bad, dns.TypeDS)
+	shorter := snapshot.Record{Type: dns.TypeDS, TTL: 60, Data: short.Data[:23]}
+	for what, edits := range map[string][]snapshot.Edit{
+		"its removal":       {{Op: snapshot.Remove, Name: bad, Type: dns.TypeDS + asideBy}},
+		"other data":        {{Op: snapshot.Remove, Name: bad, Type: dns.TypeDS + asideBy}, aside(bad, shorter)},
+		"a forged one":      {{Op: snapshot.Remove, Name: good, Type: dns.TypeDS}, aside(good, short)},
+		"a sound DS record": {{Op: snapshot.Remove, Name: good, Type: dns.TypeDS}, aside(good, record(good, dns.TypeDS))},
+		"a sound alias":     {{Op: snapshot.Remove, Name: alias, Type: dns.TypeCNAME}, aside(alias, record(alias, dns.TypeCNAME))},
+	} {
+		if _, err := v.Next(must(Apply(s, edits))); err == nil || !strings.Contains(err.Error(), edits[0].Name.String()) {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
+func TestBugAShortDigestStopsAZoneWithZONEMD(t *testing.T) {
+	if !knownbug.Open(t, "F1274") {
+		if err := Verify(must(Publishable(knotSigns(t, "    zonemd-generate: zonemd-sha384\n", shortDigest), nil)), nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// That is why a zone with ZONEMD is published whole, or not at all.
+func TestUnboundDropsAZoneThatLacksARecordOrItsDigest(t *testing.T) {
+	t.Parallel()
+	signed := knotSigns(t, "    zonemd-generate: zonemd-sha384\n", "d.test. 60 NS a.\nd.test. 60 NS b.\n")
+	for _, left := range []string{"d.test. .* NS b", "IN ZONEMD", "IN (RRSIG )?ZONEMD"} {
+		b := newBench(t, "unbound")
+		b.writeZone("whole", signed)
+		b.run(fmt.Sprintf("grep ' IN DNSKEY ' whole >anchor; grep -Ev %q whole >served", left))
+		b.write("conf", strings.NewReplacer("DIR", b.dir, "127.0.0.1@PORT", strings.Replace(testport.Free(), ":", "@", 1)).Replace(unboundConfig)+" zonemd-check: yes\n")
+		unbound := b.command("exec unbound -d -c conf >unbound.log 2>&1")
+		must(0, unbound.Start())
+		t.Cleanup(func() { unbound.Process.Kill(); unbound.Wait() })
+		b.await("a refusal without "+left, func() bool { return b.command("grep -q 'ZONEMD verification failed' unbound.log").Run() == nil })
+	}
+}
