@@ -3,6 +3,7 @@ package cosign
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"halden.example/halden/snapshot"
@@ -11,7 +12,7 @@ import (
 const (
 	evidenceHeader = "halden-evidence/v1"
 
-	// MaxEvidence bounds a file of evidence. Most take less than a kilobyte, but that of a
+	// MaxEvidence bounds a file of evidence, unless [EvidenceBound] allows more. Most take less than a kilobyte, but that of a
 	// hidden change holds in base64 the statement's payload, with a batch of up to [MaxBatch],
 	// and what it touches of a snapshot, which with the trie's own bytes can be 1 GiB.
 	MaxEvidence = 2<<30 - 1
@@ -128,10 +129,25 @@ func (e *Evidence) Bytes() []byte {
 	return data
 }
 
+// EvidenceStart is how much of a file of evidence [EvidenceBound] looks at.
+const EvidenceStart = 4096
+
+// EvidenceBound returns the most bytes of a file of evidence that starts so. If its first statement states a
+// limit, the batch and the trie can be 2.5 times that each, and base64 adds a third.
+func EvidenceBound(start []byte) int {
+	_, line, _ := bytes.Cut(start[:min(len(start), EvidenceStart)], []byte("\nstatement "))
+	line, _, _ = bytes.Cut(line, []byte("\n"))
+	data, _ := b64.AppendDecode(nil, line) // what does not decode is no statement either
+	if s, err := ParseStatement(data); err == nil {
+		return int(min(MaxEvidence+7*s.Limit, math.MaxInt))
+	}
+	return MaxEvidence
+}
+
 // ParseEvidence is the inverse of [Evidence.Bytes].
 func ParseEvidence(data []byte) (*Evidence, error) {
-	if len(data) > MaxEvidence {
-		return nil, fmt.Errorf("malformed evidence: it has %d bytes, and the limit is %d", len(data), MaxEvidence)
+	if most := EvidenceBound(data); len(data) > most {
+		return nil, fmt.Errorf("malformed evidence: it has %d bytes, and the limit is %d", len(data), most)
 	}
 	s, e := scanner{rest: data}, new(Evidence)
 	s.expect(evidenceHeader)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/snapshot"
 )
 
 const (
@@ -13,8 +15,8 @@ const (
 
 	// MaxStatement bounds the bytes of a statement.
 	MaxStatement = 65535
-	// MaxBatch bounds what one [Digest] names.
-	MaxBatch = 256 << 20
+	// MaxBatch bounds a statement's changes, and its batch unless it states a limit.
+	MaxBatch = snapshot.MaxBatch
 	// ChunkSize is the unit in which what a [Digest] names can be verified.
 	ChunkSize = 8 << 10
 )
@@ -50,6 +52,7 @@ type Statement struct {
 	Batch, Changes Digest
 	Roster         Hash // the id of the roster that signs this statement
 	Handover       *Handover
+	Limit          snapshot.Limit // on the snapshot and the batch; 0 if the log states none
 }
 
 // LeafHash returns the hash by which the log, and a [Stamp], name a statement.
@@ -59,6 +62,9 @@ func LeafHash(statement []byte) Hash { return tlog.RecordHash(statement) }
 func (s *Statement) Bytes() []byte {
 	data := fmt.Appendf(make([]byte, 0, 320), "%s\norigin %s\nnumber %d\nhistory %s\nsnapshot %s\nroster %s\n",
 		statementHeader, s.Origin, s.Number, s.History, s.Snapshot, s.Roster)
+	if s.Limit != 0 {
+		data = fmt.Appendf(data, "limit %d\n", s.Limit)
+	}
 	if s.Batch != (Digest{}) {
 		data = fmt.Appendf(data, "batch %d %s\n", s.Batch.Size, s.Batch.Root)
 	}
@@ -84,8 +90,11 @@ func ParseStatement(data []byte) (*Statement, error) {
 	st.History = s.hash(s.field("history"))
 	st.Snapshot = s.hash(s.field("snapshot"))
 	st.Roster = s.hash(s.field("roster"))
-	st.Batch = s.optionalDigest("batch")
-	st.Changes = s.optionalDigest("changes")
+	if s.at("limit") {
+		st.Limit = snapshot.Limit(s.number(s.field("limit"), snapshot.MaxSize, uint64(snapshot.MaxLimit)))
+	}
+	st.Batch = s.optionalDigest("batch", st.Limit.Batch())
+	st.Changes = s.optionalDigest("changes", MaxBatch)
 	if s.at("handover") {
 		var f [3][]byte
 		s.fields("handover", f[:])
@@ -101,13 +110,13 @@ func ParseStatement(data []byte) (*Statement, error) {
 	return st, nil
 }
 
-func (s *scanner) optionalDigest(key string) Digest {
+func (s *scanner) optionalDigest(key string, most int) Digest {
 	if !s.at(key) {
 		return Digest{}
 	}
 	var f [2][]byte
 	s.fields(key, f[:])
-	return Digest{int(s.number(f[0], 1, MaxBatch)), s.hash(f[1])}
+	return Digest{int(s.number(f[0], 1, uint64(most))), s.hash(f[1])}
 }
 
 // PayloadSize returns the length of the statement's payload.

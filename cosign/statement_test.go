@@ -2,6 +2,7 @@ package cosign_test
 
 import (
 	"bytes"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -43,6 +44,31 @@ func TestStatement(t *testing.T) {
 	for _, payload := range []string{"", "batch", "Batchchanges", "batchchangeS", "batchchanges!"} {
 		_, _, err := fullStatement.SplitPayload([]byte(payload))
 		refused(t, payload, err, "payload")
+	}
+}
+
+func TestALimitAllowsALargerBatch(t *testing.T) {
+	s := fullStatement
+	s.Limit, s.Batch.Size = 512<<20, 1280<<20
+	data := s.Bytes()
+	if got := must(cosign.ParseStatement(data)); !reflect.DeepEqual(*got, s) {
+		t.Errorf("got %+v, want %+v", got, s)
+	}
+	for _, c := range [][3]string{
+		{"limit 536870912\n", "", "line 7"},
+		{"limit 536870912", "limit 536870911", "line 7"},
+		{"limit 536870912", "limit 68719476737", "line 7"},
+		{"batch 1342177280", "batch 1342177281", "line 8"},
+		{"changes 7", "changes 268435457", "line 9"},
+	} {
+		_, err := cosign.ParseStatement(replaced(data, c[0], c[1]))
+		refused(t, c[1], err, c[2])
+	}
+	for statement, want := range map[*cosign.Statement]int64{&fullStatement: cosign.MaxEvidence, &s: cosign.MaxEvidence + 7*512<<20} {
+		e := cosign.Evidence{Kind: cosign.HiddenChange, Number: 7, Statements: [][]byte{statement.Bytes()}}
+		if got := cosign.EvidenceBound(e.Bytes()); int64(got) != min(want, math.MaxInt) {
+			t.Errorf("evidence may take %d bytes, want %d", got, want)
+		}
 	}
 }
 

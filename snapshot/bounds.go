@@ -5,12 +5,14 @@ import (
 	"fmt"
 )
 
-// The bounds of docs/spec-snapshot.md. Applying changes takes time in proportion to
+// The bounds of docs/spec-snapshot.md, for a log that states no [Limit]. Applying changes takes time in proportion to
 // their bytes, their edits and the entries that they touch, so these bound that too.
 const (
 	// MaxSize bounds [Snapshot.Size]. A million delegations take about 120 MB, or 330 MB
 	// when they are signed with ECDSA.
 	MaxSize = 512 << 20
+	// MaxBatch bounds the bytes of either part of a statement's payload.
+	MaxBatch = 256 << 20
 	// MaxEdits bounds the edits in either part of a statement's payload. To sign a
 	// million delegations again takes two million.
 	MaxEdits = 1 << 22
@@ -67,19 +69,22 @@ func (s *Snapshot) Secured() int { return s.secured }
 var (
 	// ErrMalformed means that the records of some name are not well-formed.
 	ErrMalformed = errors.New("the snapshot has malformed records")
-	// ErrTooLarge means that a snapshot is over [MaxSize].
-	ErrTooLarge = fmt.Errorf("the snapshot takes over %d MiB", MaxSize>>20)
+	// ErrTooLarge means that a snapshot is over its log's [Limit].
+	ErrTooLarge = errors.New("the snapshot is over the log's limit")
 	// ErrTooManyEdits means that changes have over [MaxEdits].
 	ErrTooManyEdits = fmt.Errorf("the changes have over %d edits", MaxEdits)
 )
 
-// Check returns [ErrMalformed] or [ErrTooLarge] if no honest witness would sign s. It
-// takes constant time.
-func (s *Snapshot) Check() error {
+// Check returns [ErrMalformed] or [ErrTooLarge] if no honest witness would sign s in a log that
+// states no limit. It takes constant time.
+func (s *Snapshot) Check() error { return s.CheckWithin(0) }
+
+// CheckWithin is [Snapshot.Check] for a log with that limit.
+func (s *Snapshot) CheckWithin(l Limit) error {
 	switch {
 	case s.malformed > 0:
 		return ErrMalformed
-	case s.size > MaxSize:
+	case s.size > l.Size():
 		return ErrTooLarge
 	}
 	return nil

@@ -151,14 +151,17 @@ func Removals(data []byte) (edits []Edit, err error) {
 }
 
 // ParseEdits decodes what [AppendEdits] wrote. The records share memory with data.
-func ParseEdits(data []byte) ([]Edit, error) {
+func ParseEdits(data []byte) ([]Edit, error) { return Limit(0).ParseEdits(data) }
+
+// ParseEdits is [ParseEdits] for a log with that limit.
+func (l Limit) ParseEdits(data []byte) ([]Edit, error) {
 	var edits []Edit
 	for c := (cursor{data: data}); c.more(); {
 		e := c.edit()
 		if c.err != nil {
 			return nil, fmt.Errorf("malformed edit %d: %w", len(edits)+1, c.err)
 		}
-		if edits = append(edits, e.decode()); len(edits) > MaxEdits {
+		if edits = append(edits, e.decode()); len(edits) > MaxEdits && l == 0 {
 			return nil, ErrTooManyEdits
 		}
 	}

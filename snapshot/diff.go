@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -97,7 +98,7 @@ func without(records, others []Record) []Record {
 }
 
 // Edits returns edits that make the new records of the old. They replace or
-// remove whole RRsets, and only those that differ.
+// remove whole RRsets, and only those that differ, unless one edit for the whole name is shorter.
 func (d Difference) Edits() []Edit {
 	if len(d.New) == 0 {
 		return []Edit{{Op: Remove, Name: d.Name}}
@@ -109,8 +110,9 @@ func (d Difference) Edits() []Edit {
 	}
 	// One edit is shorter if nothing stays, and safer if the name could pass its
 	// limit half-way.
+	whole := []Edit{{Op: Replace, Name: d.Name, Records: d.New}}
 	if len(changed) == len(d.Old)+len(d.New) || size > MaxRecords {
-		return []Edit{{Op: Replace, Name: d.Name, Records: d.New}}
+		return whole
 	}
 	var edits []Edit
 	seen := map[selection]bool{}
@@ -126,7 +128,26 @@ func (d Difference) Edits() []Edit {
 		}
 		edits = append(edits, e)
 	}
+	// An edit of the SOA record says which serial a version takes, so the apex keeps its own.
+	if !slices.ContainsFunc(d.New, func(r Record) bool { return r.Type == typeSOA }) && sizeOf(whole) < sizeOf(edits) {
+		return whole
+	}
 	return edits
+}
+
+// sizeOf returns the bytes that [AppendEdits] makes of edits whose records are all different.
+func sizeOf(edits []Edit) (size int) {
+	number := func(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
+	for _, e := range edits {
+		records := 0
+		for _, r := range e.Records {
+			records += number(int(r.Type)) + number(int(r.TTL)) + number(len(r.Data)) + len(r.Data)
+		}
+		if size += 1 + len(e.Name) + number(int(e.Type)) + number(records) + records; e.Type == typeRRSIG {
+			size += number(int(e.Covers))
+		}
+	}
+	return size
 }
 
 // Diff returns edits that make next of old.

@@ -306,7 +306,7 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 
 // warnOfGate is for a dry run. It only warns, since the authority may have another policy.
 func (f *submitFlags) warnOfGate(cmd *cobra.Command, published *snapshot.Snapshot, edits []snapshot.Edit) {
-	policy := gate.Policy{Off: f.client.Force}
+	policy := gate.Policy{Off: f.client.Force}.Within(snapshot.MaxLimit) // only the authority knows the log's
 	if f.zone != "" {
 		policy = policy.ForWholeZones()
 	}

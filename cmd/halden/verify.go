@@ -107,11 +107,12 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 		in = file
 	}
 	const evidenceHeader = "halden-evidence/"
-	buffered, limit := bufio.NewReader(in), userfile.Small
+	buffered, limit := bufio.NewReaderSize(in, cosign.EvidenceStart), userfile.Small
 	start, _ := buffered.Peek(len(evidenceHeader))
 	isEvidence := string(start) == evidenceHeader
 	if isEvidence {
-		limit = cosign.MaxEvidence
+		start, _ = buffered.Peek(cosign.EvidenceStart)
+		limit = cosign.EvidenceBound(start)
 	}
 	data, err := userfile.Read(buffered, limit)
 	switch {

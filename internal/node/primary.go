@@ -38,7 +38,7 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary
 	}
 	r := writes.Replica
 	api := writeapi.Primary{Server: writes, Address: c.Address}
-	p.Authority.Writer, p.Orders, p.Leads = api, api, api.Leads
+	p.Authority.Writer, p.Orders, p.Leads, p.Limit = api, api, api.Leads, r.Limit
 	p.Authority.Published = func(context.Context) (*snapshot.Snapshot, uint64, error) {
 		if !r.Serving() {
 			return nil, 0, nil

@@ -101,7 +101,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	n.makeReserve()
 	// What has gathered must be in before the machine's next deadline is judged.
 	do := func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) }
-	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do}
+	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do, Limit: r.Limit}
 	follower, err := n.openPrimary(c.Primary, writes)
 	if err != nil {
 		return err
@@ -144,6 +144,7 @@ func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
+	m.Limit = c.Limit()
 	m.Orders = authority.OrderSource(c.Orders)
 	keys, err := config.ReadKeys(&c.Node, config.ReadAuthoritySigner)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 // A published statement has been replayed.
 type published struct {
+	limit    uint64 // 0 unless the statement has one
 	bytes    []byte
 	changes  []format.Change
 	frontier format.Frontier
@@ -85,6 +86,9 @@ func (c *checker) replay() error {
 		c.require("statements replayed", s.History == last.frontier.Root() && s.Origin == roster.Origin, InOrder, "statement %d does not extend the log", number)
 		if s.Roster != last.roster.ID {
 			c.violate(Consent, "statement %d names a roster that is not in office", number)
+		}
+		if p.limit = s.Limit; p.limit < last.limit {
+			c.violate(InOrder, "statement %d lowers the log's limit", number)
 		}
 		p.changes, err = s.ChangesIn(e.Payload)
 		if p.snapshot, _ = last.snapshot.Apply(p.changes); err != nil || p.snapshot.Root() != s.Snapshot {

@@ -46,6 +46,19 @@ func TestExampleLog(t *testing.T) {
 	}
 }
 
+func TestOnlyALimitAllowsALargeBatch(t *testing.T) {
+	hash := strings.Repeat("A", 43) + "="
+	for lines, valid := range map[string]bool{
+		"batch 268435457": false, "limit 536870912\nbatch 1342177280": true, "limit 536870912\nbatch 1342177281": false,
+		"limit 536870911\nbatch 1": false, "limit 68719476737\nbatch 1": false, "limit 536870912\nchanges 268435457": false,
+	} {
+		text := fmt.Sprintf("halden-statement/v1\norigin a\nnumber 1\nhistory %s\nsnapshot %[1]s\nroster %[1]s\n%s %[1]s\n", hash, lines)
+		if _, err := ParseStatement([]byte(text)); (err == nil) != valid {
+			t.Errorf("%q: %v", lines, err)
+		}
+	}
+}
+
 func TestExampleSnapshot(t *testing.T) {
 	e := examples(t, "spec-snapshot.md")
 	changes := must(ParseChanges(e[0]))

@@ -75,6 +75,7 @@ type Statement struct {
 	History, Snapshot, Roster Hash
 	Batch, Changes            Digest
 	Handover                  *Handover
+	Limit                     uint64 // 0 without that line
 }
 
 // A Handover names the next roster, and who approved it.
@@ -86,11 +87,11 @@ type Handover struct {
 // ParseStatement checks only the form.
 func ParseStatement(data []byte) (*Statement, error) {
 	r, s := &reader{rest: data}, new(Statement)
-	digest := func(keyword string) (d Digest) {
+	digest := func(keyword string, most uint64) (d Digest) {
 		if r.at(keyword + " ") {
 			f := r.fields(keyword, 2)
 			d = Digest{int(r.decimal(f[0])), r.hash(f[1])}
-			r.require(d.Size >= 1 && d.Size <= 1<<28, "the size of the %s is out of range", keyword)
+			r.require(d.Size >= 1 && uint64(d.Size) <= most, "the size of the %s is out of range", keyword)
 		}
 		return d
 	}
@@ -98,7 +99,13 @@ func ParseStatement(data []byte) (*Statement, error) {
 	r.literal("halden-statement/v1\n")
 	s.Origin, s.Number = r.value("origin"), r.decimal(r.value("number"))
 	s.History, s.Snapshot, s.Roster = r.hash(r.value("history")), r.hash(r.value("snapshot")), r.hash(r.value("roster"))
-	s.Batch, s.Changes = digest("batch"), digest("changes")
+	mostBatch := uint64(1 << 28)
+	if r.at("limit ") {
+		s.Limit = r.decimal(r.value("limit"))
+		r.require(s.Limit >= 1<<29 && s.Limit <= 1<<36, "its limit is out of range")
+		mostBatch = s.Limit * 5 / 2
+	}
+	s.Batch, s.Changes = digest("batch", mostBatch), digest("changes", 1<<28)
 	if r.more() {
 		f := r.fields("handover", 3)
 		s.Handover = &Handover{r.hash(f[0]), r.base64(f[1], 48), r.base64(f[2], 0)}

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -17,9 +16,9 @@ import (
 const (
 	// silenceLimit is how long the primary may take for each message.
 	silenceLimit = 10 * time.Second
-	// maxAnswer bounds the names and the data of a transfer. An IXFR can hold a zone twice, and repeats the names.
-	maxAnswer  = 3 * int64(snapshot.MaxSize)
-	headerSize = 12
+	// A transfer's names and data may take answerTimes the log's limit. An IXFR can hold a zone twice, and repeats the names.
+	answerTimes = 3
+	headerSize  = 12
 )
 
 // An answer is the records of one transfer, as they arrive. None is authentic until [answer.end] has said so.
@@ -31,6 +30,7 @@ type answer struct {
 	unread   []zone.WireRecord // of the last message
 	count    int               // of the records in all messages so far
 	size     int64             // of those
+	limit    snapshot.Limit    // the log's
 }
 
 // A denial is an error that another key might not meet.
@@ -103,8 +103,9 @@ func (a *answer) readMessage() error {
 	for _, r := range records {
 		a.size += int64(len(r.Name) + len(r.Data))
 	}
-	if a.unread, a.count = records, a.count+len(records); a.size > maxAnswer {
-		return errors.New("the transfer is larger than any zone may be")
+	a.unread, a.count = records, a.count+len(records)
+	if err := zone.CheckLimit(int(a.size/answerTimes), a.limit); err != nil {
+		return fmt.Errorf("the transfer is larger than the zone may be, for %w", err)
 	}
 	return nil
 }

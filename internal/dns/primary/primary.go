@@ -56,7 +56,15 @@ type Config struct {
 	Orders    Orders
 	Changes   func(number uint64) ([]snapshot.Change, error) // those of a published statement
 	Leads     func(context.Context) bool                     // whether this replica does
+	Limit     func() snapshot.Limit                          // the log's; nil if it states none
 	Log       *slog.Logger
+}
+
+func (c Config) limit() snapshot.Limit {
+	if c.Limit == nil {
+		return 0
+	}
+	return c.Limit()
 }
 
 // A Follower follows a primary.

@@ -43,7 +43,7 @@ func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *ui
 	reached := false
 	err = r.ask(ctx, request, func(read recordReader) (err error) {
 		reached = true
-		next, err = assemble(read, r.Zone, base, until)
+		next, err = assemble(read, r.Zone, base, until, r.limit())
 		return err
 	})
 	switch {
@@ -95,6 +95,7 @@ func (r remote) askWith(ctx context.Context, key Key, request *dns.Msg, take fun
 	context.AfterFunc(ctx, func() { conn.Close() })
 	a, err := send(conn, key, request)
 	if err == nil {
+		a.limit = r.limit()
 		err = take(a.next)
 	}
 	if err == nil {

@@ -18,7 +18,7 @@ type recordReader func() (zone.WireRecord, error)
 //	SOA                                           nothing is new since base
 //	SOA, records, SOA                             the whole zone
 //	SOA, {old SOA, removed, new SOA, added}, SOA  steps from base, as in RFC 1995
-func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, until *uint32, limit snapshot.Limit) (*snapshot.Snapshot, error) {
 	serial, err := firstSerial(read, apex)
 	switch {
 	case err != nil:
@@ -32,7 +32,7 @@ func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, un
 	if err == nil && base != nil && r.Type == dns.TypeSOA {
 		return applySteps(read, r, base, serial, until)
 	}
-	var b zone.Builder
+	b := zone.Builder{Limit: limit}
 	for ; err == nil; r, err = read() {
 		if err := b.AddUnchecked(r.Name, r.Record); err != nil {
 			return nil, fmt.Errorf("the transferred zone is bad: %w", err)

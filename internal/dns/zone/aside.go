@@ -20,7 +20,7 @@ const asideBy = 0xff00
 // Publishable returns a signer's zone as it is published: [WithoutSpares], and with those records set aside. It returns s itself if
 // a ZONEMD record covers them. last is nil, or an earlier result whose chain was whole: the cost then follows their difference.
 func Publishable(s, last *snapshot.Snapshot) (_ *snapshot.Snapshot, err error) {
-	if errors.Is(s.Check(), snapshot.ErrMalformed) && !SealsOf(s).ZONEMD {
+	if errors.Is(s.CheckWithin(snapshot.MaxLimit), snapshot.ErrMalformed) && !SealsOf(s).ZONEMD {
 		if s, err = setAside(s, last); err != nil {
 			return nil, err
 		}
@@ -29,7 +29,7 @@ func Publishable(s, last *snapshot.Snapshot) (_ *snapshot.Snapshot, err error) {
 }
 
 func setAside(s, last *snapshot.Snapshot) (*snapshot.Snapshot, error) {
-	if last == nil || last.Check() != nil {
+	if last == nil || last.CheckWithin(snapshot.MaxLimit) != nil {
 		last = snapshot.Empty()
 	}
 	var edits []snapshot.Edit

@@ -63,7 +63,7 @@ func (v *Verified) Inception(now time.Time) (last time.Time) {
 
 // Expiry is [Verified.Expiry] for a zone that need not verify. It reads all of a signed zone.
 func Expiry(s *snapshot.Snapshot) (first time.Time) {
-	if !SealsOf(s).DNSSEC || errors.Is(s.Check(), snapshot.ErrMalformed) {
+	if !SealsOf(s).DNSSEC || errors.Is(s.CheckWithin(snapshot.MaxLimit), snapshot.ErrMalformed) {
 		return first
 	}
 	v := viewOf(s)

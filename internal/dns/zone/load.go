@@ -34,7 +34,12 @@ func LoadFileOf(zoneName func() (snapshot.Name, error), path string, say func(pr
 		return nil, fmt.Errorf("reading the zone: %w", err)
 	}
 	defer f.Close()
-	return load(&narrator{file: f, say: say, said: time.Now()}, path, Whole, zoneName)
+	// Only the authority knows the log's limit. A file ends, and its records seldom take more than its text.
+	var b Builder
+	if info, err := f.Stat(); err == nil && info.Size() > snapshot.MaxSize/2 {
+		b.Limit = min(snapshot.Limit(2*info.Size()), snapshot.MaxLimit)
+	}
+	return b.load(&narrator{file: f, say: say, said: time.Now()}, path, Whole, zoneName)
 }
 
 type narrator struct {
@@ -62,17 +67,16 @@ func (r *narrator) Read(p []byte) (int, error) {
 // used only in errors. It also takes what [snapshot.Snapshot.WriteTo] wrote, which
 // is quicker.
 func Load(r io.Reader, file string) (*snapshot.Snapshot, error) {
-	return load(r, file, userfile.Decode, nil)
+	return new(Builder).load(r, file, userfile.Decode, nil)
 }
 
-func load(r io.Reader, file string, text func(io.Reader) io.Reader, zoneName func() (snapshot.Name, error)) (s *snapshot.Snapshot, err error) {
+func (b *Builder) load(r io.Reader, file string, text func(io.Reader) io.Reader, zoneName func() (snapshot.Name, error)) (s *snapshot.Snapshot, err error) {
 	in := bufio.NewReaderSize(r, 64<<10)
 	if start, _ := in.Peek(len(snapshot.FileHeader)); string(start) == snapshot.FileHeader {
 		if s, err = snapshot.Read(in); err == nil {
 			_, err = Apex(s)
 		}
 	} else {
-		var b Builder
 		if line, err := b.addAll(bufio.NewReader(text(in)), zoneName); err != nil {
 			return nil, lineError(err, file, line, b.count)
 		}
@@ -127,6 +131,8 @@ func (b *Builder) addAll(in io.ByteReader, zoneName func() (snapshot.Name, error
 
 // A Builder collects the records of a whole zone. The zero value is empty.
 type Builder struct {
+	Limit snapshot.Limit // on the zone
+
 	// blocks hold an edit for each record, which leaves the collector nothing to visit.
 	// They are filled from the end, so that of two equal records the first sets the TTL.
 	blocks  [][]byte
@@ -138,7 +144,16 @@ type Builder struct {
 
 const blockSize = 128 << 10 // holds the largest edit
 
-var errTooLarge = fmt.Errorf("it is over the limit of %d MiB", snapshot.MaxSize>>20)
+// OrRaiseLimit ends a refusal for the log's limit.
+const OrRaiseLimit = "or raise zone_limit_mib in every replica's configuration"
+
+// CheckLimit returns an error if a zone of that size is over the limit.
+func CheckLimit(size int, limit snapshot.Limit) error {
+	if size > limit.Size() {
+		return fmt.Errorf("it is over the limit of %d MiB: remove records, %s", limit.Size()>>20, OrRaiseLimit)
+	}
+	return nil
+}
 
 // Add adds a record. One that is there already is ignored.
 func (b *Builder) Add(rr dns.RR) error {
@@ -151,8 +166,9 @@ func (b *Builder) Add(rr dns.RR) error {
 
 func (b *Builder) add(name snapshot.Name, r snapshot.Record) error {
 	// An endless input must not fill the memory.
-	if b.size += len(r.Data) + 3; b.size > snapshot.MaxSize || len(b.blocks) > 3*snapshot.MaxSize/blockSize {
-		return errTooLarge
+	b.size += len(r.Data) + 3
+	if err := CheckLimit(max(b.size, len(b.blocks)/3*blockSize), b.Limit); err != nil {
+		return err
 	}
 	b.scratch = snapshot.AppendEdits(b.scratch[:0], []snapshot.Edit{{Op: snapshot.Add, Name: name, Records: []snapshot.Record{r}}})
 	if len(b.scratch) > b.free {
@@ -176,7 +192,7 @@ func (b *Builder) Snapshot() (*snapshot.Snapshot, error) {
 	parts := append(b.blocks, binary.AppendUvarint(make([]byte, len(snapshot.Change{}.ID)), uint64(b.count)))
 	slices.Reverse(parts)
 	change := slices.Concat(parts...)
-	*b = Builder{}
+	*b = Builder{Limit: b.Limit}
 
 	overflow := make(chan error, 1)
 	go func() {
@@ -187,8 +203,8 @@ func (b *Builder) Snapshot() (*snapshot.Snapshot, error) {
 	if err = cmp.Or(<-overflow, err); err != nil {
 		return nil, err
 	}
-	if s.Size() > snapshot.MaxSize {
-		return nil, errTooLarge
+	if err := CheckLimit(s.Size(), b.Limit); err != nil {
+		return nil, err
 	}
 	if _, err := Apex(s); err != nil {
 		return nil, err

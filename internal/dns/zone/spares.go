@@ -47,11 +47,11 @@ func WithoutSpares(s, last *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 
 // sparesSince returns the [node.spares] of each name that has any. last is as for [WithoutSpares].
 func sparesSince(s, last *snapshot.Snapshot) map[snapshot.Name][]snapshot.Record {
-	if !SealsOf(s).DNSSEC || s.Check() != nil {
+	if !SealsOf(s).DNSSEC || s.CheckWithin(snapshot.MaxLimit) != nil {
 		return nil
 	}
 	v, found := viewOf(s), map[snapshot.Name][]snapshot.Record{}
-	if last == nil || SealsOf(last) != (Seals{DNSSEC: true}) || last.Check() != nil || viewOf(last).chain != v.chain {
+	if last == nil || SealsOf(last) != (Seals{DNSSEC: true}) || last.CheckWithin(snapshot.MaxLimit) != nil || viewOf(last).chain != v.chain {
 		last = snapshot.Empty()
 	}
 	note := func(n node) bool {

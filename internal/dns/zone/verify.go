@@ -80,8 +80,8 @@ func (v *Verified) Recall(s *snapshot.Snapshot) (*Verified, error) { return v.ad
 
 func (v *Verified) advance(s *snapshot.Snapshot, trusted bool) (*Verified, error) {
 	switch seals := SealsOf(s); {
-	case seals.Any() && s.Check() != nil:
-		return nil, s.Check()
+	case seals.Any() && s.CheckWithin(snapshot.MaxLimit) != nil:
+		return nil, s.CheckWithin(snapshot.MaxLimit)
 	case !seals.DNSSEC:
 		return &Verified{view: view{snapshot: s}}, nil
 	}

@@ -90,9 +90,9 @@ func (it *item) change(by bearer, from string) (c *change, err error) {
 		c.firstSent, err = timeAt(*it.FirstSent, firstSentHeader)
 	}
 	if err == nil && it.Edits != "" {
-		c.edits, err = parseEdits("", []byte(it.Edits))
+		c.edits, err = parseEdits("", []byte(it.Edits), 0)
 	} else if err == nil {
-		c.edits, err = parseEdits(binaryType, it.Binary)
+		c.edits, err = parseEdits(binaryType, it.Binary, 0)
 	}
 	return c, err
 }

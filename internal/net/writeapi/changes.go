@@ -28,10 +28,10 @@ import (
 const waitLimit = 3 * time.Second
 
 // parseEdits reads the body of a change.
-func parseEdits(contentType string, body []byte) (edits []snapshot.Edit, err error) {
+func parseEdits(contentType string, body []byte, limit snapshot.Limit) (edits []snapshot.Edit, err error) {
 	if media, _, _ := mime.ParseMediaType(contentType); media != binaryType {
 		edits, err = zone.ParseOpenEdits(bytes.NewReader(body))
-	} else if edits, err = snapshot.ParseEdits(body); err == nil {
+	} else if edits, err = limit.ParseEdits(body); err == nil {
 		err = zone.Check(edits)
 	}
 	if err != nil {
@@ -49,6 +49,13 @@ func readChanges(r *http.Request, limit int) ([]byte, error) {
 	return body, err
 }
 
+func (s Server) limit() snapshot.Limit {
+	if s.Limit == nil {
+		return 0
+	}
+	return s.Limit()
+}
+
 func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	key := r.Header.Get(keyHeader)
 	if err := checkKey(key); err != nil {
@@ -62,7 +69,8 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := readChanges(r, by.maxBody())
+	limit := s.limit()
+	body, err := readChanges(r, by.maxBody(limit))
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +79,7 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 		by: by, from: r.RemoteAddr, key: key, sent: sent, firstSent: firstSent,
 		force: query.Get("force") == "1", early: r.Header.Get("Prefer") == respondAsync, keepSerial: query.Get("serial") == "keep",
 	}
-	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body); err != nil {
+	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body, limit); err != nil {
 		return nil, err
 	}
 	if err := s.advance(c, s.newOutlook(r.Context())); err != nil {

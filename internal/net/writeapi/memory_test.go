@@ -59,7 +59,7 @@ func TestNoBodyGrowsPastItsCharge(t *testing.T) {
 		body := bytes.Repeat(part, size/len(part))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		edits := testnet.Must(parseEdits(kind, body))
+		edits := testnet.Must(parseEdits(kind, body, 0))
 		runtime.ReadMemStats(&after)
 		if took := int(after.TotalAlloc - before.TotalAlloc); took > growth*size {
 			t.Errorf("%d edits of %s took %d times their size", len(edits), kind, took/size)

@@ -17,6 +17,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/snapshot"
 )
 
 // A Server is what the API needs of a replica.
@@ -26,6 +27,8 @@ type Server struct {
 	Replica *authority.Replica
 	// Do runs f on the machine's thread, and returns once it has run.
 	Do func(ctx context.Context, f func()) error
+	// Limit, if not nil, returns the log's.
+	Limit func() snapshot.Limit
 
 	room     *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
 	doors    *sync.Map // a *door for each bearer's label
@@ -172,12 +175,12 @@ func (b authorizedBody) Read(p []byte) (int, error) {
 }
 
 // reserve waits until the heavy bodies of one token that are in memory, with r's, take at most
-// [cosign.MaxBatch]. So one submitter can neither exhaust the replica's memory nor hold up another.
+// [cosign.MaxBatch], or r's is the only one. So one submitter can neither exhaust the replica's memory nor hold up another.
 // A limited token is charged for every body, and for all that it may grow to.
 func (s Server) reserve(r *http.Request, by bearer) (release func(), err error) {
 	size := int64(cosign.MaxBatch)
 	if r.ContentLength >= 0 {
-		size = min(size, min(size, r.ContentLength)*int64(cosign.MaxBatch/by.maxBody()))
+		size = min(size, min(size, r.ContentLength)*int64(cosign.MaxBatch/by.maxBody(0)))
 	}
 	v, _ := s.room.LoadOrStore(by.label, semaphore.NewWeighted(cosign.MaxBatch))
 	room := v.(*semaphore.Weighted)

@@ -252,7 +252,7 @@ func FuzzChangeBody(f *testing.F) {
 	f.Add("text/plain", []byte(text))
 	f.Add(binaryType, snapshot.AppendEdits(nil, testnet.Must(zone.ParseEdits(strings.NewReader(text)))))
 	f.Fuzz(func(t *testing.T, contentType string, body []byte) {
-		if edits, err := parseEdits(contentType, body); err == nil {
+		if edits, err := parseEdits(contentType, body, 0); err == nil {
 			if _, err := snapshot.Empty().Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: edits})); err != nil {
 				t.Fatal(err)
 			}

@@ -36,11 +36,11 @@ const growth = 128
 
 // maxBody is the largest change that the bearer may send. Only a token for the whole zone,
 // which can ruin that anyway, may send one that grows past [cosign.MaxBatch].
-func (b bearer) maxBody() int {
+func (b bearer) maxBody(limit snapshot.Limit) int {
 	if b.limited() {
 		return cosign.MaxBatch / growth
 	}
-	return cosign.MaxBatch
+	return limit.Batch()
 }
 
 // No token can have these names.

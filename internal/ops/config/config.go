@@ -23,6 +23,7 @@ import (
 
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/userfile"
+	"halden.example/halden/snapshot"
 )
 
 // Node is what every configuration file says. Paths are relative to the file.
@@ -67,6 +68,13 @@ type Replica struct {
 	Zone     string        `toml:"zone,omitempty"`    // the zone file of the first snapshot; read only while the log is empty
 	Interval time.Duration `toml:"interval,omitzero"` // between statements; by default, a second
 
+	// ZoneLimitMiB raises the log's limit on its zone, which cannot be lowered again.
+	//
+	// With it a zone may take over 512 MiB, and one version may change over 256. It is off because clients of a1858023 cannot
+	// read the statements from then on, and because the nodes need memory for the largest change. Set it on every replica
+	// when a refusal asks for it. See journal/a-limit-in-the-statement.md.
+	ZoneLimitMiB uint32 `toml:"zone_limit_mib,omitzero"`
+
 	// Rebuild is the operator's word that no replica runs but those in Authorities. They then replace the list of replicas.
 	// Lost or old disks need no rebuild.
 	//
@@ -81,6 +89,9 @@ type Replica struct {
 	Policy  gate.Policy `toml:"policy,omitempty"`
 	Primary Primary     `toml:"primary,omitempty"`
 }
+
+// Limit returns ZoneLimitMiB in bytes.
+func (c *Replica) Limit() snapshot.Limit { return snapshot.Limit(c.ZoneLimitMiB) << 20 }
 
 // Primary names a DNS server whose zone the authority publishes. It is optional.
 //
@@ -167,6 +178,8 @@ func parseReplica(text, dir string) (*Replica, error) {
 		return nil, errors.New("token is not set")
 	case c.Interval < 10*time.Millisecond:
 		return nil, errors.New(`interval must be at least "10ms"`)
+	case c.Limit() != 0 && !c.Limit().Valid():
+		return nil, fmt.Errorf("zone_limit_mib must be from %d to %d", snapshot.MaxSize>>20, snapshot.MaxLimit>>20)
 	case !(0 <= c.Policy.RemovalPercent && c.Policy.RemovalPercent <= 100):
 		return nil, errors.New("policy.removal_percent must be from 0 to 100")
 	case c.HTTPS != HTTPS{} && slices.Contains([]string{c.HTTPS.Listen, c.HTTPS.Certificate, c.HTTPS.Key}, ""):

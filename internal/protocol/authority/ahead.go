@@ -197,9 +197,9 @@ func (p payload) parts() (parts []cosign.Digest) {
 // roomBeside returns how many bytes of changes a proposal of p can carry in one packet.
 func (r *Replica) roomBeside(p payload, handover *cosign.Handover) int {
 	top, longest := r.top(), cosign.Digest{Size: cosign.MaxBatch}
-	s := cosign.Statement{Origin: top.Origin, Number: top.Number + cosign.Window, Changes: longest, Handover: handover}
+	s := cosign.Statement{Origin: top.Origin, Number: top.Number + cosign.Window, Changes: longest, Handover: handover, Limit: max(top.Limit, r.leading.limit)}
 	if p.batch != nil || handover != nil {
-		s.Batch = longest
+		s.Batch = cosign.Digest{Size: s.Limit.Batch()}
 	}
 	stamp := cosign.Stamp{Checkpoint: cosign.Checkpoint{Origin: s.Origin, Number: s.Number}, Time: r.env.Clock.Wall().UnixMilli()}
 	const unset = 110 // the length of the changes, and the group that the tree gives a relay

@@ -54,6 +54,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // Config is what a replica needs.
@@ -76,6 +77,8 @@ type Config struct {
 	Policy gate.Policy
 	// Check is for the simulator: see [gate.Watch].
 	Check gate.Checker
+	// Limit, unless it is 0, is what this replica raises the log's limit to when it leads.
+	Limit snapshot.Limit
 
 	// Zone, if not nil, returns the changes of the first statement. Reading a zone is
 	// slow, so it is called only if the ledger is empty.

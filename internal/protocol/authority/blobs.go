@@ -16,6 +16,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 const (
@@ -182,7 +183,7 @@ func (s *blobStore) fetch(d cosign.Digest, number uint64, from func() []core.Pee
 
 // onStore fetches d from another replica, and tells it once that is on disk.
 func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
-	if d.Size == 0 || d.Size > cosign.MaxBatch {
+	if d.Size == 0 || d.Size > snapshot.MaxLimit.Batch() {
 		return
 	}
 	it := r.blobs.name(d)

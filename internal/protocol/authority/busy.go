@@ -24,7 +24,7 @@ const (
 	// A change waits for up to 1.4 s even on an idle stream, so the backlog holds what one statement can take.
 	maxBacklogBytes   = capacity
 	maxBacklogChanges = wire.MaxChanges
-	maxBacklogBatches = 2 * cosign.MaxBatch
+	maxBacklogBatches = 2 * cosign.MaxBatch // a larger one waits until it is alone
 
 	// A change is normally in the first or second statement after it. While one has waited for
 	// fallenBehind, the stream is slow, and is counted on for [leastAllowance] alone.
@@ -132,7 +132,7 @@ func (r *Replica) notePublished() {
 // are counted apart, so neither keeps the other out.
 func (r *Replica) backlogFull(c *wire.Change, load intake.Load) bool {
 	if c.Stored.Size > 0 {
-		return load.StoredBytes+c.Stored.Size > maxBacklogBatches
+		return load.StoredBytes > 0 && load.StoredBytes > maxBacklogBatches-c.Stored.Size
 	}
 	times := 1 + rank(len(c.Data) <= shortChange)
 	if r.isFavoured(c) {

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // issuer is a leader's state for making statements.
@@ -20,6 +21,8 @@ type issuer struct {
 	tick  int64  // of the last draft
 	seen  uint64 // the changes that had been taken by then
 	begun bool   // the first zone is on its way
+
+	limit snapshot.Limit // the least that its statements state
 
 	opensAt time.Time // see [Replica.firstDraftAt]
 }
@@ -72,7 +75,9 @@ func (r *Replica) issue(tick int64) {
 	var batchData []byte
 	var p payload
 	queue := r.queue()
-	if !afterHandover {
+	if !afterHandover { // every leader must draft the same there
+		gated{r}.StateLimit(r.config.Limit)
+		top = top.Raised(g.limit)
 		handover, batchData = r.readyHandover()
 		p = r.choose(queue, handover)
 	}
@@ -96,7 +101,7 @@ func (r *Replica) issue(tick int64) {
 		tip, err = top.Next(batchData, inlineData, handover)
 	}
 	if err == nil {
-		err = tip.Snapshot.Check() // the gate rules that out, and it would stop the log for good
+		err = tip.Snapshot.CheckWithin(tip.Limit) // the gate rules that out, and it would stop the log for good
 	}
 	if err != nil {
 		r.complain("cannot make a statement", "error", err)
@@ -149,11 +154,12 @@ func (r *Replica) loadZone() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("loading the zone: %w", err)
 	}
-	if err := r.config.Policy.CheckZone(r.env.Work, r.zone, r.env.Clock.Wall()); err != nil {
-		return fmt.Errorf("the first zone: %w", err)
+	// Before the first statement, the witnesses know of no higher limit.
+	if most := snapshot.Limit(snapshot.MaxSize).Batch(); len(r.zone) > most {
+		return fmt.Errorf("the first zone takes %d MiB, and a log can begin with %d: begin without it, and send it with halden submit --zone", len(r.zone)>>20, most>>20)
 	}
-	if len(r.zone) > cosign.MaxBatch {
-		return fmt.Errorf("the first zone takes %d bytes, and the limit is %d", len(r.zone), cosign.MaxBatch)
+	if err := r.config.Policy.Within(r.Limit()).CheckZone(r.env.Work, r.zone, r.env.Clock.Wall()); err != nil {
+		return fmt.Errorf("the first zone: %w", err)
 	}
 	return nil
 }

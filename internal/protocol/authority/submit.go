@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -38,8 +37,8 @@ type Submission struct {
 // gate's policy. Any error is [ErrInvalid].
 func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, error) {
 	data := snapshot.AppendChange(nil, c)
-	if len(data) > cosign.MaxBatch {
-		return nil, fmt.Errorf("%w: the change takes %d bytes, and the limit is %d: send it in smaller changes", ErrInvalid, len(data), cosign.MaxBatch)
+	if most := snapshot.MaxLimit.Batch(); len(data) > most { // the gate holds it against the log's own limit
+		return nil, fmt.Errorf("%w: the change takes %d bytes, and the limit is %d: send it in smaller changes", ErrInvalid, len(data), most)
 	}
 	if _, err := snapshot.ChangeIDs(data); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

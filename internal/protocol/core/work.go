@@ -113,8 +113,17 @@ func (w Work) Verify(key ed25519.PublicKey, message, signature []byte) bool {
 	return Once(w, claim{string(key), string(message), string(signature)}, func() bool { return ed25519.Verify(key, message, signature) })
 }
 
-// Apply is [snapshot.Snapshot.Apply], for changes that will not change. It refuses
-// those that fail [snapshot.CheckWork], and so does [Work.Prepare].
+// CheckWork is [snapshot.CheckWork], for changes that will not change.
+func (w Work) CheckWork(changes []byte) error {
+	type key struct{ content }
+	if len(changes) <= snapshot.MaxEdits {
+		return nil
+	}
+	changes = w.Share(changes)
+	return Once(w, key{contentOf(changes)}, func() [1]error { return [1]error{snapshot.CheckWork(changes)} })[0]
+}
+
+// Apply is [snapshot.Snapshot.Apply], for changes that will not change.
 func (w Work) Apply(s *snapshot.Snapshot, changes []byte) (*snapshot.Snapshot, error) {
 	if len(changes) == 0 {
 		return s, nil
@@ -140,10 +149,7 @@ func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared,
 	}
 	changes = w.Share(changes)
 	r := Once(w, key{s.Root(), s.Pager(), contentOf(changes)}, func() (r result) {
-		if r.err = snapshot.CheckWork(changes); r.err == nil {
-			r.prepared, r.err = s.Prepare(changes)
-		}
-		if r.err == nil && w.Meter != nil {
+		if r.prepared, r.err = s.Prepare(changes); r.err == nil && w.Meter != nil {
 			r.levels = levels(s, r.prepared.Result())
 		}
 		return r

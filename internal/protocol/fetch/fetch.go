@@ -87,8 +87,12 @@ func (s *Fetcher) makeRoom() {
 	now, bytes := s.env.Clock.Now(), 0
 	spare := slices.DeleteFunc(slices.Clone(s.blobs), func(b *blob) bool { return !b.spare(now) })
 	slices.SortStableFunc(spare, func(a, b *blob) int { return cmp.Or(a.wanted.Compare(b.wanted), a.digest.Size-b.digest.Size) })
+	room := maxSpareBytes
+	for _, b := range spare {
+		room = max(room, len(b.data)+cosign.MaxBatch) // a log's limit may allow one that is larger
+	}
 	for i, b := range slices.Backward(spare) {
-		if len(spare)-i >= maxBlobs || bytes+len(b.data) > maxSpareBytes {
+		if len(spare)-i >= maxBlobs || bytes+len(b.data) > room {
 			s.Drop(b.digest)
 		} else {
 			bytes += len(b.data)

@@ -18,7 +18,7 @@ const (
 
 	// maxSegments is more than an honest leader sends in that time, at ten a second.
 	maxSegments = 128
-	// maxOtherBytes bounds all segments but the largest, which may be a batch of [cosign.MaxBatch].
+	// maxOtherBytes bounds all segments but the largest, which may be a batch of any size that the log allows.
 	// It is ten times what an honest leader sends of small changes in that time.
 	maxOtherBytes = 64 << 20
 )

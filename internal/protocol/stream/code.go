@@ -140,7 +140,7 @@ func (s shape) decode(symbols []*wire.Symbol) []byte {
 
 // wellFormed reports whether m has the place and the size of a symbol of its segment.
 func wellFormed(m *wire.Symbol) bool {
-	if size := m.Segment.Size; size <= 0 || size > cosign.MaxBatch || m.Block < 0 || m.Block >= blocksIn(size) {
+	if size := m.Segment.Size; size <= 0 || m.Block < 0 || m.Block >= blocksIn(size) {
 		return false
 	}
 	if m.Packed < 0 || m.Packed >= shapeOf(m.Segment.Size, m.Block, 0).coded() {

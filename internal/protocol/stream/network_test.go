@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
+	"halden.example/halden/snapshot"
 )
 
 var leader = core.Replica("leader")
@@ -69,6 +70,7 @@ func newNetwork(t *testing.T, witnesses int) *network {
 		n.Start(w.peer, nil, func(env core.Env) core.Machine {
 			w.Receiver = NewReceiver(env, ReceiverConfig{
 				Budget: budget.New(env.Clock), Locate: func(...core.Peer) {}, Seek: func(...core.Peer) {}, Known: func(core.Peer) bool { return true },
+				Limit: func() snapshot.Limit { return 0 },
 				Keep: func(d cosign.Digest, _ core.Peer) (bool, bool) {
 					held := w.has[d] || w.Get(d) != nil
 					return held, held && !w.full

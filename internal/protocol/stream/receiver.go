@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
 )
 
 // A ReceiverConfig is what a [Receiver] needs of its witness.
@@ -20,6 +21,8 @@ type ReceiverConfig struct {
 	// it. It reports whether the witness has the bytes from elsewhere than the stream,
 	// and whether it has stored and applied them.
 	Keep func(d cosign.Digest, leader core.Peer) (held, kept bool)
+	// Limit returns the log's. No larger batch is taken in.
+	Limit func() snapshot.Limit
 }
 
 // A Receiver is a witness's side of the stream.
@@ -86,7 +89,7 @@ func (r *Receiver) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Symbol:
 		r.onSymbol(from, m)
 	case *wire.Offer:
-		if from.IsReplica() && m.Batch.Size > 0 && m.Batch.Size <= cosign.MaxBatch {
+		if from.IsReplica() && r.fits(m.Batch) {
 			r.onOffer(from, m)
 		}
 	case *wire.AskWhole:
@@ -99,8 +102,12 @@ func (r *Receiver) Receive(from core.Peer, m wire.Message) bool {
 	return true
 }
 
+func (r *Receiver) fits(d cosign.Digest) bool {
+	return d.Size > 0 && (d.Size <= cosign.MaxBatch || d.Size <= r.config.Limit().Batch())
+}
+
 func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
-	if !wellFormed(m) {
+	if !r.fits(m.Segment) || !wellFormed(m) {
 		return
 	}
 	s, b := r.cache.find(m.Segment), new(block)

@@ -25,7 +25,7 @@ const (
 // Need says that a proposal from that peer is waiting for the segment d, so that all that
 // is missing is asked for at once.
 func (r *Receiver) Need(d cosign.Digest, from core.Peer) {
-	if d.Size <= 0 || d.Size > cosign.MaxBatch {
+	if !r.fits(d) {
 		return
 	}
 	s := r.cache.find(d)

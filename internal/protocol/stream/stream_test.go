@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
 )
 
 func TestAnyKSymbolsGiveTheBlockBack(t *testing.T) {
@@ -38,7 +39,7 @@ func TestAnyKSymbolsGiveTheBlockBack(t *testing.T) {
 
 func TestTheLargestSymbolIsOnePacket(t *testing.T) {
 	m := &wire.Symbol{
-		Segment: cosign.Digest{Size: cosign.MaxBatch}, Block: blocksIn(cosign.MaxBatch), Index: wire.MaxSymbols - 1,
+		Segment: cosign.Digest{Size: snapshot.MaxLimit.Batch()}, Block: blocksIn(snapshot.MaxLimit.Batch()), Index: wire.MaxSymbols - 1,
 		Data: make([]byte, wire.SymbolSize), Path: make([]wire.Node, 6), Sent: 1 << 48, Packed: BlockSize,
 	}
 	if size := len(wire.Encode(m)); size > wire.OnePacket {

@@ -47,3 +47,19 @@ func TestRule3TooManyEditsAreRefused(t *testing.T) {
 		t.Errorf("signed is %v, and the fault is %v", n.signed(w, p), c.fault)
 	}
 }
+
+func TestOnlyACertificateRaisesWhatAWitnessTakesIn(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, large := n.nodes[0], download{Digest: cosign.Digest{Size: 1500 << 20}}
+	first := must(n.genesis.Next(nil, changes("a"), nil))
+	n.wantPiece(w, n.propose(first, w))
+	n.send(n.certificate(first), w)
+	raised := must(first.Raised(1<<30).Next(nil, nil, nil))
+	n.wantPiece(w, n.propose(raised, w))
+	if w.roomToFetch(download{Digest: cosign.Digest{Size: cosign.MaxBatch + 1}}) {
+		t.Error("a stamp has raised the limit")
+	}
+	if n.send(n.certificate(raised), w); !w.roomToFetch(large) {
+		t.Error("the certificate has not")
+	}
+}

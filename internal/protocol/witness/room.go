@@ -8,12 +8,13 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // An offer takes only a replica's transport key, and a proposal only a stamp. These bound the
 // memory for payloads that no certificate names.
 const (
-	maxDownloads, maxDownloadBytes = 32, 2 * cosign.MaxBatch
+	maxDownloads = 32 // and twice the bytes of the largest, or of [cosign.MaxBatch]
 	// A download that nobody has asked for in idleAfter makes room for another. The leader offers every second.
 	idleAfter = 3 * time.Second
 
@@ -33,6 +34,9 @@ type download struct {
 // roomToFetch reports whether d may be fetched now, and if so counts it. A replica's offers
 // have one download at a time, and those give way to what a candidate names.
 func (w *Witness) roomToFetch(d download) bool {
+	if d.Size > w.limit().Batch() {
+		return false
+	}
 	if i := slices.IndexFunc(w.downloads, func(o download) bool { return o.Digest == d.Digest }); i >= 0 {
 		if d.offeredBy == "" {
 			w.downloads[i] = d
@@ -41,12 +45,12 @@ func (w *Witness) roomToFetch(d download) bool {
 	}
 	w.downloads = slices.DeleteFunc(w.downloads, func(o download) bool { return w.fetcher.AskedAt(o.Digest).IsZero() })
 	for {
-		bytes, inTheWay := d.Size, func(o download) bool { return d.offeredBy != "" && o.offeredBy == d.offeredBy }
+		bytes, largest, inTheWay := d.Size, max(d.Size, cosign.MaxBatch), func(o download) bool { return d.offeredBy != "" && o.offeredBy == d.offeredBy }
 		for _, o := range w.downloads {
-			bytes += o.Size
+			bytes, largest = bytes+o.Size, max(largest, o.Size)
 		}
 		if !slices.ContainsFunc(w.downloads, inTheWay) {
-			if len(w.downloads) < maxDownloads && bytes <= maxDownloadBytes {
+			if len(w.downloads) < maxDownloads && bytes-largest <= largest {
 				w.downloads = append(w.downloads, d)
 				return true
 			}
@@ -60,6 +64,9 @@ func (w *Witness) roomToFetch(d download) bool {
 		w.downloads = slices.Delete(w.downloads, i, i+1)
 	}
 }
+
+// limit bounds the batches that the witness takes in. Only a certificate raises it.
+func (w *Witness) limit() snapshot.Limit { return w.ledger.Head().NextLimit() }
 
 func (w *Witness) givesWay(old, next download) bool {
 	return old.offeredBy != "" && next.offeredBy == "" || w.env.Clock.Now().Sub(w.fetcher.AskedAt(old.Digest)) >= idleAfter

@@ -89,7 +89,7 @@ func changesGiveSnapshot(r *request) Refusal {
 // which repairs it can be signed.
 func wellFormed(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.tooManyEdits() || c.tip != nil && c.tip.Snapshot.Check() != nil {
+		if c.tooManyEdits() || c.tip != nil && c.tip.Snapshot.CheckWithin(c.statement.Limit) != nil {
 			return Malformed
 		}
 	}

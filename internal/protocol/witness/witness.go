@@ -200,7 +200,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	})
 	w.member = tree.NewMember(env, w.directory)
 	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
-		Budget: w.budget, Locate: w.directory.Locate, Seek: w.directory.Seek, Known: w.directory.Known, Keep: w.keepOffered,
+		Budget: w.budget, Locate: w.directory.Locate, Seek: w.directory.Seek, Known: w.directory.Known, Keep: w.keepOffered, Limit: w.limit,
 	})
 	w.answers = budget.NewShare(pendingRate, 3*time.Second)
 	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})

@@ -18,18 +18,21 @@ type Batch struct {
 	data     []byte
 	digest   cosign.Digest
 	prepared *snapshot.Prepared // nil unless it has been prepared, and is changes
+	excess   error              // why only a statement with a limit may have it, if that is so
 }
 
 func (t *Tip) newBatch(data []byte) Batch {
 	data = t.work.Share(data)
-	return Batch{data: data, digest: t.work.Digest(data)}
+	return Batch{data: data, digest: t.work.Digest(data), excess: t.work.CheckWork(data)}
 }
 
 // Prepare applies a batch to t, which makes it cheap to apply to the tips that soon
 // follow. The batch keeps data.
 func (t *Tip) Prepare(data []byte) Batch {
 	b := t.newBatch(data)
-	b.prepared, _ = t.work.Prepare(t.Snapshot, b.data) // it may be a roster; if it is nothing, Extend will say so
+	if b.excess == nil || t.NextLimit() != 0 {
+		b.prepared, _ = t.work.Prepare(t.Snapshot, b.data) // it may be a roster; if it is nothing, Extend will say so
+	}
 	return b
 }
 

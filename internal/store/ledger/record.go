@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
 )
 
 // A record is the unit of history:
@@ -23,10 +24,9 @@ type record struct {
 	body   []byte
 }
 
-const (
-	maxRecordHeader = 4 + 1 + 2*binary.MaxVarintLen64
-	maxRecord       = maxRecordHeader + 2*cosign.MaxBatch
-)
+const maxRecordHeader = 4 + 1 + 2*binary.MaxVarintLen64
+
+var maxRecord = uint64(snapshot.MaxLimit.Batch() + cosign.MaxBatch)
 
 type kind byte
 

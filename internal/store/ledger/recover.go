@@ -86,7 +86,7 @@ func (l *Ledger) openPages(names []string) {
 // startOver makes up for a state that cannot be read, and returns the place from which
 // history is to be scanned.
 func (l *Ledger) startOver(why error, first era, segments []int) (place, error) {
-	limit := int64(2 * maxRecord) // a ledger that was never saved may hold a large batch
+	limit := int64(4 * cosign.MaxBatch) // a ledger that was never saved may hold a large batch
 	if !errors.Is(why, fs.ErrNotExist) {
 		limit = maxRescan
 		l.config.Log.Warn("the saved snapshot cannot be used, and will be made again", "error", why)

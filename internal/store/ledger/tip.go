@@ -25,6 +25,7 @@ type Tip struct {
 	Frontier  cosign.Frontier
 	Snapshot  *snapshot.Snapshot
 	Roster    *cosign.Roster // signs the next statement
+	Limit     snapshot.Limit // that of the statement, which [Tip.Next] states again
 
 	// The parts of the payload. They may be nil on a ledger's head: see [Ledger.Payload].
 	Batch, Changes []byte
@@ -39,10 +40,27 @@ func Genesis(roster *cosign.Roster) *Tip {
 }
 
 func newTip(work core.Work, s *cosign.Statement, data []byte, f cosign.Frontier, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
-	return &Tip{
+	t := &Tip{
 		Checkpoint: cosign.Checkpoint{Origin: r.Origin, Number: f.Size(), Root: f.Root()},
 		Statement:  s, Bytes: data, Frontier: f, Snapshot: snap, Roster: r, work: work,
 	}
+	if s != nil {
+		t.Limit = s.Limit
+	}
+	return t
+}
+
+// NextLimit returns the limit within which a batch may be offered after t.
+func (t *Tip) NextLimit() snapshot.Limit { return t.Limit.ForNext(t.Snapshot) }
+
+// Raised returns a t whose next statement states at least that limit.
+func (t *Tip) Raised(limit snapshot.Limit) *Tip {
+	if limit <= t.Limit {
+		return t
+	}
+	raised := *t
+	raised.Limit = limit
+	return &raised
 }
 
 // Payload returns the batch followed by the changes.
@@ -96,7 +114,7 @@ func (t *Tip) check(s *cosign.Statement, batch Batch, changes []byte) (*snapshot
 	case batch.digest != s.Batch || t.work.Digest(changes) != s.Changes:
 		return nil, nil, errors.New("the payload is not the one that the statement names")
 	}
-	snap, roster, err := t.apply(batch, changes, s.Handover)
+	snap, roster, err := t.apply(batch, changes, s.Handover, s.Limit)
 	if err == nil && snap.Root() != s.Snapshot {
 		err = ErrHiddenChange
 	}
@@ -111,19 +129,24 @@ func (t *Tip) Next(batch, changes []byte, handover *cosign.Handover) (*Tip, erro
 
 // NextWith is [Tip.Next] for a batch that has been prepared, on any tip.
 func (t *Tip) NextWith(batch Batch, changes []byte, handover *cosign.Handover) (*Tip, error) {
-	snap, roster, err := t.apply(batch, changes, handover)
+	snap, roster, err := t.apply(batch, changes, handover, t.Limit)
 	if err != nil {
 		return nil, fmt.Errorf("statement %d: %w", t.Number+1, err)
 	}
 	s := &cosign.Statement{
 		Origin: t.Origin, Number: t.Number + 1, History: t.Root, Snapshot: snap.Root(),
 		Batch: batch.digest, Changes: t.work.Digest(changes),
-		Roster: t.Roster.ID(), Handover: handover,
+		Roster: t.Roster.ID(), Handover: handover, Limit: t.Limit,
 	}
 	return t.child(s, s.Bytes(), batch, changes, snap, roster), nil
 }
 
-func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover) (snap *snapshot.Snapshot, roster *cosign.Roster, err error) {
+func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover, limit snapshot.Limit) (snap *snapshot.Snapshot, roster *cosign.Roster, err error) {
+	if err = t.work.CheckWork(changes); err != nil {
+		return nil, nil, err
+	} else if limit == 0 && batch.excess != nil {
+		return nil, nil, batch.excess
+	}
 	snap, roster = t.Snapshot.Rebased(), t.Roster
 	if h != nil {
 		roster, err = roster.OpenHandover(h, batch.data)

@@ -32,6 +32,7 @@ type examination struct {
 	tried     *snapshot.Prepared // the change, applied to base
 	weight    int                // the bytes of the records that it touches
 	lost      losses             // by the zone
+	oversized bool               // only a statement that states a limit may have it
 	addsEmpty bool               // it adds a record without data
 	settled   []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
 	verified  *zone.Verified     // the result, if its signatures have passed
@@ -63,6 +64,10 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 			return errSlow
 		}
 	}
+	var err error
+	if x.oversized, err = x.policy.checkSize(work, data); err != nil {
+		return err
+	}
 	work.Charge(core.Checking, len(data))
 	weight, err := x.base.Weigh(data, limit)
 	switch x.weight = weight; {
@@ -83,10 +88,13 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		}
 	}
 	if x.tried, err = work.Prepare(x.base, data); err != nil {
-		return fmt.Errorf("%w: send it in smaller changes", err)
+		return err
 	}
 	x.addsEmpty = snapshot.AddsFunc(data, func(r snapshot.Record) bool { return len(r.Data) == 0 })
 	next := x.tried.Result()
+	if next.Size() > x.policy.limit.Size() { // before the minutes that its signatures would take
+		return x.policy.checkResult(next)
+	}
 	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
 		return err
 	}
@@ -157,7 +165,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		}
 		next = work.Rebase(x.tried, old).Result()
 	}
-	if err := checkResult(next); err != nil {
+	if err := x.policy.checkResult(next); err != nil {
 		return s, err
 	}
 	if old.Root() != x.base.Root() && !x.agreesWith(next) {
@@ -247,10 +255,12 @@ func (p Policy) ForWholeZones() Policy {
 func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	s, err := work.Apply(snapshot.Empty(), changes)
 	if err == nil {
-		err = s.Check()
+		err = s.CheckWithin(p.limit)
 	}
 	if errors.Is(err, snapshot.ErrMalformed) {
 		return zone.CheckForm(snapshot.Empty(), s)
+	} else if errors.Is(err, snapshot.ErrTooLarge) {
+		return p.checkResult(s)
 	} else if err != nil || p.Off {
 		return err
 	}

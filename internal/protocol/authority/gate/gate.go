@@ -45,6 +45,10 @@ type Log interface {
 	Watch() *Watch
 	// SignsEmptyRecords reports whether enough witnesses sign a record without data. Until then a change that adds one must wait.
 	SignsEmptyRecords() bool
+	// Limit returns the limit by which changes are judged.
+	Limit() snapshot.Limit
+	// StateLimit has the statements state at least that limit, and reports whether they can. Until then a change that needs it must wait.
+	StateLimit(snapshot.Limit) bool
 	// MayFollow reports whether a change may make next of old now. If not, it must wait.
 	MayFollow(old, next *snapshot.Snapshot) bool
 }
@@ -186,7 +190,7 @@ func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 		return nil, policy
 	}
 	g.recall()
-	w.token, policy = g.log.Token(w.Token), g.policy
+	w.token, policy = g.log.Token(w.Token), g.policy.Within(g.log.Limit())
 	policy.Off, policy.wholeZone = policy.Off || w.Force, w.Base != snapshot.Hash{}
 	return data, policy
 }
@@ -242,10 +246,11 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		g.log.Refuse(w.Change, err)
 		return
 	}
-	if x.addsEmpty && !g.log.SignsEmptyRecords() {
+	needsLimit := x.oversized || x.policy.limit > snapshot.MaxSize && g.ceiling+next.snapshot.Size()-g.snapshot.Size() > snapshot.MaxSize
+	if x.addsEmpty && !g.log.SignsEmptyRecords() || needsLimit && !g.log.StateLimit(x.policy.limit) {
 		if now := g.env.Clock.Now(); now.After(g.quietUntil) {
 			g.quietUntil = now.Add(time.Minute)
-			g.env.Log.Warn(`a change that adds a record without data waits for version 7 of the protocol: "halden status" says who must upgrade`)
+			g.env.Log.Warn(`a change that adds a record without data, or needs a higher limit, waits for version 7 of the protocol: "halden status" says who must upgrade`)
 		}
 		return
 	}
@@ -253,7 +258,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		w.Change = new(*w.Change)
 		w.Fingerprint, w.Data, w.Stored = intake.FingerprintOf(x.settled), x.settled, cosign.Digest{}
 	}
-	if g.fitsInAnyOrder(next.snapshot) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Take(w.Change, next.average) {
+	if g.fitsInAnyOrder(next.snapshot, x.policy.limit) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Take(w.Change, next.average) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 		g.state = next
 		if x.verified != nil {
@@ -271,15 +276,15 @@ func (g *Gate) isBase(c *intake.Change) bool {
 
 // fitsInAnyOrder reports whether the zone stays within its bound even if a change that
 // makes room is published after one that needs it. If not, the change must wait.
-func (g *Gate) fitsInAnyOrder(next *snapshot.Snapshot) bool {
+func (g *Gate) fitsInAnyOrder(next *snapshot.Snapshot, limit snapshot.Limit) bool {
 	growth := next.Size() - g.snapshot.Size()
 	if growth <= 0 {
 		return true
 	}
-	if g.ceiling+growth > snapshot.MaxSize {
+	if g.ceiling+growth > limit.Size() {
 		if base, _ := g.log.Ahead(); base != nil {
 			g.ceiling = min(g.ceiling, base.Size()+g.pendingBytes())
 		}
 	}
-	return g.ceiling+growth <= snapshot.MaxSize
+	return g.ceiling+growth <= limit.Size()
 }

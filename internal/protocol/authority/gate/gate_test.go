@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,9 @@ import (
 
 // A bench is a gate whose background works only when told, with the leader that it serves.
 type bench struct {
+	limit, stated snapshot.Limit
+	oldWitnesses  bool
+
 	*Gate
 	disk.FS
 	published *snapshot.Snapshot
@@ -48,6 +52,8 @@ func (b *bench) Average() wire.Average                  { return b.average }
 func (b *bench) Token(id string) *orders.Token          { return b.orders.TokenByID(id) }
 func (b *bench) Watch() *Watch                          { return &b.watch }
 func (b *bench) SignsEmptyRecords() bool                { return true }
+func (b *bench) Limit() snapshot.Limit                  { return b.limit }
+func (b *bench) StateLimit(l snapshot.Limit) bool       { b.stated = l; return !b.oldWitnesses }
 func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
 
 func (b *bench) Take(c *intake.Change, average wire.Average) bool {
@@ -123,6 +129,23 @@ func TestSmallChangesPassALargeOneButDoNotStarveIt(t *testing.T) {
 func TestTooManyEdits(t *testing.T) {
 	change := append(binary.AppendUvarint(make([]byte, 16), snapshot.MaxEdits+1), bytes.Repeat([]byte{byte(snapshot.Remove), 0, 0, 0}, snapshot.MaxEdits+1)...)
 	wantError(t, forced.Check(snapshot.Empty(), change), "send it in smaller changes")
+}
+
+func TestAChangeThatNeedsALimitWaitsForWitnessesThatKnowOfLimits(t *testing.T) {
+	b := newBench(testzone.New(0))
+	b.policy, b.limit, b.oldWitnesses, b.env.Log = forced, snapshot.MaxSize, true, slog.New(slog.DiscardHandler)
+	change := append(binary.AppendUvarint(make([]byte, 16), snapshot.MaxEdits+1), bytes.Repeat([]byte{byte(snapshot.Remove), 0, 0, 0}, snapshot.MaxEdits+1)...)
+	b.keys[[16]byte{}] = "many"
+	for _, want := range [][]string{nil, {"many"}} {
+		b.Offer(changeOf(change))
+		b.Wake()
+		b.finishOne()
+		b.want(t, want...)
+		b.oldWitnesses = false
+	}
+	if b.stated != snapshot.MaxSize {
+		t.Errorf("the log states %d", b.stated)
+	}
 }
 
 func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testing.T) {

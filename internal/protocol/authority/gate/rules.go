@@ -11,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
 )
@@ -30,7 +31,14 @@ type Policy struct {
 	// their DS records, their glue or their final dots. 0 means 10.
 	RemovalPercent float64 `toml:"removal_percent,omitzero"`
 
-	wholeZone bool // the change at hand is the difference between two versions of the zone
+	wholeZone bool           // the change at hand is the difference between two versions of the zone
+	limit     snapshot.Limit // the log's, which no force lifts
+}
+
+// Within returns the policy as it is in a log with that limit.
+func (p Policy) Within(limit snapshot.Limit) Policy {
+	p.limit = limit
+	return p
 }
 
 const (
@@ -196,11 +204,24 @@ func checkSuccession(old, next *snapshot.Snapshot, recent zone.RecentKeys, now t
 	return forcible(zone.CheckSuccession(old, next, recent, now))
 }
 
+// checkSize refuses a change that no statement of this log may have. It reports whether the statement must state a limit.
+func (p Policy) checkSize(work core.Work, change []byte) (oversized bool, err error) {
+	if len(change) > p.limit.Batch() {
+		err = fmt.Errorf("the change takes %d bytes, and the limit is %d", len(change), p.limit.Batch())
+	} else if err = work.CheckWork(change); p.limit != 0 {
+		return err != nil || len(change) > snapshot.MaxBatch, nil
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: send it in smaller changes, %s", err, zone.OrRaiseLimit)
+	}
+	return false, err
+}
+
 // checkResult is what every witness will check. It takes constant time.
-func checkResult(next *snapshot.Snapshot) error {
-	switch err := next.Check(); {
+func (p Policy) checkResult(next *snapshot.Snapshot) error {
+	switch err := next.CheckWithin(p.limit); {
 	case errors.Is(err, snapshot.ErrTooLarge):
-		return fmt.Errorf("the zone would take %d bytes, and the limit is %d: remove records first", next.Size(), snapshot.MaxSize)
+		return fmt.Errorf("the zone would take %d bytes, and the limit is %d: remove records first, %s", next.Size(), p.limit.Size(), zone.OrRaiseLimit)
 	case err != nil:
 		return errors.New("together with a change that came just before it, this would put a CNAME record beside other data, or two at one name: look the names up, and try again")
 	}
