@@ -27,12 +27,12 @@ import (
 var statements = flag.Int("statements", 6, "how many statements the crowd behind nginx follows")
 
 // runNginx runs an nginx whose folder is dir, and waits until it listens at address.
-func runNginx(t testing.TB, dir, address, servers string) {
+func runNginx(t testing.TB, dir, address, servers string) *process {
 	var paths string
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		paths += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
 	}
-	start(t, "nginx", "-e", "stderr", "-c", write(t, filepath.Join(dir, "nginx.conf"), fmt.Sprintf(`
+	p := start(t, "nginx", "-e", "stderr", "-c", write(t, filepath.Join(dir, "nginx.conf"), fmt.Sprintf(`
 		daemon off;
 		user %s;
 		pid %s/pid;
@@ -41,17 +41,24 @@ func runNginx(t testing.TB, dir, address, servers string) {
 		events { worker_connections 16384; }
 		http { %s %s }`, must(user.Current()).Username, dir, paths, servers)))
 	awaitPort(t, address)
+	return p
 }
 
 // startNginx runs the shipped configuration before three origins, and returns its URL.
 func startNginx(t testing.TB, origins []string) string {
-	dir, address := t.TempDir(), testport.Free()
+	address := testport.Free()
+	startNginxAt(t, address, origins)
+	return "http://" + address
+}
+
+// startNginxAt is [startNginx] at a given address. Its cache is empty.
+func startNginxAt(t testing.TB, address string, origins []string) *process {
+	dir := t.TempDir()
 	pairs := []string{"listen 8053", "listen " + address, "/var/lib/nginx/halden", dir + "/cache"}
 	for i, origin := range origins {
 		pairs = append(pairs, fmt.Sprintf("192.0.2.%d:8080", i+1), strings.TrimPrefix(origin, "http://"))
 	}
-	runNginx(t, dir, address, adapt(t, "nginx/halden.conf", pairs...))
-	return "http://" + address
+	return runNginx(t, dir, address, adapt(t, "nginx/halden.conf", pairs...))
 }
 
 // startCounter passes requests on to origins. It returns a URL for each, and a
