@@ -7,12 +7,14 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
 // A batch may take 256 MiB. A witness that is shown a hidden change in one keeps and serves
 // what [cosign.NewHiddenChange] makes, whatever its size.
 func TestBugLargeEvidenceCannotBeReadAndHidesTheRest(t *testing.T) {
+	prereq.Long(t)
 	skipIfShort(t)
 	for name, kilobytes := range map[string]int{"control: a batch of 20 MB": 20_000, "a batch of 52 MB": 52_000} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -116,6 +117,7 @@ func TestHonestAuthorityCannotBeFramed(t *testing.T) {
 }
 
 func TestTwoCertificatesNameAtLeast800(t *testing.T) {
+	prereq.Long(t)
 	skipIfSlow(t)
 	other := first
 	other.Root[0]++

@@ -20,6 +20,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -59,7 +60,7 @@ func setUp(t *testing.T, replicas string, threshold int, witnesses ...string) *b
 }
 
 func setUpWith(t *testing.T, program, replicas string, threshold int, witnesses ...string) *byHand {
-	if testing.Short() {
+	if prereq.Long(t); testing.Short() {
 		t.Skip("it runs a network of processes for up to a minute")
 	}
 	need(t)

@@ -12,6 +12,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -86,7 +87,7 @@ func (n *guided) loseDisk(name string, files ...string) {
 
 // setUpAsGuided adds settings to the configuration of every node.
 func setUpAsGuided(t *testing.T, replicas, settings string) *guided {
-	if testing.Short() {
+	if prereq.Long(t); testing.Short() {
 		t.Skip("it runs a network of processes for up to a minute")
 	}
 	need(t)

@@ -35,7 +35,7 @@ func fromEachEarlierCommit(t *testing.T, test func(t *testing.T, earlierCommit s
 }
 
 func setUpEarlier(t *testing.T, earlierCommit, replicas string, threshold int, witnesses ...string) *byHand {
-	if testing.Short() {
+	if prereq.Long(t); testing.Short() {
 		t.Skip("it builds an earlier commit")
 	}
 	need(t, "git", "dig")

@@ -10,13 +10,14 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
 // TestInstalling makes a release twice, unpacks its package, and begins a log with the
 // commands of the guides. Each machine is a folder, and the test stands in for systemd.
 func TestInstalling(t *testing.T) {
-	if testing.Short() || runtime.GOOS != "linux" {
+	if prereq.Long(t); testing.Short() || runtime.GOOS != "linux" {
 		t.Skip("it builds a Debian package")
 	}
 	need(t, "dpkg-deb", "cc")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestASmallRaceAgainstKnot(t *testing.T) {
+	prereq.Long(t)
 	if _, err := os.Stat("/usr/sbin/knotd"); err != nil {
 		prereq.Missing(t, "Knot is not installed")
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -69,6 +70,7 @@ func TestLeftOut(t *testing.T) {
 // Each case plants one fault in a sound history. Those without a promise must
 // be let through.
 func TestPlanted(t *testing.T) {
+	prereq.Long(t)
 	only := func(n uint64, f func([]byte) []byte) story {
 		return story{changes: func(number uint64, c []byte) []byte {
 			if number == n {

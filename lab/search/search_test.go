@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/sim"
@@ -22,6 +23,7 @@ func given(tactics string) Attack {
 }
 
 func TestSearchKeepsTheWorst(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	var played []Result
 	s := Search{Arena: small, First: 1, Count: 6, More: func() bool { return len(played) < 16 }}
@@ -45,6 +47,7 @@ func TestSearchKeepsTheWorst(t *testing.T) {
 }
 
 func TestShrinkKeepsOnlyWhatHarms(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	const flood = "send AskPending rate=100 to=leader"
 	r := testnet.Must(small.Play(t.Context(), given("drop Evidence; "+flood+"; delay Anchor hold=1s")))
@@ -56,6 +59,7 @@ func TestShrinkKeepsOnlyWhatHarms(t *testing.T) {
 // A pesterer is not told what to ask for, and must find something that draws more than it sends.
 // It tries requests at random, and one seed in three is unlucky for ten seconds, so the median of seven is judged.
 func TestPesterersLearn(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	small := Arena{Witnesses: 100, Duration: 10, Changes: 5}
 	idle := testnet.Must(small.Play(t.Context(), given("drop Evidence")))
@@ -71,6 +75,7 @@ func TestPesterersLearn(t *testing.T) {
 // Liars that keep no draft slow a lodging, and those that do not answer prolong a claim. The first costs
 // a tick some 25 ms, and chance moves a restart by up to a second. So it is judged by the ticks before that.
 func TestASoleReplicaExposesItsLodgingAndItsClaim(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	sole := Arena{Witnesses: 40, Duration: 10, Changes: 5, Sole: true}
 	play := func(tactics string) (beforeTheRestart, all report.Millis) {

@@ -4,11 +4,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // These are the worst strategies that have been found, against this tree or an earlier one.
 func TestKnownAttacks(t *testing.T) {
+	prereq.Long(t)
 	paths := testnet.Must(filepath.Glob("../scenarios/attacks/*.json"))
 	if brief() {
 		paths = paths[:1]

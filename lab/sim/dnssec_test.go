@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
@@ -20,6 +21,7 @@ func signedScenario(chain, changes, faults string) *scenario.Scenario {
 }
 
 func TestSignedChangesPassTheGateThroughAFailOver(t *testing.T) {
+	prereq.Long(t)
 	for _, chain := range []string{"nsec", "nsec3"} {
 		t.Run(chain, func(t *testing.T) {
 			t.Parallel()
@@ -38,6 +40,7 @@ func TestSignedChangesPassTheGateThroughAFailOver(t *testing.T) {
 
 // Each case makes one caller of the verifier check 2,000 names and 3,200 signatures.
 func TestReplicasPayForSignatures(t *testing.T) {
+	prereq.Long(t)
 	for name, s := range map[string]*scenario.Scenario{
 		"the gate":             signedScenario("nsec", `"delegations": 2000, "bursts": [{"at_s": 3, "resign": true}]`, ""),
 		"the watch on a start": signedScenario("nsec", `"delegations": 2000`, `{"at_s": 2, "for_s": 1, "do": "kill", "who": {"pick": "leader"}}`),

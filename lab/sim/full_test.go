@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/scenario"
 )
@@ -19,6 +20,7 @@ func worldWide(faults string) *scenario.Scenario {
 // Of the 190 that are up, 1% lose their piece: two on average, and over ten in fewer
 // than one statement of 100,000.
 func TestFullCertificatesHaveNearlyEveryone(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	r, _ := play(t, worldWide(`{"at_s": 0, "do": "kill", "who": {"pick": "random", "count": 10}}`))
 	if r.Failed() || r.FullSigners.Min < 180 || r.FullSigners.P50 < 185 || r.Full.Max > 2000 {
@@ -27,6 +29,7 @@ func TestFullCertificatesHaveNearlyEveryone(t *testing.T) {
 }
 
 func TestALyingRelayCannotKeepAWitnessOut(t *testing.T) {
+	prereq.Long(t)
 	const few = 5
 	hows := []string{"swallow", "misreport", "bad_signature", "false_signers", "stall", "garbage"}
 	if brief() {
@@ -47,6 +50,7 @@ func TestALyingRelayCannotKeepAWitnessOut(t *testing.T) {
 }
 
 func TestAChangeOfLeaderCostsFewFullCertificates(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	r, _ := play(t, worldWide(`{"at_s": 5.5, "for_s": 5, "do": "kill", "who": {"pick": "leader"}}`))
 	if r.Failed() || r.FullMissing > 2 {

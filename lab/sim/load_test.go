@@ -2,11 +2,14 @@ package sim
 
 import (
 	"testing"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // Each has as few witnesses as still show the point: the first is about the leader's
 // thread, and the second needs two groups.
 func TestTicksDoNotWaitForChanges(t *testing.T) {
+	prereq.Long(t)
 	for name, witnesses := range map[string]int{"overload": 10, "busy-at-the-edge": 200} {
 		t.Run(name, func(t *testing.T) {
 			if t.Parallel(); brief() {

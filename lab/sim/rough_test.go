@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
@@ -19,6 +20,7 @@ func resized(path string, witnesses int) *scenario.Scenario {
 
 // Each of these stays just inside the promise of three seconds.
 func TestRoughNetworks(t *testing.T) {
+	prereq.Long(t)
 	paths := testnet.Must(filepath.Glob("../scenarios/rough/*.json"))
 	if brief() {
 		paths = paths[:2]
@@ -64,6 +66,7 @@ const (
 // On one processor, 400 witnesses are busy for five sixths of the time. A fault
 // then leaves a backlog, and whatever the leader does about it adds to that.
 func TestOverloadPasses(t *testing.T) {
+	prereq.Long(t)
 	for name, c := range map[string]struct {
 		fault       string
 		delegations int
@@ -80,6 +83,7 @@ func TestOverloadPasses(t *testing.T) {
 
 // A hundred witnesses that load the root zone at once take the processor for 2 s.
 func TestOverloadPassesWhenWitnessesRestartWithTheRoot(t *testing.T) {
+	prereq.Long(t)
 	if brief() {
 		t.Skip("it needs hundreds of witnesses")
 	}
@@ -132,6 +136,7 @@ func TestAStarDoesNotFillAThinLink(t *testing.T) {
 // Rounds are slow, so the stream carries half of what it is given, and the other submitters are
 // told to wait. When it has caught up, they must not all be let in at once.
 func TestASlowStreamTakesNoMoreThanItCanSoonPublish(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	s := testnet.Must(scenario.Load("../scenarios/load/busy-at-the-edge.json"))
 	s.Resize(40)

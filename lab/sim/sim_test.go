@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/report"
@@ -45,13 +46,14 @@ func TestSeeds(t *testing.T) {
 	if brief() {
 		count = 20
 	}
-	TryMany(t.Context(), 1, count, "", func(o Outcome) { requireSound(t, o) })
+	TryMany(t.Context(), 1, prereq.Seeds(10, count), "", func(o Outcome) { requireSound(t, o) })
 	TryMany(t.Context(), BusySeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 	TryMany(t.Context(), SchemeSeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 }
 
 // With its mirror a witness is held to all that it has signed, and is excused only after a loss of power.
 func TestSeedsWithRestoresWithinABoot(t *testing.T) {
+	prereq.Long(t)
 	count := uint64(200)
 	if brief() {
 		count = 40
@@ -60,6 +62,7 @@ func TestSeedsWithRestoresWithinABoot(t *testing.T) {
 }
 
 func TestSeedsWithSnapshotsInPages(t *testing.T) {
+	prereq.Long(t)
 	count := uint64(40)
 	if brief() {
 		count = 8
@@ -70,6 +73,7 @@ func TestSeedsWithSnapshotsInPages(t *testing.T) {
 
 // Each of these once exposed a bug: see journal/simulator.md.
 func TestSeedsThatFailed(t *testing.T) {
+	prereq.Long(t)
 	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 1001717, 1002387, 7002743, 7004559, 7006173} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +83,7 @@ func TestSeedsThatFailed(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
+	prereq.Long(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -108,6 +113,7 @@ func play(t *testing.T, s *scenario.Scenario) (*report.Report, *history.History)
 
 // A lie that changed nothing would pass every test, so each must leave its mark.
 func TestLiesHaveEffect(t *testing.T) {
+	prereq.Long(t)
 	blamed := func(_ *report.Report, h *history.History) bool { return len(h.Blames) > 0 }
 	proved := func(_ *report.Report, h *history.History) bool { return len(h.Polls[len(h.Polls)-1].Evidence) > 0 }
 	stopped := func(r *report.Report, _ *history.History) bool { return r.Ticks[2].Wait > 2000 }
@@ -160,6 +166,7 @@ func TestSmoke(t *testing.T) {
 // Two sets of 1,400 among 2,000 share 800 witnesses, so that is how many
 // accomplices it takes. The second case shows that the first could fail.
 func TestAccomplices(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	witnesses, needed := 2000, 800
 	if !large(t) {
@@ -185,8 +192,9 @@ func TestAccomplices(t *testing.T) {
 	}
 }
 
-// long leaves a test out with -short, and so under the race detector, which has nothing to find in one thread.
+// long is [prereq.Long]. It also leaves a test out with -short, and so under the race detector, which has nothing to find in one thread.
 func long(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it is long")
 	}

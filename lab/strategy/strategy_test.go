@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -41,6 +42,7 @@ func leaves(typ reflect.Type, path string) (paths []string) {
 // A message with a field that is not exported, or of a type for which values.go
 // has no way, fails here.
 func TestEveryFieldIsAttacked(t *testing.T) {
+	prereq.Long(t)
 	attacked := map[string]bool{}
 	for number := range int64(200_000) {
 		for _, tactic := range Draw(number) {

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // A mutant is a scene with one rule changed, which must break a promise.
@@ -188,6 +190,7 @@ var limits = []mutant{
 }
 
 func TestPromisesBreak(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, m := range slices.Concat(mutants, firstDesign, limits) {
 		t.Run(m.name, func(t *testing.T) {

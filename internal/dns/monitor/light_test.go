@@ -14,6 +14,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -116,6 +117,7 @@ func drawStatements(r *rand.Rand, s *snapshot.Snapshot, count int, yield func([]
 
 // After each statement a light monitor has reported every name that one with a whole copy has.
 func TestALightMonitorMissesNothingThatAWholeOneReports(t *testing.T) {
+	prereq.Long(t)
 	compared := 0
 	for seed := range uint64(12) {
 		r, log := rand.New(rand.NewPCG(seed, 1)), testlog.New(network)
@@ -147,6 +149,7 @@ func TestALightMonitorMissesNothingThatAWholeOneReports(t *testing.T) {
 
 // Dependencies that are extended give the reports of those that are made anew for each statement.
 func TestExtendedDependenciesReportTheSame(t *testing.T) {
+	prereq.Long(t)
 	extended := 0
 	for seed := range uint64(40) {
 		r, s := rand.New(rand.NewPCG(seed, 2)), testnet.Must(snapshot.Empty().Apply(testlog.Changes("add . SOA a. b. 1 1 1 1 1")))

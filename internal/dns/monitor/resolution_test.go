@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -140,6 +141,7 @@ func drawEdit(r *rand.Rand, z plainZone, owners []string) string {
 // The authority publishes whatever witnesses would sign. Between any two zones that a resolver
 // would serve, if an answer at or below the watched name differs, there has been a report.
 func TestEveryChangeOfAnAnswerIsReported(t *testing.T) {
+	prereq.Long(t)
 	changed := 0
 	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 0))

@@ -294,9 +294,13 @@ zone:
     journal-max-depth: 1000
 `
 
-func TestEveryVersionThatKnotSignsPasses(t *testing.T) { followKnot(t, "") }
+func TestEveryVersionThatKnotSignsPasses(t *testing.T) {
+	prereq.Long(t)
+	followKnot(t, "")
+}
 
 func TestEveryVersionThatKnotSignsAndDigestsPasses(t *testing.T) {
+	prereq.Long(t)
 	followKnot(t, "    zonemd-generate: zonemd-sha384\n")
 }
 
@@ -352,6 +356,7 @@ zone "test." { type primary; file "signed"; allow-update { any; }; allow-transfe
 
 // BIND builds a chain, and takes one down, over many versions.
 func TestEveryVersionThatBINDSignsPasses(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	forSeeds(t, "seed", 1, func(t *testing.T, seed uint64) {
 		s := &signer{bench: newBench(t, "named", "dnssec-signzone", "unbound"), registry: newRegistry(seed, 30, false)}

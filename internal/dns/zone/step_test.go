@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -53,6 +54,7 @@ func judge(t *testing.T, old *Verified, s *snapshot.Snapshot, now time.Time) *Ve
 }
 
 func TestTheCheckOfADifferenceAgreesWithTheWholeCheck(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for i, c := range []chain{nsec, nsec, unsalted, unsalted, unsalted, unsalted, unsalted, salted} {
 		if testing.Short() && i != 2 {

@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/snapshot"
 )
@@ -58,6 +59,7 @@ func (slowReader) Write(data []byte) (int, error) {
 
 // A zone of 6 MB is replaced every 2 s. A stranger asks for each version, and reads as slowly as it may.
 func TestSlowReadersKeepFewOldVersionsInMemory(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it publishes 500 MB")
 	}

@@ -110,6 +110,7 @@ func (b browser) search(form, text string) {
 }
 
 func TestInABrowser(t *testing.T) {
+	prereq.Long(t)
 	p := newPair()
 	var down atomic.Bool
 	b := browse(t, testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

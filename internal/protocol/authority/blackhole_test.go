@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // Relays and couriers keep the statements going, but a batch and an order need a threshold to answer the leader itself.
@@ -27,6 +28,7 @@ func TestALeaderThatHearsTooFewWitnessesForABatchGivesWay(t *testing.T) {
 }
 
 func TestALeaderThatTooFewWitnessesHearGivesWay(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3, knownTwenty)
 	leader := n.leader()
 	n.Run(2 * time.Minute)

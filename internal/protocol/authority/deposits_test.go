@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -37,6 +38,7 @@ func TestFullCertificatesGoOnWithoutAQuarterOfTheWitnesses(t *testing.T) {
 
 // The enemy sees who gets the deposits, and kills as many of them as it can: a quarter of the roster.
 func TestAChosenQuarterCannotStallTheDeposits(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 1, withWitnesses(140))
 	var panel []core.Peer
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
@@ -103,6 +105,7 @@ func TestASearchWaitsForTheRestOnceAThresholdHaveAnswered(t *testing.T) {
 
 // A deposit takes a round trip and several syncs, and may wait for another's.
 func TestASlowPanelIsNotReplacedForEver(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 1, withWitnesses(200))
 	for i := range 50 {
 		n.Kill(core.Witness(n.keys.Roster, i))

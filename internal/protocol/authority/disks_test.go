@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -130,6 +131,7 @@ func TestThePowerFailsEverywhere(t *testing.T) {
 }
 
 func TestAReplicaDiesAtEveryStageOfFounding(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for i := range 60 {
 		n := newSeeded(t, uint64(i), 3, func(n *network) {

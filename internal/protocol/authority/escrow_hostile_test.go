@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -28,6 +29,7 @@ func (n *network) watchEscrows() map[uint64]bool {
 
 // A hundred approvals come in 2 s, in no order.
 func TestApprovalsThatTrickleInShareEscrowsAndChangeOnlyTheLastPages(t *testing.T) {
+	prereq.Long(t)
 	const witnesses, threshold, approvals = 150, 105, 100
 	keys := fakebls.NewNetwork(witnesses, threshold)
 	n := newNetwork(t, 1, func(n *network) { n.keys = keys })

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -75,6 +76,7 @@ func TestANextRosterThatKeepsNoEscrowHoldsUpOrdersOnlyOnce(t *testing.T) {
 
 // The approvals have come one by one, in no order.
 func TestANewLeadersFirstEscrowKeepsThePagesThatTheWitnessesHave(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	const witnesses, threshold, approvals = 160, 150, 140
 	for _, event := range []string{"failover", "rebuild"} {

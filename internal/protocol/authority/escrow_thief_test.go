@@ -19,6 +19,7 @@ import (
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -280,6 +281,7 @@ func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 
 // The thief is at work before the replicas restart with the next key, and never stops.
 func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *testing.T) {
+	prereq.Long(t)
 	if knownbug.Open(t, "F1420") {
 		return
 	}

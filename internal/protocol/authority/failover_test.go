@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -247,6 +248,7 @@ func TestTenStatementsASecondAreReleasedInOrder(t *testing.T) {
 }
 
 func TestAFollowerThatWasLongAwayCatchesUp(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3, func(n *network) { n.config.Interval = 100 * time.Millisecond })
 	away, early := n.followers()[0], n.change("a")
 	n.kill(away)

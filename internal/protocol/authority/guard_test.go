@@ -8,11 +8,13 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // Each guard here names no ballot, so a witness that takes it keeps no draft.
 func TestOnlyAnApprovedNextKeyShutsALeaderOutAndOnlyForSeconds(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	type forgery struct {
 		*wire.Guard

@@ -8,11 +8,13 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // The witnesses prune, and the disk of the successor has zeroed a page that nobody reads.
 func TestAReplicaIsNotReplacedByOneWhoseDiskHasLostHistory(t *testing.T) {
+	prereq.Long(t)
 	for _, file := range []string{"ledger.index.0", "ledger.history.0"} {
 		t.Run(file, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) {

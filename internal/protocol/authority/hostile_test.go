@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -97,6 +98,7 @@ func TestAClaimChecksOneForgeryOfEachLiar(t *testing.T) {
 // A client sends a change of 2 MB to a replica that is cut off, and then to another. The first
 // would go on trying for over a minute, and meanwhile more changes come than keys are kept by their count.
 func TestAReplicaThatWasLongAwayDoesNotMakeAChangeAgain(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it makes 65,536 changes")
 	}

@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -51,6 +52,7 @@ func TestWitnessesThatMoveGetTheOrdersAgainAtOnce(t *testing.T) {
 }
 
 func TestAProposalWhoseFileIsLostKeepsNoReplicaOutOfTheSet(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3, withRealKeys)
 	next := n.successor(n.keys.Authority).Roster
 	propose := func() error {

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
@@ -52,6 +53,7 @@ func (n *network) knownMayBeLost(c snapshot.Change) snapshot.Change {
 
 // L2. At least three quarters of the witnesses are honest, running and reachable throughout.
 func TestBugSitOutsStopTheLogForGood(t *testing.T) {
+	prereq.Long(t)
 	if knownbug.Open(t, "F78") {
 		return
 	}
@@ -261,6 +263,7 @@ func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
 
 // As TestWitnessesThatAreAllBehindABusyLogCatchUpSoon, with batches.
 func TestBugBatchesAreFetchedOneAfterAnother(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, batches := range []int{1, 10, 30} {
 		t.Run(fmt.Sprint(batches, " batches"), func(t *testing.T) { allMissBatches(t, batches) })
@@ -288,5 +291,6 @@ func allMissBatches(t *testing.T, batches int) {
 
 // The batches outweigh the zone, so the witnesses jump.
 func TestVeryManyMissedBatchesAreFetchedInTime(t *testing.T) {
+	prereq.Long(t)
 	allMissBatches(t, 240)
 }

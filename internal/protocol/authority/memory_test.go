@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -94,6 +95,7 @@ func TestALateForwardComesToNothing(t *testing.T) {
 
 // More changes follow than keys are kept by their count, so only its age keeps this one.
 func TestAKeyOfABusyZoneOutlastsARestartAndARebuild(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it makes 65,536 changes")
 	}

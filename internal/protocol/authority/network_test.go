@@ -17,6 +17,7 @@ import (
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/lab/fakebls"
@@ -345,8 +346,9 @@ func (n *network) untilPhase(phase time.Duration) {
 	n.Run(n.Now().Truncate(time.Second).Add(time.Second + phase).Sub(n.Now()))
 }
 
-// long leaves a test out with -short, and so under the race detector, which has nothing to find in one thread.
+// long is [prereq.Long]. It also leaves a test out with -short, and so under the race detector, which has nothing to find in one thread.
 func long(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it is long")
 	}

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -123,6 +124,7 @@ func TestBugARevocationOutlastsOneOldDisk(t *testing.T) {
 
 // The withdrawal reaches the leader a moment before the handover's statement is made, or while that is lodged, or just before its tick.
 func TestBugARosterThatWasWithdrawnDoesNotTakeOffice(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, phase := range []time.Duration{500, 870, 880, 995} { // the first is the control
 		phase *= time.Millisecond

@@ -6,10 +6,12 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // A process that has just started learns the witnesses' addresses from their hellos, which take over 2 s.
 func TestALeaderThatRestartsAtOnceLeavesTheLeadToItsSet(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3)
 	for away := time.Duration(0); away <= 400*time.Millisecond; away += 20 * time.Millisecond {
 		for tries := 0; tries < 3 && n.leader() != n.replicas[0]; tries++ { // which is the first to stand among equals

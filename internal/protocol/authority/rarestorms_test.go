@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -63,6 +64,7 @@ func TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished(t *testing.T) 
 
 // The replicas are apart for eleven minutes, and the leader dies. Of the other two, only one has the bytes of a waiting change.
 func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for has := range 2 {
 		t.Run(fmt.Sprint("standby ", has), func(t *testing.T) {

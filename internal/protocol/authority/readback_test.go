@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -31,6 +32,7 @@ func repeatAfterARebuild(t *testing.T, since, meanwhile func(*network)) {
 }
 
 func TestARebuildReadsBackPastLargeBatches(t *testing.T) {
+	prereq.Long(t)
 	repeatAfterARebuild(t, func(n *network) {
 		for i := range 8 {
 			c := snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint("large", i))}
@@ -44,6 +46,7 @@ func TestARebuildReadsBackPastLargeBatches(t *testing.T) {
 }
 
 func TestARebuildDoesNotTakeSilentWitnessesForPrunedOnes(t *testing.T) {
+	prereq.Long(t)
 	repeatAfterARebuild(t, func(*network) {}, func(n *network) {
 		n.await(time.Minute, "the head", func() bool { return n.replicas[0].Ledger().Head().Number > 700 })
 		n.Run(time.Second)
@@ -100,6 +103,7 @@ func TestARebuildGivesUpOnPrunedStatementsThoughTheWitnessesComeAndGo(t *testing
 
 // The statements are slow to come, and the leader is paused twice meanwhile.
 func TestARebuildDoesNotTakeItsOwnPauseForPruning(t *testing.T) {
+	prereq.Long(t)
 	repeatAfterARebuild(t, func(*network) {}, func(n *network) {
 		r := n.replicas[0]
 		n.await(time.Minute, "the head", func() bool { return r.Ledger().Head().Number > 700 })

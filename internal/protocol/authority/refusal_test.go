@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -96,6 +97,7 @@ func TestTwoReplicasDoNotRefuseAndPublishTheSameRequest(t *testing.T) {
 
 // The client sends one more copy while the refusal is on its way to it. That copy comes at the very end of the memory.
 func TestACopyThatCrossedTheRefusalComesToNothing(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3)
 	c := n.refuseAlias(n.leader())
 	n.Run(2 * time.Second)

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // replaceOneOfTwo replaces the leader, which runs on. Then the other replica's power
@@ -45,6 +46,7 @@ func TestBugTheLogGoesOnWithADiskFromBeforeOneOfTwoWasReplaced(t *testing.T) {
 
 // One of two is removed while a newcomer does not run yet, and the other loses its power just then.
 func TestBugAPowerCutDuringAReplacementDoesNotStopTheLog(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	// The later times are around the removal's confirmation.
 	for _, after := range []time.Duration{0, 25, 50, 75, 100, 125, 150, 175, 200, 300, 400, 500, 700} {

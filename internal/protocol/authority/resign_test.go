@@ -6,14 +6,19 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // All replicas are busy alike: what comes to each waits for up to 700 ms, and that changes every 1.5 s.
 // A leader that stays publishes at least every 2.7 s. A gap of over 4 s means a late tick.
-func TestBugBusyReplicasPassTheLeadRound(t *testing.T) { keepBusy(t, 8) }
+func TestBugBusyReplicasPassTheLeadRound(t *testing.T) {
+	prereq.Long(t)
+	keepBusy(t, 8)
+}
 
 // F380: about one seed in ten had such a gap.
 func TestBugBusyReplicasAreNeverLate(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it plays 200 seeds")
 	}
@@ -52,6 +57,7 @@ func keepBusy(t *testing.T, seeds uint64) {
 // as long and 150 ms more, or 40 ms more for three turns. A slow one is forgotten at 50 ms a second. Or a follower loses a
 // beat just as its wait jumps, so that it hears none for 400 ms, as if the leader were dead.
 func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	const ms, jump, timeout = time.Millisecond, 230 * time.Millisecond, 400 * time.Millisecond
 	for seed := range uint64(8) {

@@ -15,6 +15,7 @@ import (
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // An outsideKey is kept outside a replica. See [laggingDisk] for how long it takes.
@@ -94,6 +95,7 @@ func TestAnotherReplicaTakesOverFromOneWhoseSignerFails(t *testing.T) {
 }
 
 func TestTheLogResumesAfterEverySignerHasBeenDead(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for first := range 3 {
 		t.Run(fmt.Sprint("replica ", first), func(t *testing.T) {

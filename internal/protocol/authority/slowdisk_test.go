@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // A laggingDisk takes its replica's syncTime over each write of the journal.
@@ -123,7 +124,7 @@ func TestTwoSlowDisksOfThreeHoldUpNoTick(t *testing.T) {
 // Replicas apply entries that their own disks do not have yet, and then lose them.
 func TestThePowerFailsDuringSyncs(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*storms) {
+	for seed := range uint64(prereq.Seeds(3, *storms)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			n := newSeeded(t, seed, 3+2*int(seed%3/2))

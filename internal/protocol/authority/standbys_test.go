@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -190,6 +191,7 @@ func TestALeaderThatLosesEveryOtherBeatMakesNoTickLate(t *testing.T) {
 
 // The paths are so long that all is sent twice, and all of them lose a fifth. No other leader would do better.
 func TestEqualLossOnLongPathsSeldomCostsAFailOver(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for trip, most := range map[time.Duration]uint64{250 * time.Millisecond: 10, 420 * time.Millisecond: 0} {
 		t.Run(fmt.Sprint(trip), func(t *testing.T) {

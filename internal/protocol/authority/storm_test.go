@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -20,7 +21,7 @@ var storms = flag.Int("storms", 30, "how many seeds TestStormsBeyondThePromise p
 func TestStormsBeyondThePromise(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{1095}
-	for seed := range uint64(*storms) {
+	for seed := range uint64(prereq.Seeds(3, *storms)) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
@@ -50,6 +51,7 @@ func (n *network) hugeChange(key string) snapshot.Change {
 
 // Under a limit in bytes, the floor rises over what the leader has already looked at.
 func TestARebuildReadsBackBatchesThatItDoesNotKeep(t *testing.T) {
+	prereq.Long(t)
 	for name, limits := range map[string]ledger.Limits{"age": tiny, "bytes": {Bytes: 1e6}} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -65,6 +67,7 @@ func TestARebuildReadsBackBatchesThatItDoesNotKeep(t *testing.T) {
 
 // The ledger goes on fetching them for itself, in vain. On the slow path each takes longer than the leader waits for news.
 func TestARebuildReadsBackBatchesThatItsDiskRefuses(t *testing.T) {
+	prereq.Long(t)
 	for name, perChunk := range map[string]time.Duration{"fast": 0, "slow": 50 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1)
@@ -158,6 +161,7 @@ func TestLiarsCannotHideKeysFromARebuild(t *testing.T) {
 
 // A replica fetches from the 16 nearest witnesses. Here only the furthest of 60 keeps more than the last 50 statements.
 func TestARebuildFindsTheOneWitnessThatKeepsTheHour(t *testing.T) {
+	prereq.Long(t)
 	for name, limits := range map[string]ledger.Limits{"no limits": {}, "narrow ones": tiny} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(60, 42) })

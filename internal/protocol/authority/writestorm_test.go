@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 var (
@@ -35,7 +36,7 @@ func playStorms(t *testing.T, first uint64, count int, want ...string) {
 		}
 		t.Log(reached.times)
 	})
-	for i := range uint64(count) {
+	for i := range uint64(prereq.Seeds(2, count)) {
 		if testing.Short() && i == 6 {
 			break
 		}

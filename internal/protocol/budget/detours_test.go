@@ -8,10 +8,12 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // A witness offers the longest message once a second for five minutes, among 500 liars.
 func TestLiarsCannotKeepLongMessagesFromADetour(t *testing.T) {
+	prereq.Long(t)
 	const step, longest = 10 * time.Millisecond, longestTrain / fullPacket
 	var liars [500]core.Peer
 	for i := range liars {

@@ -8,11 +8,13 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // To pass the old hole takes eight minutes.
 func TestAHoleThatNobodyCanFillKeepsNoNewerOneWaiting(t *testing.T) {
+	prereq.Long(t)
 	g := ledgertest.New(testnet.New(witnesses, 7))
 	g.Grow(1150)
 	w := worldOf(t, g, 0, 1000)
@@ -40,6 +42,7 @@ func TestAHoleThatNobodyCanFillKeepsNoNewerOneWaiting(t *testing.T) {
 
 // To fill the old hole takes over three minutes.
 func TestALongHoleThatIsBeingFilledKeepsNoNewerOneWaiting(t *testing.T) {
+	prereq.Long(t)
 	g := ledgertest.New(testnet.New(witnesses, 7))
 	g.Grow(3150)
 	w := worldOf(t, g, 0, 3000)

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -25,6 +26,7 @@ func forged(n uint64) []byte {
 }
 
 func TestLiarsOnlyCostTime(t *testing.T) {
+	prereq.Long(t)
 	g := sample()
 	lies := map[string]func(*world, wire.Message) wire.Message{
 		"a flipped bit": func(w *world, m wire.Message) wire.Message {

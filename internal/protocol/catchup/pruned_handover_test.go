@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -62,6 +63,7 @@ func TestBugAFolderThatLacksItsHandoversGetsThem(t *testing.T) {
 
 // The peers prune too, lie at first, and then are gone, so that the mended folder is the only one.
 func TestANewNodeStartsFromAMendedFolder(t *testing.T) {
+	prereq.Long(t)
 	for _, landed := range []uint64{161, 192, 239} {
 		w, g := prunedWorld(t, 0), sample()
 		w.start(replica, g.Tips[0].Roster, 240)

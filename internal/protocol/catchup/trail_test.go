@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -94,6 +95,7 @@ func TestAReplicaTakesOnlyTheHashesThatItLacks(t *testing.T) {
 
 // The trail has no checksum. Damage must neither stay, nor be handed on in place of a sound copy.
 func TestADamagedTrailIsMendedFromAnothers(t *testing.T) {
+	prereq.Long(t)
 	for _, damage := range [][2]int{{64, 1}, {66, 1}, {125, 1}, {32, 16}} { // the first hash, and how many
 		w, roster := prunedWorld(t, 240), sample().Tips[0].Roster
 		n := w.start("@other", roster, 240)

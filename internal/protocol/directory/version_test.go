@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 const next = wire.Oldest + 1
@@ -54,6 +55,7 @@ func TestLiarsCannotForceAVersion(t *testing.T) {
 
 // Whatever 500 liars say, the honest who understand the version in use are enough.
 func TestLiarsCannotLeaveTooFewToSign(t *testing.T) {
+	prereq.Long(t)
 	n := newIdleNetwork(2000, 1400)
 	for upgraded := 0; upgraded <= 1500; upgraded += 25 {
 		for claimers := 0; claimers <= 500; claimers += 250 { // the other liars are silent

@@ -8,12 +8,14 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // The cache counts segments, and not their bytes. A dishonest authority can make a witness hold 128
 // of up to 256 MiB, twice each, and one small offer every few seconds keeps each of them: 64 GiB.
 // Here they are of 4 MiB, to spare the test's machine.
 func TestBugSegmentsFillAWitnesssMemory(t *testing.T) {
+	prereq.Long(t)
 	heap := func() int {
 		var m runtime.MemStats
 		runtime.GC()

@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 )
@@ -45,6 +46,7 @@ func (y realYesMan) Wake() time.Time { return core.Earliest(y.Member.Wake(), y.d
 // verification refuses. Another accomplice spoils the round's total with a wrong piece, so the
 // leader checks the reports one by one, and would mark the relays as liars.
 func TestBugKeysThatCancelFrameHonestRelays(t *testing.T) {
+	prereq.Long(t)
 	const witnesses, rounds = 100, 10
 	pair := []int{12, 24} // in the leader's city
 	spoiler := func(round int) int { return 1 + 12*(round%5) + 3*(round/5) }

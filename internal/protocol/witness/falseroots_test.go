@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -70,6 +71,7 @@ func TestBugFalseRootsPushAVoteOutOfTheSample(t *testing.T) {
 // number. Stamps of a statement that has a vote, each with another false root, are no
 // exception, for each keeps a copy of the statement's changes.
 func TestBugFalseRootsGrowThePoolWithoutBound(t *testing.T) {
+	prereq.Long(t)
 	for name, voted := range map[string]bool{"control": false, "voted": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, 1)

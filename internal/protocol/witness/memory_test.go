@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -49,6 +50,7 @@ func heapInUseMiB() int {
 // replica's transport key, as a removed replica has for a week, makes a witness hold 32 batches of
 // up to 256 MiB for as long as it likes: 8 GiB. Here they are of 32 MiB, to spare the test's machine.
 func TestBugOffersFillAWitnesssMemory(t *testing.T) {
+	prereq.Long(t)
 	const size = 32 << 20
 	for name, batches := range map[string]int{"control, one batch": 1, "32 batches": 32} {
 		t.Run(name, func(t *testing.T) {

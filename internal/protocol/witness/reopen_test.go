@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
 // The batch may have MaxEdits, and so may the changes. So a witness that is killed after such a
 // statement is published, and before its next save has ended, must not apply them as one list.
 func TestBugAValidStatementKeepsTheLedgerFromOpening(t *testing.T) {
+	prereq.Long(t)
 	for name, edits := range map[string]int{"control": snapshot.MaxEdits - 1, "a full batch and one change": snapshot.MaxEdits} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, 1)

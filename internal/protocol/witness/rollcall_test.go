@@ -10,12 +10,14 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 )
 
 // One witness of 2,000 runs. None of its peers answers, as if all were behind NATs.
 func TestARollCallOfTwoThousand(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	keys := testnet.New(2000, 1400)
 	for name, c := range map[string]struct {

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -46,6 +47,7 @@ func (sourceChurnLiar) Wake() time.Time                 { return core.Never }
 // The authority is honest, and a quarter of the witnesses lie. docs/on-time.md gives a witness that comes
 // back about 5 s to sign, and says that the length of its absence does not matter.
 func TestBugLiarsThatTakeTurnsKeepAWitnessFromCatchingUp(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	const witnesses, liars = 400, 100
 	for name, offers := range map[string]bool{"control": false, "liars take turns": true} {

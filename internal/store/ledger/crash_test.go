@@ -12,14 +12,21 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // Before every write of a random run, the power is cut in a copy of the disk. The
 // copy must open, be right, and hold all that was there at the last Sync.
-func TestCrashAtEveryWrite(t *testing.T) { crashAtEveryWrite(t, disk.Lost) }
+func TestCrashAtEveryWrite(t *testing.T) {
+	prereq.Long(t)
+	crashAtEveryWrite(t, disk.Lost)
+}
 
-func TestCrashAtEveryWriteWithDroppedPages(t *testing.T) { crashAtEveryWrite(t, disk.Dropped) }
+func TestCrashAtEveryWriteWithDroppedPages(t *testing.T) {
+	prereq.Long(t)
+	crashAtEveryWrite(t, disk.Dropped)
+}
 
 func crashAtEveryWrite(t *testing.T, lost disk.Fault) {
 	t.Parallel()
@@ -191,6 +198,7 @@ func (f countingFile) ReadAt(p []byte, offset int64) (int, error) {
 func (counting) Background(work func()) *disk.Job { return new(disk.Memory).Background(work) }
 
 func TestNothingGrowsWithHistory(t *testing.T) {
+	prereq.Long(t)
 	folder := testnet.Must(disk.OpenFolder(t.TempDir()))
 	defer folder.Close()
 	fsys, network := counting{folder, new(int)}, testnet.New(4, 3)

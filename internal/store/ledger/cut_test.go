@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -45,6 +46,7 @@ func wantSince(t *testing.T, l *ledger.Ledger, first, least uint64) {
 
 // The power fails at every step, and again after the next start.
 func TestThinningTheNewestSegmentLosesNothingWithinTheLimits(t *testing.T) {
+	prereq.Long(t)
 	for _, saveEvery := range []int{8, 70} {
 		for _, c := range []struct {
 			limits ledger.Limits

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -21,7 +22,7 @@ func TestErrorsAreNotDamage(t *testing.T) {
 	if testing.Short() {
 		seeds = 3
 	}
-	for seed := range seeds {
+	for seed := range prereq.Seeds(3, seeds) {
 		r, m, odds := rand.New(rand.NewPCG(seed, 0)), new(disk.Memory), []int{10, 60, 400}[seed%3]
 		failing := func(faults ...disk.Fault) func(disk.Op) disk.Fault {
 			return func(disk.Op) disk.Fault {

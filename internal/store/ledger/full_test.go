@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -55,6 +56,7 @@ func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
 
 // The disk is full, so its operator sets a lower limit and restarts the node.
 func TestAFullDiskCanBePruned(t *testing.T) {
+	prereq.Long(t)
 	g := ledgertest.New(testnet.New(4, 3))
 	g.Grow(6)
 	g.Handover()

@@ -14,6 +14,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -79,6 +80,7 @@ func pageFiles(m *disk.Memory) []string {
 }
 
 func TestPagesThroughACrashAtEveryWrite(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		r, m := rand.New(rand.NewPCG(seed, 2)), new(disk.Memory)

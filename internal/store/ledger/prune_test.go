@@ -17,6 +17,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -75,6 +76,7 @@ func publishWithFiles(t *testing.T, m *disk.Memory, l *ledger.Ledger, n uint64) 
 }
 
 func TestPruningSurvivesAPowerCutAtEveryStep(t *testing.T) {
+	prereq.Long(t)
 	for seed, limits := range []ledger.Limits{{Bytes: 30_000}, {Age: 40 * time.Millisecond}, {Bytes: 30_000, Age: 25 * time.Millisecond}} {
 		t.Run(fmt.Sprint(limits), func(t *testing.T) {
 			t.Parallel()

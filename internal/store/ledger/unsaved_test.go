@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -13,6 +14,7 @@ import (
 // goes on until maxUnindexed places wait. Then it refuses every write, and tells the operator to make
 // room. So a write that is refused must start a save too.
 func TestBugALedgerThatCouldNotSaveNeverWritesAgain(t *testing.T) {
+	prereq.Long(t)
 	for name, most := range map[string]uint64{"control": 400_000, "until it refuses": 600_000} {
 		t.Run(name, func(t *testing.T) {
 			network, m := testnet.New(4, 3), new(disk.Memory)

@@ -15,6 +15,7 @@ import (
 
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -25,7 +26,7 @@ func seeds() uint64 {
 	if testing.Short() {
 		return 4
 	}
-	return 12
+	return prereq.Seeds[uint64](2, 12)
 }
 
 // nameOf gives for 0 to 3 two pairs of names whose paths share 32 bits.
@@ -193,6 +194,7 @@ func plainDifferences(old, next *snapshot.Snapshot) (all []snapshot.Difference) 
 // Before every write the power is cut in a copy of the disk, and some writes fail. The copy must hold all of
 // the last snapshot whose save succeeded, or of one whose save has begun since.
 func TestPowerCutsAndFailingWrites(t *testing.T) {
+	prereq.Long(t)
 	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -14,6 +15,7 @@ import (
 // tests start programs, the socket with which testport.Free tries a port can outlive its Close,
 // and the program that is given the address finds it in use.
 func TestBugFreeAddressIsStillHeldByAChild(t *testing.T) {
+	prereq.Long(t)
 	ctx, stop := context.WithCancel(t.Context())
 	var others sync.WaitGroup
 	defer others.Wait()

@@ -3,11 +3,13 @@ package thinker
 import (
 	"strings"
 	"testing"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // That it can win is shown by the mutants of package sim.
 func TestThePromiseHolds(t *testing.T) {
-	seeds, certified, returned := uint64(100), 0, 0
+	seeds, certified, returned := prereq.Seeds[uint64](15, 100), 0, 0
 	if testing.Short() {
 		seeds = 15
 	}
@@ -19,7 +21,7 @@ func TestThePromiseHolds(t *testing.T) {
 		certified, returned = certified+o.Certified, returned+o.Returned
 	}
 	t.Logf("%d statements were certified, and %d sit-outs ended", certified, returned)
-	if certified == 0 || returned == 0 && !testing.Short() {
+	if certified == 0 || returned == 0 && seeds > 15 {
 		t.Error("the promise holds only because nobody signs")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
@@ -169,6 +170,7 @@ func TestAWipedReplicaSaysThatItIsFillingUntilItHasThemAll(t *testing.T) {
 }
 
 func TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk(t *testing.T) {
+	prereq.Long(t)
 	for _, first := range []core.Peer{leader, standby} {
 		for _, survivor := range []core.Peer{leader, standby} {
 			p := newPair()
