@@ -3,6 +3,7 @@ package readapi
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/miekg/dns"
 
@@ -30,17 +31,23 @@ func (a *api) answer(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	work := meter{request: r}
+	key := func(tip *ledger.Tip) nameKey { return nameKey{tip.Snapshot.Root(), name, true} }
+	work, cost := meter{request: r}, 0
 	defer work.settle()
-	if err := work.spend(labelCost * dns.CountLabel(name.String())); err != nil {
+	if a.names.kept(key(a.Ledger.Head())) == nil {
+		cost = labelCost * dns.CountLabel(name.String())
+	}
+	if err := work.spend(cost); err != nil {
 		return response{}, err
 	}
 	var unproved error
 	head, err := a.headWith(func(tip *ledger.Tip) []byte {
-		var proof []byte
-		proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
-		work.owe(len(proof) / proofBytesAMicrosecond)
-		return append(a.sinceMark(mark, tip.Number), proof...)
+		proof := a.names.get(key(tip), func() (proof []byte) {
+			proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
+			work.owe(len(proof) / proofBytesAMicrosecond)
+			return proof
+		})
+		return slices.Concat(a.sinceMark(mark, tip.Number), proof)
 	})
 	if errors.Is(unproved, light.ErrTooLarge) {
 		work.owe(light.MaxProof / proofBytesAMicrosecond)
@@ -55,10 +62,17 @@ func (a *api) sinceMark(mark, head uint64) []byte {
 	if mark == 0 || mark+1 >= head {
 		return []byte{0}
 	}
+	if data := a.spans.get(spanKey{mark, head}, func() []byte { return a.proveSince(mark, head) }); data != nil {
+		return slices.Clip(data)
+	}
+	return []byte{0}
+}
+
+func (a *api) proveSince(mark, head uint64) []byte {
 	a.owe(consistencyCost)
 	proof, err := a.Ledger.ProveTree(head, mark)
 	if err != nil {
-		return []byte{0}
+		return nil
 	}
 	data := []byte{byte(len(proof))}
 	for _, hash := range proof {

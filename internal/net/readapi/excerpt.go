@@ -21,7 +21,9 @@ func (a *api) lookup(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	return a.headWith(func(tip *ledger.Tip) []byte { return tip.Snapshot.Prove(name) })
+	return a.headWith(func(tip *ledger.Tip) []byte {
+		return a.names.get(nameKey{tip.Snapshot.Root(), name, false}, func() []byte { return tip.Snapshot.Prove(name) })
+	})
 }
 
 func (a *api) headWith(attachment func(*ledger.Tip) []byte) (response, error) {

@@ -79,13 +79,15 @@ type api struct {
 	pace   atomic.Pointer[pace]
 	shared sharedBodies
 	prover light.Prover
+	names  hot[nameKey]
+	spans  hot[spanKey]
 }
 
 // Register adds the read API's URLs to mux.
 func Register(mux *http.ServeMux, config Config) {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
-	proofs := make([]atomic.Pointer[hotProof], max(config.Limits.Requests/requestsASlot, 1))
+	a.names, a.spans = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits)
 	for pattern, e := range map[string]endpoint{
 		"/roster":                  a.currentRoster,
 		"/roster/{g}":              a.roster,
@@ -97,8 +99,8 @@ func Register(mux *http.ServeMux, config Config) {
 		"/payload/{n}":             a.payload,
 		"/head":                    a.head,
 		"/since/{mark}":            a.since,
-		"/lookup/{name...}":        hot(a.Ledger, proofs, a.lookup),
-		"/answer/{mark}/{name...}": hot(a.Ledger, proofs, a.answer),
+		"/lookup/{name...}":        a.lookup,
+		"/answer/{mark}/{name...}": a.answer,
 		"/entry/{n}":               a.entry,
 		"/entries/{first}/{last}":  a.entries,
 		"/handover/{g}":            a.handover,

@@ -31,6 +31,9 @@ import (
 // Limits are those on an archive's readers. It has no other work, so they may have every core.
 var Limits = readapi.Limits{Requests: 65536, Cores: 1 << 20}
 
+// inMemory is the size up to which an archive keeps the zone in memory. A proof from pages on the disk takes twice the CPU.
+const inMemory = 256 << 20
+
 // A Config says what to follow and where to keep it.
 type Config struct {
 	Roster  *cosign.Roster // the log's first
@@ -87,7 +90,7 @@ func Open(config Config) (_ *Archive, err error) {
 	if err := a.loadEvidence(); err != nil {
 		return nil, err
 	}
-	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log, Damaged: pages.Exit(a.log)}); err != nil {
+	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log, Large: inMemory, Damaged: pages.Exit(a.log)}); err != nil {
 		return nil, err
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), ledger: a.ledger}
