@@ -12,11 +12,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/halden/client"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
 // The first server sends a batch of 10 MB at ten bytes a second, and the second would send it at once.
 func TestBugAServerThatTricklesKeepsTheFieldForABatch(t *testing.T) {
+	prereq.Long(t)
 	synctest.Test(t, func(t *testing.T) {
 		log := logOf(1)
 		log.PublishBatch(testlog.Changes(manyEdits(330_000)...), nil)

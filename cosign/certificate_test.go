@@ -18,6 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -49,6 +50,7 @@ func TestCertificateIsAsSpecified(t *testing.T) {
 }
 
 func TestThreshold(t *testing.T) {
+	prereq.Long(t)
 	skipIfSlow(t)
 	r := full().Roster
 	if _, err := r.OpenCertificate(certificateBy(full(), first, 600, 2000).Bytes()); err != nil {
@@ -153,6 +155,7 @@ func TestSignatureLines(t *testing.T) {
 
 // Verify reaches a set's key from one of three sums, and goroutines share the third.
 func TestVerifyAnySigners(t *testing.T) {
+	prereq.Long(t)
 	n, message := testnet.New(43, 22), []byte("message")
 	var verifiers sync.WaitGroup
 	for seed := range uint64(4) {

@@ -4,10 +4,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // Version 5 is sent by hand, and Knot then has an older one that was never published. Neither may undo a change by hand.
 func TestBugAVersionThatWasSentByHandIsPublishedAgain(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "knotc")
 	t.Parallel()
 	n := startNetwork(t)

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -79,6 +80,7 @@ func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
 // "changes take effect as if in the order of acknowledgement". A mistake is taken
 // while the log waits for witnesses, and the operator then sends the good zone.
 func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
+	prereq.Long(t)
 	need(t)
 	for _, outage := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
@@ -119,6 +121,7 @@ func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
 // the same snapshot, which any single change between their two readings undoes. Here the
 // first sender is paused, or its request delayed, after it has worked out its difference.
 func TestBugTwoWholeZonesMix(t *testing.T) {
+	prereq.Long(t)
 	need(t)
 	for _, between := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("between=", between), func(t *testing.T) {
@@ -163,6 +166,7 @@ func TestBugTwoWholeZonesMix(t *testing.T) {
 // copy. Every later version would be cosigned with the error, as a zone that the primary never had.
 // A comparison with the whole zone, once a minute, must mend that and say so.
 func TestBugAPrimaryThatReusedASerialIsNeverMatchedAgain(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "knotc")
 	t.Parallel()
 	for _, reused := range []bool{false, true} { // the first is the control

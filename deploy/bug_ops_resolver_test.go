@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -16,6 +17,7 @@ import (
 // If the server were not asked again after a transfer, a dead one would pass until
 // the zone next changes: in the root, about half a day.
 func TestBugReadyWhileTheDNSServerIsDead(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "named", "dig")
 	for _, kind := range []string{"unbound", "bind"} {
 		t.Run(kind, func(t *testing.T) {

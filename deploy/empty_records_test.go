@@ -6,11 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
 // F1250: one such record at a hidden primary stopped the zone.
 func TestRecordsWithoutDataGoFromAPrimaryToValidatingResolvers(t *testing.T) {
+	prereq.Long(t)
 	need(t, "named", "unbound", "dig", "ldns-signzone")
 	t.Parallel()
 	s := &site{hop: &hop{t: t, apex: ".", dir: t.TempDir()}}

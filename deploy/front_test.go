@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -135,6 +136,7 @@ func TestTheFrontTakesAReadPastAReplicaThatIsPaused(t *testing.T) {
 }
 
 func TestTheFrontGivesUpOnAPausedReplicaBeforeASubmitterDoes(t *testing.T) {
+	prereq.Long(t)
 	need(t, "nginx")
 	t.Parallel()
 	paused := must(net.Listen("tcp", "127.0.0.1:0"))

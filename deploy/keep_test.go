@@ -11,6 +11,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // follow reads so many statements from the first on, however slowly they come.
@@ -28,6 +29,7 @@ func (n *network) follow(url string, statements int) {
 
 // A ledger keeps 600 statements whatever its limits, so this takes a quick log.
 func TestAWitnessThatKeepsLittle(t *testing.T) {
+	prereq.Long(t)
 	need(t)
 	n := startNetwork(t, "--interval", "10ms")
 	witness := n.nodes[len(n.nodes)-1]

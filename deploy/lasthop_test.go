@@ -18,6 +18,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -34,6 +35,7 @@ var (
 // that a real Unbound and a real BIND hold must be one sound, cosigned snapshot. That
 // must become the newest if its serial allows, and otherwise /readyz must fail.
 func TestTheLastHop(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "named", "dig")
 	t.Parallel()
 	for seed := *hopSeed; seed < *hopSeed+*hopSeeds; seed++ {

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -147,6 +148,7 @@ func limitFor(z *snapshot.Snapshot, ours, right gist, question string) string {
 }
 
 func TestLightAnswersAreThoseOfNSDOrKnot(t *testing.T) {
+	prereq.Long(t)
 	need(t, "nsd", "knotd", "named", "ldns-keygen", "dnssec-signzone")
 	t.Parallel()
 	for signing := range signings {

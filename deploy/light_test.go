@@ -62,6 +62,7 @@ func (s *site) runKresd(host string) {
 }
 
 func TestNoDNSServerGoesRoundALightResolver(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "named", "kresd", "nsd", "dig", "ldns-keygen", "dnssec-signzone")
 	t.Parallel()
 	for _, kind := range []string{"unbound", "bind", "kresd"} {
@@ -188,6 +189,7 @@ func TestALightResolverTakesAMinuteForStale(t *testing.T) {
 
 // It has a roster of 2,000, and is flooded with questions, first with an honest server and then with one that sends all it may.
 func TestALightResolverStaysUnder48MiB(t *testing.T) {
+	prereq.Long(t)
 	need(t, "ldns-keygen", "dnssec-signzone")
 	t.Parallel()
 	s := newLightSite(t, "tld.", "unsigned", "")

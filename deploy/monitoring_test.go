@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 const alerts = "prometheus/alerts.yml"
@@ -27,6 +28,7 @@ func fetch(url string) string {
 }
 
 func TestAlertRules(t *testing.T) {
+	prereq.Long(t)
 	need(t, "promtool")
 	stories := "prometheus/alerts_test.yml"
 	for _, argv := range [][]string{{"promtool", "check", "rules", alerts}, {"promtool", "test", "rules", stories}} {
@@ -84,6 +86,7 @@ func TestRulesAndGuideNameRealMetrics(t *testing.T) {
 }
 
 func TestAnOutageCanBeSeen(t *testing.T) {
+	prereq.Long(t)
 	need(t)
 	n := startNetwork(t)
 	status := func(url string) func() string {

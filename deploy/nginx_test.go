@@ -201,6 +201,7 @@ func BenchmarkACrowdBehindNginx(b *testing.B) {
 
 // Readers that do not give up must not pile onto an origin that has stopped answering.
 func TestAStalledOriginIsSparedTheCrowd(t *testing.T) {
+	prereq.Long(t)
 	const readers = 200
 	need(t, "nginx")
 	t.Parallel()

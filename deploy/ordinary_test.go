@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -15,6 +16,7 @@ import (
 // DNS servers refuse a whole zone for one record. So whatever a token for a few names can get
 // past the gate, they must take. This draws up to 40 records of each type, one at a wildcard.
 func TestDNSServersTakeAllThatALimitedTokenMayAdd(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "named")
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))

@@ -13,10 +13,12 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
 func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "dig", "nginx")
 	t.Parallel()
 	n, unbound, health := startNetwork(t), testport.Free(), testport.Free()

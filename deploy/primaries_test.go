@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -105,6 +106,7 @@ func (n *network) awaitLook(replica, serial int) {
 }
 
 func TestEachStockPrimaryIsFollowedByIXFR(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for server, stock := range stockPrimaries {
 		t.Run(server, func(t *testing.T) {
@@ -147,6 +149,7 @@ var historySeed = flag.Uint64("history-seed", 1, "draws the history of versions 
 // Knot offers versions with any serial, while the zone is changed and put back by hand, and replicas are killed.
 // A version must be published if its serial is higher than any before, and must otherwise undo nothing.
 func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "dig")
 	t.Parallel()
 	n := startNetwork(t, "--interval", "200ms")
@@ -225,6 +228,7 @@ func TestALostPrimaryShowsEverywhereButIsNotGivenAway(t *testing.T) {
 // Without "zonefile-load: difference", a Knot that signs leaves the changes of its file out of its IXFR.
 // The gate cannot notice, since the NS records of a delegation have no signature.
 func TestAFalseIXFROfASigningKnotIsMended(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "knotc", "dig")
 	t.Parallel()
 	n := startNetwork(t)
@@ -245,6 +249,7 @@ func TestAFalseIXFROfASigningKnotIsMended(t *testing.T) {
 
 // Knot restarts with an edited file under its old serial, so its next IXFR is false. No replica lives to compare it.
 func TestAFalseIXFRIsMendedThoughEveryReplicaIsKilled(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "knotc", "dig")
 	t.Parallel()
 	n := startNetwork(t, "--interval", "200ms")
@@ -264,6 +269,7 @@ func TestAFalseIXFRIsMendedThoughEveryReplicaIsKilled(t *testing.T) {
 
 // BIND sends its zone only over TLS, knows only the second key, and is the standby of a primary that is gone.
 func TestAStandbyPrimaryIsFollowedOverTLSWithASecondKey(t *testing.T) {
+	prereq.Long(t)
 	need(t, "named", "dig", "openssl")
 	t.Parallel()
 	n, dir, secure := startNetwork(t), t.TempDir(), testport.Free()

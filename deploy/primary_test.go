@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -41,6 +42,7 @@ func (n *network) followPrimaryWith(settings, primary string, listen []string, s
 }
 
 func TestFollowingKnot(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "knotc", "dig")
 	t.Parallel()
 	n, dir, address := startNetwork(t), t.TempDir(), testport.Free()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -17,6 +18,7 @@ import (
 // with a wildcard NS record. While it has an older copy that is noticed. Once it has been
 // restarted it has no zone at all, answers SERVFAIL to everything, and must not pass for up to date.
 func TestBugReadyWhileBINDHasNoZone(t *testing.T) {
+	prereq.Long(t)
 	need(t, "named", "dig")
 	log := testlog.New(testnet.New(4, 3))
 	log.Publish(soaEdit(1), "add . NS ns.", "add ns. A 127.0.0.9", "add nl. NS ns.", "add *.halden. TXT cosigned")
@@ -54,6 +56,7 @@ func TestBugReadyWhileBINDHasNoZone(t *testing.T) {
 
 // Unbound takes a whole transfer, and then finds that it cannot use the zone.
 func TestNotReadyWhileUnboundRefusesTheZone(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "dig")
 	t.Parallel()
 	log := testlog.New(testnet.New(4, 3))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -24,6 +25,7 @@ func (h *hop) useMirror() {
 
 // The story of [TestTheLastHop], in which a restart no longer makes the next transfer whole.
 func TestTheLastHopWithMirrors(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "named", "dig")
 	t.Parallel()
 	s := newStory(t, *hopSeed)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -195,6 +196,7 @@ func startSigner(t *testing.T, server, dir, control, settings string) *rollover 
 
 // Each step waits until Unbound has the one before, and then for the TTL, so the machine's speed plays no part.
 func TestRolloversReachAValidatingResolver(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "keymgr", "named", "rndc", "unbound", "dig")
 	t.Parallel()
 	for server, settings := range map[string]string{"Knot": "manual: on, nsec3: off, nsec3-salt-length: 0", "BIND": ""} {

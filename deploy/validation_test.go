@@ -16,6 +16,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
@@ -144,6 +145,7 @@ func TestNotReadyWhileBINDBelievesTheZone(t *testing.T) {
 
 // F1086: a TLD is validated by its DS record in the root. The denials that Unbound caches are no sign of a forwarder.
 func TestUnboundValidatesATLDFromTheRoot(t *testing.T) {
+	prereq.Long(t)
 	need(t, "unbound", "dig", "ldns-signzone")
 	t.Parallel()
 	s := newSite(t, "unbound", "tld.")

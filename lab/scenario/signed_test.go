@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/signer"
 	"halden.example/halden/snapshot"
@@ -30,6 +31,7 @@ func forEachChain(t *testing.T, changes string, test func(*testing.T, *Scenario,
 }
 
 func TestASignedZone(t *testing.T) {
+	prereq.Long(t)
 	forEachChain(t, `"delegations": 2500`, func(t *testing.T, s *Scenario, z *snapshot.Snapshot) {
 		if err := zone.Verify(z, nil); err != nil || !zone.SealsOf(z).DNSSEC {
 			t.Errorf("it is not truly signed: %v", err)
@@ -100,6 +102,7 @@ func keptSignatures(old, next *snapshot.Snapshot) (kept int) {
 }
 
 func TestWhatTheLogCannotHoldIsRefused(t *testing.T) {
+	prereq.Long(t)
 	s := mustParse(t, `"changes": {"delegations": 20000000, "signed": "nsec"}`)
 	if _, _, err := s.FirstZone("a folder that is never read"); err == nil || !strings.Contains(err.Error(), "a log can begin with at most") {
 		t.Errorf("a zone of 20 million: %v", err)

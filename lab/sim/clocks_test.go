@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/scenario"
 )
@@ -11,6 +12,7 @@ import (
 // Storms seldom slow the clock of a witness that sits out, and then set it right
 // in time for it to sign too early.
 func TestClocksGoSlowDuringASitOut(t *testing.T) {
+	prereq.Long(t)
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

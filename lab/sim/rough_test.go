@@ -38,6 +38,7 @@ func TestRoughNetworks(t *testing.T) {
 // Witnesses that stall must not slow every statement by being nearest, and so
 // the first that are asked to hold its certificate.
 func TestStallingNeighboursAreOutrun(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	r, _ := play(t, sixty(`{"at_s": 0.5, "do": "lie", "how": "stall", "who": {"pick": "nearest", "count": 8}}`))
 	if honest := honestRun().Publish.P50; r.Failed() || r.Publish.P50 > honest+120 {

@@ -46,7 +46,7 @@ func TestSeeds(t *testing.T) {
 	if brief() {
 		count = 20
 	}
-	TryMany(t.Context(), 1, prereq.Seeds(10, count), "", func(o Outcome) { requireSound(t, o) })
+	TryMany(t.Context(), 1, prereq.Seeds(4, count), "", func(o Outcome) { requireSound(t, o) })
 	TryMany(t.Context(), BusySeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 	TryMany(t.Context(), SchemeSeeds, count/4, "", func(o Outcome) { requireSound(t, o) })
 }
@@ -153,6 +153,7 @@ var honestRun = sync.OnceValue(func() *report.Report {
 })
 
 func TestSmoke(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	r, h := play(t, testnet.Must(scenario.Load("../scenarios/smoke.json")))
 	if r.Failed() || r.Covered == 0 || r.Publish.P50 < r.Floor {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -140,6 +141,7 @@ func TestAnOldDiskServesNothingUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestDamageIsMended(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	l, data := newLog(), t.TempDir()
 	l.Publish("add b. TXT precious")

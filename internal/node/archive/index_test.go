@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/monitor"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -37,6 +38,7 @@ func datedLog() (l *testlog.Log, stamp func(n int) time.Time) {
 }
 
 func TestHistory(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	l, stamp := datedLog()
 	origin := l.Serve(t)

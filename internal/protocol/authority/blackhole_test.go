@@ -11,6 +11,7 @@ import (
 
 // Relays and couriers keep the statements going, but a batch and an order need a threshold to answer the leader itself.
 func TestALeaderThatHearsTooFewWitnessesForABatchGivesWay(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3, knownTwenty)
 	leader := n.leader()
 	n.Run(2 * time.Minute)

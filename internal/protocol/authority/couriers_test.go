@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // cutFromNine cuts the replicas off from nine witnesses of twenty, which leaves too few keepers.
@@ -17,6 +18,7 @@ func (n *network) cutFromNine() {
 }
 
 func TestTicksAreOnTimeWhileRelaysReachWhomNoReplicaDoes(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3, knownTwenty)
 	n.publishes(3, 5*time.Second)
 	n.untilPhase(700 * time.Millisecond)

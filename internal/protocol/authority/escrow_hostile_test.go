@@ -71,6 +71,7 @@ func TestARepeatedApprovalDrawsNoEscrows(t *testing.T) {
 }
 
 func TestPowerCutsDuringARestorationLoseNoOrder(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, all := range []bool{false, true} {
 		for after := time.Duration(0); after < 200*time.Millisecond; after += 25 * time.Millisecond {

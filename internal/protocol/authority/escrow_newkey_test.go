@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -62,6 +63,7 @@ func TestAChangeOfTheKeyWaitsForTheEscrowHoweverLongItTakes(t *testing.T) {
 
 // The replicas lose their disks while the handover is pending, and again when it has been published.
 func TestARebuildLeavesAnEscrowThatTheKeyOfAPendingHandoverOpens(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, keys := range []string{"the present key", "both keys"} {
 		t.Run(keys, func(t *testing.T) {

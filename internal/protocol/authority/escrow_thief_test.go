@@ -270,10 +270,12 @@ func meetAThiefWith(t *testing.T, problem string, nextKey func(cosign.AuthorityS
 }
 
 func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
+	prereq.Long(t)
 	meetAThiefWith(t, "next key", func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
 }
 
 func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
+	prereq.Long(t)
 	meetAThiefWith(t, "does not sign", func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
 		return outsideKey{key, &replica{signerDead: true}}
 	})

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -56,6 +57,7 @@ func (n *network) loseAllReplicas() {
 }
 
 func TestFullCertificatesOutlastTheDisksOfAllReplicas(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for name, size := range map[string]int{"all keep them": 7, "a panel does": 80} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -130,6 +131,7 @@ func TestOldDisksTakeNoWithdrawalOfAStampedHandover(t *testing.T) {
 
 // The witnesses have the handover's certificate, and answer no claim of the old roster. No replica has published it yet.
 func TestTheLastReplicaGetsPastAHandoverThatOnlyTheWitnessesHaveTaken(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for name, survives := range map[string]func(*network) *replica{
 		"the leader": (*network).leader,

@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // witnessesForget has the witnesses act as if they had pruned the statements before first, until the closing audit.
@@ -32,6 +33,7 @@ func newPrunedNetwork(t *testing.T, replicas int) *network {
 
 // The successor would keep more than anybody has, so it has a hole for good.
 func TestARemovalDoesNotWaitForWhatTheLeavingReplicaHasPruned(t *testing.T) {
+	prereq.Long(t)
 	for name, limits := range map[string]ledger.Limits{"no limits": {}, "wide ones": generous} {
 		t.Run(name, func(t *testing.T) {
 			n := newPrunedNetwork(t, 1)

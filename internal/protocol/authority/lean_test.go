@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
 )
@@ -114,6 +115,7 @@ func TestASegmentDoesNotExpireWhileItsStragglersHaveTheirTime(t *testing.T) {
 
 // Short changes are always taken. Here each waits for five statements, although the stream has room to spare.
 func TestShortChangesOnASlowStreamDoNotKeepLongOnesOut(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3)
 	n.delayConfirmations(3 * time.Second)
 	leader := n.leader()

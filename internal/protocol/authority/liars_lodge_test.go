@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // lie has the first five witnesses answer at once, and before all others, with what forge makes of their
@@ -23,6 +24,7 @@ func (n *network) lie(forge func(wire.Message) wire.Message) {
 }
 
 func TestAQuarterCannotDelayALodging(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for name, lie := range map[string]func(*wire.Lodged){
 		"they answer another question": func(m *wire.Lodged) { m.Nonce = math.MaxUint64 },
@@ -54,6 +56,7 @@ func TestAQuarterCannotDelayALodging(t *testing.T) {
 // The liars have kept every draft that they were ever sent. Those include a rival of the statement that was stamped last,
 // which only they saw, and the replica has forgotten both. They give no changes, and tell the claim what they like.
 func TestAQuarterCannotMisleadOrStallAClaimWithTrueDrafts(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for name, lie := range map[string]func(p *wire.Promise, rivals, old []wire.Draft){
 		"none":      func(p *wire.Promise, _, _ []wire.Draft) { p.Drafts = nil },

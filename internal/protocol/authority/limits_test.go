@@ -150,6 +150,7 @@ func TestBugOneOldReplicaDiskEquivocates(t *testing.T) {
 // What L11 does not say. Five liars answer the claim, and then sign nothing. The other fifteen
 // and two replicas are able, but six have signed one statement and nine the other.
 func TestBugAnHonestEquivocationStopsTheLogForGood(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, rollBack := range []bool{false, true} {
 		t.Run(fmt.Sprint("rolled back ", rollBack), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -65,6 +66,7 @@ func (n *network) silenceSigners() {
 }
 
 func TestAStampedStatementIsFoundThoughItsSignersAreSilent(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		for _, edits := range []int{1, 5, 400} { // in the proposal, in a segment and in a batch

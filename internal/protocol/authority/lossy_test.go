@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // The two sound followers have missed beats, and each one's summons reminds the other
@@ -73,6 +74,7 @@ func TestReplicasThatAreAllFarAndLossyKeepTheirLeader(t *testing.T) {
 
 // Its beats all arrive, so the followers see nothing wrong. They are able, and could lead.
 func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		n := newSeeded(t, seed, 3)
@@ -87,6 +89,7 @@ func TestBugALeaderThatLosesWhatComesInKeepsTheLead(t *testing.T) {
 
 // Every path turns slow and lossy at once. The answers that are late then look as if they were lost.
 func TestALeaderDoesNotTakeASuddenDelayForItsOwnLoss(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	deposed := 0
 	for seed := range uint64(20) {

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -102,6 +103,7 @@ func TestAStatementsBundleIsTakenFromTheWitnesses(t *testing.T) {
 
 // The bytes of a large change turn up about when the leader gives up on it.
 func TestAChangeThatIsBeingDroppedIsInNoStatement(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	stranded := func(t *testing.T) (n *network, large, small snapshot.Change, holder *replica) {
 		n = newSeeded(t, 1, 3, func(n *network) {

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -325,6 +326,7 @@ func TestARebuildFromBeforeAHandoverGivesUpDeadMachinesToo(t *testing.T) {
 
 // The revocation is not in escrow, so only the sound replica has it. That one starts late.
 func TestARevocationComesBackWithAReplicaThatTheConfigurationLacks(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, configured := range []int{2, 3} {
 		t.Run(fmt.Sprint(configured, " founders are listed"), func(t *testing.T) {

@@ -75,6 +75,7 @@ func TestAnOldDiskDoesNotBringBackAChangeThatWasRefusedSince(t *testing.T) {
 // A change that was refused is sent again, with copies to two replicas. The leader has started with
 // an empty disk since, and the follower has not.
 func TestTwoReplicasDoNotRefuseAndPublishTheSameRequest(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, wait := range []time.Duration{10 * time.Second, 30 * time.Second, 50 * time.Second, 2 * time.Minute} {
 		t.Run(wait.String(), func(t *testing.T) {

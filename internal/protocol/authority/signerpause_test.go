@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // The case of deploy's test with a real agent: all signers pause, and after 10 s only the leader's comes back.
 func TestTheLogResumesSoonAfterAllSignersHavePaused(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for size, each := range map[int]time.Duration{1: 300 * time.Millisecond, 3: 400 * time.Millisecond} {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {

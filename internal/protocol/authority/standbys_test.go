@@ -310,6 +310,7 @@ func TestChangesThatComeDuringASyncShareTheNext(t *testing.T) {
 }
 
 func TestTheJournalStaysShort(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 3)
 	leader := n.leader()
 	sizeAfter := func(changes int) (size int) {

@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // Six witnesses get two drafts: one with a text, and the next with an alias in its place. The replica forgets both, and its
@@ -178,6 +179,7 @@ func TestBugADraftWithAnUncopiedChangeDropsAWaitingOne(t *testing.T) {
 
 // The journals are written anew, and then the leader goes on alone for some seconds.
 func TestBugADraftJustAfterACompactionDropsAWaitingChange(t *testing.T) {
+	prereq.Long(t)
 	forgetADraft(t, func(n *network) {
 		for i := range 30 {
 			n.offer(n.leader(), n.change(fmt.Sprint("c", i), fmt.Sprint("d", i), fmt.Sprint("e", i), fmt.Sprint("f", i)))

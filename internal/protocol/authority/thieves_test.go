@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -175,6 +176,7 @@ func TestAStrangerCannotMakeASoleReplicaDropItsLog(t *testing.T) {
 }
 
 func TestAReplicaThatCannotKnowOfARemovalDoesNotHearTheThief(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, fault := range []string{"old disk", "empty disk", "cut off", "paused"} {
 		for _, role := range []string{"leader", "follower"} {

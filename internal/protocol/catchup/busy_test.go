@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -73,6 +74,7 @@ func TestLiarsCannotHoldUpABusyLog(t *testing.T) {
 
 // Replay would take over 16 MB. It waits for the jump, but not for long if no peer gives a part.
 func TestAJumpThatIsNotFedDoesNotHoldUpReplay(t *testing.T) {
+	prereq.Long(t)
 	const head = far - 9
 	g := busyLog(head-1, 1200)
 	var fetched map[uint64]bool // the statements whose changes were asked for

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -47,6 +48,7 @@ func TestReplayWithBatchesAndHandovers(t *testing.T) {
 }
 
 func TestJump(t *testing.T) {
+	prereq.Long(t)
 	// The others stop before any handover, on the first, on the second, and after both.
 	for _, c := range [][2]uint64{{0, 110}, {7, 120}, {7, 150}, {0, 240}, {120, 240}} {
 		w := newWorld(t, c[0], c[1])

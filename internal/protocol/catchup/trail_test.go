@@ -50,6 +50,7 @@ func TestATrailLeadsAcrossAJump(t *testing.T) {
 
 // The only replica that has the hashes is down at first. After a while it is replaced, and the power fails.
 func TestANewReplicaGetsTheTrail(t *testing.T) {
+	prereq.Long(t)
 	for name, old := range map[string]ledger.Config{"from a trail": little, "from history": {}} {
 		t.Run(name, func(t *testing.T) {
 			const newcomer = core.Peer("@newcomer")

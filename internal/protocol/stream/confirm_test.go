@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 func aQuarter(i int) bool { return i >= 0 && i%4 == 0 }
@@ -50,6 +51,7 @@ func TestAQuarterCannotConfirmASegment(t *testing.T) {
 
 // The liars pass nothing on and answer nothing, and the first asks are lost.
 func TestAQuarterCannotHoldASegmentBack(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 512)
 	liar, began := func(i int) bool { return i >= 0 && i/4%4 == 0 }, n.Now()
 	n.tamper = func(from, _ int, m wire.Message) wire.Message {

@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
@@ -86,6 +87,7 @@ func TestEachWitnessSendsAboutOneCodedCopy(t *testing.T) {
 
 // The liars are all of one group of four but for five victims, and forge what they send.
 func TestLiarsWhoOwnAGroupDelayItsMembersByOneRepair(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 400)
 	liar := func(i int) bool { return i%4 == 0 && i >= 20 }
 	n.tamper = func(from, _ int, m wire.Message) wire.Message {
@@ -275,6 +277,7 @@ func TestLiarsCannotForeseeWhoIsDealtASegment(t *testing.T) {
 
 // The leader does not know of the dead, and goes on dealing to them.
 func TestABatchOutlastsDeadForwardersAndForgingOnes(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 100)
 	dead := func(i int) bool { return i >= 0 && i < 12 || i == 50 }
 	n.tamper = func(from, to int, m wire.Message) wire.Message {
@@ -298,6 +301,7 @@ func TestABatchOutlastsDeadForwardersAndForgingOnes(t *testing.T) {
 
 // A quarter say at once that they have kept the batch. Then each sends every peer one symbol a second.
 func TestABatchOutlastsForwardersThatTrickle(t *testing.T) {
+	prereq.Long(t)
 	const witnesses = 900
 	n := newNetwork(t, witnesses)
 	data := n.random(60*cosign.ChunkSize + 1)

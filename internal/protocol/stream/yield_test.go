@@ -3,6 +3,8 @@ package stream
 import (
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // tick plays a second of a log that has one statement a second, each of which waits that long.
@@ -21,6 +23,7 @@ func (n *network) tick(wait time.Duration) {
 }
 
 func TestABatchGivesWayToAStatementThatWaitsLongerThanUsual(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 10)
 	n.tick(300 * time.Millisecond)
 	d := n.offer(n.random(12 << 20))

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -57,6 +58,7 @@ var lies = map[string]func(n *network, m wire.Message) wire.Message{
 }
 
 func TestLiarsDelayOneRoundAndNobodyElseIsBlamed(t *testing.T) {
+	prereq.Long(t)
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			n := newTree(t)
@@ -143,6 +145,7 @@ func (n *network) everyLiarSays(liars []int, lie func(m wire.Message) wire.Messa
 
 // The liars misreport their distance and their restarts, and do no work.
 func TestNothingThatLiarsSayPutsOffTheSweep(t *testing.T) {
+	prereq.Long(t)
 	for _, claim := range []time.Duration{time.Microsecond, time.Second, time.Hour} {
 		n := newNetwork(t, size, twelveCities(size))
 		n.everyLiarSays(n.relaysFirst(size/4), func(m wire.Message) wire.Message {

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -84,6 +85,7 @@ func TestARecordThatIsOlderThanItsLedgerSitsOut(t *testing.T) {
 }
 
 func TestAPowerCutOfAllBeginsNoSitOut(t *testing.T) {
+	prereq.Long(t)
 	n := newNetwork(t, 4, 3)
 	head := n.genesis
 	for range 5 {

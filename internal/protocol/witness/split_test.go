@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // A split is 31 witnesses, of which 12 lie: one fewer than could break promise 2. The liars keep quiet in
@@ -91,6 +92,7 @@ func TestBugTheAuthorityAndAllWhoKnowKeepTwoViewsApart(t *testing.T) {
 // The least that two thresholds have in common is one honest witness. It may be shown no statement, have
 // no address itself, and have been down while the others drew their samples.
 func TestTwoSignersMeetAtTheOneWitnessThatBothKnow(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for _, then := range []string{"nothing more", "a successor", "a certificate"} {
 		t.Run(then, func(t *testing.T) {

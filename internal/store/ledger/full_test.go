@@ -99,6 +99,7 @@ func TestAFullDiskCanBePruned(t *testing.T) {
 
 // The ledger has pruned before, so the saved state finds its roster among the copies that were made then.
 func TestMakingRoomLeavesWhatTheSavedStateOpensWith(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for free := int64(0); free < 20_000; free += 250 {
 		d := &smallDisk{new(disk.Memory), 1 << 30}

@@ -183,6 +183,7 @@ func TestDaysUntilFull(t *testing.T) {
 
 // The certificates are those of an ordinary day: the nearest 1,400 of 2,000, of whom 2% lose a packet.
 func TestAnEmptyStatementIsCheap(t *testing.T) {
+	prereq.Long(t)
 	const statements = 70_000 // into a second volume of the index
 	network, r, m := fakebls.NewNetwork(2000, 1400), rand.New(rand.NewPCG(1, 1)), new(disk.Memory)
 	l := testnet.Must(ledger.Open(m, network.Roster, ledger.Config{Limits: ledger.Limits{Age: 30 * time.Minute}}))

@@ -15,6 +15,7 @@ import (
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/ledgertest"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -90,6 +91,7 @@ func (d *flakyIndex) Open(name string) (disk.File, error) {
 // The disk fills up at any number, with or without earlier pruning. The power fails during thinning, reads fail,
 // and each start has another limit.
 func TestThinningAgainAndAgain(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	g, thinned := long(), 0
 	for seed := range uint64(30) {

@@ -14,7 +14,7 @@ func everything() bool {
 	return os.Getenv("HALDEN_LONG") != "" || flag.Lookup("test.run").Value.String() != ""
 }
 
-// Long goes first in a test that takes over three seconds of CPU, or waits for over twenty.
+// Long goes first in a test that takes over two seconds of CPU, or waits for long.
 // It ends the test as [Missing] does, unless the long tests are wanted.
 func Long(t testing.TB) {
 	t.Helper()

@@ -159,6 +159,7 @@ func TestGapsAreFilledAndRestartsLoseNothing(t *testing.T) {
 }
 
 func TestAWipedReplicaSaysThatItIsFillingUntilItHasThemAll(t *testing.T) {
+	prereq.Long(t)
 	p := newPair()
 	p.play(200, 10)
 	p.disks[standby] = new(disk.Memory)

@@ -14,6 +14,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/internal/testkit/testzone"
@@ -149,6 +150,7 @@ func TestAChangeThatNeedsALimitWaitsForWitnessesThatKnowOfLimits(t *testing.T) {
 }
 
 func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testing.T) {
+	prereq.Long(t)
 	if testing.Short() {
 		t.Skip("it takes 600 MB")
 	}

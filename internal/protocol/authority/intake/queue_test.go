@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -46,6 +47,7 @@ func publish(b *Backlog, number uint64, changes ...*Change) {
 
 // Batches and segments take random times to reach the witnesses, and stored changes to arrive.
 func TestAnyScheduleGivesTheSnapshotOfAcknowledgementOrder(t *testing.T) {
+	prereq.Long(t)
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		b, stored, arrived := backlogOf(), map[cosign.Digest][]byte{}, map[cosign.Digest][]byte{}

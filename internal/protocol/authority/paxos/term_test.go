@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // A led is a term on a bench. It notes what each witness is asked, and none answers unless it is told to.
@@ -163,6 +164,7 @@ func TestAPanelIsEnoughForADraftThatMostReplicasHaveOnDisk(t *testing.T) {
 }
 
 func TestAnyOtherDraftIsLodgedOnAThreshold(t *testing.T) {
+	prereq.Long(t)
 	b := newBench(t, 2000)
 	strangers := []wire.Member{members[0], {Name: "@d", Life: 4}, {Name: "@e", Life: 5}}
 	for name, c := range map[string]struct{ set, inMemory, onDisk []wire.Member }{
