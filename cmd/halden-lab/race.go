@@ -55,6 +55,7 @@ It exits with 1 if they do not, or if Halden stops or does not catch up.`,
 	flags.IntVar(&o.Witnesses, "witnesses", 4, "how many witnesses")
 	flags.DurationVar(&o.Patience, "patience", 30*time.Minute, "how long any one step may take")
 	flags.StringVar(&o.Halden, "halden", "", "run this `program` instead of building halden")
+	flags.BoolVar(&o.Profile, "pprof", false, "have the replicas and the witnesses serve /debug/pprof/")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	root.AddCommand(cmd)
 }

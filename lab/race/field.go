@@ -16,6 +16,7 @@ import (
 
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/testkit/testport"
+	"halden.example/halden/snapshot"
 )
 
 // A field is the processes of a race, which all listen on loopback.
@@ -192,6 +193,9 @@ func (r *race) startHalden() (string, error) {
 		return "", err
 	}
 	plan.Replica.Primary = config.Primary{Address: r.at.primary, Zone: apex, Key: key, Notify: r.at.replicas[0]}
+	const mostBytes = 500 // of a delegation
+	plan.Replica.ZoneLimitMiB = uint32(max(snapshot.MaxSize, int64(r.Delegations)*mostBytes) >> 20)
+	plan.Replica.Profile, plan.Witness.Profile = r.Profile, r.Profile
 	network, err := config.LayOut(plan)
 	if err != nil {
 		return "", err

@@ -25,6 +25,7 @@ type Options struct {
 
 	Patience time.Duration                    `json:"-"` // for any one step
 	Halden   string                           `json:"-"` // the program; by default it is built
+	Profile  bool                             `json:"-"` // have the nodes serve /debug/pprof/
 	Out      string                           `json:"-"`
 	Say      func(format string, args ...any) `json:"-"`
 }

@@ -65,7 +65,7 @@ func TestBugATrueSignatureOfTheRootsWildcardIsCalledFalse(t *testing.T) {
 		signed := string(fields) + string(owner) + "\x00\x10\x00\x01\x00\x00\x00\x3c\x00\x02\x01x"
 		signature, _ := private.Sign(nil, []byte(signed), crypto.Hash(0))
 		records := []snapshot.Record{txt, {Type: dns.TypeRRSIG, TTL: 60, Data: append(fields, signature...)}}
-		if err := verifyRRset(owner, records, dns.TypeTXT, []key{{k, "\x00", idOf(k.Algorithm, k.KeyTag()), checkers[dns.ED25519](public)}}, nil); err != nil {
+		if err := verifyRRset(owner, records, dns.TypeTXT, []key{{k, "\x00", idOf(k.Algorithm, k.KeyTag()), checkers[dns.ED25519](public), nil}}, nil); err != nil {
 			t.Error(err)
 		}
 	}

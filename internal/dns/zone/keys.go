@@ -21,7 +21,8 @@ type key struct {
 	*dns.DNSKEY
 	owner    snapshot.Name
 	id       keyID
-	verifies checker // nil if the algorithm cannot be checked
+	verifies checker  // nil if the algorithm cannot be checked
+	p256     *p256Key // nil for other algorithms
 }
 
 func (k key) checkable() bool { return k.verifies != nil }
@@ -34,12 +35,14 @@ func (k key) in(keys []key) bool {
 
 func allKeys(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
 	for _, k := range decode[*dns.DNSKEY](apex, s.Lookup(apex), dns.TypeDNSKEY) {
-		var verifies checker
+		next := key{DNSKEY: k, owner: apex, id: idOf(k.Algorithm, k.KeyTag())}
 		if read := checkers[k.Algorithm]; read != nil {
 			public, _ := base64.StdEncoding.DecodeString(k.PublicKey) // the library has just encoded it
-			verifies = read(public)
+			if next.verifies = read(public); k.Algorithm == dns.ECDSAP256SHA256 {
+				next.p256 = newP256Key(public)
+			}
 		}
-		keys = append(keys, key{k, apex, idOf(k.Algorithm, k.KeyTag()), verifies})
+		keys = append(keys, next)
 	}
 	return keys
 }

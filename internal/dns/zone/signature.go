@@ -38,11 +38,17 @@ func (s rrsig) isMadeFor(name snapshot.Name) bool {
 	return int(s[3]) == count
 }
 
-// isTrue reports whether s is k's signature of those of a name's records that it covers. See RFC 4034, section 3.1.8.1.
+// isTrue reports whether s is k's signature of those of a name's records that it covers.
 func (s rrsig) isTrue(k key, name snapshot.Name, records []snapshot.Record) bool {
+	signed, signature := s.parts(k, name, records)
+	return signed != nil && k.verifies(signed, signature)
+}
+
+// parts returns what k must have signed, by RFC 4034, section 3.1.8.1, and the signature itself. They are nil if s cannot be k's.
+func (s rrsig) parts(k key, name snapshot.Name, records []snapshot.Record) (signed, signature []byte) {
 	signed, end := canonical(snapshot.Record{Type: dns.TypeRRSIG, Data: s}), signerAt+len(k.owner)
 	if !s.isMadeFor(name) || !bytes.HasPrefix(signed[signerAt:], []byte(k.owner)) || k.Protocol != 3 || k.Flags&dns.ZONE == 0 {
-		return false
+		return nil, nil
 	}
 	covered, ttl := be.Uint16(s), be.Uint32(s[4:])
 	var rrset [][]byte
@@ -57,7 +63,7 @@ func (s rrsig) isTrue(k key, name snapshot.Name, records []snapshot.Record) bool
 		signed = be.AppendUint16(be.AppendUint16(append(signed, name...), covered), dns.ClassINET)
 		signed = append(be.AppendUint16(be.AppendUint32(signed, ttl), uint16(len(data))), data...)
 	}
-	return k.verifies(signed, s[end:])
+	return signed, s[end:]
 }
 
 // A checker reports whether a signature of some bytes is by one key.

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,6 +24,8 @@ type step struct {
 
 	sums [tables]adder // those of old at first, and in the end those of next
 	read atomic.Int64  // bytes of records
+
+	fresh atomic.Int64 // the signatures by keys on P-256 that have had to be checked
 }
 
 func (v *Verified) stepTo(next view, trusted bool) (*Verified, error) {
@@ -133,11 +136,15 @@ func (s *step) allNames(yield func(snapshot.Difference) bool) {
 // visit checks what each name shows alone, and replaces its terms. It runs on many goroutines.
 func (s *step) visit(batch []snapshot.Difference) error {
 	var t terms
-	read := 0
-	for _, d := range batch {
-		was, is := s.old.node(d.Name, d.Old), s.next.node(d.Name, d.New)
+	read, pairs := 0, make([]pair, len(batch))
+	for i, d := range batch {
+		pairs[i] = pair{s.old.node(d.Name, d.Old), s.next.node(d.Name, d.New)}
+	}
+	proved := s.proveTogether(pairs)
+	for i, d := range batch {
+		was, is := pairs[i].was, pairs[i].is
 		oldLinks, links := s.old.linksAt(was), s.next.linksAt(is)
-		if err := s.checkSignatures(was, is); err != nil {
+		if err := s.checkSignatures(pairs[i], proved); err != nil {
 			return err
 		}
 		if err := s.next.checkOwner(is, links); err != nil {
@@ -161,19 +168,71 @@ func (s *step) add(t *terms) {
 	}
 }
 
-func (s *step) checkSignatures(was, is node) error {
+// A pair is one name in the old zone and in the next.
+type pair struct{ was, is node }
+
+// passed returns what reports whether a signature of one of p's RRsets was found true in the old zone.
+func (s *step) passed(p pair, rrtype uint16) func(rrsig) bool {
+	same := slices.Contains(p.was.signed(), rrtype) && slices.EqualFunc(p.was.rrset(rrtype), p.is.rrset(rrtype), snapshot.Record.Equal)
+	return func(signature rrsig) bool {
+		return same && s.settled[signature.keyID()] && slices.ContainsFunc(p.was.records, func(r snapshot.Record) bool {
+			return r.Type == dns.TypeRRSIG && bytes.Equal(r.Data, signature)
+		})
+	}
+}
+
+// A proof says that one signature, of a name, is true under the only key that it names.
+type proof struct {
+	name      snapshot.Name
+	signature *byte // its first
+}
+
+// tableAfter signatures, checked one by one, take as long as it does to make a key's [multiples].
+const tableAfter = 256
+
+// proveTogether checks the new signatures by keys on P-256, once the step has turned out to have many.
+func (s *step) proveTogether(pairs []pair) map[proof]bool {
 	if s.trusted {
 		return nil
 	}
-	checked := was.signed()
-	for _, rrtype := range is.signed() {
-		same := slices.Contains(checked, rrtype) && slices.EqualFunc(was.rrset(rrtype), is.rrset(rrtype), snapshot.Record.Equal)
-		known := func(signature rrsig) bool {
-			return same && s.settled[signature.keyID()] && slices.ContainsFunc(was.records, func(r snapshot.Record) bool {
-				return r.Type == dns.TypeRRSIG && bytes.Equal(r.Data, signature)
-			})
+	proved := map[proof]bool{}
+	for i, k := range s.next.keys {
+		named := func(other key) bool { return other.id == k.id }
+		if k.p256 == nil || slices.ContainsFunc(s.next.keys[:i], named) || slices.ContainsFunc(s.next.keys[i+1:], named) {
+			continue
 		}
-		if err := verifyRRset(is.name, is.records, rrtype, s.next.keys, known); err != nil {
+		var claims []claim
+		var proofs []proof
+		for _, p := range pairs {
+			for _, rrtype := range p.is.signed() {
+				for signature := range signaturesOf(p.is.records, rrtype) {
+					if signature.keyID() != k.id || s.passed(p, rrtype)(signature) {
+						continue
+					}
+					if signed, rest := signature.parts(k, p.is.name, p.is.records); len(rest) == claimSize {
+						claims, proofs = append(claims, claim{sha256.Sum256(signed), rest}), append(proofs, proof{p.is.name, &signature[0]})
+					}
+				}
+			}
+		}
+		if len(claims) > 0 && s.fresh.Add(int64(len(claims))) > tableAfter {
+			for i, isTrue := range k.p256.prove(claims) {
+				proved[proofs[i]] = isTrue
+			}
+		}
+	}
+	return proved
+}
+
+func (s *step) checkSignatures(p pair, proved map[proof]bool) error {
+	if s.trusted {
+		return nil
+	}
+	for _, rrtype := range p.is.signed() {
+		known := func(signature rrsig) bool {
+			return proved[proof{p.is.name, &signature[0]}] || s.passed(p, rrtype)(signature)
+		}
+		if err := verifyRRset(p.is.name, p.is.records, rrtype, s.next.keys, known); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,142 @@
+package zone
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"slices"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/secp256r1"
+	"github.com/consensys/gnark-crypto/ecc/secp256r1/fp"
+	"github.com/consensys/gnark-crypto/ecc/secp256r1/fr"
+)
+
+// A whole zone is millions of ECDSA signatures by one key. With a table of that key's multiples, each is a sum of 52
+// points and no doubling, and many such sums share their inversions. Each signature is still checked exactly and alone.
+// This only ever says that one is true: any other goes to crypto/ecdsa. See journal/many-signatures-by-one-key.md.
+
+const (
+	digitBits = 10
+	digits    = (fr.Bits + digitBits - 1) / digitBits
+)
+
+type point = secp256r1.G1Affine
+
+// multiples of a point P have (d+1)·2^(i·digitBits)·P at [i][d]. None is the point at infinity. They take 1.7 MB.
+type multiples [digits][]point
+
+func multiplesOf(p point) *multiples {
+	m, row := new(multiples), make([]secp256r1.G1Jac, 1<<digitBits)
+	for i := range m {
+		row[0].FromAffine(&p)
+		for d := 1; d < len(row); d++ {
+			row[d].Set(&row[d-1]).AddMixed(&p)
+		}
+		m[i] = secp256r1.BatchJacobianToAffineG1(row)
+		p = m[i][len(row)-1]
+	}
+	return m
+}
+
+var generatorMultiples = sync.OnceValue(func() *multiples {
+	_, g := secp256r1.Generators()
+	return multiplesOf(g)
+})
+
+// ones is the number whose digits are all 1, which is what the table adds to a scalar.
+var ones = sync.OnceValue(func() (sum fr.Element) {
+	base, one := fr.NewElement(1<<digitBits), fr.One()
+	for range digits {
+		sum.Mul(&sum, &base).Add(&sum, &one)
+	}
+	return sum
+})
+
+// appendTerms appends points whose sum is u·P.
+func (m *multiples) appendTerms(terms []point, u fr.Element) []point {
+	offset := ones()
+	words := u.Sub(&u, &offset).Bits()
+	for i := range m {
+		word, shift := i*digitBits/64, i*digitBits%64
+		d := words[word] >> shift
+		if word+1 < len(words) {
+			d |= words[word+1] << (64 - shift)
+		}
+		terms = append(terms, m[i][d%(1<<digitBits)])
+	}
+	return terms
+}
+
+const claimSize = 2 * fr.Bytes
+
+// A claim is a signature of claimSize bytes, and the SHA-256 of what it is said to sign.
+type claim struct {
+	digest    [fr.Bytes]byte
+	signature []byte
+}
+
+// A p256Key checks many claims at a time, on any goroutine.
+type p256Key struct{ multiples func() *multiples }
+
+// newP256Key returns nil unless public is a point of the curve, in the form of RFC 6605.
+func newP256Key(public []byte) *p256Key {
+	if _, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), append([]byte{4}, public...)); err != nil {
+		return nil
+	}
+	var p point
+	p.X.SetBytes(public[:fp.Bytes])
+	p.Y.SetBytes(public[fp.Bytes:])
+	return &p256Key{sync.OnceValue(func() *multiples { return multiplesOf(p) })}
+}
+
+var spareTerms = sync.Pool{New: func() any { return new([]point) }}
+
+// prove reports for each claim that it is true, by FIPS 186-5, section 6.4.2, or that this is not known.
+func (k *p256Key) prove(claims []claim) []bool {
+	proved, r, s := make([]bool, len(claims)), make([]fr.Element, len(claims)), make([]fr.Element, len(claims))
+	for i, c := range claims {
+		proved[i] = r[i].SetBytesCanonical(c.signature[:fr.Bytes]) == nil && s[i].SetBytesCanonical(c.signature[fr.Bytes:]) == nil && !r[i].IsZero() && !s[i].IsZero()
+	}
+	spare := spareTerms.Get().(*[]point)
+	defer spareTerms.Put(spare)
+	terms := slices.Grow((*spare)[:0], len(claims)*2*digits)
+	for i, inverse := range fr.BatchInvert(s) {
+		var u1, u2 fr.Element
+		terms = generatorMultiples().appendTerms(terms, *u1.SetBytes(claims[i].digest[:]).Mul(&u1, &inverse))
+		terms = k.multiples().appendTerms(terms, *u2.Mul(&r[i], &inverse))
+	}
+	*spare = terms
+	addUp(terms, 2*digits, proved)
+	for i, c := range claims {
+		proved[i] = proved[i] && terms[i*2*digits].X.Bytes() == [fp.Bytes]byte(c.signature)
+	}
+	return proved
+}
+
+// addUp leaves the sum of each so many terms in the first of them. It adds only points with different x
+// coordinates, so no sum is at infinity. Where two have the same, it clears that sum's flag.
+func addUp(terms []point, each int, sound []bool) {
+	runs := make([]fp.Element, 0, len(terms)/2)
+	for left := each; left > 1; left -= left / 2 {
+		pairs, apart := left/2, left-left/2
+		runs = runs[:len(sound)*pairs]
+		for i := range sound {
+			for j := range pairs {
+				if p := terms[i*each+j:]; runs[i*pairs+j].Sub(&p[apart].X, &p[0].X).IsZero() {
+					sound[i] = false
+				}
+			}
+		}
+		inverses := fp.BatchInvert(runs)
+		for i := range sound {
+			for j := range pairs {
+				p, q := &terms[i*each+j], &terms[i*each+j+apart]
+				var slope, x, y fp.Element
+				slope.Sub(&q.Y, &p.Y).Mul(&slope, &inverses[i*pairs+j])
+				x.Square(&slope).Sub(&x, &p.X).Sub(&x, &q.X)
+				y.Sub(&p.X, &x).Mul(&y, &slope).Sub(&y, &p.Y)
+				p.X, p.Y = x, y
+			}
+		}
+	}
+}
