@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // A Change is a list of edits that take effect together, in order.
@@ -81,6 +82,9 @@ func AppendChange(dst []byte, c Change) []byte {
 
 // AppendEdits appends the encoding of edits that have no ID yet.
 func AppendEdits(dst []byte, edits []Edit) []byte {
+	if len(edits) > fewEdits { // growing by steps would leave four times as much garbage
+		dst = slices.Grow(dst, sizeOf(edits))
+	}
 	for _, e := range edits {
 		dst = appendEdit(dst, e)
 	}
@@ -100,13 +104,17 @@ func appendEdit(dst []byte, e Edit) []byte {
 }
 
 // ParseChanges decodes a list of changes. Their records share memory with data.
-func ParseChanges(data []byte) ([]Change, error) {
+func ParseChanges(data []byte) ([]Change, error) { return ChangesAt(data, "") }
+
+// ChangesAt is [ParseChanges], and leaves out the edits of other names, unless name is empty.
+func ChangesAt(data []byte, name Name) ([]Change, error) {
 	var changes []Change
 	err := scanChanges(data,
 		func(id [16]byte) { changes = append(changes, Change{ID: id}) },
 		func(e rawEdit, _, _ int) {
-			last := &changes[len(changes)-1]
-			last.Edits = append(last.Edits, e.decode())
+			if last := &changes[len(changes)-1]; name == "" || string(e.name) == string(name) {
+				last.Edits = append(last.Edits, e.decode())
+			}
 		})
 	if err != nil {
 		return nil, err

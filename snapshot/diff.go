@@ -152,11 +152,12 @@ func sizeOf(edits []Edit) (size int) {
 
 // Diff returns edits that make next of old.
 func Diff(old, next *Snapshot) []Edit {
-	var edits []Edit
-	for d := range Differences(old, next) {
-		edits = append(edits, d.Edits()...)
-	}
-	return edits
+	return slices.Concat(slices.Collect(Spread(old, next, func(share iter.Seq[Difference]) (edits []Edit) {
+		for d := range share {
+			edits = append(edits, d.Edits()...)
+		}
+		return edits
+	}))...)
 }
 
 // AsChange returns the encoding of the change whose edits are Diff(Empty(), s).

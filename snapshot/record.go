@@ -51,7 +51,11 @@ func compareRecords(a, b Record) int {
 // sorted returns records in canonical order. Of two that are the same, the
 // first is kept.
 func sorted(records []Record) []Record {
-	if len(records) < 2 {
+	inOrder := true
+	for i := 1; i < len(records) && inOrder; i++ {
+		inOrder = compareRecords(records[i-1], records[i]) < 0
+	}
+	if inOrder {
 		return records
 	}
 	records = slices.Clone(records)

@@ -55,7 +55,7 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary
 		if err != nil {
 			return nil, err
 		}
-		return snapshot.ParseChanges(statement.ChangesIn(payload))
+		return snapshot.ChangesAt(statement.ChangesIn(payload), p.Zone)
 	}
 	return primary.Open(p)
 }

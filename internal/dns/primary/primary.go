@@ -54,7 +54,7 @@ type Config struct {
 	Folder    disk.FS // the replica's data
 	Authority Authority
 	Orders    Orders
-	Changes   func(number uint64) ([]snapshot.Change, error) // those of a published statement
+	Changes   func(number uint64) ([]snapshot.Change, error) // those of a published statement; only their edits of the apex count
 	Leads     func(context.Context) bool                     // whether this replica does
 	Limit     func() snapshot.Limit                          // the log's; nil if it states none
 	Log       *slog.Logger

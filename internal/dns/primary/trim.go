@@ -10,7 +10,7 @@ import (
 // trim returns a version as it is published, and logs each record that it newly sets aside.
 func (f *Follower) trim(version *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 	trimmed, err := zone.Publishable(version, f.trimmed)
-	if err != nil || version.Check() == nil || trimmed.Check() != nil { // nothing is set aside, or the gate will refuse it
+	if err != nil || version.CheckWithin(snapshot.MaxLimit) == nil || trimmed.CheckWithin(snapshot.MaxLimit) != nil { // nothing is set aside, or the gate will refuse it
 		return trimmed, err
 	}
 	for d := range snapshot.Differences(cmp.Or(f.trimmed, snapshot.Empty()), trimmed) {

@@ -66,7 +66,7 @@ func (v *version) check(good *version) (err error) {
 	if good != nil && good.apex == v.apex {
 		old, verified = good.snapshot, good.verified
 	}
-	for d := range snapshot.Differences(old, v.snapshot) {
+	err = snapshot.CheckDifferences(old, v.snapshot, func(d snapshot.Difference) error {
 		switch {
 		case len(d.New) > 0 && !d.Name.Within(v.apex):
 			return fmt.Errorf("%v is outside the zone %v", d.Name, v.apex)
@@ -75,8 +75,9 @@ func (v *version) check(good *version) (err error) {
 		case d.Name == v.apex && has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS):
 			return fmt.Errorf("%v has lost its NS records", d.Name)
 		}
-	}
-	if err := zone.CheckForm(old, v.snapshot); err != nil {
+		return zone.CheckName(d)
+	})
+	if err != nil {
 		return err
 	}
 	if v.verified, err = verified.Next(v.snapshot); err != nil {

@@ -40,3 +40,15 @@ func inBatches[T any](items iter.Seq[T], work func([]T) error) error {
 	awaitAllBut(0)
 	return cmp.Or(earliest.err, last)
 }
+
+func flatten[T any](lists iter.Seq[[]T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for list := range lists {
+			for _, item := range list {
+				if !yield(item) {
+					return
+				}
+			}
+		}
+	}
+}

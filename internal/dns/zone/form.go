@@ -11,12 +11,7 @@ import (
 
 // CheckForm returns an error unless the names that differ between two snapshots pass [CheckName].
 func CheckForm(old, next *snapshot.Snapshot) error {
-	for d := range snapshot.Differences(old, next) {
-		if err := CheckName(d); err != nil {
-			return err
-		}
-	}
-	return nil
+	return snapshot.CheckDifferences(old, next, CheckName)
 }
 
 // CheckName returns an error unless a name's new records are well-formed. That is stricter than [snapshot.Snapshot.Check]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/miekg/dns"
 
@@ -42,23 +43,27 @@ func beginsWithHash(name snapshot.Name) bool {
 // CheckForKnot returns an error if next has a new fault for which Knot refuses a zone, though other servers load it.
 // Its work follows the difference, unless a name gains a DNAME record: only a look at all names shows those below it.
 func CheckForKnot(old, next *snapshot.Snapshot) error {
-	redirected := map[snapshot.Name]bool{}
-	for d := range snapshot.Differences(old, next) {
+	var mu sync.Mutex
+	redirected, apex := map[snapshot.Name]bool{}, FindApex(next)
+	isRedirected := func(n snapshot.Name) bool { return has(next.Lookup(n), dns.TypeDNAME) }
+	apexFault := sync.OnceValue(func() bool { return isRedirected(apex) || checkAncestors(apex, isRedirected) != nil })
+	err := snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
 		if fault := mixture(d.New); fault != "" && fault != mixture(d.Old) {
 			return fmt.Errorf("%v would have %s, and Knot loads no such zone", d.Name, fault)
 		}
 		if has(d.New, dns.TypeDNAME) && !has(d.Old, dns.TypeDNAME) {
+			mu.Lock()
 			redirected[d.Name] = true
+			mu.Unlock()
 		}
 		if len(d.Old) > 0 {
-			continue
+			return nil
 		}
-		if err := checkAncestors(d.Name, func(n snapshot.Name) bool { return has(next.Lookup(n), dns.TypeDNAME) }); err != nil {
-			return err
-		}
-	}
-	if len(redirected) == 0 {
-		return nil
+		// A whole zone would look its apex up millions of times.
+		return checkAncestors(d.Name, func(n snapshot.Name) bool { return (apex == "" || !apex.Within(n) || apexFault()) && isRedirected(n) })
+	})
+	if err != nil || len(redirected) == 0 {
+		return err
 	}
 	for name := range next.Names() {
 		if err := checkAncestors(name, func(n snapshot.Name) bool { return redirected[n] }); err != nil {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/miekg/dns"
 
@@ -63,18 +64,34 @@ func (s *step) addEmptyNonTerminals() {
 // every name that has none. It sets v.uncovered.
 func (s *step) checkHashes(v *Verified) error {
 	v.uncovered = map[string]snapshot.Name{}
-	for key, count := range s.doubtful(v) {
-		hash, types := key[:sha1.Size], key[sha1.Size:]
+	var mu sync.Mutex
+	check := func(doubt counted) error {
+		hash, types := doubt.key[:sha1.Size], doubt.key[sha1.Size:]
 		switch owner := v.ownerAt(hash); {
-		case count < 0 && !v.lacksLink(hash):
+		case doubt.count < 0 && !v.lacksLink(hash):
 			return strayError(owner)
 		case v.linksAt(v.lookup(owner)) != nil:
 			return fmt.Errorf("the NSEC3 record for %s lists other types than it has", s.describe(hash))
 		case v.tables[optOuts] == nil, types != "" && types != typesKey(dns.TypeNS), types == "" && v.tables[needed].count(hash) > 0:
 			return fmt.Errorf("%s has no NSEC3 record", s.describe(hash))
 		case !v.optsOut(hash):
+			mu.Lock()
+			defer mu.Unlock()
 			v.uncovered[hash] = s.old.uncovered[hash]
 		}
+		return nil
+	}
+	doubts := func(yield func(counted) bool) {
+		s.doubtful(v)(func(key string, count int) bool { return yield(counted{key, count}) })
+	}
+	err := inBatches(doubts, func(batch []counted) (err error) {
+		for i := 0; i < len(batch) && err == nil; i++ {
+			err = check(batch[i])
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	// A validator looks for opt-out only at the highest name that is left out.
 	v.findNames(v.uncovered, s.visited)

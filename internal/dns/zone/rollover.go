@@ -108,7 +108,7 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 		recent = nil // the zone relies on them already, as when it is first signed
 	}
 	after, inBoth := viewOf(next), oldKeys.shared(newKeys)
-	for d := range snapshot.Differences(old, next) {
+	return snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
 		for i, r := range d.New {
 			if i > 0 && r.Type == d.New[i-1].Type {
 				continue
@@ -130,6 +130,6 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 				return fmt.Errorf("the %v records of %v %s", dns.Type(r.Type), d.Name, fault)
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -3,6 +3,7 @@ package zone
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/miekg/dns"
 
@@ -54,21 +55,28 @@ func sparesSince(s, last *snapshot.Snapshot) map[snapshot.Name][]snapshot.Record
 	if last == nil || SealsOf(last) != (Seals{DNSSEC: true}) || last.CheckWithin(snapshot.MaxLimit) != nil || viewOf(last).chain != v.chain {
 		last = snapshot.Empty()
 	}
+	var mu sync.Mutex
 	note := func(n node) bool {
 		spares := n.spares(v.chain)
-		if spares == nil || found[n.name] != nil {
+		if spares == nil {
+			return false
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if found[n.name] != nil {
 			return false
 		}
 		found[n.name] = spares
 		return true
 	}
-	for d := range snapshot.Differences(last, s) {
+	snapshot.CheckDifferences(last, s, func(d snapshot.Difference) error {
 		note(v.node(d.Name, d.New))
 		// A new cut hides names that do not change. The old chain leads through them, from a link that must change.
 		for links := nsec.links(d.Old, v.apex); len(links) > 0 && note(v.lookup(links[0].next)); {
 			links = nsec.links(last.Lookup(links[0].next), v.apex)
 		}
-	}
+		return nil
+	})
 	return found
 }
 

@@ -3,6 +3,7 @@ package zone
 import (
 	"bytes"
 	"crypto/sha256"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -98,7 +99,7 @@ func (s *step) names(yield func(snapshot.Difference) bool) {
 		return
 	}
 	old, next, seen := s.old.snapshot, s.next.snapshot, map[string]bool{}
-	for d := range snapshot.Differences(old, next) {
+	for d := range flatten(snapshot.Spread(old, next, slices.Collect)) {
 		if !yield(d) {
 			return
 		}
@@ -121,13 +122,24 @@ func (s *step) names(yield func(snapshot.Difference) bool) {
 }
 
 func (s *step) allNames(yield func(snapshot.Difference) bool) {
-	for name, records := range s.next.snapshot.All() {
-		if !yield(snapshot.Difference{Name: name, Old: s.old.snapshot.Lookup(name), New: records}) {
+	old, next := s.old.snapshot, s.next.snapshot
+	withOld := func(share iter.Seq[snapshot.Difference]) (all []snapshot.Difference) {
+		for d := range share {
+			d.Old = old.Lookup(d.Name)
+			all = append(all, d)
+		}
+		return all
+	}
+	for d := range flatten(snapshot.Spread(snapshot.Empty(), next, withOld)) {
+		if !yield(d) {
 			return
 		}
 	}
-	for name, records := range s.old.snapshot.All() {
-		if s.next.snapshot.Lookup(name) == nil && !yield(snapshot.Difference{Name: name, Old: records}) {
+	if old.Len() == 0 {
+		return
+	}
+	for d := range flatten(snapshot.Spread(old, next, slices.Collect)) {
+		if len(d.New) == 0 && !yield(d) {
 			return
 		}
 	}

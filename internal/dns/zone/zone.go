@@ -62,7 +62,7 @@ func Apex(s *snapshot.Snapshot) (snapshot.Name, error) {
 	if len(apex) == 1 {
 		return apex, nil // all is within the root
 	}
-	for name := range s.All() {
+	for name := range s.Names() {
 		if !name.Within(apex) {
 			return "", fmt.Errorf("%v is outside the zone %v", name, apex)
 		}

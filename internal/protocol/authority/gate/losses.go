@@ -37,6 +37,10 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	}
 }
 
+func (l *losses) add(more losses) {
+	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...)}
+}
+
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.
 func lostADot(d snapshot.Difference, apex snapshot.Name) bool {
 	undotted := map[string]bool{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -77,15 +78,30 @@ func checkWeight(weight, size int) error {
 // checkNames holds each name that differs to the rules for one name, and counts what the zone loses.
 func (p Policy) checkNames(old, next *snapshot.Snapshot) (lost losses, err error) {
 	apex, founds := zone.FindApex(old), false
-	for d := range snapshot.Differences(old, next) {
-		if err := cmp.Or(checkForm(d), checkPlace(d, apex)); err != nil {
-			return lost, err
+	type finding struct {
+		fault, unlessForced error
+		lost                losses
+		founds              bool
+	}
+	look := func(share iter.Seq[snapshot.Difference]) (f finding) {
+		for d := range share {
+			if f.fault = cmp.Or(checkForm(d), checkPlace(d, apex)); f.fault != nil {
+				break
+			}
+			if !p.Off && f.unlessForced == nil {
+				f.unlessForced = zone.CheckForBIND(d)
+				f.lost.count(d, apex)
+			}
+			f.founds = f.founds || apex == "" && has(d.New, dns.TypeSOA)
 		}
-		if !p.Off && err == nil {
-			err = zone.CheckForBIND(d) // what cannot be forced is said first
-			lost.count(d, apex)
+		return f
+	}
+	for f := range snapshot.Spread(old, next, look) {
+		if f.fault != nil { // what cannot be forced is said first
+			return lost, f.fault
 		}
-		founds = founds || apex == "" && has(d.New, dns.TypeSOA)
+		err, founds = cmp.Or(err, f.unlessForced), founds || f.founds
+		lost.add(f.lost)
 	}
 	if founds {
 		if _, err := zone.Apex(next); err != nil {

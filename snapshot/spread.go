@@ -1,0 +1,101 @@
+package snapshot
+
+import (
+	"iter"
+	"math/bits"
+	"runtime"
+)
+
+const (
+	// A share of the work is a subtree of about so many names.
+	shareNames = 256
+	// So many shares are done on the caller's goroutine before any other is started.
+	ownShares = 4
+)
+
+// Spread divides the [Differences] of two snapshots into shares, and yields in their order what work makes
+// of each. If they are many, work runs on all processors but one, and a few shares ahead of the caller.
+func Spread[T any](old, next *Snapshot, work func(iter.Seq[Difference]) T) iter.Seq[T] {
+	type outcome struct {
+		value  T
+		damage error
+	}
+	return func(yield func(T) bool) {
+		var ahead []chan outcome
+		defer func() { // no work outlives the call
+			for _, c := range ahead {
+				<-c
+			}
+		}()
+		yieldAllBut := func(n int) bool {
+			for len(ahead) > n {
+				o := <-ahead[0]
+				if ahead = ahead[1:]; o.damage != nil {
+					panic(o.damage)
+				} else if !yield(o.value) {
+					return false
+				}
+			}
+			return true
+		}
+		count := 0
+		going := shares(old.root, next.root, 0, bits.Len(uint(max(old.names, next.names)/shareNames)), func(a, b *node) bool {
+			share := func(yield func(Difference) bool) { differences(a, b, yield) }
+			if count++; count <= ownShares {
+				return yield(work(share))
+			}
+			if !yieldAllBut(max(0, runtime.GOMAXPROCS(0)-2)) { // a replica changes that number as it runs
+				return false
+			}
+			c := make(chan outcome, 1)
+			ahead = append(ahead, c)
+			go func() {
+				var o outcome
+				o.damage = CatchDamage(func() error { o.value = work(share); return nil })
+				c <- o
+			}()
+			return true
+		})
+		if going {
+			yieldAllBut(0)
+		}
+	}
+}
+
+// shares yields the pairs of subtrees that differ, from depth down to at most deepest.
+func shares(a, b *node, depth, deepest int, yield func(a, b *node) bool) bool {
+	if a.sum() == b.sum() {
+		return true
+	}
+	if depth < deepest {
+		a, b = a.open(), b.open()
+	}
+	if depth == deepest || !a.isBranch() && !b.isBranch() {
+		return yield(a, b)
+	}
+	var halves [2][2]*node
+	for i, n := range [2]*node{a, b} {
+		if n != nil {
+			halves[i] = n.children(depth)
+		}
+	}
+	return shares(halves[0][0], halves[1][0], depth+1, deepest, yield) && shares(halves[0][1], halves[1][1], depth+1, deepest, yield)
+}
+
+// CheckDifferences returns the first error that check finds in the [Differences]. It may run on many goroutines, as in [Spread].
+func CheckDifferences(old, next *Snapshot, check func(Difference) error) error {
+	first := func(share iter.Seq[Difference]) error {
+		for d := range share {
+			if err := check(d); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for err := range Spread(old, next, first) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
