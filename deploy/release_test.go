@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/links"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
@@ -39,6 +40,7 @@ func TestInstalling(t *testing.T) {
 		t.Errorf("two releases differ:\n%s\n%s", a, b)
 	}
 	sh("dpkg-deb -x dist/*.deb system; cd system/usr; test -s share/bash-completion/completions/halden; grep -q =/usr/bin/halden lib/systemd/system/halden-witness.service")
+	links.Check(t, os.DirFS(dir), "system/usr/share/doc/halden/*.md", "system/usr/share/doc/halden/docs/*.md")
 	sh("halden version | grep -q '^halden 1.0,'")
 
 	a, b, http := testport.Free(), testport.Free(), testport.Free()

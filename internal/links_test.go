@@ -1,60 +1,12 @@
 package internal_test
 
 import (
-	"fmt"
-	"io/fs"
 	"os"
-	"path"
-	"regexp"
-	"strings"
 	"testing"
+
+	"halden.example/halden/internal/testkit/links"
 )
-
-var (
-	codeBlock    = regexp.MustCompile("(?ms)^```.*?^```")
-	relativeLink = regexp.MustCompile(`\]\(([^:)#\s]*)(?:#([^)\s]+))?\)`)
-	heading      = regexp.MustCompile(`(?m)^#+ (.*)$`)
-	notInAnchor  = regexp.MustCompile(`[^\pL\pN _-]`)
-)
-
-// prose returns a document without its blocks of code.
-func prose(t *testing.T, repository fs.FS, name string) string {
-	text, err := fs.ReadFile(repository, name)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return codeBlock.ReplaceAllString(string(text), "")
-}
-
-// hasAnchor follows GitHub, where the second of two equal headings gets "-1".
-func hasAnchor(document, anchor string) bool {
-	seen := map[string]int{}
-	for _, h := range heading.FindAllStringSubmatch(document, -1) {
-		name := strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-")
-		if anchor == name || anchor == fmt.Sprintf("%s-%d", name, seen[name]) {
-			return true
-		}
-		seen[name]++
-	}
-	return false
-}
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
-	repository := os.DirFS("..")
-	for _, pattern := range []string{"*.md", "*/*.md", "*/*/*.md", "internal/*/*/*.md"} {
-		names, _ := fs.Glob(repository, pattern)
-		for _, name := range names {
-			for _, link := range relativeLink.FindAllStringSubmatch(prose(t, repository, name), -1) {
-				target, anchor := name, link[2]
-				if link[1] != "" {
-					target = path.Join(path.Dir(name), link[1])
-				}
-				if _, err := fs.Stat(repository, target); err != nil {
-					t.Errorf("%s links to %s, which does not exist", name, target)
-				} else if anchor != "" && path.Ext(target) == ".md" && !hasAnchor(prose(t, repository, target), anchor) {
-					t.Errorf("%s links to #%s, which is no heading of %s", name, anchor, target)
-				}
-			}
-		}
-	}
+	links.Check(t, os.DirFS(".."), "*.md", "*/*.md", "*/*/*.md", "internal/*/*/*.md")
 }

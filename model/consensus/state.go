@@ -7,7 +7,7 @@ const (
 	maxWrites    = 2 // of orders, in one ballot
 )
 
-// A promise is what a witness or a replica has said about ballots. It is on disk.
+// A promise is what a witness or a replica has said about ballots. A witness has it on disk, and a replica in memory.
 type promise struct {
 	promised ballot // the highest that it has answered or kept anything of
 	spared   ballot // a lower one that the claimant of promised still leads under, or 0

@@ -1,5 +1,5 @@
 // Package consensus is a model of an authority with one ballot, and a checker that tries its every state in
-// small worlds. That authority is not built yet: journal/one-consensus.md is its design.
+// small worlds. journal/one-consensus.md is its design.
 //
 //   - values.go and state.go are what nodes say and hold;
 //   - rules.go is the rules, and steps.go what nodes do within them;
