@@ -23,10 +23,16 @@ machine() {
 	ssh "$1" "ip link set lo up; ip link set eth0 up; ip addr add 192.0.2.$2/24 dev eth0"
 }
 
-# on MACHINE COMMANDS runs them in a root shell there.
+# on MACHINE COMMANDS runs them in a root shell there. It repeats them only if a replica was not current, which a stall of 2 s brings about.
 on() {
+	local said=/mnt/said.$BASHPID deadline=$((SECONDS + 120))
 	printf '\n%s# %s\n' "$1" "$2" >&2
-	ssh "$1" "$2"
+	until ssh "$1" "$2" 2>"$said"; do
+		cat "$said" >&2
+		grep -q 'catching up' "$said" && ((SECONDS < deadline)) || return 1
+		sleep 0.5
+	done
+	cat "$said" >&2
 }
 
 # block GUIDE HEADING N prints the Nth block of code under that heading.
