@@ -94,7 +94,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
-| [One consensus](one-consensus.md) | A design with one ballot and no Raft, which is not built yet. Its model showed seven holes, and the promises and old bugs twelve more |
+| [One consensus](one-consensus.md) | One ballot, with the witnesses as acceptors, and no Raft. Its model showed seven holes, and the promises and old bugs twelve more |
+| [A hundred milliseconds off the wait](a-hundred-milliseconds-off-the-wait.md) | The nearest holders, a lodging that ends before the tick, and direct asks at a round's edge |
 | [Raft on disks that forget](raft-on-disks-that-forget.md) | A restarted replica does not vote until it has caught up, and a change waits for one disk more than a majority |
 | [Electing a leader by our own timers](electing-a-leader-by-our-own-timers.md) | Elections can be replayed from a seed, and a fail-over takes about a second |
 | [A leader with a bad link](a-leader-with-a-bad-link.md) | One that lost half of its packets kept the lead, and ticks took 8 s. Now its followers judge it |

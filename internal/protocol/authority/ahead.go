@@ -109,6 +109,9 @@ func (r *Replica) cut(wall, tick int64) {
 	if len(data) == 0 || at < last && len(data) < stream.SureSize*3/4 || len(data) <= piggybackRoom && changes[0].Seq > g.seen {
 		return
 	}
+	if r.now.Before(g.opensAt) && len(data) <= r.roomBeside(payload{}, nil) {
+		return // they ride in a new leader's first statement, which is about to be made
+	}
 	// A segment that must be confirmed may miss the tick, and so may any behind it. The shortest
 	// new changes need not miss it too, for they can ride.
 	send := r.sender().Send

@@ -13,8 +13,8 @@ import (
 // While the paths are slow, it is made just before the last cut, a whole [lead] early. The shortest changes
 // that are in time for that cut ride in it, and the others wait a tick more, so no keeper has to wait for a segment.
 const (
-	// usualHeadStart is the most on ordinary paths. By then the last segment has had its [stream.Transit].
-	usualHeadStart = lead - stream.Transit - lookAgain
+	// usualHeadStart is the most on ordinary paths. By then the last segment has had its [stream.Detour].
+	usualHeadStart = lead - stream.Detour - lookAgain
 	// The paths count as slow if a lodging takes slowPaths, or a statement waits that long for its certificate.
 	slowPaths = 550 * time.Millisecond
 	// lookAgain is how often a leader looks whether the segments have arrived, in its usual head start.
@@ -25,7 +25,7 @@ const (
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	g, took := r.leading, max(r.quorumTrip(), r.leading.term.Takes())
 	stalled := min(r.stalledFor(), r.now.Sub(g.opensAt)) >= slowPaths && r.pending[0].certificate == nil
-	slow, headStart := took >= slowPaths || stalled, min(took, usualHeadStart)
+	slow, headStart := took >= slowPaths || stalled, min(max(took, g.term.MayTake()), usualHeadStart)
 	if slow {
 		headStart = lead
 	}

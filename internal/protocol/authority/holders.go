@@ -1,17 +1,22 @@
 package authority
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // A certificate is served once an honest witness has it on disk. Then it outlives the whole
 // authority. A quarter of the witnesses may lie, and liars can answer first, so more than a
-// quarter must say that they hold it. Of a large roster, only a panel is asked, which is drawn
+// quarter must say that they hold it. Of a large roster 80 of a panel will do, which is drawn
 // for each certificate. Of 200, liars are 80 less than once in a million, and 150 are able.
+//
+// The panel is what makes a statement on time, wherever the liars are. But its 80th nearest is as far as
+// the 800th of 2,000. So if the 501 nearest are clearly nearer than that, they are asked as well.
 const (
 	panelSize, panelHolders = 200, 80
 	fewestHolders           = 3
@@ -20,13 +25,18 @@ const (
 	holdTimeout = 120 * time.Millisecond
 	// A panel that has been asked this often in vain is drawn again.
 	asksPerPanel = 12
+
+	// The nearest are asked if they are nearer by worthAsking, which is what it takes to ask them and to hear them.
+	// One more is asked for every spareHolder that are needed, since packets are lost and some are slow.
+	worthAsking, spareHolder = 25 * time.Millisecond, 12
 )
 
 // holding is a leader's progress in having one certificate held.
 type holding struct {
-	panel    cosign.Set // those whose word counts; nil before the first ask
-	holders  cosign.Set // those of them who have said that it is on their disks
-	needed   int        // how many of those it takes; 0 before the first ask
+	panel    cosign.Set // nil before the first ask
+	holders  cosign.Set // all who have said that it is on their disks
+	needed   int        // how many more of the panel must; 0 before the first ask
+	anyMore  int        // or how many more of the whole roster
 	asked    int        // how often the panel has been asked
 	askAgain time.Time  // when to ask those who are missing
 }
@@ -35,7 +45,7 @@ func holdersNeeded(roster *cosign.Roster) int {
 	return min(max(fewestHolders, len(roster.Witnesses)/4+1), panelHolders, roster.Threshold)
 }
 
-func (h *holding) held() bool { return h.needed > 0 && h.holders.Count() >= h.needed }
+func (h *holding) held() bool { return h.panel != nil && min(h.needed, h.anyMore) <= 0 }
 
 func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
 	ask := r.nextToAsk(&l.holding)
@@ -76,6 +86,7 @@ func (r *Replica) drawPanel(h *holding) {
 		return // it is everyone
 	}
 	h.panel, h.holders, h.needed = cosign.NewSet(size), cosign.NewSet(size), holdersNeeded(r.head.Roster)
+	h.anyMore = max(h.needed, size/4+1)
 	for _, i := range r.env.Rand.Perm(size)[:min(size, panelSize)] {
 		h.panel.Add(i)
 	}
@@ -85,7 +96,12 @@ func (r *Replica) drawPanel(h *holding) {
 // that is needed, and then all who are missing. One that has not signed will do as well.
 func (r *Replica) likelyHolders(h *holding) (ask []core.Peer) {
 	if h.asked == 0 {
-		return r.root.Nearest(3*h.needed, h.panel)
+		near, rest := r.nearestHolders(h), slices.Clone(h.panel)
+		for _, i := range slices.Backward(near) {
+			ask = append(ask, core.Witness(r.head.Roster, i))
+			rest.Remove(i)
+		}
+		return append(ask, r.root.Nearest(3*h.needed, rest)...)
 	}
 	for i := range h.panel.All() {
 		if !h.holders.Has(i) {
@@ -93,6 +109,19 @@ func (r *Replica) likelyHolders(h *holding) (ask []core.Peer) {
 		}
 	}
 	return ask
+}
+
+// nearestHolders returns those who would be over a quarter sooner than the panel is enough, if there are such.
+// A statement that is slow already, or a link that is busy, has no room for more than the panel.
+func (r *Replica) nearestHolders(h *holding) []int {
+	if r.stalledFor() >= slowPaths || !r.pacer.Ready(pacer.Batch) {
+		return nil
+	}
+	near, trip := r.root.Quickest(h.anyMore + h.anyMore/spareHolder)
+	if _, byPanel := r.root.Quickest(len(r.head.Roster.Witnesses) * h.needed / panelSize); trip+worthAsking > byPanel {
+		return nil
+	}
+	return near
 }
 
 // lacksHolders reports whether the next certificate has been offered to the whole panel
@@ -116,7 +145,11 @@ func (r *Replica) onHeld(from core.Peer, number uint64) {
 }
 
 func (h *holding) hear(witness int) {
-	if h.panel.Has(witness) {
-		h.holders.Add(witness)
+	if h.panel == nil || h.holders.Has(witness) {
+		return
+	}
+	h.holders.Add(witness)
+	if h.anyMore--; h.panel.Has(witness) {
+		h.needed--
 	}
 }

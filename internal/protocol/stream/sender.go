@@ -14,9 +14,13 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// Transit is how long after a segment was sent a statement may name it. A symbol
+// Transit is how long after a segment was sent a stamp may name it. A symbol
 // takes two hops of up to 150 ms, and the ask that follows it at least 50.
 const Transit = 250 * time.Millisecond
+
+// Detour is the same for a draft. It is over what the quicker half of the symbols lose by going through a forwarder.
+// A keeper whom the draft reaches first asks for repairs.
+const Detour = 190 * time.Millisecond
 
 // slowTransit is the same on the slowest paths, where the two hops take 1,000 ms or more, and a draft at least 400.
 const slowTransit = 600 * time.Millisecond
@@ -79,9 +83,9 @@ func (t *Transfer) sent() int { return t.coded - min(len(t.queue), 1) }
 
 func (t *Transfer) finished() bool { return t.sent() == blocksIn(t.Digest.Size) }
 
-// Delivered reports whether the segment has left, was sent [Transit] ago, and if it is lean has been confirmed.
+// Delivered reports whether the segment has left, was sent [Detour] ago, and if it is lean has been confirmed.
 func (t *Transfer) Delivered(now time.Time) bool {
-	return t.finished() && now.Sub(t.Queued) >= Transit && (t.confirmation == nil || t.confirmation.needed == 0)
+	return t.finished() && now.Sub(t.Queued) >= Detour && (t.confirmation == nil || t.confirmation.needed == 0)
 }
 
 // Arrived reports whether a statement may name the segment: it is delivered, and any stragglers have had their time.

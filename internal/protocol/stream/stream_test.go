@@ -71,7 +71,7 @@ func TestEachWitnessSendsAboutOneCodedCopy(t *testing.T) {
 	n := newNetwork(t, 256)
 	data := n.random(4 * BlockSize)
 	transfer := n.send(data)
-	if n.Run(Transit - time.Millisecond); transfer.Arrived(n.Now()) {
+	if n.Run(Detour - time.Millisecond); transfer.Arrived(n.Now()) {
 		t.Error("it may be named too soon")
 	}
 	if n.Run(100 * time.Millisecond); !transfer.Arrived(n.Now()) || len(n.lacking(data, nil)) > 0 {

@@ -64,6 +64,22 @@ func (r *Root) Nearest(k int, among cosign.Set) []core.Peer {
 	return peersOf(r.best(k, now, func(w *witness) bool { return among == nil && w.Expected(now) || among.Has(w.Index) }))
 }
 
+// Quickest returns the indices of about the k nearest that are likely to answer, nearest first, and
+// the round trip to the last of them. If there are not so many, that is [sweepFrom].
+func (r *Root) Quickest(k int) (indices []int, trip time.Duration) {
+	now := r.env.Clock.Now()
+	for _, g := range r.groups {
+		for _, w := range g.members {
+			if w.Expected(now) && !w.mark.holds(now) {
+				if indices = append(indices, w.Index); len(indices) >= k {
+					return indices, w.plannedTrip
+				}
+			}
+		}
+	}
+	return indices, sweepFrom
+}
+
 func peersOf(witnesses []*witness) []core.Peer {
 	peers := make([]core.Peer, len(witnesses))
 	for i, w := range witnesses {

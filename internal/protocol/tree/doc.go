@@ -8,7 +8,8 @@
 // Relays only save the leader work. A proposal fits in one packet, so the leader can
 // afford to ask everyone itself, and it climbs one ladder in every round:
 //
-//  1. At once, it asks every witness that the relays have yet to report, or have lately failed.
+//  1. At once, it asks every witness that the relays have yet to report, or have lately failed,
+//     and those with whom the round is likely to end.
 //  2. When a group is due, or its relays are silent, it asks the members that are missing.
 //  3. From 600 ms on it believes no relay, and asks all who are missing, again and again.
 //

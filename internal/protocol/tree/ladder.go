@@ -60,6 +60,17 @@ func (o *round) calls(s step, w *witness, now time.Time) bool {
 	return false
 }
 
+// edge returns the tenth of a large roster with whose pieces a healthy round ends. To ask them at once
+// saves two hops and a relay's wait, or 11 ms. To ask all the others as well would save 7 more.
+func (r *Root) edge() []int {
+	n, threshold := len(r.witnesses), r.roster.Threshold
+	if threshold <= longAudit || n > mostAtOnce {
+		return nil
+	}
+	near, _ := r.Quickest(threshold + n/50)
+	return near[min(len(near), threshold-4*n/50):]
+}
+
 // askRelays is the start of a round. Each relay is told its group with the proposal, so
 // it keeps nothing from round to round. The furthest groups go first, here and below.
 func (r *Root) askRelays(o *round) {

@@ -35,7 +35,7 @@ type round struct {
 	tallyOf []*tally   // by roster index
 	pieces  []*part    // by roster index: the first that came directly, or nil
 	asks    []askCount // by roster index
-	relayed cosign.Set // those who were on no probation when it began, and are left to the relays
+	relayed cosign.Set // those who are left to the relays: they were on no probation when it began, and not at the [Root.edge]
 	asked   int        // the sum of the asks that have been sent
 	count   int        // the sum of the tallies' counts
 	checkAt int        // the count at which they are next verified
@@ -113,6 +113,9 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 			}
 		}
 		o.tallies = append(o.tallies, t)
+	}
+	for _, i := range r.edge() {
+		o.relayed.Remove(i)
 	}
 	return o
 }

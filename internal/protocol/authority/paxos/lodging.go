@@ -87,6 +87,14 @@ func (t *Term) Lodging() bool { return len(t.lodgings) > 0 }
 // Takes returns how long the last lodging took, or longer if one has been under way for longer.
 func (t *Term) Takes() time.Duration { return max(t.lastTook, t.Waited()) }
 
+// MayTake returns how long the next lodging may well take. That is an eighth more if its panel is another sample of the roster.
+func (t *Term) MayTake() time.Duration {
+	if len(t.Roster.Witnesses) > panelSize {
+		return t.Takes() * 9 / 8
+	}
+	return t.Takes()
+}
+
 // Waited returns for how long the witnesses have been asked for something that they have yet to give.
 func (t *Term) Waited() (longest time.Duration) {
 	for _, o := range t.lodgings {
