@@ -188,13 +188,34 @@ func startSigner(t *testing.T, server, dir, control, settings string) *rollover 
 			"ixfr-from-differences yes;", fmt.Sprintf("inline-signing yes; key-directory %q; %s", dir, use),
 		},
 	}[server]
-	n := startNetwork(t, "--interval", "200ms", "--zone", write(t, filepath.Join(dir, "first"), rolloverZone(1)))
-	r := &rollover{t: t, stockPrimary: n.startPrimary(server, rolloverZone(2), pairs...), validator: testport.Free()}
-	r.sidecar = n.startResolver(testport.Free(), n.urls("witness"), "--notify", r.validator)
+	return newRollover(t, startUnsigned(t, dir).startPrimary(server, rolloverZone(2), pairs...))
+}
+
+// startUnsigned starts a log whose first zone is the signer's, without signatures.
+func startUnsigned(t *testing.T, dir string) *network {
+	return startNetwork(t, "--interval", "200ms", "--zone", write(t, filepath.Join(dir, "first"), rolloverZone(1)))
+}
+
+func newRollover(t *testing.T, p *stockPrimary) *rollover {
+	r := &rollover{t: t, stockPrimary: p, validator: testport.Free()}
+	r.sidecar = p.n.startResolver(testport.Free(), p.n.urls("witness"), "--notify", r.validator)
 	return r
 }
 
-// Each step waits until Unbound has the one before, and then for the TTL, so the machine's speed plays no part.
+// rolloverKeys returns a script that makes three pairs of keys, the last of another algorithm than ECDSA, and has the first pair sign.
+func rolloverKeys(algorithm int) string {
+	return fmt.Sprintf(`for i in 1 2 3; do generate K$i $((i < 3 ? 13 : %d)) KSK; generate Z$i $((i < 3 ? 13 : %[1]d)) ZSK; done
+		activate K1; activate Z1; cat K?.key >anchors`, algorithm)
+}
+
+// A rolloverStep is a script, and what [rollover.signing] says after it.
+type rolloverStep struct{ script, signing string }
+
+var (
+	retireAtOnce = rolloverStep{"activate Z2; retire Z1", "[K1 Z1 Z2] [K1 Z2] [NSEC]"}
+	signWithBoth = rolloverStep{"activate Z2", "[K1 Z1 Z2] [K1 Z1 Z2] [NSEC]"}
+)
+
 func TestRolloversReachAValidatingResolver(t *testing.T) {
 	prereq.Long(t)
 	need(t, "knotd", "keymgr", "named", "rndc", "unbound", "dig")
@@ -204,40 +225,42 @@ func TestRolloversReachAValidatingResolver(t *testing.T) {
 			t.Parallel()
 			dir, control := t.TempDir(), testport.Free()
 			tools := strings.ReplaceAll(rolloverTools[server], "CONTROL", portOf(control))
-			shell(t, dir, tools+`for i in 1 2 3; do generate K$i $((i < 3 ? 13 : 15)) KSK; generate Z$i $((i < 3 ? 13 : 15)) ZSK; done
-				activate K1; activate Z1; cat K?.key >anchors`)
-			names := map[string]string{}
-			for _, file := range must(filepath.Glob(dir + "/??.key")) {
-				key := must(dns.NewRR(string(must(os.ReadFile(file))))).(*dns.DNSKEY)
-				names[fmt.Sprint(key.Algorithm, key.KeyTag())] = filepath.Base(file)[:2]
-			}
-			r := startSigner(t, server, dir, control, settings)
-			tools = strings.ReplaceAll(tools, "CONF", r.cmd.Args[len(r.cmd.Args)-1])
-			signing := func() string {
-				return r.signing(func(algorithm uint8, tag uint16) string { return names[fmt.Sprint(algorithm, tag)] })
-			}
-			awaitText(t, "[K1 Z1] [K1 Z1] [NSEC]", signing)
-			r.startValidator(filepath.Join(dir, "anchors"))
-			defer r.keepAsking()()
-			swap := [2]string{"activate Z2; retire Z1", "[K1 Z1 Z2] [K1 Z2] [NSEC]"}
+			shell(t, dir, tools+rolloverKeys(15))
+			r, swap := startSigner(t, server, dir, control, settings), retireAtOnce
 			if server == "BIND" { // which keeps a retired key's signatures for weeks
-				swap = [2]string{"activate Z2", "[K1 Z1 Z2] [K1 Z1 Z2] [NSEC]"}
+				swap = signWithBoth
 			}
-			for _, step := range [][2]string{
-				{"publish Z2", "[K1 Z1 Z2] [K1 Z1] [NSEC]"},
-				swap,
-				{"remove Z1; activate K2", "[K1 K2 Z2] [K1 K2 Z2] [NSEC]"},
-				{"remove K1; salt 2", "[K2 Z2] [K2 Z2] [salt2]"},
-				{"salt 4", "[K2 Z2] [K2 Z2] [salt4]"},
-				{"activate K3; activate Z3", "[K2 K3 Z2 Z3] [K2 K3 Z2 Z3] [salt4]"},
-				{"remove K2; remove Z2", "[K3 Z3] [K3 Z3] [salt4]"},
-			} {
-				t.Log(time.Now().Format(time.TimeOnly), step[0])
-				shell(t, dir, tools+step[0]+"; sign")
-				awaitText(t, step[1], signing)
-				r.awaitValidator()
-				time.Sleep(2 * rolloverTTL) // a cache counts whole seconds
-			}
+			r.play(dir, strings.ReplaceAll(tools, "CONF", r.cmd.Args[len(r.cmd.Args)-1]), swap)
 		})
+	}
+}
+
+// play rolls the keys in dir, the salt and the algorithm. Each step waits until Unbound has the one before, and then for the TTL, so the machine's speed plays no part.
+func (r *rollover) play(dir, tools string, swap rolloverStep) {
+	t, names := r.t, map[string]string{}
+	for _, file := range must(filepath.Glob(dir + "/??.key")) {
+		key := must(dns.NewRR(string(must(os.ReadFile(file))))).(*dns.DNSKEY)
+		names[fmt.Sprint(key.Algorithm, key.KeyTag())] = filepath.Base(file)[:2]
+	}
+	signing := func() string {
+		return r.signing(func(algorithm uint8, tag uint16) string { return names[fmt.Sprint(algorithm, tag)] })
+	}
+	awaitText(t, "[K1 Z1] [K1 Z1] [NSEC]", signing)
+	r.startValidator(filepath.Join(dir, "anchors"))
+	defer r.keepAsking()()
+	for _, step := range []rolloverStep{
+		{"publish Z2", "[K1 Z1 Z2] [K1 Z1] [NSEC]"},
+		swap,
+		{"remove Z1; activate K2", "[K1 K2 Z2] [K1 K2 Z2] [NSEC]"},
+		{"remove K1; salt 2", "[K2 Z2] [K2 Z2] [salt2]"},
+		{"salt 4", "[K2 Z2] [K2 Z2] [salt4]"},
+		{"activate K3; activate Z3", "[K2 K3 Z2 Z3] [K2 K3 Z2 Z3] [salt4]"},
+		{"remove K2; remove Z2", "[K3 Z3] [K3 Z3] [salt4]"},
+	} {
+		t.Log(time.Now().Format(time.TimeOnly), step.script)
+		shell(t, dir, tools+step.script+"; sign")
+		awaitText(t, step.signing, signing)
+		r.awaitValidator()
+		time.Sleep(2 * rolloverTTL) // a cache counts whole seconds
 	}
 }

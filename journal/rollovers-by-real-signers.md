@@ -15,4 +15,7 @@ No answer failed, and the gate refused no version. The first test passed 12 more
 
 **A wrong guess.** That BIND replaces a retired key's signatures when it is told to sign. It keeps them until they are due, so the first test has it sign with both keys.
 
-**Not tried:** OpenDNSSEC's rollovers, BIND as the validator, and a DNSKEY TTL of over a minute, for which the gate's wait has only its own tests.
+**OpenDNSSEC 2.1.12** takes the first test's steps, with RSA as the last algorithm: 28 s and 3,370 answers, in `TestOpenDNSSECsRolloversReachAValidatingResolver`. The test writes the signer's file of keys, as the enforcer would.
+It too keeps some of a retired key's signatures, so it signs with both. After a NOTIFY that nobody hears, the next version waited 13 s.
+
+**Not tried:** OpenDNSSEC's enforcer, BIND as the validator, and a DNSKEY TTL of over a minute, for which the gate's wait has only its own tests.
