@@ -38,8 +38,10 @@ func (f *Follower) Status() *Status {
 	}
 	switch {
 	case s.Problem != "":
+	case s.BehindMS > slowAfter.Milliseconds() && !h.transferred:
+		s.Problem = "a version of the primary's has been on its way for over a minute, and is still being transferred"
 	case s.BehindMS > slowAfter.Milliseconds():
-		s.Problem = "a version of the primary's has been on its way for over a minute"
+		s.Problem = "a version of the primary's has been on its way for over a minute: it is transferred, and the leader's status shows whether the gate or the witnesses have it"
 	case h.wasFalse:
 		s.Problem = "the primary's IXFR was false, and its whole zone was taken instead: see that it uses no serial twice, and keeps every change in its journal"
 	case h.wholesFailed > 1:
@@ -55,6 +57,7 @@ type health struct {
 	mu           sync.Mutex
 	status       Status    // with the problem of the last look
 	since        time.Time // when the first look began that has not found the log current; or zero
+	transferred  bool      // the present look has its version
 	wasFalse     bool      // the last comparison found a difference
 	probesFailed int       // in a row
 	wholesFailed int       // in a row, while the looks succeeded
@@ -66,8 +69,12 @@ func (h *health) note(change func()) {
 	change()
 }
 
-func (h *health) looking()              { h.note(func() { h.since = cmp.Or(h.since, time.Now()) }) }
-func (h *health) offered(serial uint32) { h.note(func() { h.status.Serial = serial }) }
+func (h *health) looking() {
+	h.note(func() { h.since, h.transferred = cmp.Or(h.since, time.Now()), false })
+}
+func (h *health) offered(serial uint32) {
+	h.note(func() { h.status.Serial, h.transferred = serial, true })
+}
 func (h *health) failed(problem string) {
 	h.note(func() { h.status.Problem, h.wholesFailed = problem, 0 })
 }

@@ -110,8 +110,9 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 		}
 	}
 	f.pages.Abandon() // any earlier one that broke off
+	done := f.workOn("fetching the whole zone")
 	s, head, err := f.client.Snapshot(ctx)
-	if err != nil {
+	if done(); err != nil {
 		return err
 	}
 	f.firstHead = cmp.Or(f.firstHead, head.Number)
@@ -235,6 +236,7 @@ func (f *follower) admit(at position, old *version) *version {
 	if !f.storeMark() {
 		return nil
 	}
+	defer f.workOn(fmt.Sprintf("checking the %d names of statement %d", at.snapshot.Len(), at.Number))()
 	v, err := newVersion(at, old)
 	if err == nil && at.snapshot.Root() == f.served.state().Offered.Root { // which passed then
 		err = v.recall()

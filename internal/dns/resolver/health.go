@@ -25,6 +25,8 @@ const (
 	empty   trouble = "NOT SERVING: there is no verified zone yet"
 	expired trouble = "NOT SERVING: the newest statement is past the maximum age"
 	ageing  trouble = "the zone is growing old: no newer statement can be had, or this machine's clock is wrong"
+	behind  trouble = "the zone is growing old, and a newer one is not yet verified"
+	loading trouble = "the zone is verified, and is on its way to a DNS server"
 	stuck   trouble = "the authority changed the zone without raising its serial, so DNS servers keep an older one"
 	untaken trouble = "the zone is verified, but a DNS server has not taken it: see that server's log, or restart it"
 	unasked trouble = "the zone is verified, and waits for the DNS servers' first transfer"
@@ -36,6 +38,15 @@ const (
 	credulous trouble = "the zone is verified, but a DNS server answers from it without validating: give it the halden.conf of this release"
 	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log, its trust anchor and its forwarders"
 )
+
+// AtWork begins a line of /readyz while the zone is fetched or checked.
+const AtWork = "at work: "
+
+// workOn tells /readyz and the log what is being waited for, until done.
+func (r *Resolver) workOn(what string) (done func()) {
+	r.work.Store(&what)
+	return func() { r.work.Store(nil) }
+}
 
 // freshFor is the age up to which the DNS servers' copy counts as fresh. It allows for the time between two polls.
 func (r *Resolver) freshFor() time.Duration {
@@ -71,13 +82,17 @@ func (r *Resolver) troubleWith(v *version) trouble {
 		return empty
 	case time.Since(v.time) >= r.config.MaxAge:
 		return expired
+	case time.Since(v.time) >= r.freshFor() && r.work.Load() != nil:
+		return behind
 	case time.Since(v.time) >= r.freshFor():
 		return ageing
 	}
 	if _, isStuck := r.served.judge(v); isStuck {
 		return stuck
 	}
-	if r.copyAge(v) >= r.freshFor() {
+	if old := r.copyAge(v) >= r.freshFor(); old && r.sending.Load() > 0 {
+		return loading
+	} else if old {
 		return untaken
 	}
 	if len(r.servers) > 0 && !r.served.state().Known {
@@ -126,12 +141,15 @@ func (r *Resolver) watch(ctx context.Context) {
 		if unmet := r.client.Unmet(); unmet != nil {
 			log = log.With("because", unmet)
 		}
+		if work := r.work.Load(); work != nil {
+			log = log.With("at_work", *work)
+		}
 		switch now {
 		case none:
 			log.Info("the zone is up to date")
 		case unasked:
 			log.Info(string(now))
-		case ageing:
+		case ageing, behind:
 			log.Error(string(now), "serving_stops_at", v.time.Add(r.config.MaxAge).Format(time.RFC3339))
 		default:
 			log.Error(string(now))
@@ -200,6 +218,9 @@ func (r *Resolver) sayIfReady(w http.ResponseWriter, v *version, t trouble) {
 		http.Error(w, string(t), http.StatusServiceUnavailable)
 		if unmet := r.client.Unmet(); unmet != nil {
 			fmt.Fprintln(w, unmet)
+		}
+		if work := r.work.Load(); work != nil {
+			fmt.Fprintln(w, AtWork+*work)
 		}
 		return
 	}

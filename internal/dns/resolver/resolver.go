@@ -73,6 +73,8 @@ type Resolver struct {
 	current atomic.Pointer[version] // nil until there is one
 	broken  atomic.Pointer[refusal] // nil unless the newest snapshot is not current, for its own fault
 	stopped atomic.Bool             // a lie has been seen
+	work    atomic.Pointer[string]  // nil, or what the follower is doing that can take minutes
+	sending atomic.Int32            // the transfers that are on their way
 	served  *served
 	servers []*dnsServer // one for each of config.Notify
 }

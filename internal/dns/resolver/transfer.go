@@ -29,6 +29,8 @@ func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 	}
 	if transfer {
 		r.served.begin(v)
+		r.sending.Add(1)
+		defer r.sending.Add(-1)
 	}
 	reply.Authoritative = true
 	size := 0

@@ -90,7 +90,7 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 		return err
 	}
 	m.say("Unbound now takes the zone %q from halden-%s, and from nowhere else. To undo that, remove %s.", apex.String(), role, included)
-	return await(ctx, ready, "serving")
+	return m.await(ctx, ready, "serving")
 }
 
 // checkFindable wants a server that can be found without any of the machine's zones, or two zones could wait for each other.
@@ -143,7 +143,11 @@ func (k ResolverKind) zoneOf(ctx context.Context, c *client.Client, given string
 	return apex, nil
 }
 
+// apexOfSnapshot fetches the whole zone only if no server proves its apex, as none of version 6 can.
 func apexOfSnapshot(ctx context.Context, c *client.Client) (snapshot.Name, error) {
+	if apex, err := resolver.ProveApex(ctx, c); err == nil {
+		return apex, nil
+	}
 	s, _, err := c.Snapshot(ctx)
 	if err != nil {
 		return "", err

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/userfile"
@@ -40,6 +41,8 @@ const (
 	serviceUser = "halden"
 	// timeout bounds each wait. A node that starts checks a large roster for some seconds.
 	timeout = time.Minute
+	// workLimit bounds a wait while a resolver says that it is at work on a large zone.
+	workLimit = time.Hour
 )
 
 // Dir returns the folder of a "witness" or an "authority".
@@ -107,15 +110,16 @@ func (m Machine) start(ctx context.Context, role, url string, want ...string) er
 	if err := errors.Join(m.run("systemctl", "enable", unit), m.run("systemctl", "restart", unit)); err != nil {
 		return err
 	}
-	if err := await(ctx, url, want...); err != nil {
+	if err := m.await(ctx, url, want...); err != nil {
 		return fmt.Errorf("%s is started, but %w\nIts log may say why: journalctl -u %[1]s", unit, err)
 	}
 	m.say("%s is running, and will start at boot.", unit)
 	return nil
 }
 
-func await(ctx context.Context, url string, want ...string) error {
-	said := "nothing"
+// await waits until the answer at url begins with one of some texts. It goes on for as long as that names work, and says which.
+func (m Machine) await(ctx context.Context, url string, want ...string) error {
+	said, told, began := "nothing", "", time.Now()
 	for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		response, err := (&http.Client{Timeout: timeout}).Get(url)
 		if err != nil {
@@ -126,6 +130,12 @@ func await(ctx context.Context, url string, want ...string) error {
 		for _, text := range want {
 			if said = strings.TrimSpace(string(body)); strings.HasPrefix(said, text) {
 				return nil
+			}
+		}
+		if _, work, busy := strings.Cut(said, resolver.AtWork); busy && time.Since(began) < workLimit {
+			if deadline = time.Now().Add(timeout); work != told {
+				m.say("It is %s.", work)
+				told = work
 			}
 		}
 	}

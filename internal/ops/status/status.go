@@ -156,6 +156,9 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	}
 	s.line("replica", "%s, %s under ballot %d", strings.TrimPrefix(string(r.Name), "@"), role, r.Term)
 	s.line("head", "statement %d, roster %d; %d pending, %d changes waiting", r.Head, r.Generation, r.Pending, r.Backlog)
+	if r.Unjudged > 0 {
+		s.line("gate", "%d changes are being checked, or wait their turn; a zone that is signed anew takes minutes", r.Unjudged)
+	}
 	if b := r.Batch; b != nil {
 		s.line("batch", "%.1f MB; %.0f%% has reached the witnesses, and %d have applied it", float64(b.Bytes)/1e6, 100*b.Arrived, b.Kept)
 		s.troubleIf(b.WaitedMS > batchOverdue.Milliseconds(), "A large change has waited %d s for the witnesses. If it has reached them, "+checkDisks, b.WaitedMS/1000)

@@ -30,6 +30,7 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","full_overdue":true}`, "! Full certificates are overdue"},
 	{`{"role":"authority","order_overdue":true}`, "! An order is not yet safe"},
 	{`{"role":"authority","batch":{"waited_ms":301000}}`, "! A large change has waited 301 s"},
+	{`{"role":"authority","unjudged":2}`, "gate       2 changes are being checked"},
 	{`{"role":"authority","handover":{"waits_for":["approvals"]}}`, "handover   waits for approvals"},
 	{`{"role":"authority","handover":{"advice":"Add a replica."}}`, "! Add a replica."},
 	{`{"role":"witness","forgetful":true}`, "! It may have lost drafts or orders"},

@@ -30,7 +30,8 @@ type Status struct {
 	StalledMS    int64          `json:"stalled_ms"`
 	Backlog      int            `json:"backlog"` // changes taken and in no statement yet
 	BacklogBytes int            `json:"backlog_bytes"`
-	Batch        *BatchProgress `json:"batch,omitempty"` // on the leader, while one is on its way
+	Unjudged     int            `json:"unjudged,omitempty"` // on the leader, changes that wait for the gate's verdict
+	Batch        *BatchProgress `json:"batch,omitempty"`    // on the leader, while one is on its way
 	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.
 	ClockOffsetMS int64 `json:"clock_offset_ms"`
 	Evidence      int   `json:"evidence"`
@@ -137,16 +138,16 @@ func (r *Replica) orderOverdue() bool {
 // Status returns the replica's state.
 func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
-	ballot := r.standby.Promised
+	ballot, unjudged := r.standby.Promised, 0
 	if r.leading != nil {
-		ballot = r.leading.term.Ballot
+		ballot, unjudged = r.leading.term.Ballot, r.leading.desk.gate.Unjudged()
 	}
 	return Status{
 		Leading: r.leading != nil, Leader: r.leader(), Term: termOf(ballot), Serving: r.Serving(),
 		Problem: r.problem(), Inquiring: r.leading == nil && r.claim != nil && !r.claim.IsHandDown(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
-		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Batch: r.batchProgress(),
+		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Unjudged: unjudged, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(),
 		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(), Handover: r.obstacles(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),

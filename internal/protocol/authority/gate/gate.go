@@ -108,6 +108,9 @@ func (g *Gate) Offer(c *intake.Change) {
 // Has reports whether a change with that ID waits for its verdict.
 func (g *Gate) Has(id [16]byte) bool { return g.offered[id] != nil }
 
+// Unjudged returns how many changes wait for their verdicts.
+func (g *Gate) Unjudged() int { return len(g.offered) }
+
 // Batches returns the digests of the large changes that have been offered, and have no verdict yet.
 func (g *Gate) Batches() (digests []cosign.Digest) {
 	for _, c := range g.offered {
