@@ -22,6 +22,22 @@ func TestReadersOfEvidenceDoNotWaitForEachOther(t *testing.T) {
 
 // F1253: all the followers that come back from a long absence are sent to the archive.
 func TestReadersDoNotQueueForARedirection(t *testing.T) {
+	askInACrowd(t, 45*time.Second, "/entry/1", http.StatusTemporaryRedirect)
+}
+
+// F1165
+func TestReadersDoNotQueueForA404(t *testing.T) {
+	askInACrowd(t, 45*time.Second, "/certificate/1", http.StatusNotFound)
+}
+
+func TestBugReadersQueueForA503(t *testing.T) {
+	if !knownbug.Open(t, "F1165") {
+		askInACrowd(t, 5*time.Second, "/entry/1", http.StatusServiceUnavailable)
+	}
+}
+
+// askInACrowd wants each reader to get an answer of its own in time, from an origin whose answers may not be kept.
+func askInACrowd(t *testing.T, limit time.Duration, path string, status int) {
 	need(t, "nginx")
 	t.Parallel()
 	const crowd = 200
@@ -29,27 +45,61 @@ func TestReadersDoNotQueueForARedirection(t *testing.T) {
 	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(300 * time.Millisecond) // so three a second would pass under the lock
 		w.Header().Set("Cache-Control", "no-store")
-		http.Redirect(w, r, fmt.Sprint("http://archive.test/", asked.Add(1)), http.StatusTemporaryRedirect)
+		http.Redirect(w, r, fmt.Sprint("http://archive.test/", asked.Add(1)), status)
 	}))
 	t.Cleanup(origin.Close)
 	cache := startNginx(t, slices.Repeat([]string{origin.URL}, 3))
-	reader := &http.Client{Timeout: 45 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	reader := &http.Client{Timeout: limit, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	var readers sync.WaitGroup
 	var seen sync.Map
 	for range crowd {
 		readers.Go(func() {
-			response, err := reader.Get(cache + "/entry/1")
+			response, err := reader.Get(cache + path)
 			if err != nil {
 				t.Error(err)
 				return
 			}
 			response.Body.Close()
-			if _, kept := seen.LoadOrStore(response.Header.Get("Location"), true); kept || response.StatusCode != http.StatusTemporaryRedirect {
-				t.Errorf("a reader gets no redirection of its own: %s, %v", response.Status, response.Header)
+			if _, kept := seen.LoadOrStore(response.Header.Get("Location"), true); kept || response.StatusCode != status {
+				t.Errorf("a reader gets no answer of its own: %s, %v", response.Status, response.Header)
 			}
 		})
 	}
 	readers.Wait()
+}
+
+// Somebody asks for a payload just before it is published, and then the crowd comes.
+func TestAnEarly404SendsNoCrowdAroundTheCache(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	var published atomic.Bool
+	var sent atomic.Int32
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Cache-Control", "no-store"); !published.Load() {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
+		sent.Add(1)
+		time.Sleep(time.Second)
+		w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	}))
+	t.Cleanup(origin.Close)
+	cache := startNginx(t, slices.Repeat([]string{origin.URL}, 3))
+	get := func(want int) {
+		response := must(http.Get(cache + "/payload/1"))
+		if response.Body.Close(); response.StatusCode != want {
+			t.Error(response.Status)
+		}
+	}
+	get(http.StatusNotFound)
+	published.Store(true)
+	var crowd sync.WaitGroup
+	for range 50 {
+		crowd.Go(func() { get(http.StatusOK) })
+	}
+	if crowd.Wait(); sent.Load() > 3 { // nginx tries each origin, should one be late
+		t.Errorf("the payload was sent %d times", sent.Load())
+	}
 }
 
 func TestTheCacheKeepsAnswersForAsLongAsTheySay(t *testing.T) {
@@ -96,10 +146,9 @@ func TestTheCacheKeepsAnswersForAsLongAsTheySay(t *testing.T) {
 	}
 }
 
+// F1165
 func TestBugReadersOfAnUnfinishedRunWaitForEachOther(t *testing.T) {
-	if !knownbug.Open(t, "F1165") {
-		readTogether(t, &http.Client{Timeout: 5 * time.Second}, "/entries/1/128")
-	}
+	readTogether(t, &http.Client{Timeout: 5 * time.Second}, "/entries/1/128")
 }
 
 // readTogether has an origin whose answer may not be kept, and comes only once it has all the readers at the same time.

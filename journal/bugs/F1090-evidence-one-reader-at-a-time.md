@@ -4,6 +4,6 @@
 
 **Cause.** nginx's lock holds readers for an answer to share, and this one may not be kept.
 
-**Fix.** No lock for that path. Refusals of one URL still pass one at a time, since they may not be kept either ([F1165](F1165-uncacheable-answers-pass-one-at-a-time.md)).
+**Fix.** No lock for that path. Some refusals of one URL still pass one at a time, since they may not be kept either ([F1165](F1165-uncacheable-answers-pass-one-at-a-time.md)).
 
 **Tests.** `TestReadersOfEvidenceDoNotWaitForEachOther`.

@@ -450,7 +450,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1162](F1162-two-ways-kept-the-serial.md) | two kinds of change still kept the serial by default | fixed |
 | [F1163](F1163-a-true-removal-was-called-unmatched.md) | a removal was said to have found nothing, though it had | fixed |
 | [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
-| [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passes answers that it may not keep to one reader at a time | **open** |
+| [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passed answers that it may not keep to one reader at a time | fixed, but for the limit L17 |
 | [F1180](F1180-an-old-replica-dropped-the-right-to-force.md) | a replica of version 6 dropped a token's right to force | fixed |
 | [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | fixed |
 | [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
