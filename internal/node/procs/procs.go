@@ -19,12 +19,14 @@ import (
 )
 
 const (
-	// Heavy is the work that is too much for one turn of the machine on one processor.
-	Heavy = 5 * time.Millisecond
+	// Heavy is the work that is too much for one turn of the machine on one processor: a quarter
+	// of the time between a leader's beats. It is over what every statement takes of a leader of
+	// 2,000, which sends to 500 witnesses in one turn, and under what it takes to ask them all.
+	Heavy = 20 * time.Millisecond
 
 	// GOMAXPROCS is raised when over 50% of a core is used during busyWindow. It goes back
 	// to 1 after a calmWindow with under 25%, and no heavy work.
-	busyWindow = 50 * time.Millisecond
+	busyWindow = 100 * time.Millisecond
 	calmWindow = 2 * time.Second
 )
 

@@ -214,16 +214,16 @@ func (s *Server) onWhere(from core.Peer, m *wire.Where) {
 		return
 	}
 	reply := new(wire.Addresses)
+	size := len(wire.Encode(reply)) // the count takes one byte, since under 128 contacts fit
 	for _, name := range m.Names {
 		e := s.byPeer[core.Peer(name)]
 		if e == nil || e.Contact.Address == "" {
 			continue
 		}
-		longer := &wire.Addresses{Contacts: append(reply.Contacts, e.Contact)}
-		if len(wire.Encode(longer)) > wire.OnePacket {
+		if size += len(wire.Marshal(&e.Contact)); size > wire.OnePacket {
 			break // the witness asks again for the rest
 		}
-		reply = longer
+		reply.Contacts = append(reply.Contacts, e.Contact)
 	}
 	if len(reply.Contacts) > 0 {
 		s.pacer.Send(reply, from)

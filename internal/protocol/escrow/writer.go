@@ -217,8 +217,9 @@ func (d *Writer) Send(awaited bool) (more bool) {
 	now := d.env.Clock.Now()
 	room := 1 + int(min(now.Sub(d.askedAt), 100*time.Millisecond)*askPerSecond/time.Second)
 	d.askedAt = now
+	ready := d.Pacer.Ready(pacer.Change)
 	for range d.witnesses {
-		if room == 0 || !d.Pacer.Ready(pacer.Change) {
+		if room == 0 || !ready {
 			return true
 		}
 		w := d.witnesses[d.turn]
@@ -226,6 +227,7 @@ func (d *Writer) Send(awaited bool) (more bool) {
 		if d.isDue(w, now, awaited) {
 			w.askedAt, w.asks, room = now, w.asks+1, room-1
 			d.Pacer.Send(&wire.Escrow{Label: *d.label, File: w.inPanel, Readmits: w.readmits}, w.peer)
+			ready = d.Pacer.Ready(pacer.Change)
 		}
 	}
 	return false
