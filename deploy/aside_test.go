@@ -10,12 +10,14 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
 // F1274 and F1042: Knot signs records that no witness would. The zone goes on, both resolvers load it, and only
 // the names with those records fail, without becoming insecure. Once the records are corrected, they are secure.
 func TestARegistrantsUnfitRecordCostsOnlyItsName(t *testing.T) {
+	prereq.Long(t)
 	need(t, "knotd", "knotc", "named", "unbound", "dig")
 	t.Parallel()
 	for chain, policy := range map[string]string{"NSEC": "nsec3: off", "NSEC3": "nsec3: on, nsec3-salt-length: 0, nsec3-opt-out: on"} {

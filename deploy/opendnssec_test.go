@@ -49,6 +49,7 @@ var openDNSSECFiles = map[string]string{
 }
 
 func TestOpenDNSSECsRolloversReachAValidatingResolver(t *testing.T) {
+	prereq.Long(t)
 	need(t, "ods-signerd", "ods-hsmutil", "softhsm2-util", "unbound", "dig")
 	if out, err := output("unshare", "-rm", "true"); err != nil {
 		prereq.Missing(t, "this machine gives no mount namespaces: %s", out)

@@ -170,6 +170,15 @@ sign() { r sign .; }
 `,
 }
 
+// knotSigning returns the pairs of strings by which Knot signs with the keys in dir.
+func knotSigning(dir, settings string) []string {
+	return []string{
+		"storage: DIR", "storage: DIR, kasp-db: " + dir,
+		"zone: [", "policy: [id: p, dnskey-ttl: 1, " + settings + "]\nzone: [",
+		"zonefile-sync", "dnssec-signing: on, dnssec-policy: p, zonefile-sync",
+	}
+}
+
 // startSigner starts a server that signs with the keys in dir. settings are for its policy. BIND without any follows the dates of the keys.
 func startSigner(t *testing.T, server, dir, control, settings string) *rollover {
 	write(t, filepath.Join(dir, "rndc.key"), fmt.Sprintf("key halden { algorithm hmac-sha256; secret %q; };", primarySecret))
@@ -178,11 +187,7 @@ func startSigner(t *testing.T, server, dir, control, settings string) *rollover 
 		policy, use = "dnssec-policy p { dnskey-ttl 1; "+settings+" };", "dnssec-policy p;"
 	}
 	pairs := map[string][]string{
-		"Knot": {
-			"storage: DIR", "storage: DIR, kasp-db: " + dir,
-			"zone: [", "policy: [id: p, dnskey-ttl: 1, " + settings + "]\nzone: [",
-			"zonefile-sync", "dnssec-signing: on, dnssec-policy: p, zonefile-sync",
-		},
+		"Knot": knotSigning(dir, settings),
 		"BIND": {
 			"controls { };", fmt.Sprintf("controls { inet 127.0.0.1 port %s allow { 127.0.0.1; } keys { halden; }; }; %s", portOf(control), policy),
 			"ixfr-from-differences yes;", fmt.Sprintf("inline-signing yes; key-directory %q; %s", dir, use),

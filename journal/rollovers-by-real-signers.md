@@ -18,4 +18,6 @@ No answer failed, and the gate refused no version. The first test passed 12 more
 **OpenDNSSEC 2.1.12** takes the first test's steps, with RSA as the last algorithm: 28 s and 3,370 answers, in `TestOpenDNSSECsRolloversReachAValidatingResolver`. The test writes the signer's file of keys, as the enforcer would.
 It too keeps some of a retired key's signatures, so it signs with both. After a NOTIFY that nobody hears, the next version waited 13 s.
 
+**A standby signer.** Two Knots have the same keys. Each is killed in turn, and the other's next version is served: 28 s and 3,405 answers, all secure (`TestAStandbySignerTakesOverAndEveryAnswerStaysSecure`).
+
 **Not tried:** OpenDNSSEC's enforcer, BIND as the validator, and a DNSKEY TTL of over a minute, for which the gate's wait has only its own tests.

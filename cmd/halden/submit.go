@@ -298,6 +298,8 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 	number, err := primary.Publish(ctx, primary.Authority{Published: read, Writer: &f.client}, target, allow)
 	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
 		return fmt.Errorf("nothing was changed: %w", err)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w\nA large zone can need a longer --timeout. On the leader, \"halden status\" shows what it waits for", err)
 	} else if err != nil {
 		return err
 	}
