@@ -175,7 +175,7 @@ type payload struct {
 // choose returns what the next statement can name without making any witness wait.
 func (r *Replica) choose(queue intake.Queue, handover *cosign.Handover) (p payload) {
 	g := r.leading
-	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && r.setHas(g.batchDigest) && queue.MayGoFirst(g.batch) {
+	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && r.setHas(g.batchDigest) && r.blobs.ready(g.batchDigest, r.top()) && queue.MayGoFirst(g.batch) {
 		p.batch = g.batch
 	}
 	count, slow := len(p.batch), g.term.Takes() >= slowPaths

@@ -52,6 +52,7 @@ type blob struct {
 	failure  error         // of its last write
 	batch    *ledger.Batch // nil until it has been prepared
 	work     *work         // nil unless that is under way
+	refresh  *work         // nil unless it is being prepared on a later tip
 	retryAt  time.Time     // of the fetch or the write
 	named    time.Time     // when anything last needed it
 	remindAt time.Time     // when the other replicas are next asked to store it
@@ -230,6 +231,7 @@ func (r *Replica) receiveStored() {
 			r.env.Net.Send(&wire.Stored{Digest: it.digest}, it.askers...)
 			it.askers = nil
 		}
+		it.collect()
 	}
 }
 
@@ -244,6 +246,7 @@ func (r *Replica) tendBlobs() {
 			}
 		}
 	}
+	r.refreshNext()
 	if r.gather(s.plan, s.leader); r.orders().Proposal != nil {
 		file := r.orders().Proposal.File
 		r.blobs.fetch(file, 0, func() []core.Peer {

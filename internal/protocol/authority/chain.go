@@ -170,6 +170,9 @@ func (r *Replica) extend(before *ledger.Tip, statement []byte, s *cosign.Stateme
 	if !whole {
 		return nil, nil
 	}
+	if r.leading == nil && s.Handover == nil && before == r.top() && !r.blobs.ready(s.Batch, before) {
+		return nil, nil
+	}
 	if prepared, ok := r.blobs.prepared(s.Batch); ok && s.Handover == nil {
 		return before.ExtendWith(statement, prepared, inline)
 	}

@@ -48,7 +48,8 @@ type network struct {
 	trip    time.Duration // between replicas
 	loss    float64
 	drop    func(from, to core.Peer, m wire.Message) bool
-	meddle  func() // runs just after the first start
+	meddle  func()     // runs just after the first start
+	meter   core.Meter // of every replica, or nil
 	stamped map[uint64]cosign.Hash
 	acked   []snapshot.Change // in order
 	sent    int
@@ -221,6 +222,9 @@ func (n *network) start(replicas ...*replica) {
 			}
 			if r.log != nil {
 				env.Log = slog.New(slog.NewTextHandler(r.log, nil))
+			}
+			if n.meter != nil {
+				env.Work.Meter = n.meter
 			}
 			c := n.config
 			c.FS = laggingDisk{r.disk, r}

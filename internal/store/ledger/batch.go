@@ -19,6 +19,19 @@ type Batch struct {
 	digest   cosign.Digest
 	prepared *snapshot.Prepared // nil unless it has been prepared, and is changes
 	excess   error              // why only a statement with a limit may have it, if that is so
+	applied  Lag                // that of the tip on which it is prepared
+}
+
+// A Lag is the bytes of payload that lie between two tips.
+type Lag struct{ Batches, Changes int }
+
+// Total returns the bytes of both kinds.
+func (l Lag) Total() int { return l.Batches + l.Changes }
+
+// Behind returns how far t is from the tip on which b is prepared. The cost of [Batch.On] follows that.
+func (b Batch) Behind(t *Tip) Lag {
+	apart := func(x, y int) int { return max(x-y, y-x) }
+	return Lag{apart(t.applied.Batches, b.applied.Batches), apart(t.applied.Changes, b.applied.Changes)}
 }
 
 func (t *Tip) newBatch(data []byte) Batch {
@@ -30,7 +43,7 @@ func (t *Tip) newBatch(data []byte) Batch {
 // follow. The batch keeps data.
 func (t *Tip) Prepare(data []byte) Batch {
 	b := t.newBatch(data)
-	if b.excess == nil || t.NextLimit() != 0 {
+	if b.applied = t.applied; b.excess == nil || t.NextLimit() != 0 {
 		b.prepared, _ = t.work.Prepare(t.Snapshot, b.data) // it may be a roster; if it is nothing, Extend will say so
 	}
 	return b
@@ -38,7 +51,7 @@ func (t *Tip) Prepare(data []byte) Batch {
 
 // On returns b prepared on another tip.
 func (b Batch) On(t *Tip) Batch {
-	if b.prepared != nil {
+	if b.applied = t.applied; b.prepared != nil {
 		b.prepared = t.work.Rebase(b.prepared, t.Snapshot)
 	}
 	return b

@@ -30,6 +30,7 @@ type Tip struct {
 	// The parts of the payload. They may be nil on a ledger's head: see [Ledger.Payload].
 	Batch, Changes []byte
 	batchFile      string
+	applied        Lag // all the payloads up to it, since some tip of which the ledger has only the snapshot
 
 	work core.Work // does all that it takes to make the next tip
 }
@@ -162,5 +163,6 @@ func (t *Tip) apply(batch Batch, changes []byte, h *cosign.Handover, limit snaps
 func (t *Tip) child(s *cosign.Statement, statement []byte, batch Batch, changes []byte, snap *snapshot.Snapshot, r *cosign.Roster) *Tip {
 	next := newTip(t.work, s, statement, t.Frontier.Append(cosign.LeafHash(statement)), snap, r)
 	next.Batch, next.Changes, next.batchFile = batch.data, t.work.Share(changes), batch.File
+	next.applied = Lag{t.applied.Batches + len(batch.data), t.applied.Changes + len(changes)}
 	return next
 }

@@ -92,10 +92,7 @@ func (q Queue) Small(bytes, count int) []*Change {
 // first is taken whatever its size.
 func (q Queue) oldest(bytes, count int) (chosen []*Change, all bool) {
 	all = true
-	chosen = q.choose(func(c *Change, taken int) bool {
-		if c.IsBatch() {
-			return false
-		}
+	chosen = q.choose(isSmall, func(c *Change, taken int) bool {
 		bytes -= c.Size()
 		all = all && (taken == 0 || taken < count && bytes >= 0)
 		return all
@@ -107,8 +104,7 @@ func (q Queue) oldest(bytes, count int) (chosen []*Change, all bool) {
 // none of those held, which are on their way by other means.
 func (q Queue) Smallest(bytes, count int, held ...[]*Change) []*Change {
 	isHeld := setOf(held...)
-	fits := func(c *Change, _ int) bool { return c.Size() <= bytes && !c.IsBatch() && !isHeld[c.Seq] }
-	bySize := q.choose(fits)
+	bySize := q.choose(func(c *Change) bool { return c.Size() <= bytes && isSmall(c) && !isHeld[c.Seq] }, nil)
 	slices.SortStableFunc(bySize, func(a, b *Change) int { return cmp.Compare(a.Size(), b.Size()) })
 	n := 0
 	for ; n < min(len(bySize), count) && bySize[n].Size() <= bytes; n++ {
@@ -116,7 +112,7 @@ func (q Queue) Smallest(bytes, count int, held ...[]*Change) []*Change {
 	}
 	// One of these may have to wait for a larger one that did not fit.
 	wanted := setOf(bySize[:n])
-	return q.choose(func(c *Change, _ int) bool { return wanted[c.Seq] })
+	return q.choose(func(c *Change) bool { return wanted[c.Seq] }, nil)
 }
 
 // Batch chooses the next batch: the oldest change that is large, and
@@ -128,10 +124,7 @@ func (q Queue) Batch() []*Change {
 	}
 	size := 0
 	q.Changes = q.Changes[first:]
-	return q.choose(func(c *Change, taken int) bool {
-		if !c.IsBatch() || taken > 0 && size+c.Size() > maxBundle {
-			return false
-		}
+	return q.choose(func(c *Change) bool { return c.IsBatch() && (size == 0 || size+c.Size() <= maxBundle) }, func(c *Change, _ int) bool {
 		size += c.Size()
 		return true
 	})
@@ -140,12 +133,15 @@ func (q Queue) Batch() []*Change {
 // MayGoFirst reports whether these changes may overtake all the others.
 func (q Queue) MayGoFirst(changes []*Change) bool {
 	set := setOf(changes)
-	return len(q.choose(func(c *Change, _ int) bool { return set[c.Seq] })) == len(changes)
+	return len(q.choose(func(c *Change) bool { return set[c.Seq] }, nil)) == len(changes)
 }
 
-// choose returns the changes that want accepts and that overtake none they must not.
-// want is told how many have been chosen so far.
-func (q Queue) choose(want func(c *Change, taken int) bool) (chosen []*Change) {
+func isSmall(c *Change) bool { return !c.IsBatch() }
+
+// choose returns the changes that suit, overtake none they must not, and that want, unless it is nil, then accepts.
+// want is told how many have been chosen so far. To hold a batch against others takes tens of milliseconds,
+// so that is done only if it suits.
+func (q Queue) choose(suits func(*Change) bool, want func(c *Change, taken int) bool) (chosen []*Change) {
 	// The names of the changes that were passed over. A batch's are searched where they are.
 	passed, batches := map[uint64]bool{}, [][]uint64(nil)
 	isPassed := func(name uint64) bool {
@@ -154,15 +150,17 @@ func (q Queue) choose(want func(c *Change, taken int) bool) (chosen []*Change) {
 			return found
 		})
 	}
+	blocked := func(c *Change) bool {
+		return len(passed)+len(batches) > 0 && slices.ContainsFunc(q.names(c), func(name uint64) bool {
+			return isPassed(name&^advanced) || name&advanced == 0 && isPassed(name|advanced)
+		})
+	}
 	for i, c := range q.Changes {
 		if q.Data(c) == nil {
 			break
 		}
-		blocked := len(passed)+len(batches) > 0 && slices.ContainsFunc(q.names(c), func(name uint64) bool {
-			return isPassed(name&^advanced) || name&advanced == 0 && isPassed(name|advanced)
-		})
 		switch {
-		case !blocked && want(c, len(chosen)):
+		case suits(c) && !blocked(c) && (want == nil || want(c, len(chosen))):
 			chosen = append(chosen, c)
 		case q.InOrder:
 			return chosen

@@ -1,0 +1,73 @@
+package authority
+
+import (
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/store/ledger"
+)
+
+// A batch is prepared as it arrives, and its statement must make up for all that has joined the chain since. In a zone on
+// disk that takes up to a second a megabyte, and a leader that is silent for so long is replaced by one that has the same to do.
+// So the batch whose turn is next is prepared again in the background.
+
+// staleBytes is the most payload that a statement's batch should have to be moved past. That is up to 40 ms of work.
+const staleBytes = 32 << 10
+
+// refreshNext keeps the next batch close to the top of the chain. Those behind it would only have to be done again.
+func (r *Replica) refreshNext() {
+	if g := r.leading; g != nil && g.batch != nil {
+		r.blobs.ready(g.batchDigest, r.top())
+	} else if r.backlog.StoredBytes > 0 {
+		waiting := r.backlog.Waiting()
+		if i := slices.IndexFunc(waiting, (*intake.Change).IsBatch); i >= 0 {
+			r.blobs.ready(waiting[i].Stored, r.top())
+		}
+	}
+}
+
+// ready brings the stored batch d closer to a tip, and reports whether a statement after that need not wait for it.
+// None waits because of small changes, which may never stop coming.
+func (s *blobStore) ready(d cosign.Digest, on *ledger.Tip) bool {
+	it := s.find(d)
+	if it == nil || !it.durable {
+		return true
+	}
+	if it.refresh == nil && it.behind(on).Total() > staleBytes {
+		s.refresh(it, on)
+	}
+	it.collect()
+	return it.behind(on).Batches <= staleBytes
+}
+
+// behind returns the work that is left for a statement after that tip. After a restart it is the whole batch.
+func (it *blob) behind(on *ledger.Tip) ledger.Lag {
+	if it.batch == nil {
+		return ledger.Lag{Batches: len(it.data)}
+	}
+	return it.batch.Behind(on)
+}
+
+func (s *blobStore) refresh(it *blob, on *ledger.Tip) {
+	w, old, file, data := new(work), it.batch, it.file(), it.data
+	anew := 2*it.behind(on).Total() > len(data) // to move a batch, three tries are read
+	it.refresh = w
+	s.env.Work.Expect(core.Long)
+	w.job = s.fs.Background(func() {
+		if anew {
+			w.batch = new(on.Prepare(data))
+		} else {
+			w.batch = new(old.On(on))
+		}
+		w.batch.File = file
+	})
+}
+
+// collect takes over a refresh that has ended.
+func (it *blob) collect() {
+	if w := it.refresh; w != nil && w.job.Done() {
+		it.batch, it.refresh = w.batch, nil
+	}
+}
