@@ -29,6 +29,7 @@ type causedFault struct {
 	Delay       scenario.Millis  `json:"delay_ms"`
 	LossPercent float64          `json:"loss_percent"`
 	Offset      scenario.Seconds `json:"offset_s"`
+	Age         scenario.Seconds `json:"age_s"`
 }
 
 // parseFaults returns the strikes in a fault log, given when time 0 was.
@@ -59,7 +60,7 @@ func (l *Layout) parseFaults(data []byte, start time.Time) ([]*scenario.Strike, 
 		}
 		fault := scenario.Fault{
 			Do: f.Do, Who: scenario.Who{Pick: scenario.Random, Count: new(0)},
-			OneWay: f.OneWay, Delay: f.Delay, LossPercent: f.LossPercent, Offset: f.Offset,
+			OneWay: f.OneWay, Delay: f.Delay, LossPercent: f.LossPercent, Offset: f.Offset, Age: f.Age,
 		}
 		check.Faults = append(check.Faults, fault)
 		// A strike is of one role.
