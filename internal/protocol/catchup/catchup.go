@@ -66,8 +66,8 @@ type Config struct {
 	// machine is asked again whenever it wakes.
 	Premature func(*cosign.Certificate) bool
 
-	// Far is the number of missed statements above which it jumps. The default, 512,
-	// is about where those of a quiet log outweigh a zone like the root.
+	// Far is the number of missed statements above which it jumps, for each [farZone] of the zone. The default,
+	// 512, is about where those of a quiet log take longer to fetch.
 	Far int
 }
 
@@ -76,6 +76,9 @@ const (
 	// to nothing, the next has to wait.
 	hintTries = 3
 	hintRest  = 300 * time.Millisecond
+
+	// farZone is a little more than the root zone takes.
+	farZone = 2 << 20
 
 	// A witness that lacks over farBehind statements has been away, and has not just lost a few packets.
 	farBehind = cosign.Window
@@ -302,7 +305,7 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	}
 
 	// A ledger that begins with a later roster cannot verify the first statements.
-	far := head.Number == 0 && head.Roster.Generation > 1 || behind && c.target-head.Number > uint64(c.config.Far)
+	far := head.Number == 0 && head.Roster.Generation > 1 || behind && c.isFar(c.target)
 	// Asking for an anchor turns a hint of a distant head into a target.
 	distant := !behind && c.hint.number-head.Number > runLength
 	if far && behind && head.Number < c.signed {
@@ -320,6 +323,12 @@ func (c *Catchup) advance(now time.Time) time.Time {
 		return core.Earliest(next, now.Add(lookEvery))
 	}
 	return core.Earliest(next, c.wakeReplay(now, c.target))
+}
+
+// isFar reports whether there are so many statements up to a number that the zone is quicker to fetch, however small they are.
+func (c *Catchup) isFar(number uint64) bool {
+	head := c.ledger.Head()
+	return number-head.Number > uint64(c.config.Far*max(1, head.Snapshot.Size()/farZone))
 }
 
 // pursue asks about something past the head: for as long as it takes if that is

@@ -111,16 +111,40 @@ func (c *Catchup) complete(now time.Time, e *entries) bool {
 	return true
 }
 
+// spool is complete for old statements. A [heavy] batch goes to a file, whose name it returns, and its entry holds only the changes.
+func (c *Catchup) spool(now time.Time, e *entries) (file string, ok bool, err error) {
+	s := e.large
+	if s == nil || s.Batch.Size <= heavy || c.config.Fetcher.Get(s.Batch) != nil {
+		return "", c.complete(now, e), nil
+	}
+	if now.Before(e.fetcher.askAt) {
+		return "", false, nil
+	}
+	defer e.fetcher.asked(now)
+	file, err = c.config.Fetcher.Spool(s.Batch, s.Number, c.sourcesOf(now, &e.fetcher, s.Number, s.Batch))
+	changes := c.fetch(now, &e.fetcher, s.Number, s.Changes)
+	if file == "" || len(changes) < s.Changes.Size {
+		return "", false, err
+	}
+	e.list[s.Number-e.before.Size()-1].Payload = changes
+	return file, true, nil
+}
+
 // prepare is complete for statements that are to be applied.
 func (c *Catchup) prepare(now time.Time, e *entries) bool {
-	if c.config.Prepare == nil {
-		return c.complete(now, e)
-	}
 	s := e.large
+	if c.config.Prepare == nil {
+		return !c.leavesToJump(now, s) && c.complete(now, e)
+	}
 	defer e.fetcher.asked(now)
 	changes := c.fetch(now, &e.fetcher, s.Number, s.Changes)
 	if e.batchAt == 0 {
-		batch, ok := c.config.Prepare(s.Batch, func() []byte { return c.fetch(now, &e.fetcher, s.Number, s.Batch) })
+		batch, ok := c.config.Prepare(s.Batch, func() []byte {
+			if c.leavesToJump(now, s) {
+				return nil
+			}
+			return c.fetch(now, &e.fetcher, s.Number, s.Batch)
+		})
 		if !ok {
 			return false
 		}
@@ -160,6 +184,12 @@ func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Diges
 	if data := c.config.Fetcher.Get(d); data != nil || d.Size == 0 || now.Before(f.askAt) {
 		return data
 	}
+	c.config.Fetcher.Fetch(d, number, c.sourcesOf(now, f, number, d))
+	return nil
+}
+
+// sourcesOf returns the peers to ask for d.
+func (c *Catchup) sourcesOf(now time.Time, f *fetcher, number uint64, d cosign.Digest) []core.Peer {
 	if f.since.IsZero() {
 		f.since = now
 	}
@@ -175,6 +205,5 @@ func (c *Catchup) fetch(now time.Time, f *fetcher, number uint64, d cosign.Diges
 	for _, s := range c.pool.ready(now, number, want, overdue) {
 		peers = append(peers, s.peer)
 	}
-	c.config.Fetcher.Fetch(d, number, peers)
-	return nil
+	return peers
 }

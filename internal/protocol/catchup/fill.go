@@ -16,7 +16,7 @@ import (
 const (
 	maxFills  = 16
 	fillTries = 4
-	// fillLasts bounds the wait for an old large payload, which may be gone.
+	// fillLasts bounds the wait for an old large payload, which may be gone. What has come of it buys its [slowTransfer] more.
 	fillLasts = 5 * time.Minute
 
 	// Filling in the background starts one to three times fillBackoff after a hole is
@@ -164,11 +164,19 @@ func (t *holeSweep) failed() {
 
 func (c *Catchup) wakeFill(now time.Time, f *fill) (next time.Time, over bool) {
 	if e := f.entries; e != nil {
-		if e.fetcher.also = peersOf(c.archives); !c.complete(now, e) {
-			f.done = now.Sub(f.since) < fillLasts && !c.withheld(now, f)
+		e.fetcher.also = peersOf(c.archives)
+		file, ok, err := c.spool(now, e)
+		if err == nil && !ok {
+			f.done = now.Sub(f.since) < fillLasts+slowTransfer(c.config.Fetcher.ProgressOf(e.large.Batch)) && !c.withheld(now, f)
 			return now.Add(recruitEvery), !f.done
 		}
-		if err := c.ledger.Fill(e.before, e.list); errors.Is(err, ledger.ErrStoring) {
+		if err == nil {
+			err = c.ledger.FillWith(e.before, e.list, file)
+		}
+		if file != "" {
+			c.release(e.large)
+		}
+		if errors.Is(err, ledger.ErrStoring) {
 			return now.Add(recruitEvery), false
 		} else if err != nil {
 			c.refused(now, err)

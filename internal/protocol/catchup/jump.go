@@ -69,7 +69,7 @@ func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
 		return err
 	}
 	c.target = max(c.target, n)
-	if !j.landing && n-c.ledger.Head().Number <= uint64(c.config.Far) {
+	if !j.landing && !c.isFar(n) {
 		c.jump = nil
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -37,6 +38,8 @@ type tally struct {
 	large      int       // how many have a large payload, at which an answer ends
 	heavyAt    time.Time // when replay first left the link to a jump, or zero
 	overdue    bool      // the witnesses have been slow with such a payload, so the replicas are asked at once for the rest
+
+	awaited *cosign.Statement // the last whose batch was next, and [heavy], and had to be fetched; or nil
 }
 
 func (t *tally) add(e *entries) {
@@ -79,7 +82,25 @@ func (c *Catchup) outweighed(head *ledger.Tip) bool {
 // missing estimates the bytes that replay has still to fetch.
 func (c *Catchup) missing(head *ledger.Tip) int {
 	t := c.tally
-	return int(max(c.target, head.Number)-head.Number) * (t.bytes + t.batches) / max(t.statements, 1)
+	size := int(max(c.target, head.Number)-head.Number) * (t.bytes + t.batches) / max(t.statements, 1)
+	if t.awaited != nil && t.awaited.Number > head.Number {
+		size += t.awaited.Batch.Size
+	}
+	return size
+}
+
+// leavesToJump reports whether the batch of s, which is next and is not at hand, is to wait for a jump. A batch is applied
+// from memory, and a jump's parts go to the disk as they come. So a new witness never holds a large first zone.
+func (c *Catchup) leavesToJump(now time.Time, s *cosign.Statement) bool {
+	head, t := c.ledger.Head(), &c.tally
+	if t.awaited = nil; s.Batch.Size <= heavy || head.Number < c.signed || c.config.Fetcher.Get(s.Batch) != nil {
+		return false
+	}
+	if t.awaited = s; !c.outweighed(head) || !t.heavyAt.IsZero() && !c.yields(now, head) {
+		return false
+	}
+	c.config.Fetcher.Drop(s.Batch)
+	return true
 }
 
 // yields reports whether replay is to wait for the jump. Only the verified parts of the present

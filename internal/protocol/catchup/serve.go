@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -270,7 +271,9 @@ func (v *server) part(now time.Time, m *wire.AskPart) (message, int) {
 	if len(data) > wire.MaxPart {
 		return new(wire.Part), len(data)
 	}
-	return &wire.Part{Data: data}, len(data)
+	answer := new(wire.Part)
+	answer.Data, answer.Packed = fetch.Pack(v.env.Work, data, m.Accept)
+	return answer, len(data)
 }
 
 // pin returns a recent snapshot, or nil, and keeps it for a while.

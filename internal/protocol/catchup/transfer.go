@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
@@ -46,7 +47,7 @@ type transfer struct {
 	parts     int                 // into how many the snapshot is cut
 	next      int                 // the first part that has never been asked for
 	open      []*part             // asked for, and not here yet
-	bytes     int                 // received
+	bytes     int                 // received, once unpacked
 	grown     bool                // so it must not shrink again
 
 	servers, refusing map[core.Peer]bool // peers that sent a part, and that no longer have the snapshot
@@ -125,8 +126,8 @@ func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 			}
 			c.send(now, s, &p.task, question{
 				number:  t.number,
-				message: &wire.AskPart{Number: t.number, Index: p.index, Parts: t.parts},
-				take:    func(s *source, m message) error { return t.take(c.env.Clock.Now(), p, s, m) },
+				message: &wire.AskPart{Number: t.number, Index: p.index, Parts: t.parts, Accept: fetch.Accepted(c.env.Self)},
+				take:    func(s *source, m message) error { return t.take(c.env, p, s, m) },
 			})
 		}
 	}
@@ -152,7 +153,7 @@ func (c *Catchup) nextPart(now time.Time, t *transfer, s *source) *part {
 	return nil
 }
 
-func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
+func (t *transfer) take(env core.Env, p *part, s *source, m message) error {
 	answer, ok := m.(*wire.Part)
 	switch {
 	case !ok:
@@ -164,10 +165,12 @@ func (t *transfer) take(now time.Time, p *part, s *source, m message) error {
 		p.tooLarge++
 		return errUseless
 	}
-	if err := t.assembler.Add(p.index, answer.Data); err != nil {
+	data := fetch.Unpack(env.Work, answer.Data, answer.Packed, wire.MaxPart)
+	env.Work.Charge(core.Loading, len(data))
+	if err := t.assembler.Add(p.index, data); err != nil {
 		return err
 	}
-	t.fed, t.bytes, t.servers[s.peer] = now, t.bytes+len(answer.Data), true
+	t.fed, t.bytes, t.servers[s.peer] = env.Clock.Now(), t.bytes+len(data), true
 	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy && !t.grown {
 		t.resize(t.parts / resizeBy)
 	}

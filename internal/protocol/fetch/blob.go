@@ -17,7 +17,8 @@ type blob struct {
 	digest  cosign.Digest       // names it
 	data    []byte              // nil until it is whole
 	file    *ledger.BatchReader // in place of data, for a blob that is only served
-	chunks  []*wire.Chunk       // those that came from peers, until it is whole
+	spool   *spool              // in place of data and chunks, for a blob that is only stored
+	chunks  [][]byte            // those that came from peers, until it is whole
 	work    core.Work           // does and charges the hashing
 	has     []bool              // by chunk
 	missing int                 // the chunks that it does not have
@@ -35,7 +36,8 @@ func newBlob(d cosign.Digest, work core.Work) *blob {
 	return &blob{digest: d, work: work, has: make([]bool, chunks), missing: chunks}
 }
 
-func (b *blob) whole() bool { return b.missing == 0 }
+// whole reports whether all of b can be read.
+func (b *blob) whole() bool { return b.missing == 0 && b.spool == nil }
 
 // spare reports whether b is kept only for peers to fetch.
 func (b *blob) spare(now time.Time) bool {
@@ -56,20 +58,19 @@ func (b *blob) fill(data []byte) {
 // add stores a chunk that is still missing, if its proof holds.
 func (b *blob) add(c *wire.Chunk) bool {
 	from, to := b.bounds(c.Index)
-	kept := &wire.Chunk{Digest: b.digest, Index: c.Index, Data: b.work.Share(c.Data), Proof: c.Proof}
-	if len(c.Data) != to-from || tlog.CheckRecord(c.Proof, int64(len(b.has)), b.digest.Root, int64(c.Index), b.work.Digest(kept.Data).Root) != nil {
+	data := b.work.Share(Unpack(b.work, c.Data, c.Packed, to-from))
+	if len(data) != to-from || tlog.CheckRecord(c.Proof, int64(len(b.has)), b.digest.Root, int64(c.Index), b.work.Digest(data).Root) != nil {
 		return false
 	}
-	if b.chunks == nil {
-		b.chunks = make([]*wire.Chunk, len(b.has))
+	if b.has[c.Index], b.missing = true, b.missing-1; b.spool != nil {
+		b.spool.write(data, from)
+		return true
 	}
-	b.has[c.Index], b.chunks[c.Index] = true, kept
-	if b.missing--; b.whole() {
-		var parts [][]byte
-		for _, c := range b.chunks {
-			parts = append(parts, c.Data)
-		}
-		b.fill(slices.Concat(parts...))
+	if b.chunks == nil {
+		b.chunks = make([][]byte, len(b.has))
+	}
+	if b.chunks[c.Index] = data; b.whole() {
+		b.fill(slices.Concat(b.chunks...))
 	}
 	return true
 }

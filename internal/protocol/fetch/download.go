@@ -114,7 +114,7 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 		return
 	}
 	b.used, source.failed, source.lacked = now, false, false
-	if b.whole() {
+	if b.missing == 0 {
 		b.fetch = nil
 	}
 }
@@ -225,6 +225,6 @@ func (s *Fetcher) ask(b *blob, source *source, room int, now time.Time) int {
 		source.heard = now
 	}
 	source.owed = append(source.owed, chunks...)
-	s.env.Net.Send(&wire.Want{Digest: b.digest, Number: f.number, Chunks: chunks}, source.peer)
+	s.env.Net.Send(&wire.Want{Digest: b.digest, Number: f.number, Chunks: chunks, Accept: Accepted(s.env.Self)}, source.peer)
 	return len(chunks)
 }

@@ -4,7 +4,7 @@
 //
 // Chunks move only when asked for, so the receiver sets the pace, and a node
 // never has to hold anything that it did not want. Begin with [Fetcher.Fetch];
-// download.go is the side that asks, and serve.go the side that answers.
+// download.go is the side that asks, and serve.go the side that answers. spool.go fetches to the disk.
 package fetch
 
 import (
@@ -50,6 +50,8 @@ type Fetcher struct {
 
 	changed bool      // a download has had news since the last look at them
 	lookAt  time.Time // when they are looked at without any
+
+	spooling *blob // the one of blobs that has a spool, or nil
 
 	hashing *hashing  // nil unless a file is being hashed
 	hashAt  time.Time // no other is before this
@@ -102,7 +104,7 @@ func (s *Fetcher) makeRoom() {
 
 // want is open for a blob that this node cares about.
 func (s *Fetcher) want(d cosign.Digest) *blob {
-	if b := s.find(d); b != nil && b.file != nil {
+	if b := s.find(d); b != nil && (b.file != nil || b.spool != nil) {
 		s.Drop(d) // the node needs the bytes themselves
 	}
 	b := s.open(d)
@@ -138,9 +140,12 @@ func (s *Fetcher) Get(d cosign.Digest) []byte {
 // again adds to the peers. Downloads wait their turn at each peer, however many there are.
 func (s *Fetcher) Fetch(d cosign.Digest, number uint64, from []core.Peer) {
 	b := s.want(d)
-	if b.whole() {
-		return
+	if !b.whole() {
+		s.addSources(b, number, from)
 	}
+}
+
+func (s *Fetcher) addSources(b *blob, number uint64, from []core.Peer) {
 	f := s.fetchOf(b)
 	f.number, b.awaited = max(f.number, number), true
 	for _, p := range from {
@@ -188,7 +193,7 @@ func (s *Fetcher) Progress() (have, all int) {
 func (s *Fetcher) ProgressOf(d cosign.Digest) int {
 	if b := s.find(d); b != nil && b.fetch != nil {
 		return (len(b.has) - b.missing) * cosign.ChunkSize
-	} else if b != nil && b.whole() {
+	} else if b != nil && b.missing == 0 {
 		return d.Size
 	}
 	return 0
@@ -198,6 +203,7 @@ func (s *Fetcher) ProgressOf(d cosign.Digest) int {
 // after it was last asked for.
 func (s *Fetcher) Drop(d cosign.Digest) {
 	s.blobs = slices.DeleteFunc(s.blobs, func(b *blob) bool { return b.digest == d })
+	s.tendSpool()
 }
 
 // Receive reports whether it has dealt with a message.
@@ -226,6 +232,7 @@ func (s *Fetcher) Wake() time.Time {
 	}
 	now := s.env.Clock.Now()
 	s.blobs = slices.DeleteFunc(s.blobs, func(b *blob) bool { return !now.Before(b.used.Add(keptFor)) })
+	s.tendSpool()
 	next := core.Earliest(s.server.wake(now), s.wakeDownloads(now))
 	for _, b := range s.blobs {
 		next = core.Earliest(next, b.used.Add(keptFor))

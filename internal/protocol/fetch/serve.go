@@ -47,8 +47,9 @@ type server struct {
 }
 
 type delivery struct {
-	blob  *blob // that was asked for
-	chunk int   // and which of its chunks
+	blob   *blob // that was asked for
+	chunk  int   // and which of its chunks
+	accept wire.Packing
 }
 
 func newServer(env core.Env, p *pacer.Pacer) server {
@@ -65,19 +66,19 @@ func newServer(env core.Env, p *pacer.Pacer) server {
 	}
 }
 
-func (v *server) enqueue(to core.Peer, b *blob, chunk int) {
+func (v *server) enqueue(to core.Peer, d delivery) {
 	turns, room := &v.witnesses, min(peerWindow-len(v.waiting[to]), maxQueued-v.queued)
 	if to.IsReplica() {
 		turns, room = &v.replicas, wire.MaxWanted-len(v.waiting[to])
 	}
 	// A witness that asks again may only have had to wait for its turn.
-	if room <= 0 || !to.IsReplica() && slices.Contains(v.waiting[to], delivery{b, chunk}) {
+	if room <= 0 || !to.IsReplica() && slices.Contains(v.waiting[to], d) {
 		return
 	}
 	if len(v.waiting[to]) == 0 {
 		*turns = append(*turns, to)
 	}
-	v.waiting[to] = append(v.waiting[to], delivery{b, chunk})
+	v.waiting[to] = append(v.waiting[to], d)
 	v.queued++
 }
 
@@ -107,7 +108,8 @@ func (v *server) wake(now time.Time) time.Time {
 		if chunk := d.blob.chunk(d.chunk); chunk == nil {
 			d.blob.used = time.Time{} // it is forgotten, and hashed again if it is still wanted
 		} else {
-			v.budget.ReserveN(now, max(wire.CostOf(chunk), leastCharge))
+			v.budget.ReserveN(now, max(wire.CostOf(chunk), leastCharge)) // unpacked, since the work follows that
+			chunk.Data, chunk.Packed = Pack(d.blob.work, chunk.Data, d.accept)
 			v.send(chunk, to)
 		}
 	}
@@ -146,7 +148,7 @@ func (s *Fetcher) load(from core.Peer, m *wire.Want, now time.Time) {
 func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 	now := s.env.Clock.Now()
 	b := s.find(m.Digest)
-	if (b == nil || !b.whole()) && s.config.Find != nil {
+	if (b == nil || !b.whole() && b.spool == nil) && s.config.Find != nil {
 		s.load(from, m, now)
 		b = s.find(m.Digest)
 	}
@@ -159,7 +161,7 @@ func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 	b.used = now
 	for _, i := range m.Chunks {
 		if i >= 0 && i < len(b.has) {
-			s.server.enqueue(from, b, i)
+			s.server.enqueue(from, delivery{b, i, m.Accept})
 		}
 	}
 }

@@ -166,6 +166,7 @@ type AskPart struct {
 	Call
 	Number       uint64
 	Index, Parts int
+	Accept       Packing
 }
 
 func (m *AskPart) Code(c *Codec) {
@@ -173,6 +174,7 @@ func (m *AskPart) Code(c *Codec) {
 	Number(c, &m.Number)
 	Number(c, &m.Index)
 	Number(c, &m.Parts)
+	codePacking(c, &m.Accept)
 }
 
 // MaxPart bounds a part. A larger one has to be asked for in halves.
@@ -181,12 +183,14 @@ const MaxPart = MaxSize - 64
 // A Part answers [AskPart].
 type Part struct {
 	Call
-	Data []byte // empty if it would be over MaxPart
+	Data   []byte  // empty if it would be over MaxPart
+	Packed Packing // of Data
 }
 
 func (m *Part) Code(c *Codec) {
 	m.Call.code(c)
 	c.Bytes(&m.Data, MaxPart)
+	codePacking(c, &m.Packed)
 }
 
 // Unavailable answers a request for what the sender lacks or cannot afford now.

@@ -99,6 +99,12 @@ func (l *Ledger) WholeTo() (number uint64, keepsAll bool) {
 // caller has verified that they are the published ones, and so are their payloads.
 // At most one may have a large batch, for which the error is [ErrStoring] at first.
 func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
+	return l.FillWith(before, entries, "")
+}
+
+// FillWith is [Ledger.Fill] for entries whose large batch is in a synced file of the folder, and
+// not in its entry's payload. The caller may delete the file afterwards.
+func (l *Ledger) FillWith(before cosign.Frontier, entries []Entry, file string) error {
 	if last := before.Size() + uint64(len(entries)); last > l.Head().Number {
 		return fmt.Errorf("statement %d: %w", last, ErrUnpublished)
 	}
@@ -108,11 +114,15 @@ func (l *Ledger) Fill(before cosign.Frontier, entries []Entry) error {
 	}
 	for _, e := range entries {
 		if l.Lacks(Statements, before.Size()+1) {
-			payload, err := l.payloadToFill(before.Size()+1, e)
+			s, err := cosign.ParseStatement(e.Statement)
 			if err != nil {
 				return err
 			}
-			if records = appendStatement(records, before, e.Statement); len(e.Payload) > 0 {
+			payload, err := l.payloadToFill(s, e, file)
+			if err != nil {
+				return err
+			}
+			if records = appendStatement(records, before, e.Statement); s.PayloadSize() > 0 {
 				records = append(records, record{kindPayload, before.Size() + 1, payload})
 			}
 		}

@@ -110,10 +110,17 @@ type incoming struct {
 }
 
 // payloadToFill is [Ledger.payloadToStore] for an old statement.
-func (l *Ledger) payloadToFill(n uint64, e Entry) ([]byte, error) {
-	s, err := cosign.ParseStatement(e.Statement)
-	if err != nil || s.Batch.Size <= LargeBatch {
-		return e.Payload, err
+func (l *Ledger) payloadToFill(s *cosign.Statement, e Entry, file string) (payload []byte, err error) {
+	n := s.Number
+	if s.Batch.Size <= LargeBatch {
+		return e.Payload, nil
+	}
+	if len(e.Payload) < s.PayloadSize() {
+		if l.damaged.Delete(n); l.store.archive(file, archivedBatch(n), s.Batch.Size) == nil {
+			return e.Payload, nil
+		}
+		batch, err := disk.ReadFile(l.fsys, file) // not every file system has links
+		return append(batch, e.Payload...), err
 	}
 	if in := l.incoming; in == nil || in.number != n && in.job.Done() {
 		in := &incoming{number: n}
