@@ -13,27 +13,29 @@ import (
 // during a run. The lab's own traffic never touches it.
 const Guest snapshot.Name = "\x09lab-guest\x00"
 
-func byGuest(change snapshot.Change) bool {
-	return len(change.Edits) == 1 && change.Edits[0].Name == Guest
+func byGuest(change []byte) bool {
+	parsed, _ := snapshot.ParseChanges(change)
+	return len(parsed) == 1 && len(parsed[0].Edits) == 1 && parsed[0].Edits[0].Name == Guest
 }
 
 // noteChanges checks that each change in a statement is there for the first
 // time, and is what a client sent. The first changes of all load the zone, and
 // no client sent them. It returns when the newest was sent.
 func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest int64) {
-	changes, _ := snapshot.ParseChanges(list) // they have just been applied
+	changes, _ := snapshot.SplitChanges(list) // they have just been applied
 	for _, change := range changes {
-		if before, ok := c.numberOf[change.ID]; ok {
-			c.violate(Durable, "change %x is in statement %d, and again in %d", change.ID, before, number)
+		id := [16]byte(change)
+		if before, ok := c.numberOf[id]; ok {
+			c.violate(Durable, "change %x is in statement %d, and again in %d", id, before, number)
 			continue
 		}
-		c.numberOf[change.ID] = number
-		s := c.submissions[change.ID]
+		c.numberOf[id] = number
+		s := c.submissions[id]
 		switch {
 		case s == nil && !loading && !byGuest(change):
-			c.unsent = append(c.unsent, change.ID)
+			c.unsent = append(c.unsent, id)
 		case s == nil:
-		case s.Change != nil && !bytes.Equal(s.Change, snapshot.AppendChange(nil, change)):
+		case s.Change != nil && !bytes.Equal(s.Change, change):
 			c.violate(Durable, "statement %d has change %q, but not as it was submitted", number, s.Key)
 		default:
 			newest = max(newest, s.Sent)

@@ -31,14 +31,20 @@ func (s *Scenario) FirstZone(data string) (*snapshot.Snapshot, string, error) {
 	if err := checkFirstZone(int64(s.Changes.Delegations) * leastBytes[s.Changes.Signed]); err != nil {
 		return nil, "", err
 	}
-	z, source, err := s.plainZone(data)
+	z, source, err := s.ZoneOfAnySize(data)
 	if err != nil {
 		return nil, "", err
 	}
-	if s.Signed() {
+	return z, source, checkFirstZone(int64(len(zone.FirstChanges(z))))
+}
+
+// ZoneOfAnySize is [Scenario.FirstZone] for a log that will state a limit to fit it.
+func (s *Scenario) ZoneOfAnySize(data string) (*snapshot.Snapshot, string, error) {
+	z, source, err := s.plainZone(data)
+	if err == nil && s.Signed() {
 		z, source = signer.Sign(s.Changes.Signed, s.Seed, z), fmt.Sprint(source, ", signed with ", s.Changes.Signed)
 	}
-	return z, source, checkFirstZone(int64(len(zone.FirstChanges(z))))
+	return z, source, err
 }
 
 func (s *Scenario) plainZone(data string) (z *snapshot.Snapshot, source string, err error) {

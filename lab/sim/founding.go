@@ -10,12 +10,13 @@ import (
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
+	"halden.example/halden/snapshot"
 )
 
 // found begins the log before any node starts, and returns the folder that each is given: the first
 // statement is published in it, and its snapshot saved. Thousands of nodes would take hours to load a
 // large zone, and that comes before time 0, so no report counts it.
-func (w *world) found() (*disk.Memory, error) {
+func (w *world) found(limit snapshot.Limit) (*disk.Memory, error) {
 	const file = "first"
 	folder := &disk.Memory{Keep: func(data []byte) []byte { return data }}
 	if err := disk.WriteFile(folder, file, w.zone); err != nil {
@@ -25,9 +26,10 @@ func (w *world) found() (*disk.Memory, error) {
 	if err != nil {
 		return nil, err
 	}
-	batch := l.Head().Prepare(w.zone)
+	empty := l.Head().Raised(limit)
+	batch := empty.Prepare(w.zone)
 	batch.File = file
-	if w.first, err = l.Head().NextWith(batch, nil, nil); err != nil {
+	if w.first, err = empty.NextWith(batch, nil, nil); err != nil {
 		return nil, err
 	}
 	if w.scenario.Signed() {
@@ -40,6 +42,14 @@ func (w *world) found() (*disk.Memory, error) {
 	folder.Keep = nil
 	err = l.Publish([]*ledger.Tip{w.first}, w.certifyFirst())
 	return folder, errors.Join(err, l.Sync(), l.Close(), folder.Remove(file), folder.Sync())
+}
+
+// limitFor returns the limit that an operator would set for a zone, or 0 if the default leaves it room to be signed anew.
+func limitFor(z *snapshot.Snapshot) snapshot.Limit {
+	if z.Size() <= cosign.MaxBatch/2 {
+		return 0
+	}
+	return max(snapshot.MaxSize, 2*snapshot.Limit(z.Size()))
 }
 
 // certifyFirst signs the first statement in the name of a threshold.

@@ -38,7 +38,11 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	names, source, err := s.FirstZone(o.Data)
+	load := s.ZoneOfAnySize
+	if o.SendZone {
+		load = s.FirstZone
+	}
+	names, source, err := load(o.Data)
 	if err != nil {
 		return nil, "", err
 	}
@@ -51,7 +55,7 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	switch {
 	case o.SendZone:
 	case w.paged:
-		if w.handedOut, err = w.found(); err == nil {
+		if w.handedOut, err = w.found(limitFor(names)); err == nil {
 			names = w.first.Snapshot
 		}
 	default:
@@ -61,8 +65,10 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 		return nil, "", err
 	}
 	w.names, w.traffic = names, scenario.NewTraffic(s, names)
-	w.populate()
-	return w, source, w.traffic.Check()
+	if w.populate(); w.first == nil || w.first.Limit == 0 {
+		err = w.traffic.Check()
+	}
+	return w, source, err
 }
 
 // Play plays a scenario, and returns its report and its history.
@@ -80,6 +86,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 	if w.play(); ctx.Err() != nil {
 		return nil, nil, ctx.Err()
 	}
+	w.dismiss()
 	h, ticks, found, err := w.check()
 	if err != nil {
 		return nil, nil, err
@@ -113,6 +120,16 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report,
 		r.Notes = append(r.Notes, "The nodes shared one copy of the zone, and were charged for pages that are in the system's cache.")
 	}
 	return r, h, nil
+}
+
+// dismiss frees the nodes and the zone, since the check of the history makes the whole log again.
+func (w *world) dismiss() {
+	for _, n := range w.nodes {
+		n.stop(false)
+		n.disk, n.links, n.backlog = nil, nil, backlog{}
+	}
+	w.timeline, w.shared = timeline{now: w.now}, shared{}
+	w.names, w.traffic, w.first, w.snapshots, w.verified = nil, nil, nil, nil, nil
 }
 
 func (w *world) busiest() *report.Busiest {
