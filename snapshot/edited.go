@@ -5,7 +5,12 @@ import "slices"
 // EditedNames calls visit with the encoded name and the operation of each edit in a list of changes. It
 // allocates nothing, and stops at the first edit that is malformed.
 func EditedNames(changes []byte, visit func(name []byte, op Op)) error {
-	return scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { visit(e.name, e.op) })
+	return EditedTypes(changes, func(name []byte, op Op, _ uint16) { visit(name, op) })
+}
+
+// EditedTypes is [EditedNames] with the type that each edit selects.
+func EditedTypes(changes []byte, visit func(name []byte, op Op, rrtype uint16)) error {
+	return scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { visit(e.name, e.op, e.rrtype) })
 }
 
 // Adds reports whether a list of changes adds a record of one of the types.

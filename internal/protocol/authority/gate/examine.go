@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -36,6 +37,7 @@ type examination struct {
 	addsEmpty bool               // it adds a record without data
 	settled   []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
 	verified  *zone.Verified     // the result, if its signatures have passed
+	aloof     bool               // it was quick though the zone is signed, since it alters nothing that is
 	validAt   time.Time          // its inception, if that is still to come
 	err       error              // the reason to refuse it, or nil
 }
@@ -52,15 +54,16 @@ var (
 // examine tries a change on s, from any goroutine. If it must be quick, it may end in errSlow.
 func (s state) examine(work core.Work, policy Policy, data []byte, quick bool) *examination {
 	x := &examination{policy: policy, base: s.snapshot}
-	x.err = x.run(work, s, data, quick)
+	if x.err = x.run(work, s, data, quick); quick && x.isSealed(x.base) && (x.err != nil || !x.aloof) {
+		x.err = errSlow // in its turn, since it may build on a change that waits
+	}
 	return x
 }
 
 func (x *examination) run(work core.Work, s state, data []byte, quick bool) error {
-	sealed := func(s *snapshot.Snapshot) bool { return !x.policy.Off && zone.SealsOf(s).Any() }
 	limit := weightLimit(len(data))
 	if quick {
-		if limit = quickWeight - len(data); limit < 0 || sealed(x.base) || !x.policy.Off && snapshot.Adds(data, dns.TypeDNAME) {
+		if limit = quickWeight - len(data); limit < 0 || x.isSealed(x.base) && snapshot.Adds(data, dns.TypeRRSIG) || !x.policy.Off && snapshot.Adds(data, dns.TypeDNAME) {
 			return errSlow
 		}
 	}
@@ -108,7 +111,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	); err != nil {
 		return err
 	}
-	if sealed(x.base) || sealed(next) {
+	if x.isSealed(x.base, next) {
 		err = x.verify(work, s, quick)
 	}
 	return cmp.Or(err, x.policy.checkSerial(x.base, next, data))
@@ -121,6 +124,9 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 		return nil // it breaks nothing, even if the zone was broken by force; a primary's tag is such a change
 	}
 	if quick {
+		if x.aloof = zone.AltersNothingSigned(x.base, next); x.aloof {
+			return nil
+		}
 		return errSlow
 	}
 	verified, err := checkSeals(x.base, next, s.verified)
@@ -182,7 +188,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 			return s, err
 		}
 		s.taken.lose(x.lost, now)
-		if next.Root() != old.Root() { // or else it has not been verified
+		if next.Root() != old.Root() && x.verified != nil {
 			s.verified = x.verified
 		}
 	} else if next.Root() != old.Root() {
@@ -207,7 +213,7 @@ func (x *examination) holdsFor(other *snapshot.Snapshot) bool {
 	if apex := zone.FindApex(x.base); zone.FindApex(other) != apex || zone.FindApex(next) != apex {
 		return false
 	}
-	if !x.policy.Off && (zone.SealsOf(other).Any() || zone.SealsOf(next).Any()) {
+	if x.isSealed(other, next) && !zone.AltersNothingSigned(x.base, other) {
 		return false
 	}
 	for d := range snapshot.Differences(x.base, other) {
@@ -222,8 +228,15 @@ func (x *examination) holdsFor(other *snapshot.Snapshot) bool {
 	return true
 }
 
+func (x *examination) isSealed(zones ...*snapshot.Snapshot) bool {
+	return !x.policy.Off && slices.ContainsFunc(zones, func(s *snapshot.Snapshot) bool { return zone.SealsOf(s).Any() })
+}
+
 // agreesWith reports whether the changes that passed the examination, and with it made next, would also have been taken after it.
 func (x *examination) agreesWith(next *snapshot.Snapshot) bool {
+	if x.isSealed(next) && !zone.AltersNothingSigned(x.tried.Result(), next) {
+		return false
+	}
 	for d := range snapshot.Differences(x.tried.Result(), next) {
 		if zone.CheckTTLs(d) != nil {
 			return false

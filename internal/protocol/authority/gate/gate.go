@@ -5,12 +5,13 @@
 // leader, and it tries each change on the zone as all that it has taken before will leave it.
 // The next leader judges again whatever is not published by then.
 //
-// A small change to an unsigned zone is decided at once. Others are examined in the
+// A small change that alters nothing signed is decided at once. Others are examined in the
 // background, one at a time, while small ones pass them.
 package gate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -75,6 +76,7 @@ type Gate struct {
 
 	state                                  // after all changes in the log; its snapshot is nil until the gate has opened
 	opened     time.Time                   // when the snapshot was last made from the log
+	good       snapshot.Hash               // the root of the last zone that it has found to verify
 	ceiling    int                         // no statement made of the changes in the log has a larger snapshot
 	waiting    []*waiter                   // not looked at yet, in order of arrival
 	slow       []*waiter                   // to be examined in the background, in turn
@@ -208,13 +210,23 @@ func (g *Gate) tryQuickly(w *waiter) int {
 	if g.isBase(w.Change) {
 		x = g.examine(g.env.Work, policy, data, true)
 	}
-	if x.err == errSlow {
+	if x.err == errSlow || x.aloof && (!g.isGood() || g.hasWholeZone()) {
 		g.slow = append(g.slow, w)
 	} else {
 		w.allowed = x.err == ErrStaleBase || allows(w.token, data, w.Force) // the first can be large, and is only refused
 		g.conclude(w, x)
 	}
 	return perChange + len(w.Data) + x.weight
+}
+
+// hasWholeZone reports whether a difference from a whole zone has no verdict yet. It would be refused if it were passed.
+func (g *Gate) hasWholeZone() bool {
+	for _, c := range g.offered {
+		if c.Base != (snapshot.Hash{}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Gate) trySlowly(w *waiter) {
@@ -225,9 +237,19 @@ func (g *Gate) trySlowly(w *waiter) {
 	var x *examination
 	g.now = g.env.Clock.Wall()
 	s := g.state
-	g.job = g.fs.Background(func() { x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force) })
+	var survey *intake.Survey
+	large := w.IsBatch()
+	g.job = g.fs.Background(func() {
+		if x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force); large && x.verified != nil {
+			g.env.Work.Charge(core.Checking, len(data))
+			survey = intake.SurveyOf(data) // for a re-signing that takes seconds, which no tick can spare
+		}
+	})
 	g.halting = w.stale
-	g.finish = func() { g.conclude(w, x) }
+	g.finish = func() {
+		w.Survey = cmp.Or(w.Survey, survey)
+		g.conclude(w, x)
+	}
 }
 
 // conclude gives the verdict.
@@ -261,12 +283,14 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		w.Change = new(*w.Change)
 		w.Fingerprint, w.Data, w.Stored = intake.FingerprintOf(x.settled), x.settled, cosign.Digest{}
 	}
+	w.Aloof = x.aloof && !w.IsBatch()
 	if g.fitsInAnyOrder(next.snapshot, x.policy.limit) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Take(w.Change, next.average) {
 		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
-		g.state = next
-		if x.verified != nil {
-			g.log.Watch().pass(x.tried.Result().Root())
+		if x.verified != nil || x.aloof {
+			g.good = next.snapshot.Root()
+			g.log.Watch().pass(g.good)
 		}
+		g.state = next
 	}
 }
 

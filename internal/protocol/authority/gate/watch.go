@@ -28,9 +28,10 @@ type Watch struct {
 }
 
 type reading struct {
-	good   *zone.Verified // the last published zone that passed, or nil
-	expiry time.Time      // of the zone that was read, even if it did not pass
-	whole  bool           // it has a ZONEMD record, or did not pass
+	good   *zone.Verified     // the last published zone that passed, or nil
+	zone   *snapshot.Snapshot // that of good
+	expiry time.Time          // of the zone that was read, even if it did not pass
+	whole  bool               // it has a ZONEMD record, or did not pass
 }
 
 // Tend begins to read s, unless that has been done or must wait.
@@ -69,7 +70,7 @@ func (w *Watch) read(r *reading, s *snapshot.Snapshot, trusted bool) {
 		check = Check
 	}
 	if good, err := check(r.good, s, trusted); err == nil {
-		*r = reading{good, good.Expiry(), zone.SealsOf(s).ZONEMD}
+		*r = reading{good, s, good.Expiry(), zone.SealsOf(s).ZONEMD}
 	} else {
 		r.expiry, r.whole = zone.Expiry(s), true
 	}
@@ -87,6 +88,12 @@ func (w *Watch) Expiry() time.Time { return w.last.expiry }
 // pass spares the watch the signatures of a zone that the gate has verified.
 func (w *Watch) pass(root snapshot.Hash) {
 	w.passed = append(w.passed[max(0, len(w.passed)-maxWaiting):], root)
+}
+
+// isGood reports whether the gate's zone is known to verify. One that was broken by force takes no change but a repair.
+func (g *Gate) isGood() bool {
+	read := g.log.Watch().last.zone
+	return g.good == g.snapshot.Root() || read != nil && zone.AltersNothingSigned(read, g.snapshot)
 }
 
 // borrowVerified gives a gate that has no verified zone that of the watch. It reports

@@ -16,11 +16,14 @@ import (
 // A Change is taken once it has passed a leader's gate, and confirmed to its sender once it is published.
 type Change struct {
 	wire.Change
+	// Aloof is the word of the gate that has taken it that it is small, and alters nothing signed.
+	Aloof bool
+	// Survey is nil until it is needed, unless the gate has made it.
+	Survey *Survey
 
-	number uint64   // of the draft that has it, or 0
-	gone   bool     // it is in no backlog any more
-	names  []uint64 // see [Queue.names]; nil until they are needed
-	signs  *bool    // see [Queue.Signs]; likewise
+	number uint64 // of the draft that has it, or 0
+	gone   bool   // it is in no backlog any more
+	signs  *bool  // see [Queue.Signs]; nil until it is needed
 }
 
 // Size returns the length of the encoded change.

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"cmp"
-	"hash/fnv"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -30,7 +29,8 @@ type Queue struct {
 	// Load returns a stored change, or nil if this replica does not have it yet.
 	// Nothing overtakes such a change, since its names are not known.
 	Load func(cosign.Digest) []byte
-	// InOrder lets no change overtake another. A signature can rest on records at any name.
+	// InOrder is for a signed zone, in which a signature can rest on records at any name. Only a change that is [Change.Aloof] may
+	// then overtake, and none that is forced, adds a digest of the zone, or may move a cut above its names.
 	InOrder bool
 }
 
@@ -142,61 +142,29 @@ func isSmall(c *Change) bool { return !c.IsBatch() }
 // want is told how many have been chosen so far. To hold a batch against others takes tens of milliseconds,
 // so that is done only if it suits.
 func (q Queue) choose(suits func(*Change) bool, want func(c *Change, taken int) bool) (chosen []*Change) {
-	// The names of the changes that were passed over. A batch's are searched where they are.
-	passed, batches := map[uint64]bool{}, [][]uint64(nil)
-	isPassed := func(name uint64) bool {
-		return passed[name] || slices.ContainsFunc(batches, func(names []uint64) bool {
-			_, found := slices.BinarySearch(names, name)
-			return found
-		})
-	}
+	var over passed
 	blocked := func(c *Change) bool {
-		return len(passed)+len(batches) > 0 && slices.ContainsFunc(q.names(c), func(name uint64) bool {
-			return isPassed(name&^advanced) || name&advanced == 0 && isPassed(name|advanced)
-		})
+		return over.meets(q.survey(c)) || q.InOrder && (!c.Aloof || over.cutsAbove(c.Data))
+	}
+	last := len(q.Changes) - 1 // that may overtake another
+	for q.InOrder && last > 0 && !q.Changes[last].Aloof {
+		last--
 	}
 	for i, c := range q.Changes {
-		if q.Data(c) == nil {
-			break
-		}
 		switch {
-		case suits(c) && !blocked(c) && (want == nil || want(c, len(chosen))):
-			chosen = append(chosen, c)
-		case q.InOrder:
+		case q.Data(c) == nil:
 			return chosen
-		case i == len(q.Changes)-1: // nothing can overtake it, and it may be a whole zone
-		case c.IsBatch():
-			batches = append(batches, q.names(c))
+		case suits(c) && (len(chosen) == i || !blocked(c)) && (want == nil || want(c, len(chosen))):
+			chosen = append(chosen, c)
+		case i >= last: // nothing can overtake it, and it may be a whole zone
+			return chosen
+		case q.InOrder && (c.Force || q.survey(c).digests):
+			return chosen
 		default:
-			for _, name := range q.names(c) {
-				passed[name] = true
-			}
+			over.add(q.survey(c), c.IsBatch())
 		}
 	}
 	return chosen
-}
-
-// advanced fingerprints the hash of a name whose serial is advanced. Most changes do that to the apex.
-const advanced = 1
-
-// names returns the sorted hashes of the names that c touches. If two collide, a change
-// waits that need not have.
-func (q Queue) names(c *Change) []uint64 {
-	if c.names == nil {
-		h, names := fnv.New64a(), []uint64{}
-		snapshot.EditedNames(q.Data(c), func(name []byte, op snapshot.Op) { // it was checked before it was proposed
-			h.Reset()
-			h.Write(name)
-			if op == snapshot.Advance {
-				names = append(names, h.Sum64()|advanced)
-			} else {
-				names = append(names, h.Sum64()&^advanced)
-			}
-		})
-		slices.Sort(names)
-		c.names = slices.Compact(names)
-	}
-	return c.names
 }
 
 func setOf(lists ...[]*Change) map[uint64]bool {
