@@ -2,14 +2,9 @@ package signer
 
 import (
 	"bytes"
-	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/sha256"
-	"encoding/asn1"
 	"encoding/base64"
 	"encoding/binary"
-	"fmt"
 	"math/big"
 	"slices"
 	"time"
@@ -28,22 +23,20 @@ var (
 	expiry         = time.Date(2080, 1, 1, 0, 0, 0, 0, time.UTC)
 )
 
-// A key is the zone's only one. It follows from a seed, and so do its signatures (RFC 6979).
+// A key is the zone's only one. It follows from a seed, and so do its signatures.
 type key struct {
-	private   *ecdsa.PrivateKey
+	secret    *big.Int
 	dnskey    []byte // the data of its record
 	tag       uint16
 	inception time.Time // of the signatures that it makes now
 }
 
 func newKey(seed int64) key {
-	secret := sha256.Sum256(fmt.Append(nil, "the lab's zone key ", seed))
-	secret[0] &= 0x7f // below the curve's order
-	private := testnet.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:]))
+	secret, private := scalar("the lab's zone key ", seed)
 	public := testnet.Must(private.PublicKey.Bytes())[1:]
 	rr := dns.DNSKEY{Flags: dns.ZONE | dns.SEP, Protocol: 3, Algorithm: dns.ECDSAP256SHA256, PublicKey: base64.StdEncoding.EncodeToString(public)}
 	data := slices.Concat(be.AppendUint16(nil, rr.Flags), []byte{rr.Protocol, rr.Algorithm}, public)
-	return key{private, data, rr.KeyTag(), firstInception}
+	return key{secret, data, rr.KeyTag(), firstInception}
 }
 
 // sign returns the edit that gives an RRset its signature (RFC 4034, section 3.1.8.1). Names in its data must be in lower case.
@@ -63,12 +56,8 @@ func (k key) sign(rrset snapshot.Edit) snapshot.Edit {
 		signed = be.AppendUint16(be.AppendUint16(append(signed, rrset.Name...), r.Type), dns.ClassINET)
 		signed = append(be.AppendUint16(be.AppendUint32(signed, ttl), uint16(len(r.Data))), r.Data...)
 	}
-	digest := sha256.Sum256(signed)
-	var signature struct{ R, S *big.Int }
-	testnet.Must(asn1.Unmarshal(testnet.Must(k.private.Sign(nil, digest[:], crypto.SHA256)), &signature))
-	for _, half := range []*big.Int{signature.R, signature.S} {
-		data = append(data, half.FillBytes(make([]byte, 32))...)
-	}
+	signature := signDigest(k.secret, sha256.Sum256(signed))
+	data = append(data, signature[:]...)
 	e := replace(rrset.Name, dns.TypeRRSIG, data)
 	e.Covers, e.Records[0].TTL = rrset.Type, ttl
 	return e

@@ -38,7 +38,7 @@ func (w *world) found(limit snapshot.Limit) (*disk.Memory, error) {
 		}
 	}
 	w.clients.roots = append(w.clients.roots, w.first.Root)
-	w.observer.certified = 1
+	w.observer.certified, w.shared.founding = 1, w.zone
 	folder.Keep = nil
 	err = l.Publish([]*ledger.Tip{w.first}, w.certifyFirst())
 	return folder, errors.Join(err, l.Sync(), l.Close(), folder.Remove(file), folder.Sync())

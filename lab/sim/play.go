@@ -55,9 +55,10 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	switch {
 	case o.SendZone:
 	case w.paged:
-		if w.handedOut, err = w.found(limitFor(names)); err == nil {
-			names = w.first.Snapshot
+		if w.handedOut, err = w.found(limitFor(names)); err != nil {
+			return nil, "", err
 		}
+		names = w.first.Snapshot
 	default:
 		err = disk.WriteFile(w.handedOut, witness.BatchFile(cosign.DigestOf(w.zone)), w.zone)
 	}

@@ -15,8 +15,9 @@ const forgetAfter = 10 * time.Second
 // shared holds one copy of the bytes that many nodes keep, and the results that
 // many nodes compute.
 type shared struct {
-	copies  generations[uint64, [][]byte] // by fingerprint
-	results generations[any, any]
+	copies   generations[uint64, [][]byte] // by fingerprint
+	results  generations[any, any]
+	founding []byte // the first zone, if the world has it for good
 }
 
 // generations is a map that forgets what has not been used between two calls of age.
@@ -53,6 +54,9 @@ var fingerprints = maphash.MakeSeed()
 // since comparing is ten times quicker than hashing.
 func (s *shared) bytes(data []byte) []byte {
 	const end, maxAlike = 128, 4
+	if len(data) > 0 && bytes.Equal(data, s.founding) {
+		return s.founding
+	}
 	n := min(len(data), end)
 	key := maphash.Bytes(fingerprints, data[:n]) + 3*maphash.Bytes(fingerprints, data[len(data)-n:]) + uint64(len(data))
 	alike, _ := s.copies.get(key)
