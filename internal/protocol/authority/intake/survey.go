@@ -13,11 +13,10 @@ import (
 type touch uint64
 
 const (
-	plainly  touch = iota
-	advanced       // its serial is. Most changes do that to the apex
-	atItsCut       // it may gain or lose its NS records, which hide the names below it
+	advanced touch = 1 // its serial is. Most changes do that to the apex
+	atItsCut touch = 2 // it may gain or lose its NS records, which hide the names below it
 
-	ways = 3 // the mask of those
+	ways = advanced | atItsCut
 )
 
 func touchOf(name []byte) touch {
@@ -86,7 +85,7 @@ func (p *passed) has(t touch) bool {
 func (p *passed) meets(s *Survey) bool {
 	return slices.ContainsFunc(s.touches, func(t touch) bool {
 		name := t &^ ways
-		return p.has(name|plainly) || p.has(name|atItsCut) || t&ways != advanced && p.has(name|advanced)
+		return p.has(name) || p.has(name|atItsCut) || t&ways != advanced && p.has(name|advanced)
 	})
 }
 
