@@ -6,12 +6,15 @@ import (
 	"container/heap"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
+
+var start = time.Unix(1_800_000_000, 0)
 
 // A World is a clock, and a network between machines.
 type World struct {
@@ -20,7 +23,7 @@ type World struct {
 	Path func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration)
 	Rand *rand.Rand
 
-	now    time.Time
+	now    atomic.Int64 // the time since start. A server's goroutines may read the clock while the world runs
 	nodes  map[core.Peer]*node
 	events events
 	count  int
@@ -31,16 +34,15 @@ func New(seed uint64) *World {
 	return &World{
 		Path:  func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return m, 10 * time.Millisecond },
 		Rand:  rand.New(rand.NewPCG(seed, 0)),
-		now:   time.Unix(1_800_000_000, 0),
 		nodes: map[core.Peer]*node{},
 	}
 }
 
 // Now implements [core.Clock].
-func (w *World) Now() time.Time { return w.now }
+func (w *World) Now() time.Time { return start.Add(time.Duration(w.now.Load())) }
 
 // Wall implements [core.Clock].
-func (w *World) Wall() time.Time { return w.now }
+func (w *World) Wall() time.Time { return w.Now() }
 
 // Start runs the machine that build returns as p, in place of any earlier one.
 func (w *World) Start(p core.Peer, crypto core.Crypto, build func(core.Env) core.Machine) {
@@ -58,7 +60,7 @@ func (w *World) Wake(p core.Peer) {
 	n := w.nodes[p]
 	if at := n.machine.Wake(); at.Before(n.wakeAt) {
 		n.wakeAt = at
-		w.after(at.Sub(w.now), func() {
+		w.after(at.Sub(w.Now()), func() {
 			if w.nodes[p] == n && n.wakeAt.Equal(at) {
 				n.wakeAt = core.Never
 				w.Wake(p)
@@ -72,14 +74,14 @@ func (w *World) Run(d time.Duration) { w.RunUntil(d, func() bool { return false 
 
 // RunUntil lets time pass until done, or for d at most, and reports which.
 func (w *World) RunUntil(d time.Duration, done func() bool) bool {
-	end := w.now.Add(d)
+	end := w.Now().Add(d)
 	for !done() {
 		if len(w.events) == 0 || w.events[0].at.After(end) {
-			w.now = end
+			w.now.Store(int64(end.Sub(start)))
 			return false
 		}
 		e := heap.Pop(&w.events).(event)
-		w.now = e.at
+		w.now.Store(int64(e.at.Sub(start)))
 		e.do()
 	}
 	return true
@@ -87,7 +89,7 @@ func (w *World) RunUntil(d time.Duration, done func() bool) bool {
 
 func (w *World) after(d time.Duration, do func()) {
 	w.count++
-	heap.Push(&w.events, event{w.now.Add(max(d, 0)), w.count, do})
+	heap.Push(&w.events, event{w.Now().Add(max(d, 0)), w.count, do})
 }
 
 // A node is a machine and its [core.Net], in which everyone can reach everyone.
@@ -115,7 +117,7 @@ func (n *node) Probe(p core.Peer) {
 	out, there := n.world.Path(n.self, p, new(wire.Echo))
 	in, back := n.world.Path(p, n.self, new(wire.Echo))
 	if out != nil && in != nil && n.world.nodes[p] != nil {
-		n.world.deliver(p, n.self, &wire.Echo{Left: n.world.now, RoundTrip: there + back}, there+back)
+		n.world.deliver(p, n.self, &wire.Echo{Left: n.world.Now(), RoundTrip: there + back}, there+back)
 	}
 }
 
