@@ -38,7 +38,7 @@ Each has a function in [`rules.go`](../model/consensus/rules.go), under this num
 3. A claim needs the answers of a threshold of witnesses, with no time-out. An answer counts only once the leader has all that it names, or something that outranks that.
    One that shows a draft or orders of a higher ballot is a refusal. Of the replicas' plans, the newest and no other is one more answer. A renewing leader's own plan, as it is when the claim ends, is among those.
    Unless it is wide, or a renewal that has heard most of the listed replicas, a claim gives the other witnesses and the replicas 1.5 s more, as today [r].
-4. The leader starts from the newest statement that a certificate, a stamp, a plan's lodged mark or the head of the highest orders shows. It ignores every draft of a lower ballot than those orders.
+4. The leader starts from the newest statement that a certificate, a stamp, a plan's lodged mark or the head of the highest orders shows. It ignores every draft of a lower ballot than those orders, or than the newest plan.
    Then it adopts the highest draft at each next number, whatever that holds, until one is missing or does not follow. One whose payload does not give its root does not follow.
 5. The chain outranks the orders. A refusal of a change that the chain holds is dropped, and so is a withdrawal of a roster that it hands over to.
 

@@ -501,4 +501,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
+| [F1580](F1580-a-stray-draft-outlived-a-revocation.md) | a stray draft could outlive a revocation that was in effect | fixed |
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |

@@ -57,6 +57,8 @@ var mutants = []mutant{
 	{"orders-name-no-head", "hiding", twoStamps, func(w *world) { w.startsFrom = func(h holding) chain { return h.stamped } }},
 	{"orders-hide-nothing", "hiding-and-renewals", publishedBarred, func(w *world) { w.hides = func(orders, draft) bool { return false } }},
 	{"orders-hide-their-own-ballot", "orders", twoStamps, func(w *world) { w.hides = func(o orders, d draft) bool { return d.ballot <= o.ballot } }},
+	{"plans-hide-nothing", "union-and-claims", publishedBarred, func(w *world) { w.leavesOut = func(plan, draft) bool { return false } }},
+	{"plans-hide-their-own-ballot", "many-liars-and-sound-replicas", twoStamps, func(w *world) { w.leavesOut = func(p plan, d draft) bool { return d.ballot <= p.ballot } }},
 	{"adopts-what-does-not-follow", "pipeline", brokenChain, func(w *world) { w.adopts = func(*leader, draft) bool { return true } }},
 	{"judges-what-it-adopts", "union", twoStamps, func(w *world) {
 		w.adopts = func(g *leader, d draft) bool {

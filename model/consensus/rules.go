@@ -13,6 +13,7 @@ type rules struct {
 	bestPlan     func(p, q plan) plan
 	startsFrom   func(found holding) chain
 	hides        func(o orders, d draft) bool
+	leavesOut    func(newest plan, d draft) bool
 	adopts       func(g *leader, d draft) bool
 	stillStand   func(e entries, c chain) entries
 
@@ -46,7 +47,7 @@ type rules struct {
 }
 
 var design = rules{
-	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, adopts, stillStand,
+	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, leavesOut, adopts, stillStand,
 	mayDraft, keepers, isLodged, mayStamp, syncs,
 	mayWrite, areSafe, mayTell, mayHandOver, spreads,
 	startsTooLate, isOfSet, isCopied, maySendOrders, handsDown, hasSucceeded,
@@ -87,6 +88,9 @@ func startsFrom(found holding) chain { return max(found.stamped, found.orders.he
 
 // ...ignores every draft of a lower ballot than the orders'...
 func hides(o orders, d draft) bool { return d.ballot < o.ballot }
+
+// ...or than the newest plan's, whose leader has adopted all that may have been stamped before it...
+func leavesOut(newest plan, d draft) bool { return d.ballot < newest.ballot }
 
 // ...and adopts the highest draft at each number, whatever it holds, until one is missing or does not follow.
 func adopts(g *leader, d draft) bool {

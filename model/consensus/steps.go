@@ -107,6 +107,7 @@ func (r *run) adopt(g *leader, found holding) {
 		case d.ballot == 0:
 		case r.hides(found.orders, d):
 			r.see(hiddenDraft, adopts(g, d))
+		case r.leavesOut(g.newest, d):
 		case r.adopts(g, d):
 			r.breach(brokenChain, d.chain.upTo(d.chain.number()-1) != g.chain)
 			g.chain = d.chain

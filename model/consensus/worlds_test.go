@@ -58,6 +58,7 @@ var scenes = map[string]scene{
 	"hand-down-of-orders":     {slow, world{roster: four, standbys: 3, numbers: 1, maxClaims: 1, maxHandDowns: 1, maxWritten: 1, orders: refusal}, successorHasOrders},
 	"union":                   {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 1, orders: revocation}, revocationFromReplica},
 	"union-and-strays":        {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 2, orders: revocation}, revocationFromReplica | strayBehindBar},
+	"union-and-claims":        {vast, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 3, orders: revocation}, revocationFromReplica | strayBehindBar},
 
 	"handover":                  {quick, world{roster: four, replaced: 1, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation | withdrawal}, adoptedHandover | ordersCrossHandover},
 	"handover-to-strangers":     {slow, world{roster: four, replaced: 3, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation | withdrawal}, adoptedHandover | ordersCrossHandover},

@@ -343,7 +343,7 @@ type rival struct {
 	ballot wire.Ballot
 }
 
-// rivalsAt returns the statements with that number that the orders do not hide, highest ballot first.
+// rivalsAt returns the statements with that number that neither the orders nor that plan hide, highest ballot first.
 func (c *Claim) rivalsAt(number uint64, f *Findings) (rivals []rival) {
 	plan := &f.Newest.Plan
 	var planned *Report
@@ -362,7 +362,7 @@ func (c *Claim) rivalsAt(number uint64, f *Findings) (rivals []rival) {
 				ballot = plan.Ballot
 			}
 		}
-		if (o == planned || len(o.namedBy) > 0) && !hides(f.Edition, ballot) {
+		if (o == planned || len(o.namedBy) > 0) && !hides(f.Edition.Ballot, ballot) && !hides(plan.Ballot, ballot) {
 			rivals = append(rivals, rival{o, ballot})
 		}
 	}

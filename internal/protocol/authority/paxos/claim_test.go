@@ -227,8 +227,26 @@ func TestOrdersHideTheDraftsOfLowerBallots(t *testing.T) {
 			}
 		}
 	}
-	if hides(edition(wire.Ballot{Count: 9}, 1), wire.Ballot{Count: 1}) {
+	if hides(wire.Ballot{Count: 9}, wire.Ballot{Count: 1}) {
 		t.Error("orders of version 6 hide a draft")
+	}
+}
+
+// The plan's leader may have put a revocation into effect, of which the draft's had not heard.
+func TestTheNewestPlanHidesTheDraftsOfLowerBallots(t *testing.T) {
+	for _, c := range []struct {
+		draft, plan wire.Ballot
+		hidden      bool
+	}{{first, second, true}, {second, second, false}, {second, first, false}} {
+		b := newBench(t, 20)
+		tip := b.next(b.head, "a")
+		b.stand(members[1], plan(c.plan, 1))
+		b.answer(0, 1, b.drafts(c.draft, tip))
+		if b.upTo(14); c.hidden {
+			b.finds()
+		} else {
+			b.finds(tip)
+		}
 	}
 }
 

@@ -52,10 +52,9 @@ func unfound(roster *cosign.Roster) int {
 // Any other claim gives the rest more time, unless it renews a ballot and has heard most of the replicas.
 func needsStragglers(wide, renews, heardMost bool) bool { return !wide && !(renews && heardMost) }
 
-// Rule 4: a leader ignores every draft of a lower ballot than the orders'. Those of version 6 hide none.
-func hides(orders wire.Edition, draft wire.Ballot) bool {
-	return !orders.Ballot.IsOld() && orders.Ballot.Above(draft)
-}
+// Rule 4: a leader ignores every draft of a lower ballot than the orders', or than the newest plan's. Whoever wrote those
+// had adopted all that may have been stamped, and such a draft could undo a revocation. Those of version 6 hide none.
+func hides(writer, draft wire.Ballot) bool { return !writer.IsOld() && writer.Above(draft) }
 
 // Rule 7: a draft is lodged once more of its panel keep it than can be among the [unfound], by 4.75 standard
 // deviations. That is 264 of 400, which 1,100 of 2,000 are one time in a million.
