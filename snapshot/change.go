@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 )
 
 // A Change is a list of edits that take effect together, in order.
@@ -82,8 +81,9 @@ func AppendChange(dst []byte, c Change) []byte {
 
 // AppendEdits appends the encoding of edits that have no ID yet.
 func AppendEdits(dst []byte, edits []Edit) []byte {
-	if len(edits) > fewEdits { // growing by steps would leave four times as much garbage
-		dst = slices.Grow(dst, sizeOf(edits))
+	// Growing by steps would leave four times as much garbage. Go cannot interrupt slices.Grow, so a collection would stop the whole process for that.
+	if len(edits) > fewEdits && len(dst) < maxStep {
+		dst = append(make([]byte, 0, len(dst)+sizeOf(edits)), dst...)
 	}
 	for _, e := range edits {
 		dst = appendEdit(dst, e)

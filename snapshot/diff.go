@@ -152,12 +152,26 @@ func sizeOf(edits []Edit) (size int) {
 
 // Diff returns edits that make next of old.
 func Diff(old, next *Snapshot) []Edit {
-	return slices.Concat(slices.Collect(Spread(old, next, func(share iter.Seq[Difference]) (edits []Edit) {
-		for d := range share {
-			edits = append(edits, d.Edits()...)
-		}
-		return edits
-	}))...)
+	var lists [][]Edit
+	count := 0
+	for list := range Spread(old, next, editsOf) {
+		lists, count = append(lists, list), count+len(list)
+	}
+	if count == 0 {
+		return nil
+	}
+	edits := make([]Edit, 0, count) // not slices.Concat: see [AppendEdits]
+	for _, list := range lists {
+		edits = append(edits, list...)
+	}
+	return edits
+}
+
+func editsOf(differences iter.Seq[Difference]) (edits []Edit) {
+	for d := range differences {
+		edits = append(edits, d.Edits()...)
+	}
+	return edits
 }
 
 // AsChange returns the encoding of the change whose edits are Diff(Empty(), s).

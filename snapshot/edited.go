@@ -1,6 +1,9 @@
 package snapshot
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // EditedNames calls visit with the encoded name and the operation of each edit in a list of changes. It
 // allocates nothing, and stops at the first edit that is malformed.
@@ -20,12 +23,16 @@ func Adds(changes []byte, types ...uint16) bool {
 
 // AddsFunc reports whether a list of changes adds a record that is wanted.
 func AddsFunc(changes []byte, wanted func(Record) bool) (found bool) {
-	scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { // what is malformed adds nothing
-		for records := e.records; len(records) > 0 && e.op != Remove; {
-			r, size := nextRecord(records)
-			found, records = found || wanted(r), records[size:]
+	for c := (cursor{data: changes}); c.more() && !found; {
+		c.take(len(Change{}.ID))
+		for n := c.number(math.MaxUint32); n > 0 && c.err == nil && !found; n-- {
+			e := c.edit()
+			for records := e.records; len(records) > 0 && e.op != Remove && c.err == nil; { // what is malformed adds nothing
+				r, size := nextRecord(records)
+				found, records = found || wanted(r), records[size:]
+			}
 		}
-	})
+	}
 	return found
 }
 

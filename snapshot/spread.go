@@ -11,10 +11,12 @@ const (
 	shareNames = 256
 	// So many shares are done on the caller's goroutine before any other is started.
 	ownShares = 4
+	// So many may be under way or waiting for the caller, so that a slow one leaves no processor idle.
+	mostAhead = 64
 )
 
 // Spread divides the [Differences] of two snapshots into shares, and yields in their order what work makes
-// of each. If they are many, work runs on all processors but one, and a few shares ahead of the caller.
+// of each. If they are many, work runs on all processors but one, and some shares ahead of the caller.
 func Spread[T any](old, next *Snapshot, work func(iter.Seq[Difference]) T) iter.Seq[T] {
 	type outcome struct {
 		value  T
@@ -38,21 +40,25 @@ func Spread[T any](old, next *Snapshot, work func(iter.Seq[Difference]) T) iter.
 			}
 			return true
 		}
-		count := 0
+		count, ended, running := 0, make(chan struct{}, mostAhead), 0
 		going := shares(old.root, next.root, 0, bits.Len(uint(max(old.names, next.names)/shareNames)), func(a, b *node) bool {
 			share := func(yield func(Difference) bool) { differences(a, b, yield) }
 			if count++; count <= ownShares {
 				return yield(work(share))
 			}
-			if !yieldAllBut(max(0, runtime.GOMAXPROCS(0)-2)) { // a replica changes that number as it runs
+			if !yieldAllBut(mostAhead - 1) {
 				return false
 			}
+			for ; running >= min(max(1, runtime.GOMAXPROCS(0)-1), mostAhead); running-- { // a replica changes that number as it runs
+				<-ended
+			}
 			c := make(chan outcome, 1)
-			ahead = append(ahead, c)
+			ahead, running = append(ahead, c), running+1
 			go func() {
 				var o outcome
 				o.damage = CatchDamage(func() error { o.value = work(share); return nil })
 				c <- o
+				ended <- struct{}{}
 			}()
 			return true
 		})

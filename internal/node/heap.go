@@ -87,6 +87,20 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
+// limitGarbage is for a replica. By default garbage may come to as much as is live, and while a version of a large
+// zone passes that is gigabytes. Those have few pointers, so more collections cost little.
+func limitGarbage(ctx context.Context) {
+	const ample = 256 << 20
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := 100; os.Getenv("GOGC") == "" && await(ctx, time.After(time.Second)); {
+		metrics.Read(live)
+		if p := int(max(leastPercent, min(100*ample/max(live[0].Value.Uint64(), 1), 100))); p != percent {
+			percent = p
+			debug.SetGCPercent(p)
+		}
+	}
+}
+
 // await reports whether c had a value, or was closed, before ctx ended.
 func await[T any](ctx context.Context, c <-chan T) bool {
 	select {

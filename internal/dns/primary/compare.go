@@ -23,6 +23,10 @@ const (
 func (f *Follower) takeWholes(ctx context.Context) {
 	for pause := compareEvery; sleep(ctx, pause); {
 		began, from := time.Now(), f.followed.Load()
+		if f.loading.Load() { // it would find nothing, and double the memory
+			pause = compareEvery
+			continue
+		}
 		whole, err := f.servers[from].transfer(ctx, nil, nil)
 		if f.health.tookWhole(err == nil); err != nil {
 			f.Log.Warn("cannot compare the primary's whole zone", "reason", err)

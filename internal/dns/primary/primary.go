@@ -76,6 +76,7 @@ type Follower struct {
 	port        *dnsserver.Port
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
+	loading     atomic.Bool                    // the copy is being transferred whole, or is not published yet after that
 	counter     counter
 	health      health
 
@@ -174,6 +175,8 @@ type inDoubtError struct{ error }
 func (f *Follower) refresh(ctx context.Context) error {
 	if f.health.looking(); f.copy == nil {
 		f.trimmed = nil // its chain may have been broken
+		f.loading.Store(true)
+		defer f.loading.Store(false)
 	}
 	version, err := f.fetch(ctx)
 	if err == nil {

@@ -110,7 +110,7 @@ func (m *moves) applyTo(base *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	changes := slices.Concat(m[:]...)
+	changes := bytes.Join(m[:], nil)
 	*m = moves{}
 	return base.Apply(changes)
 }

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// A version may take publishLimit, and a second for each MiB of the zone, before it is submitted anew.
 const publishLimit = 5 * time.Minute
 
 // A serialError refuses a version for its serial. It holds nothing that is secret.
@@ -25,7 +26,7 @@ var errOvertaken = errors.New("another version came first")
 // publish publishes a version, if its serial is higher than any before. It returns the number of its statement, or 0
 // if it needs none.
 func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, publishLimit)
+	ctx, cancel := context.WithTimeout(ctx, publishLimit+time.Duration(version.Size()>>20)*time.Second)
 	defer cancel()
 	apex := f.Zone
 	own := serialOf(version, apex)

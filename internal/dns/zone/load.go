@@ -2,6 +2,7 @@ package zone
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -191,7 +192,7 @@ func (b *Builder) Snapshot() (*snapshot.Snapshot, error) {
 	b.trim()
 	parts := append(b.blocks, binary.AppendUvarint(make([]byte, len(snapshot.Change{}.ID)), uint64(b.count)))
 	slices.Reverse(parts)
-	change := slices.Concat(parts...)
+	change := bytes.Join(parts, nil)
 	*b = Builder{Limit: b.Limit}
 
 	overflow := make(chan error, 1)

@@ -128,6 +128,9 @@ type verdict struct {
 // submit takes one change to the replica, and waits.
 func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
 	v, given := verdict{err: s.prepare(c)}, make(chan verdict, 1)
+	if c.by == hiddenPrimary {
+		c.edits = nil // nothing is said of them to it, and those of a zone are gigabytes that would wait for minutes
+	}
 	if v.err == nil {
 		v.err = s.Do(ctx, func() { s.take(c, func(v verdict) { given <- v }) })
 	}

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/ledger"
 )
 
 const (
@@ -237,6 +238,9 @@ func (r *Replica) tendOffers() {
 	if g.batch != nil {
 		r.spread(r.blobs.put(g.batchDigest, g.batchData))
 		r.sender().Offer(g.batchDigest, g.batchData)
+	} else if c := g.desk.gate.Examining(); c != nil && c.Token == "" && c.Stored.Size > ledger.LargeBatch && r.blobs.get(c.Stored) != nil {
+		// A zone takes minutes at the gate and minutes on the way. Only the authority's own is sent before its verdict.
+		r.sender().Offer(c.Stored, r.blobs.get(c.Stored))
 	}
 	if r.next != nil && r.approved() {
 		r.sender().Offer(r.orders().Proposal.File, r.blobs.get(r.orders().Proposal.File))

@@ -39,6 +39,7 @@ func (n *network) wantLimit(want snapshot.Limit) {
 }
 
 func TestALogKeepsItsBoundsUntilItsOperatorRaisesTheLimit(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1)
 	n.unaudited = true
 	if err := n.outcome(manyEdits("early")); !errors.Is(err, authority.ErrInvalid) || !strings.Contains(err.Error(), "zone_limit_mib") {
@@ -59,6 +60,7 @@ func TestALogKeepsItsBoundsUntilItsOperatorRaisesTheLimit(t *testing.T) {
 }
 
 func TestAFirstZoneBringsTheLimitThatItNeeds(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1, func(n *network) { n.config.Zone, n.unaudited = nil, true })
 	n.wantLimit(0)
 	n.must(n.outcome(manyEdits("first")))
@@ -66,6 +68,7 @@ func TestAFirstZoneBringsTheLimitThatItNeeds(t *testing.T) {
 }
 
 func TestAFirstZoneFromAFileDoesToo(t *testing.T) {
+	long(t)
 	n := newNetwork(t, 1, func(n *network) {
 		n.unaudited, n.config.Zone = true, func() ([]byte, error) {
 			edits := slices.Repeat([]byte{byte(snapshot.Remove), 0, 0, 0}, snapshot.MaxEdits+1)

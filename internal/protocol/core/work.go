@@ -71,7 +71,24 @@ func (w Work) Share(data []byte) []byte {
 }
 
 // Concat joins parts into bytes that must not be changed.
-func (w Work) Concat(parts ...[]byte) []byte { return w.Share(slices.Concat(parts...)) }
+//
+// It copies a little at a time. Go cannot interrupt one copy, so a collection would stop the whole process until that had ended.
+func (w Work) Concat(parts ...[]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size == 0 {
+		return nil
+	}
+	whole := make([]byte, 0, size)
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, 1<<20) {
+			whole = append(whole, piece...)
+		}
+	}
+	return w.Share(whole)
+}
 
 // Once returns the result of compute, which must depend on nothing but key and
 // must not be changed. Each use should have a type of key of its own.

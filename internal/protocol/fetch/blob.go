@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -18,7 +17,7 @@ type blob struct {
 	data    []byte              // nil until it is whole
 	file    *ledger.BatchReader // in place of data, for a blob that is only served
 	spool   *spool              // in place of data and chunks, for a blob that is only stored
-	chunks  [][]byte            // those that came from peers, until it is whole
+	joiner  *core.Joiner        // has the chunks that came from peers, until it is whole
 	work    core.Work           // does and charges the hashing
 	has     []bool              // by chunk
 	missing int                 // the chunks that it does not have
@@ -49,7 +48,7 @@ func (b *blob) bounds(i int) (from, to int) {
 }
 
 func (b *blob) fill(data []byte) {
-	b.data, b.chunks, b.missing = b.work.Share(data), nil, 0
+	b.data, b.joiner, b.missing = b.work.Share(data), nil, 0
 	for i := range b.has {
 		b.has[i] = true
 	}
@@ -66,11 +65,11 @@ func (b *blob) add(c *wire.Chunk) bool {
 		b.spool.write(data, from)
 		return true
 	}
-	if b.chunks == nil {
-		b.chunks = make([][]byte, len(b.has))
+	if b.joiner == nil {
+		b.joiner = b.work.NewJoiner(b.digest.Size)
 	}
-	if b.chunks[c.Index] = data; b.whole() {
-		b.fill(slices.Concat(b.chunks...))
+	if b.joiner.Put(from, data); b.whole() {
+		b.fill(b.joiner.Bytes())
 	}
 	return true
 }

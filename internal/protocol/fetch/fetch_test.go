@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testworld"
 )
 
@@ -238,5 +239,23 @@ func TestAWitnessThatAsksAgainIsQueuedOnce(t *testing.T) {
 	}
 	if queued := n.nodes[leader].server.queued; queued != 2 {
 		t.Errorf("%d chunks are queued", queued)
+	}
+}
+
+func TestABlobThatIsHashedInTheBackgroundIsFetchedInPlace(t *testing.T) {
+	n := newNetwork(0, Config{FS: new(disk.Memory)})
+	standby, data := core.Replica("standby"), bytes.Repeat(n.data, 2+core.InPlace/len(n.data))
+	n.Start(standby, nil, func(env core.Env) core.Machine {
+		n.nodes[standby] = New(env, Config{})
+		return machine{n.nodes[standby]}
+	})
+	d := n.nodes[leader].Put(data)
+	for i := 0; i < 200 && n.nodes[standby].Get(d) == nil; i++ {
+		n.nodes[standby].Fetch(d, 0, []core.Peer{leader})
+		n.Wake(standby)
+		n.Run(time.Second)
+	}
+	if !bytes.Equal(n.nodes[standby].Get(d), data) {
+		t.Errorf("%d of %d bytes have come", n.nodes[standby].ProgressOf(d), d.Size)
 	}
 }

@@ -21,9 +21,9 @@ import (
 // batch at a time. It is about 4% of a core.
 const hashRate = 32 << 20
 
-// A hashing is the work on one file.
+// A hashing is the work on one file, or on a large blob in memory.
 type hashing struct {
-	blob *blob     // whose file it is
+	blob *blob     // that it works on
 	job  *disk.Job // fills in blob.tree
 }
 
@@ -46,6 +46,20 @@ func (s *Fetcher) openFile(m *wire.Want, now time.Time) (exists bool) {
 	})}
 	s.collectFile()
 	return true
+}
+
+// canProve reports whether b's chunks can be served at once. If not, it sets about hashing them.
+func (s *Fetcher) canProve(b *blob) bool {
+	if b.tree != nil || len(b.data) <= core.InPlace || s.config.FS == nil {
+		return true
+	}
+	if s.hashing == nil {
+		twin := newBlob(b.digest, b.work)
+		twin.data = b.data
+		s.hashing = &hashing{twin, s.config.FS.Background(func() { twin.proof(0) })}
+		s.collectFile()
+	}
+	return b.tree != nil
 }
 
 // hashFile leaves b without a tree unless its file is right.
@@ -73,7 +87,11 @@ func (s *Fetcher) collectFile() {
 		return
 	}
 	b := s.hashing.blob
-	if s.hashing = nil; b.tree == nil {
+	if s.hashing = nil; b.file == nil {
+		if held := s.find(b.digest); held != nil {
+			held.tree = b.tree
+		}
+	} else if b.tree == nil {
 		b.file.Damaged()
 	} else if s.find(b.digest) == nil {
 		served := s.open(b.digest)

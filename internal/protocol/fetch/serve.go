@@ -152,7 +152,7 @@ func (s *Fetcher) onWant(from core.Peer, m *wire.Want) {
 		s.load(from, m, now)
 		b = s.find(m.Digest)
 	}
-	if b == nil || !b.whole() {
+	if b == nil || !b.whole() || !s.canProve(b) {
 		if from.IsReplica() || s.server.linkHasRoom() {
 			s.server.send(&wire.Lack{Digest: m.Digest}, from)
 		}

@@ -20,7 +20,8 @@ const (
 	maxSegments = 128
 	// maxOtherBytes bounds all segments but the largest, which may be a batch of any size that the log allows.
 	// It is ten times what an honest leader sends of small changes in that time.
-	maxOtherBytes = 64 << 20
+	// So only the largest has had its whole memory taken at once.
+	maxOtherBytes = core.InPlace
 )
 
 // A cache holds the segments that are on their way, and those that lately were.
@@ -54,7 +55,6 @@ type block struct {
 	root    wire.Node      // set with the first symbol
 	symbols []*wire.Symbol // on a witness at most k, which complete any peer's set
 	have    uint64         // bit i is set if symbols has index i
-	data    []byte         // from the k'th symbol until the segment is whole
 	asks    int            // how often more have been asked for
 	askAt   time.Time      // when to ask for more; zero until it is known to have been sent
 }

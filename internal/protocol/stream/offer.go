@@ -27,6 +27,10 @@ const (
 	// lying, that is a liar's one time in 700, and only until the next few come.
 	answersKept = 31
 
+	// A batch of over leanAbove is dealt lean, until the median witness has had to ask for a fifth of its blocks, and
+	// for minWindow more. A smaller one would have left before that was known.
+	leanAbove = 4 << 20
+
 	// slowestTrip is a round trip between two of the slowest able witnesses.
 	slowestTrip = 1500 * time.Millisecond
 )
@@ -42,7 +46,8 @@ type offer struct {
 	kept     cosign.Set // have said that it is applied and on their disks
 	enoughAt time.Time  // when those became a threshold, or zero
 
-	answers []int      // how many blocks the last to answer said they have, oldest first
+	answers median     // how many blocks the last to answer said they have
+	aided   median     // for how many they had to ask
 	arrived int        // the median of those
 	history []progress // one for each step within the horizon, oldest first
 }
@@ -58,6 +63,9 @@ func (s *Sender) Offer(d cosign.Digest, data []byte) {
 	if o == nil {
 		n := len(s.config.Roster.Witnesses)
 		o = &offer{Transfer: Transfer{Digest: d, data: data, parity: ample}, asked: cosign.NewSet(n), kept: cosign.NewSet(n)}
+		if d.Size > leanAbove {
+			o.parity = lean
+		}
 		s.offers = append(s.offers, o)
 	}
 	o.renewed = s.env.Clock.Now()
@@ -168,11 +176,19 @@ func (s *Sender) onHave(from core.Peer, m *wire.Have) {
 	}
 	if o.asked.Has(i) { // each offer buys one say in the window
 		o.asked.Remove(i)
-		o.hear(max(min(m.Blocks, blocksIn(o.Digest.Size)), 0))
+		blocks := max(min(m.Blocks, blocksIn(o.Digest.Size)), 0)
+		if o.hear(blocks); o.aided.add(blocks-max(min(m.Unaided, blocks), 0)) > minWindow+o.arrived/5 && len(o.aided) == answersKept {
+			o.parity = ample
+		}
 	}
 }
 
-func (o *offer) hear(blocks int) {
-	o.answers = append(o.answers[max(len(o.answers)+1-answersKept, 0):], blocks)
-	o.arrived = slices.Sorted(slices.Values(o.answers))[(len(o.answers)-1)/2]
+func (o *offer) hear(blocks int) { o.arrived = o.answers.add(blocks) }
+
+// A median holds the last [answersKept] answers, oldest first.
+type median []int
+
+func (m *median) add(answer int) int {
+	*m = append((*m)[max(len(*m)+1-answersKept, 0):], answer)
+	return slices.Sorted(slices.Values(*m))[(len(*m)-1)/2]
 }

@@ -42,11 +42,13 @@ type Receiver struct {
 
 // An assembly is a witness's progress with one segment.
 type assembly struct {
-	missing int       // blocks that have fewer than k symbols
-	data    []byte    // the whole, checked against the digest, or nil
-	heard   time.Time // when it was first wanted, or last gained a symbol
-	begun   bool      // a symbol of it has come
-	named   bool      // a proposal is waiting for it
+	missing int          // blocks that have fewer than k symbols
+	aided   int          // of the other blocks, those for which it had to ask
+	joiner  *core.Joiner // has their bytes; nil before the first and after the last
+	data    []byte       // the whole, checked against the digest, or nil
+	heard   time.Time    // when it was first wanted, or last gained a symbol
+	begun   bool         // a symbol of it has come
+	named   bool         // a proposal is waiting for it
 
 	leader  core.Peer // the replica that has spoken of it, if any
 	sampled bool      // that replica wants to hear when it is whole
@@ -184,7 +186,14 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
 		root             wire.Node
 		from, to, packed int
 	}
-	b.data = core.Once(r.env.Work, decoding{root, shape.from, shape.to, shape.packed}, func() []byte { return shape.decode(b.symbols) })
+	if s.joiner == nil {
+		s.joiner = r.env.Work.NewJoiner(s.digest.Size)
+	}
+	if data := core.Once(r.env.Work, decoding{root, shape.from, shape.to, shape.packed}, func() []byte { return shape.decode(b.symbols) }); data != nil {
+		s.joiner.Put(shape.from, data)
+		s.joiner.Hash()
+	}
+	s.aided += min(b.asks, 1)
 	if s.missing--; s.missing == 0 {
 		r.assemble(s)
 	}
@@ -193,13 +202,7 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
 // assemble joins a segment's blocks. If the authority has signed blocks that do not make
 // the digest, the segment stays without data until it expires.
 func (r *Receiver) assemble(s *segment) {
-	parts := make([][]byte, len(s.blocks))
-	for i := range s.blocks {
-		parts[i], s.blocks[i].data = s.blocks[i].data, nil
-	}
-	if data := r.env.Work.Concat(parts...); r.env.Work.Digest(data) == s.digest {
-		s.data = data
-	}
+	s.data, s.joiner = s.joiner.Checked(s.digest), nil
 	if !slices.ContainsFunc(r.cache.segments, (*segment).hasGaps) {
 		r.lookAt = time.Time{}
 	}
@@ -235,6 +238,7 @@ func (r *Receiver) report(s *segment) {
 	if !s.held {
 		have.Blocks -= s.missing
 	}
+	have.Unaided = have.Blocks - s.aided
 	r.env.Net.Send(have, s.leader)
 }
 

@@ -248,6 +248,30 @@ func TestABatchWaitsForSlowLinksAndSmallChangesDoNot(t *testing.T) {
 	}
 }
 
+func TestALargeBatchIsLeanUntilWitnessesMustAskForMore(t *testing.T) {
+	for liars, want := range map[int]parity{0: lean, 5: ample} {
+		n := newNetwork(t, 20)
+		liar := func(i int) bool { return i >= 0 && i < liars }
+		n.tamper = func(from, _ int, m wire.Message) wire.Message {
+			if have, ok := m.(*wire.Have); ok && liar(from) {
+				return &wire.Have{Batch: have.Batch, Blocks: have.Blocks, Unaided: have.Blocks}
+			} else if liar(from) {
+				return nil
+			}
+			return m
+		}
+		data := n.random(leanAbove + 1)
+		d := n.offer(data)
+		if n.Run(10 * time.Second); len(n.lacking(data, liar)) > 0 {
+			t.Errorf("with %d liars, %v lack the batch", liars, n.lacking(data, liar))
+		}
+		const k = BlockSize / wire.SymbolSize
+		if got := n.sender.offer(d).parity(k); got != want(k) || liars == 0 && n.symbols[-1] > blocksIn(d.Size)*lean(k) {
+			t.Errorf("with %d liars, a block ends with %d symbols, want %d; %d were sent in all", liars, got, want(k), n.symbols[-1])
+		}
+	}
+}
+
 func TestOnlyAReplicaOffers(t *testing.T) {
 	n := newNetwork(t, 2)
 	w := n.witnesses[0].Receiver

@@ -111,10 +111,15 @@ type Have struct {
 	Batch  cosign.Digest
 	Blocks int  // how many the sender has
 	Kept   bool // it has applied the whole batch, and synced it to its disk
+	// Unaided is how many of those blocks it did not have to ask for. Version 6 lacks it.
+	Unaided int
 }
 
 func (m *Have) Code(c *Codec) {
 	c.Digest(&m.Batch)
 	Number(c, &m.Blocks)
 	c.Bool(&m.Kept)
+	if !c.decoding || len(c.data) > 0 {
+		Number(c, &m.Unaided)
+	}
 }

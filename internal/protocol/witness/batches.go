@@ -122,7 +122,7 @@ func (b *batches) read(d cosign.Digest) []byte {
 func (b *batches) sweep(formerVotes []*vote, now time.Time) {
 	for i, s := range slices.Backward(b.stored) {
 		wasNamed := slices.ContainsFunc(formerVotes, func(v *vote) bool { return v.Batch == s.Digest })
-		if !b.needed(s.Digest) && (wasNamed || now.Sub(s.since) > spareBatchLife) {
+		if !b.needed(s.Digest) && (wasNamed || now.Sub(s.since) > spareBatchLife+lifeOf(s.Digest)) {
 			b.remove(i)
 		}
 	}

@@ -21,6 +21,9 @@ const (
 	staleAfter = 4
 )
 
+// lifeOf returns how much longer a batch is kept for its size. The leader's gate, and the slowest witness, need about that long for it.
+func lifeOf(d cosign.Digest) time.Duration { return time.Duration(d.Size>>20) * time.Second }
+
 var errPreparing = errors.New("the batch is still being prepared")
 
 // A preparation is the heavy work on a batch: applying it, and putting it on disk.
@@ -126,7 +129,7 @@ func (w *Witness) takeBatch(d cosign.Digest, obtain func() []byte) (ledger.Batch
 
 // tendPrepared keeps the prepared batches close to the newest tip.
 func (w *Witness) tendPrepared(now time.Time) {
-	w.prepared = slices.DeleteFunc(w.prepared, func(p *preparation) bool { return p.taken || now.Sub(p.since) > preparedLife })
+	w.prepared = slices.DeleteFunc(w.prepared, func(p *preparation) bool { return p.taken || now.Sub(p.since) > preparedLife+lifeOf(p.digest) })
 	for _, p := range w.prepared {
 		if tip := w.newestTip(); tip.Number >= p.on+staleAfter {
 			p.batch, p.on = p.batch.On(tip), tip.Number

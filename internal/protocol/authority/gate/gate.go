@@ -85,6 +85,7 @@ type Gate struct {
 
 	job     *disk.Job // nil unless there is work in the background
 	finish  func()    // takes over its result
+	current *waiter   // the change that it examines, if it does
 	halting bool      // no change may pass that work
 }
 
@@ -124,10 +125,18 @@ func (g *Gate) Batches() (digests []cosign.Digest) {
 	return digests
 }
 
+// Examining returns the change that is being examined in the background, or nil.
+func (g *Gate) Examining() *intake.Change {
+	if g.current == nil {
+		return nil
+	}
+	return g.current.Change
+}
+
 // Wake decides what it can, and reports whether it should be called again at once.
 func (g *Gate) Wake() (again bool) {
 	if g.job != nil && g.job.Done() {
-		g.job, g.halting = nil, false
+		g.job, g.halting, g.current = nil, false, nil
 		g.finish()
 	}
 	if g.snapshot != nil && g.job == nil && g.env.Clock.Now().Sub(g.opened) > reopenAfter {
@@ -245,7 +254,7 @@ func (g *Gate) trySlowly(w *waiter) {
 			survey = intake.SurveyOf(data) // for a re-signing that takes seconds, which no tick can spare
 		}
 	})
-	g.halting = w.stale
+	g.halting, g.current = w.stale, w
 	g.finish = func() {
 		w.Survey = cmp.Or(w.Survey, survey)
 		g.conclude(w, x)
