@@ -23,6 +23,7 @@ type Joiner struct {
 	count int            // of the bytes that have come
 	parts map[int][]byte // by where they begin; in place, only those after end
 
+	room   chan []byte     // nil until there is to be a whole
 	whole  []byte          // nil unless it works in place
 	end    int             // of the bytes that are all there, in place
 	hashed cosign.Frontier // of the chunks before that, as far as [Joiner.Hash] has come
@@ -38,8 +39,7 @@ func (j *Joiner) Put(at int, part []byte) {
 	place := func(at int, part []byte) { j.parts[at] = j.whole[at : at+copy(j.whole[at:], part)] }
 	if j.parts[at], j.count = part, j.count+len(part); j.whole != nil {
 		place(at, part)
-	} else if j.count > InPlace && j.work.Meter == nil { // simulated nodes share their parts
-		j.whole = make([]byte, j.size)
+	} else if j.count > InPlace && j.work.Meter == nil && j.hasRoom() { // simulated nodes share their parts
 		for at, part := range j.parts {
 			place(at, part)
 		}
@@ -49,6 +49,20 @@ func (j *Joiner) Put(at int, part []byte) {
 		delete(j.parts, j.end)
 		j.end = next
 	}
+}
+
+// hasRoom reports whether the memory for the whole has been taken. Clearing a gigabyte takes most
+// of a second, so that is done aside, while another [InPlace] may come. No caller can tell when it has ended.
+func (j *Joiner) hasRoom() bool {
+	if j.room == nil {
+		room, size := make(chan []byte, 1), j.size
+		j.room = room
+		go func() { room <- make([]byte, size) }()
+	}
+	if len(j.room) > 0 || j.count >= min(2*InPlace, j.size) {
+		j.whole = <-j.room
+	}
+	return j.whole != nil
 }
 
 // Hash does a little of the work of [Joiner.Checked].
