@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,7 @@ func (s server) get(path string, limit int) ([]byte, error) {
 		return nil, err
 	}
 	defer body.Close()
-	data, err := io.ReadAll(body)
+	data, err := readAll(body, limit)
 	if err != nil {
 		return nil, fmt.Errorf("GET %s: %w", path, err)
 	}
@@ -122,6 +123,22 @@ func (s server) get(path string, limit int) ([]byte, error) {
 	default:
 		return data, nil
 	}
+}
+
+// readAll reads a body of up to limit bytes. Once a sixteenth of a large limit has come, it
+// takes the memory for all. To grow by steps would take twice that, and a payload can be gigabytes.
+func readAll(body io.Reader, limit int) ([]byte, error) {
+	const large = 64 << 20
+	if limit < large {
+		return io.ReadAll(body)
+	}
+	start, err := io.ReadAll(io.LimitReader(body, int64(limit/16)))
+	if err != nil || len(start) < limit/16 {
+		return start, err
+	}
+	whole := bytes.NewBuffer(append(make([]byte, 0, limit+bytes.MinRead), start...))
+	_, err = whole.ReadFrom(body)
+	return whole.Bytes(), err
 }
 
 // maxSingle bounds the excerpt of one statement, with its certificate and a small payload or a proof.

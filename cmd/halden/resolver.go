@@ -17,6 +17,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/resolver"
+	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 )
 
@@ -110,6 +111,9 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		server := &http.Server{Handler: r.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 		go server.Serve(listener)
 		defer server.Close()
+	}
+	if !f.light {
+		go node.LimitGarbage(cmd.Context())
 	}
 	return r.Run(cmd.Context())
 }

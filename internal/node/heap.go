@@ -87,9 +87,9 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
-// limitGarbage is for a replica. By default garbage may come to as much as is live, and while a version of a large
+// LimitGarbage is for a replica or a resolver, and runs until ctx ends. By default garbage may come to as much as is live, and while a version of a large
 // zone passes that is gigabytes. Those have few pointers, so more collections cost little.
-func limitGarbage(ctx context.Context) {
+func LimitGarbage(ctx context.Context) {
 	const ample = 256 << 20
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent := 100; os.Getenv("GOGC") == "" && await(ctx, time.After(time.Second)); {

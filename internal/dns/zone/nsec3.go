@@ -67,14 +67,16 @@ func (s *step) checkHashes(v *Verified) error {
 	var mu sync.Mutex
 	check := func(doubt counted) error {
 		hash, types := doubt.key[:sha1.Size], doubt.key[sha1.Size:]
+		// If every link has the flag, and their ring turns out whole, they cover every other hash. That saves two lookups a name.
+		between := v.tables[plain] == nil && v.tables[optOuts].count(hash) == 0
 		switch owner := v.ownerAt(hash); {
 		case doubt.count < 0 && !v.lacksLink(hash):
 			return strayError(owner)
-		case v.linksAt(v.lookup(owner)) != nil:
+		case !between && v.linksAt(v.lookup(owner)) != nil:
 			return fmt.Errorf("the NSEC3 record for %s lists other types than it has", s.describe(hash))
 		case v.tables[optOuts] == nil, types != "" && types != typesKey(dns.TypeNS), types == "" && v.tables[needed].count(hash) > 0:
 			return fmt.Errorf("%s has no NSEC3 record", s.describe(hash))
-		case !v.optsOut(hash):
+		case !between && !v.optsOut(hash):
 			mu.Lock()
 			defer mu.Unlock()
 			v.uncovered[hash] = s.old.uncovered[hash]

@@ -28,6 +28,7 @@ const (
 	// The rest are empty unless the chain is of NSEC3 records.
 	unmatched // hashes with types: the names that have them, less the links that list them. What is left is opted out
 	optOuts   // the hashes whose links have the opt-out flag
+	plain     // the empty key: the links without that flag
 	parents   // names, each with a [need]: the names below it, of that need, for which the zone answers
 	needed    // the hashes of the names without types that opt-out may not leave out
 
@@ -122,6 +123,8 @@ func (t *terms) addLink(v view, owner snapshot.Name, l link, sign int) {
 	}
 	if l.optOut {
 		t.add(optOuts, from, sign)
+	} else if v.chain != nsec {
+		t.add(plain, "", sign)
 	}
 }
 
