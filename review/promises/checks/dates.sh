@@ -69,6 +69,9 @@ late-orders() {
 	done
 	elect "${replicas[@]}" && sleep 2
 	expect "B29 D112" "none of those takes effect" listed "$leader" ops
+	pause "${others[0]}" && SENT='' WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
+	resume "${others[0]}" && sleep 4
+	expect "B29 D131" "nor does one without a date, whose sender has hung up" listed "$leader" ops
 	pause "${others[0]}" && WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
 	SENT='' WAIT=1 order "${others[0]}" /tokens/ops -X DELETE
 	revoke "$leader" ops && grant "$leader" ops && resume "${others[0]}" && sleep 4

@@ -24,12 +24,19 @@ cramped-replicas() {
 	rm "$(home "$first")/data/ballast" && must 60 all_vote && must 60 has "$first" a1. 000
 	must 60 eval '[ -z "$(find "$net" -name "stored-*" -size +1M)" ]' # or room would come back when they go
 	for node in "${replicas[@]}"; do leave "$node" 2M; done
-	large b 10s "${replicas[@]}" && echo "        it was published all the same"
+	large b 10s "${replicas[@]}" && confirmed=true || confirmed=false
 	for node in "${replicas[@]}"; do (($(df -k --output=avail "$(home "$node")/data" | tail -1) < 2900)) || give_up "there was room"; done
 	expect D120 "with room at none, ticks go on" moves w0
 	expect D120 "and so do small changes" published r0 small 'add small. 60 TXT "x"'
+	crash "${replicas[@]}" && start "${replicas[@]}"
+	expect "D30 D120" "and both after a restart of all, with no more room" published r0 again 'add again. 60 TXT "x"'
+	! $confirmed || expect "B28 D120" "the large one was confirmed without room, and is not lost" within 30 eval 'has w0 b12000. 000 && has r0 b12000. 000'
 	rm "$net"/authority-*/data/ballast
 	expect "B23 D120" "the large one is published once there is room" large b 90s "${replicas[@]}"
+	expect "B23 D120" "and so is another" large c 90s "${replicas[@]}"
+	for node in "${replicas[@]}"; do
+		expect "B9 D120" "$node has both, and no longer complains" within 60 eval 'has $node b12000. 000 && has $node c12000. 000 && ! troubled $node'
+	done
 }
 
 # stale-full-certificate leaves a follower no inode, so that its disk refuses only the full certificates.

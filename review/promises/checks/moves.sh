@@ -33,8 +33,9 @@ away-from-a-new-replica() {
 	expect D179 "the newcomer hears the three that were away within 70 s" within 70 eval '[ "$(field r3 reachable)" = 10 ]'
 }
 
-cache-and-a-pause() {
-	network && mkdir cache && local last path i readers=()
+# shipped_cache runs nginx before the replicas, as the node "front".
+shipped_cache() {
+	mkdir cache
 	{
 		echo "daemon off; master_process off; pid front.pid; events {} http { $(printf '%s_temp_path front.tmp; ' client_body proxy fastcgi uwsgi scgi)"
 		sed "s|192.0.2.1:8080|${url[r0]#http://}|; s|192.0.2.2:8080|${url[r1]#http://}|; s|192.0.2.3:8080|${url[r2]#http://}|
@@ -43,6 +44,10 @@ cache-and-a-pause() {
 	} >front.conf
 	/usr/sbin/nginx -e stderr -p "$PWD" -c front.conf 2>front.log &
 	pid[front]=$! url[front]=http://127.0.0.1:8053 && disown
+}
+
+cache-and-a-pause() {
+	network && shipped_cache && local last path i readers=()
 	for path in /checkpoint /head /lookup/x.; do must 10 is 200 ask front $path; done
 	last=$(tip front) && must 20 past r0 $((last + 4)) && pause "${replicas[@]}"
 	for path in /checkpoint /head /lookup/x.; do

@@ -62,3 +62,55 @@ polling-resolver() {
 	sleep 65 && written >before && sleep 10 # a snapshot that has changed is written within a minute
 	expect D282 "and then it writes nothing" cmp before <(written)
 }
+
+# kept-proofs takes a name through three values in turn, so that the zone's root comes back, and asks each kind of server at once.
+kept-proofs() {
+	network
+	"$halden" archive "${reading[@]}" $(servers r0 r1 r2) --data archive --http 127.0.0.1:7481 >>archive.log 2>&1 &
+	pid[archive]=$! url[archive]=http://127.0.0.1:7481 && disown
+	must 30 is 200 ask archive /readyz
+	"$halden" resolver --light "${reading[@]}" $(servers archive) --data light >>resolver.log 2>&1 &
+	pid[resolver]=$! && disown
+	local n node number edits=('remove turn.' 'replace turn. 60 TXT "one"' 'replace turn. 60 TXT "two"') values=('' one two)
+	value_in() { grep -oE '"(one|two)"' | tr -d '"'; }
+	while sleep 0.02; do for node in archive r1 w0; do get $node /lookup/turn. && get $node /answer/0/turn.; done; done >/dev/null &
+	for n in {1..24}; do
+		KEEP=1 publish r0 "turn$n" "${edits[n % 3]}" && number=$(receipt r0 "turn$n" | grep -o '"number": *[0-9]*' | tr -dc 0-9)
+		for node in archive r1 w0; do
+			must 20 past $node $((number - 1))
+			"$halden" lookup turn. "${reading[@]}" $(servers $node) >looked 2>>tools.log
+			(($? != 1)) && [ "$(value_in <looked)" = "${values[n % 3]}" ] || echo "$n $node" >>wrong
+		done
+		dig @127.0.0.1 -p 5300 +time=3 +tries=1 turn. TXT >dug
+		! grep -q SERVFAIL dug && [ "$(value_in <dug)" = "${values[n % 3]}" ] || echo "$n light" >>wrong
+	done
+	expect "D63 D317" "each of 96 answers is true, and of the change just confirmed" test ! -s wrong
+	same() { cmp <(get archive "$1") <(get r0 "$1"); }
+	expect D309 "the archive has each statement and payload as a replica has it" eval '(for n in $(seq $number); do same /statement/$n && same /payload/$n || exit; done)'
+	expect D309 "and says 503, not 404, of one that it lacks" is 503 ask archive /statement/$((number + 1000))
+}
+
+# cache-and-a-crowd has 100 readers ask the shipped cache for one statement too early, and again once it is published.
+cache-and-a-crowd() {
+	network && shipped_cache && must 10 is 200 ask front /checkpoint
+	local n path
+	crowd() { seq 100 | xargs -P 100 -I @ curl -s -o /dev/null -m 10 -w '%{http_code}\n' "${url[front]}$1" | sort -u | xargs; }
+	n=$(($(tip r0) + 40))
+	expect D318 "all get their 404 within 10 s, and do not pass two a second" is '404$' crowd /statement/$n
+	expect D318 "and all get a run that ends at the head" is '200$' crowd /entries/1/$n
+	while sleep 0.05; do for path in statement certificate payload; do get front /$path/$n; done; get front /entries/1/$n; done >/dev/null &
+	must 60 past r0 $((n - 1)) && must 5 past r1 $((n - 1)) && must 5 past r2 $((n - 1)) && kill %%
+	for path in statement certificate payload; do expect "D55 D76 D318" "no 404 for its $path outlasts the publication" is 200 ask front /$path/$n; done
+	expect "D56 D318" "nor does the short run" eval 'get front /entries/1/$n | grep -aq "^number $n$\|^$n$"'
+}
+
+# own-views gives BIND a view of the operator's with the shipped lines, and then a forwarder that would go around the copy.
+own-views() {
+	network && "$halden" setup resolver --root . "${reading[@]}" $(servers r0) >>tools.log 2>&1 || give_up "see tools.log"
+	accepts() {
+		echo "options { directory \"$out\"; ${2:-} }; view own { $1 include \"$out/etc/halden/bind-view.conf\"; };" >named.conf
+		exits 0 named-checkconf named.conf
+	}
+	expect D319 "BIND takes a view that includes bind-view.conf" accepts '' 'forwarders { 127.0.0.2; };'
+	expect D319 "but not if that has forwarders too" not accepts 'forwarders { 127.0.0.2; };'
+}
