@@ -259,7 +259,7 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 	target, err := zone.Publishable(loaded, nil)
 	if err != nil {
 		return err
-	} else if target != loaded && loaded.Check() != nil {
+	} else if target != loaded && loaded.CheckWithin(snapshot.MaxLimit) != nil {
 		warn(cmd, "the zone has a CNAME record beside an NSEC3 record. It is set aside, so validators fail for that name")
 	} else if target != loaded {
 		warn(cmd, "the zone has NSEC or NSEC3 records that are not in its chain. They are left out, since DNS servers would deny names by them")

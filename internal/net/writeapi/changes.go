@@ -71,7 +71,9 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	}
 	limit := s.limit()
 	body, err := readChanges(r, by.maxBody(limit))
-	if err != nil {
+	if statusOf(err) == http.StatusRequestEntityTooLarge && !by.limited() {
+		return nil, fmt.Errorf("%w: send it in smaller changes, %s", err, zone.OrRaiseLimit)
+	} else if err != nil {
 		return nil, err
 	}
 	query := r.URL.Query()

@@ -73,6 +73,8 @@ kept-proofs() {
 	pid[resolver]=$! && disown
 	local n node number edits=('remove turn.' 'replace turn. 60 TXT "one"' 'replace turn. 60 TXT "two"') values=('' one two)
 	value_in() { grep -oE '"(one|two)"' | tr -d '"'; }
+	# A light resolver uses a proof again for a moment. It must never get a false one.
+	dug() { dig @127.0.0.1 -p 5300 +time=3 +tries=1 turn. TXT >dug; ! grep SERVFAIL dug >>wrong && [ "$(value_in <dug)" = "${values[n % 3]}" ]; }
 	while sleep 0.02; do for node in archive r1 w0; do get $node /lookup/turn. && get $node /answer/0/turn.; done; done >/dev/null &
 	for n in {1..24}; do
 		KEEP=1 publish r0 "turn$n" "${edits[n % 3]}" && number=$(receipt r0 "turn$n" | grep -o '"number": *[0-9]*' | tr -dc 0-9)
@@ -81,8 +83,7 @@ kept-proofs() {
 			"$halden" lookup turn. "${reading[@]}" $(servers $node) >looked 2>>tools.log
 			(($? != 1)) && [ "$(value_in <looked)" = "${values[n % 3]}" ] || echo "$n $node" >>wrong
 		done
-		dig @127.0.0.1 -p 5300 +time=3 +tries=1 turn. TXT >dug
-		! grep -q SERVFAIL dug && [ "$(value_in <dug)" = "${values[n % 3]}" ] || echo "$n light" >>wrong
+		within 11 dug || echo "$n light" >>wrong
 	done
 	expect "D63 D317" "each of 96 answers is true, and of the change just confirmed" test ! -s wrong
 	same() { cmp <(get archive "$1") <(get r0 "$1"); }
