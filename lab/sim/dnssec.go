@@ -20,6 +20,10 @@ const (
 	ecdsaCost   = 110 * time.Microsecond
 	indexCost   = 70 * time.Microsecond // for each name that differs
 
+	// Beyond the first few of one check, names share their lookups, and signatures are proved together.
+	firstFew                       = 256
+	laterIndexCost, laterECDSACost = 45 * time.Microsecond, 25 * time.Microsecond
+
 	namesTogether = 64 // the verifier gives each core that many at a time, and leaves one core to the replica
 )
 
@@ -27,7 +31,10 @@ const (
 type verification struct{ names, signatures int }
 
 func (v verification) cost() time.Duration {
-	return time.Duration(v.names)*indexCost + time.Duration(v.signatures)*ecdsaCost
+	price := func(count int, first, later time.Duration) time.Duration {
+		return time.Duration(min(count, firstFew))*first + time.Duration(max(count-firstFew, 0))*later
+	}
+	return price(v.names, indexCost, laterIndexCost) + price(v.signatures, ecdsaCost, laterECDSACost)
 }
 
 func (n *node) chargeFor(v verification) {

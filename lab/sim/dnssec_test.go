@@ -49,7 +49,7 @@ func TestReplicasPayForSignatures(t *testing.T) {
 			t.Parallel()
 			s.Authorities = 1
 			r, _ := play(t, s)
-			if cpu, want := r.AuthorityCPU*float64(r.Published), float64(report.Of(2000*indexCost+3200*ecdsaCost)); cpu < want || cpu > 2*want {
+			if cpu, want := r.AuthorityCPU*float64(r.Published), float64(report.Of(verification{2000, 3200}.cost())); cpu < want || cpu > 2*want {
 				t.Errorf("the replica worked for %.0f ms, and the check alone takes %.0f", cpu, want)
 			}
 		})
