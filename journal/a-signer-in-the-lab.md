@@ -17,7 +17,7 @@ Changes that edit no name in common commute, because a link that comes or goes e
 non-terminal, which depends on all names below it. One delegation below each is kept out of the traffic, so that record stays.
 `TestSignedRequestsAreValidInAnyOrder` publishes requests in random order, and verifies each step.
 
-**The simulator** does the real arithmetic, and signatures follow RFC 6979, so a run still replays exactly. The gate told its meter only of the bytes that it read,
+**The simulator** does the real arithmetic, and signatures followed RFC 6979, so a run still replays exactly. [They now share their nonces](playing-the-target.md). The gate told its meter only of the bytes that it read,
 at 1 ns each, and the watch told it nothing. The simulator now knows both jobs by the names of their functions, and counts their names and signatures.
 A charge in the verifier itself would be simpler. `TestReplicasPayForSignatures` fails if either function is renamed. The check of the first zone's file,
 before time 0, is not charged. The first guess at the prices was a fifth too low for a re-signing, by `BenchmarkSignedCosts`.

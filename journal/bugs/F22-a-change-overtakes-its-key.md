@@ -11,3 +11,5 @@
 **Tests.** `TestBugASignedZoneVerifiesInEveryStatement`.
 
 **Attack.** A second reader read the rule, and found no way past it. The write storms have no signed zone.
+
+**Since.** A change that alters nothing signed [may pass again](../playing-the-target.md#a-change-that-alters-nothing-signed).

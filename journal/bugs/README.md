@@ -502,5 +502,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
 | [F1580](F1580-a-stray-draft-outlived-a-revocation.md) | a stray draft could outlive a revocation that was in effect | fixed |
+| [F1660](F1660-a-large-zone-was-fetched-for-a-few-minutes.md) | a large zone was fetched again for a few minutes' absence | fixed |
+| [F1661](F1661-a-new-witness-held-the-first-zone-in-memory.md) | a new witness held the first zone in memory, twice | fixed |
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
