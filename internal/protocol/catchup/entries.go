@@ -33,6 +33,7 @@ type entries struct {
 	checkpoint  cosign.Checkpoint   // after the last
 	certificate *cosign.Certificate // of checkpoint, once it has been verified
 	bytes       int                 // of the statements and their changes
+	plain       bool                // none has a batch or a handover
 
 	large   *cosign.Statement // the one whose payload is still to come, if any
 	fetcher fetcher           // paces the requests for that payload
@@ -50,7 +51,7 @@ func chain(before []byte, list []wire.Entry) (*entries, error) {
 	if err != nil || len(list) == 0 {
 		return nil, errors.New("a run must have a frontier and statements")
 	}
-	e := &entries{before: frontier}
+	e := &entries{before: frontier, plain: true}
 	for _, entry := range list {
 		s, err := cosign.ParseStatement(entry.Statement)
 		if err != nil {
@@ -66,6 +67,7 @@ func chain(before []byte, list []wire.Entry) (*entries, error) {
 		}
 		frontier = frontier.Append(cosign.LeafHash(entry.Statement))
 		e.list, e.last = append(e.list, ledger.Entry(entry)), s
+		e.plain = e.plain && s.Batch.Size == 0 && s.Handover == nil
 		e.bytes += len(entry.Statement) + max(s.Changes.Size, len(entry.Payload))
 	}
 	e.checkpoint = cosign.Checkpoint{Origin: e.last.Origin, Number: frontier.Size(), Root: frontier.Root()}

@@ -231,6 +231,14 @@ func (c *Catchup) applyRuns(now time.Time) {
 		if e == nil || e.before.Size() > head.Number || c.premature(e) {
 			return
 		}
+		if c.ledger.WorthSkimming() {
+			if skimmed, err := c.skim(now, head); err != nil {
+				c.refused(now, err)
+				return
+			} else if skimmed {
+				continue
+			}
+		}
 		if e.large != nil && e.large.Number > head.Number && !c.prepare(now, e) {
 			return
 		}

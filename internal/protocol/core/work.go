@@ -152,6 +152,18 @@ func (w Work) Apply(s *snapshot.Snapshot, changes []byte) (*snapshot.Snapshot, e
 	return p.Result(), nil
 }
 
+// ApplyTogether is [snapshot.Snapshot.Apply] for lists that other nodes are unlikely to apply together.
+func (w Work) ApplyTogether(s *snapshot.Snapshot, lists [][]byte) (*snapshot.Snapshot, error) {
+	next, err := s.Apply(lists...)
+	if err == nil && w.Meter != nil {
+		for _, list := range lists {
+			w.Charge(Applying, len(list))
+		}
+		w.Charge(Rehashing, levels(s, next))
+	}
+	return next, err
+}
+
 // Prepare is [snapshot.Snapshot.Prepare].
 func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared, error) {
 	type key struct {

@@ -233,6 +233,9 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 // setHead needs l.mu.
 func (l *Ledger) setHead(t *Tip, certificate []byte) {
 	l.replaced += min(copiedByAnEdit*int64(t.payloadSize()), int64(l.head.Snapshot.Size()))
+	if t.Snapshot == nil {
+		return // it was skimmed, and a later tip follows
+	}
 	if t.payloadSize() > largePayload {
 		light := *t
 		light.Batch, light.Changes, t = nil, nil, &light

@@ -106,14 +106,22 @@ func (t *Tip) extend(s *cosign.Statement, statement []byte, batch Batch, changes
 	return t.child(s, statement, batch, changes, snap, roster), nil
 }
 
-func (t *Tip) check(s *cosign.Statement, batch Batch, changes []byte) (*snapshot.Snapshot, *cosign.Roster, error) {
+// precedes checks all that a statement claims, but for what its payload does.
+func (t *Tip) precedes(s *cosign.Statement, batch Batch, changes []byte) error {
 	switch {
 	case s.Origin != t.Origin || s.Number != t.Number+1 || s.History != t.Root:
-		return nil, nil, ErrFork
+		return ErrFork
 	case s.Roster != t.Roster.ID():
-		return nil, nil, cosign.ErrOtherRoster
+		return cosign.ErrOtherRoster
 	case batch.digest != s.Batch || t.work.Digest(changes) != s.Changes:
-		return nil, nil, errors.New("the payload is not the one that the statement names")
+		return errors.New("the payload is not the one that the statement names")
+	}
+	return nil
+}
+
+func (t *Tip) check(s *cosign.Statement, batch Batch, changes []byte) (*snapshot.Snapshot, *cosign.Roster, error) {
+	if err := t.precedes(s, batch, changes); err != nil {
+		return nil, nil, err
 	}
 	snap, roster, err := t.apply(batch, changes, s.Handover, s.Limit)
 	if err == nil && snap.Root() != s.Snapshot {
