@@ -184,6 +184,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A simulator that can fail](simulator.md) | The real machines in storms from a seed, the bugs that it found, and mutants to show that it can |
 | [A simulator that pays for its work](a-simulator-that-pays-for-its-work.md) | Every node is charged for work that is done once, and packets meet real queues |
 | [A signer in the lab](a-signer-in-the-lab.md) | Signed zones with true signatures and chains, and changes that are held only for those on which they build |
+| [Playing the target](playing-the-target.md) | 2,000 simulated witnesses share 6 million signed names. Glue passes a re-signing, and catching up is compressed |
 | [The race against Knot](the-race-against-knot.md) | One command times Halden and a Knot secondary behind one signer, and compares what they serve |
 | [What the seeds found](what-the-seeds-found.md) | The rare storms that failed, the rule that was wrong in each, and how to know that a seed passes for the right reason |
 | [An adversary that is not a list of tricks](an-adversary-that-is-not-a-list-of-tricks.md) | A search over strategies found the three known attacks on the first tree, and two more |
