@@ -200,6 +200,15 @@ func TestChangesThatBearOnOtherNames(t *testing.T) {
 	delete(f.lines, "b.c.test. 60 NS ns.example.")
 	delete(f.lines, "c.test. 60 NS ns.example.")
 
+	unlinked := withTypes(first, snapshot.Empty(), dns.TypeNSEC3)
+	linked := existingNames(nodesOf(unlinked, testApex), testApex)
+	i := slices.IndexFunc(linked, func(e existing) bool { return e.name == "\x01a\x02co"+testApex })
+	linked[i].records = nil
+	for i := range linked {
+		linked[i].mayLack = false
+	}
+	want("the link of a delegation that could opt out lists nothing", false, must(Apply(unlinked, f.links(unsalted, linked, false))))
+
 	f.lines["b.co.test. 60 A 192.0.2.1"] = true
 	bare := withTypes(f.chained(f.zone(), false), snapshot.Empty(), dns.TypeNSEC3)
 	names := slices.DeleteFunc(existingNames(nodesOf(bare, testApex), testApex), func(e existing) bool { return e.name == "\x02co"+testApex })
