@@ -32,7 +32,12 @@ type Entry struct {
 
 // Bytes returns a header line and then the fields, each after its length.
 func (x *Excerpt) Bytes() []byte {
-	data := appendField(appendField([]byte(excerptHeader), x.Before.Bytes()), x.Certificate)
+	before := x.Before.Bytes()
+	size := len(excerptHeader) + 8 + len(before) + len(x.Certificate)
+	for _, e := range x.Entries {
+		size += 8 + len(e.Statement) + len(e.Attachment)
+	}
+	data := appendField(appendField(append(make([]byte, 0, size), excerptHeader...), before), x.Certificate)
 	for _, e := range x.Entries {
 		data = e.AppendTo(data)
 	}
