@@ -115,3 +115,66 @@ own-views() {
 	expect D319 "BIND takes a view that includes bind-view.conf" accepts '' 'forwarders { 127.0.0.2; };'
 	expect D319 "but not if that has forwarders too" not accepts 'forwarders { 127.0.0.2; };'
 }
+
+# as_unit UNIT runs what systemd would on the machine in ./machine, from the units in $UNITS. Such a unit is halden-light@tld.
+as_unit() {
+	local file=${UNITS:-$root/deploy}/${1%@*}.service unit
+	[[ $1 != *@* ]] || { file=${UNITS:-units}/${1%@*}@.service && { [ -n "${UNITS:-}" ] || { mkdir -p units && "$root/deploy/templates" "$out/units"; }; }; }
+	unit=$(sed -z 's/\\\n//g' "$file" | sed "s,/usr/\(local/\)\?bin/halden,$halden,; s,\([ =-]\)/\(etc\|var/lib\)/,\1$out/machine/\2/,g; s,%i,${1#*@},g")
+	(
+		while IFS= read -r setting; do export "$setting"; done < <(
+			sed -n 's/^Environment=//p' <<<"$unit"
+			sed -n 's/^EnvironmentFile=-\?//p' <<<"$unit" | xargs grep -hs '^[A-Z]')
+		eval "exec $(sed -n 's/^ExecStart=//p' <<<"$unit")"
+	) >>"$1.log" 2>&1 &
+	pid[$1]=$! && disown
+}
+
+# archive counts up in one name, and reads it from an archive that is killed, paused and emptied, while the leader is killed too.
+archive() {
+	network
+	"$halden" setup archive --root machine "${reading[@]}" $(servers r0 r1 r2) >>tools.log 2>&1 && as_unit halden-archive || give_up "see tools.log"
+	url[archive]=http://127.0.0.1:7481
+	counted() { "$halden" lookup count. "${reading[@]}" $(servers archive) 2>/dev/null | sed -n 's/.*TXT.*"\(.*\)"$/\1/p'; }
+	publish r0 count0 'replace count. 60 TXT "0"' && must 30 is 0 counted
+	local n last
+	for ((n = 1; ; n++)); do published "r$((n % 3))" "count$n" "replace count. 60 TXT \"$n\""; done &
+	while sleep 0.1; do counted >>answers; done &
+	for round in 1 2; do
+		sleep 3 && crash halden-archive && as_unit halden-archive
+		sleep 3 && pause halden-archive && elect "${replicas[@]}" && crash "$leader" && start "$leader" && sleep 3 && resume halden-archive
+		sleep 3 && crash halden-archive && rm -rf machine/var/lib/halden-archive && as_unit halden-archive
+	done
+	kill %% %- && (($(sort -u answers | wc -l) > 5)) || give_up "too few answers"
+	expect "B20 D309" "none of $(wc -l <answers) answers goes back" sort -cn answers
+	publish r0 last 'replace count. 60 TXT "1000"' && must 20 past r0 0 && last=$(tip r0)
+	expect D309 "it catches up by itself" within 30 is 1000 counted
+	must 20 past archive "$last"
+	whole_log() { "$halden" follow "${reading[@]}" $(servers "$1") --from 1 --count "$last" --changes | grep TXT; }
+	whole_log r0 >original
+	must 30 is 200 ask archive "/full/certificate/$last"
+	crash "${replicas[@]}"
+	expect D309 "without the replicas it serves every change, and a full certificate" eval 'whole_log archive | cmp - original && is 200 ask archive "/full/certificate/$last"'
+	"$halden" export zone "${reading[@]}" $(servers archive) --state state >>tools.log 2>&1
+	expect D309 "halden export writes a zone that BIND loads, with the last change" eval 'named-checkzone -qi none . zone && grep -q "^count\..*\"1000\"" zone'
+}
+
+# several-zones has a whole copy of the root, and a light resolver for a zone within it, on one machine.
+several-zones() {
+	network
+	printf '$ORIGIN tld.\n@ 60 SOA ns h 1 60 60 600 60\n@ 60 NS ns\nns 60 A 192.0.2.1\n' >tld.zone
+	"$halden" dev --dir second --zone tld.zone --witnesses 4 --listen 127.9.0.2:8080 >second.log 2>&1 &
+	must 90 test -s second/nodes.json
+	for n in $(jq '.[].pid' second/nodes.json); do pid[second$n]=$n; done
+	"$halden" setup resolver --root machine "${reading[@]}" $(servers r0 r1) >>tools.log 2>&1 || give_up "see tools.log"
+	expect D312 "setup takes the second zone's name from its log" within 30 eval \
+		'exits 0 "$halden" setup resolver --light --root machine --roster second/roster --server http://127.9.0.2:8080 && test -s machine/etc/halden/zones/tld/roster.txt'
+	as_unit halden-resolver && as_unit halden-light@tld
+	in_root() { dig @127.0.0.1 -p 5300 . AXFR | grep -q "^$1\."; }
+	in_tld() { dig @127.0.0.1 -p 5301 +short "$1.tld" TXT | grep -q "$1"; }
+	to_tld() { exits 0 "$halden" submit --server http://127.9.0.2:8080 --token-file second/token "add $1.tld. TXT $1"; }
+	publish r0 one 'add one. 60 TXT "one"' && must 30 to_tld two
+	expect D312 "each zone gets its own changes" within 30 eval 'in_root one && in_tld two && not in_root two.tld'
+	crash halden-resolver "${replicas[@]}" && must 30 to_tld three
+	expect "B20 D312" "one goes on without the other's resolver and replicas" within 30 in_tld three
+}
