@@ -107,7 +107,7 @@ func TestAnExportedRootZoneIsWhole(t *testing.T) {
 var archiveCores = flag.Int("archive-cores", 1, "how many cores BenchmarkArchiveLookups gives the archive")
 
 // BenchmarkArchiveLookups asks a real archive of a million delegations, by Zipf's law, and checks every answer. A tenth of the names are absent.
-// The zone changes every second, and readers with a mark have any of 600.
+// The zone changes every second, and readers with a mark have any of 600. Making that log takes minutes.
 func BenchmarkArchiveLookups(b *testing.B) {
 	need(b)
 	const size, marks = 1_100_000, 600

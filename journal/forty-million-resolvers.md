@@ -72,3 +72,39 @@ log; after a year its edge adds about 400 bytes.
 So the origin's load follows the number of caches, and any network can add one, since none is trusted. The core count is a
 floor: it is for cache hits without TLS, and a waiting follower also costs its timers. We have not measured a cache with
 50,000 connections. The re-signing is the hard part, as it arrives all at once, and the statements after it wait behind it.
+
+## Ten thousand, far away
+
+`BenchmarkTheFarEnd` has four nginx with the shipped file, 40 to 280 ms from three replicas, and followers 10 to 200 ms from two of them. The log has 3,000 statements and takes ten changes a second. The delay is a sleep, with no loss and no limit on bandwidth.
+Ten followers check a certificate once between them. There are four witnesses on loopback, so a round takes 25 ms, and a real one's time comes on top. Then the caches stop for 10 s and restart empty, while 4,000 readers return from anywhere in the log and 1,000 fetch the zone.
+
+Three runs, with everything on one AMD EPYC of 32 cores:
+
+| | | | | aim |
+| --- | --: | --: | --: | --: |
+| from tick to follower, ms: median | 376 | 377 | 377 | |
+| p99 | 659 | 658 | 670 | 1,500 |
+| worst | 724 | 727 | 754 | |
+| requests a second at the origin | 4 | 3 | 4 | |
+| after the restart, s until the last was current | 24 | 20 | 29 | 60 |
+| requests at the origin meanwhile | 14,723 | 10,335 | 12,237 | |
+| the longest wait of a tick, read at the replicas, s | **4.6** | **3.7** | 2.4 | 3 |
+
+**A tick was late in two runs of three, and the cause is not known.** With a twentieth of the crowd the longest wait was under 0.3 s. There are two suspects.
+
+- The returning crowd checks its certificates on the replicas' own cores, at their priority. A run took over 1,500 s of CPU. To tell, give the crowd other cores.
+- Readers who return from different numbers ask for different runs, and the origin got two or three requests for each. The reader that times the ticks waits for its turn among those. If that is the cause, runs should begin at fixed numbers too.
+
+CI does not run the benchmark.
+
+## The sum again
+
+These are by arithmetic. A light resolver is assumed to ask 1,000 questions a day that it has not cached, at 3 kB each.
+
+| if all 40 million | requests a second | Gbit/s | cores |
+| --- | --: | --: | --- |
+| take every statement of the root | 40 million | 580 | 1,300 of caches |
+| poll the root every 30 s, for 4.7 MB a day | 1.3 million | 17 | 44 of caches |
+| are light, for a TLD | 460,000 | 11 | 40 of archives, at 11,600 each |
+
+The origin gets one request a statement from each cache of followers, and an archive is a follower.

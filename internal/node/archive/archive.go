@@ -31,7 +31,7 @@ import (
 // Limits are those on an archive's readers. It has no other work, so they may have every core.
 var Limits = readapi.Limits{Requests: 65536, Cores: 1 << 20}
 
-// inMemory is the size up to which an archive keeps the zone in memory. A proof from pages on the disk takes twice the CPU.
+// inMemory is the size up to which an archive keeps the zone in memory. A proof from pages on the disk must read and hash them first.
 const inMemory = 256 << 20
 
 // A Config says what to follow and where to keep it.

@@ -167,14 +167,14 @@ several-zones() {
 	must 90 test -s second/nodes.json
 	for n in $(jq '.[].pid' second/nodes.json); do pid[second$n]=$n; done
 	"$halden" setup resolver --root machine "${reading[@]}" $(servers r0 r1) >>tools.log 2>&1 || give_up "see tools.log"
-	expect D312 "setup takes the second zone's name from its log" within 30 eval \
+	expect D380 "setup takes the second zone's name from its log" within 30 eval \
 		'exits 0 "$halden" setup resolver --light --root machine --roster second/roster --server http://127.9.0.2:8080 && test -s machine/etc/halden/zones/tld/roster.txt'
 	as_unit halden-resolver && as_unit halden-light@tld
 	in_root() { dig @127.0.0.1 -p 5300 . AXFR | grep -q "^$1\."; }
 	in_tld() { dig @127.0.0.1 -p 5301 +short "$1.tld" TXT | grep -q "$1"; }
 	to_tld() { exits 0 "$halden" submit --server http://127.9.0.2:8080 --token-file second/token "add $1.tld. TXT $1"; }
 	publish r0 one 'add one. 60 TXT "one"' && must 30 to_tld two
-	expect D312 "each zone gets its own changes" within 30 eval 'in_root one && in_tld two && not in_root two.tld'
+	expect D380 "each zone gets its own changes" within 30 eval 'in_root one && in_tld two && not in_root two.tld'
 	crash halden-resolver "${replicas[@]}" && must 30 to_tld three
-	expect "B20 D312" "one goes on without the other's resolver and replicas" within 30 in_tld three
+	expect "B20 D380" "one goes on without the other's resolver and replicas" within 30 in_tld three
 }
