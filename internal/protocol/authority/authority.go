@@ -202,10 +202,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Unserved: r.unserved, Premature: r.premature, Far: c.Far})
 	watched := &disk.Watched{FS: c.FS}
 	failure := watched.Watch()
-	if r.full = full.Open(env, watched, r.ledger, c.Interval); failure() != nil {
+	if r.full = full.Open(env, paced, watched, r.ledger, c.Interval); failure() != nil {
 		return nil, failure()
 	}
-	r.full.Keyless = r.directory.MayBeKeyless
+	r.full.Keyless, r.full.Sign = r.directory.MayBeKeyless, r.sign
 	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}
@@ -381,7 +381,7 @@ func (r *Replica) step() {
 		r.lead()
 	}
 	r.due(r.peers.Wake(r.others, r.keepalive))
-	r.full.Led(r.now, r.unrivalled())
+	r.full.Lead(r.adoptedUnder())
 	r.due(r.full.Wake(r.now))
 	if !r.now.Before(r.choresAt) {
 		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
@@ -402,9 +402,8 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.Sole = len(r.others) == 0
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
-	r.full.GiveTo(r.now, r.approvedNext(), r.leading != nil)
+	r.full.GiveTo(r.now, r.approvedNext())
 	r.noteRefusedWrites()
 	r.judgeServing()
 	r.tendVersion()
@@ -427,13 +426,12 @@ func (r *Replica) sources() []core.Peer {
 	return append(r.neighbours(), r.root.Nearest(16, nil)...)
 }
 
-// unrivalled returns a time at which this replica had no successor, or zero unless it leads.
-func (r *Replica) unrivalled() time.Time {
+// adoptedUnder returns the ballot under which this replica leads, and the last statement that it has adopted. Both are zero unless it leads.
+func (r *Replica) adoptedUnder() (wire.Ballot, uint64) {
 	if r.leading == nil {
-		return time.Time{}
+		return wire.Ballot{}, 0
 	}
-	// A term that was handed down is not checked until its first lodging.
-	return slices.MaxFunc([]time.Time{r.checked(), r.leading.term.Began}, time.Time.Compare)
+	return r.leading.term.Ballot, r.leading.term.Adopted
 }
 
 // keepers lists the others that keep full certificates. A leader that is alone in its set does not wait for those that are away.

@@ -1,6 +1,9 @@
+// Package deposit is a witness's part in keeping the last hour's full certificates, so that those outlast
+// the disks of all the replicas. Nobody can make one again. The replica's part, and the rules, are in package full.
 package deposit
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -14,13 +17,13 @@ const (
 	fileFormat = "halden-deposits/v1"
 	fileCount  = 64 // one for each minute of an hour, and a few to spare
 
-	// A minute takes 40 KB with 2,000 witnesses and a statement a second. Whatever the
+	// A minute takes 50 KB with 2,000 witnesses and a statement a second. Whatever the
 	// authority sends, a box holds at most 64 times fileSize, which is 32 MiB.
 	fileSize, perFile = 512 << 10, 1 << 10
 	// maxOwed bounds the answers that wait for the disk. The rest are asked for again.
 	maxOwed = 64
-	// answerSize bounds the certificates of one answer.
-	answerSize = wire.MaxSize - 1<<10
+	// answerSize bounds the certificates of one answer, and leaves room for their seals.
+	answerSize = wire.MaxSize - 16<<10
 )
 
 // A Box keeps the deposits of a witness. It does not look into them: the replica that takes one back checks it.
@@ -36,15 +39,22 @@ type Box struct {
 type file []wire.Deposit
 
 func (f *file) Code(c *wire.Codec) {
-	wire.List(c, (*[]wire.Deposit)(f), perFile, func(d *wire.Deposit) { d.Code(c) })
+	wire.List(c, (*[]wire.Deposit)(f), perFile, func(d *wire.Deposit) { (*wire.OldDeposit)(d).Code(c) })
+	// The seals come last, so that version 6 can read all that its own leaders have given.
+	if c.More(slices.ContainsFunc(*f, func(d wire.Deposit) bool { return d.Seal != wire.Seal{} })) {
+		for i := range *f {
+			(*f)[i].Seal.Code(c)
+		}
+	}
 }
 
 func nameOf(file uint64) string { return fmt.Sprintf("deposits.%02d", file) }
 
 // A receipt is a [wire.Deposited] that is due once a file has been written.
 type receipt struct {
-	to           core.Peer
-	number, file uint64
+	wire.Deposited
+	to   core.Peer
+	file uint64
 }
 
 // saving is a write in the background.
@@ -73,12 +83,23 @@ func Open(net core.Net, fsys disk.FS, names []string) *Box {
 }
 
 // Receive handles m if it is for the box, and reports whether it was. Only replicas send those kinds.
+// The caller has checked any seal, and made its promise.
 func (b *Box) Receive(from core.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Deposit:
 		b.take(from, *m)
+	case *wire.OldDeposit:
+		b.take(from, wire.Deposit(*m))
+	case *wire.Search:
+		b.net.Send(b.answer(m.Nonce, m.Above), from)
 	case *wire.AskDeposits:
-		b.answer(from, m)
+		var above []wire.Merit
+		for _, g := range m.Above {
+			above = append(above, wire.Merit{Grade: g})
+		}
+		answer := b.answer(m.Nonce, above)
+		answer.Seals = nil
+		b.net.Send(answer, from)
 	default:
 		return false
 	}
@@ -86,12 +107,19 @@ func (b *Box) Receive(from core.Peer, m wire.Message) bool {
 }
 
 func (b *Box) take(from core.Peer, d wire.Deposit) {
-	r := receipt{from, d.Grade.Number, d.Minute % fileCount}
+	r := receipt{wire.Deposited{Number: d.Grade.Number, Rank: d.Seal.Rank()}, from, d.Minute % fileCount}
 	if len(b.owed) == maxOwed {
 		return
 	}
+	// No deposit gives way to one of a lower rank.
+	if i := slices.IndexFunc(b.files[r.file], func(o wire.Deposit) bool { return o.Grade.Number == r.Number && o.Seal.Rank().Above(r.Rank) }); i >= 0 {
+		if !bytes.Equal(b.files[r.file][i].Certificate, d.Certificate) {
+			return
+		}
+		d.Seal = b.files[r.file][i].Seal
+	}
 	d.Certificate = slices.Clone(d.Certificate)
-	f := append(slices.DeleteFunc(b.files[r.file], func(o wire.Deposit) bool { return o.Minute != d.Minute || o.Grade.Number == r.number }), d)
+	f := append(slices.DeleteFunc(b.files[r.file], func(o wire.Deposit) bool { return o.Minute != d.Minute || o.Grade.Number == r.Number }), d)
 	size := 0
 	for _, o := range f {
 		size += len(o.Certificate)
@@ -104,21 +132,25 @@ func (b *Box) take(from core.Peer, d wire.Deposit) {
 	}
 }
 
-func (b *Box) answer(to core.Peer, ask *wire.AskDeposits) {
-	above := map[uint64]int{}
-	for _, g := range ask.Above {
-		above[g.Number] = g.Signers
-	}
-	answer, size := &wire.Deposits{Nonce: ask.Nonce}, 0
+// answer has the best deposit of each statement, if that is above the asker's.
+func (b *Box) answer(nonce uint64, above []wire.Merit) *wire.Deposits {
+	best := map[uint64]wire.Deposit{}
 	for _, f := range b.files {
 		for _, d := range f {
-			if signers, wanted := above[d.Grade.Number]; wanted && d.Grade.Signers > signers && size+len(d.Certificate) <= answerSize {
-				delete(above, d.Grade.Number)
-				answer.Certificates, size = append(answer.Certificates, d.Certificate), size+len(d.Certificate)
+			if old, found := best[d.Grade.Number]; slices.ContainsFunc(above, func(m wire.Merit) bool { return m.Number == d.Grade.Number && d.Merit().Compare(m) > 0 }) &&
+				(!found || d.Merit().Compare(old.Merit()) > 0) {
+				best[d.Grade.Number] = d
 			}
 		}
 	}
-	b.net.Send(answer, to)
+	answer, size := &wire.Deposits{Nonce: nonce}, 0
+	for _, m := range above {
+		if d, found := best[m.Number]; found && size+len(d.Certificate) <= answerSize {
+			delete(best, m.Number)
+			answer.Certificates, answer.Seals, size = append(answer.Certificates, d.Certificate), append(answer.Seals, d.Seal), size+len(d.Certificate)
+		}
+	}
+	return answer
 }
 
 // Wake writes the files that have changed, one at a time and in the background, and confirms what is on the disk.
@@ -149,7 +181,7 @@ func (b *Box) endSaving() error {
 	}
 	if b.saving = nil; s.err == nil {
 		for _, r := range s.receipts {
-			b.net.Send(&wire.Deposited{Number: r.number}, r.to)
+			b.net.Send(&r.Deposited, r.to)
 		}
 	}
 	return s.err

@@ -11,7 +11,7 @@ import (
 
 // releasedAs gives a field that has been renamed the place that it was released with.
 var releasedAs = strings.NewReplacer(
-	"PassOn.Lodge.", "PassOn.",
+	"PassOn.Lodge.", "PassOn.", "OldDeposit", "Deposit",
 	"Draft.Ballot.Count", "Draft.Ballot", "Drafts.Ballot.Count", "Drafts.Ballot", "Lodged.Nonce", "Lodged.Inquired",
 	"OldEscrowed.Other.Edition.Rank.", "Escrowed.Other.", "OldEscrow.Label.Edition.Rank.", "Escrow.Label.", "OldEscrow", "Escrow",
 )

@@ -72,7 +72,8 @@ type promiseStore struct {
 	nonce    uint64    // of its [wire.Forgot]; new at each loss
 	recall   wire.Rank // the orders that readmit it once they are on its disk; or zero
 	remindAt time.Time
-	oldLead  bool // since its sit-out, a leader of version 6 has itself lodged a draft with it
+	writ     wire.Writ // the last whose signature was checked
+	oldLead  bool      // since its sit-out, a leader of version 6 has itself lodged a draft with it
 }
 
 func openPromise(folder disk.Mirrored) (*promiseStore, error) {

@@ -318,7 +318,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveAddresses(addresses)
 		return
 	}
-	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) || w.deposits.Receive(from, m) {
+	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) {
 		return
 	}
 	if w.catchup.Receive(from, m) {
@@ -343,6 +343,16 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receivePending(from, m)
 	case *wire.Claim:
 		w.receiveClaim(from, m)
+	case *wire.Deposit:
+		w.receiveDeposit(from, m)
+	case *wire.OldDeposit:
+		if w.admits(from, wire.Ballot{}) {
+			w.deposits.Receive(from, m)
+		}
+	case *wire.Search:
+		w.receiveSearch(from, m)
+	case *wire.AskDeposits:
+		w.deposits.Receive(from, m)
 	case *wire.Guard:
 		w.receiveGuard(from, m)
 	case *wire.AskAdmits:

@@ -201,6 +201,15 @@ func (l *Ledger) generation(g uint64) (era, error) {
 	return e, nil
 }
 
+// RosterOf returns the roster of generation g.
+func (l *Ledger) RosterOf(g uint64) (*cosign.Roster, error) {
+	e, err := l.generation(g)
+	if err != nil {
+		return nil, err
+	}
+	return l.rosterByID(e.id)
+}
+
 // Roster returns the file of the roster of generation g.
 func (l *Ledger) Roster(g uint64) ([]byte, error) {
 	for _, r := range []*cosign.Roster{l.Head().Roster, l.pinned} {

@@ -20,16 +20,18 @@ const (
 	maxComing = 256
 )
 
-// A coming certificate is served once an honest witness has it on disk, and then this replica and
+// A coming certificate is served once it is chosen, and on the disks of this replica and
 // another. So it outlasts a crash of them all, and the loss of all the replicas' disks.
 type coming struct {
 	*held
-	deposited bool // witnesses have it; one from another replica begins with that
+	closed    bool // this replica has made it from its own round
+	proposed  bool // the present ballot may deposit it
+	deposited bool // it is chosen; one from another replica begins with that
 	saved     bool // it is on this disk
 	shared    bool // another replica has sent these bytes, which it does only from its disk
 
-	signers      int                // how many it has
-	depositaries map[core.Peer]bool // the witnesses that have said so; nil before the first ask
+	deposit      *wire.Deposit      // as it is sealed; nil before the first ask
+	depositaries map[core.Peer]bool // the witnesses that have said that they keep that
 	askAgain     time.Time          // when to ask the rest; at first zero, unless it is to wait its turn
 }
 

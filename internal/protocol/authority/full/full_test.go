@@ -1,7 +1,10 @@
 package full_test
 
 import (
+	"cmp"
+	"crypto"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,12 +13,13 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/full"
+	"halden.example/halden/internal/protocol/ballot"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/deposit"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -30,14 +34,17 @@ const leader, standby = core.Peer("@leader"), core.Peer("@standby")
 // A replica is a keeper with no more around it than it needs.
 type replica struct {
 	*full.Keeper
-	env core.Env
+	env     core.Env
+	ballot  wire.Ballot // zero unless it thinks that it leads
+	adopted uint64
 }
 
 func (r *replica) Receive(from core.Peer, m wire.Message) { r.Keeper.Receive(from, m) }
 
 func (r *replica) Wake() time.Time {
 	now := r.env.Clock.Now()
-	r.Tend(now, slices.DeleteFunc([]core.Peer{leader, standby}, func(p core.Peer) bool { return p == r.env.Self }), true, r.env.Self == leader)
+	r.Lead(r.ballot, r.adopted)
+	r.Tend(now, slices.DeleteFunc([]core.Peer{leader, standby}, func(p core.Peer) bool { return p == r.env.Self }), true, !r.ballot.IsOld())
 	return core.Earliest(r.Keeper.Wake(now), now.Add(100*time.Millisecond))
 }
 
@@ -47,24 +54,40 @@ type pair struct {
 	log      *testlog.Log
 	replicas map[core.Peer]*replica
 	disks    map[core.Peer]*disk.Memory
+	ballots  uint64 // how many have been used
 }
 
 func newPair() *pair {
-	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}}
+	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}, 0}
 	for i := range network.Roster.Witnesses {
-		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine { return witness{deposit.Open(env.Net, new(disk.Memory), nil)} })
+		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine { return &witness{box: deposit.Open(env.Net, new(disk.Memory), nil)} })
 	}
 	p.start(leader)
 	p.start(standby)
 	return p
 }
 
-// A witness only keeps deposits.
-type witness struct{ box *deposit.Box }
+// A witness only keeps deposits, and its promise.
+type witness struct {
+	box *deposit.Box
+	ballot.Promise
+}
 
-func (w witness) Receive(from core.Peer, m wire.Message) { w.box.Receive(from, m) }
+func (w *witness) Receive(from core.Peer, m wire.Message) {
+	var b wire.Ballot
+	switch m := m.(type) {
+	case *wire.Deposit:
+		b = m.Seal.Writ.Ballot
+	case *wire.Search:
+		b = m.Writ.Ballot
+	}
+	if w.Admits(b) {
+		w.Promise = w.Kept(b)
+		w.box.Receive(from, m)
+	}
+}
 
-func (w witness) Wake() time.Time { return testnet.Must(core.Never, w.box.Wake()) }
+func (w *witness) Wake() time.Time { return testnet.Must(core.Never, w.box.Wake()) }
 
 // publish adds a statement that is stamped now.
 func (p *pair) publish() *ledger.Tip { return p.publishAt(p.Wall()) }
@@ -75,11 +98,24 @@ func (p *pair) publishAt(stamped time.Time) *ledger.Tip {
 	return testnet.Must(tip, p.log.Ledger.Publish([]*ledger.Tip{tip}, network.CertifyBy(tip.Checkpoint, stamped.UnixMilli(), 0, 7)))
 }
 
+// start starts a replica. The leader claims a ballot at each start.
 func (p *pair) start(self core.Peer) {
 	p.Start(self, new(core.BLS), func(env core.Env) core.Machine {
-		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second), env}
-		return p.replicas[self]
+		r := &replica{Keeper: full.Open(env, pacer.New(env), p.disks[self], p.log.Ledger, time.Second), env: env}
+		r.Sign = func(_ *cosign.Roster, message []byte) []byte {
+			return testnet.Must(network.Authority.Sign(nil, message, crypto.Hash(0)))
+		}
+		if p.replicas[self] = r; self == leader {
+			p.claim(self)
+		}
+		return r
 	})
+}
+
+// claim gives a replica the highest ballot. No other hears of that.
+func (p *pair) claim(self core.Peer) {
+	p.ballots++
+	p.replicas[self].ballot, p.replicas[self].adopted = wire.Ballot{Generation: 1, Count: p.ballots}, p.log.Ledger.Head().Number
 }
 
 // close has the leader close a checkpoint, with the signers up to end.
@@ -280,72 +316,65 @@ func TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed(t *testing.T
 	}
 }
 
-// Its witnesses answer only when it is back, and the others have searched by then.
-func TestAFormerLeaderGivesUpAnOverdueCertificate(t *testing.T) {
-	p, reachable, tried := newPair(), false, false
-	p.Kill(leader) // or it would put the first in that place
-	p.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		_, isDeposit := m.(*wire.Deposit)
-		if tried = tried || isDeposit; !reachable {
-			return nil, 0
-		} else if isDeposit {
-			t.Fatal("it has gone on with its own")
-		}
-		return m, time.Millisecond
-	}
-	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
-	p.replicas[standby].Close(stamp, network.Sign(stamp.Message(), 0, 9))
-	p.replicas[standby].Keeper.Wake(p.Now()) // before it learns that it no longer leads
-	if p.Run(10 * time.Second); !tried {
-		t.Fatal("it has closed none")
-	}
-	reachable = true
-	p.Run(10 * time.Second)
-	p.start(standby)
-	p.holds(t, standby, 0, 0)
-}
-
-func TestALeaderThatWasPausedClosesNoCertificateFromBefore(t *testing.T) {
-	p := newPair()
-	p.play(1, 10)
-	paused := p.replicas[leader]
-	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
-	p.Kill(leader)
-	p.Run(8 * time.Second)
-	paused.Close(stamp, network.Sign(stamp.Message(), 0, 9))
-	p.Start(leader, new(core.BLS), func(env core.Env) core.Machine { return paused })
-	p.Run(time.Second)
-	if c, err := network.Roster.OpenCertificate(paused.Certificate(2)); err == nil && c.Aggregate.Signers.Count() == 9 {
-		t.Error("it has closed its own")
+// The leader has closed a certificate, and its deposits are held up. It never hears that a successor has put the first in that place.
+func TestAFormerLeaderCannotReplaceACertificate(t *testing.T) {
+	for name, resume := range map[string]func(*pair){
+		"it leads on":    func(*pair) {},
+		"it leads again": func(p *pair) { p.claim(leader) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, cut := newPair(), true
+			whole := p.Path
+			p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if cut && (from == leader || to == leader) || from.IsReplica() && to == leader {
+					return nil, 0
+				}
+				return m, time.Millisecond
+			}
+			p.play(1, 9)
+			p.claim(standby)
+			p.Run(10 * time.Second)
+			cut = false
+			resume(p)
+			p.Run(10 * time.Second)
+			p.Path = whole
+			// A replica that restarts serves all that its disk has.
+			first := testnet.Must(p.log.Ledger.CertificateAt(1))
+			p.Kill(standby)
+			if p.start(leader); p.replicas[leader].Certificate(1) != nil && !slices.Equal(p.replicas[leader].Certificate(1), first) {
+				t.Error("it serves its own")
+			}
+			p.disks[leader], p.disks[standby] = new(disk.Memory), new(disk.Memory)
+			p.start(leader)
+			p.start(standby)
+			if p.Run(15 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), first) {
+				t.Error("the first has not come back")
+			}
+		})
 	}
 }
 
-func TestALeaderClosesNoCertificateOfItsLastTerm(t *testing.T) {
+func TestALeaderThatRenewsItsBallotKeepsWhatItHasClosed(t *testing.T) {
 	p := newPair()
-	stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+	tip := p.publish()
+	p.claim(leader)
+	p.close(tip.Checkpoint, 9)
 	p.Run(time.Second)
-	p.replicas[leader].Tend(p.Now(), []core.Peer{standby}, true, false)
-	p.replicas[leader].Close(stamp, network.Sign(stamp.Message(), 0, 9))
-	if p.Run(10 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), testnet.Must(p.log.Ledger.CertificateAt(1))) {
-		t.Error("it does not serve the first, as the leader between may have")
+	if c, err := network.Roster.OpenCertificate(p.replicas[standby].Certificate(1)); err != nil || c.Aggregate.Signers.Count() != 9 {
+		t.Errorf("a second later it is not served: %v", err)
 	}
 }
 
-func TestALeaderThatWasPausedRepeatsNoDepositFromBefore(t *testing.T) {
+// A leader of version 6 has given its deposit to the witnesses, and the replicas are upgraded with empty disks.
+func TestADepositOfVersion6ComesBack(t *testing.T) {
 	p := newPair()
-	paused := p.replicas[leader]
-	p.Path = func(core.Peer, core.Peer, wire.Message) (wire.Message, time.Duration) { return nil, 0 }
-	p.play(1, 9)
-	p.Kill(leader)
-	p.Run(8 * time.Second)
-	p.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if _, ok := m.(*wire.Deposit); ok {
-			t.Fatal("it has gone on with its own")
-		}
-		return m, 0
+	served := network.CertifyBy(p.publish().Checkpoint, 1, 0, 9).Bytes()
+	for i := range 6 {
+		p.replicas[leader].env.Net.Send(&wire.OldDeposit{Grade: wire.Grade{Number: 1, Signers: 9}, Certificate: served}, core.Witness(network.Roster, i))
 	}
-	p.Start(leader, new(core.BLS), func(core.Env) core.Machine { return paused })
-	p.Run(time.Second)
+	if p.Run(15 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), served) {
+		t.Error("it has not")
+	}
 }
 
 func TestOnlyTheStampThatWasPublishedIsClosed(t *testing.T) {
@@ -404,10 +433,7 @@ func TestASearchNeedsNoAnswerBeyondAThreshold(t *testing.T) {
 }
 
 // The leader dies when its deposit has reached one witness, which is silent until the first certificate has taken that place.
-func TestBugASearchFindsNoCertificateThatWasNeverServed(t *testing.T) {
-	if knownbug.Open(t, "F1121") {
-		return
-	}
+func TestASearchFindsNoCertificateThatWasNeverServed(t *testing.T) {
 	p, only := newPair(), core.Witness(network.Roster, 0)
 	cut := func(lost func(to core.Peer) bool) {
 		p.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
@@ -424,4 +450,98 @@ func TestBugASearchFindsNoCertificateThatWasNeverServed(t *testing.T) {
 	p.Run(20 * time.Second)
 	cut(func(core.Peer) bool { return false })
 	p.servesAfterLosingAll(t)
+}
+
+// The last witness was too late for the round. It adds its signature to the certificate that it gives back.
+func TestALiarCannotAddItsSignatureToADeposit(t *testing.T) {
+	for name, seal := range map[string]func(*wire.Seal){
+		"under the seal":     func(*wire.Seal) {},
+		"with no seal":       func(s *wire.Seal) { *s = wire.Seal{} },
+		"as chosen":          func(s *wire.Seal) { s.Chosen = true },
+		"of a higher ballot": func(s *wire.Seal) { s.Writ.Ballot.Sub++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, lied := newPair(), false
+			p.play(1, 9)
+			p.holds(t, leader, 1, 1)
+			p.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				d, ok := m.(*wire.Deposits)
+				if !ok || from != core.Witness(network.Roster, 9) || len(d.Certificates) == 0 {
+					return m, 50 * time.Millisecond
+				}
+				c := testnet.Must(network.Roster.OpenCertificate(d.Certificates[0]))
+				lie := &wire.Deposits{Nonce: d.Nonce, Certificates: [][]byte{network.CertifyBy(c.Checkpoint, c.Time, 0, 10).Bytes()}, Seals: slices.Clone(d.Seals)}
+				seal(&lie.Seals[0])
+				lied = true
+				return lie, 0
+			}
+			if p.servesAfterLosingAll(t); !lied {
+				t.Error("it was not asked")
+			}
+		})
+	}
+}
+
+// Both replicas think that they lead, claim at random and lose their disks. Paths are cut, packets are late by many seconds,
+// and two witnesses give back only the first deposit that was ever sent.
+func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
+	for seed := range 40 {
+		p, served, lost := newPair(), map[uint64][]byte{}, map[[2]core.Peer]bool{}
+		random, firsts := rand.New(rand.NewPCG(uint64(seed), 0)), map[uint64]*wire.Deposit{}
+		isLiar := func(w core.Peer) bool {
+			return w == core.Witness(network.Roster, 0) || w == core.Witness(network.Roster, 1)
+		}
+		p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			switch d := m.(type) {
+			case *wire.Deposit:
+				firsts[d.Grade.Number] = cmp.Or(firsts[d.Grade.Number], d)
+			case *wire.Deposits:
+				if isLiar(from) {
+					lie := &wire.Deposits{Nonce: d.Nonce}
+					if first := firsts[1+random.Uint64N(4)]; first != nil {
+						lie.Certificates, lie.Seals = [][]byte{first.Certificate}, []wire.Seal{first.Seal}
+					}
+					m = lie
+				}
+			}
+			if late := random.IntN(2) == 0; lost[[2]core.Peer{from, to}] && late {
+				return m, time.Duration(random.Int64N(int64(30 * time.Second)))
+			} else if lost[[2]core.Peer{from, to}] {
+				return nil, 0
+			}
+			return m, time.Millisecond
+		}
+		for turn := range 12 {
+			r := []core.Peer{leader, standby}[random.IntN(2)]
+			for i := range network.Roster.Witnesses {
+				w := core.Witness(network.Roster, i)
+				lost[[2]core.Peer{leader, w}], lost[[2]core.Peer{standby, w}] = random.IntN(3) == 0, random.IntN(3) == 0
+			}
+			if turn%3 == 2 {
+				p.disks[leader], p.disks[standby] = new(disk.Memory), new(disk.Memory)
+				p.start(leader)
+				p.start(standby)
+			}
+			if p.claim(r); turn%3 == 0 {
+				stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
+				p.replicas[r].adopted++ // no lodging has told the witnesses of this ballot
+				p.replicas[r].Close(stamp, network.Sign(stamp.Message(), 0, 9))
+			}
+			for range random.IntN(120) {
+				p.Run(100 * time.Millisecond)
+				for n := range uint64(5) {
+					for _, r := range p.replicas {
+						if c := r.Certificate(n); served[n] == nil {
+							served[n] = c
+						} else if c != nil && !slices.Equal(c, served[n]) {
+							t.Fatalf("seed %d: statement %d has two", seed, n)
+						}
+					}
+				}
+			}
+		}
+		if served[1] == nil {
+			t.Errorf("seed %d: none was served", seed)
+		}
+	}
 }

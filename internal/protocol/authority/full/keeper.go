@@ -5,10 +5,10 @@
 // against the ledger, and is served only once its statement is published, and it is on the
 // disks of some witnesses, of this replica and of another.
 //
-// All replicas serve the same one for a statement. Only the leader whose stamp was published closes
-// it, and any other must search the witnesses, who have it before any replica's disk does.
+// All replicas serve the same one for a statement, since it is chosen among the witnesses before any replica's disk has it.
 //
-//	keeper.go  the leader makes them, and the replicas pass them on. Begin here
+//	rules.go   how it is chosen. Begin here
+//	keeper.go  the leader makes them, and the replicas pass them on
 //	coming.go  what must happen before one is served
 //	deposits.go the leader has witnesses keep each
 //	successors.go and the next roster too, before most of the present one leave
@@ -27,6 +27,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -41,11 +42,6 @@ const (
 	perAnswer = wire.MaxInTransit
 	// A full certificate is overdue this long after its tick: 3 s for the first, and 1 s more.
 	overdue = 4 * time.Second
-	// A replica that has not woken for pausedAfter may have had a successor for a while.
-	pausedAfter = overdue
-	// A replica deposits nothing once it may have had a successor for rivalledAfter. That one begins
-	// to search 2 s after a certificate is overdue, which is 5 s after it would have been closed.
-	rivalledAfter = 3 * time.Second
 	// tellEvery is how often the leader tells each witness whether it is counted.
 	tellEvery = time.Minute
 )
@@ -55,10 +51,11 @@ type Keeper struct {
 	*Store
 	// Keyless, if not nil, reports whether a witness may have none of the keys that the roster in office lists.
 	Keyless func(p core.Peer, nextKey []byte) bool
-	// Sole says that no other replica is listed, and so none can have led during a pause.
-	Sole bool
+	// Sign returns the signature of a roster's authority, or nil until that is ready.
+	Sign func(r *cosign.Roster, message []byte) []byte
 
 	env      core.Env
+	pacer    *pacer.Pacer
 	ledger   *ledger.Ledger // has the statements and rosters against which arrivals are checked
 	interval time.Duration  // between ticks
 	files    files          // the store's copy on disk
@@ -72,16 +69,13 @@ type Keeper struct {
 	giving  *giving   // nil unless most witnesses are about to leave, and this replica has led since that was approved
 	depositor
 	seeker
-	unrivalled time.Time // the latest that [Keeper.Led] has taken
-	rivalled   bool      // that is older than [rivalledAfter]
+	proposer
 
 	confirmAt time.Time   // no other replica is asked before this whether it has the leader's own
 	others    []core.Peer // the other replicas
 	alone     bool        // there are none to wait for
 	head      uint64      // the ledger's, at the last Tend
 	movedAt   time.Time   // when that last changed
-	wokeAt    time.Time   // by the wall clock, the last Wake
-	resumed   int64       // likewise since when it has led without a pause, in Unix milliseconds
 	checkAt   time.Time   // no signature is checked before this
 	askAt     time.Time   // no gap is asked for before this
 	gained    time.Time   // when it last filled a gap, or its ledger was behind
@@ -100,8 +94,8 @@ type arrival struct {
 }
 
 // Open returns a keeper with what fsys still has of the last hour.
-func Open(env core.Env, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
-	k := &Keeper{Store: NewStore(), env: env, ledger: l, interval: interval, files: files{fs: fsys}}
+func Open(env core.Env, p *pacer.Pacer, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
+	k := &Keeper{Store: NewStore(), env: env, pacer: p, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.lag = max(uint64(overdue/interval), 1)
 	k.filling.Store(true)
@@ -129,8 +123,8 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 			k.answer(from, m)
 		}
 	case *wire.Deposited:
-		if k.onDeposited(from, m.Number); k.giving != nil {
-			k.giving.onDeposited(from, m.Number)
+		if k.panel.hear(from, m, k.coming); k.giving != nil {
+			k.giving.panel.hear(from, m, k.giving.unconfirmed)
 		}
 	case *wire.Deposits:
 		k.onDeposits(from, m)
@@ -144,7 +138,10 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 // not got that far, and otherwise the lowest, since readers wait for the newest.
 func (k *Keeper) enqueue(a arrival) {
 	if c := k.comingAt(a.Number); c != nil {
-		if c.shared = c.shared || bytes.Equal(a.certificate, c.bytes); c.shared || a.certificate == nil {
+		if bytes.Equal(a.certificate, c.bytes) {
+			c.deposited, c.shared = true, true
+		}
+		if c.shared || a.certificate == nil {
 			return
 		}
 	}
@@ -162,30 +159,7 @@ func (k *Keeper) enqueue(a arrival) {
 // Wake stores the arrivals whose statements are published, the newest first. It
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
-	wall := k.env.Clock.Wall()
-	if !k.wokeAt.IsZero() && wall.Sub(k.wokeAt).Abs() > pausedAfter && !k.Sole {
-		k.forgo()
-	}
-	k.wokeAt = wall
 	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
-}
-
-// Led takes a time at which this replica led, and no later leader had begun. It must be called before each [Keeper.Wake],
-// with zero if there is none. A leader that is cut off never hears of its successor, so it has to go by the age of that.
-func (k *Keeper) Led(now, unrivalled time.Time) {
-	if unrivalled.After(k.unrivalled) {
-		k.unrivalled = unrivalled
-	}
-	if k.rivalled = now.Sub(k.unrivalled) > rivalledAfter; k.rivalled {
-		k.forgo()
-	}
-}
-
-// forgo gives up all that the witnesses do not hold yet. Another leader may search for it in vain,
-// and a later search must find what that one serves.
-func (k *Keeper) forgo() {
-	k.resumed, k.search = k.env.Clock.Wall().UnixMilli(), nil
-	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited })
 }
 
 // checkGap is [checkEvery], or less if the checks would fall behind the ticks.
@@ -206,17 +180,14 @@ func (k *Keeper) check(now time.Time) time.Time {
 			}
 			k.checkAt = now.Add(k.checkGap())
 		}
-		// One that only this replica has gives way to another's, which may have been served.
+		// One that only this replica has gives way to another's, which is chosen.
 		own := k.comingAt(a.Number)
 		if k.waiting = slices.Delete(k.waiting, i, i+1); k.has(a.Number) && (own == nil || own.shared || a.certificate == nil) {
 			continue
 		}
-		if a.certificate == nil && a.time < k.resumed {
-			continue // another leader may have searched for it, and a later search must find what that one serves
-		}
 		if c, err := k.open(a); err == nil {
 			k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return c == own })
-			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), deposited: a.certificate != nil, shared: a.certificate != nil})
+			k.coming = append(k.coming, &coming{held: heldOf(c), closed: a.certificate == nil, deposited: a.certificate != nil, shared: a.certificate != nil})
 			if a.certificate != nil && a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
 				k.gained = now
 			}
@@ -274,13 +245,11 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	}
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
-	if k.seek(now, leading && !k.rivalled); leading {
-		k.moveDeposits()
-	} else {
-		k.resumed = k.env.Clock.Wall().UnixMilli()
-		// The present leader may have searched for these in vain, and put others in their place.
-		k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && c.number <= k.lastOverdue(now) })
+	if !leading {
+		k.coming, k.vain = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited }), nil
 	}
+	k.seek(now)
+	k.moveDeposits()
 	if len(others) > 0 && !now.Before(k.askAt) {
 		if ask := k.gaps(now); ask != nil {
 			k.asked++

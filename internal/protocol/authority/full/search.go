@@ -1,7 +1,6 @@
 package full
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -9,17 +8,20 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/deposit"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
 
 // stragglersFor is how long the rest get to answer once a threshold have: the longest round trip of a witness that is able.
+// That is for when more than a quarter lie, or have lost their deposits.
 const stragglersFor = 1500 * time.Millisecond
+
+// maxOwn of the largest certificates fit in one answer.
+const maxOwn = wire.MaxSize / 2 / wire.MaxCertificate
 
 // A search is a leader's for some full certificates that no replica has given it. Their leader may have died
 // before it closed them, or the replicas have lost them with their disks. It asks the whole roster, since it
-// does not know the panel, and a liar may give one with fewer signers. It takes the best deposit. Only where there is none, the
+// does not know the panel. It takes the deposit of the highest ballot. Only where there is none, the leader's own or the
 // first certificate takes its place: no witness signs a statement again once it is published. If the ledger has none
 // either, a threshold of signatures is the proof of what comes back, and such a statement is searched for only once.
 type search struct {
@@ -27,7 +29,8 @@ type search struct {
 	numbers  []uint64              // of the statements
 	signedBy *cosign.Roster        // all of those
 	best     []*cosign.Certificate // so far, for each statement; nil while there is none
-	found    map[int]bool          // the places in best that a witness has filled
+	found    map[int]wire.Merit    // the places in best that a witness has filled
+	own      bool                  // the leader has closed these, and they wait for nothing else
 	roster   *cosign.Roster        // whose witnesses are asked
 	silent   []core.Peer           // those that have yet to answer
 	offers   []offer               // not checked yet
@@ -40,19 +43,27 @@ type search struct {
 // An offer is a certificate that a witness has given back.
 type offer struct {
 	*cosign.Certificate
-	from           core.Peer
-	place, signers int // in best; how many it claims
+	from  core.Peer
+	place int // in best
+	seal  wire.Seal
 }
 
-func signersOf(c *cosign.Certificate) int { return c.Aggregate.Signers.Count() }
-
-// toBeat returns the signers of the best deposit so far. Those of the ledger's certificate
-// do not count: it may be of another stamp than the deposit, which may have been served.
-func (s *search) toBeat(place int) int {
-	if !s.found[place] {
-		return 0
+func (o offer) merit() wire.Merit {
+	m := wire.Merit{Grade: wire.Grade{Number: o.Number}, Rank: o.seal.Rank()}
+	if m.Rank.IsOld() {
+		m.Signers = o.Aggregate.Signers.Count()
 	}
-	return signersOf(s.best[place])
+	return m
+}
+
+// toBeat returns the merit of the best deposit so far. The ledger's certificate has none. The leader's own beats all that have no seal.
+func (s *search) toBeat(place int) wire.Merit {
+	if m, found := s.found[place]; found {
+		return m
+	} else if s.own {
+		return wire.Merit{Grade: wire.Grade{Number: s.numbers[place], Signers: wire.MaxWitnesses}}
+	}
+	return wire.Merit{Grade: wire.Grade{Number: s.numbers[place]}}
 }
 
 // seeker is a leader's state for its searches.
@@ -68,16 +79,19 @@ type seeker struct {
 }
 
 // seek begins a search if one is due.
-func (k *Keeper) seek(now time.Time, leading bool) {
+func (k *Keeper) seek(now time.Time) {
 	if !now.Before(k.askedAt) {
 		k.sought, k.asking, k.askedAt = k.asking, k.lastOverdue(now), now.Add(time.Duration(max(2, len(k.others)))*askEvery)
 		k.searchAt = now
 	}
-	if !leading {
-		k.search, k.vain = nil, nil
+	if k.ballot.IsOld() || k.search != nil && k.search.own {
+		return
+	}
+	if s := k.ownSearch(); len(s.numbers) > 0 {
+		k.begin(s)
 	}
 	// What it finds must leave room for new ones.
-	if !leading || k.search != nil || k.Filling() || now.Before(k.searchAt) || len(k.coming) >= maxComing-2*wire.MaxDeposits {
+	if k.search != nil || k.Filling() || now.Before(k.searchAt) || len(k.coming) >= maxComing-2*wire.MaxDeposits {
 		return
 	}
 	s := k.nextSearch()
@@ -85,26 +99,43 @@ func (k *Keeper) seek(now time.Time, leading bool) {
 		k.searchAt = k.askedAt
 		return
 	}
-	k.search, s.nonce = s, k.env.Rand.Uint64()
-	k.enrol(s)
+	k.begin(s)
 }
 
-// enrol has s ask the roster in office, from the beginning. The witnesses of an earlier one may never answer.
-func (k *Keeper) enrol(s *search) {
+// begin puts s in the place of any other search.
+func (k *Keeper) begin(s *search) {
 	k.followRoster()
-	s.roster, s.silent, s.allAsked = k.ledger.Head().Roster, nil, false
-	perKeeper := (len(s.roster.Witnesses) + deposit.PanelSize - 1) / deposit.PanelSize
-	s.width = perKeeper * wire.MaxDeposits / len(s.best)
+	k.search, s.nonce, s.roster, s.found = s, k.env.Rand.Uint64(), k.ledger.Head().Roster, map[int]wire.Merit{}
+	perKeeper := (len(s.roster.Witnesses) + len(k.panel.Members) - 1) / len(k.panel.Members)
+	if s.width = perKeeper * wire.MaxDeposits / len(s.best); s.own {
+		s.width = len(s.roster.Witnesses)
+	}
 	for i := range s.roster.Witnesses {
 		s.silent = append(s.silent, core.Witness(s.roster, i))
 	}
 	k.env.Rand.Shuffle(len(s.silent), func(i, j int) { s.silent[i], s.silent[j] = s.silent[j], s.silent[i] })
 }
 
+// ownSearch returns one for those that the replica has closed, and may not propose yet.
+func (k *Keeper) ownSearch() *search {
+	s := &search{own: true}
+	for _, c := range k.coming {
+		if !c.closed || c.deposited || c.proposed || k.isFresh(c.number) || len(s.numbers) == maxOwn || s.signedBy != nil && s.signedBy.ID() != c.roster {
+			continue
+		}
+		if roster, err := k.ledger.RosterAt(c.number); err != nil {
+			continue
+		} else if own, err := cosign.ParseCertificate(roster, c.bytes); err == nil {
+			s.signedBy, s.numbers, s.best = roster, append(s.numbers, c.number), append(s.best, own)
+		}
+	}
+	return s
+}
+
 // nextSearch returns one for the newest statements that are to be searched for, as many as one answer can hold.
 // It begins with their first certificates.
 func (k *Keeper) nextSearch() *search {
-	s, size := &search{found: map[int]bool{}}, 0
+	s, size := new(search), 0
 	for n := k.sought; n >= k.oldest.Load() && len(s.numbers) < wire.MaxDeposits && size < wire.MaxSize/2; n-- {
 		if k.has(n) {
 			continue
@@ -152,17 +183,17 @@ func (k *Keeper) onDeposits(from core.Peer, m *wire.Deposits) {
 	if i < 0 {
 		return
 	}
-	if s.silent = slices.Delete(s.silent, i, i+1); k.forgers[from] {
+	if s.silent = slices.Delete(s.silent, i, i+1); k.forgers[from] || len(m.Seals) != len(m.Certificates) {
 		return
 	}
-	for _, data := range m.Certificates {
+	for i, data := range m.Certificates {
 		c, err := cosign.ParseCertificate(s.signedBy, slices.Clone(data))
 		if err != nil {
 			return
 		}
-		place := slices.Index(s.numbers, c.Number)
-		if place >= 0 && signersOf(c) > s.toBeat(place) && k.fits(c, s.best[place]) {
-			s.offers = append(s.offers, offer{c, from, place, signersOf(c)})
+		o := offer{c, from, slices.Index(s.numbers, c.Number), m.Seals[i]}
+		if o.place >= 0 && o.merit().Compare(s.toBeat(o.place)) > 0 && k.fits(c, s.best[o.place]) {
+			s.offers = append(s.offers, o)
 		}
 	}
 }
@@ -179,11 +210,8 @@ func (k *Keeper) fits(c, best *cosign.Certificate) bool {
 // pursue takes the search's next step.
 func (k *Keeper) pursue(now time.Time) time.Time {
 	s := k.search
-	if s == nil {
+	if s == nil || !k.hasWrit() {
 		return core.Never
-	}
-	if s.endAt.IsZero() && s.roster.ID() != k.ledger.Head().Roster.ID() {
-		k.enrol(s)
 	}
 	k.checkOffer(now, s)
 	if !now.Before(s.askAt) {
@@ -191,7 +219,8 @@ func (k *Keeper) pursue(now time.Time) time.Time {
 	}
 	if s.endAt.IsZero() && s.allAsked && len(s.silent) <= len(s.roster.Witnesses)-s.roster.Threshold {
 		s.endAt, s.askAt = now.Add(stragglersFor), core.Earliest(s.askAt, now.Add(repeatAfter))
-	} else if !s.endAt.IsZero() && !now.Before(s.endAt) {
+	}
+	if !s.endAt.IsZero() && (s.own || !now.Before(s.endAt)) {
 		s.silent = nil
 	}
 	switch {
@@ -211,24 +240,29 @@ func (k *Keeper) endSearch(now time.Time, s *search) {
 	}
 	maps.DeleteFunc(k.vain, func(n uint64, _ bool) bool { return n < k.oldest.Load() })
 	for place, c := range s.best {
-		if c == nil {
+		_, found := s.found[place]
+		switch own := k.comingAt(s.numbers[place]); {
+		case c == nil:
 			k.vain[s.numbers[place]] = true
-		} else if !k.has(c.Number) {
-			turn := now.Add(time.Duration(place) * k.checkGap())
-			k.coming = append(k.coming, &coming{held: heldOf(c), signers: signersOf(c), askAgain: turn})
+		case !k.has(c.Number):
+			k.coming = append(k.coming, &coming{held: heldOf(c), proposed: true, askAgain: now.Add(time.Duration(place) * k.checkGap())})
+		case own != nil && !own.deposited && !own.proposed:
+			if own.proposed = true; found {
+				own.held = heldOf(c)
+			}
 		}
 	}
 	k.search = nil
 }
 
-// checkOffer checks the offer with the most signers. A witness's first forgery is its last.
+// checkOffer checks the best offer. A witness's first forgery is its last.
 func (k *Keeper) checkOffer(now time.Time, s *search) {
 	if len(s.offers) == 0 || now.Before(k.checkAt) {
 		return
 	}
-	best := slices.MaxFunc(s.offers, func(a, b offer) int { return cmp.Compare(a.signers, b.signers) })
-	if k.checkAt = now.Add(k.checkGap()); k.env.Crypto.CheckCertificate(best.Roster(), best.Certificate) == nil {
-		s.best[best.place], s.found[best.place] = best.Certificate, true
+	best := slices.MaxFunc(s.offers, func(a, b offer) int { return a.merit().Compare(b.merit()) })
+	if k.checkAt = now.Add(k.checkGap()); k.isSealed(best.Certificate, &best.seal) && k.env.Crypto.CheckCertificate(best.Roster(), best.Certificate) == nil {
+		s.best[best.place], s.found[best.place] = best.Certificate, best.merit()
 		s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.place == best.place })
 	} else {
 		k.forgers[best.from] = true
@@ -239,9 +273,9 @@ func (k *Keeper) checkOffer(now time.Time, s *search) {
 // askWitnesses asks a few at first, and eight times as many each time, until something has been found. So the
 // rest have little to send. In an outage it goes on slowly.
 func (k *Keeper) askWitnesses(now time.Time, s *search) {
-	ask := &wire.AskDeposits{Nonce: s.nonce}
-	for place, number := range s.numbers {
-		ask.Above = append(ask.Above, wire.Grade{Number: number, Signers: s.toBeat(place)})
+	ask := &wire.Search{Writ: k.writ, Nonce: s.nonce}
+	for place := range s.numbers {
+		ask.Above = append(ask.Above, s.toBeat(place))
 	}
 	s.askAt = now.Add(repeatAfter)
 	if s.allAsked && s.endAt.IsZero() {

@@ -7,7 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/deposit"
+	"halden.example/halden/internal/protocol/pacer"
 )
 
 // A handover at which over half of the witnesses leave may leave no honest keeper of some full
@@ -23,7 +23,7 @@ const (
 // A giving is a replica's state for that. A leader begins it, and goes on when it no longer
 // leads, or short terms would hold the handover up for good.
 type giving struct {
-	panel       deposit.Panel   // of the next roster
+	panel       panel           // of the next roster
 	sent        map[uint64]bool // the numbers that have been, of the last hour
 	unconfirmed []*coming       // those of them that too few have said they have
 	least       uint64          // the head when it began
@@ -82,23 +82,23 @@ func (k *Keeper) SafeWith(next *cosign.Roster) bool {
 
 // GiveTo makes that so. It should be called about ten times a second: with the roster that
 // is approved, or nil.
-func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster, leading bool) {
+func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
 	if next == nil || !k.keepersLeave(next) {
 		k.giving = nil
 		return
 	}
 	if k.giving == nil || k.giving.panel.Roster != next.ID() {
-		if k.giving = nil; !leading {
+		if k.giving = nil; !k.hasWrit() {
 			return
 		}
-		k.giving = &giving{panel: deposit.Draw(next, k.env.Rand), sent: map[uint64]bool{}, least: k.head}
+		k.giving = &giving{panel: draw(next, k.env.Rand), sent: map[uint64]bool{}, least: k.head}
 		k.env.Log.Info("most witnesses are to leave, so the handover waits until the next have the last hour's full certificates")
 	}
 	g := k.giving
 	k.reviewGiving(now, next)
 	give := func(c *coming) {
 		c.askAgain = now.Add(repeatAfter)
-		k.env.Net.Send(k.depositOf(c.held, c.signers), k.lacking(c)...)
+		k.env.Net.Send(c.deposit, g.panel.lacking(c)...)
 	}
 	if !now.Before(g.repeatAt) {
 		due := slices.DeleteFunc(slices.Clone(g.unconfirmed), func(c *coming) bool { return now.Before(c.askAgain) })
@@ -110,40 +110,29 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster, leading bool) {
 	maps.DeleteFunc(g.sent, func(n uint64, _ bool) bool { return n < k.oldest.Load() })
 	rest := slices.DeleteFunc(slices.Clone(k.since(k.oldest.Load())), func(h *held) bool { return g.sent[h.number] })
 	for _, h := range rest[:min(len(rest), givenPerTurn*max(1, int(time.Second/k.interval)), maxUnconfirmed-len(g.unconfirmed))] {
-		g.sent[h.number] = true
-		if roster, err := k.ledger.RosterAt(h.number); err == nil {
-			c := &coming{held: h, signers: len(roster.Witnesses) - h.absent.Count(), depositaries: map[core.Peer]bool{}}
-			g.unconfirmed = append(g.unconfirmed, c)
-			give(c)
+		if !k.pacer.Ready(pacer.Batch) || !k.canSeal() && !k.hasWrit() {
+			return
 		}
+		c := &coming{held: h, deposit: k.seal(h, true), depositaries: map[core.Peer]bool{}}
+		g.sent[h.number], g.unconfirmed = true, append(g.unconfirmed, c)
+		give(c)
 	}
-}
-
-// lacking returns those of the next roster's panel who have yet to confirm c.
-func (k *Keeper) lacking(c *coming) []core.Peer {
-	return slices.DeleteFunc(slices.Clone(k.giving.panel.Members), func(p core.Peer) bool { return c.depositaries[p] })
 }
 
 // reviewGiving drops those that are confirmed, and replaces a panel that stalls, as [Keeper.deposit] does.
 func (k *Keeper) reviewGiving(now time.Time, next *cosign.Roster) {
 	g := k.giving
 	before := len(g.unconfirmed)
-	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(c *coming) bool { return len(g.panel.Members)-len(k.lacking(c)) >= g.panel.Needed })
+	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(c *coming) bool { return len(c.depositaries) >= g.panel.Needed })
 	switch {
 	case before == 0 || len(g.unconfirmed) < before:
 		g.redrawAt, g.redraws = time.Time{}, 0
 	case g.redrawAt.IsZero():
 		g.redrawAt = now.Add(redrawAfter << min(g.redraws, maxDoublings))
 	case !now.Before(g.redrawAt) && len(g.panel.Members) < len(next.Witnesses):
-		g.panel, g.redrawAt, g.redraws = deposit.Draw(next, k.env.Rand), time.Time{}, g.redraws+1
+		g.panel, g.redrawAt, g.redraws = draw(next, k.env.Rand), time.Time{}, g.redraws+1
 		for _, c := range g.unconfirmed {
 			clear(c.depositaries)
 		}
-	}
-}
-
-func (g *giving) onDeposited(from core.Peer, number uint64) {
-	if i := slices.IndexFunc(g.unconfirmed, func(c *coming) bool { return c.number == number }); i >= 0 && slices.Contains(g.panel.Members, from) {
-		g.unconfirmed[i].depositaries[from] = true
 	}
 }

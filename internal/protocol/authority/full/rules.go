@@ -1,0 +1,108 @@
+package full
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// The bytes of each statement's full certificate are chosen by Paxos, under the ballots of package paxos. No clock has a part in that.
+//
+//  1. A leader proposes at most one certificate for a statement under its ballot. It seals that, so no witness can alter it.
+//  2. Witnesses keep no deposit of a ballot below their promise. To keep one, or to answer a search, raises the promise.
+//  3. A certificate is chosen once a [panel] keeps it under one ballot. Only then does it go to a replica's disk, from which it is served.
+//  4. A leader proposes only after a search that a threshold have answered, and then the deposit of the highest ballot, if there is any.
+//  5. It needs no search for a statement that [Keeper.isFresh].
+
+// A panel is the witnesses to which a leader gives its deposits.
+type panel struct {
+	Roster  cosign.Hash // the id of the one from which they were drawn
+	Members []core.Peer
+	Needed  int // so many must have a deposit, for an honest one to be among any threshold that answers a search
+}
+
+// draw draws a panel. If it followed from anything public, an enemy could choose its members.
+func draw(r *cosign.Roster, random *rand.Rand) panel {
+	all := len(r.Witnesses)
+	size, needed := paxos.KeepersNeeded(r)
+	if size == all {
+		needed = min(needed, all-r.Threshold+all/4+1)
+	}
+	p := panel{Roster: r.ID(), Needed: needed}
+	for _, i := range random.Perm(all)[:size] {
+		p.Members = append(p.Members, core.Witness(r, i))
+	}
+	return p
+}
+
+// A proposer is a leader's state for one ballot.
+type proposer struct {
+	ballot  wire.Ballot // zero unless the replica leads the roster in office
+	adopted uint64      // the last statement that a lower ballot may have stamped
+
+	writ wire.Writ          // of this ballot or the last; its signature is zero until that is made
+	key  ed25519.PrivateKey // that the writ names
+}
+
+// Lead must be called before each [Keeper.Wake]: with the replica's ballot, and the last statement
+// that it has adopted under that. The ballot is zero unless it leads.
+func (k *Keeper) Lead(b wire.Ballot, adopted uint64) {
+	if b.Generation != k.ledger.Head().Roster.Generation {
+		b = wire.Ballot{}
+	}
+	if b == k.ballot {
+		return
+	}
+	if handover, err := k.ledger.Handover(b.Generation); err == nil {
+		adopted = max(adopted, handover+1) // that is stamped without a lodging, so a claim may miss it
+	}
+	k.ballot, k.adopted, k.search = b, adopted, nil
+	// What a search has found is found again.
+	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && !c.closed })
+	for _, c := range k.coming {
+		if !c.deposited {
+			c.proposed, c.deposit, c.depositaries = false, nil, nil
+		}
+	}
+}
+
+// isFresh reports whether no lower ballot can propose for a statement. None has stamped it, and the
+// witnesses that keep its draft leave none a threshold for a search.
+func (k *Keeper) isFresh(number uint64) bool { return !k.ballot.IsOld() && number > k.adopted }
+
+// hasWrit reports whether the replica leads, and its writ is signed.
+func (k *Keeper) hasWrit() bool {
+	if k.ballot.IsOld() {
+		return false
+	}
+	if k.writ.Ballot != k.ballot {
+		var seed []byte
+		for len(seed) < ed25519.SeedSize {
+			seed = binary.BigEndian.AppendUint64(seed, k.env.Rand.Uint64())
+		}
+		k.key = ed25519.NewKeyFromSeed(seed)
+		k.writ = wire.Writ{Ballot: k.ballot, Key: [ed25519.PublicKeySize]byte(k.key.Public().(ed25519.PublicKey))}
+	}
+	roster := k.ledger.Head().Roster
+	return k.canSeal() || copy(k.writ.Signature[:], k.Sign(roster, new(k.writ.Warrant()).Signed(roster))) > 0
+}
+
+// canSeal reports whether the replica has a writ of the roster in office, though it may no longer lead.
+func (k *Keeper) canSeal() bool {
+	return k.writ.Signature != [ed25519.SignatureSize]byte{} && k.writ.Ballot.Generation == k.ledger.Head().Roster.Generation
+}
+
+// isSealed reports whether the authority has put that seal on a certificate. One of version 6 has none, and the lowest rank.
+func (k *Keeper) isSealed(c *cosign.Certificate, s *wire.Seal) bool {
+	if *s == (wire.Seal{}) {
+		return true
+	}
+	roster, err := k.ledger.RosterOf(s.Writ.Ballot.Generation)
+	return err == nil && new(s.Writ.Warrant()).SignedBy(roster) && k.env.Work.Verify(s.Writ.Key[:], s.Signed(c.Number, c.Bytes()), s.Signature[:])
+}
