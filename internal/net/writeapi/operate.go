@@ -27,7 +27,7 @@ func (s Server) putHandover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !s.Replica.Serving() {
+	if !s.Replica.Serving() && !s.Replica.Besieged() {
 		return nil, fmt.Errorf("%w: this replica is catching up", authority.ErrUnavailable)
 	}
 	next, err := s.Replica.Ledger().Head().Roster.ParseSuccessor(file)
@@ -89,8 +89,16 @@ type proposal struct {
 	err    error
 }
 
+// catchUpOnRoster needs no leader in a siege. The replica then gives a proposal that most have, and denies none.
+func (s Server) catchUpOnRoster(ctx context.Context) error {
+	if s.Replica.Besieged() {
+		return nil
+	}
+	return s.catchUp(ctx)
+}
+
 func (s Server) proposal(r *http.Request) (proposal, error) {
-	if err := s.catchUp(r.Context()); err != nil {
+	if err := s.catchUpOnRoster(r.Context()); err != nil {
 		return proposal{}, err
 	}
 	p, err := ask(r.Context(), s, func() (p proposal) { p.state, p.roster, p.err = s.Replica.Handover(); return p })
@@ -123,7 +131,7 @@ func (s Server) postApproval(turns *pacer) handler {
 		if json.Unmarshal(body, &a) != nil || len(a.Signature) != len(cosign.Signature{}) {
 			return nil, &Refusal{http.StatusBadRequest, `an approval is {"witness": NAME, "signature": 48 BYTES IN BASE64}`}
 		}
-		if err := errors.Join(s.catchUp(r.Context()), turns.wait(r.Context())); err != nil {
+		if err := errors.Join(s.catchUpOnRoster(r.Context()), turns.wait(r.Context())); err != nil {
 			return nil, err
 		}
 		return struct{}{}, s.await(r.Context(), func(done func(error)) { s.Replica.Approve(a.Witness, cosign.Signature(a.Signature), done) })

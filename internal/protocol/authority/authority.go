@@ -22,7 +22,7 @@
 //	order.go      any replica takes it to the leader: tokens.go, replicas.go, serial.go and handover.go have the kinds
 //	book.go       the leader carries it out, and has the witnesses keep the result
 //	verdicts.go   it is confirmed once they do
-//	guard.go      keeps a thief of the key from holding up its change
+//	guard.go      keeps a thief of the key from holding up its change, and petition.go from holding up the proposal
 //
 // serving.go says when a replica may answer clients, and access.go which other replicas it hears. history.go and
 // keeper.go see that the log's history stays. Package full keeps the full certificates.
@@ -134,6 +134,7 @@ type Replica struct {
 	journal     *journal
 	beats       beatWatch
 	candidacy   candidacy
+	siege       siege
 	claim       *claiming // nil unless it is claiming
 	leading     *leader   // nil unless it leads
 	resignation resignation
@@ -303,6 +304,8 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 		r.onForward(from, m)
 	case *wire.Order:
 		r.onOrder(from, m)
+	case *wire.Petition:
+		r.onPetition(from, m)
 	case *wire.Verdict:
 		r.onVerdict(m)
 	case *wire.Store:
@@ -398,6 +401,7 @@ func (r *Replica) chores() {
 	r.tendBlobs()
 	r.inbox.mark(r.now, r.safeHead())
 	r.directory.SetHead(r.head.Number, r.config.Interval)
+	r.tendSiege()
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()

@@ -77,6 +77,9 @@ func (r *Replica) orders() *orders.Orders {
 	if r.leading != nil {
 		return r.leading.book.current
 	}
+	if p := r.siege.petition; p != nil {
+		return p.Orders
+	}
 	return r.standby.orders
 }
 

@@ -46,6 +46,7 @@ type candidacy struct {
 // sawBallot notes one that the authority's key has signed, or that a replica has promised.
 func (r *Replica) sawBallot(b wire.Ballot) {
 	if c := &r.candidacy; b.Above(c.highest) && ballot.Possible(b, r.env.Clock.Wall()) {
+		r.siege.ballots++
 		if c.highest = b; b != r.standby.Promised || r.claim == nil {
 			r.poll.moved(r.now)
 		}

@@ -320,7 +320,11 @@ func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {
 
 // isGuarded reports whether orders count only if their writer had the next key. That is so while this replica's own
 // orders propose that key, and every other replica has said that it has one. Any others are a thief's.
+// A petition counts as that only once it is approved, and rests on some plan: else the last orders are at the witnesses alone.
 func (r *Replica) isGuarded() bool {
+	if p := r.siege.petition; p != nil && r.standby.orders.Proposal == nil && (r.approvedNext() == nil || p.plan.Ballot.IsOld()) {
+		return false
+	}
 	next := cmp.Or(r.next, r.peeked)
 	return next != nil && next.Authority != r.head.Roster.Authority && r.keyFor(next) != nil && !slices.ContainsFunc(r.others, func(p core.Peer) bool {
 		n, _ := r.peers.Last(p)

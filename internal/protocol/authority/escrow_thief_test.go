@@ -18,7 +18,6 @@ import (
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -95,7 +94,11 @@ func (n *network) spoil(b wire.Ballot, roster *cosign.Roster) {
 // changeTheKey gives the approvals, whatever they are answered, and demands the handover.
 func (n *network) changeTheKey(next *testnet.Network) {
 	n.t.Helper()
-	r := n.leader()
+	n.changeTheKeyAt(n.leader(), next)
+}
+
+func (n *network) changeTheKeyAt(r *replica, next *testnet.Network) {
+	n.t.Helper()
 	for i := range 3 {
 		n.approve(r, i, i, next.Roster)
 	}
@@ -279,32 +282,4 @@ func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 	meetAThiefWith(t, "does not sign", func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
 		return outsideKey{key, &replica{signerDead: true}}
 	})
-}
-
-// The thief is at work before the replicas restart with the next key, and never stops.
-func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *testing.T) {
-	prereq.Long(t)
-	if knownbug.Open(t, "F1420") {
-		return
-	}
-	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
-	n := newNetwork(t, 3, withRealKeys)
-	n.must(n.addToken("alice"))
-	n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
-	n.Run(5 * time.Second)
-	n.config.NextKey = key
-	for _, r := range n.replicas {
-		n.kill(r)
-		n.start(r)
-		n.Run(10 * time.Second)
-	}
-	next, r := n.successor(key), n.replicas[0]
-	n.await(time.Minute, "the proposal", func() bool {
-		n.Run(time.Second)
-		return inEffect(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) })) == nil
-	})
-	n.startWitness(next, 3)
-	n.startWitness(next, 4)
-	n.changeTheKey(next)
-	n.keepsTokensWithTheNewKeyAlone(next, "alice")
 }

@@ -84,7 +84,7 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 // knowsProposal returns an error unless r.next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
-	if p := r.orders().Proposal; !r.Serving() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+	if p := r.orders().Proposal; !r.Serving() && !(r.isPetitioned() && p != nil) || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
 		return errCatchingUp
 	}
 	return nil
@@ -96,10 +96,10 @@ func (r *Replica) knowsProposal() error {
 func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 	present := r.head.Roster
 	switch {
-	case !r.Serving():
+	case !r.Serving() && !(r.Besieged() && (next == nil || next.Authority != present.Authority)):
 		done(errCatchingUp)
 	case next == nil:
-		r.order(&orders.Withdraw{From: present.ID()}, nil, done)
+		r.orderRoster(&orders.Withdraw{From: present.ID()}, nil, done)
 	case next.ID() == present.ID():
 		done(nil)
 	case next.Origin != present.Origin || next.Generation != present.Generation+1:
@@ -108,7 +108,7 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
 	default:
 		file := next.Bytes()
-		r.order(&orders.Propose{Proposal: orders.Proposal{From: present.ID(), Roster: next.ID(), File: cosign.DigestOf(file)}}, file, done)
+		r.orderRoster(&orders.Propose{Proposal: orders.Proposal{From: present.ID(), Roster: next.ID(), File: cosign.DigestOf(file)}}, file, done)
 	}
 }
 
@@ -161,7 +161,16 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
-	r.order(e, nil, done)
+	r.orderRoster(e, nil, done)
+}
+
+// orderRoster is [Replica.order], for those orders that a siege must not hold up.
+func (r *Replica) orderRoster(o orders.Order, file []byte, done func(error)) {
+	if r.now = r.env.Clock.Now(); r.Besieged() && len(r.siege.waiting) < maxRequests {
+		r.petition(o, file, done)
+	} else {
+		r.order(o, file, done)
+	}
 }
 
 // tendProposal forgets a roster that is no longer proposed.

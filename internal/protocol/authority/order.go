@@ -33,7 +33,7 @@ func (r *Replica) CatchUp(done func(error)) { r.order(nil, nil, done) }
 // AdmitsOrder returns an error if another order may have taken effect since one was sent, so long
 // ago. That one may be a late copy, and would undo the other.
 func (r *Replica) AdmitsOrder(age time.Duration) error {
-	if b := r.bearers.Load(); !r.standby.followed || r.env.Clock.Now().Add(-age).Before(b.since) {
+	if b := r.bearers.Load(); !r.standby.followed && !r.Besieged() || r.env.Clock.Now().Add(-age).Before(b.since) {
 		return errOvertaken
 	}
 	return nil

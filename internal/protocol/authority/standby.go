@@ -271,6 +271,7 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
 	}
 	r.candidacy.unlisted = false
+	r.endSiege()
 	r.noteOrders()
 	r.journal.append(r.bookmark(), r.planRecords(false)...)
 }

@@ -9,6 +9,7 @@ import (
 
 func init() {
 	register(159, Datagram, new(Guard), Rule{From: Replicas, Size: 4 << 10, Work: Pairing})
+	register(158, Paced, new(Petition), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 }
 
 // A Guard shuts out a thief of the authority's key while that is being changed. It is signed by the key of a roster
@@ -39,4 +40,19 @@ func (m *Guard) Code(c *Codec) {
 	c.Hash(&m.Orders)
 	Number(c, &m.Until)
 	c.Fixed(m.Signature[:])
+}
+
+// A Petition passes a proposed roster and its approvals among replicas that a thief keeps from finding a leader.
+type Petition struct {
+	Plan     Rank   // on which its first order was taken
+	Revision uint64 // of that plan's orders
+	Serial   uint64 // counts its proposals and withdrawals
+	Orders   []byte // as package orders encodes them, with nothing else
+}
+
+func (m *Petition) Code(c *Codec) {
+	m.Plan.Code(c)
+	Number(c, &m.Revision)
+	Number(c, &m.Serial)
+	c.Bytes(&m.Orders, MaxSize)
 }

@@ -80,6 +80,23 @@ func (o *Orders) Approved(witness int) bool {
 	return slices.ContainsFunc(o.Approvals, func(a Approve) bool { return a.Witness == witness })
 }
 
+// WithApprovals returns o with those of some approvals that are of its proposal. It returns o itself if it has them all.
+func (o *Orders) WithApprovals(more []Approve) *Orders {
+	next, has := o.Clone(), map[int]bool{}
+	for _, a := range o.Approvals {
+		has[a.Witness] = true
+	}
+	for _, a := range more {
+		if o.Proposal != nil && a.Roster == o.Proposal.Roster && !has[a.Witness] {
+			next.Approvals, has[a.Witness] = append(next.Approvals, a), true
+		}
+	}
+	if len(next.Approvals) == len(o.Approvals) {
+		return o
+	}
+	return next
+}
+
 // Propose replaces the proposal, with its approvals. With nil there is none.
 func (o *Orders) Propose(p *Proposal) { o.Proposal, o.Approvals = p, nil }
 

@@ -1,0 +1,185 @@
+package authority
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A thief of the key can outbid every claim, and only a guard ends that. A guard needs an approved roster, and so that must not need a leader.
+// So replicas that are besieged keep the proposal and its approvals in a petition, which they pass among themselves.
+// It binds nobody. The next leader takes it as it would a late order: only if no other order has come between.
+const (
+	// Replicas are besieged once they have seen siegeBallots, and had no leader for siegeAfter. An outage of the witnesses shows fewer.
+	siegeBallots, siegeAfter = 8, 2 * time.Second
+	petitionEvery            = time.Second
+)
+
+// A petition is the orders of a plan, with what operators have since ordered about the roster.
+type petition struct {
+	*orders.Orders
+	plan     wire.Rank // on which the first order was taken
+	revision uint64    // of that plan's orders
+	serial   uint64    // counts the proposals and withdrawals
+}
+
+func (p *petition) rank() wire.Rank {
+	return wire.Rank{Ballot: wire.Ballot{Count: p.serial, Random: p.Revision}}
+}
+
+type siege struct {
+	ballots  int       // how many the replica has seen since it last had a leader
+	petition *petition // or nil
+	sendAt   time.Time
+	theirs   map[core.Peer]*orders.Orders // what each other replica's petition had, when it was last heard
+	waiting  []petitioner
+
+	besieged atomic.Bool // see [Replica.Besieged]
+}
+
+// A petitioner waits until most replicas have its order.
+type petitioner struct {
+	order orders.Order
+	until time.Time
+	done  func(error)
+}
+
+// Besieged reports whether most replicas are in touch, and none of their claims succeeds. They
+// then take orders about a change of the key without a leader. It is safe for concurrent use.
+func (r *Replica) Besieged() bool { return r.siege.besieged.Load() }
+
+// isPetitioned reports whether the replica may give its petition as the proposal.
+func (r *Replica) isPetitioned() bool { return r.Besieged() && r.siege.petition != nil }
+
+// petition takes an order in a siege. It calls done exactly once, and never with success.
+func (r *Replica) petition(order orders.Order, file []byte, done func(error)) {
+	s := &r.siege
+	p := petition{Orders: r.standby.orders, plan: r.standby.plan.Rank, revision: r.standby.orders.Revision}
+	if s.petition != nil {
+		p = *s.petition
+	}
+	p.Orders = p.Clone()
+	changed, err := order.Apply(p.Orders, r.env.Rand.Uint64())
+	if err != nil {
+		done(err)
+		return
+	}
+	if e, proposes := order.(*orders.Propose); proposes {
+		r.blobs.put(e.File, file)
+	}
+	if _, approves := order.(*orders.Approve); !approves && (changed || s.petition == nil) {
+		p.serial, p.Revision = p.serial+1, r.env.Rand.Uint64()
+	}
+	s.waiting = append(s.waiting, petitioner{order, r.now.Add(requestTimeout), done})
+	r.keepPetition(&p)
+}
+
+func (r *Replica) keepPetition(p *petition) {
+	r.siege.petition, r.siege.sendAt = p, time.Time{}
+	r.noteOrders()
+}
+
+// onPetition merges another replica's petition with this one's, or with the leader's orders.
+func (r *Replica) onPetition(from core.Peer, m *wire.Petition) {
+	s := &r.siege
+	o, err := orders.Parse(m.Orders)
+	if err != nil || !slices.Contains(r.others, from) {
+		return
+	}
+	theirs := &petition{o, m.Plan, m.Revision, m.Serial}
+	if r.leading != nil {
+		if next := r.granted(theirs, r.orders()); next != r.orders() {
+			r.revise(next, true)
+		}
+		return
+	}
+	own := s.petition
+	if r.led() || own == nil && r.standby.plan.Above(m.Plan) && r.standby.orders.Revision != m.Revision {
+		return // the orders have moved on
+	}
+	if s.theirs == nil {
+		s.theirs = map[core.Peer]*orders.Orders{}
+	}
+	if s.theirs[from] = o; own == nil || theirs.rank().Above(own.rank()) {
+		next := r.standby.orders.Clone()
+		next.Revision, next.Proposal, next.ProposedTo, next.Approvals = o.Revision, o.Proposal, o.ProposedTo, o.Approvals
+		if own != nil {
+			next = next.WithApprovals(own.Approvals)
+		}
+		theirs.Orders = next
+		r.keepPetition(theirs)
+	} else if next := own.WithApprovals(o.Approvals); next != own.Orders {
+		r.keepPetition(&petition{next, own.plan, own.revision, own.serial})
+	}
+}
+
+// granted returns a leader's orders with a petition, which may be nil. It returns o itself if that adds nothing.
+func (r *Replica) granted(p *petition, o *orders.Orders) *orders.Orders {
+	if p == nil || r.handingOver() {
+		return o
+	}
+	if p.revision == o.Revision && p.ProposedTo == r.head.Roster.ID() {
+		kept := o.Approvals
+		o = o.Clone()
+		o.Revision, o.Proposal, o.ProposedTo, o.Approvals = r.env.Rand.Uint64(), p.Proposal, p.ProposedTo, nil
+		o = o.WithApprovals(kept)
+	}
+	return o.WithApprovals(p.Approvals)
+}
+
+// endSiege is for when the replica takes a plan. Its leader may not have all the approvals.
+func (r *Replica) endSiege() {
+	s := &r.siege
+	if s.petition != nil && r.leading == nil {
+		r.sendPetition()
+	}
+	s.ballots, s.petition, s.theirs = 0, nil, nil
+	s.besieged.Store(false)
+}
+
+func (r *Replica) sendPetition() {
+	p := r.siege.petition
+	body := orders.Orders{Revision: p.Revision, Proposal: p.Proposal, ProposedTo: p.ProposedTo, Approvals: p.Approvals}
+	r.env.Net.Send(&wire.Petition{Plan: p.plan, Revision: p.revision, Serial: p.serial, Orders: body.Bytes()}, r.others...)
+}
+
+// tendSiege is one of the chores.
+func (r *Replica) tendSiege() {
+	s := &r.siege
+	besieged := s.ballots >= siegeBallots && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter && r.hasMajority() &&
+		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
+	if s.besieged.Store(besieged); besieged && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
+		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key, so change it`)
+	}
+	if s.petition != nil && !r.now.Before(s.sendAt) {
+		s.sendAt = r.now.Add(petitionEvery)
+		r.sendPetition()
+	}
+	waiting := s.waiting
+	s.waiting = nil
+	for _, w := range waiting {
+		have := rank(s.petition != nil && hasDone(s.petition.Orders, w.order))
+		for _, p := range r.others {
+			have += rank(s.theirs[p] != nil && hasDone(s.theirs[p], w.order))
+		}
+		switch {
+		case paxos.IsMost(have, len(r.replicas())):
+			w.done(ErrNotSafe)
+		case r.now.After(w.until):
+			w.done(errWaiting)
+		default:
+			s.waiting = append(s.waiting, w)
+		}
+	}
+}
+
+func hasDone(o *orders.Orders, order orders.Order) bool {
+	changed, err := order.Apply(o.Clone(), 0)
+	return !changed && err == nil
+}

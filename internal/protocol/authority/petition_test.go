@@ -1,0 +1,100 @@
+package authority_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// besiege has a thief at work before the replicas restart with the next key. It returns the roster that names that key.
+func besiege(t *testing.T, thief *escrowThief) (*network, *testnet.Network) {
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 3, withRealKeys)
+	n.must(n.addToken("alice"))
+	n.startEscrowThief(thief)
+	n.Run(5 * time.Second)
+	n.config.NextKey = key
+	for _, r := range n.replicas {
+		n.kill(r)
+		n.start(r)
+		n.Run(10 * time.Second)
+	}
+	return n, n.successor(key)
+}
+
+func (n *network) petition(r *replica, next *cosign.Roster) {
+	n.t.Helper()
+	n.await(time.Minute, "the proposal", func() bool {
+		n.Run(time.Second)
+		return inEffect(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) })) == nil
+	})
+}
+
+func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *testing.T) {
+	t.Parallel()
+	for name, entries := range map[string][][]byte{"it only claims": nil, "it writes orders too": new(orders.Orders).Entries()} {
+		t.Run(name, func(t *testing.T) {
+			n, next := besiege(t, &escrowThief{every: 20 * time.Millisecond, entries: entries})
+			n.petition(n.replicas[0], next.Roster)
+			n.startWitness(next, 3)
+			n.startWitness(next, 4)
+			n.changeTheKeyAt(n.replicas[0], next)
+			n.keepsTokensWithTheNewKeyAlone(next, "alice")
+		})
+	}
+}
+
+// Each operator finds another replica, and each of those restarts.
+func TestAPetitionIsSharedAndOutlastsARestart(t *testing.T) {
+	n, next := besiege(t, &escrowThief{every: 20 * time.Millisecond})
+	if _, _, err := n.replicas[1].Handover(); err == nil {
+		t.Error("without a leader, a replica denies that a roster is proposed")
+	}
+	n.petition(n.replicas[0], next.Roster)
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	for i, r := range n.replicas {
+		n.kill(r)
+		n.start(r)
+		n.Run(10 * time.Second)
+		if err := n.approve(r, i, i, next.Roster); err != authority.ErrNotSafe {
+			t.Fatal(err)
+		}
+	}
+	n.await(70*time.Second, "the handover", func() bool { return n.replicas[0].Status().Generation == 2 })
+}
+
+// One replica is cut off with an approved petition. The thief leaves, and the others find a leader and withdraw the roster.
+func TestAPetitionUndoesNoWithdrawal(t *testing.T) {
+	n, next := besiege(t, &escrowThief{every: 20 * time.Millisecond})
+	stale := n.replicas[0]
+	n.petition(stale, next.Roster)
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, guard := m.(*wire.Guard); return guard }
+	for i := range 3 {
+		n.must(inEffect(n.approve(stale, i, i, next.Roster)))
+	}
+	n.cut(stale)
+	n.Kill(core.Replica("thief"))
+	n.await(time.Minute, "the withdrawal", func() bool {
+		n.Run(time.Second)
+		r := n.replicas[1]
+		return n.call(r, func(done func(error)) { r.ProposeRoster(nil, done) }) == nil
+	})
+	n.wipe(n.replicas[1:]...)
+	n.drop = nil
+	n.Run(20 * time.Second)
+	n.start(n.replicas[1:]...)
+	n.Run(20 * time.Second)
+	if h, _, err := stale.Handover(); h != nil || err != nil || stale.Status().Generation != 1 {
+		t.Errorf("the roster is proposed again, or in office: %+v, %v", h, err)
+	}
+}
