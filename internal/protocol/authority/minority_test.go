@@ -1,12 +1,13 @@
 package authority_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 func TestBugAMinorityDoesNotFetchTheLastCertificate(t *testing.T) {
@@ -25,22 +26,28 @@ func TestBugAMinorityDoesNotFetchTheLastCertificate(t *testing.T) {
 	n.start(leader, followers[2], followers[3])
 }
 
-// The others hear the witnesses all the while, and publish without it.
-func TestBugAFullCertificateIsMissingWhileItsMakerIsCutOff(t *testing.T) {
-	if knownbug.Open(t, "F907") {
-		return
+// Two replicas of five are cut off just as they serve a full certificate that the rest have not got.
+func TestAFullCertificateIsServedWithinThreeSecondsWithoutItsHolders(t *testing.T) {
+	n := newNetwork(t, 5)
+	n.Run(15 * time.Second) // no replica is filling any more
+	two := []core.Peer{n.leader().peer, n.followers()[0].peer}
+	n.justAfterAFull()
+	n.Run(100 * time.Millisecond)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, full := m.(*wire.Full)
+		return full && !slices.Contains(two, to)
 	}
-	n := newNetwork(t, 3)
-	n.Run(5 * time.Second)
-	leader := n.leader()
 	served := n.justAfterAFull()
-	n.cut(leader)
-	n.Run(time.Second)
-	for number := range served {
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return slices.Contains(two, from) || slices.Contains(two, to)
+	}
+	n.Run(3 * time.Second)
+	for number, want := range served {
 		for _, r := range n.replicas {
-			if r.Full().Certificate(number) == nil {
-				t.Errorf("a second after another has served it, %s lacks that of %d", r.peer, number)
+			if !slices.Contains(two, r.peer) && !bytes.Equal(r.Full().Certificate(number), want) {
+				t.Errorf("%s lacks that of %d", r.peer, number)
 			}
 		}
 	}
+	n.drop = nil
 }

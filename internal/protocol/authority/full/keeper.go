@@ -246,7 +246,7 @@ func (k *Keeper) Tend(now time.Time, others []core.Peer, caughtUp, leading bool)
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(others))*askEvery)
 	if !leading {
-		k.coming, k.vain = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited }), nil
+		k.coming, k.vain, k.led = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited }), nil, false
 	}
 	k.seek(now)
 	k.moveDeposits()

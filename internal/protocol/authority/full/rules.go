@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/paxos"
@@ -62,7 +63,10 @@ func (k *Keeper) Lead(b wire.Ballot, adopted uint64) {
 	if handover, err := k.ledger.Handover(b.Generation); err == nil {
 		adopted = max(adopted, handover+1) // that is stamped without a lodging, so a claim may miss it
 	}
-	k.ballot, k.adopted, k.search = b, adopted, nil
+	if !b.IsOld() && !k.led {
+		k.inherited = k.ledger.Head().Number
+	}
+	k.ballot, k.adopted, k.search, k.searchAt, k.led = b, adopted, nil, time.Time{}, k.led || !b.IsOld()
 	// What a search has found is found again.
 	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && !c.closed })
 	for _, c := range k.coming {

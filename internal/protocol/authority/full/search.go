@@ -68,11 +68,13 @@ func (s *search) toBeat(place int) wire.Merit {
 
 // seeker is a leader's state for its searches.
 type seeker struct {
-	sought   uint64    // the other replicas have been asked for all that are missing up to here
-	asking   uint64    // and are being asked up to here
-	askedAt  time.Time // each has been by then
-	search   *search   // nil unless one is under way
-	searchAt time.Time // none begins before this
+	sought    uint64    // the other replicas have been asked for all that are missing up to here
+	asking    uint64    // and are being asked up to here
+	led       bool      // the replica has had a ballot since it last stood by
+	inherited uint64    // its head then. Nobody closes those any more, so they are searched for at once
+	askedAt   time.Time // each has been by then
+	search    *search   // nil unless one is under way
+	searchAt  time.Time // none begins before this
 
 	forgers map[core.Peer]bool // the witnesses of this roster whose offer has failed its check
 	vain    map[uint64]bool    // the statements of the last hour for which a search of this term has found no certificate at all
@@ -136,7 +138,7 @@ func (k *Keeper) ownSearch() *search {
 // It begins with their first certificates.
 func (k *Keeper) nextSearch() *search {
 	s, size := new(search), 0
-	for n := k.sought; n >= k.oldest.Load() && len(s.numbers) < wire.MaxDeposits && size < wire.MaxSize/2; n-- {
+	for n := max(k.sought, k.inherited); n >= k.oldest.Load() && len(s.numbers) < wire.MaxDeposits && size < wire.MaxSize/2; n-- {
 		if k.has(n) {
 			continue
 		}
