@@ -195,7 +195,7 @@ Under Raft a thief of the key could spoil the escrow while the log went on. With
 Against a thief that claims every 20 or 100 ms, or that sends a label of the leader's ballot before each of its writes, only the guard gets the key changed. The design had each witness remember what its own operator had approved, and every warrant signed twice.
 But `halden roster approve` does not reach the witness's process, and a guard costs nothing until it is needed.
 
-Until enough operators have approved, a thief can stall the log. It can already end it, by two stamps at one number. No replica takes a proposal without a leader, which is [F1420](bugs/F1420-a-thief-who-outbids-leaves-no-leader.md).
+Until enough operators have approved, a thief can stall the log. It can already end it, by two stamps at one number. Replicas that it keeps from finding a leader take the proposal and its approvals as a petition: see [F1420](bugs/F1420-a-thief-who-outbids-leaves-no-leader.md).
 
 ## After a handover [r]
 

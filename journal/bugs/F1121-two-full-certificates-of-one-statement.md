@@ -15,7 +15,7 @@ A deposit needs so many keepers that any threshold of answers has an honest one:
 **Cost.** A statement that two leaders stamped may get only its first certificate, 6 to 8 s late. In a small roster a full certificate waits for the median witness, and not for the first quarter.
 
 **Tests.** `TestAStatementHasOneFullCertificateThroughAStormOfLeaders`, `TestOnlyTheStampThatWasPublishedIsClosed` and `TestASearchNeedsNoAnswerBeyondAThreshold` fail without the fix.
-The first fix still failed 1 storm of 500: a replica that led again closed a round of its last term, just after the leader between had searched (`TestALeaderClosesNoCertificateOfItsLastTerm`). With that mended, none of 500 failed.
+The first fix still failed 1 storm of 500: a replica that led again closed a round of its last term, just after the leader between had searched. With that mended, none of 500 failed.
 
-**Still open.** The replicas do not agree on the bytes by ballots. A search takes the deposit with the most signers. So if every replica that has the served one is lost or out of touch, it can find a better one that was never served: one that had reached only witnesses which were silent in the first search, or one to which a liar has added its signature.
-Nor do witnesses refuse a deposit after a search. The former leader gives up its own instead, some seconds before one can begin. `TestBugASearchFindsNoCertificateThatWasNeverServed` shows it.
+**The rest.** That left the bytes to time-outs and to the count of signers. If every replica that had the served one was lost, a search could find one that had reached only silent witnesses, or one to which a liar had added its signature.
+They are now [chosen under the ballot](../one-full-certificate.md). `TestASearchFindsNoCertificateThatWasNeverServed` failed before, and `TestALiarCannotAddItsSignatureToADeposit` fails without the seal.

@@ -5,10 +5,11 @@
 **Cause.** A leader needs the promise of a threshold of witnesses, and until a next key is approved a witness cannot tell the thief's claims from the owner's. Under Raft the replicas chose a leader among themselves, and it took orders while the escrow was spoilt.
 So this is a loss against a1858023, which by its code and its tests changed the key after such a restart. This very test was not run on it.
 
-**What is done.** A leader that lives on takes the proposal and the approvals as "in effect", and then shuts the thief out with [a guard](../one-consensus.md#keys-and-thieves). So the key does change if the replicas had the next key before the thief began,
-or if the thief leaves a round trip between two claims.
+**Fix.** A leader that lives on takes the proposal and the approvals as "in effect", and then shuts the thief out with [a guard](../one-consensus.md#keys-and-thieves). Replicas that have seen eight ballots and no leader now do the same
+with [a petition](../../internal/protocol/authority/petition.go), which most of them must have. It names the revision of the orders on which it was begun, and a leader takes its proposal only at that revision. So it undoes no withdrawal.
 
-**Still open.** Any replica must take and serve such a proposal and its approvals without a leader, since they prove themselves. It must do so without serving one whose withdrawal has been confirmed elsewhere, which is why it is not built yet.
-The thief gains nothing that it lacked: two stamps at one number end the log for good.
+**Weighed.** A leader that the replicas choose without the witnesses, as under Raft. Its plans would give the old drafts a ballot that no threshold has promised.
 
-**Tests.** `TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed` is expected to fail.
+**Cost.** A petition is in memory, so it goes if all the replicas restart at once. If they have no plan either, the first leader takes the orders that the witnesses have, and the roster must be proposed again.
+
+**Tests.** `TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed` failed before. `TestAPetitionUndoesNoWithdrawal` fails if the revision is ignored.

@@ -9,4 +9,6 @@ Meanwhile the successor searched in vain, and served the first certificate. When
 
 **Cost.** If a replica is away and the leader reaches no panel for 3 s, the last statement before that may get only its first certificate, once the witnesses are back.
 
-**Tests.** `TestALeaderThatWasCutOffDepositsNoCertificateFromBefore` fails without the fix. With it, none of the same 100 storms fails. What [F1121](F1121-two-full-certificates-of-one-statement.md) leaves open is still open.
+**Tests.** `TestALeaderThatWasCutOffDepositsNoCertificateFromBefore` fails without the fix. With it, none of the same 100 storms fails.
+
+**Later.** That fix rested on time: a deposit that was on its way for over 2 s defeated it. Witnesses now [refuse a former leader](../one-full-certificate.md), and the time-out and its cost are gone. The test stays.

@@ -7,6 +7,9 @@ After a storm of faults, replicas have also said 503 for a few seconds of a full
 
 **Not tried.** A replica without a leader could ask a panel itself. That is a second way to publish, for one statement that the witnesses serve anyway, at a time when the log stands still.
 
-**Tests.** `TestBugAMinorityDoesNotFetchTheLastCertificate` passes since [one consensus](../one-consensus.md), in which a minority takes the lead. `TestBugAFullCertificateIsMissingWhileItsMakerIsCutOff` is expected to fail.
+**Tests.** `TestBugAMinorityDoesNotFetchTheLastCertificate` passes since [one consensus](../one-consensus.md), in which a minority takes the lead.
 
-**Still open.** If the replicas that have a new full certificate are cut off, the others can say 503 of that for some seconds.
+**The full certificate.** A successor searched the witnesses for it only after 6 to 8 s, lest the last leader's deposit come late. [The ballot](../one-full-certificate.md) rules that out, so it searches at once.
+`TestAFullCertificateIsServedWithinThreeSecondsWithoutItsHolders` fails without that. If any witness is silent, the search takes 1.5 s more, and in a large roster a further second.
+
+The test before it asked that a leader which is cut off serve, within a second, what another has served. No rule gives that. Some replica serves first, and any other can be cut off before it learns of that, and must say 503.

@@ -14,3 +14,5 @@
 Another cut it off first, so that it had closed one already. That is given up too (`TestALeaderThatWasPausedRepeatsNoDepositFromBefore`).
 That tester also found the commoner cause of the same change: the ledger had the old leader's first certificate, and the new leader closed one of its own stamp with no more signers, which no search finds. The first is now served in its place (`TestACertificateOfAnotherStampIsNoWorseThanTheFirst`).
 A storm still showed two different ones: [F1121](F1121-two-full-certificates-of-one-statement.md).
+
+**Later.** Witnesses [refuse a former leader](../one-full-certificate.md), so it need give up nothing. `TestAFormerLeaderCannotReplaceACertificate` has taken the place of the tests of that.

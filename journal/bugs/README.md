@@ -364,7 +364,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F904](F904-remove-any-removed-nothing.md) | `remove NAME ANY` was confirmed, and removed nothing | fixed |
 | [F905](F905-a-restored-sole-replica-said-nothing.md) | a sole replica that was restored from before a removal waited, and did not say why | fixed |
 | [F906](F906-a-revocation-left-the-secret.md) | `token revoke` left the token's file if no replica answered | fixed |
-| [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | **open** |
+| [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | fixed |
 | [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
 | [F909](F909-an-old-hole-kept-newer-ones-waiting.md) | a hole that nobody could fill kept newer ones from being filled | fixed |
 | [F910](F910-full-certificates-went-with-the-retired-witnesses.md) | full certificates went with the retired witnesses | fixed |
@@ -442,7 +442,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
 | [F1102](F1102-a-draft-went-before-its-certificate-was-synced.md) | a witness deleted a draft before its certificate was synced | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
-| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | **open** |
+| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
 | [F1140](F1140-a-handover-outlasted-every-question.md) | a light resolver never got past a slow handover | fixed |
 | [F1160](F1160-an-export-without-glue.md) | the gate passed an export without its glue, and some without final dots | fixed |
@@ -488,7 +488,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1464](F1464-the-first-claim-did-not-wait-for-the-witnesses.md) | the first claim did not wait for the witnesses to be upgraded | fixed |
 | [F1465](F1465-a-stale-folders-changes-were-imported.md) | the waiting changes of a folder that was behind were imported | fixed |
 | [F1466](F1466-a-restarted-leader-claimed-before-its-set.md) | a leader that restarted at once claimed before its set could hand down | fixed |
-| [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | **open** |
+| [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | fixed |
 | [F1421](F1421-no-claim-got-past-a-handover.md) | no claim got past a handover that only the witnesses had taken | fixed |
 | [F1400](F1400-a-replica-served-orders-from-long-ago.md) | a replica that had been away served before it had the leader's orders | fixed |
 | [F1401](F1401-a-proof-outlasted-a-removal.md) | a proof of the key outlasted a removal | fixed |

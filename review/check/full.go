@@ -63,7 +63,7 @@ func (c *checker) checkFulls() {
 				kind += " for 59 minutes"
 			}
 			c.require(kind, e.Status == http.StatusOK, Full, "%s had no full certificate of %d at %s, though one was served at %s", e.Server, number, clock(e.Began), clock(at))
-		} else if (!served || at > published+fullDue) && e.Status != http.StatusOK && c.ordinary(number) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
+		} else if due := c.fullDueAt(number); (!served || at > due) && e.Status != http.StatusOK && c.ordinary(number) && (due == published+fullDue || e.Ended > due) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
 			missing[number] = true
 			came := "it never came"
 			if served {
@@ -74,6 +74,22 @@ func (c *checker) checkFulls() {
 	}
 	c.checkFullSigners(fulls)
 }
+
+// fullDueAt returns when a statement's full certificate must be served. Witnesses must keep it first, so if an
+// outage comes between, it is due with that of the first statement that is published in calm again.
+func (c *checker) fullDueAt(number uint64) int64 {
+	for n := number; n <= c.head(); n++ {
+		at := c.log[n].seen
+		witnesses, _ := c.spared(func(f Fault) bool { return f.during(at, at+deadline) && slices.Contains(absences, f.Do) })
+		if witnesses >= c.log[0].roster.Threshold && (n == number || c.ordinary(n)) {
+			return at + fullDue
+		}
+	}
+	return never
+}
+
+// absences are the faults under which a witness answers nothing.
+var absences = []string{"kill", "pause", "partition"}
 
 func (c *checker) replicasFaulty(from, until int64) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Victims[0][0] == 'r' && f.during(from, until) })

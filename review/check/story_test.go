@@ -224,6 +224,11 @@ func (t *tale) strike(do, victim string, from, until int) {
 	t.Faults = append(t.Faults, Fault{Do: do, Victims: []string{victim}, From: at(from), Until: at(until)})
 }
 
+func (t *tale) outage(from, until int) {
+	t.strike("pause", "w2", from, until)
+	t.strike("pause", "w3", from, until)
+}
+
 func (t *tale) rollBack(victim string, from, until int, seconds int64) {
 	t.strike("rollback", victim, from, until)
 	t.Faults[len(t.Faults)-1].Age = seconds * second

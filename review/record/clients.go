@@ -76,17 +76,19 @@ func (r *recorder) followFull(node int) {
 	}
 }
 
-// fullWithin is for how long the recorder goes on asking for a full certificate. It is due
-// in half that. One that its leader left open comes 6 to 8 s late, and must not be taken for lost.
+// fullWithin is for how long the recorder asks for a full certificate each second. It is due in half that.
+// An outage can hold one up for longer, so after that it asks every fifth second.
 const fullWithin = 10 * time.Second
 
 // awaitFull asks for a full certificate, which comes some time after the first, until it is
-// served or overdue. It returns when the first answer came.
+// served. It returns when the first answer came.
 func (r *recorder) awaitFull(node int, path string) time.Time {
 	began := time.Now()
 	answer, first := r.get(node, path), time.Now()
-	for answer.Status != http.StatusOK && time.Since(began) < fullWithin && r.sleep(4*pause) {
-		answer = r.get(node, path)
+	for gap := 4 * pause; answer.Status != http.StatusOK && r.sleep(gap); answer = r.get(node, path) {
+		if time.Since(began) >= fullWithin {
+			gap = fullWithin / 2
+		}
 	}
 	return first
 }
