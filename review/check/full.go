@@ -89,7 +89,7 @@ func (c *checker) fullDueAt(number uint64) int64 {
 }
 
 // absences are the faults under which a witness answers nothing.
-var absences = []string{"kill", "pause", "partition"}
+var absences = []string{"kill", "pause", "cut"}
 
 func (c *checker) replicasFaulty(from, until int64) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Victims[0][0] == 'r' && f.during(from, until) })

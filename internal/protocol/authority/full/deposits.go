@@ -77,8 +77,8 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 		}
 		c.deposited = len(c.depositaries) >= k.panel.Needed
 		if first || !c.deposited && repeats > 0 && !now.Before(c.askAgain) {
-			if !k.pacer.Ready(c.priority()) {
-				next = core.Earliest(next, k.pacer.ReadyAt(c.priority()))
+			if !k.out.hasRoom(c.priority()) {
+				next = core.Earliest(next, k.out.roomAt(c.priority()))
 				continue
 			}
 			if first {
@@ -87,7 +87,7 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 				repeats, k.repeatAt = repeats-1, now.Add(repeatAfter)
 			}
 			c.askAgain = now.Add(repeatAfter)
-			k.env.Net.Send(c.deposit, k.panel.lacking(c)...)
+			k.out.send(c.deposit, k.panel.lacking(c))
 		}
 		if c.deposited {
 			k.redrawAt, k.redraws = time.Time{}, 0
@@ -144,7 +144,7 @@ func (k *Keeper) moveDeposits() {
 		if h.roster == k.panel.Roster {
 			continue
 		}
-		if !k.pacer.Ready(pacer.Batch) || !k.hasWrit() {
+		if !k.out.hasRoom(pacer.Batch) || !k.hasWrit() {
 			return
 		}
 		k.moved = h.number
@@ -153,7 +153,7 @@ func (k *Keeper) moveDeposits() {
 				_, listed := roster.Index(string(p))
 				return listed
 			})
-			k.env.Net.Send(k.seal(h, true), joined...)
+			k.out.send(k.seal(h, true), joined)
 		}
 		return
 	}

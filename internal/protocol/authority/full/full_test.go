@@ -51,16 +51,20 @@ func (r *replica) Wake() time.Time {
 // A pair is two replicas that share a ledger.
 type pair struct {
 	*testworld.World
-	log      *testlog.Log
-	replicas map[core.Peer]*replica
-	disks    map[core.Peer]*disk.Memory
-	ballots  uint64 // how many have been used
+	log       *testlog.Log
+	replicas  map[core.Peer]*replica
+	disks     map[core.Peer]*disk.Memory
+	witnesses []*witness
+	ballots   uint64 // how many have been used
 }
 
 func newPair() *pair {
-	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}, 0}
+	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}, nil, 0}
 	for i := range network.Roster.Witnesses {
-		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine { return &witness{box: deposit.Open(env.Net, new(disk.Memory), nil)} })
+		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine {
+			p.witnesses = append(p.witnesses, &witness{box: deposit.Open(env.Net, new(disk.Memory), nil)})
+			return p.witnesses[i]
+		})
 	}
 	p.start(leader)
 	p.start(standby)
@@ -485,6 +489,7 @@ func TestALiarCannotAddItsSignatureToADeposit(t *testing.T) {
 // Both replicas think that they lead, claim at random and lose their disks. Paths are cut, packets are late by many seconds,
 // and two witnesses give back only the first deposit that was ever sent.
 func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
+	total := 0
 	for seed := range 40 {
 		p, served, lost := newPair(), map[uint64][]byte{}, map[[2]core.Peer]bool{}
 		random, firsts := rand.New(rand.NewPCG(uint64(seed), 0)), map[uint64]*wire.Deposit{}
@@ -511,21 +516,28 @@ func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
 			}
 			return m, time.Millisecond
 		}
+		var closing func() // a round may close in a later term
 		for turn := range 12 {
-			r := []core.Peer{leader, standby}[random.IntN(2)]
+			r, loss := []core.Peer{leader, standby}[random.IntN(2)], 3+4*random.IntN(2)
 			for i := range network.Roster.Witnesses {
 				w := core.Witness(network.Roster, i)
-				lost[[2]core.Peer{leader, w}], lost[[2]core.Peer{standby, w}] = random.IntN(3) == 0, random.IntN(3) == 0
+				lost[[2]core.Peer{leader, w}], lost[[2]core.Peer{standby, w}] = !isLiar(w) && random.IntN(10) < loss, !isLiar(w) && random.IntN(10) < loss
 			}
-			if turn%3 == 2 {
+			if turn%3 == 2 || random.IntN(3) == 0 {
 				p.disks[leader], p.disks[standby] = new(disk.Memory), new(disk.Memory)
 				p.start(leader)
 				p.start(standby)
 			}
 			if p.claim(r); turn%3 == 0 {
 				stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
-				p.replicas[r].adopted++ // no lodging has told the witnesses of this ballot
-				p.replicas[r].Close(stamp, network.Sign(stamp.Message(), 0, 9))
+				for _, w := range p.witnesses[2:9] {
+					w.Promise = w.Kept(p.replicas[r].ballot) // as its lodging would
+				}
+				closing = func() { p.replicas[r].Close(stamp, network.Sign(stamp.Message(), 0, 9)) }
+			}
+			if closing != nil && random.IntN(3) > 0 {
+				closing()
+				closing = nil
 			}
 			for range random.IntN(120) {
 				p.Run(100 * time.Millisecond)
@@ -540,8 +552,11 @@ func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
 				}
 			}
 		}
-		if served[1] == nil {
-			t.Errorf("seed %d: none was served", seed)
+		for _, c := range served {
+			total += min(len(c), 1)
 		}
+	}
+	if total < 80 {
+		t.Errorf("only %d of 160 were served", total)
 	}
 }

@@ -13,6 +13,7 @@
 //	deposits.go the leader has witnesses keep each
 //	successors.go and the next roster too, before most of the present one leave
 //	search.go  it takes back from them those that no replica has
+//	outbox.go  paces what those three send
 //	store.go   the last hour of them, for readers on any goroutine
 //	files.go   the same on disk, so that they outlast a restart
 //	shares.go  what they say of each witness and each country
@@ -55,7 +56,7 @@ type Keeper struct {
 	Sign func(r *cosign.Roster, message []byte) []byte
 
 	env      core.Env
-	pacer    *pacer.Pacer
+	out      outbox
 	ledger   *ledger.Ledger // has the statements and rosters against which arrivals are checked
 	interval time.Duration  // between ticks
 	files    files          // the store's copy on disk
@@ -95,7 +96,7 @@ type arrival struct {
 
 // Open returns a keeper with what fsys still has of the last hour.
 func Open(env core.Env, p *pacer.Pacer, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
-	k := &Keeper{Store: NewStore(), env: env, pacer: p, ledger: l, interval: interval, files: files{fs: fsys}}
+	k := &Keeper{Store: NewStore(), env: env, out: outbox{pacer: p}, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.lag = max(uint64(overdue/interval), 1)
 	k.filling.Store(true)
@@ -159,7 +160,8 @@ func (k *Keeper) enqueue(a arrival) {
 // Wake stores the arrivals whose statements are published, the newest first. It
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
-	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now))
+	k.out.flush()
+	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now), k.out.flush())
 }
 
 // checkGap is [checkEvery], or less if the checks would fall behind the ticks.

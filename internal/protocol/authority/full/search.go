@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -216,8 +217,10 @@ func (k *Keeper) pursue(now time.Time) time.Time {
 		return core.Never
 	}
 	k.checkOffer(now, s)
-	if !now.Before(s.askAt) {
+	if !now.Before(s.askAt) && k.out.hasRoom(pacer.Change) {
 		k.askWitnesses(now, s)
+	} else if !now.Before(s.askAt) {
+		s.askAt = k.out.roomAt(pacer.Change)
 	}
 	if s.endAt.IsZero() && s.allAsked && len(s.silent) <= len(s.roster.Witnesses)-s.roster.Threshold {
 		s.endAt, s.askAt = now.Add(stragglersFor), core.Earliest(s.askAt, now.Add(repeatAfter))
@@ -286,6 +289,6 @@ func (k *Keeper) askWitnesses(now time.Time, s *search) {
 	if len(s.found) > len(s.best)/2 || s.width >= len(s.silent) {
 		s.width, s.allAsked = len(s.silent), true
 	}
-	k.env.Net.Send(ask, slices.Clone(s.silent[:s.width])...)
+	k.out.send(ask, slices.Clone(s.silent[:s.width]))
 	s.width *= 8
 }

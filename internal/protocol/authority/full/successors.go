@@ -98,19 +98,21 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
 	k.reviewGiving(now, next)
 	give := func(c *coming) {
 		c.askAgain = now.Add(repeatAfter)
-		k.env.Net.Send(c.deposit, g.panel.lacking(c)...)
+		k.out.send(c.deposit, g.panel.lacking(c))
 	}
 	if !now.Before(g.repeatAt) {
 		due := slices.DeleteFunc(slices.Clone(g.unconfirmed), func(c *coming) bool { return now.Before(c.askAgain) })
 		for _, c := range due[:min(len(due), repeatedAtOnce)] {
-			g.repeatAt = now.Add(repeatAfter)
-			give(c)
+			if k.out.hasRoom(pacer.Batch) {
+				g.repeatAt = now.Add(repeatAfter)
+				give(c)
+			}
 		}
 	}
 	maps.DeleteFunc(g.sent, func(n uint64, _ bool) bool { return n < k.oldest.Load() })
 	rest := slices.DeleteFunc(slices.Clone(k.since(k.oldest.Load())), func(h *held) bool { return g.sent[h.number] })
 	for _, h := range rest[:min(len(rest), givenPerTurn*max(1, int(time.Second/k.interval)), maxUnconfirmed-len(g.unconfirmed))] {
-		if !k.pacer.Ready(pacer.Batch) || !k.canSeal() && !k.hasWrit() {
+		if !k.out.hasRoom(pacer.Batch) || !k.canSeal() && !k.hasWrit() {
 			return
 		}
 		c := &coming{held: h, deposit: k.seal(h, true), depositaries: map[core.Peer]bool{}}
