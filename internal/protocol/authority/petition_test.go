@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -38,6 +39,7 @@ func (n *network) petition(r *replica, next *cosign.Roster) {
 }
 
 func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
 	for name, entries := range map[string][][]byte{"it only claims": nil, "it writes orders too": new(orders.Orders).Entries()} {
 		t.Run(name, func(t *testing.T) {
@@ -53,6 +55,7 @@ func TestAThiefWhoNeverStopsOutbiddingCannotKeepARosterFromBeingProposed(t *test
 
 // Each operator finds another replica, and each of those restarts.
 func TestAPetitionIsSharedAndOutlastsARestart(t *testing.T) {
+	prereq.Long(t)
 	n, next := besiege(t, &escrowThief{every: 20 * time.Millisecond})
 	if _, _, err := n.replicas[1].Handover(); err == nil {
 		t.Error("without a leader, a replica denies that a roster is proposed")
@@ -73,6 +76,7 @@ func TestAPetitionIsSharedAndOutlastsARestart(t *testing.T) {
 
 // One replica is cut off with an approved petition. The thief leaves, and the others find a leader and withdraw the roster.
 func TestAPetitionUndoesNoWithdrawal(t *testing.T) {
+	prereq.Long(t)
 	n, next := besiege(t, &escrowThief{every: 20 * time.Millisecond})
 	stale := n.replicas[0]
 	n.petition(stale, next.Roster)

@@ -489,6 +489,7 @@ func TestALiarCannotAddItsSignatureToADeposit(t *testing.T) {
 // Both replicas think that they lead, claim at random and lose their disks. Paths are cut, packets are late by many seconds,
 // and two witnesses give back only the first deposit that was ever sent.
 func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
+	prereq.Long(t)
 	total := 0
 	for seed := range 40 {
 		p, served, lost := newPair(), map[uint64][]byte{}, map[[2]core.Peer]bool{}
