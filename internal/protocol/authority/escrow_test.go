@@ -164,9 +164,15 @@ func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {
 	}
 	n.Run(time.Second)
 	fetched = 0
-	n.must(n.revoke(names[700]))
-	if n.Run(time.Second); fetched == 0 || fetched > 25_000 {
-		t.Errorf("a witness has fetched %d bytes, of about 100,000", fetched)
+	// Pages end where a hash says so, and one in twenty is too large to judge by.
+	const revoked = 10
+	for i := revoked; i > 0; i-- {
+		n.must(n.revoke(names[140*i]))
+		names = slices.Delete(names, 140*i, 140*i+1)
+		n.Run(time.Second)
+	}
+	if fetched == 0 || fetched/revoked > 25_000 {
+		t.Errorf("for each revocation a witness has fetched %d bytes, of about 100,000", fetched/revoked)
 	}
 	n.startWitness(n.keys, 0) // with an empty disk
 	fetched = 0
@@ -174,7 +180,7 @@ func TestWitnessesSeeNoTokenAndFetchOnlyWhatHasChanged(t *testing.T) {
 		t.Errorf("a witness that lost its disk has got only %d bytes back", fetched)
 	}
 	n.rebuild()
-	n.hasTokens(slices.Delete(names, 700, 701)...)
+	n.hasTokens(names...)
 }
 
 // All of the replicas get disks from before a replica was removed, and a token revoked.

@@ -25,6 +25,8 @@ const (
 	// of four, so it has been slow for a second already, and a statement is waiting. News from
 	// before that does not count: the others may have turned as slow, and then an election is slower still.
 	slowFor = 250 * time.Millisecond
+	// Up to a round trip of finishesAt, a slow leader first publishes the statement that it has stamped. A successor would have to stamp it again.
+	finishesAt = 1100 * time.Millisecond
 
 	// crampedFor lets the others try the same write, and say how that went.
 	crampedFor = time.Second
@@ -111,6 +113,7 @@ type resignation struct {
 }
 
 type resignTimers struct {
+	slowHead                                    uint64    // the head at slowSince
 	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
 	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
 	lossySince, remoteSince                     time.Time // likewise
@@ -141,7 +144,7 @@ func (r *Replica) considerResigning() {
 	})
 	best := able[0]
 	if slow := r.quorumTrip() > best.Slowest*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
-		g.slowSince = r.now
+		g.slowSince, g.slowHead = r.now, r.head.Number
 	}
 	if far := r.quorumTrip() > best.Slowest*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
 		g.farSince = r.now
@@ -188,7 +191,7 @@ func (r *Replica) considerResigning() {
 		reason, best = "it does not hear enough of the witnesses", able[greeted]
 	case r.now.Sub(g.crampedSince) > crampedFor:
 		reason, best = refusesWrites, able[roomy]
-	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && r.couldKeepTheLead(best):
+	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && !r.finishes() && r.couldKeepTheLead(best):
 		reason = "its disk or its network is slow"
 	case r.now.Sub(g.remoteSince) > slowFor+2*pollEvery*time.Duration(rank(len(able) > 1)) && best.AsOf.After(g.remoteSince) && r.couldKeepTheLead(best):
 		reason = "another replica is much nearer to the witnesses"
@@ -198,6 +201,12 @@ func (r *Replica) considerResigning() {
 	if reason != "" {
 		r.resign(reason, best.Peer)
 	}
+}
+
+// finishes reports whether the leader is about to publish the statement that was waiting when it turned slow.
+func (r *Replica) finishes() bool {
+	return r.leading != nil && r.head.Number == r.resignation.slowHead && len(r.pending) > 0 && !r.pending[0].restampAt.IsZero() &&
+		r.quorumTrip() < finishesAt && r.stalledFor() < restampEvery
 }
 
 // resign leaves the lead to heir. Over a bad link it may not hear of that, but it will notice the silence.

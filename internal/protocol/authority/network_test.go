@@ -47,6 +47,7 @@ type network struct {
 
 	trip    time.Duration // between replicas
 	loss    float64
+	steady  bool // no path has jitter, so each lodging takes as long as the last
 	drop    func(from, to core.Peer, m wire.Message) bool
 	meddle  func()     // runs just after the first start
 	meter   core.Meter // of every replica, or nil
@@ -191,6 +192,9 @@ func (n *network) path(from, to core.Peer, m wire.Message) (wire.Message, time.D
 		if r.peer == from || r.peer == to {
 			delay += r.delay
 		}
+	}
+	if n.steady {
+		return m, delay
 	}
 	return m, delay + time.Duration(n.Rand.Int64N(int64(10*time.Millisecond)))
 }

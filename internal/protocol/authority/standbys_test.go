@@ -213,6 +213,7 @@ func TestOneLostPacketCostsAChangeUnderFourRoundTrips(t *testing.T) {
 		t.Run(fmt.Sprintf("%T", kind), func(t *testing.T) {
 			n := newNetwork(t, 2)
 			n.amongReplicas(10*time.Millisecond, nil)
+			n.Run(2 * time.Second) // until the round trips of the earlier paths are forgotten
 			n.untilPhase(400 * time.Millisecond)
 			lost := false
 			n.amongReplicas(10*time.Millisecond, func(_, _ core.Peer, m wire.Message) bool {
@@ -233,8 +234,9 @@ func TestOneLostPacketCostsATickNothing(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []wire.Message{new(wire.Plan), new(wire.Copied)} {
 		t.Run(fmt.Sprintf("%T", kind), func(t *testing.T) {
-			n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+			n := newNetwork(t, 3, func(n *network) { n.loss, n.steady = 0, true })
 			n.amongReplicas(10*time.Millisecond, nil)
+			n.Run(2 * time.Second)
 			n.untilPhase(800 * time.Millisecond)
 			third, number, planned, lost := n.followers()[1], n.head()+1, false, false
 			n.amongReplicas(10*time.Millisecond, func(_, to core.Peer, m wire.Message) bool {
