@@ -15,7 +15,7 @@ const (
 	pieceBytes, resendPieces = 7 << 10, 24
 	feedEvery                = 2 * time.Millisecond
 	// resendAfter, and a round trip, is how long an answer may take.
-	resendAfter = 30 * time.Millisecond
+	resendAfter = 25 * time.Millisecond
 	// farewellFor is how long a replica that is removed is still kept in step, so that it learns of that, and can confirm it.
 	farewellFor = 2 * EscrowTimeout
 )

@@ -159,6 +159,8 @@ func (r *Replica) onTaken(from core.Peer, m *wire.Taken) {
 	}
 	if len(added) > 0 || r.backlog.Position() != before {
 		r.journal.append(r.bookmark(), record(takenRecord, wire.Marshal(m)))
+	} else {
+		r.tellLeader(true) // its answer to the first copy was lost
 	}
 }
 

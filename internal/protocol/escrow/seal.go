@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
@@ -70,10 +71,12 @@ func (p *page) Code(c *wire.Codec) {
 
 // paginate puts the pages of some entries in b, with their table of contents, and returns the digest of that.
 // Whether a page ends after an entry depends on that entry alone, so to add or remove one changes one page or two.
+// One also ends with each kind of entry, which its first byte gives: the few that every order changes then take no others along.
 func (k *key) paginate(entries [][]byte, b blobs) cosign.Digest {
 	var table contents
 	for first, i := 0, 0; i < len(entries); i++ {
-		if i == len(entries)-1 || int(binary.BigEndian.Uint16(k.derive("cut\n", entries[i]))%pageSize) < len(entries[i]) {
+		if i == len(entries)-1 || !bytes.HasPrefix(entries[i+1], entries[i][:min(1, len(entries[i]))]) ||
+			int(binary.BigEndian.Uint16(k.derive("cut\n", entries[i]))%pageSize) < len(entries[i]) {
 			table, first = append(table, b.add(k.seal(wire.Marshal(new(page(entries[first:i+1]))), nil))), i+1
 		}
 	}
