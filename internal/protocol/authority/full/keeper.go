@@ -96,7 +96,7 @@ type arrival struct {
 
 // Open returns a keeper with what fsys still has of the last hour.
 func Open(env core.Env, p *pacer.Pacer, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
-	k := &Keeper{Store: NewStore(), env: env, out: outbox{pacer: p}, ledger: l, interval: interval, files: files{fs: fsys}}
+	k := &Keeper{Store: NewStore(), env: env, out: outbox{pacer: p, clock: env.Clock}, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.lag = max(uint64(overdue/interval), 1)
 	k.filling.Store(true)
