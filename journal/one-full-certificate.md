@@ -21,15 +21,18 @@ and [F1520](bugs/F1520-a-leader-that-was-cut-off-deposited-too-late.md). It is a
 
 In the simulator, one run each, before and after.
 
-| | `steady`, 40 s | `failover` | `ten-hertz`, 10 s |
+| | `steady`, 30 s | `quarter`, 30 s | `ten-hertz`, 10 s |
 | --- | --- | --- | --- |
-| the wait, p50 in ms | 371, 370 | 510, 510 | 533, 538 |
-| the wait, worst | 399, 399 | 1,157, 1,190 | 793, 781 |
-| the full certificate's wait, p50 | 1,378, 1,448 | 1,581, 1,645 | 1,570, 1,625 |
-| the busiest replica's CPU, ms a statement | 62, 76 | 51, 62 | 40, 53 |
-| its KiB sent a statement | 913, 1,224 | 1,047, 1,218 | 489, 727 |
+| the wait, p50 in ms | 271, 270 | 418, 410 | 489, 491 |
+| the wait, worst | 275, 292 | 578, 534 | 639, 642 |
+| the full certificate's wait, p50 | 1,335, 1,422 | 1,514, 1,588 | 1,557, 1,619 |
+| the busiest replica's CPU, ms a statement | 91, 104 | 92, 105 | 45, 58 |
+| its KiB sent a statement | 1,375, 1,679 | 1,490, 1,805 | 522, 750 |
 
-So no tick pays, and the leader pays a fifth to a third. All of that is the larger panel. A deposit could ride with the next draft, whose panel is as large, for 0.7 s more of a full certificate's wait. That is not built.
+A deposit leaves a second after one threshold, and so just at the next. Sent in one go, it filled the pacer, which then kept the leader from asking the nearest holders. So it goes in slices, behind all else.
+On an earlier tree, and in one go, the median wait in `quarter` had gone from 467 to 515 ms, and the worst in `failover` from 1,157 to 1,190.
+
+The leader pays 13 ms and 300 KiB. All of that is the larger panel. A deposit could ride with the next draft, whose panel is as large, for 0.7 s more of a full certificate's wait. That is not built.
 
 ## What no rule can give
 

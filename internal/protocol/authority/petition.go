@@ -52,7 +52,7 @@ type petitioner struct {
 
 // Besieged reports whether most replicas are in touch, and none of their claims succeeds. They
 // then take orders about a change of the key without a leader. It is safe for concurrent use.
-func (r *Replica) Besieged() bool { return r.siege.besieged.Load() }
+func (r *Replica) Besieged() bool { return r != nil && r.siege.besieged.Load() }
 
 // isPetitioned reports whether the replica may give its petition as the proposal.
 func (r *Replica) isPetitioned() bool { return r.Besieged() && r.siege.petition != nil }
