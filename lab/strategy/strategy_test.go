@@ -44,7 +44,7 @@ func leaves(typ reflect.Type, path string) (paths []string) {
 func TestEveryFieldIsAttacked(t *testing.T) {
 	prereq.Long(t)
 	attacked := map[string]bool{}
-	for number := range int64(200_000) {
+	for number := range int64(400_000) {
 		for _, tactic := range Draw(number) {
 			if tactic.Kind == nil {
 				continue

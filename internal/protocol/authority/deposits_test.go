@@ -39,7 +39,7 @@ func TestFullCertificatesGoOnWithoutAQuarterOfTheWitnesses(t *testing.T) {
 // The enemy sees who gets the deposits, and kills as many of them as it can: a quarter of the roster.
 func TestAChosenQuarterCannotStallTheDeposits(t *testing.T) {
 	prereq.Long(t)
-	n := newNetwork(t, 1, withWitnesses(700))
+	n := newNetwork(t, 1, withWitnesses(140))
 	var panel []core.Peer
 	n.drop = func(_, to core.Peer, m wire.Message) bool {
 		if _, ok := m.(*wire.Deposit); ok && !slices.Contains(panel, to) {
@@ -49,7 +49,7 @@ func TestAChosenQuarterCannotStallTheDeposits(t *testing.T) {
 	}
 	n.await(3*time.Second, "a deposit", func() bool { return len(panel) > 0 })
 	n.justAfterAFull()
-	for _, p := range panel[:175] {
+	for _, p := range panel[:35] {
 		n.Kill(p)
 	}
 	n.fullsFlow(8 * time.Second)
@@ -106,8 +106,8 @@ func TestASearchWaitsForTheRestOnceAThresholdHaveAnswered(t *testing.T) {
 // A deposit takes a round trip and several syncs, and may wait for another's.
 func TestASlowPanelIsNotReplacedForEver(t *testing.T) {
 	prereq.Long(t)
-	n := newNetwork(t, 1, withWitnesses(420))
-	for i := range 105 {
+	n := newNetwork(t, 1, withWitnesses(200))
+	for i := range 50 {
 		n.Kill(core.Witness(n.keys.Roster, i))
 	}
 	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {

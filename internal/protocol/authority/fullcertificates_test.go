@@ -59,7 +59,7 @@ func (n *network) loseAllReplicas() {
 func TestFullCertificatesOutlastTheDisksOfAllReplicas(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
-	for name, size := range map[string]int{"all keep them": 7, "a panel does": 80} {
+	for name, size := range map[string]int{"all keep them": 7, "a panel does": 104} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(size, (size*7+9)/10) })
 			n.Run(time.Duration(500/size) * time.Second)

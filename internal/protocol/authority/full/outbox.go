@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A deposit is 380 KB for a panel, and comes just as the next statement's certificate is to be held. So it goes
+// A search goes to the whole roster just after a fail-over, and a deposit just as the next certificate is to be held. So each goes
 // to sliceSize witnesses at a time, and behind all else. After yieldsFor it goes before batches, which could keep it waiting for minutes.
 const sliceSize, yieldsFor = 32, 100 * time.Millisecond
 

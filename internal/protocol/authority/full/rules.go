@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -21,19 +20,24 @@ import (
 //  4. A leader proposes only after a search that a threshold have answered, and then the deposit of the highest ballot, if there is any.
 //  5. It needs no search for a statement that [Keeper.isFresh].
 
+// In a roster of up to smallRoster, any threshold has an honest keeper of each deposit. A larger one has a panel, of which a quarter
+// of the roster are a majority in one draw of 200,000. Otherwise they can neither hide a deposit, nor keep the rest from taking it.
+// Those that are silent in a search count towards that quarter: see L15 of the threat model.
+const smallRoster, panelSize, majority = 100, 64, 33
+
 // A panel is the witnesses to which a leader gives its deposits.
 type panel struct {
 	Roster  cosign.Hash // the id of the one from which they were drawn
 	Members []core.Peer
-	Needed  int // so many must have a deposit, for an honest one to be among any threshold that answers a search
+	Needed  int // so many must have a deposit
 }
 
 // draw draws a panel. If it followed from anything public, an enemy could choose its members.
 func draw(r *cosign.Roster, random *rand.Rand) panel {
 	all := len(r.Witnesses)
-	size, needed := paxos.KeepersNeeded(r)
-	if size == all {
-		needed = min(needed, all-r.Threshold+all/4+1)
+	size, needed := all, min(all-r.Threshold+all/4+1, r.Threshold)
+	if all > smallRoster {
+		size, needed = panelSize, majority
 	}
 	p := panel{Roster: r.ID(), Needed: needed}
 	for _, i := range random.Perm(all)[:size] {

@@ -14,7 +14,6 @@ import (
 )
 
 // stragglersFor is how long the rest get to answer once a threshold have: the longest round trip of a witness that is able.
-// That is for when more than a quarter lie, or have lost their deposits.
 const stragglersFor = 1500 * time.Millisecond
 
 // maxOwn of the largest certificates fit in one answer.
