@@ -13,13 +13,14 @@ and [F1520](bugs/F1520-a-leader-that-was-cut-off-deposited-too-late.md). It is a
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | what keeps a liar from altering a deposit or its ballot | a seal, by a key in memory for which the authority signs once in a term | the authority's own signature: a fourth call of a slow signer for each statement, and 3,600 after a loss of all disks |
-| the panel | 264 of 400, as for a draft | 33 of 64: a quarter that lie and the 30% that a search may miss hold 33 of them in three draws of four. 140 of 200 is safe, but with a quarter dead one panel in twenty stalls. The last was not measured |
+| the panel | everyone in a roster of up to 100, and else 33 of 64, as before | 264 of 400, as for a draft: [built and measured](#the-panel-of-400) |
 | passing one on to the next roster | a seal that says "chosen", which needs no promise and outranks its generation | the giver's own ballot: it may be lower than that of a deposit which was never chosen |
 | a round that closes after a renewal | a search at once, without the wait for stragglers | to drop it: each handover would lose the signers of two statements |
 
-## Measured
+## The panel of 400
 
-In the simulator, one run each, before and after.
+A quarter that lie and the 30% that a search may miss hold 33 of a panel of 64 in three draws of four. To be over those 55% by a safe margin, and still under the 75% that are able, a panel needs nearly 200 members.
+So no rule with 64 survives both at once. With `paxos.KeepersNeeded` in `draw`, this one does. In the simulator, one run each, before and with that:
 
 | | `steady`, 30 s | `quarter`, 30 s | `ten-hertz`, 10 s |
 | --- | --- | --- | --- |
@@ -32,7 +33,9 @@ In the simulator, one run each, before and after.
 A deposit leaves a second after one threshold, and so just at the next. Sent in one go, it filled the pacer, which then kept the leader from asking the nearest holders. So it goes in slices, behind all else.
 On an earlier tree, and in one go, the median wait in `quarter` had gone from 467 to 515 ms, and the worst in `failover` from 1,157 to 1,190.
 
-The leader pays 13 ms and 300 KiB. All of that is the larger panel. A deposit could ride with the next draft, whose panel is as large, for 0.7 s more of a full certificate's wait. That is not built.
+The leader pays 13 ms and 300 KiB. Worse, in a roster of 400 every witness then pays for every deposit, and all three cases of `TestOverloadPasses` had late ticks.
+That was too much for a choice between two valid certificates, so the rest is L18 of [the threat model](../docs/threat-model.md). A deposit could ride with the next draft, whose panel is as large,
+for 0.7 s more of a full certificate's wait. That is not built.
 
 ## What no rule can give
 

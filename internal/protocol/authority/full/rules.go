@@ -22,7 +22,7 @@ import (
 
 // In a roster of up to smallRoster, any threshold has an honest keeper of each deposit. A larger one has a panel, of which a quarter
 // of the roster are a majority in one draw of 200,000. Otherwise they can neither hide a deposit, nor keep the rest from taking it.
-// Those that are silent in a search count towards that quarter: see L15 of the threat model.
+// Those that are silent in a search count towards that quarter: see L18 of the threat model.
 const smallRoster, panelSize, majority = 100, 64, 33
 
 // A panel is the witnesses to which a leader gives its deposits.
