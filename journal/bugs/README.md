@@ -507,3 +507,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
 | [F1620](F1620-a-slow-leader-threw-away-its-round.md) | a slow leader resigned one round trip before it would have published | fixed |
+| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherits holds up every change | **open** |
