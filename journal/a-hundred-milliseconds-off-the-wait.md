@@ -60,3 +60,18 @@ The first 70 s of each, once. `failover` is as kept, and the others had the head
 | `harder/schemers` | 287 | 518 | 1,799 |
 | `harder/busy` | 365 | 487 | 1,799 |
 | `target/continents` | 428 | 1,112 | 2,553 |
+
+## A tail that the change uncovered
+
+With the new random draws `TestTicksDoNotWaitForChanges/busy-at-the-edge` had a tick of 3,091 ms. It passed again a few commits later, by luck, so we played 140 seeds. Nine had a tick of 2,900 or more, and one was late.
+In each that we traced, a draft named lean segments that half had confirmed just as the paths turned slow. Three quarters must keep the draft, so its lodging waited for a repair, and took 1,580 ms in place of 815.
+
+| tried | seeds with 2,900 or more |
+| --- | --- |
+| before | 2 of the first 48; 9 of 140 |
+| a grace for any confirmation that took over 600 ms | 1 of 48 |
+| on slow paths, wait 600 ms or 1 s after the confirmation | 2 of 48: the choice of segments did not yet count the paths as slow, although the head start did |
+| one test of slowness for both, and 600 ms | 3 of 48 |
+| the same, and 1 s (kept) | 1 of 140 |
+
+That one, seed 45, is late at 3,102 ms for another reason: its statements all took under 2,500, and its marker missed one. We did not trace why. It belongs to [F330](bugs/F330-lodging-in-the-worst-round.md).

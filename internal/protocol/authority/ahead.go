@@ -179,7 +179,7 @@ func (r *Replica) choose(queue intake.Queue, handover *cosign.Handover) (p paylo
 	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && r.setHas(g.batchDigest) && r.blobs.ready(g.batchDigest, r.top()) && queue.MayGoFirst(g.batch) {
 		p.batch = g.batch
 	}
-	count, slow := len(p.batch), g.term.Takes() >= slowPaths
+	count, slow := len(p.batch), r.pathsAreSlow()
 	for i, s := range g.segments {
 		if !s.Arrived(r.now) || slow && s.MayLag(r.now) || count+len(s.changes) > wire.MaxChanges {
 			break

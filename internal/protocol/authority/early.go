@@ -23,9 +23,8 @@ const (
 
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
-	g, took := r.leading, max(r.quorumTrip(), r.leading.term.Takes())
-	stalled := min(r.stalledFor(), r.now.Sub(g.opensAt)) >= slowPaths && r.pending[0].certificate == nil
-	slow, headStart := took >= slowPaths || stalled, min(max(took, g.term.MayTake()), usualHeadStart)
+	g := r.leading
+	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= slowPaths, min(max(r.quorumTrip(), g.term.MayTake()), usualHeadStart)
 	if slow {
 		headStart = lead
 	}
@@ -38,6 +37,11 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	default:
 		r.issue(tick)
 	}
+}
+
+func (r *Replica) pathsAreSlow() bool {
+	g := r.leading
+	return g.term.Takes() >= slowPaths || min(r.stalledFor(), r.now.Sub(g.opensAt)) >= slowPaths && r.pending[0].certificate == nil
 }
 
 // awaitsSegment reports whether a segment is on its way that may well arrive by the tick.
