@@ -37,6 +37,7 @@ type holding struct {
 	holders  cosign.Set // all who have said that it is on their disks
 	needed   int        // how many more of the panel must; 0 before the first ask
 	anyMore  int        // or how many more of the whole roster
+	among    int        // the size of that roster. The next may be larger
 	asked    int        // how often the panel has been asked
 	askAgain time.Time  // when to ask those who are missing
 }
@@ -86,7 +87,7 @@ func (r *Replica) drawPanel(h *holding) {
 		return // it is everyone
 	}
 	h.panel, h.holders, h.needed = cosign.NewSet(size), cosign.NewSet(size), holdersNeeded(r.head.Roster)
-	h.anyMore = max(h.needed, size/4+1)
+	h.among, h.anyMore = size, max(h.needed, size/4+1)
 	for _, i := range r.env.Rand.Perm(size)[:min(size, panelSize)] {
 		h.panel.Add(i)
 	}
@@ -145,7 +146,7 @@ func (r *Replica) onHeld(from core.Peer, number uint64) {
 }
 
 func (h *holding) hear(witness int) {
-	if h.panel == nil || h.holders.Has(witness) {
+	if witness >= h.among || h.holders.Has(witness) {
 		return
 	}
 	h.holders.Add(witness)

@@ -31,7 +31,7 @@ type poll struct {
 	offsets []time.Duration // one for each answer
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
-	reach   time.Duration   // how long half of those last took; 0 if that is not known
+	reach   time.Duration   // how long most of those asked took, in this poll or the one before; 0 if that is not known
 
 	findings
 }
@@ -103,6 +103,9 @@ func (r *Replica) pollWitnesses() {
 	if !p.sentAt.IsZero() && p.answeredAt != p.sentAt {
 		p.moved(r.now.Add(pollEvery)) // after an outage, a leader gets the time to make a stamp
 	}
+	if len(p.offsets) <= len(p.silent) {
+		p.reach = 0
+	}
 	roster := r.head.Roster
 	size := min(pollSize, len(roster.Witnesses))
 	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), reach: p.reach, enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
@@ -142,9 +145,10 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	if offset > 0 {
 		offset = max(0, offset-clock.Now().Sub(p.sentAt))
 	}
-	// The silent count for the last verdict. So it takes a majority of those asked to move it,
+	// The silent count for the last verdict. So it takes a majority of those asked to move it, or the reach,
 	// and not of those who answer first, as liars can.
-	if p.offsets = append(p.offsets, offset); len(p.offsets) == (p.enough+1)/2 {
+	hadMost := len(p.offsets) > len(p.silent)+1
+	if p.offsets = append(p.offsets, offset); !hadMost && len(p.offsets) > len(p.silent) {
 		p.reach = clock.Now().Sub(p.sentAt)
 	}
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
