@@ -27,6 +27,7 @@ type desk struct {
 	average wire.Average
 	turn    turn
 	refusals
+	passing
 
 	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
 	reading *disk.Job         // does that, and the prints of those drafts belong to it
@@ -157,13 +158,16 @@ func (r *Replica) judgeHeirloom() {
 	d := &g.desk
 	for range 256 { // about 10 ms
 		if len(d.heirloom) == 0 {
-			d.settled, g.dirty = r.backlog.Fed+1, true
+			d.settled, d.surveyed, g.dirty = r.backlog.Fed+1, nil, true
 			r.backlog.Settle()
 			return
 		}
 		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted
 		switch {
 		case d.gate.Has(c.ID):
+			if c.IsBatch() {
+				r.surveyHeirloom()
+			}
 			return
 		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
 			d.heirloom, d.offerAt = d.heirloom[1:], time.Time{}
@@ -201,13 +205,13 @@ func (r *Replica) obstacleTo(c *intake.Change, vetted bool) error {
 
 // onForward takes changes to the gate. The sender sees for itself what becomes of one that is taken.
 func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
-	if r.leading == nil || r.leading.desk.settled == 0 || !r.isOpen() {
+	if r.leading == nil || !r.isOpen() {
 		return
 	}
 	d := &r.leading.desk
 	for _, sent := range m.Changes {
 		c, by := &intake.Change{Change: sent}, asker{from, sent.Seq}
-		if r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
+		if d.settled == 0 && !d.mayTry(c) || r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
 			continue
 		}
 		if err := r.obstacleTo(c, false); err != nil {
@@ -252,12 +256,12 @@ func (r gated) Decided(c *intake.Change) bool {
 
 func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	d := &r.leading.desk
-	if e := d.binding(c); e != nil && (d.settled != 0 || !d.trusted) {
+	if e := d.binding(c); e != nil && (d.isNew(c) || !d.trusted) {
 		e.passedAt = r.now
 		return false
 	}
 	// Others may have filled the backlog while it waited at the gate.
-	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load) {
+	if r.hasTaken(c.ID) || d.isNew(c) && (r.backlogFull(&c.Change, r.backlog.Load) || d.settled == 0 && !r.passesHeirloom(c)) {
 		return false
 	}
 	if d.average = average; r.isWholeZone(&c.Change) {
