@@ -128,7 +128,8 @@ func (r *Replica) onBeat(from core.Peer, m *wire.Beat) {
 		r.env.Net.Send(new(s.told), from) // it may yet hear that, and go on
 		return
 	}
-	if m.Ballot == s.beat.Ballot && m.Sent < s.beat.Sent || !r.follow(from, m.Ballot) {
+	overtaken := m.Sent < s.beat.Sent || m.Sent == s.beat.Sent && s.beat.Resigns // a leader resigns last
+	if m.Ballot == s.beat.Ballot && overtaken || !r.follow(from, m.Ballot) {
 		return
 	}
 	if s.beat, s.ledUntil = *m, r.now.Add(silenceFor+min(m.Busy, maxBusy)); m.Resigns {
