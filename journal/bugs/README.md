@@ -473,14 +473,17 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |
 | [F1331](F1331-an-idle-resolver-wrote-every-second.md) | an idle resolver wrote to its disk every second | fixed |
 | [F1350](F1350-receipts-were-cut-off.md) | requests that waited for their receipts were cut off | fixed |
-| [F1480](F1480-a-repeated-order-never-succeeded.md) | a repeated revocation or removal never succeeded | fixed |
+| [F1400](F1400-a-replica-served-orders-from-long-ago.md) | a replica that had been away served before it had the leader's orders | fixed |
+| [F1401](F1401-a-proof-outlasted-a-removal.md) | a proof of the key outlasted a removal | fixed |
+| [F1402](F1402-a-voter-lacked-the-waiting-changes.md) | a replica was shown as a voter before it had the waiting changes | fixed |
+| [F1403](F1403-a-rival-never-took-the-feed.md) | a replica that had led for a moment never took the leader's feed again | fixed |
+| [F1404](F1404-a-claimant-without-witnesses-stopped-the-log.md) | an old disk that reached no witness stopped the log | fixed |
+| [F1405](F1405-a-leader-with-half-of-its-set-never-served.md) | a leader with half of its set published, and never served again | fixed |
+| [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | fixed |
+| [F1421](F1421-no-claim-got-past-a-handover.md) | no claim got past a handover that only the witnesses had taken | fixed |
 | [F1440](F1440-a-refused-change-was-inherited.md) | a refused change was inherited from a deposed leader, and published | fixed |
 | [F1441](F1441-keys-were-forgotten-too-soon.md) | one consensus forgot keys too soon | fixed |
 | [F1442](F1442-one-sender-filled-every-share.md) | one sender could fill the backlog that is kept for others | fixed |
-| [F1481](F1481-a-whole-zone-starved.md) | a whole zone never got into a busy one | fixed |
-| [F1482](F1482-bundles-queued-without-bound.md) | bundles queued without bound, and got no 429 | fixed |
-| [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
-| [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
 | [F1460](F1460-a-moved-witness-forgot-its-promise.md) | a witness that had moved forgot its promise and drafts | fixed |
 | [F1461](F1461-a-restore-overwrote-the-mirror-of-the-keeper.md) | a restore could overwrite the mirror of the promise, drafts and orders | fixed |
 | [F1462](F1462-a-deleted-log-of-the-keeper-went-unnoticed.md) | a deleted promise, drafts or escrow went unnoticed | fixed |
@@ -488,23 +491,22 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1464](F1464-the-first-claim-did-not-wait-for-the-witnesses.md) | the first claim did not wait for the witnesses to be upgraded | fixed |
 | [F1465](F1465-a-stale-folders-changes-were-imported.md) | the waiting changes of a folder that was behind were imported | fixed |
 | [F1466](F1466-a-restarted-leader-claimed-before-its-set.md) | a leader that restarted at once claimed before its set could hand down | fixed |
-| [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | fixed |
-| [F1421](F1421-no-claim-got-past-a-handover.md) | no claim got past a handover that only the witnesses had taken | fixed |
-| [F1400](F1400-a-replica-served-orders-from-long-ago.md) | a replica that had been away served before it had the leader's orders | fixed |
-| [F1401](F1401-a-proof-outlasted-a-removal.md) | a proof of the key outlasted a removal | fixed |
-| [F1402](F1402-a-voter-lacked-the-waiting-changes.md) | a replica was shown as a voter before it had the waiting changes | fixed |
-| [F1403](F1403-a-rival-never-took-the-feed.md) | a replica that had led for a moment never took the leader's feed again | fixed |
-| [F1404](F1404-a-claimant-without-witnesses-stopped-the-log.md) | an old disk that reached no witness stopped the log | fixed |
-| [F1405](F1405-a-leader-with-half-of-its-set-never-served.md) | a leader with half of its set published, and never served again | fixed |
+| [F1480](F1480-a-repeated-order-never-succeeded.md) | a repeated revocation or removal never succeeded | fixed |
+| [F1481](F1481-a-whole-zone-starved.md) | a whole zone never got into a busy one | fixed |
+| [F1482](F1482-bundles-queued-without-bound.md) | bundles queued without bound, and got no 429 | fixed |
+| [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
+| [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
 | [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession dropped waiting changes | fixed |
 | [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | **open** |
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
 | [F1580](F1580-a-stray-draft-outlived-a-revocation.md) | a stray draft could outlive a revocation that was in effect | fixed |
+| [F1581](F1581-liars-could-pass-the-lead-round.md) | a few quick answers made a leader on slow paths resign | fixed |
+| [F1620](F1620-a-slow-leader-threw-away-its-round.md) | a slow leader resigned one round trip before it would have published | fixed |
 | [F1660](F1660-a-large-zone-was-fetched-for-a-few-minutes.md) | a large zone was fetched again for a few minutes' absence | fixed |
 | [F1661](F1661-a-new-witness-held-the-first-zone-in-memory.md) | a new witness held the first zone in memory, twice | fixed |
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |
+| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited held up every change | fixed |
+| [F1760](F1760-a-holder-of-a-larger-roster.md) | a witness of a larger roster could crash the leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
-| [F1620](F1620-a-slow-leader-threw-away-its-round.md) | a slow leader resigned one round trip before it would have published | fixed |
-| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherits holds up every change | **open** |
