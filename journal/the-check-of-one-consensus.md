@@ -46,7 +46,7 @@ each stall was a loss, and one run had 180 ballots in four minutes. It now count
 
 ## Not settled
 
-- `rolled-back-in-an-outage` was broken in all three plays, the last with room: the recorder got no full certificate of the last one or two statements before an outage. It held at d201303, and is broken too on the last Raft, so one consensus is not the cause.
+- `rolled-back-in-an-outage` was broken in all three plays, the last with room: the recorder got no full certificate of the last one or two statements before an outage. It held at d201303, and is broken too on the last Raft, so one consensus is not the cause. [No rule can give it](one-full-certificate.md#what-no-rule-can-give) before the outage ends, and the check now asks for it then.
 - With the first way of counting losses, and at the highest load, `outage@40`, `outage+flood@40`, `slow-ticks@40`, `five-far-replicas@40`, `busy-shifts` and `flood-and-drain` had many late ticks. With the second way, and with room, `outage@40`, `slow-ticks@40` and `busy-shifts` held, and so did `upgrade`, `upgrade+flood@40`, `busy+flood@40`, `lossy-leader@40`, `sick-leader@40`, `last-replica` and `simply-started`.
   `five-far-replicas@40` then had one late tick of 130, at 3,359 ms. The two with floods were not played again.
 - On starved cores `operate` had late full certificates and a late DNS server. Nothing was lost.

@@ -7,3 +7,5 @@
 **Fix.** If its round trip is under 1.1 s, a leader that is only slow first publishes the statement that it has stamped ([`fitness.go`](../../internal/protocol/authority/fitness.go)).
 
 **Tests.** That test. In the first 10 s of 1,000 seeds, where all four gaps were, the longest is now 3.5 s.
+
+**Not explained.** On one tree between these changes, `rough/lossy-leader` with 120 witnesses had a tick of 6.5 s, as the leader began to lose 80% of its packets. In 30 seeds each, the worst was 2.6 s before them and 2.0 s after.

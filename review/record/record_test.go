@@ -45,7 +45,7 @@ func (s *slowReplica) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestFullCertificateIsAskedForAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for denials, want := range map[int]int{0: 1, 2: 3, 100: 11} {
+		for denials, want := range map[int]int{0: 1, 2: 3, 100: 101} {
 			replica := &slowReplica{denials: denials}
 			newRecorder(t, "http://r0", &http.Client{Transport: replica}).awaitFull(0, "/full/certificate/9")
 			if replica.asked != want {
