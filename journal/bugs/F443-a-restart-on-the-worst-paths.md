@@ -9,4 +9,6 @@ On ordinary paths no tick was late under 59 strategies.
 
 **Tests.** `TestBugASoleReplicaIsOnTimeAfterARestartOnTheWorstPaths` is expected to fail.
 
+**With one consensus** the test's two late ticks take 3.8 and 3.9 s. The replica must still learn the witnesses' addresses, claim, lodge, collect and have the certificate held, and each is a slow round trip.
+
 **Still open.** If a sole replica restarts while all honest witnesses are on the slowest paths that count, statements are late for up to about 8 s after its start. Run three replicas, and restart one at a time.

@@ -10,4 +10,6 @@ does nothing for a later death, and has every new leader send four times the ask
 
 **Tests.** `failover-at-the-edge` in `review/findings` is expected to fail. `failover-late-in-the-worst-round` passed at 2.74 s, but only for its own moment of death, and is now [F330](F330-lodging-in-the-worst-round.md)'s case.
 
+**With one consensus** the hand-down takes one short round trip, but the 400 ms of silence, the new round and the holders remain. Twelve seeds with 500 witnesses take 3.2 to 3.3 s.
+
 **Still open.** If the leader dies in the middle of a round while nearly all witnesses are on the slowest paths that count, that one statement can take up to about 4 s. Nothing is lost, and there is nothing to do.

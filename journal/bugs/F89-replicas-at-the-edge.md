@@ -15,6 +15,8 @@ with one of the two commits, and promises 2 and 3 rest on those. [F880](F880-a-l
 
 **Attack.** By reading: among distant replicas a lossy leader must lose nearly every heartbeat before a follower ignores it, which is the cost above. Replicas that are near each other are not affected.
 
+**With one consensus** `slow-replicas` has a median of 3.1 s: 820 ms until the plan is copied, 900 for the round, and 1,220 until the plan with the certificate is copied. `far-replicas-at-the-edge` has 2.6 s, and 4.4 at worst. On ordinary paths `target/continents` has no late tick.
+
 **Still open.** If the replicas themselves are on the slowest paths that count, statements take about 3 to 4.6 s, and longer during an election; on three continents a fail-over can take over 4 s. Keep a majority of the replicas within about 50 ms of each other.
 
 **The only majority has a slow leader.** `TestReplicasOnPoorLinks` has four seeds of this. One turned late, at 3,046 ms, when a message grew by a byte. Of 100 seeds, 25 have a late tick at a1858023, so the four had passed by luck. A statement takes four slow steps, about 1,900 ms, and a change that just misses one waits 1,000 more.
