@@ -6,6 +6,7 @@
 // The ways of a thief are:
 //
 //	ballot      claims a ballot that cannot be outbid
+//	outbid      claims a higher ballot again and again
 //	unreadable  escrows orders that cannot be read
 //	token       escrows orders with no proposal, and one token, whose secret is "forged-secret"
 //

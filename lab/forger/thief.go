@@ -33,7 +33,7 @@ func (clock) Wall() time.Time { return time.Now().Round(0) }
 func steal(l loot, way string) error {
 	var entries [][]byte
 	switch way {
-	case "ballot":
+	case "ballot", "outbid":
 	case "unreadable":
 		entries = [][]byte{{255}}
 	case "token":
@@ -58,13 +58,20 @@ func steal(l loot, way string) error {
 	fetcher := fetch.New(env, fetch.Config{Find: func(_ uint64, d cosign.Digest) []byte { return writer.Find(d) }})
 
 	// That is the highest ballot that a witness takes.
-	claim := &wire.Claim{Ballot: wire.Ballot{Generation: l.roster.Generation, Count: uint64(time.Now().UnixMilli()), Random: math.MaxUint64}}
-	copy(claim.Signature[:], sign(l.roster, new(claim.Warrant()).Signed(l.roster)))
+	highest := func() *wire.Claim {
+		claim := &wire.Claim{Ballot: wire.Ballot{Generation: l.roster.Generation, Count: uint64(time.Now().UnixMilli()), Random: math.MaxUint64}}
+		copy(claim.Signature[:], sign(l.roster, new(claim.Warrant()).Signed(l.roster)))
+		return claim
+	}
+	claim, every := highest(), 100*time.Millisecond
+	if way == "outbid" {
+		every = 2 * time.Millisecond // a claim on loopback is that quick
+	}
 	if entries != nil {
 		writer.Write(wire.Edition{Rank: wire.Rank{Ballot: claim.Ballot, Serial: 1}}, func() [][]byte { return entries }, cosign.Digest{}, nil)
 	}
 
-	promised, done, ticks := map[core.Peer]bool{}, sync.OnceFunc(func() { fmt.Println("done") }), time.Tick(100*time.Millisecond)
+	promised, done, ticks := map[core.Peer]bool{}, sync.OnceFunc(func() { fmt.Println("done") }), time.Tick(every)
 	for {
 		select {
 		case d := <-net.Inbox():
@@ -76,8 +83,11 @@ func steal(l loot, way string) error {
 			}
 			fetcher.Receive(d.From, d.Message)
 		case <-ticks:
+			if way == "outbid" {
+				claim = highest()
+			}
 			for i := range l.roster.Witnesses {
-				if p := core.Witness(l.roster, i); entries == nil && !promised[p] {
+				if p := core.Witness(l.roster, i); entries == nil && !promised[p] || way == "outbid" {
 					net.Send(claim, p)
 				}
 			}

@@ -55,6 +55,31 @@ forged-ballot() { robbed ballot before; }
 forged-pages() { robbed unreadable before; }
 forged-orders() { robbed token after; }
 
+# siege changes the key as the guide says, while a thief outbids every claim. So the replicas restart with the next key in the midst of that.
+siege() {
+	network && token r0 add thief && give_orders r0 && publish r0 before 'add before. 60 TXT "x"'
+	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
+	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
+	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log || give_up keygen
+	local node approvers=()
+	for node in "${replicas[@]}"; do crash "$node" && start "$node" && sleep 4; done
+	within 30 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log && echo "        the replicas are besieged"
+	"$halden" roster fetch "${reading[@]}" $(servers "${replicas[@]}") --stopped >roster.now 2>>tools.log &&
+		"$halden" roster next roster.now authority.line >roster.next 2>>tools.log || give_up "see tools.log"
+	id=$(openssl dgst -sha256 -binary roster.next | base64)
+	WITHIN=10s tell r0 roster propose roster.next
+	expect D320 "the roster is proposed" within 10 proposed r1
+	for node in w{0..6}; do
+		"$halden" roster approve "$id" --config "$(config "$node")" $(servers "${replicas[@]}") --stopped --timeout 15s >>tools.log 2>&1 &
+		approvers+=($!)
+	done
+	wait "${approvers[@]}"
+	expect "B23 D320" "once it is approved, the key changes" within 120 handed_over r0
+	handed_over r0 || return
+	expect "B28 D320" "no change is lost, and the next is published, though the thief runs on" eval 'published r1 after "add after. 60 TXT x" && has r1 before. TXT'
+	orders_stand "B29 D320" "that" r0
+}
+
 # new-key-and-no-thief changes the key to a roster that needs a newcomer, whose disk refuses writes.
 new-key-and-no-thief() {
 	network && token r0 add thief
