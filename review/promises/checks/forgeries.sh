@@ -63,7 +63,7 @@ siege() {
 	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log || give_up keygen
 	local node approvers=()
 	for node in "${replicas[@]}"; do crash "$node" && start "$node" && sleep 4; done
-	within 30 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log && echo "        the replicas are besieged"
+	within 30 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log || give_up "the thief does not keep the replicas from leading"
 	"$halden" roster fetch "${reading[@]}" $(servers "${replicas[@]}") --stopped >roster.now 2>>tools.log &&
 		"$halden" roster next roster.now authority.line >roster.next 2>>tools.log || give_up "see tools.log"
 	id=$(openssl dgst -sha256 -binary roster.next | base64)
@@ -77,7 +77,7 @@ siege() {
 	expect "B23 D320" "once it is approved, the key changes" within 120 handed_over r0
 	handed_over r0 || return
 	expect "B28 D320" "no change is lost, and the next is published, though the thief runs on" eval 'published r1 after "add after. 60 TXT x" && has r1 before. TXT'
-	orders_stand "B29 D320" "that" r0
+	orders_stand D320 "after the siege" r0
 }
 
 # new-key-and-no-thief changes the key to a roster that needs a newcomer, whose disk refuses writes.
