@@ -510,3 +510,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited held up every change | fixed |
 | [F1760](F1760-a-holder-of-a-larger-roster.md) | a witness of a larger roster could crash the leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
+| [F1780](F1780-an-old-change-undid-one-that-had-passed.md) | an old change could undo one that had passed an inherited batch | fixed |

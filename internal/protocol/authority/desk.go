@@ -59,6 +59,9 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
 			continue // the log has gone on without the imported folder
 		}
+		if (m.Feed != d.feed || c.Seq == 0) && d.wasPassedOver(c.ID) {
+			continue
+		}
 		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld())})
 	}
 	return all
@@ -73,7 +76,7 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
 		if d.own = r.backlog.Whole(); !imported {
-			d.ancestor = plan.Since
+			d.ancestor, d.passed, d.listed = plan.Since, plan.Passed, plan.Listed
 		}
 		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 			return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
@@ -267,6 +270,7 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	if d.average = average; r.isWholeZone(&c.Change) {
 		d.turn.served(r.head.Number)
 	}
+	d.passed = d.passed || d.settled == 0 && d.isNew(c)
 	r.backlog.Take(c)
 	r.noteTaken(c)
 	r.again()
