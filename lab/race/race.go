@@ -107,6 +107,7 @@ func (r *race) play(ctx context.Context) error {
 		}
 		p.LongestGap, p.Costs = report.Of(r.statements.longest()), since(r.costs(), before)
 		r.result.Phases = append(r.result.Phases, p)
+		r.Say("Knot took %.1f s, and Halden %.1f", float64(p.Knot.P99)/1000, float64(p.Halden.P99)/1000)
 		if r.result.Records, err = r.compare(ctx); err != nil {
 			return err
 		}

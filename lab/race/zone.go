@@ -99,7 +99,12 @@ func (r *race) update(ctx context.Context, m *dns.Msg) (s step, err error) {
 	if err != nil {
 		return s, fmt.Errorf("the primary has not taken an update: %w", err)
 	}
-	s.serial, err = askSerial(ctx, r.at.primary)
+	// With millions of names Knot answers hundreds of updates at once, and then drops some of their questions.
+	for range 3 {
+		if s.serial, err = askSerial(ctx, r.at.primary); err == nil {
+			break
+		}
+	}
 	return s, err
 }
 
