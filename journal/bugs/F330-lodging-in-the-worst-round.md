@@ -28,7 +28,7 @@ In `failover-after-a-lodging-on-slow-paths` the paths turn slow 50 ms sooner. Th
 has one again, of 150 ms. `TestBugARosterThatWasWithdrawnDoesNotTakeOffice` had come to miss its race, and meets it again from both sides.
 `failover-late-in-the-worst-round` is unchanged and was right: it passed before every statement was lodged, so its failure is a new fault, kept because F18 was worse.
 
-**With one consensus,** and [a head start of 200 ms](../a-hundred-milliseconds-off-the-wait.md), both of those scenarios pass: 12 seeds of the second, with 500 witnesses, take 2.6 to 2.8 s, where 9 of them took 3.6 to 3.7. That is only because the draft now leaves before the paths turn.
+**With one consensus,** and [a head start of 200 ms](../a-hundred-milliseconds-off-the-wait.md), both of those scenarios turn on luck: 12 seeds of the second, with 500 witnesses, take 2.6 to 2.8 s, where 9 of them took 3.6 to 3.7. That is only because the draft now leaves sooner before the paths turn. With 2,000 witnesses it took 2.8 s on one build and 3.8 on the next.
 `failover-after-an-early-turn` moves the turn with it, takes 3.7 s with all 12 seeds, and is the one that CI expects to fail. A lodging, a round, a hand-down, a second round and the holders do not fit in 3 s on those paths, whatever the head start.
 
 **Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. Later ones are on time. Nothing is lost, and there is nothing to do.
