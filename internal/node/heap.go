@@ -101,6 +101,13 @@ func LimitGarbage(ctx context.Context) {
 	}
 }
 
+// allocate is for [core.Work].
+func allocate(size int) <-chan []byte {
+	made := make(chan []byte, 1)
+	go func() { made <- make([]byte, size) }()
+	return made
+}
+
 // await reports whether c had a value, or was closed, before ctx ended.
 func await[T any](ctx context.Context, c <-chan T) bool {
 	select {

@@ -23,7 +23,7 @@ type Joiner struct {
 	count int            // of the bytes that have come
 	parts map[int][]byte // by where they begin; in place, only those after end
 
-	room   chan []byte     // nil until there is to be a whole
+	room   <-chan []byte   // nil until there is to be a whole
 	whole  []byte          // nil unless it works in place
 	end    int             // of the bytes that are all there, in place
 	hashed cosign.Frontier // of the chunks before that, as far as [Joiner.Hash] has come
@@ -52,12 +52,14 @@ func (j *Joiner) Put(at int, part []byte) {
 }
 
 // hasRoom reports whether the memory for the whole has been taken. Clearing a gigabyte takes most
-// of a second, so that is done aside, while another [InPlace] may come. No caller can tell when it has ended.
+// of a second, so a real node does that aside, while another [InPlace] may come. No caller can tell when it has ended.
 func (j *Joiner) hasRoom() bool {
+	if j.work.Allocate == nil {
+		j.whole = make([]byte, j.size)
+		return true
+	}
 	if j.room == nil {
-		room, size := make(chan []byte, 1), j.size
-		j.room = room
-		go func() { room <- make([]byte, size) }()
+		j.room = j.work.Allocate(j.size)
 	}
 	if len(j.room) > 0 || j.count >= min(2*InPlace, j.size) {
 		j.whole = <-j.room

@@ -14,7 +14,15 @@ func TestAJoinerGivesOnlyTheBytesThatADigestNames(t *testing.T) {
 		data := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(data)
 		for _, fault := range []string{"none", "a wrong byte", "a missing part"} {
-			j, order := Work{}.NewJoiner(size), rand.New(rand.NewPCG(1, 2)).Perm((size+partSize-1)/partSize)
+			var work Work
+			if size > InPlace+3*partSize { // as on a real node
+				work.Allocate = func(size int) <-chan []byte {
+					made := make(chan []byte, 1)
+					made <- make([]byte, size)
+					return made
+				}
+			}
+			j, order := work.NewJoiner(size), rand.New(rand.NewPCG(1, 2)).Perm((size+partSize-1)/partSize)
 			for i, n := range order {
 				part := bytes.Clone(data[n*partSize : min((n+1)*partSize, size)])
 				if i == len(order)/2 && fault == "a wrong byte" {

@@ -17,6 +17,8 @@ type Work struct {
 	Meter Meter
 	// Warn, if not nil, hears of work before it begins, from any goroutine.
 	Warn func(time.Duration)
+	// Allocate, if not nil, makes so many bytes off the machine's thread, and puts them in a channel that has room for them.
+	Allocate func(size int) <-chan []byte
 }
 
 // Long is a guess for work that is worth a processor of its own.
