@@ -72,6 +72,8 @@ In each that we traced, a draft named lean segments that half had confirmed just
 | a grace for any confirmation that took over 600 ms | 1 of 48 |
 | on slow paths, wait 600 ms or 1 s after the confirmation | 2 of 48: the choice of segments did not yet count the paths as slow, although the head start did |
 | one test of slowness for both, and 600 ms | 3 of 48 |
-| the same, and 1 s (kept) | 1 of 140 |
+| the same, and 1 s | 1 of 140 |
+| the same, and until the answers stand for a threshold, or for 3 s (kept) | 0 of 48 |
 
-That one, seed 45, is late at 3,102 ms for another reason: its statements all took under 2,500, and its marker missed one. We did not trace why. It belongs to [F330](bugs/F330-lodging-in-the-worst-round.md).
+A fixed second was not enough for 40 witnesses, of whom 28 of the 30 able ones must keep each draft. `TestASlowStreamTakesNoMoreThanItCanSoonPublish` had a tick of 3,101 ms. In its 60 s, 2 seeds of 12 were late with no wait, 2 with one of 1 s, and 3 with one of 2 s.
+With the rule that is kept, 1 of 24 is, at 3,433. We did not trace that one. It belongs to [F330](bugs/F330-lodging-in-the-worst-round.md).

@@ -31,7 +31,8 @@ type poll struct {
 	offsets []time.Duration // one for each answer
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
-	reach   time.Duration   // how long most of those asked took, in this poll or the one before; 0 if that is not known
+	reach   time.Duration   // how long it took to have honest answers, in this poll or the one before; 0 if that is not known
+	honest  int             // see [honestAnswers]
 
 	findings
 }
@@ -76,6 +77,14 @@ func (p *findings) stillFor(now time.Time) time.Duration {
 	return p.answeredAt.Sub(p.movedAt)
 }
 
+// honestAnswers returns how many answers to a poll liars cannot give alone: a third of a whole roster, or most of a sample.
+func honestAnswers(witnesses, threshold int) int {
+	if witnesses <= pollSize {
+		return (threshold + 1) / 2
+	}
+	return pollSize/2 + 1
+}
+
 func (p *poll) answers() int { return max(len(p.offsets), p.earlier) }
 
 // stuck reports whether the leader, whoever it is, is kept waiting by the witnesses.
@@ -87,7 +96,9 @@ func (r *Replica) stuck() bool {
 func (r *Replica) pollWitnesses() {
 	p := &r.poll
 	watches := (r.claim == nil || r.claim.IsHandDown()) && (!r.led() || r.leading != nil && r.lacksSet())
-	if age := r.now.Sub(p.sentAt); age < pollEvery && (!watches || age < watchEvery || len(p.offsets) < p.enough/2) {
+	// A leader whose statement is overdue may have turned slow since its last poll.
+	hurries := watches && len(p.offsets) >= p.enough/2 || r.leading != nil && r.stuck() && len(p.offsets) >= p.enough && p.reach < watchEvery
+	if age := r.now.Sub(p.sentAt); age < pollEvery && (!hurries || age < watchEvery) {
 		return
 	}
 	wrong := p.offset.Abs() > clockTolerance
@@ -103,12 +114,13 @@ func (r *Replica) pollWitnesses() {
 	if !p.sentAt.IsZero() && p.answeredAt != p.sentAt {
 		p.moved(r.now.Add(pollEvery)) // after an outage, a leader gets the time to make a stamp
 	}
-	if len(p.offsets) <= len(p.silent) {
+	if len(p.offsets) < p.honest {
 		p.reach = 0
 	}
 	roster := r.head.Roster
 	size := min(pollSize, len(roster.Witnesses))
 	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), reach: p.reach, enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
+	p.honest = honestAnswers(len(roster.Witnesses), roster.Threshold)
 	// Every replica draws the same sample, so that luck has no part in comparing them.
 	draw := rand.New(rand.NewPCG(r.head.Number, uint64(r.env.Clock.Wall().Unix()/16)))
 	if watches && len(r.inTouch()) == 0 {
@@ -145,10 +157,9 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	if offset > 0 {
 		offset = max(0, offset-clock.Now().Sub(p.sentAt))
 	}
-	// The silent count for the last verdict. So it takes a majority of those asked to move it, or the reach,
+	// The silent count for the last verdict. So it takes a majority of those asked to move it,
 	// and not of those who answer first, as liars can.
-	hadMost := len(p.offsets) > len(p.silent)+1
-	if p.offsets = append(p.offsets, offset); !hadMost && len(p.offsets) > len(p.silent) {
+	if p.offsets = append(p.offsets, offset); len(p.offsets) == p.honest {
 		p.reach = clock.Now().Sub(p.sentAt)
 	}
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)

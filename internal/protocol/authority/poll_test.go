@@ -16,7 +16,7 @@ func (c stoppedClock) Wall() time.Time { return c.Time }
 
 // Liars are a third of one poll in four, and can answer first.
 func TestOnlyMostOfAPollSayHowNearAReplicaIs(t *testing.T) {
-	p := poll{sentAt: time.Unix(1_800_000_000, 0), enough: 14}
+	p := poll{sentAt: time.Unix(1_800_000_000, 0), enough: 14, honest: honestAnswers(2000, 1400)}
 	for i := range pollSize {
 		p.silent = append(p.silent, core.Peer(fmt.Sprint(i)))
 	}

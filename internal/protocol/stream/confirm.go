@@ -22,6 +22,7 @@ const sampleSize = 64
 type confirmation struct {
 	silent []core.Peer // those of the sample that have not said so
 	needed int         // how many more must; the segment is confirmed at 0
+	short  int         // how many more would stand for a threshold of the roster
 	askAt  time.Time   // when they are next asked
 
 	at    time.Time     // when it was confirmed
@@ -37,12 +38,16 @@ func (s *Sender) SendLean(data []byte) *Transfer {
 
 // await draws the sample for a segment whose last symbol has left.
 func (s *Sender) await(t *Transfer) {
-	c := t.confirmation
+	c, alive := t.confirmation, 0
 	for _, i := range s.env.Rand.Perm(len(s.config.Roster.Witnesses)) {
-		if len(c.silent) < sampleSize && s.config.Alive(i) {
+		if !s.config.Alive(i) {
+			continue
+		}
+		if alive++; len(c.silent) < sampleSize {
 			c.silent = append(c.silent, core.Witness(s.config.Roster, i))
 		}
 	}
+	c.short = len(c.silent) * s.config.Roster.Threshold / max(alive, s.config.Roster.Threshold)
 	c.needed, s.awaited = len(c.silent)/2+1, append(s.awaited, t)
 }
 
@@ -51,7 +56,7 @@ func (s *Sender) askSamples(now time.Time) time.Time {
 	next := core.Never
 	s.awaited = slices.DeleteFunc(s.awaited, func(t *Transfer) bool {
 		c := t.confirmation
-		if c.needed <= 0 || now.Sub(t.sentAt) >= Retention {
+		if c.needed <= 0 && !t.MayLag(now) || now.Sub(t.sentAt) >= Retention {
 			return true
 		}
 		if !now.Before(c.askAt) {
@@ -67,8 +72,11 @@ func (s *Sender) askSamples(now time.Time) time.Time {
 func (s *Sender) onWhole(from core.Peer, m *wire.Whole) {
 	for _, t := range s.awaited {
 		c := t.confirmation
-		if i := slices.Index(c.silent, from); i >= 0 && t.Digest == m.Segment && c.needed > 0 {
-			if c.silent, c.needed = slices.Delete(c.silent, i, i+1), c.needed-1; c.needed == 0 {
+		if i := slices.Index(c.silent, from); i >= 0 && t.Digest == m.Segment {
+			if c.silent, c.short = slices.Delete(c.silent, i, i+1), c.short-1; c.needed == 0 {
+				continue
+			}
+			if c.needed--; c.needed == 0 {
 				c.at = s.env.Clock.Now()
 				c.grace = stragglersNeed(c.at.Sub(t.sentAt))
 			}

@@ -25,8 +25,8 @@ const Detour = 190 * time.Millisecond
 // slowTransit is the same on the slowest paths, where the two hops take 1,000 ms or more, and a draft at least 400.
 const slowTransit = 600 * time.Millisecond
 
-// slowRepair is how long after its confirmation a lean segment is named on those paths: a repair's round trip, less a draft's way.
-const slowRepair = time.Second
+// slowRepair is how long after its confirmation a lean segment may wait on those paths for most to have it: two repairs.
+const slowRepair = 2 * slowestTrip
 
 // slice is how long the sender keeps the replica's thread. A block for 16 groups is a
 // thousand packets, or 20 ms, for which plans and a round's reports must not wait.
@@ -97,10 +97,10 @@ func (t *Transfer) Arrived(now time.Time) bool {
 }
 
 // MayLag reports whether a statement could overtake the segment on the slowest paths. Nobody confirms it,
-// and it left under [slowTransit] ago, as when it has waited for a full link. Or half have confirmed it, and the others' repairs may be on their way.
+// and it left under [slowTransit] ago, as when it has waited for a full link. Or half have confirmed it, but too few for a threshold.
 func (t *Transfer) MayLag(now time.Time) bool {
 	if c := t.confirmation; c != nil {
-		return now.Sub(c.at) < slowRepair
+		return c.short > 0 && now.Sub(c.at) < slowRepair
 	}
 	return now.Sub(t.sentAt) < slowTransit
 }
