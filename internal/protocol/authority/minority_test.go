@@ -51,3 +51,19 @@ func TestAFullCertificateIsServedWithinThreeSecondsWithoutItsHolders(t *testing.
 	}
 	n.drop = nil
 }
+
+func TestTheOthersServeAFullCertificateWithinASecondOfLosingItsMaker(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.Run(5 * time.Second)
+	leader, others := n.leader(), n.followers()
+	served := n.justAfterAFull()
+	n.cut(leader)
+	n.Run(time.Second)
+	for number, want := range served {
+		for _, r := range others {
+			if !bytes.Equal(r.Full().Certificate(number), want) {
+				t.Errorf("%s lacks that of %d", r.peer, number)
+			}
+		}
+	}
+}
