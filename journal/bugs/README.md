@@ -511,3 +511,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1760](F1760-a-holder-of-a-larger-roster.md) | a witness of a larger roster could crash the leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
 | [F1780](F1780-an-old-change-undid-one-that-had-passed.md) | an old change could undo one that had passed an inherited batch | fixed |
+| [F1781](F1781-a-passing-change-took-an-inherited-key.md) | a change that passed an inherited batch could take the key of one that waited | fixed |

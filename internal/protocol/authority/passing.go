@@ -60,8 +60,9 @@ func (d *desk) isNew(c *intake.Change) bool {
 
 // mayTry reports whether a change may go to the gate, although that is busy with the heirloom.
 func (d *desk) mayTry(c *intake.Change) bool {
+	hasItsKey := func(h heirloom) bool { return h.ID == c.ID && h.Sum != c.Sum }
 	return d.surveying != nil && d.surveying.Done() && len(d.heirloom) > 0 && d.gate.Has(d.heirloom[0].ID) &&
-		!c.IsBatch() && c.Base == snapshot.Hash{} && d.binding(c) == nil
+		!c.IsBatch() && c.Base == snapshot.Hash{} && d.binding(c) == nil && !slices.ContainsFunc(d.heirloom, hasItsKey)
 }
 
 // passesHeirloom reports whether c, which the gate has examined, may go before all that was inherited ahead of it.

@@ -55,3 +55,23 @@ func TestAChangeThatALeaderDidNotInheritUndoesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+// F1781: a change waits behind a batch, on every disk. Another with its key comes while a new leader judges that batch.
+func TestAnInheritedChangeKeepsItsKeyFromOneThatCouldPass(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && !to.IsReplica() }
+	waiting, other := n.change("a7"), n.change("c")
+	other.ID = waiting.ID
+	n.must(n.submit(n.leader(), n.largeChange("a")))
+	n.must(n.submit(n.leader(), waiting))
+	for _, r := range n.replicas {
+		r.gateTime = 6 * time.Second
+	}
+	n.kill(n.leader())
+	n.insist(n.change("b"))
+	if n.submit(n.leader(), other) == nil {
+		t.Error("it is taken in the place of the first")
+	}
+	n.drop = nil
+	n.awaitPublished(waiting, 20*time.Second)
+}
