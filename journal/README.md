@@ -84,6 +84,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The snapshot trie](the-snapshot-trie.md) | A binary trie, stored in runs of 2 KiB, with one kind of proof |
 | [The snapshot on disk](the-snapshot-on-disk.md) | Six million names in 140 MiB and open in 2 ms; scattered updates are three times slower, and Pebble and bbolt slower still |
 | [A limit in the statement](a-limit-in-the-statement.md) | A zone may take up to 64 GiB, and any version is one statement. A log keeps the old bounds until its operator raises them |
+| [Many signatures by one key](many-signatures-by-one-key.md) | Tables and shared inversions check ECDSA in 27 Âµs, in place of 134 |
+| [Six million names](six-million-names.md) | A signed zone of 1.6 GB loads as one statement, in 8 to 11 minutes. The aims for memory, and for 10 MB in 3 s, are missed |
 | [A million names](a-million-names.md) | A witness takes 282 MiB in place of 410, and a batch of 21 MB takes 27 s in place of over 60 |
 | [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
 | [Catching up with a busy log](catching-up-with-a-busy-log.md) | The distance is bytes, not statements: back in 2 s, where it took over 10 |
