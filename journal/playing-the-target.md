@@ -57,3 +57,66 @@ S2 was chosen. Parts are too short for zstd to gain much. A peer pays for the by
 
 **What is left.** A witness asks each source for a window, and has no window for its own link. At 50 Mbit/s about a fifth of what it asks for is dropped at its own queue, and at 10 Mbit/s most.
 A window that shrinks on loss would starve the worst paths, which lose a fifth anyway. One that goes by delay was not built.
+
+## The aims
+
+| aim | measured | |
+| --- | --- | --- |
+| `tld`: a p99 of 1 s, and a worst wait of 2 s | 739 and 1,246 ms, against a floor of 255 | met |
+| `tld`: a p99 of 3 s for changes | 4,400 ms | **missed** |
+| `eviction` resumes within 10 s | after 369 ms, or 1,402 from the restart. It was 521 and 1,431 before this work | met |
+| `resign` is out in 7 minutes, with no late tick | not played at its size | **open** |
+| a witness signs 3 s after a restart | in `eviction` 1,030 ms at the median, and 3,847 at worst. On 5 million names, after 5 s away, 1,094 and at p90 1,151 | met, but for the worst |
+| and after a minute's absence, which in `tld` is 40 or 60 s | 2,944 ms at the median, and 3,948 at p90. Some were killed again after 5 s, before they had | **missed** |
+| a wiped witness fetches at half its link's rate | 5 million names, about 570 MB, in 54.9 s at 50 Mbit/s, while peers died. That is 1.7 times the link, or three quarters of it in compressed bytes | met |
+| F83, F90 and F91 end | all four marked cases still fail | **missed** |
+| 300,000 updates a second | 6,000 to 19,000 | **missed** |
+
+**Changes in `tld`.** Away from the faults, one that is sent when it is due takes 1,460 ms at the median and 2,106 at p99. But 46% build on one that is not confirmed, and [the lab holds them](a-signer-in-the-lab.md) until it is.
+Those take 2,262 and 3,935, and around a fault 5,413 at p99. Two confirmations in a row cannot take under 3 s at p99 while one takes 2.1. It needs a way for a sender to say what a change follows, so that it need not wait.
+
+**A minute's absence.** The bytes take half a second of the link. Applying them one by one took about 2.3 s of the witness's core, and a signature waits for the next tick.
+
+**`resign`** costs the simulator too much. It takes over 5 GB for a million names, and a run with 3 million was ended at 17 GB. And 2,000 witnesses would get about 2 billion packets, at 20 µs each.
+So each size was played with the other small:
+
+| names | witnesses | the leader dies | out after, s | worst wait, ms |
+| --: | --: | --- | --: | --: |
+| 700,000 | 20 | afterwards | 48.3 | 648 |
+| 700,000 | 20 | at the same share of the work as in the file | 49.3 | 661 |
+| 50,000 | 2,000 | after 2 s | 11.3 | 803 |
+
+In proportion, 6 million would take about 420 s, which is the aim with nothing to spare. By the simulator's prices the gate's check takes 170 s of three cores, and the 970 MB take 155 s of a witness's link before compression.
+A new leader checks all again. The simulator does not see memory, and a witness still holds a batch whole: at this size that is all of its 1 GiB.
+
+**F83.** In `back-on-slow-paths-busier` the witnesses catch up after 11.6 s at the median. By arithmetic a chunk arrives three times in five, and a peer owes 16 for a round trip of 1.3 s, so each gives 50 KB a second. `back-on-slow-paths` was not played again.
+`returning-on-slow-paths` went from a worst tick of 4,141 ms to 2,536, with compression and with other changes to lodging.
+
+**F90.** Its marked case has a zone of 7 MB, so the pages change nothing. Compressed, either the zone or the changes would fit its 10 Mbit/s. But the witness fetches both, overfills its own queue, and has not caught up after 14 s.
+
+**F91.** Its zone is the root, which stays in memory. The worst tick is 4,693 ms. With a save after the first batch, spread over eight statements, the first ticks were quicker, but the backlog then stayed above 3 s to the end. That was not kept.
+In the 4 s after the restarts, those hundred witnesses then spent 920 ms on sending, 795 on loading the zone and 620 on signatures, of a core that had 680 to spare.
+
+## Against machines
+
+With 850,000 signed names and 252 witnesses on [machines of their own](on-separate-machines.md), in one run and with other round trips, the waits were 545, 750 and 1,180 ms where the simulator gave 533, 634 and 1,092.
+A change took 7.2 s at p99 against 4.1, and a witness 44 ms of CPU a statement against 31. So the simulator flatters changes and witnesses.
+
+## The store, up to 20 million names
+
+`go test -run - -bench Registry -cpu 1 ./internal/store/pages -names N`, one run each, on the loaded machine. The load explains why 6 million are slower than 20.
+
+| | 1 million | 6 million | 20 million |
+| --- | --: | --: | --: |
+| the zone, MiB | 275 | 1,653 | 5,512 |
+| loading it, s | 3.0 | 19 | 59 |
+| updates a second, 60 at a time | 15,100 | 5,900 | 9,000 |
+| 3,000 at a time | 19,500 | 7,400 | 12,000 |
+| 50,000 at a time | 38,400 | 14,700 | 19,900 |
+| a million at a time | 182,000 | 50,700 | 39,200 |
+| peak MiB, 3,000 at a time | 97 | 118 | 153 |
+| a proof, µs | 35 | 91 | 92 |
+| opening, ms | 0.5 | 1.7 | 3.9 |
+
+Memory and the time of an update grow with the depth of the trie, and a load with its bytes. The aim allows 3.3 µs an update. One among 6 million hashes some 55 branches and a run of 1.4 kB twice, which is [about 13 µs](the-snapshot-on-disk.md) before anything is read or written.
+Torchwood's `mpt` is still not measured: its releases v0.10.0 and v0.11.0 need Go 1.27, and the project's is 1.26.

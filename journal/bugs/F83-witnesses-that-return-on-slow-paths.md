@@ -26,4 +26,6 @@ CI leaves out `returning-on-slow-paths`, whose verdict chance can tip.
 **Attack.** A second reader found [F503](F503-questions-for-shards-shut-out-the-rest.md), [F504](F504-a-witness-that-gets-no-shards-cannot-replay.md) and a case of [F500](F500-answers-overfill-a-thin-link.md). Version 5 and the first builds of version 6 both decode a question for shards as a plain one.
 `back-on-slow-paths-busier` is a harsher case than the one that it replaces in CI, which the check of the promises still plays.
 
+**Measured again** with compressed chunks, `back-on-slow-paths-busier` still has ticks of 9.9 s. [Playing the target](../playing-the-target.md#the-aims) has the figures.
+
 **Still open.** In a busy zone, witnesses that return on the slowest paths that count can need 7 s to sign again, and over 10 s if hundreds return at once. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.

@@ -20,4 +20,6 @@ Between about 30 MB and that, what is lost is round trips and the slow start of 
 **Attack.** A second reader saw the test fail without the rule. The sum holds, for bytes as they are sent, and says nothing of the cases from 30 to 75 MB, which are open and not impossible. `back-over-a-thin-link` shows only the impossible part.
 `returning-to-a-busy-zone` has left CI, and the check of the promises still plays it.
 
+**Measured again** with compressed parts and chunks, `back-over-a-thin-link` is no longer impossible by its bytes. It still fails, since the witness overfills its own link. [Playing the target](../playing-the-target.md#the-aims) has the figures.
+
 **Still open.** A witness that was away for minutes from a busy zone of 200,000 names or more can need over 6 s to sign again, and longer in proportion to the zone. Ticks are late meanwhile if the threshold needs it. Let one group of witnesses catch up before you stop the next.

@@ -14,4 +14,6 @@ meeting the sample, and catching up. Whatever is queued behind that waits for it
 
 **Tests.** `crowded-restarts` in `review/findings` and `TestOverloadPassesWhenWitnessesRestartWithTheRoot` are expected to fail. With `--cores 2` the worst tick is 1.7 s. `TestOverloadPasses` has the root's size too, with swallowers, and passes.
 
+**Measured again** with large zones on disk, nothing has changed for the root, and the worst tick is 4.7 s. [Playing the target](../playing-the-target.md#the-aims) has the figures.
+
 **Still open.** If hundreds of witnesses share one busy core and many of them restart at once, ticks can take over 4 s until they have loaded the zone. Restart them a few at a time, or allow a core for every 200.
