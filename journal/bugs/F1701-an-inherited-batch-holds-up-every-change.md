@@ -2,10 +2,13 @@
 
 **How it showed.** On [separate machines](../on-separate-machines.md), with 400,000 names on disk and replicas of two cores, each fail-over during a batch of 10 MB made two or three ticks late, by waits of up to 5.4 s. With several batches waiting it was up to 19 s. Statements went on, without changes. Fail-overs with no batch waiting were on time.
 
-**Cause.** A new leader judged again all that it had inherited, one change at a time, and took no new change until that had ended (`judgeHeirloom` and `onForward` in [`desk.go`](../../internal/protocol/authority/desk.go)). Under one leader a small change passes a batch that the gate examines in the background. Here it waited as long as the examination took, which for a re-signing is that of checking every signature.
+**Cause.** A new leader judges again all that it has inherited, one change at a time, and takes no new change until that has ended (`judgeHeirloom` and `onForward` in [`desk.go`](../../internal/protocol/authority/desk.go)). Under one leader a small change passes a batch that the gate examines in the background. Here it waits as long as the examination takes, which for a re-signing is that of checking every signature.
 
-**Fix** ([`passing.go`](../../internal/protocol/authority/passing.go)). The inherited changes are surveyed in the background. A small change is then taken if the queue would let it overtake all that was inherited ahead of it, and no refusal binds it. None is refused meanwhile, since an inherited change may be what makes it valid.
+**Tried, and taken out** (136cc606). The inherited changes were surveyed in the background, and a small change was taken if the queue would let it overtake all of them. That passed this bug's test.
+Within half an hour it had caused three worse ones: [F1780](F1780-an-old-change-undid-one-that-had-passed.md), [F1781](F1781-a-passing-change-took-an-inherited-key.md) and [F1763](F1763-a-passing-change-was-dropped.md). Inheritance rests on a leader taking nothing new until it has settled, and each repair patched one more consequence of that. The last repair still left a loss.
 
-Nothing passes a difference from a whole zone, which would then be stale, or more than 1,024 inherited changes.
+**What may work.** Keep that rule, and make the examination short. A batch that the last leader took on this very zone, under the same orders, needs none. The plan would have to carry the root on which it was judged.
 
-**Tests.** `TestBugASmallChangePassesAnInheritedBatch` failed before. `TestAnInheritedBatchIsNotPassedByAChangeToItsNamesOrByARefusal` fails without either of the two limits.
+**Tests.** `TestBugASmallChangePassesAnInheritedBatch` is expected to fail. It passes if the examination takes no time.
+
+**Still open.** All of it.

@@ -4,6 +4,8 @@
 
 **Cause.** A leader looks for a key among the changes that it has taken. Those that it has inherited are not among them until they are judged again.
 
-**Fix** (`mayTry` in [`passing.go`](../../internal/protocol/authority/passing.go)). A change does not pass while an inherited one has its key and another sum.
+**Fix** (`mayTry` in `passing.go`). A change does not pass while an inherited one has its key and another sum.
 
 **Test.** `TestAnInheritedChangeKeepsItsKeyFromOneThatCouldPass` failed before.
+
+**Since then** no change passes what a leader has inherited, and that file and this test are gone. `TestBugASmallChangePassesAnInheritedBatch` fails CI if one does again.

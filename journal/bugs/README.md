@@ -507,8 +507,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1660](F1660-a-large-zone-was-fetched-for-a-few-minutes.md) | a large zone was fetched again for a few minutes' absence | fixed |
 | [F1661](F1661-a-new-witness-held-the-first-zone-in-memory.md) | a new witness held the first zone in memory, twice | fixed |
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |
-| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited held up every change | fixed |
+| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited holds up every change | **open** |
 | [F1760](F1760-a-holder-of-a-larger-roster.md) | a witness of a larger roster could crash the leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
+| [F1763](F1763-a-passing-change-was-dropped.md) | a change that had passed an inherited batch was dropped by two fail-overs | fixed |
 | [F1780](F1780-an-old-change-undid-one-that-had-passed.md) | an old change could undo one that had passed an inherited batch | fixed |
 | [F1781](F1781-a-passing-change-took-an-inherited-key.md) | a change that passed an inherited batch could take the key of one that waited | fixed |

@@ -27,7 +27,6 @@ type desk struct {
 	average wire.Average
 	turn    turn
 	refusals
-	passing
 
 	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
 	reading *disk.Job         // does that, and the prints of those drafts belong to it
@@ -59,9 +58,6 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
 			continue // the log has gone on without the imported folder
 		}
-		if (m.Feed != d.feed || c.Seq == 0) && d.wasPassedOver(c.ID) {
-			continue
-		}
 		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld())})
 	}
 	return all
@@ -76,7 +72,7 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
 		if d.own = r.backlog.Whole(); !imported {
-			d.ancestor, d.passed, d.listed = plan.Since, plan.Passed, plan.Listed
+			d.ancestor = plan.Since
 		}
 		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 			return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
@@ -161,16 +157,13 @@ func (r *Replica) judgeHeirloom() {
 	d := &g.desk
 	for range 256 { // about 10 ms
 		if len(d.heirloom) == 0 {
-			d.settled, d.surveyed, g.dirty = r.backlog.Fed+1, nil, true
+			d.settled, g.dirty = r.backlog.Fed+1, true
 			r.backlog.Settle()
 			return
 		}
 		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted
 		switch {
 		case d.gate.Has(c.ID):
-			if c.IsBatch() {
-				r.surveyHeirloom()
-			}
 			return
 		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
 			d.heirloom, d.offerAt = d.heirloom[1:], time.Time{}
@@ -208,13 +201,13 @@ func (r *Replica) obstacleTo(c *intake.Change, vetted bool) error {
 
 // onForward takes changes to the gate. The sender sees for itself what becomes of one that is taken.
 func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
-	if r.leading == nil || !r.isOpen() {
+	if r.leading == nil || r.leading.desk.settled == 0 || !r.isOpen() {
 		return
 	}
 	d := &r.leading.desk
 	for _, sent := range m.Changes {
 		c, by := &intake.Change{Change: sent}, asker{from, sent.Seq}
-		if d.settled == 0 && !d.mayTry(c) || r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
+		if r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
 			continue
 		}
 		if err := r.obstacleTo(c, false); err != nil {
@@ -259,18 +252,17 @@ func (r gated) Decided(c *intake.Change) bool {
 
 func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	d := &r.leading.desk
-	if e := d.binding(c); e != nil && (d.isNew(c) || !d.trusted) {
+	if e := d.binding(c); e != nil && (d.settled != 0 || !d.trusted) {
 		e.passedAt = r.now
 		return false
 	}
 	// Others may have filled the backlog while it waited at the gate.
-	if r.hasTaken(c.ID) || d.isNew(c) && (r.backlogFull(&c.Change, r.backlog.Load) || d.settled == 0 && !r.passesHeirloom(c)) {
+	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load) {
 		return false
 	}
 	if d.average = average; r.isWholeZone(&c.Change) {
 		d.turn.served(r.head.Number)
 	}
-	d.passed = d.passed || d.settled == 0 && d.isNew(c)
 	r.backlog.Take(c)
 	r.noteTaken(c)
 	r.again()

@@ -124,7 +124,6 @@ func (r *Replica) sendPlan() bool {
 		Edition: g.book.edition, Orders: g.book.planned.digest, Struck: g.book.struckNonces(), Safe: g.book.isSafe() && g.term.Firm, Sample: r.seals.Sample(g.term.Roster),
 		Feed: r.backlog.Feed, Since: g.desk.ancestor, Oldest: r.backlog.Oldest(), Settled: g.desk.settled, Average: g.desk.average,
 	}
-	p.Passed, p.Listed = r.listHeirloom()
 	for _, l := range r.pending {
 		p.Pending = append(p.Pending, l.Planned)
 	}

@@ -92,9 +92,6 @@ func (m *refusals) binding(c *intake.Change) *refusal {
 func (r gated) Refuse(c *intake.Change, reason error) {
 	g, head := r.leading, r.head.Number
 	m := &g.desk.refusals
-	if g.desk.settled == 0 && g.desk.isNew(c) {
-		return // its sender repeats it: see passing.go
-	}
 	if reason == gate.ErrStaleBase {
 		reason = ErrStaleBase
 	} else {

@@ -20,7 +20,6 @@ const (
 	MaxReplicas = 9
 	MaxChanges  = 1 << 14 // of one statement
 	MaxStruck   = 1 << 14
-	MaxListed   = 1 << 12
 )
 
 // A Member is one process of a replica. One that restarts is another.
@@ -52,11 +51,6 @@ type Plan struct {
 	Oldest  uint64  // no change before this one waits any more
 	Settled uint64  // if not 0, the changes before this one include all that the leader has inherited
 	Average Average // what the gate remembers
-
-	// Passed says that a change has passed what the leader inherited. Of earlier feeds only the changes
-	// in Listed may then be inherited again, since any other could undo that one.
-	Passed bool
-	Listed []uint64 // the first eight bytes of their IDs
 }
 
 // A Planned is a statement that is not published yet.
@@ -111,8 +105,6 @@ func (m *Plan) Code(c *Codec) {
 	Number(c, &m.Oldest)
 	Number(c, &m.Settled)
 	m.Average.Code(c)
-	c.Bools(&m.Passed)
-	c.numbers(&m.Listed, MaxListed)
 }
 
 func (c *Codec) numbers(v *[]uint64, limit int) { List(c, v, limit, func(n *uint64) { Number(c, n) }) }
