@@ -62,18 +62,18 @@ A window that shrinks on loss would starve the worst paths, which lose a fifth a
 
 | aim | measured | |
 | --- | --- | --- |
-| `tld`: a p99 of 1 s, and a worst wait of 2 s | 739 and 1,246 ms, against a floor of 255 | met |
-| `tld`: a p99 of 3 s for changes | 4,400 ms | **missed** |
+| `tld`: a p99 of 1 s, and a worst wait of 2 s | 739 and 1,274 ms, against a floor of 255. An earlier build gave 739 and 1,246 | met |
+| `tld`: a p99 of 3 s for changes | 4,410 ms | **missed** |
 | `eviction` resumes within 10 s | after 369 ms, or 1,402 from the restart. It was 521 and 1,431 before this work | met |
 | `resign` is out in 7 minutes, with no late tick | not played at its size | **open** |
 | a witness signs 3 s after a restart | in `eviction` 1,030 ms at the median, and 3,847 at worst. On 5 million names, after 5 s away, 1,094 and at p90 1,151 | met, but for the worst |
-| and after a minute's absence, which in `tld` is 40 or 60 s | 2,944 ms at the median, and 3,948 at p90. Some were killed again after 5 s, before they had | **missed** |
+| and after a minute's absence, which in `tld` is 40 or 60 s | 2,235 ms at the median, 3,167 at p90 and 5,114 at worst. Before statements were applied together it was 2,944 and 3,948 | met at the median, and **missed** beyond |
 | a wiped witness fetches at half its link's rate | 5 million names, about 570 MB, in 54.9 s at 50 Mbit/s, while peers died. That is 1.7 times the link, or three quarters of it in compressed bytes | met |
 | F83, F90 and F91 end | all four marked cases still fail | **missed** |
 | 300,000 updates a second | 6,000 to 19,000 | **missed** |
 
-**Changes in `tld`.** Away from the faults, one that is sent when it is due takes 1,460 ms at the median and 2,106 at p99. But 46% build on one that is not confirmed, and [the lab holds them](a-signer-in-the-lab.md) until it is.
-Those take 2,262 and 3,935, and around a fault 5,413 at p99. Two confirmations in a row cannot take under 3 s at p99 while one takes 2.1. It needs a way for a sender to say what a change follows, so that it need not wait.
+**Changes in `tld`.** Away from the faults, one that is sent when it is due takes 1,455 ms at the median and 2,104 at p99. But 46% build on one that is not confirmed, and [the lab holds them](a-signer-in-the-lab.md) until it is.
+Those take 2,252 and 3,949, and around a fault 5,413 at p99. Two confirmations in a row cannot take under 3 s at p99 while one takes 2.1. It needs a way for a sender to say what a change follows, so that it need not wait.
 
 **A minute's absence.** The bytes take half a second of the link. Applying them one by one took about 2.3 s of the witness's core, and a signature waits for the next tick.
 
