@@ -211,7 +211,7 @@ func (r *Replica) considerRenewal() {
 	outbid := c.highest.Above(r.standby.Promised) && (g.refused || t.Waited() > overdueAfter || g.book.waited(r.now) > 2*overdueAfter)
 	switch {
 	case outbid && c.highest.Claim() == t.Ballot.Claim():
-		r.stepDown("it has a successor")
+		r.resign("it has a successor", core.Peer(t.Set[c.highest.Sub%uint64(len(t.Set))].Name)) // a standby may still follow it
 	case outbid && !r.hasMajority():
 		r.stepDown("a higher ballot holds it up")
 		r.defeated()

@@ -203,10 +203,10 @@ func (r *Replica) considerResigning() {
 	}
 }
 
-// finishes reports whether the leader is about to publish the statement that was waiting when it turned slow.
+// finishes reports whether the leader is about to publish the statement that was waiting when it turned slow. Over lossy links it is not.
 func (r *Replica) finishes() bool {
 	return r.leading != nil && r.head.Number == r.resignation.slowHead && len(r.pending) > 0 && !r.pending[0].restampAt.IsZero() &&
-		r.quorumTrip() < finishesAt && r.stalledFor() < restampEvery
+		r.quorumTrip() < finishesAt && r.stalledFor() < restampEvery && r.lostAnswers() < tooManyMissed
 }
 
 // resign leaves the lead to heir. Over a bad link it may not hear of that, but it will notice the silence.
