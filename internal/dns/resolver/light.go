@@ -18,7 +18,7 @@ import (
 
 // These bound a light resolver's memory, whatever its DNS server asks and its servers send.
 const (
-	maxProving   = 64  // questions for which a request is out
+	maxProving   = 32  // questions for which a request is out. Their largest answers must leave the collector half of the heap
 	maxQuestions = 256 // those, and the ones that wait their turn
 	// proofTimeout allows for a dead server or two, and then a full certificate.
 	proofTimeout = 4 * time.Second
