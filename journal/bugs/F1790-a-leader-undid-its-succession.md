@@ -8,7 +8,19 @@
 - 2039: it stepped down without a word. A standby that had been lucky with its beats followed it for 0.7 s more, until the successor had given up the hand-down for a claim.
 - 447: no standby missed enough beats to shun it. It found itself slow, but waited to publish the statement that it had stamped, over links that lost half of their packets.
 
-**Fix.** A leader that has a successor resigns in its favour, as for any other reason: it says so, and stands last for 5 s. And a slow leader finishes its statement only if its links are not lossy too.
-Of seeds 88 to 2,087, standing last left three with a late tick, not finishing two, and saying so one. The median seed's worst tick is 1,341 ms throughout.
+**Fix.** A leader that has a successor, and has lost 3 answers of 16 on its best link, resigns in its favour: it says so, and stands last for 5 s. And a slow leader finishes its statement only if its links are not lossy too.
 
-**Tests.** `a-lossy-leader-is-late` fails without standing last, and without the rule on finishing. Seed 2039 is not among its seeds.
+**Tried.** When all replicas are busy alike, the old leader does well to stand again. So the rule without its condition made `TestBugBusyReplicasAreNeverLate` fail, at seed 178. All rows but the first have the rule on finishing, and none counts [F1791](F1791-an-heir-waits-for-a-lossy-replica.md).
+
+| a leader that has a successor | lossy leader: seeds with a late tick | busy replicas: seeds of 4,000 with a gap of over 4 s |
+| --- | --- | --: |
+| steps down | 2 of 1,000 | 4 |
+| steps down, and stands last | 1 of 2,000 | 11 |
+| resigns | 0 of 3,000 | 8 |
+| resigns if it is lossy, which is kept | 2 of 2,000 | 5 |
+
+Such small counts hardly tell the last two rows apart.
+
+**Tests.** `a-lossy-leader-is-late` fails without either rule. `a-lossy-leader-has-luck`, which is seed 2039, is expected to fail.
+
+**Still open.** A leader whose answers have been lucky still steps down without a word. About one seed in a thousand has a late tick, of up to 3.4 s. As many have a gap of up to 5 s when all replicas are busy, which is what is left of [F380](F380-busy-replicas-pass-the-lead-round.md).

@@ -210,8 +210,10 @@ func (r *Replica) considerRenewal() {
 	t, age := g.term, r.now.Sub(g.term.Began)
 	outbid := c.highest.Above(r.standby.Promised) && (g.refused || t.Waited() > overdueAfter || g.book.waited(r.now) > 2*overdueAfter)
 	switch {
-	case outbid && c.highest.Claim() == t.Ballot.Claim():
+	case outbid && c.highest.Claim() == t.Ballot.Claim() && r.lostAnswers() >= tooManyMissed/2:
 		r.resign("it has a successor", core.Peer(t.Set[c.highest.Sub%uint64(len(t.Set))].Name)) // a standby may still follow it
+	case outbid && c.highest.Claim() == t.Ballot.Claim():
+		r.stepDown("it has a successor")
 	case outbid && !r.hasMajority():
 		r.stepDown("a higher ballot holds it up")
 		r.defeated()
