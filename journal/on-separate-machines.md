@@ -7,3 +7,60 @@ No release with one consensus, or with the zone on disk, had run on machines of 
 | 1 | Do the authority and the store survive real power cuts, under load and during a large batch, and with slow and full disks, wrong clocks and one-way cuts? | A kill keeps the page cache, and all processes share one clock and one disk | three replicas, nine machines of witnesses, and a client |
 | 2 | Does a witness with one core, 1 GiB and 50 Mbit/s carry the largest signed zone, and does the simulator speak for it? | The witnesses' copies do not fit in its memory or on its disk, and they would share its cores | one machine for each witness of a few of the stream's groups |
 | 3 | Does the leader keep its times when it talks to up to 1,000 addresses? | 2,000 processes starve on 32 cores (F84, F550), and loopback has one address and no queue | 2,000 witnesses on machines of one core, in steps, until a step shows a fault or teaches nothing |
+
+Waits are p50 / p99 / worst, in ms. Each figure is from one run, on virtual machines whose processors may differ by a factor of two, and whose packets of 1,500 bytes pass through tunnels that use their cores.
+Every run was checked by the lab and by [the independent check](../review/README.md). [The guide](../docs/real-machines.md) has the short version.
+
+## 1. Power cuts
+
+Three replicas and nine machines of four witnesses had two cores each, and the client four. The witnesses were 24, 107 and 181 ms from the replicas, with 1% loss. One able replica had to be enough. A cut drops all that was not synced, and no witness had a mirror.
+
+- **Cuts:** 400,000 names, and so a zone on disk; 200 changes a second; a batch of 10 MB every 15 s. In 215 s came 27 cuts, drawn from one seed: 10 of one replica, 7 of all three, 4 of those with a third of the witnesses, 2 of a third alone, and 4 of one machine of witnesses.
+- **Ills:** the same zone, with a batch every 40 s. In turn came a disk of 20 operations a second, a full disk under the leader and under four witnesses, the leader's clock at +60 s and -30 s, four witnesses' at -1 h, four one-way cuts, and full disks under all replicas. Three of those ended in a power cut.
+- **Signed:** 150,000 signed names, re-signed every 45 s, on disks of 40 MiB/s, with 11 cuts in 175 s.
+
+| run | commit | covered, late | wait | and |
+| --- | --- | --- | --- | --- |
+| cuts | `71befefc` | 138, **74** | 3,539 / never | [F1700](bugs/F1700-a-stale-batch-deposes-every-leader.md): 10 of 16 batches were not published, and the lead still changed every 3 s when the load had ended |
+| ills | `71befefc` | 248, **10** | 326 / 4,065 / 4,214 | F1700 with a single batch. Two statements lacked a full certificate in time |
+| cuts | `71befefc` | | | begun by mistake after a failed build, and stopped after 45 s. Its profile proved the cause |
+| cuts | with F1700 fixed | 138, **56** | 1,555 / never | 9 batches were left at the end, and all came out within 100 s of it |
+| signed | with F1700 fixed | 124, **116** | 140,895 / never | no re-signing got through between two cuts. The first came out 30 s after the end |
+| ills | `84dcfe0d` | 248, **14** | 315 / 5,198 / 5,405 | 11 of those were fail-overs with a batch waiting ([F1701](bugs/F1701-an-inherited-batch-holds-up-every-change.md)), and 3 came as a batch met a standby's slow disk |
+
+**No run lost a confirmed change or a published statement, or gave a wrong answer,** in about 197,000 changes that were taken. No node crashed, and no honest witness signed twice.
+In both whole runs of "cuts" the checks call changes lost that had only an early receipt, and waited behind the batches when the record ended. After the second we asked for all 3,858 of those, and each had been published. After the first we did not ask.
+The recorder also found its own changes held up for 20 s in three runs, and a few witnesses left out of four full certificates in a row in two.
+
+We first blamed F1700 on batches that queue behind each other. The run of ills showed that a megabyte of small changes is enough, so the bound fell from 256 to 32 KiB.
+"Cuts" and "signed" offer more than these replicas carry: half of the ticks fall in outages, a batch takes 12 s at best, and each restart begins its examination anew. They test safety well, and time badly.
+
+## 2. A large signed zone
+
+The lab can begin a log with 256 MiB, so the zone had 850,000 signed names (242 MB), and not six million. Each of 252 witnesses, which fill two of the stream's groups, had a machine of one core and 50 Mbit/s.
+Memory was measured and not capped: a machine had 4 GiB. Replicas and client had eight cores. Four regions had 30, 31, 33 and 6% of the machines, at 24, 107, 181 and 284 ms, with 1% loss between regions. The simulator had the same sizes and faults, but the cities' matrix.
+
+| | machines | simulator |
+| --- | --- | --- |
+| `target/tld`, `b10e89a8`: wait; late | 545 / 750 / 1,180; none of 150 | 533 / 634 / 1,092; none |
+| a change, p99 | 7,210 | 4,148 |
+| CPU a statement: witness, leader | 44, 1,131 ms | 31, 1,576 ms |
+| a witness's memory at the end | 124 MiB | |
+| its peak, while it took the first zone: median, most | **909, 1,243 MiB** | |
+
+The first zone took 120 s to reach a threshold, before the cap was set. One witness on a slow machine signed nothing until the run had ended.
+Witnesses also stall while they move a prepared batch, which they still do on their own thread.
+
+The first try of `target/resign` never began. We had reused the keys of `tld`, and some of its witnesses still ran while the others started anew. Those saw certificates that their records lacked, and sat out, as they should.
+Meanwhile the replicas handed the lead on 2,300 times in nine minutes, each time to learn that "another leader has published".
+
+## 3. Many addresses
+
+The first step had the machines and regions above, with eight witnesses on each core, at `b10e89a8`. Each host asked the leader for its tree before time 0, and later killed its own relays. The replicas killed whichever of them led.
+
+| scenario | machines | wait | late | CPU a statement: leader, witness | and |
+| --- | --: | --- | --: | --- | --- |
+| `steady`, 120 s | 252 | 359 / 450 / 452 | 0 | 308, 7.5 ms | the round was signed after 233 ms, and holding it took 75 to 120 more |
+| `harder/registry` | 252 | 1,653 / 5,551 / 5,551 | **18** of 70 | 792, 33 ms | changes fell behind for good, and the independent check found 75 omissions from full certificates |
+
+`five-relays` and `failover` ran without clients, and so have no figures: our script started each measurement while the log before it was still up.
