@@ -9,7 +9,7 @@ No release with one consensus, or with the zone on disk, had run on machines of 
 | 3 | Does the leader keep its times when it talks to up to 1,000 addresses? | 2,000 processes starve on 32 cores (F84, F550), and loopback has one address and no queue | 2,000 witnesses on machines of one core, in steps, until a step shows a fault or teaches nothing |
 
 Waits are p50 / p99 / worst, in ms. Each figure is from one run, on virtual machines whose processors may differ by a factor of two, and whose packets of 1,500 bytes pass through tunnels that use their cores.
-Every run was checked by the lab and by [the independent check](../review/README.md). [The guide](../docs/real-machines.md) has the short version.
+Every run that ended was checked by the lab and by [the independent check](../review/README.md). Its recorder made no changes to a signed zone, and took no part in `tld`. [The guide](../docs/real-machines.md) has the short version.
 
 ## 1. Power cuts
 
@@ -54,6 +54,22 @@ Witnesses also stall while they move a prepared batch, which they still do on th
 The first try of `target/resign` never began. We had reused the keys of `tld`, and some of its witnesses still ran while the others started anew. Those saw certificates that their records lacked, and sat out, as they should.
 Meanwhile the replicas handed the lead on 2,300 times in nine minutes, each time to learn that "another leader has published".
 
+The second try, at `5dc64f7f`, was cut to 170 s, with the leader's death at 40 s. One machine was lost during it, with its records.
+
+| | machines | simulator, at `b10e89a8` |
+| --- | --- | --- |
+| `target/resign`: wait; late | 483 / 42,289 / 43,059; **41** of 170 | 300 / 493 / 784; none |
+| the same, until the batch was published | 384 / 1,100 / 1,265; none | |
+| the batch was published after; the probe had it after | 119 s; 162 s | 148 s |
+| CPU a statement: witness, leader | 107, 1,299 ms | 77, 3,806 ms |
+| a witness's peak memory, the first zone included: median, most | 911, 1,141 MiB | |
+
+The fail-over, with the batch waiting, made no tick late, so the fix of F1701 holds. The log never stopped: 224 witnesses signed each statement after the batch within its second.
+All 41 late ticks are the 43 s that the probe took to fetch and verify that one payload, while 20 followers on its machine fetched it too. The simulator does not charge for that. We did not play it with the probe alone.
+
+So the simulator is within 3% of the median wait in `tld`, and misses the aim of 15% elsewhere. It charges a witness 30% too little in both scenarios, and the leader 1.4 and 2.9 times too much. Its costs have not been changed for that.
+A witness peaked at nearly four times the batch that it took. Unless that falls with a cap on its memory, 1 GiB does not carry a re-signing of six million names.
+
 ## 3. Many addresses
 
 The first step had the machines and regions above, with eight witnesses on each core, at `b10e89a8`. Each host asked the leader for its tree before time 0, and later killed its own relays. The replicas killed whichever of them led.
@@ -64,3 +80,7 @@ The first step had the machines and regions above, with eight witnesses on each 
 | `harder/registry` | 252 | 1,653 / 5,551 / 5,551 | **18** of 70 | 792, 33 ms | changes fell behind for good, and the independent check found 75 omissions from full certificates |
 
 `five-relays` and `failover` ran without clients, and so have no figures: our script started each measurement while the log before it was still up.
+
+We asked for 1,000 machines, and were refused any number over 500. The second step therefore had four witnesses on each of 496 machines, at `5dc64f7f`.
+
+STEP2
