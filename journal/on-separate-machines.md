@@ -64,7 +64,8 @@ The second try, at `5dc64f7f`, was cut to 170 s, with the leader's death at 40 s
 | CPU a statement: witness, leader | 107, 1,299 ms | 77, 3,806 ms |
 | a witness's peak memory, the first zone included: median, most | 911, 1,141 MiB | |
 
-The fail-over, with the batch waiting, made no tick late, so the fix of F1701 holds. The log never stopped: 224 witnesses signed each statement after the batch within its second.
+The fail-over, with the batch waiting, made no tick late. But that commit had a fix of [F1701](bugs/F1701-an-inherited-batch-holds-up-every-change.md) which lost changes elsewhere, and has been taken out: F1701 is open again, and this fail-over does not speak for the present code.
+The log never stopped: 224 witnesses signed each statement after the batch within its second.
 All 41 late ticks are the 43 s that the probe took to fetch and verify that one payload, while 20 followers on its machine fetched it too. The simulator does not charge for that. We did not play it with the probe alone.
 
 So the simulator is within 3% of the median wait in `tld`, and misses the aim of 15% elsewhere. It charges a witness 30% too little in both scenarios, and the leader 1.4 and 2.9 times too much. Its costs have not been changed for that.
@@ -83,4 +84,4 @@ The first step had the machines and regions above, with eight witnesses on each 
 
 We asked for 1,000 machines, and were refused any number over 500. The second step therefore had four witnesses on each of 496 machines, at `5dc64f7f`.
 
-STEP2
+**The records of that step were lost,** with the scripts that played it, before any figure had been written down. Nothing here rests on it. The raw records of the earlier runs are gone too, so their figures cannot be checked again.
