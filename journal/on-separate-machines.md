@@ -85,3 +85,8 @@ The first step had the machines and regions above, with eight witnesses on each 
 We asked for 1,000 machines, and were refused any number over 500. The second step therefore had four witnesses on each of 496 machines, at `5dc64f7f`.
 
 **The records of that step were lost,** with the scripts that played it, before any figure had been written down. Nothing here rests on it. The raw records of the earlier runs are gone too, so their figures cannot be checked again.
+
+### The second step, again
+
+The question stands, for the code of `5c6d6f6b`: do the four scenarios keep their times with 2,000 witnesses on 496 machines? Half as many cannot answer it, since `harder/registry` may have failed there only because eight witnesses shared a core.
+[`strike`](../lab/hosts/strike) causes the faults of the leader and the relays. It was rehearsed with 40 witnesses on one machine.
