@@ -90,3 +90,7 @@ We asked for 1,000 machines, and were refused any number over 500. The second st
 
 The question stands, for the code of `5c6d6f6b`: do the four scenarios keep their times with 2,000 witnesses on 496 machines? Half as many cannot answer it, since `harder/registry` may have failed there only because eight witnesses shared a core.
 [`strike`](../lab/hosts/strike) causes the faults of the leader and the relays. It was rehearsed with 40 witnesses on one machine.
+
+| scenario | wait | late | a change, p99 | CPU a statement: leader, witness | the checks |
+| --- | --- | --: | --: | --- | --- |
+| `five-relays` | 293 / 319 / 324 | 0 of 120 | 1,674 | 300, 6.0 ms | both held |
