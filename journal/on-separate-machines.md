@@ -94,3 +94,4 @@ The question stands, for the code of `5c6d6f6b`: do the four scenarios keep thei
 | scenario | wait | late | a change, p99 | CPU a statement: leader, witness | the checks |
 | --- | --- | --: | --: | --- | --- |
 | `five-relays` | 293 / 319 / 324 | 0 of 120 | 1,674 | 300, 6.0 ms | both held |
+| `harder/registry` | 518 / 1,413 / 1,413 | 0 of 70 | 2,564 | 460, 27 ms | both held |
