@@ -71,6 +71,11 @@ All 41 late ticks are the 43 s that the probe took to fetch and verify that one 
 So the simulator is within 3% of the median wait in `tld`, and misses the aim of 15% elsewhere. It charges a witness 30% too little in both scenarios, and the leader 1.4 and 2.9 times too much. Its costs have not been changed for that.
 A witness peaked at nearly four times the batch that it took. Unless that falls with a cap on its memory, 1 GiB does not carry a re-signing of six million names.
 
+### With a true cap, and beyond the first limit
+
+Two parts of question 2 were left. Does a witness that really has only 1 GiB take 850,000 signed names and their re-signing? And what do 2 and 6 million names do, to the log and to such a witness?
+Twenty copies of those zones, with three replicas, fit neither the memory nor the disk that one machine has free. The least that answers it is a log of 20 witnesses for each size: fewer leave no room for the scenario's faults beside a witness that may die.
+
 ## 3. Many addresses
 
 The first step had the machines and regions above, with eight witnesses on each core, at `b10e89a8`. Each host asked the leader for its tree before time 0, and later killed its own relays. The replicas killed whichever of them led.
@@ -95,3 +100,4 @@ The question stands, for the code of `5c6d6f6b`: do the four scenarios keep thei
 | --- | --- | --: | --: | --- | --- |
 | `five-relays` | 293 / 319 / 324 | 0 of 120 | 1,674 | 300, 6.0 ms | both held |
 | `harder/registry` | 518 / 1,413 / 1,413 | 0 of 70 | 2,564 | 460, 27 ms | both held |
+| `failover` | 372 / 887 / 910 | 0 of 150 | 1,869 | 182, 5.1 ms | both held |
