@@ -101,3 +101,4 @@ The question stands, for the code of `5c6d6f6b`: do the four scenarios keep thei
 | `five-relays` | 293 / 319 / 324 | 0 of 120 | 1,674 | 300, 6.0 ms | both held |
 | `harder/registry` | 518 / 1,413 / 1,413 | 0 of 70 | 2,564 | 460, 27 ms | both held |
 | `failover` | 372 / 887 / 910 | 0 of 150 | 1,869 | 182, 5.1 ms | both held |
+| `steady` | 294 / 336 / 356 | 0 of 300 | 1,673 | 271, 6.1 ms | both held |
