@@ -96,9 +96,21 @@ We asked for 1,000 machines, and were refused any number over 500. The second st
 The question stands, for the code of `5c6d6f6b`: do the four scenarios keep their times with 2,000 witnesses on 496 machines? Half as many cannot answer it, since `harder/registry` may have failed there only because eight witnesses shared a core.
 [`strike`](../lab/hosts/strike) causes the faults of the leader and the relays. It was rehearsed with 40 witnesses on one machine.
 
-| scenario | wait | late | a change, p99 | CPU a statement: leader, witness | the checks |
+Each scenario was played once, for its whole duration, on the root zone. The regions were as above, and 120 to 290 ms from each other. No link was capped.
+
+| scenario | wait | late | a change, p99 | CPU a statement: busiest replica, witness | a witness's machine was busy: median, most |
 | --- | --- | --: | --: | --- | --- |
-| `five-relays` | 293 / 319 / 324 | 0 of 120 | 1,674 | 300, 6.0 ms | both held |
-| `harder/registry` | 518 / 1,413 / 1,413 | 0 of 70 | 2,564 | 460, 27 ms | both held |
-| `failover` | 372 / 887 / 910 | 0 of 150 | 1,869 | 182, 5.1 ms | both held |
-| `steady` | 294 / 336 / 356 | 0 of 300 | 1,673 | 271, 6.1 ms | both held |
+| `steady` | 294 / 336 / 356 | 0 of 300 | 1,673 | 271, 6.1 ms | 7, 16% |
+| `five-relays` | 293 / 319 / 324 | 0 of 120 | 1,674 | 300, 6.0 ms | 7, 13% |
+| `failover` | 372 / 887 / 910 | 0 of 150 | 1,869 | 182, 5.1 ms | 7, 19% |
+| `harder/registry` | 518 / **1,413** / 1,413 | 0 of 70 | 2,564 | 460, 27 ms | 28, 48% |
+
+**Neither the lab nor the independent check, with its recorder, found a violation,** in 74,777 acknowledged changes. No node crashed, and every host's records came back.
+
+- `harder/registry` misses the aim of 1 s at p99. That is one tick of 70, the one at which the leader died.
+- Each of the six fail-overs left one statement without a full certificate within 5 s: the last that the old leader had published.
+- All 175 kills of relays and six faults of the leader came about. Five of those relays were in the leader's tree, but were not seen to report in their last second.
+- The first step's 18 late ticks did not come again. Both the code and the crowding had changed, so we cannot say which mended them. Eight witnesses would have kept the busiest of these cores nearly full, which points to crowding.
+- We feared that a first packet to an idle peer would take seconds on so many machines. About 110,000 echoes between random hosts took 18 or 19 ms more than the set round trip at the median, at most 41 more at p99, and 280 at worst.
+
+The runs disturbed themselves a little. Every relay fetched the leader's tree before each kill of relays, and the replicas and five witnesses drew a CPU profile for 10 s.
