@@ -76,6 +76,31 @@ A witness peaked at nearly four times the batch that it took. Unless that falls 
 Two parts of question 2 were left. Does a witness that really has only 1 GiB take 850,000 signed names and their re-signing? And what do 2 and 6 million names do, to the log and to such a witness?
 Twenty copies of those zones, with three replicas, fit neither the memory nor the disk that one machine has free. The least that answers it is a log of 20 witnesses for each size: fewer leave no room for the scenario's faults beside a witness that may die.
 
+Each witness had a machine, one core and 50 Mbit/s from the start, at `aa355ecc`. Six were 24 ms from the replicas, six 107 and eight 181, with 1% loss. The cap was a control group without swap, which counts the system's cache too.
+We built the lab with two changes that are not committed: no bound on the first zone (`maxFirstZone`), and a `measure` that waits to be told time 0. The scenarios' faults were scaled to 20 witnesses, so 15% went where `tld` has 19%. The independent check read the lab's history, and its recorder took no part.
+
+| | 850,000 names, `resign` | 2 million, `tld`, with `zone_limit_mib = 4096` |
+| --- | --- | --- |
+| capped at 1 GiB | all 20 | one; the others had 4 GiB |
+| the first statement, after the replicas started | 120 s | 387 s |
+| a witness's peak in the first load | 863 to 891 MiB, and **one hung** | **2,072 to 3,114 MiB,** and the capped one **hung** |
+| a replica's peak | 1,200 MiB | 2,833 MiB |
+| wait; late | 349 / 11,026 / 13,733; **12** of 300 | 493 / 682 / 859; none of 150 |
+| a change: p50, p99 | 1,173, 88,583 | 2,110, 6,225 |
+| CPU a statement: witness, busiest replica | 54, 693 ms | 59, 1,740 ms |
+| a witness's memory at the end | 47 MiB | 130 MiB |
+| violations, in both checks | the 12 late ticks | none |
+
+**A witness that reaches its cap hangs, and is not killed.** Its own memory stood at 1,004 MiB, and its core did nothing but the kernel's work, presumably reading the program in again and again. Both stayed so for over five minutes, until we killed them.
+The one with 850,000 names was slow. The log began without it, and it set out to fetch a snapshot while it still held the first batch.
+We started the one with 2 million again. It jumped to a snapshot in 78 s, signed every statement of `tld`, and never took over 155 MiB. So the zone fits in 1 GiB, and the first batch does not.
+
+Three uncapped witnesses also missed the first statement of 2 million, and signed 90 to 100 s later. All peaks there are well over the 1,529 MiB that [one machine had shown](six-million-names.md) for that many names, with NSEC3, eight cores and no loss. We did not find out which difference matters.
+
+The re-signing needed only 483 to 496 MiB, so we were wrong above to take the first zone's peak for a re-signing's. It was published after 96 s. As before the leader died at 40 s, and the run lasted 300.
+We expected F1701 to make that fail-over late, and it did not: the worst wait near it was 1,337 ms. The replicas had had the batch for up to 30 s by then, and had probably examined it.
+The 12 late ticks are again the probe's fetching of that payload, beside 20 followers. The replicas' and the witnesses' heads moved every second meanwhile. Changes that build on the re-signing waited for it, which is their p99.
+
 ## 3. Many addresses
 
 The first step had the machines and regions above, with eight witnesses on each core, at `b10e89a8`. Each host asked the leader for its tree before time 0, and later killed its own relays. The replicas killed whichever of them led.
