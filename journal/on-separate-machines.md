@@ -92,7 +92,7 @@ We built the lab with two changes that are not committed: no bound on the first 
 | violations, in both checks | the 12 late ticks | none |
 
 **A witness that reaches its cap hangs, and is not killed.** Its own memory stood at 1,004 MiB, and its core did nothing but the kernel's work, presumably reading the program in again and again. Both stayed so for over five minutes, until we killed them.
-The one with 850,000 names was slow. The log began without it, and it set out to fetch a snapshot while it still held the first batch.
+The one with 850,000 names was slow. The log began without it, and it set out to fetch the first batch anew, with nearly 800 MiB still in use.
 We started the one with 2 million again. It jumped to a snapshot in 78 s, signed every statement of `tld`, and never took over 155 MiB. So the zone fits in 1 GiB, and the first batch does not.
 
 Three uncapped witnesses also missed the first statement of 2 million, and signed 90 to 100 s later. All peaks there are well over the 1,529 MiB that [one machine had shown](six-million-names.md) for that many names, with NSEC3, eight cores and no loss. We did not find out which difference matters.
@@ -100,6 +100,12 @@ Three uncapped witnesses also missed the first statement of 2 million, and signe
 The re-signing needed only 483 to 496 MiB, so we were wrong above to take the first zone's peak for a re-signing's. It was published after 96 s. As before the leader died at 40 s, and the run lasted 300.
 We expected F1701 to make that fail-over late, and it did not: the worst wait near it was 1,337 ms. The replicas had had the batch for up to 30 s by then, and had probably examined it.
 The 12 late ticks are again the probe's fetching of that payload, beside 20 followers. The replicas' and the witnesses' heads moved every second meanwhile. Changes that build on the re-signing waited for it, which is their p99.
+
+#### Six million
+
+We first gave the replicas this zone as their first. They refused it, each time after reading it for two and a half minutes: it takes 1,679 MiB, and a log can begin with 1,280. So the log began empty, and `halden submit --zone` sent the zone.
+It was published 599 s after that command began, and 411 s after the leader had it. Having seen the peaks above, we gave these witnesses 7.2 GiB and `GOMEMLIMIT=5GiB`. Their machines had two cores, and each witness was held to one.
+They peaked at 4,421 to 4,699 MiB. The one with 1 GiB hung although it had `GOMEMLIMIT=900MiB`. Started again, it jumped to a snapshot in 205 s, with 132 MiB.
 
 ## 3. Many addresses
 
