@@ -22,7 +22,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
-| [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. A signed zone, and up to 1,000 machines |
+| [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
 | [The seventh results](the-seventh-results.md) | Where the system stands, and which aims it misses |
 | [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |
 | [The sixth results](the-sixth-results.md) â€  | The new tree and stream, beside those that they replaced |
