@@ -9,7 +9,7 @@ No release with one consensus, or with the zone on disk, had run on machines of 
 | 3 | Does the leader keep its times when it talks to up to 1,000 addresses? | 2,000 processes starve on 32 cores (F84, F550), and loopback has one address and no queue | 2,000 witnesses on machines of one core, in steps, until a step shows a fault or teaches nothing |
 
 Waits are p50 / p99 / worst, in ms. Each figure is from one run, on virtual machines whose processors may differ by a factor of two, and whose packets of 1,500 bytes pass through tunnels that use their cores.
-Unless its section says otherwise, every run that ended was checked by the lab and by [the independent check](../review/README.md). Its recorder made no changes to a signed zone, and took no part in `tld`. [The guide](../docs/real-machines.md) has the short version.
+Every run that ended was checked by the lab and by [the independent check](../review/README.md). Its recorder made no changes to a signed zone, and took no part in `tld`. [The guide](../docs/real-machines.md) has the short version.
 
 ## 1. Power cuts
 
@@ -107,13 +107,13 @@ We first gave the replicas this zone as their first. They refused it, each time 
 It was published 599 s after that command began, and 411 s after the leader had it. Having seen the peaks above, we gave these witnesses 7.2 GiB and `GOMEMLIMIT=5GiB`. Their machines had two cores, and each witness was held to one.
 They peaked at 4,421 to 4,699 MiB. The one with 1 GiB hung although it had `GOMEMLIMIT=900MiB`. Started again, it jumped to a snapshot in 205 s, with 132 MiB.
 
-The log published 605 statements in the 605 s of that load. The leader peaked at 7,397 MiB, and the standbys at 2,624. Then we played `tld`:
+The log published 605 statements in the 605 s of that load, though the probe saw none for 19 s while it fetched the batch. The leader peaked at 7,397 MiB, and the standbys at 2,624. Then we played `tld`:
 
 | wait; late | a change: p50, p99 | CPU a statement: witness, busiest replica | the capped witness |
 | --- | --- | --- | --- |
 | 540 / **1,552** / 1,567; none of 150 | 3,327, **34,339** | 82, 3,349 ms | signed every statement, in at most 151 MiB, while it fetched the history |
 
-The lab found no violation. Four ticks took over 1 s, all between 104 and 118 s, after the old leader had come back. We did not find their cause.
+Neither check found a violation. Four ticks took over 1 s, all between 104 and 118 s, after the old leader had come back. We did not find their cause.
 The busiest replica's CPU nearly doubled from 2 million names. Of the changes that were not held, the slowest 1% took over 4.9 s just to be taken, and one took 37.5 s. Half of all changes build on an earlier one, and inherit its wait. We drew no profile, so why taking them is slow is open.
 At the end 31 changes had not been sent, and 33 had only an early receipt. We asked a replica for those 33, and each had been published.
 
