@@ -27,6 +27,8 @@ Large buffers now come from `make`. A witness also hashes a batch as it comes, a
 Stalls of 0.3 to 0.5 s remain, and one moved the lead in the run below. Their cause was not found.
 
 **What did not pay.** On the stream's blocks of 39 kB, a signed zone packs to 0.650 with s2, 0.642 with its better mode and 0.60 with zstd, at a quarter of the speed. The rest is signatures and digests. So the stream keeps s2.
+A new witness leaves its collector alone until the log has moved, so we took much of its peak for garbage. To limit that from the start saved only 5%: with a first zone of 800,000 names and NSEC,
+four witnesses peaked at 757 to 768 MiB, against 796 to 802. That was not kept.
 
 ## Where it stands
 
