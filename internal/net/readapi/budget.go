@@ -2,6 +2,7 @@ package readapi
 
 import (
 	"io"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type budget struct {
 	requests atomic.Int64
 	time     *rate.Limiter
 	wants    *rate.Limiter
+	turns    chan struct{} // has an element for each run of statements that is being read
 }
 
 func newBudget(l Limits) *budget {
@@ -57,6 +59,7 @@ func newBudget(l Limits) *budget {
 		limits: l,
 		time:   rate.NewLimiter(rate.Limit(l.Cores*1e6), burst),
 		wants:  rate.NewLimiter(20, 20),
+		turns:  make(chan struct{}, int(math.Ceil(l.Cores))),
 	}
 }
 
@@ -87,6 +90,19 @@ func (r *request) spend(cost int) error {
 	}
 	return nil
 }
+
+// takeTurn waits for one of the readers' cores. Work that takes longer than its estimate would otherwise
+// pile up, with signing queued behind it. A turn must not include a wait for the reader or for the budget.
+func (r *request) takeTurn() error {
+	select {
+	case r.budget.turns <- struct{}{}:
+		return nil
+	case <-r.Context().Done():
+		return errBusy
+	}
+}
+
+func (r *request) endTurn() { <-r.budget.turns }
 
 // owe charges the budget without waiting, so later requests wait instead. It is for the costs
 // of a request that has waited once: a follower must not queue again when its statement is there.
