@@ -7,7 +7,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 ## Ten to read first
 
-1. [The seventh results](the-seventh-results.md): where the system stands, and which aims it misses.
+1. [The eighth results](the-eighth-results.md): where the system stands, and which aims it misses.
 2. [One ladder](one-ladder.md): how a tree that nobody could explain became one whose worst case fits on a page.
 3. [One path for all changes](one-path-for-all-changes.md): why every change is erasure-coded, and sent ahead of its statement.
 4. [Groups by round trip](groups-by-round-trip-not-by-region.md): the best place for a far group's relay is next to the leader.
@@ -23,7 +23,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | entry | outcome |
 | --- | --- |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
-| [The seventh results](the-seventh-results.md) | Where the system stands, and which aims it misses |
+| [The eighth results](the-eighth-results.md) | Where the system stands, and which aims it misses |
+| [The seventh results](the-seventh-results.md) â€  | With Raft and three holders, `steady` took 260 ms |
 | [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |
 | [The sixth results](the-sixth-results.md) â€  | The new tree and stream, beside those that they replaced |
 | [Where the time goes](where-the-time-goes.md) â€  | The last figures of the first tree: `steady` at 274 ms, and no late tick |

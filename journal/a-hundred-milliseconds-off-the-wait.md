@@ -41,6 +41,8 @@ A relay chosen for each member was not built. The relays are within 10 ms of the
 
 ## What is left
 
+[The eighth results](the-eighth-results.md) have the figures of real processes.
+
 Of 271 ms, 177 are the floor, 22 jitter and work in the round, 67 the holders, and 5 the way to the client. The holders are 40 ms of round trip, 14 of jitter, and 13 of sending.
 
 The leader's CPU rose by 43%, where the aim was to halve it. It is nearly all messages: each one less would be time in the wait.

@@ -1,5 +1,7 @@
 # The seventh results
 
+*Overtaken by [the eighth results](the-eighth-results.md).*
+
 With [lean segments](lean-segments.md), and [a leader that asks less](what-the-leader-costs.md). The figures are of `7e26e5a` unless they say otherwise. Waits are p50 / p99 / worst, in ms.
 
 ## What is missed
