@@ -143,7 +143,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The highest serial](the-highest-serial.md) | A version is published only if its serial is higher than any before, and no version waits for an order |
 | [Believing an IXFR](believing-an-ixfr.md) | An update takes 1.1 ms in a million names, and the whole zone is compared in the background |
 | [Rollovers by real signers](rollovers-by-real-signers.md) | New keys, algorithms and salts of Knot and BIND reach a validating Unbound with no failed answer |
-| [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement |
+| [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement. Thousands who returned at once made ticks late, until runs were read in turns |
 | [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
 
 ## The network

@@ -90,11 +90,29 @@ Three runs, with everything on one AMD EPYC of 32 cores:
 | requests at the origin meanwhile | 14,723 | 10,335 | 12,237 | |
 | the longest wait of a tick, read at the replicas, s | **4.6** | **3.7** | 2.4 | 3 |
 
-**A tick was late in two runs of three, and the cause is not known.** With a twentieth of the crowd the longest wait was under 0.3 s. There are two suspects.
+**A tick was late in two runs of three.** The machine had other work, so we first blamed that, and then the crowd, which checks its certificates on the replicas' cores. A third suspect was that the timing reader merely queued behind the crowd.
 
-- The returning crowd checks its certificates on the replicas' own cores, at their priority. A run took over 1,500 s of CPU. To tell, give the crowd other cores.
-- Readers who return from different numbers ask for different runs, and the origin got two or three requests for each. The reader that times the ticks waits for its turn among those. If that is the cause, runs should begin at fixed numbers too.
+## Why ticks were late
 
+On a machine that ran nothing else, every run was late, and by more. The replicas' own `halden_authority_wait_seconds` agreed, so it was not the reader. Each pair of rows was played alternately:
+
+| | the longest wait of a tick, s | s until the last was current | requests at the origin | a follower's p99 before the restart, ms |
+| --- | --- | --- | --- | --- |
+| 5c6d6f6b | **8.6, 6.9, 24.6** | 27, **63**, 46 | 44,126; 24,314; 42,286 | 664, 658, 657 |
+| with the crowd kept off 8 cores | 1.0, 1.4, 0.9 | 22, 19, 23 | 8,912; 8,199; 8,581 | 657, 653, 657 |
+| 5c6d6f6b | **6.3, 6.0, 11.4** | 26, 27, 36 | 29,066; 20,085; 24,416 | 682, 698, 653 |
+| with runs read in turns, and the crowd on all cores (kept) | 0.61, 0.37, 0.34 | 33, 21, 22 | 29,105; 22,892; 18,909 | 708, 686, 673 |
+
+The second row would have passed, and hidden the fault: a tick of 25 ms still took a second. [The readers' budget](readers-wait-so-that-witnesses-sign.md) admits work by an estimate and by the clock, whether or not
+earlier work has ended. Readers who return from different numbers ask for thousands of different runs, and each record of a run opens the ledger's files. Once runs took longer than their estimate, they piled up, and the
+replica's own goroutines queued behind them. The crowd's share of the cores only made that worse.
+
+Now no more runs are read at once than readers have cores: two on a replica, and one on a witness. A turn covers only the reading, so no slow reader holds one. Followers need none.
+In `TestRunsAreReadInTurns`, 200 were read at once without the rule. The benchmark is as it was, and meets every aim. Its followers' median is 376 to 406 ms.
+
+We did not try a higher estimate, which would be wrong again on a slower or busier machine. Nor did we try runs that begin at fixed numbers, which would spare the origin most of these requests, but only from clients that keep to them.
+
+In the run of 63 s, the straggler was a new reader, when 99% of those were current after 23 s. It was not traced, and the turns may not have cured it.
 CI does not run the benchmark.
 
 ## The sum again

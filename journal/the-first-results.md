@@ -1,6 +1,6 @@
 # The first results
 
-*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The eighth results](the-eighth-results.md) have the present ones.*
 
 Every full-size run of the first design, up to `12ef3dc`, against what we set out to reach. [Later ones](the-third-results.md) are better.
 The lab ran on 32 virtual cores with the real root zone and `cities.csv`. **Q** is a machine that ran nothing else; **D**

@@ -1,6 +1,6 @@
 # The fourth results
 
-*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The eighth results](the-eighth-results.md) have the present ones.*
 
 The state of the main job at `934cc4c`; [later ones](where-the-time-goes.md) followed. [The third results](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.

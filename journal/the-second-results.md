@@ -1,6 +1,6 @@
 # The second results
 
-*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The eighth results](the-eighth-results.md) have the present ones.*
 
 The main job as it stood at `e185223`, after [the first results](the-first-results.md) and before [the third](the-third-results.md).
 The switch's lateness, which is unexplained below, has [since been found](a-switch-among-two-thousand-processes.md#late-whenever-the-leader-asked-everyone).

@@ -1,6 +1,6 @@
 # The sixth results
 
-*Overtaken: [the seventh results](the-seventh-results.md) have the present figures.*
+*Overtaken: [the eighth results](the-eighth-results.md) have the present figures.*
 
 The new tree and stream, beside those that they replaced. "New" is `272f203` unless it says otherwise. Waits are p50 / p99 / worst, in ms.
 

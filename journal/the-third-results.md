@@ -1,6 +1,6 @@
 # The third results
 
-*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The eighth results](the-eighth-results.md) have the present ones.*
 
 The state of the main job at `e0e7960`; [later ones](where-the-time-goes.md) followed. [The second results](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.

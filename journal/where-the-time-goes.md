@@ -1,6 +1,6 @@
 # Where the time goes
 
-*Overtaken: these figures are of an earlier tree. [The seventh results](the-seventh-results.md) have the present ones.*
+*Overtaken: these figures are of an earlier tree. [The eighth results](the-eighth-results.md) have the present ones.*
 
 The state of the main job at `803327e`. [The fifth results](the-fifth-results.md), [the fourth](the-fourth-results.md), [the third](the-third-results.md), [the second](the-second-results.md),
 [the first](the-first-results.md) and [the baseline](baseline.md) show where we came from.
