@@ -26,7 +26,7 @@ About 690 holders each check the certificate before they answer, all at the same
 
 **The leader's** time is nearly all messages. It sends about 1,900 a statement, where 980 would do. The shorter wait was bought with 630 of them.
 
-**`harder/busy`** does not fit this machine. 2,000 witnesses at 10 ms take 20 cores, before the emulator and the replicas. The machine was 79 to 86% busy, and the emulator 15 to 36 ms late at p99, against 0.4 in `steady`.
+**`harder/busy`** does not fit this machine. 2,000 witnesses at 10 ms take 20 cores, before the emulator and the replicas. The machine was 79 to 86% busy, and the emulator 15 to 165 ms late at p99, against 0.4 in `steady`.
 The simulator's worst tick is 487. That is [F84](bugs/F84-late-ticks-with-2000-processes-on-one-machine.md).
 
 ## Every run
@@ -75,3 +75,18 @@ Earlier runs of `steady` on such a machine, of which only these figures were kep
 | a1858023 | 375, 379, 373 | p99 394, 389, 388 | |
 | 71befefc | 371, 366, 378 | | |
 | a little before 5c6d6f6b, with a floor of 172 | 330, 331, 315 | worst 356, 403, 342 | the leader 118 to 121, a witness 4.3 to 4.5 |
+
+## The tail of `harder/busy`
+
+The host had taken 6% from one run of each commit, so we played that scenario three times more:
+
+| commit | p50 | worst | floor | late | a change's p99 | witness | leader | stolen, % |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| a1858023 | 3,326 | 5,073 | 174 | **25** | 64,331 | 10.33 | 1,506 | 1 |
+| 5c6d6f6b | 1,721 | 5,863 | 174 | **7** | 31,144 | 10.59 | 597 | 0 |
+| a1858023 | 2,039 | 3,220 | 174 | **4** | 35,991 | 10.12 | 1,029 | 0 |
+| 5c6d6f6b | 1,931 | 6,197 | 172 | **9** | 27,253 | 9.98 | 576 | 0 |
+| a1858023 | 2,181 | 3,847 | 174 | **2** | 31,551 | 9.82 | 937 | 0 |
+| 5c6d6f6b | 1,990 | 5,344 | 172 | **10** | 24,408 | 9.75 | 493 | 0 |
+
+Over all six, 60 ticks of 210 were late, against 50. The worst tick was longer in five pairs of six.
