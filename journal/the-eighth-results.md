@@ -26,7 +26,7 @@ About 690 holders each check the certificate before they answer, all at the same
 
 **The leader's** time is nearly all messages. It sends about 1,900 a statement, where 980 would do. The shorter wait was bought with 630 of them.
 
-**`harder/busy`** does not fit this machine. 2,000 witnesses at 10 ms take 20 cores, before the emulator and the replicas. The machine was 79 to 86% busy, and the emulator 15 to 165 ms late at p99, against 0.4 in `steady`.
+**`harder/busy`** does not fit this machine. 2,000 witnesses at 10 ms take 20 cores, before the emulator and the replicas. The machine was 79 to 88% busy, and the emulator 15 to 220 ms late at p99, against 0.4 in `steady`.
 The simulator's worst tick is 487. That is [F84](bugs/F84-late-ticks-with-2000-processes-on-one-machine.md).
 
 ## Every run
@@ -90,3 +90,16 @@ The host had taken 6% from one run of each commit, so we played that scenario th
 | 5c6d6f6b | 1,990 | 5,344 | 172 | **10** | 24,408 | 9.75 | 493 | 0 |
 
 Over all six, 60 ticks of 210 were late, against 50. The worst tick was longer in five pairs of six.
+
+Three more were against `dcbe12ce`, in which a lossy leader resigns to its successor. That makes no difference here:
+
+| commit | p50 | worst | floor | late | a change's p99 | witness | leader | stolen, % |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| 5c6d6f6b | 2,164 | 4,891 | 172 | **7** | 46,667 | 11.01 | 596 | 0 |
+| dcbe12ce | 2,613 | 7,240 | 174 | **12** | 36,007 | 10.16 | 625 | 0 |
+| 5c6d6f6b | 2,176 | 6,066 | 172 | **12** | 27,273 | 10.49 | 581 | 0 |
+| dcbe12ce | 1,745 | 4,454 | 172 | **5** | 23,022 | 10.30 | 554 | 0 |
+| 5c6d6f6b | 2,112 | 7,822 | 174 | **9** | 19,328 | 9.07 | 503 | 0 |
+| dcbe12ce | 2,152 | 5,351 | 174 | **15** | 38,391 | 10.21 | 629 | 5 |
+
+**Why the tail is longer than at `a1858023` is not known.**
