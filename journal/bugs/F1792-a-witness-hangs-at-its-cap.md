@@ -6,6 +6,6 @@
 
 **Weighed.** [Collecting sooner](../six-million-names.md#what-each-change-gained) saves 5%. The batch would have to be a file at every stage, which is not built.
 
-**Tests.** None. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
+**Tests.** `a-witness-holds-a-batch-whole` in `review/findings/` is expected to fail. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
 
 **Still open.** All of it.

@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the
-[known issues](../../docs/known-issues.md), and have a test that is expected to fail, unless their page says otherwise. So has each that is proved to be a limit, and is stated in [the threat model](../../docs/threat-model.md#what-is-not-promised).
+[known issues](../../docs/known-issues.md), and have a test that is expected to fail. So has each that is proved to be a limit, and is stated in [the threat model](../../docs/threat-model.md#what-is-not-promised).
 
 | | what went wrong | |
 | --- | --- | --- |
@@ -516,4 +516,3 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | **open** |
 | [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | **open** |
 | [F1792](F1792-a-witness-hangs-at-its-cap.md) | a witness that lacks the memory for a batch hangs | **open** |
-| [F1793](F1793-changes-wait-in-the-largest-zone.md) | changes wait long in a zone of six million names | **open** |
