@@ -34,7 +34,17 @@ Each of these costs only time. None is fixed.
 
 ## The group `large`
 
-LARGE
+Each run had the machine to itself. **All four were broken, and all four were marked as starved.** They had [held at d313baa](the-check-on-one-build.md#afterwards), and one run of each cannot tell whether the code or the machine is the cause.
+None lost anything or gave a wrong answer, no node crashed, and none of the 8,012 nodes' logs has a panic.
+
+| run | late ticks | median and worst, in ms | what else | why |
+| --- | --- | --- | --- | --- |
+| `bursts@2000` | 0 of 120 | 408, 2,626 | 11 times a sound witness was left out of four full certificates in a row | F84 |
+| `busy@2000` | 33 of 70 | 2,915, 9,913 | 43 violations about full certificates. The eight that are printed came late | F84 |
+| `failover+handover@2000` | 4 of 150 | 487, 5,149 | three of those ticks were at the handover | F84, F550 |
+| `schemers@2000` | 0 of 125 | 370, 1,018 | five witnesses were left out likewise while 500 pestered. One that was looked at had logged stalls | probably overloaded cores, as in F84 |
+
+The groups `larger` and `hour` were not played. Nor was the change that has readers take turns, in `internal/net/readapi`, which came after dcbe12ce.
 
 ## The crashes
 
