@@ -11,8 +11,10 @@ broken() { echo "BROKEN: $*" && return 1; }
 
 # play FOLDER SCENARIO [FLAG…] plays in the lab, with the recorder attached. The lab's own verdict must agree.
 play() {
-	alone review/play "$(scenario "$2")" "$1" --data "$DATA" --halden "$HALDEN" --force "${@:3}" || return
-	jq -e '.crashes == 0' "$1/report.json" >/dev/null || broken "a node crashed" || return
+	alone review/play "$(scenario "$2")" "$1" --data "$DATA" --halden "$HALDEN" --force "${@:3}"
+	local status=$?
+	[ ! -s "$1/report.json" ] || jq -e '.crashes == 0' "$1/report.json" >/dev/null || broken "a node crashed" || return
+	((status == 0)) || return $status
 	jq -e '.violations | length == 0' "$1/report.json" >/dev/null || broken "the lab says: $(jq -c '.violations[0]' "$1/report.json")"
 }
 simulate() { "$LAB" simulate "$(scenario "$2")" --out "$1" --data "$DATA" "${@:3}"; }
