@@ -58,6 +58,7 @@ A witness does just that when it gets SIGTERM, also at the id of one of its thre
 
 The sender was probably `members@10`, which ended 0.1 s before the lab started that witness again. `review/members` stops two replicas but keeps their process ids, and signals those again at its end, over two minutes later.
 The machine has 32,768 ids, so by then they can be another run's. No record names the sender. `handovers@100` was running at that moment too, so the same could explain the earlier crash.
+`review/members` now forgets those ids, and `play` names a crash in a run that has failed otherwise too.
 
 ## The last changes, judged
 

@@ -19,7 +19,7 @@
 | resigns | 0 of 3,000 | 8 |
 | resigns if it is lossy, which is kept | 2 of 2,000 | 5 |
 
-Such small counts hardly tell the last two rows apart.
+Such small counts hardly tell the rows apart. The last was kept because it ends both traced cases, and fails no seed of the tests.
 
 **Tests.** `a-lossy-leader-is-late` fails without either rule. `a-lossy-leader-has-luck`, which is seed 2039, is expected to fail.
 

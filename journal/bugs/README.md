@@ -175,7 +175,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | fixed |
 | [F310](F310-a-sole-old-disk-heard-nobody.md) | a sole old disk that learned of the others heard none of them | fixed |
 | [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | **open** |
-| [F380](F380-busy-replicas-pass-the-lead-round.md) | when all replicas are busy, the lead goes round, and the log waits longer than if it had stayed | fixed |
+| [F380](F380-busy-replicas-pass-the-lead-round.md) | when all replicas are busy, the lead goes round, and the log waits longer than if it had stayed | fixed, but for F1790 |
 | [F390](F390-a-copy-from-a-lost-log.md) | a refused change was published, by a copy from before the replicas lost their logs | fixed |
 | [F391](F391-a-draft-dropped-the-waiting-changes.md) | a draft that was never committed made the next leader drop the waiting changes | fixed |
 | [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md) | a change that was refused was published, if its sender did not say when it had sent it | fixed |
