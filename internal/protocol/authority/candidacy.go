@@ -239,8 +239,13 @@ func (r *Replica) lacksSet() bool { return r.setIsSilent(silenceFor) }
 // goesOnWithHalf reports whether the leader hears half of its set, and knows of no rival. It then publishes, so the log never
 // stands still. But it serves nobody until it has renewed.
 func (r *Replica) goesOnWithHalf() bool {
-	return !r.candidacy.highest.Above(r.standby.Promised) &&
-		!r.leading.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) >= silenceFor+r.quorumTrip() })
+	return !r.mayHaveRival() && !r.leading.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) >= silenceFor+r.quorumTrip() })
+}
+
+// mayHaveRival reports whether a higher ballot has been seen. One of which most replicas know nothing has died with its process.
+func (r *Replica) mayHaveRival() bool {
+	promised := func(n peers.Neighbour) bool { return n.Promised.Above(r.standby.Promised) }
+	return r.candidacy.highest.Above(r.standby.Promised) && (!r.hasMajority() || slices.ContainsFunc(r.inTouch(), promised))
 }
 
 // setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip.

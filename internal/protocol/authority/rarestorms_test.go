@@ -83,3 +83,42 @@ func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) {
 		})
 	}
 }
+
+// F1794: a leader with a set of two hears of a hand-down that its standby has promised, and that standby restarts.
+func TestAHandDownThatHasDiedKeepsNoLeaderFromServing(t *testing.T) {
+	n := newNetwork(t, 3)
+	away := n.leader()
+	n.kill(away)
+	n.publishes(5, 10*time.Second)
+	leader := n.leader()
+	var standby *replica
+	for _, r := range n.replicas {
+		if r != away && r != leader {
+			standby = r
+		}
+	}
+	told := false
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		m, delay := n.path(from, to, m)
+		if k, ok := m.(*wire.Keepalive); ok && from == standby.peer && to == leader.peer && !told {
+			last := *k
+			last.Promised.Sub++
+			m, told = &last, true
+		}
+		return m, delay
+	}
+	n.await(time.Second, "the standby's last word", func() bool { return told })
+	n.Run(n.trip)
+	n.kill(standby)
+	n.Run(3 * time.Second)
+	n.start(standby)
+	n.Run(2 * time.Second)
+	n.start(away)
+	n.Run(10 * time.Second)
+	for _, r := range n.replicas {
+		if !r.Status().Serving {
+			t.Errorf("%s does not serve", r.peer)
+		}
+	}
+	n.commit(leader, n.change("afterwards"))
+}
