@@ -178,6 +178,7 @@ func (r *Replica) mayBegin() bool {
 }
 
 // mayHandDown reports whether this process is of the last leader's set, most of which may still run.
+// If it was that set by itself, it would learn nothing of why it stepped down.
 func (r *Replica) mayHandDown() bool {
 	s, running := &r.standby, 0
 	for _, m := range s.plan.Set {
@@ -185,7 +186,7 @@ func (r *Replica) mayHandDown() bool {
 		silent := n.Peer == s.leader && !s.beat.Resigns && n.HeardAt.Before(s.ledUntil)
 		running += rank(m == r.member() || inTouch && n.Life == m.Life && !silent)
 	}
-	return slices.Contains(s.plan.Set, r.member()) && paxos.IsMost(running, len(s.plan.Set)) &&
+	return len(s.plan.Set) > 1 && slices.Contains(s.plan.Set, r.member()) && paxos.IsMost(running, len(s.plan.Set)) &&
 		r.candidacy.highest.Claim() == s.plan.Ballot.Claim() && s.plan.Ballot.Generation == r.head.Roster.Generation
 }
 
