@@ -3,6 +3,7 @@ package deploy
 import (
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"halden.example/halden/internal/testkit/prereq"
@@ -66,5 +67,6 @@ func TestOpenDNSSECsRolloversReachAValidatingResolver(t *testing.T) {
 	awaitPort(t, p.notify[0]) // a NOTIFY that is lost holds up the next ones for 15 s
 	// Its socket and its process's id have fixed paths, so it gets a /run of its own.
 	p.process = start(t, "unshare", "-rm", "sh", "-ec", `mount --bind $0/run /run; SOFTHSM2_CONF=$0/hsm.conf exec ods-signerd -d -vv -c $0/conf.xml`, dir)
+	defer p.stop(syscall.SIGKILL) // after SIGTERM it can hang for good
 	newRollover(t, p).play(dir, openDNSSECTools, signWithBoth)
 }
