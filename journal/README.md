@@ -203,6 +203,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The check on one build](the-check-on-one-build.md) | All 221 ordinary runs at d201303: 205 held, and none showed a new bug |
 | [The check of one consensus](the-check-of-one-consensus.md) | New runs with a last replica, lost disks and rival leaders: no loss or wrong answer, seven bugs fixed and one open |
 | [The whole check of one consensus](the-whole-check-of-one-consensus.md) | All 254 ordinary runs at dcbe12ce: 236 held. No new loss or wrong answer, and six new ways to be late or to say 503 |
+| [Forty thousand storms](forty-thousand-storms.md) | Eight failed, none with a loss of what was confirmed. Two halts were fixed, and one stall is untraced |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
