@@ -16,4 +16,4 @@ go run ./cmd/halden-lab simulate --seed N --seeds 20
 | 9207860, 9217287 | two waiting changes were not published 16 statements later | Four or five leaders followed each other at four ticks a second, and then the authority lied, which ended the log. In the first, every replica still had both changes. In the second, the one that we traced was in an adopted statement |
 | 9210279, 9219743 | the log stalled before a handover | Nearly every witness had an old or an empty disk, as in [F130](../docs/threat-model.md#what-is-not-promised). But the operators had ended the sit-outs of those with old disks, and why that did not help is **not traced** |
 
-The storms have not been played again since those two fixes. So no build has yet passed 20,000 of each kind.
+With those two fixes, at 68de2996, 6,800 storms of writes from seed 800,000 and 6,840 of faults from 9,300,000 all passed. No build has yet passed 20,000.
