@@ -260,9 +260,7 @@ func TestABrokenZoneIsHeldBack(t *testing.T) {
 		heldBack()
 
 		// After a crash, the last good zone is still there.
-		config.Data = filepath.Join(t.TempDir(), "copy")
-		must(0, os.CopyFS(config.Data, os.DirFS(r.config.Data)))
-		r.stop()
+		config.Data = r.crash()
 		r = run(t, config)
 		heldBack()
 

@@ -44,8 +44,18 @@ func (m *machine) open(how func(string) (*disk.Folder, error), name string) *dis
 	return folder
 }
 
+// A folder that is inStep works only while the simulated time runs, and so holds still for a backup.
+type inStep struct{ *disk.Folder }
+
+func (inStep) Background(work func()) *disk.Job {
+	job := new(disk.Job)
+	work()
+	job.Finish()
+	return job
+}
+
 func (m *machine) run() {
-	m.w.config.FS, m.w.config.Mirror = m.open(disk.OpenFolder, "data"), m.open(disk.OpenVolatile, "mirror")
+	m.w.config.FS, m.w.config.Mirror = inStep{m.open(disk.OpenFolder, "data")}, inStep{m.open(disk.OpenVolatile, "mirror")}
 	m.start(m.w)
 	m.Run(time.Second)
 }
