@@ -518,3 +518,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1792](F1792-a-witness-hangs-at-its-cap.md) | a witness that lacks the memory for a batch hangs | **open** |
 | [F1794](F1794-a-dead-hand-down-stopped-all-serving.md) | a hand-down that had died kept every replica from serving | fixed |
 | [F1795](F1795-a-sole-leader-succeeded-itself.md) | a sole leader that was deposed succeeded itself, without end | fixed |
+| [F1796](F1796-a-batch-gave-way-to-its-own-statement.md) | a batch gave way to its own statement, and the log stopped | fixed |

@@ -61,11 +61,12 @@ func timeToRepair(d cosign.Digest) time.Duration {
 	return time.Duration(d.Size) * time.Second / repairRate
 }
 
-// expect notes that so many of d's first blocks should be here by now.
+// expect notes that so many of d's first blocks should be here by now. If they are, the stream has not
+// failed, unless a statement waits for d: the leader may be holding d back for that very statement.
 func (r *Receiver) expect(d cosign.Digest, blocks int) *segment {
 	now := r.env.Clock.Now()
 	s := r.cache.open(d, now)
-	if s.heard.IsZero() || blocks <= len(s.blocks)-s.missing {
+	if s.heard.IsZero() || !s.named && blocks <= len(s.blocks)-s.missing {
 		s.heard = now
 	}
 	for i := range max(min(blocks, len(s.blocks)), 0) {

@@ -51,3 +51,22 @@ func TestStatementsThatAreSlowAnywayHoldABatchUpOnce(t *testing.T) {
 		t.Errorf("%d blocks of %d have left", n.sender.offer(d).sent(), blocksIn(d.Size))
 	}
 }
+
+// F1796: the batch gave way to the statement, and the statement waited for the batch.
+func TestABatchThatGivesWayToItsOwnStatementIsFetched(t *testing.T) {
+	n := newNetwork(t, 10)
+	n.sender.Waiting(n.Now())
+	n.Run(time.Second)
+	d := n.offer(n.random(BlockSize))
+	for _, named := range []bool{false, true} {
+		if named {
+			n.need(d, leader)
+		}
+		n.Run(horizon + offerStep)
+		for _, w := range n.witnesses {
+			if w.Get(d) != nil || w.Stalled(d) != named {
+				t.Errorf("named by a statement: %t; %s has it: %t, and would fetch it: %t", named, w.peer, w.Get(d) != nil, w.Stalled(d))
+			}
+		}
+	}
+}
