@@ -91,7 +91,8 @@ func (c *checker) checkChanges() {
 
 // checkMissing judges the changes that were taken, and that the run ended without. One may still
 // be queued, until the log has moved past everything that could have been in flight before it. Beyond
-// that it is late if it came out as the backlog drained, and lost if it did not.
+// that it is late if it came out as the backlog drained, and lost if it did not. Each new leader may draft a window
+// before it has judged what it inherits, which matters if a lie has left no time to drain.
 func (c *checker) checkMissing(missing []*Submission) {
 	honest := c.honestLog()
 	grace := 2 * cosign.Window
@@ -99,7 +100,7 @@ func (c *checker) checkMissing(missing []*Submission) {
 		grace += int(streamingMS / c.Run.Interval)
 	}
 	passed := func(s *Submission, log []Publication) bool {
-		return len(log) >= grace && log[len(log)-grace].At > s.Acked
+		return len(log) >= grace && log[len(log)-grace].At > max(s.Acked, s.Inherited)
 	}
 	played := honest
 	if i := slices.IndexFunc(honest, func(p Publication) bool { return !c.inRun(p.At) }); i >= 0 {

@@ -71,6 +71,7 @@ func (r *Recorder) Submit(s Submission) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i, ok := r.submissions[s.Key]; ok {
+		s.Inherited = r.h.Submissions[i].Inherited
 		r.h.Submissions[i] = s
 		return
 	}
@@ -95,6 +96,17 @@ func (r *Recorder) Refused(key, reason string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.h.Submissions[r.submissions[key]].Refused = reason
+}
+
+// Inherited sets [Submission.Inherited] to since, for each change that still waits.
+func (r *Recorder) Inherited(since int64, waits func(key string) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.h.Submissions {
+		if s := &r.h.Submissions[i]; waits(s.Key) {
+			s.Inherited = since
+		}
+	}
 }
 
 // Queued notes how many changes had to wait for a sender.

@@ -38,6 +38,9 @@ type clients struct {
 	awaited map[[16]byte]time.Duration
 	outbox  *scenario.Outbox
 	fulls   map[*node]*fullsSeen // by replica
+
+	leaders  []*node       // the replicas that led when they last worked
+	ledSince time.Duration // when the last of those began
 }
 
 func (c *clients) schedule() {
@@ -141,6 +144,7 @@ func (c *clients) send(s *scenario.Request, held bool) {
 func (c *clients) look(n *node) {
 	if n.isReplica() {
 		c.lookForFull(n)
+		c.noteLeader(n)
 	}
 	head := n.server.Ledger().Head()
 	if n.noteHead(head.Number); head.Number <= n.offered {
@@ -166,6 +170,28 @@ func (c *clients) look(n *node) {
 		way := c.places.Delay(n.id, c.scenario.Witnesses)
 		c.push(n.time()+way+verifyCost, event{node: n, boot: n.boot, do: func() { c.followTo(history.Probe, &c.probed, n, head.Number) }})
 	}
+}
+
+func (c *clients) noteLeader(n *node) {
+	switch leads, i := n.server.(*authority.Replica).Leads(), slices.Index(c.leaders, n); {
+	case leads && i < 0:
+		c.leaders, c.ledSince = append(c.leaders, n), c.now
+	case !leads && i >= 0:
+		c.leaders = slices.Delete(c.leaders, i, i+1)
+	}
+}
+
+// noteWaiting is called as the authority begins to equivocate, after which nothing shows whether a change was lost.
+func (c *clients) noteWaiting() {
+	c.recorder.Inherited(unix(c.ledSince), func(key string) bool {
+		return slices.ContainsFunc(c.replicas, func(p core.Peer) bool {
+			if c.byName[p].down() {
+				return false
+			}
+			number, known := c.byName[p].server.(*authority.Replica).Receipt(snapshot.ChangeID(key))
+			return known && number == 0
+		})
+	})
 }
 
 // strikeOff notes the changes of a statement as no longer awaited.

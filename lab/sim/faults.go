@@ -74,6 +74,9 @@ func (w *world) begin(s *scenario.Strike) {
 		w.director.Undo(s)
 	}
 	w.note("FAULT %s %s hits %v", f.Do, f.How, w.labels(s.Victims))
+	if f.How == liar.Equivocate {
+		w.clients.noteWaiting()
+	}
 	for _, id := range s.Victims {
 		n := w.nodes[id]
 		n.strikes = append(n.strikes, s)

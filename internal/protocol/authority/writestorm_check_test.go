@@ -69,8 +69,18 @@ func (s *storm) noteWaiting() {
 		if c.waited && !c.dropped {
 			c.excused = c.excused || alone || c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return r.Serving() && !r.knows(c.token) })
 			c.dropped = have == 0 && len(running) == len(s.replicas)
+			c.excused = c.excused || c.dropped && s.neededAnExcusedOne(c)
 		}
 	}
+}
+
+// neededAnExcusedOne reports whether c no longer fits the zone, now that a change to its name has been dropped with an excuse.
+func (s *storm) neededAnExcusedOne(c *submission) bool {
+	return slices.ContainsFunc(s.submissions, func(o *submission) bool {
+		return o.excused && o.dropped && len(o.Edits) == 1 && len(c.Edits) == 1 && o.Edits[0].Name == c.Edits[0].Name
+	}) && slices.ContainsFunc(s.running(), func(r *replica) bool {
+		return r.Policy().CheckAt(s.Now(), r.Ledger().Head().Snapshot, snapshot.AppendChange(nil, c.Change)) != nil
+	})
 }
 
 // leadsAMinority reports whether r can publish without most of the listed replicas. Half of its set are enough for that.
