@@ -519,3 +519,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1794](F1794-a-dead-hand-down-stopped-all-serving.md) | a hand-down that had died kept every replica from serving | fixed |
 | [F1795](F1795-a-sole-leader-succeeded-itself.md) | a sole leader that was deposed succeeded itself, without end | fixed |
 | [F1796](F1796-a-batch-gave-way-to-its-own-statement.md) | a batch gave way to its own statement, and the log stopped | fixed |
+| [F1797](F1797-a-restart-in-an-outage-served-nothing.md) | a replica that restarted in an outage served nothing | fixed |
+| [F1798](F1798-returning-replicas-deposed-a-sole-leader.md) | replicas that returned deposed a sole leader | fixed |

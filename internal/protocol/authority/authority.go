@@ -157,6 +157,7 @@ type Replica struct {
 	budget    *budget.Budget            // what each peer may still ask
 	choresAt  time.Time                 // when they are next due
 	caughtUp  atomic.Bool               // see [Replica.CaughtUp]
+	stranded  atomic.Bool               // see [Replica.Stranded]
 	serving   tenure                    // see [Replica.Serving]
 	current   tenure                    // see [Replica.Current]
 	published atomic.Uint64             // known, for other threads
@@ -216,6 +217,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if err := r.loadEvidence(); err != nil {
 		return nil, err
 	}
+	r.now = env.Clock.Now() // reading a zone takes seconds, in which it has heard nobody
 	r.receipts.restart(r.head)
 	r.poll.highest, r.poll.movedAt = r.head.Number, r.now.Add(pollEvery) // the others may be starting too
 	if err := r.openStandby(); err != nil {

@@ -19,6 +19,10 @@ const lease = 2 * time.Second
 // have heard nothing for long. It is safe for concurrent use.
 func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 
+// Stranded reports whether the replica has waited in vain for a leader, as in an outage of the witnesses. It
+// may then serve by number what it has. It is safe for concurrent use.
+func (r *Replica) Stranded() bool { return r.stranded.Load() || r.Besieged() }
+
 // Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
 // last [lease]. It is safe for concurrent use.
 func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
@@ -89,6 +93,7 @@ func (r *Replica) judgeServing() {
 		r.stopServing()
 		return
 	}
+	r.stranded.Store(!r.led() && r.now.Sub(r.standby.ledUntil) > lease)
 	m, asOf := r.leadersWord()
 	served := max(r.head.Number, r.known, m.Head)
 	if r.serving.renew(word{r.now, asOf.Add(lease - m.Backed), served}, r.head.Number) {
@@ -102,6 +107,7 @@ func (r *Replica) judgeServing() {
 
 func (r *Replica) stopServing() {
 	r.caughtUp.Store(false)
+	r.stranded.Store(false)
 	r.serving.end()
 	r.current.end()
 }

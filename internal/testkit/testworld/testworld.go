@@ -138,7 +138,7 @@ func (w *World) Admitted(p core.Peer) []*cosign.Roster {
 
 func (w *World) deliver(from, to core.Peer, m wire.Message, delay time.Duration) {
 	w.after(delay, func() {
-		if n := w.nodes[to]; n != nil {
+		if n := w.nodes[to]; n != nil && n.machine != nil {
 			n.machine.Receive(from, m)
 			w.Wake(to)
 		}
