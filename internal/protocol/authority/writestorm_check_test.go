@@ -57,7 +57,7 @@ func (s *storm) check() {
 // is published, unless a minority goes on without it, or its token is revoked before the next leader judges it.
 func (s *storm) noteWaiting() {
 	running := s.running()
-	alone := slices.ContainsFunc(running, s.leadsAMinority)
+	alone := s.minorityLedLast()
 	for _, c := range s.submissions {
 		have := 0
 		for _, r := range running {
@@ -81,6 +81,21 @@ func (s *storm) neededAnExcusedOne(c *submission) bool {
 	}) && slices.ContainsFunc(s.running(), func(r *replica) bool {
 		return r.Policy().CheckAt(s.Now(), r.Ledger().Head().Snapshot, snapshot.AppendChange(nil, c.Change)) != nil
 	})
+}
+
+// minorityLedLast reports whether a minority leads, or has not been succeeded yet. What a deposed leader takes meanwhile, the log has gone on without.
+func (s *storm) minorityLedLast() bool {
+	for _, r := range s.running() {
+		if status := r.Status(); status.Leading && (r == s.minority || status.Term > s.minorityTerm) {
+			s.minority = nil
+		}
+	}
+	for _, r := range s.running() {
+		if s.leadsAMinority(r) && (s.minority == nil || r.Status().Term > s.minorityTerm) {
+			s.minority, s.minorityTerm = r, r.Status().Term
+		}
+	}
+	return s.minority != nil
 }
 
 // leadsAMinority reports whether r can publish without most of the listed replicas. Half of its set are enough for that.

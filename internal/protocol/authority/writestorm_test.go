@@ -78,6 +78,10 @@ type storm struct {
 	// diskLost excuses the loss of a change that was only waiting.
 	diskLost bool
 	reached  *situations
+
+	minority     *replica // see [storm.minorityLedLast]
+	minorityTerm uint64
+
 	clients
 	wider
 	harsher
