@@ -5,8 +5,14 @@
 **Cause.** A new leader first gathers the changes that waited at every replica that is in touch, so that none is dropped or overtaken ([F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md)).
 The old leader lost 60% of its packets. Its 3.5 KB were asked for every 300 ms, and count only if all their packets come in one try.
 
-**Weighed.** To give up on a replica that is in touch would bring F1500 back. To ask again after each round trip would shorten the wait, but the fetcher rests a source that fails. That is not built.
+**Fix.** A change that was said to be waiting is at most of the replicas. So once the leader has the backlogs of a majority, none of which has restarted since the last claim, the rest get only 300 ms. Without such a majority it waits as before.
+To ask more often would help only with a backlog of a few packets.
 
-**Tests.** `an-heir-waits-for-a-lossy-replica` in `review/findings/` is expected to fail.
+| `a-lossy-leader` with 40 witnesses and 100 changes a second, seeds 5001 to 5150 | runs with a late tick | late ticks | the worst, ms |
+| --- | --: | --: | --: |
+| before | 6 | 13 | 6,466 |
+| after | 3 | 4 | 3,515 |
 
-**Still open.** All of it.
+The three that are left were not traced. They look like [F1790](F1790-a-leader-undid-its-succession.md).
+
+**Tests.** `an-heir-waits-for-a-lossy-replica` in `review/findings/` fails without the fix.

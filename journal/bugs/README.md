@@ -514,7 +514,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1780](F1780-an-old-change-undid-one-that-had-passed.md) | an old change could undo one that had passed an inherited batch | fixed |
 | [F1781](F1781-a-passing-change-took-an-inherited-key.md) | a change that passed an inherited batch could take the key of one that waited | fixed |
 | [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | **open** |
-| [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | **open** |
+| [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | fixed |
 | [F1792](F1792-a-witness-hangs-at-its-cap.md) | a witness that lacks the memory for a batch hangs | **open** |
 | [F1794](F1794-a-dead-hand-down-stopped-all-serving.md) | a hand-down that had died kept every replica from serving | fixed |
 | [F1795](F1795-a-sole-leader-succeeded-itself.md) | a sole leader that was deposed succeeded itself, without end | fixed |

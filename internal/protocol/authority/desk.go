@@ -33,15 +33,16 @@ type desk struct {
 	prints  [][]wire.Fingerprint
 
 	since    time.Time
-	backlogs []paxos.Standing // of the replicas whose backlogs are being fetched
-	own      *wire.Taken      // the leader's own, until it is among the heirloom
-	heirloom []heirloom       // what is left to judge again
-	trusted  bool             // the orders are those of the newest plan
-	feed     wire.Ballot      // of that plan
-	ancestor wire.Ballot      // see [wire.Plan.Since]
-	lodged   uint64           // the last statement that the claim has shown to be stamped
-	offerAt  time.Time        // when the first is next offered
-	settled  uint64           // see [wire.Plan]
+	backlogs []paxos.Standing          // of the replicas whose backlogs are being fetched
+	gathered map[core.Peer]*wire.Taken // those that have come, and the leader's own
+	unbroken []core.Peer               // the listed replicas that have answered the claim, and have run since the last
+	heirloom []heirloom                // what is left to judge again
+	trusted  bool                      // the orders are those of the newest plan
+	feed     wire.Ballot               // of that plan
+	ancestor wire.Ballot               // see [wire.Plan.Since]
+	lodged   uint64                    // the last statement that the claim has shown to be stamped
+	offerAt  time.Time                 // when the first is next offered
+	settled  uint64                    // see [wire.Plan]
 
 	putBackUntil time.Time // only a put-back is taken before this: see [gated.MayFollow]
 }
@@ -71,12 +72,17 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed, ancestor: g.term.Ballot, lodged: f.Lodged}
 	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
 	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
-		if d.own = r.backlog.Whole(); !imported {
+		if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported {
 			d.ancestor = plan.Since
 		}
 		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 			return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
 		})
+		for _, s := range f.Standings {
+			if slices.Contains(plan.Set, wire.Member{Name: string(s.Peer), Life: s.Life}) && slices.Contains(f.Orders.Replicas, s.Peer) {
+				d.unbroken = append(d.unbroken, s.Peer)
+			}
+		}
 		slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int {
 			return cmp.Or(rank(a.Feed.Ballot == plan.Feed)-rank(b.Feed.Ballot == plan.Feed), a.Feed.Compare(b.Feed))
 		})
@@ -129,26 +135,40 @@ func (r *Replica) tendDesk() {
 // gatherHeirloom reports whether the other replicas' backlogs have come, or had their time. One that has more of the feed goes first.
 func (r *Replica) gatherHeirloom() bool {
 	d := &r.leading.desk
-	for ; len(d.backlogs) > 0; d.backlogs = d.backlogs[1:] {
-		s := d.backlogs[0]
-		if s.Peer == r.env.Self {
-			d.heirloom, d.own = append(d.heirloomsOf(d.own), d.heirloom...), nil
-			continue
-		}
-		data, m := r.fetcher.Get(s.Backlog), new(wire.Taken)
-		n, inTouch := r.peers.Last(s.Peer)
-		if waited := r.now.Sub(d.since); data == nil && (waited < inheritFor || inTouch && n.Life == s.Life && waited < blobLife) {
-			if r.now.Sub(r.fetcher.AskedAt(s.Backlog)) > refetchAfter {
-				r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
-				r.fetcher.Retry(s.Backlog, refetchAfter)
-			}
-			return false
-		}
-		if data != nil && wire.Unmarshal(data, m) == nil {
+	if r.awaitsBacklogs() {
+		return false
+	}
+	for _, s := range d.backlogs {
+		if m := d.gathered[s.Peer]; m != nil {
 			d.heirloom = append(d.heirloomsOf(m), d.heirloom...)
 		}
 	}
+	d.backlogs, d.gathered = nil, nil
 	return true
+}
+
+// awaitsBacklogs fetches them. A change that was said to be waiting is at most of the replicas. So once
+// the leader has all that a majority have, the rest get one try: they may be on the link for which it has taken over.
+func (r *Replica) awaitsBacklogs() (awaits bool) {
+	d := &r.leading.desk
+	waited, complete := r.now.Sub(d.since), len(d.unbroken)
+	for _, s := range d.backlogs {
+		if d.gathered[s.Peer] != nil {
+			continue
+		}
+		if data, m := r.fetcher.Get(s.Backlog), new(wire.Taken); data != nil && wire.Unmarshal(data, m) == nil {
+			d.gathered[s.Peer] = m
+			continue
+		}
+		if r.now.Sub(r.fetcher.AskedAt(s.Backlog)) > refetchAfter {
+			r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
+			r.fetcher.Retry(s.Backlog, refetchAfter)
+		}
+		n, inTouch := r.peers.Last(s.Peer)
+		awaits = awaits || waited < inheritFor || inTouch && n.Life == s.Life && waited < blobLife
+		complete -= rank(slices.Contains(d.unbroken, s.Peer))
+	}
+	return awaits && (waited < refetchAfter || !paxos.IsMost(complete, len(r.replicas())))
 }
 
 // judgeHeirloom offers the gate one change at a time, so that none overtakes another. The zone may differ from that by which they were judged.
