@@ -119,7 +119,7 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 	case err != nil:
 		return err
 	case len(data) == 0:
-		return errors.New("it is empty")
+		return errors.New("it is empty, as /evidence is at a node that holds none")
 	}
 	if err = userfile.CheckExact(data); !isEvidence && err == nil {
 		return v.certificate(data)

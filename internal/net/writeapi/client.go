@@ -393,6 +393,8 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 	reason, _, _ := strings.Cut(string(body[:min(len(body), 1000)]), "\n")
 	if reason == "404 page not found" { // from net/http, where a replica would have had a handler
 		reason = server + " is not a replica of the authority: witnesses and caches only serve the log"
+	} else if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") { // a proxy's error page
+		reason = response.Status
 	}
 	if response.StatusCode == http.StatusTooManyRequests {
 		return nil, busy(response, reason)

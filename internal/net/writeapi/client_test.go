@@ -276,3 +276,14 @@ func TestACopyCountsAsSentWithTheOldestThatIsUnanswered(t *testing.T) {
 		time.Sleep(retryPause) // for the last retries to end
 	})
 }
+
+func TestAProxysErrorPageIsReportedByItsStatus(t *testing.T) {
+	c := &Client{Servers: []string{serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		w.WriteHeader(http.StatusForbidden)
+		io.WriteString(w, "<html>\r\n<head><title>403 Forbidden</title></head>\r\n")
+	})}}
+	if _, err := c.Read(t.Context(), "/checkpoint"); err == nil || !strings.Contains(err.Error(), "403 Forbidden") {
+		t.Error(err)
+	}
+}

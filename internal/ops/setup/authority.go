@@ -183,7 +183,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 		m.say("It has the original's http = %q. Unless this machine has that address too, change it in %s.", c.HTTP, replicaConfig)
 	}
 	if c.HTTP = cmp.Or(http, c.HTTP); !slices.Contains(c.Authorities, address) {
-		m.say(`%s is not one of %v. It will take part once "halden replica add" has added it.`, address, c.Authorities)
+		m.say(`%s is not one of %v. Add it with "halden replica add", unless you have already.`, address, c.Authorities)
 		c.Authorities = append(c.Authorities, address)
 	}
 	err := m.asService("authority", func(dir string) error {

@@ -82,7 +82,7 @@ func (m Machine) asService(role string, write func(dir string) error) (err error
 
 func (m Machine) makeDir(dir string) error {
 	if m.Root == "" && os.Geteuid() != 0 {
-		return errors.New("run this as root")
+		return errors.New(`run this as root; if halden is an alias for another user, write "command halden"`)
 	}
 	defer syscall.Umask(syscall.Umask(0o022)) // the service must get through to it
 	return config.MakeFolder(dir)
