@@ -56,6 +56,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | entry | outcome |
 | --- | --- |
 | [One ladder](one-ladder.md) | Three steps on the leader's own clock replace every deadline that a witness could move |
+| [Where each constant comes from](where-each-constant-comes-from.md) | The derivations under the sum for the worst round, for the stream, and for a witness that comes back |
 | [What the leader costs](what-the-leader-costs.md) | A new plan cost five rounds of asking everyone, and now costs one |
 | [Groups by round trip](groups-by-round-trip-not-by-region.md) | Relays next to the leader beat regional ones, and need no clustering |
 | [Full certificates](full-certificates.md) | A second later, everyone who answered is listed, at no cost to the first certificate |
@@ -120,6 +121,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Upgrades without a halt](upgrades-without-a-halt.md) | The leader takes up a version once nearly all have it, and can give it up again |
 | [From a clean system](from-a-clean-system.md) | A package and `halden setup` replace 10 to 18 commands for each role |
 | [The guides, on machines of their own](the-guides-on-machines-of-their-own.md) | Every block of the guides was run under systemd, and what failed was mended |
+| [The guides, word for word](the-guides-word-for-word.md) | Five steps failed as written, and a sixth could destroy the key in office. No user's file was misread |
 | [What the doctor can know](what-the-doctor-can-know.md) | Only a probe from a new socket shows a closed port |
 | [Watching without being in the way](watching-without-being-in-the-way.md) | Metrics are made at the scrape, and all watchers share one look |
 
