@@ -41,7 +41,7 @@ Two messages remain odd. A new log says that "the first start of this release" w
 ## Files as people save them
 
 A zone file, a file of edits, a list of names and two policies were each saved again in other encodings, line endings and spacings: 90 variants in all. None was misread.
-Of those, 65 gave the same result, and 17 were refused with a message: an empty file, no last newline, a zero byte, a lone carriage return, a no-break space, or colour codes.
+The ten of a policy that was not met never passed. Of the rest, 55 gave the same result, and 17 were refused with a message: an empty file, no last newline, a zero byte, a lone carriage return, a no-break space, or colour codes.
 Eight had other bytes in a TXT record, and were rightly read as those bytes.
 
 Of 28 slips that we typed, four were taken literally, as the DNS allows: curly quotes and `# note` in TXT data, `a.,b.` as one server's name, and `me@example` as a name to watch.
