@@ -172,7 +172,7 @@ func (r *Replica) mayBegin() bool {
 		waitsFor = append(waitsFor, "every replica in authorities: start or upgrade "+addresses(missing)+", or take any that is gone for good off that list")
 	}
 	if len(waitsFor) > 0 && r.now.Sub(r.standby.ledUntil) > 3*time.Second {
-		r.complain("the first start of this release waits for " + strings.Join(waitsFor, "; and for "))
+		r.complain("before any replica can lead, the log waits for " + strings.Join(waitsFor, "; and for "))
 	}
 	return len(waitsFor) == 0
 }
