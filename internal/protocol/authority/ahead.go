@@ -25,6 +25,9 @@ const (
 	maxSegment = 384 << 10
 	capacity   = maxCuts * maxSegment
 
+	// A new leader takes the dead for forwarders until they have missed two of its rounds, the second of which closes during the third.
+	roundsToKnow = 3
+
 	// piggybackRoom is about what the rest of a proposal leaves of its one packet.
 	// The true room is worked out for each statement.
 	piggybackRoom = 384
@@ -117,7 +120,9 @@ func (r *Replica) cut(wall, tick int64) {
 	// new changes need not miss it too, for they can ride.
 	send := r.sender().Send
 	lean := at < last || len(data) > stream.SureSize || g.allowance.spent > 0
-	if lean {
+	if lean && r.head.Number <= g.inherited+roundsToKnow {
+		send = r.sender().SendAmple
+	} else if lean {
 		send = r.sender().SendLean
 	}
 	if lean || len(g.segments) > 0 {

@@ -36,6 +36,13 @@ func (s *Sender) SendLean(data []byte) *Transfer {
 	return t
 }
 
+// SendAmple is [Sender.SendLean] for a leader that does not know yet which forwarders are gone.
+func (s *Sender) SendAmple(data []byte) *Transfer {
+	t := s.SendLean(data)
+	t.parity = ample
+	return t
+}
+
 // await draws the sample for a segment whose last symbol has left.
 func (s *Sender) await(t *Transfer) {
 	c, alive := t.confirmation, 0
