@@ -1,11 +1,13 @@
 package authority_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/lab/fakebls"
 )
 
 // F1797: no claim can end in an outage, so no leader says that the replica has caught up.
@@ -70,4 +72,48 @@ func TestReplicasThatReturnDoNotDeposeASoleLeader(t *testing.T) {
 			t.Errorf("%s has led %d times", r.peer, terms)
 		}
 	}
+}
+
+// Only a leader sees who misses its rounds, so its successor deals symbols to witnesses that have lately died.
+func TestANewLeadersFirstSegmentOutlastsDeadForwarders(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.keys, n.loss = fakebls.NewNetwork(20, 14), 0 })
+	for i := range 4 {
+		n.Kill(core.Witness(n.keys.Roster, i))
+	}
+	n.untilPhase(500 * time.Millisecond)
+	n.kill(n.leader())
+	n.Run(700 * time.Millisecond)
+	r, next := n.leader(), n.leader().head()+uint64(n.leader().Status().Pending)+1
+	var ids [][16]byte
+	for range 700 {
+		c := n.change(fmt.Sprintf("%x%x%x", n.Rand.Uint64(), n.Rand.Uint64(), n.Rand.Uint64()))
+		r.Submit(c, func(error) {})
+		ids, n.acked = append(ids, c.ID), append(n.acked, c)
+	}
+	n.Wake(r.peer)
+	n.Run(5 * time.Second)
+	for _, id := range ids {
+		if number, _ := r.Receipt(id); number != next {
+			t.Fatalf("a change is in statement %d, and was in time for %d", number, next)
+		}
+	}
+}
+
+// F1799: it heard of the higher ballot before it had fetched what that had published.
+func TestALeaderThatWasCutOffDoesNotDeposeItsSuccessor(t *testing.T) {
+	n := newNetwork(t, 3)
+	old := n.leader()
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return from == old.peer || to == old.peer }
+	n.Run(6 * time.Second)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if _, claims := m.(*wire.Claim); claims && from == old.peer {
+			t.Fatal("it claims the lead")
+		}
+		_, entries := m.(*wire.Entries)
+		_, certificate := m.(*wire.Published)
+		return to == old.peer && (entries || certificate || replicates(m) || !from.IsReplica())
+	}
+	n.Run(500 * time.Millisecond)
+	n.drop = nil
+	n.recovers()
 }
