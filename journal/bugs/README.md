@@ -516,6 +516,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | **open** |
 | [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | fixed |
 | [F1792](F1792-a-witness-hangs-at-its-cap.md) | a witness that lacks the memory for a batch hangs | **open** |
+| [F1793](F1793-every-retry-went-to-one-source.md) | every retry of a small fetch went to the same source | fixed |
 | [F1794](F1794-a-dead-hand-down-stopped-all-serving.md) | a hand-down that had died kept every replica from serving | fixed |
 | [F1795](F1795-a-sole-leader-succeeded-itself.md) | a sole leader that was deposed succeeded itself, without end | fixed |
 | [F1796](F1796-a-batch-gave-way-to-its-own-statement.md) | a batch gave way to its own statement, and the log stopped | fixed |

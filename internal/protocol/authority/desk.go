@@ -160,10 +160,8 @@ func (r *Replica) awaitsBacklogs() (awaits bool) {
 			d.gathered[s.Peer] = m
 			continue
 		}
-		if r.now.Sub(r.fetcher.AskedAt(s.Backlog)) > refetchAfter {
-			r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
-			r.fetcher.Retry(s.Backlog, refetchAfter)
-		}
+		r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
+		r.fetcher.Retry(s.Backlog, refetchAfter)
 		n, inTouch := r.peers.Last(s.Peer)
 		awaits = awaits || waited < inheritFor || inTouch && n.Life == s.Life && waited < blobLife
 		complete -= rank(slices.Contains(d.unbroken, s.Peer))

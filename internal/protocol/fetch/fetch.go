@@ -156,18 +156,22 @@ func (s *Fetcher) addSources(b *blob, number uint64, from []core.Peer) {
 }
 
 // Retry asks again for what the sources of d owe, if they have been silent for so long. That is
-// for a small blob with one source: no later chunk shows that its only one was lost.
+// for a small blob: no later chunk shows that its only one was lost. The sources take turns.
 func (s *Fetcher) Retry(d cosign.Digest, silence time.Duration) {
 	b, now := s.find(d), s.env.Clock.Now()
 	if b == nil || b.fetch == nil {
 		return
 	}
+	var others, silent []*source
 	for _, source := range b.fetch.sources {
-		if len(source.owed) > 0 && now.Sub(source.heard) >= silence {
-			b.fetch.rest(source, now)
-			s.changed = true
+		if len(source.owed) == 0 || now.Sub(source.heard) < silence {
+			others = append(others, source)
+			continue
 		}
+		b.fetch.rest(source, now)
+		silent, s.changed = append(silent, source), true
 	}
+	b.fetch.sources = append(others, silent...)
 }
 
 // AskedAt returns when [Fetcher.Fetch] was last called for d, or zero if the node no longer waits for it.

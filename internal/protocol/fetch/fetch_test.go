@@ -259,3 +259,20 @@ func TestABlobThatIsHashedInTheBackgroundIsFetchedInPlace(t *testing.T) {
 		t.Errorf("%d of %d bytes have come", n.nodes[standby].ProgressOf(d), d.Size)
 	}
 }
+
+// F1793: each retry went to the first source, and came before the fetcher would have asked another.
+func TestRetriesGoToEachSourceInTurn(t *testing.T) {
+	n := newNetwork(3, Config{})
+	d := n.nodes[leader].Put([]byte("one chunk"))
+	n.Kill("w1")
+	n.Kill("w2")
+	for range 3 {
+		n.nodes["w0"].Fetch(d, 0, []core.Peer{"w1", "w2", leader})
+		n.nodes["w0"].Retry(d, 300*time.Millisecond)
+		n.Wake("w0")
+		n.Run(300 * time.Millisecond)
+	}
+	if n.nodes["w0"].Get(d) == nil {
+		t.Error("three tries have not found the third source")
+	}
+}
