@@ -74,6 +74,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [One path for all changes](one-path-for-all-changes.md) â€  | One erasure-coded stream replaces four paths, and submitters wait instead of ticks |
 | [Lean segments](lean-segments.md) | Little parity, and a sample's word that it was enough, take over half of the packets off a busy zone |
+| [A new leader's first segments](a-new-leaders-first-segments.md) | They get more parity, since it does not know yet who has died. That takes up to 2 s off the changes of a fail-over |
 | [The rival](the-rival.md) | Changes in the proposal cost a third less, and make ticks late when the paths turn bad |
 | [Reading records as BIND does](reading-records-as-bind-does.md) | A parser of our own, held against BIND on generated text, and what a file cannot say |
 | [Asking the servers](asking-the-servers.md) | The gate's rules are what BIND, Knot, NSD and Unbound were seen to refuse, and what has taken registries down |
