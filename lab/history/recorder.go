@@ -98,6 +98,17 @@ func (r *Recorder) Refused(key, reason string) {
 	r.h.Submissions[r.submissions[key]].Refused = reason
 }
 
+// Unrelease strikes out what a witness has signed at a number.
+func (r *Recorder) Unrelease(witness int, number uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, o := range r.h.Releases {
+		if o.Number == number {
+			o.Witnesses.Remove(witness)
+		}
+	}
+}
+
 // Inherited sets [Submission.Inherited] to since, for each change that still waits.
 func (r *Recorder) Inherited(since int64, waits func(key string) bool) {
 	r.mu.Lock()

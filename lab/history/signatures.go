@@ -128,6 +128,9 @@ func (c *checker) checkReleases() {
 	statements := map[uint64][]cosign.Hash{}
 	honest := uint64(len(c.honestLog()))
 	for _, r := range c.Releases {
+		if r.Witnesses.Count() == 0 {
+			continue // see [Recorder.Unrelease]
+		}
 		k := key{r.Number, r.Statement}
 		if signers[k] == nil {
 			signers[k] = cosign.NewSet(len(c.Run.Witnesses))

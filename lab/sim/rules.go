@@ -182,7 +182,7 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 		p.remembers = map[uint64]bool{}
 	}
 	if before, ok := p.signed[r.Number]; ok && before != r.Statement && p.rolledBack && !p.remembers[r.Number] {
-		o.excuse(n)
+		o.excuse(n, r.Number)
 	}
 	p.signed[r.Number], p.remembers[r.Number], p.highest, p.wiped = r.Statement, true, max(p.highest, r.Number), false
 	if !slices.Contains(o.excused, n) {
@@ -194,10 +194,17 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 // silently rolled back, and whose sample did not show what it had signed, counts
 // among the dishonest. That it took its sample by the rules has been checked. In
 // a storm's handful of witnesses this does happen; in a scenario it must not.
-func (o *observer) excuse(n *node) {
+//
+// The witnesses are also the authority's memory. If over a quarter are dishonest, what only they had signed is not held against it.
+func (o *observer) excuse(n *node, number uint64) {
 	if o.storm != nil && !slices.Contains(o.excused, n) {
 		o.note("%s has forgotten a signature that its sample never saw, and counts as dishonest", n)
 		o.excused = append(o.excused, n)
+	}
+	if 4*len(o.excused) > o.scenario.Witnesses {
+		for _, n := range o.excused {
+			o.recorder.Unrelease(n.id, number)
+		}
 	}
 }
 

@@ -76,8 +76,11 @@ func (s *storm) noteWaiting() {
 
 // neededAnExcusedOne reports whether c no longer fits the zone, now that a change to its name has been dropped with an excuse.
 func (s *storm) neededAnExcusedOne(c *submission) bool {
+	touches := func(e snapshot.Edit) bool {
+		return slices.ContainsFunc(c.Edits, func(own snapshot.Edit) bool { return own.Name == e.Name })
+	}
 	return slices.ContainsFunc(s.submissions, func(o *submission) bool {
-		return o.excused && o.dropped && len(o.Edits) == 1 && len(c.Edits) == 1 && o.Edits[0].Name == c.Edits[0].Name
+		return o.excused && o.dropped && slices.ContainsFunc(o.Edits, touches)
 	}) && slices.ContainsFunc(s.running(), func(r *replica) bool {
 		return r.Policy().CheckAt(s.Now(), r.Ledger().Head().Snapshot, snapshot.AppendChange(nil, c.Change)) != nil
 	})
