@@ -30,12 +30,12 @@ func (st *storm) schedule(w *world) {
 		if w.now >= w.zero+st.length+calm {
 			return false
 		}
-		if st.endSitOuts(w); !st.whole(w) {
-			return true
+		// The operators go on watching, since a witness may find its signature only when it fills its history.
+		if st.endSitOuts(w); st.recovered == 0 && st.whole(w) {
+			w.note("RECOVERED")
+			st.recovered = w.now - w.zero
 		}
-		w.note("RECOVERED")
-		st.recovered = w.now - w.zero
-		return false
+		return true
 	})
 }
 
