@@ -45,6 +45,30 @@ func TestARebuildReadsBackPastLargeBatches(t *testing.T) {
 	}, func(*network) {})
 }
 
+// F1789: each of those statements took two round trips, one after another.
+func TestABusyZoneIsReadBackInSeconds(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 1, func(n *network) { n.config.Far = 10 }) // so it fetches a snapshot, and not the log
+	var changes []snapshot.Change
+	var numbers []uint64
+	for i := range 100 {
+		c := n.largeChange(fmt.Sprint("b", i))
+		n.must(n.confirm(n.leader(), c))
+		changes, numbers = append(changes, c), append(numbers, n.numberOf(c))
+	}
+	n.wipe(n.replicas...)
+	n.start(n.replicas...)
+	began := n.Now()
+	if n.insist(n.change("new")); n.Now().Sub(began) > 5*time.Second {
+		t.Errorf("a change was taken after %v", n.Now().Sub(began))
+	}
+	for i, c := range changes {
+		if again, _ := n.replicas[0].Receipt(c.ID); again != numbers[i] {
+			t.Errorf("a change was in statement %d, and is said to be in %d", numbers[i], again)
+		}
+	}
+}
+
 func TestARebuildDoesNotTakeSilentWitnessesForPrunedOnes(t *testing.T) {
 	prereq.Long(t)
 	repeatAfterARebuild(t, func(*network) {}, func(n *network) {

@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -15,6 +17,17 @@ type readBack struct {
 	task
 	first, last uint64   // what is asked for; once a run has come, what it has
 	entries     *entries // verified; nil until then
+	below       []*guess // for the statements under first, from the top down, with no gap
+}
+
+// A run ends at its first large payload, so in a busy zone each statement would take two round trips.
+// Those below a short run are therefore asked for beforehand: so many, and so much of their payloads.
+const readAhead, readAheadBytes = 32, 16 << 20
+
+// A guess is the fetching of one statement before the root is known by which to verify it.
+type guess struct {
+	task
+	entries *entries // nil until an answer has come
 }
 
 // ReadBack returns published statement number with its payload, and stores neither, so it reaches below the ledger's
@@ -25,7 +38,7 @@ type readBack struct {
 func (c *Catchup) ReadBack(number uint64, root cosign.Hash, lowest uint64) (entry *ledger.Entry, next time.Time) {
 	now, b := c.env.Clock.Now(), c.readBack
 	if b == nil || number < b.first || number > b.last || b.entries == nil && number != b.last {
-		b = &readBack{first: max(lowest, number+1-min(number, wire.MaxEntries)), last: number}
+		b = b.next(number, root, lowest)
 		c.readBack = b
 	}
 	e := b.entries
@@ -37,6 +50,7 @@ func (c *Catchup) ReadBack(number uint64, root cosign.Hash, lowest uint64) (entr
 		})
 		return nil, core.Earliest(next, c.seek(now, number, root))
 	}
+	c.readAhead(now, b, lowest)
 	// A payload that nobody gives must not keep back the statements above it.
 	if e.large != nil && e.large.Number == number && !c.complete(now, e) {
 		if c.config.Fetcher.ProgressOf(e.large.Batch) == 0 {
@@ -44,10 +58,58 @@ func (c *Catchup) ReadBack(number uint64, root cosign.Hash, lowest uint64) (entr
 		}
 		return nil, now.Add(recruitEvery)
 	}
-	if number == b.first {
+	if number == b.first && len(b.below) == 0 {
 		c.readBack = nil
 	}
 	return &e.list[number-b.first], core.Never
+}
+
+// next returns the fetching of the run that ends at number. b may be nil.
+func (b *readBack) next(number uint64, root cosign.Hash, lowest uint64) *readBack {
+	if b == nil || len(b.below) == 0 || number != b.first-1 {
+		return &readBack{first: max(lowest, number+1-min(number, wire.MaxEntries)), last: number}
+	}
+	next := &readBack{first: number, last: number, below: b.below[1:]}
+	if b.below[0].is(number, root) {
+		next.entries = b.below[0].entries
+	}
+	return next
+}
+
+func (g *guess) is(number uint64, root cosign.Hash) bool {
+	return g.entries != nil && g.entries.checkpoint.Number == number && g.entries.checkpoint.Root == root
+}
+
+// readAhead asks for the statements below b, and for the payloads of those that have been verified.
+func (c *Catchup) readAhead(now time.Time, b *readBack, lowest uint64) {
+	isLarge := func(e ledger.Entry) bool { return len(e.Payload) > largePayload }
+	if e := b.entries; len(e.list) < readAhead && (e.large != nil || slices.ContainsFunc(e.list, isLarge)) {
+		for len(b.below) < readAhead && b.first-uint64(len(b.below)) > lowest {
+			b.below = append(b.below, new(guess))
+		}
+	}
+	above, bytes := b.entries, 0
+	for i, g := range b.below {
+		number := b.first - 1 - uint64(i)
+		if g.entries == nil {
+			c.ask(now, &g.task, question{
+				number: number, replicas: true,
+				message: &wire.AskEntries{First: number, Count: 1, Old: true},
+				take: taking(func(_ *source, m *wire.Entries) error {
+					e, err := oldRun(m, number, number)
+					g.entries = cmp.Or(g.entries, e)
+					return err
+				}),
+			})
+		}
+		if above == nil || !g.is(number, above.before.Root()) {
+			above = nil
+			continue
+		}
+		if above, bytes = g.entries, bytes+g.entries.last.PayloadSize(); bytes <= readAheadBytes {
+			c.complete(now, g.entries)
+		}
+	}
 }
 
 // ReadBackBytes reports whether [Catchup.ReadBack] has a statement whose payload it awaits, and how much of that has come.
@@ -67,16 +129,30 @@ func (b *readBack) awaits() *cosign.Statement {
 }
 
 func (b *readBack) take(m *wire.Entries, root cosign.Hash) error {
-	e, err := chain(m.Before, m.List)
+	e, err := oldRun(m, b.first, b.last)
 	if err != nil {
 		return err
 	}
-	if e.checkpoint.Number != b.last || e.checkpoint.Root != root || e.before.Size()+1 < b.first {
-		return errors.New("other statements than were asked for")
+	if e.checkpoint.Root != root {
+		return errors.New("other statements than were published")
+	}
+	if b.entries == nil {
+		b.first, b.entries = e.before.Size()+1, e
+	}
+	return nil
+}
+
+// oldRun checks that an answer has statements up to last, from first or later.
+func oldRun(m *wire.Entries, first, last uint64) (*entries, error) {
+	e, err := chain(m.Before, m.List)
+	if err != nil {
+		return nil, err
+	}
+	if e.checkpoint.Number != last || e.before.Size()+1 < first {
+		return nil, errors.New("other statements than were asked for")
 	}
 	if e.large != nil && e.large.PayloadSize() <= largePayload {
-		return errors.New("a statement without its small payload")
+		return nil, errors.New("a statement without its small payload")
 	}
-	b.first, b.entries = e.before.Size()+1, e
-	return nil
+	return e, nil
 }
