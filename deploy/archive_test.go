@@ -27,7 +27,6 @@ import (
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testport"
-	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
 
@@ -107,53 +106,23 @@ func TestAnExportedRootZoneIsWhole(t *testing.T) {
 var archiveCores = flag.Int("archive-cores", 1, "how many cores BenchmarkArchiveLookups gives the archive")
 
 // BenchmarkArchiveLookups asks a real archive of a million delegations, by Zipf's law, and checks every answer. A tenth of the names are absent.
-// The zone changes every second, and readers with a mark have any of 600. Making that log takes minutes.
+// The zone changes every second, and readers with a mark have any of 600.
 func BenchmarkArchiveLookups(b *testing.B) {
-	need(b)
-	const size, marks = 1_100_000, 600
-	nameOf := func(i uint64) snapshot.Name { return must(snapshot.ParseName(fmt.Sprint("domain", i, ".test."))) }
-	var edits []snapshot.Edit
-	for i := range uint64(size) {
-		ns := func(n int) snapshot.Record {
-			return snapshot.Record{Type: 2, TTL: 3600, Data: fmt.Appendf(nil, "\x03ns%d\x07host%03d\x03net\x00", n, i%1000)}
-		}
-		if i%11 != 10 {
-			edits = append(edits, snapshot.Edit{Op: snapshot.Add, Name: nameOf(i), Records: []snapshot.Record{ns(1), ns(2)}})
-		}
-	}
-	log, z, address := testlog.New(testnet.New(2000, 1400)), must(zone.Apply(testzone.New(0), edits)), testport.Free()
-	log.PublishBatch(zone.FirstChanges(z), nil)
-	log.Grow(marks)
-	var changing sync.WaitGroup
-	b.Cleanup(changing.Wait)
-	changing.Go(func() {
-		for i := 0; b.Context().Err() == nil; i++ {
-			log.Publish(fmt.Sprint("replace count.test. TXT ", i))
-			time.Sleep(time.Second)
-		}
-	})
+	const marks = 600
+	m := newMillion(b, marks)
 	b.Setenv("GOMAXPROCS", strconv.Itoa(*archiveCores))
-	archive := start(b, setUpArchive(b, log, b.TempDir(), address)...)
-	awaitText(b, "caught up", archive.log)
-	cpuSeconds := func() float64 {
-		stat := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", archive.cmd.Process.Pid)))))
-		return float64(must(strconv.Atoi(stat[13]))+must(strconv.Atoi(stat[14]))) / 100
-	}
-	// It goes on to index the first zone, and to fetch the certificates. That is no cost of a lookup.
-	for before := 0.0; cpuSeconds()-before > 0.1; time.Sleep(2 * time.Second) {
-		before = cpuSeconds()
-	}
+	archive, address := m.startArchive(b)
 	for _, path := range []string{"lookup", "answer/0", "answer/mark"} {
 		b.Run(path, func(b *testing.B) {
 			var asked atomic.Int64
 			var readers sync.WaitGroup
-			before := cpuSeconds()
+			before := archive.cpuSeconds()
 			for range 64 {
 				readers.Go(func() {
 					conn := must(net.Dial("tcp", address))
 					defer conn.Close()
-					for in, zipf := bufio.NewReader(conn), rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, size-1); asked.Add(1) <= int64(b.N); {
-						name := nameOf(zipf.Uint64())
+					for in, zipf := bufio.NewReader(conn), rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, domains-1); asked.Add(1) <= int64(b.N); {
+						name := domain(zipf.Uint64())
 						marked := strings.Replace(path, "mark", strconv.Itoa(1+rand.N(marks)), 1)
 						fmt.Fprintf(conn, "GET /%s/%v HTTP/1.1\r\nHost: archive\r\nUser-Agent: Go-http-client/1.1\r\nAccept-Encoding: identity\r\n\r\n", marked, name)
 						head := must(cosign.ParseExcerpt(must(io.ReadAll(must(http.ReadResponse(in, nil)).Body)))).Entries[0]
@@ -161,17 +130,16 @@ func BenchmarkArchiveLookups(b *testing.B) {
 						if path != "lookup" {
 							proof = proof[1+32*int(proof[0]):]
 						}
-						if !slices.EqualFunc(must(snapshot.CheckLookup(root, name, proof)), z.Lookup(name), snapshot.Record.Equal) {
+						if !slices.EqualFunc(must(snapshot.CheckLookup(root, name, proof)), m.zone.Lookup(name), snapshot.Record.Equal) {
 							b.Errorf("a wrong answer for %v", name)
 						}
 					}
 				})
 			}
 			readers.Wait()
-			memory := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", archive.cmd.Process.Pid))))
-			b.ReportMetric(float64(must(strconv.Atoi(string(memory[1])))>>10), "peak-MiB")
+			b.ReportMetric(archive.peakMiB(), "peak-MiB")
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
-			b.ReportMetric(float64(b.N)/(cpuSeconds()-before), "lookups/cpu-s")
+			b.ReportMetric(float64(b.N)/(archive.cpuSeconds()-before), "lookups/cpu-s")
 		})
 	}
 }
