@@ -31,6 +31,10 @@ func (a *api) answer(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	return a.proveAnswer(r, name, mark)
+}
+
+func (a *api) proveAnswer(r *request, name snapshot.Name, mark uint64) (response, error) {
 	key := func(tip *ledger.Tip) nameKey { return nameKey{tip.Snapshot.Root(), name, true} }
 	work, cost := meter{request: r}, 0
 	defer work.settle()

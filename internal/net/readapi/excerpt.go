@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // attachedInAll bounds the payloads that come along in one excerpt.
@@ -21,6 +22,10 @@ func (a *api) lookup(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	return a.proveLookup(name)
+}
+
+func (a *api) proveLookup(name snapshot.Name) (response, error) {
 	return a.headWith(func(tip *ledger.Tip) []byte {
 		return a.names.get(nameKey{tip.Snapshot.Root(), name, false}, func() []byte { return tip.Snapshot.Prove(name) })
 	})

@@ -84,7 +84,7 @@ type api struct {
 }
 
 // Register adds the read API's URLs to mux.
-func Register(mux *http.ServeMux, config Config) {
+func Register(mux *http.ServeMux, config Config) Proofs {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
 	a.names, a.spans = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits)
@@ -113,6 +113,7 @@ func Register(mux *http.ServeMux, config Config) {
 	}
 	// Evidence holds whatever the state of the node that has it.
 	mux.Handle("GET /evidence", a.handle(a.evidence))
+	return a.proofs
 }
 
 // Values of Cache-Control and Content-Type.
@@ -195,7 +196,7 @@ func (a *api) holdsStranded(r *request) bool {
 
 func (a *api) handle(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, hr *http.Request) {
-		r, err := a.admit(hr)
+		r, err := a.admit(hr.Context(), hr)
 		defer r.release()
 		var answer response
 		if err == nil {
