@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/store/ledger"
@@ -74,7 +75,10 @@ func (a *api) sinceMark(mark, head uint64) []byte {
 
 func (a *api) proveSince(mark, head uint64) []byte {
 	a.owe(consistencyCost)
-	proof, err := a.Ledger.ProveTree(head, mark)
+	proof, err := tlog.ProveTree(int64(head), int64(mark), tlog.HashReaderFunc(a.readHashes))
+	if err != nil { // a ledger that has pruned has another way
+		proof, err = a.Ledger.ProveTree(head, mark)
+	}
 	if err != nil {
 		return nil
 	}
@@ -83,6 +87,24 @@ func (a *api) proveSince(mark, head uint64) []byte {
 		data = append(data, hash[:]...)
 	}
 	return data
+}
+
+// readHashes keeps the hashes of the log's subtrees. A mark needs nearly the same ones for each head, and the ledger opens a file for each.
+func (a *api) readHashes(indexes []int64) (hashes []tlog.Hash, err error) {
+	for i, index := range indexes {
+		hash := a.subtrees.get(index, func() []byte {
+			var read []tlog.Hash
+			if read, err = a.Ledger.ReadHashes(indexes[i : i+1]); err != nil {
+				return nil
+			}
+			return read[0][:]
+		})
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, tlog.Hash(hash))
+	}
+	return hashes, nil
 }
 
 // name returns the name at the end of the path.

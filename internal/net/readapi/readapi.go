@@ -81,13 +81,15 @@ type api struct {
 	prover light.Prover
 	names  hot[nameKey]
 	spans  hot[spanKey]
+
+	subtrees hot[int64] // by the index of a stored hash
 }
 
 // Register adds the read API's URLs to mux.
 func Register(mux *http.ServeMux, config Config) Proofs {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
-	a.names, a.spans = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits)
+	a.names, a.spans, a.subtrees = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits), newHot[int64](config.Limits)
 	for pattern, e := range map[string]endpoint{
 		"/roster":                  a.currentRoster,
 		"/roster/{g}":              a.roster,
