@@ -92,13 +92,16 @@ func setupResolver(m *setup.Machine) *cobra.Command {
 	zoneName := cmd.Flags().String("zone-name", "", "the `name` of the log's zone, for an image that is built where no server can be asked")
 	// Off by default: the flag of "halden resolver" says why, and when to give it.
 	light := cmd.Flags().Bool("light", false, "hold no zone, and answer each question from a proof")
+	// The same goes for this one.
+	every := cmd.Flags().Duration("every", 0, "ask for news only this often, such as 30s (default: take each statement as it comes)")
+	cmd.MarkFlagsMutuallyExclusive("light", "every")
 	cmd.MarkFlagRequired("server")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		kind := setup.WholeCopy
 		if *light {
 			kind = setup.Light
 		}
-		return m.Resolver(cmd.Context(), kind, *trust, *zoneName, *unbound)
+		return m.Resolver(cmd.Context(), kind, *trust, *zoneName, *every, *unbound)
 	}
 	return cmd
 }

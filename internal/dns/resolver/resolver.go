@@ -79,11 +79,19 @@ type Resolver struct {
 	servers []*dnsServer // one for each of config.Notify
 }
 
+// CheckEvery returns an error unless [Config.Every] may have that value.
+func CheckEvery(every, maxAge time.Duration) error {
+	if every != 0 && (every < time.Second || every > maxAge/4) {
+		return fmt.Errorf("ask for news every 1s to %v, which is a quarter of the maximum age, not every %v", maxAge/4, every)
+	}
+	return nil
+}
+
 // Open locks and reads the data folder, and opens the port. It fails with a
 // [*CheatError] if an earlier process did.
 func Open(config Config) (*Resolver, error) {
-	if config.Every != 0 && (config.Every < time.Second || config.Every > config.MaxAge/4) {
-		return nil, fmt.Errorf("ask for news every 1s to %v, which is a quarter of the maximum age, not every %v", config.MaxAge/4, config.Every)
+	if err := CheckEvery(config.Every, config.MaxAge); err != nil {
+		return nil, err
 	}
 	mark := client.Hold(client.Folder(config.Data))
 	config.store = mark

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/deploy"
@@ -37,7 +38,11 @@ var (
 // Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
 // from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
 // The zone's name may be empty, and is then taken from the log. The machine's other zones stay as they are.
-func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, zoneName string, unbound bool) error {
+// A whole copy polls if every is not 0.
+func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, zoneName string, every time.Duration, unbound bool) error {
+	if err := resolver.CheckEvery(every, resolver.DefaultMaxAge); err != nil {
+		return err
+	}
 	roster, c, err := trust.client(ctx)
 	if err != nil {
 		return err
@@ -61,7 +66,7 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	if err := m.pinForReader(filepath.Join(s.dir(), "roster.txt"), roster); err != nil {
 		return err
 	}
-	if err := m.writeResolver(s, all, trust.Servers); err != nil {
+	if err := m.writeResolver(s, all, trust.Servers, every); err != nil {
 		return err
 	}
 	if !unbound {
@@ -108,11 +113,14 @@ func (m Machine) checkFindable(servers []string, seats []seat) error {
 }
 
 // writeResolver writes the settings of a seat's units, and the DNS servers' files.
-func (m Machine) writeResolver(s seat, all []seat, servers []string) error {
+func (m Machine) writeResolver(s seat, all []seat, servers []string, every time.Duration) error {
 	write := func(dir, name string, data []byte) error {
 		return config.WritePublic(m.path(filepath.Join(dir, name)), data)
 	}
 	settings := fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(servers, ","))
+	if every != 0 {
+		settings = fmt.Appendf(settings, "EVERY=%v\n", every)
+	}
 	if s.instance != "" {
 		settings = fmt.Appendf(settings, "LISTEN=127.0.0.1:%s\nHTTP=%s\n", s.port(), s.http())
 		if exists(m.path(resolverDir + "/light.env")) { // which only a machine with BIND or Knot Resolver has
