@@ -12,6 +12,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
@@ -94,7 +95,11 @@ func gistOf(server string, question *dns.Msg, apex string) gist {
 	if must(m, err).Truncated {
 		m, _, err = (&dns.Client{Net: "tcp", Timeout: time.Minute}).Exchange(question, server)
 	}
-	g, referral := gist{rcode: must(m, err).Rcode, authoritative: m.Authoritative}, false
+	return gistIn(must(m, err), apex)
+}
+
+func gistIn(m *dns.Msg, apex string) gist {
+	g, referral := gist{rcode: m.Rcode, authoritative: m.Authoritative}, false
 	for i, section := range [][]dns.RR{m.Answer, m.Ns, m.Extra} {
 		for _, rr := range section {
 			line, h := strings.ToLower(rr.String()), rr.Header()
@@ -170,6 +175,48 @@ func TestLightAnswersAreThoseOfNSDOrKnot(t *testing.T) {
 				s.compare(names, dns.TypeA, dns.TypeTXT, dns.TypeMX, dns.TypeNS, dns.TypeDS, dns.TypeCNAME, dns.TypeDNAME, dns.TypeSOA, dns.TypeDNSKEY, dns.TypeNSEC)
 			})
 		}
+	}
+}
+
+// Two sound zones differ only in unsigned delegations, whose names no reader could guess. A stock server tells them apart in each way
+// that limitFor allows, so only a proof of the whole zone could. A light resolver gives the answer that is true of both, or none.
+func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
+	need(t, "nsd", "ldns-keygen", "dnssec-signzone", "dnssec-verify")
+	t.Parallel()
+	for _, signing := range []string{"unsigned", "opt-out"} {
+		t.Run(signing, func(t *testing.T) {
+			t.Parallel()
+			s := newLightSite(t, "tld.", signing, "*.w TXT wild\n")
+			var ours, theirs [2][]gist
+			for i, edits := range [][]string{nil, {"add secret.x.tld. NS ns.example.", "add secret.x.w.tld. NS ns.example."}} {
+				z := s.log.Publish(edits...).Snapshot
+				if signing == "opt-out" {
+					s.run("halden", "export", "twin", "--roster", s.path("roster"), "--server", s.servers, "--max-age", "1h")
+					s.run("dnssec-verify", "-z", "-o", s.apex, "twin")
+				}
+				stock := stockServers["NSD"].follow(t, []*snapshot.Snapshot{z})
+				awaitText(t, "true", func() string { return fmt.Sprint(stock.serves(z)) })
+				for _, q := range []dns.Question{{Name: "x.tld.", Qtype: dns.TypeA}, {Name: "x.w.tld.", Qtype: dns.TypeTXT}, {Name: "x.w.tld.", Qtype: dns.TypeA}} {
+					name := must(snapshot.ParseName(q.Name))
+					proof := must(snapshot.OpenPartial(z.Root(), must(new(light.Prover).Prove(z, name, func(int) error { return nil }))))
+					m := &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
+					if answer, err := light.Answer(proof, name, q.Qtype, true); err != light.ErrWildcard {
+						must(0, m.Unpack(must(must(answer, err).Pack())))
+					}
+					ours[i] = append(ours[i], gistIn(m, s.apex))
+					theirs[i] = append(theirs[i], gistOf(stock.address, new(dns.Msg).SetQuestion(q.Name, q.Qtype).SetEdns0(1232, true), s.apex))
+				}
+			}
+			for q, differs := range []bool{true, true, signing == "opt-out"} {
+				want := theirs[1][q]
+				if q == 1 {
+					want = gist{rcode: dns.RcodeServerFailure}
+				}
+				if (theirs[0][q].String() != theirs[1][q].String()) != differs || ours[0][q].String() != want.String() || ours[1][q].String() != want.String() {
+					t.Errorf("question %d:\nhalden: %v%v\nNSD: %v%v", q, ours[0][q], ours[1][q], theirs[0][q], theirs[1][q])
+				}
+			}
+		})
 	}
 }
 
