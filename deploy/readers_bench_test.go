@@ -115,24 +115,26 @@ func BenchmarkOwners(b *testing.B) {
 	write(b, dir+"/first", string(m.first.Bytes()))
 	write(b, dir+"/second", string(m.Network.Roster.Bytes()))
 	_, address := m.startArchive(b)
+	b.Setenv("XDG_CACHE_HOME", dir+"/history") // which remembers that a roster's keys are sound
 	since := " --roster second --from " + from.Add(-time.Second/2).Format(time.RFC3339Nano)
 	for _, c := range []struct {
 		name, command string
 		thieves       int // that it must print
 	}{
+		{"history/first", "history domain1.test" + since, 10},
 		{"history/10", "history domain1.test" + since, 10},
 		{"history/100", "history domain100.test" + since, 100},
 		{"history/handover", "history domain1.test --roster first", 10},
 		{"history/replay", "history domain1.test --roster first --replay", 10},
-		{"monitor/first", "monitor --names names --state state --roster second", 200},
-		{"monitor/again", "monitor --names names --state state --roster second", 0},
+		{"monitor/first", "monitor --names names --state monitor --roster second", 200},
+		{"monitor/again", "monitor --names names --state monitor --roster second", 0},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var cpu time.Duration
 			var peak float64
 			for b.Loop() {
-				if c.name == "monitor/first" {
-					os.RemoveAll(dir + "/state")
+				if folder, first := strings.CutSuffix(c.name, "/first"); first {
+					os.RemoveAll(dir + "/" + folder)
 				}
 				var out bytes.Buffer
 				p, ended := process{cmd: exec.Command("halden", strings.Fields(c.command+" --server http://"+address)...)}, make(chan error, 1)
