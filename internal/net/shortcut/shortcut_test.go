@@ -37,7 +37,8 @@ func newSite(t *testing.T, short bool) *site {
 	s := &site{client: client, accepts: make(chan net.Conn, 1)}
 	s.accepts <- served
 	server := &http.Server{
-		ReadTimeout: time.Hour, WriteTimeout: time.Hour, IdleTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
+		// If the first two ended at the same instant, net/http would choose between them at random.
+		ReadTimeout: time.Hour, WriteTimeout: 2 * time.Hour, IdleTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
 				s.idle.Add(1)
@@ -182,9 +183,11 @@ func TestOnlyAStillConnectionIsClosed(t *testing.T) {
 func TestAReaderThatTakesNothingIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, true)
-		io.WriteString(s.client, short)
-		s.client.Read(make([]byte, 1000))
-		synctest.Wait()
+		for _, request := range []string{short, short, get("/other")} {
+			io.WriteString(s.client, request)
+			s.client.Read(make([]byte, 1000))
+			synctest.Wait()
+		}
 		io.WriteString(s.client, short)
 		s.client.SetDeadline(time.Now().Add(longestWrite + 1))
 		if _, err := io.WriteString(s.client, short); err == nil || os.IsTimeout(err) {
