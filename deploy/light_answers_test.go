@@ -190,12 +190,15 @@ func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
 			var ours, theirs [2][]gist
 			for i, edits := range [][]string{nil, {"add secret.x.tld. NS ns.example.", "add secret.x.w.tld. NS ns.example."}} {
 				z := s.log.Publish(edits...).Snapshot
+				file, nsd := s.path(fmt.Sprint("twin", i)), testport.Free()
+				s.run("halden", "export", file, "--roster", s.path("roster"), "--server", s.servers, "--max-age", "1h")
 				if signing == "opt-out" {
-					s.run("halden", "export", "twin", "--roster", s.path("roster"), "--server", s.servers, "--max-age", "1h")
-					s.run("dnssec-verify", "-z", "-o", s.apex, "twin")
+					s.run("dnssec-verify", "-z", "-o", s.apex, file)
 				}
-				stock := stockServers["NSD"].follow(t, []*snapshot.Snapshot{z})
-				awaitText(t, "true", func() string { return fmt.Sprint(stock.serves(z)) })
+				// From a file, NSD has the zone before it answers. After a transfer, its process without the zone answers for a moment more.
+				start(t, "nsd", "-d", "-c", write(t, file+".conf", fmt.Sprintf(`server: ip-address: %s username: "" pidfile: "" database: "" zonelistfile: "" xfrdfile: "" xfrdir: %q
+					remote-control: control-enable: no zone: name: %q zonefile: %q`, at(nsd), s.dir, s.apex, file)))
+				awaitPort(t, nsd)
 				for _, q := range []dns.Question{{Name: "x.tld.", Qtype: dns.TypeA}, {Name: "x.w.tld.", Qtype: dns.TypeTXT}, {Name: "x.w.tld.", Qtype: dns.TypeA}} {
 					name := must(snapshot.ParseName(q.Name))
 					proof := must(snapshot.OpenPartial(z.Root(), must(new(light.Prover).Prove(z, name, func(int) error { return nil }))))
@@ -204,7 +207,7 @@ func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
 						must(0, m.Unpack(must(must(answer, err).Pack())))
 					}
 					ours[i] = append(ours[i], gistIn(m, s.apex))
-					theirs[i] = append(theirs[i], gistOf(stock.address, new(dns.Msg).SetQuestion(q.Name, q.Qtype).SetEdns0(1232, true), s.apex))
+					theirs[i] = append(theirs[i], gistOf(nsd, new(dns.Msg).SetQuestion(q.Name, q.Qtype).SetEdns0(1232, true), s.apex))
 				}
 			}
 			for q, differs := range []bool{true, true, signing == "opt-out"} {
