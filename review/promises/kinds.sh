@@ -20,6 +20,11 @@ play() {
 simulate() { "$LAB" simulate "$(scenario "$2")" --out "$1" --data "$DATA" "${@:3}"; }
 by_hand() { timeout -k 10 900 "$here/by-hand" "$2" "$1"; }
 script() { LIMIT=$([ "$2" != hour ] || echo 4000) alone "review/$2" "$1" "${@:3}"; }
+# stock FOLDER TESTS [FLAG…] plays those tests of deploy/ that hold the program against stock DNS servers, on more zones than usual.
+stock() {
+	go test -c -o "$1.test" ./deploy || return
+	(cd deploy && CI=true HALDEN_LONG=1 alone "$1.test" -test.v -test.parallel 3 -test.run "$2" "${@:3}") || broken "see the log"
+}
 operate() {
 	CHECK='--need handovers:2,requests-that-an-archive,zones-held-against-the-policy' SIGNERS=17 DNS=$2 script "$1" operate --witnesses 20 --interval 100ms
 }

@@ -120,7 +120,7 @@ own-views() {
 as_unit() {
 	local file=${UNITS:-$root/deploy}/${1%@*}.service unit
 	[[ $1 != *@* ]] || { file=${UNITS:-units}/${1%@*}@.service && { [ -n "${UNITS:-}" ] || { mkdir -p units && "$root/deploy/templates" "$out/units"; }; }; }
-	unit=$(sed -z 's/\\\n//g' "$file" | sed "s,/usr/\(local/\)\?bin/halden,$halden,; s,\([ =-]\)/\(etc\|var/lib\)/,\1$out/machine/\2/,g; s,%i,${1#*@},g")
+	unit=$(sed -z 's/\\\n//g' "$file" | sed "s,/usr/\(local/\)\?bin/halden,$halden,; s,\([ =-]\)/\(etc\|var/lib\)/,\1$out/machine/\2/,g; s,%i,${1#*@},g; s,%t,$out/machine/run,g")
 	(
 		while IFS= read -r setting; do export "$setting"; done < <(
 			sed -n 's/^Environment=//p' <<<"$unit"
@@ -177,4 +177,75 @@ several-zones() {
 	expect D380 "each zone gets its own changes" within 30 eval 'in_root one && in_tld two && not in_root two.tld'
 	crash halden-resolver "${replicas[@]}" && must 30 to_tld three
 	expect "B20 D380" "one goes on without the other's resolver and replicas" within 30 in_tld three
+}
+
+# several-logs has one machine witness two logs, each of which needs its signature. Each witness in turn is killed and paused, while both logs take changes.
+several-logs() {
+	local log other n i=0
+	declare -A unit=([tld]=halden-witness [gov]=halden-witness@gov) instance=([gov]=--instance=gov)
+	for log in tld gov; do
+		printf '$ORIGIN %s.\n@ 60 SOA ns h 1 60 60 600 60\n@ 60 NS ns\nns 60 A 192.0.2.1\n' $log >$log.zone
+		{
+			"$halden" setup witness ann ${instance[$log]:-} --root machine --country NL --address 127.0.0.1:740$i --authorities 127.0.0.1:750$i >$log.line &&
+				"$halden" setup authority nic.example/$log $log.line --root $log --zone $log.zone --authorities 127.0.0.1:750$i --http 127.0.0.1:758$i >$log.roster &&
+				"$halden" setup witness ${instance[$log]:-} --root machine --roster $log.roster
+		} >>tools.log 2>&1 || give_up "see tools.log"
+		echo "audit_log = \"$out/$log.audit\"" >>"machine/var/lib/halden/${unit[$log]#*-}/witness.toml"
+		mkdir -p "machine/run/${unit[$log]}" && as_unit "${unit[$log]}"
+		"$halden" authority --config $log/var/lib/halden/authority/authority.toml >>$log.log 2>&1 &
+		pid[$log]=$! url[$log]=http://127.0.0.1:758$i url[${unit[$log]}]=http://127.0.0.1:$((7480 + 2 * i)) i=1 && disown
+	done
+	expect D390 "the second witness has keys of its own" test -z "$(cut -d' ' -f4- tld.line gov.line | tr ' ' '\n' | sort | uniq -d)"
+	for log in tld gov; do
+		must 90 past $log 2
+		for ((n = 1; ; n++)); do
+			exits 0 "$halden" submit --wait --server "${url[$log]}" --token-file $log/var/lib/halden/authority/token "add n$n.$log. TXT $n" && echo $n >>$log.confirmed
+		done &
+	done
+	for log in tld gov; do
+		other=$([ $log = tld ] && echo gov || echo tld)
+		crash "${unit[$log]}"
+		expect "B20 D390" "$other goes on while the witness of $log is dead" moves $other
+		as_unit "${unit[$log]}"
+		expect "B23 D390" "$log resumes with its witness" moves $log
+		pause "${unit[$log]}" $log
+		expect "B20 D390" "$other goes on while all of $log is paused" moves $other
+		resume "${unit[$log]}" $log
+		expect "B23 D390" "and $log resumes again" moves $log
+	done
+	kill $(jobs -p)
+	served() { timeout 60 "$halden" follow --roster $log.roster $(servers "${unit[$log]}") --from 1 --count "$n" --changes | sed -n 's/.*TXT "\(.*\)"$/\1/p' >$log.served; }
+	for log in tld gov; do
+		cp $log.confirmed confirmed && (($(wc -l <confirmed) > 3)) || give_up "too few changes"
+		must 20 eval 'n=$(tip $log); ((n > 0))' && served
+		expect D390 "the witness of $log serves each of its $(wc -l <confirmed) confirmed changes" all_in $log.served
+		expect "B6 D390" "and has signed one statement at each number" eval '[ -s $log.audit ] && [ -z "$(cut -d" " -f1,4 $log.audit | sort -u | cut -d" " -f1 | uniq -d)" ]'
+	done
+}
+
+# many-names has a monitor with a whole copy watch 100,000 names from a file, and kills it again and again.
+many-names() {
+	network && { seq -f 'customer%.0f.' 99999 && echo count.; } >names
+	watch() {
+		"$halden" monitor --names names --every 1s --json "${reading[@]}" $(servers w9 r0 r1) --state watched >>reports 2>>tools.log &
+		pid[monitor]=$! && disown
+	}
+	again() { crash monitor && watch; }
+	watch && must 60 test -s watched/monitor
+	under_faults again
+	expect D393 "it comes to the last change" within 60 grep -q '"1000' reports
+	jq -r '.added[]?' reports | sed -n 's/.*TXT "\(.*\)"$/\1/p' >reported
+	expect D393 "and has reported each of $(wc -l <confirmed) confirmed changes" all_in reported
+}
+
+# archived-evidence has an archive follow an authority that has equivocated.
+archived-evidence() {
+	equivocate && must 20 evidence_at w5
+	"$halden" setup archive --root machine "${reading[@]}" $(servers w5) >>tools.log 2>&1 && as_unit halden-archive || give_up "see tools.log"
+	url[archive]=http://127.0.0.1:7481
+	expect D388 "the archive serves the evidence" within 90 evidence_at archive
+	crash halden-archive w5 && as_unit halden-archive
+	expect "B30 D388" "also after a crash, with its server gone" within 20 evidence_at archive
+	get archive /evidence >proof
+	expect D388 "and halden verify finds it true" exits 0 "$halden" verify "${reading[@]}" proof
 }
