@@ -34,7 +34,7 @@ func RunArchive(ctx context.Context, c archive.Config, address string) (err erro
 		return server.Close()
 	})
 	group.Go(func() error {
-		return shortcut.Serve(server, listener, func(path string) (string, []byte) { return proofs(running, path) })
+		return shortcut.Serve(server, listener, func(path string, spare []byte) (string, []byte) { return proofs(running, path, spare) })
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

@@ -46,7 +46,7 @@ func (a *api) proveAnswer(r *request, name snapshot.Name, mark uint64) (response
 		return response{}, err
 	}
 	var unproved error
-	head, err := a.headWith(func(tip *ledger.Tip) []byte {
+	head, err := a.headWith(r, func(tip *ledger.Tip) []byte {
 		proof := a.names.get(key(tip), func() (proof []byte) {
 			proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
 			work.owe(len(proof) / proofBytesAMicrosecond)

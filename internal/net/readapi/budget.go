@@ -72,6 +72,7 @@ type request struct {
 	*http.Request
 	budget *budget
 	ctx    context.Context
+	spare  []byte // empty, and may have room for the body
 }
 
 func (r *request) Context() context.Context { return r.ctx }

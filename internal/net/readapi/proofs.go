@@ -12,13 +12,14 @@ import (
 
 // Proofs answers a GET of /lookup/ or /answer/ without net/http, for package shortcut. The body is nil unless the
 // routes would give the same with status 200. It is nil too for a large answer, which must be metered, and for a name that needs escaping.
-type Proofs func(ctx context.Context, path string) (header string, body []byte)
+// The body is appended to spare, which must be empty.
+type Proofs func(ctx context.Context, path string, spare []byte) (header string, body []byte)
 
 const proofHeader = "Access-Control-Allow-Origin: *\r\nCache-Control: " + forASecond + "\r\nContent-Type: " + binary + "\r\n"
 
 var noRequest http.Request // has no part of a path
 
-func (a *api) proofs(ctx context.Context, path string) (header string, body []byte) {
+func (a *api) proofs(ctx context.Context, path string, spare []byte) (header string, body []byte) {
 	q, ok := parseQuestion(path)
 	if !ok {
 		return "", nil
@@ -28,11 +29,12 @@ func (a *api) proofs(ctx context.Context, path string) (header string, body []by
 	if err != nil {
 		return "", nil
 	}
+	r.spare = spare
 	answer, err := a.whenServing(func(r *request) (response, error) {
 		if q.answer {
 			return a.proveAnswer(r, q.name, q.mark)
 		}
-		return a.proveLookup(q.name)
+		return a.proveLookup(r, q.name)
 	})(r)
 	if err != nil || len(answer.body) > largeSize {
 		return "", nil

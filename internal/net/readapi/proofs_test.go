@@ -26,7 +26,7 @@ func TestProofsAreThoseOfTheRoutesOrNone(t *testing.T) {
 		config.Serving, config.Current = func() bool { return state != "catching up" }, func() bool { return state != "not current" }
 		proofs := readapi.Register(mux, config)
 		for _, path := range slices.Concat(taken, left) {
-			header, body := proofs(t.Context(), path)
+			header, body := proofs(t.Context(), path, []byte("an earlier body")[:0])
 			if want := state == "current" && slices.Contains(taken, path); (body != nil) != want {
 				t.Errorf("%s, while %s: it gave %d bytes", path, state, len(body))
 			}

@@ -21,8 +21,8 @@ const (
 )
 
 // An Answer returns what the server's handler would give for a path with status 200, or else a nil body.
-// Each line of the header ends in CRLF. Date and Content-Length are left out.
-type Answer func(path string) (header string, body []byte)
+// Each line of the header ends in CRLF. Date and Content-Length are left out. It appends the body to spare, and keeps neither.
+type Answer func(path string, spare []byte) (header string, body []byte)
 
 // Serve is [http.Server.Serve] with a shortcut. The server must have an IdleTimeout and a WriteTimeout. Its
 // ConnState is told each second that a connection is idle anew, for as long as the shortcut answers there.
@@ -80,25 +80,48 @@ type conn struct {
 func (c *conn) Read(p []byte) (int, error) {
 	for {
 		n, err := c.Conn.Read(p)
-		header, body := c.answerTo(p[:n])
-		if body == nil || err != nil {
+		if err != nil || !c.take(p[:n]) {
 			c.pass(p[:n])
 			return n, err
-		}
-		if err := c.reply(header, body); err != nil {
-			c.Close() // nothing may follow half an answer
-			return 0, err
 		}
 	}
 }
 
-func (c *conn) answerTo(data []byte) (header string, body []byte) {
-	if c.turn == ours {
-		if path, rest, ok := cutRequest(data); ok && len(rest) == 0 {
-			return c.listener.answer(string(path))
-		}
+type buffers struct{ body, whole []byte }
+
+var spares = sync.Pool{New: func() any { return new(buffers) }}
+
+// take reports whether data is a request that it has dealt with.
+func (c *conn) take(data []byte) bool {
+	path, rest, ok := cutRequest(data)
+	if c.turn != ours || !ok || len(rest) > 0 {
+		return false
 	}
-	return "", nil
+	b := spares.Get().(*buffers)
+	defer spares.Put(b)
+	header, body := c.listener.answer(string(path), b.body[:0])
+	if body == nil {
+		return false
+	}
+	c.renew()
+	out := append(append(b.whole[:0], "HTTP/1.1 200 OK\r\n"...), header...)
+	out = append(append(out, "Date: "...), c.date...)
+	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(body)), 10)
+	b.body, b.whole = body, append(append(out, "\r\n\r\n"...), body...)
+	if _, err := c.Write(b.whole); err != nil {
+		c.Close() // nothing may follow half an answer
+	}
+	return true
+}
+
+// renew does once a second what net/http does for each request.
+func (c *conn) renew() {
+	if now := time.Now(); now.Unix() != c.second {
+		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
+		c.SetReadDeadline(now.Add(c.listener.idleTimeout))
+		c.SetWriteDeadline(now.Add(longestWrite))
+		c.listener.note(c, http.StateIdle)
+	}
 }
 
 // pass notes that net/http gets data.
@@ -118,25 +141,6 @@ func (c *conn) answered() {
 	} else if len(rest) == 0 {
 		c.turn = ours
 	}
-}
-
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func (c *conn) reply(header string, body []byte) error {
-	if now := time.Now(); now.Unix() != c.second {
-		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
-		c.SetReadDeadline(now.Add(c.listener.idleTimeout))
-		c.SetWriteDeadline(now.Add(longestWrite))
-		c.listener.note(c, http.StateIdle)
-	}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	out := append(append((*buffer)[:0], "HTTP/1.1 200 OK\r\n"...), header...)
-	out = append(append(out, "Date: "...), c.date...)
-	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(body)), 10)
-	*buffer = append(append(out, "\r\n\r\n"...), body...)
-	_, err := c.Write(*buffer)
-	return err
 }
 
 // CloseWrite lets net/http end a connection so that its refusal still arrives.

@@ -63,14 +63,14 @@ func newSite(t *testing.T, short bool) *site {
 	return s
 }
 
-func (s *site) answer(path string) (string, []byte) {
+func (s *site) answer(path string, spare []byte) (string, []byte) {
 	if path == "/panic" {
 		panic(path)
 	} else if !strings.HasPrefix(path, "/short") || strings.Contains(path, "%") {
 		return "", nil
 	}
 	s.shortened.Add(1)
-	return "Content-Type: text/plain\r\n", []byte(path)
+	return "Content-Type: text/plain\r\n", append(spare, path...)
 }
 
 // play sends a script, in packets that end at each "|". It fails unless every byte that comes back is
