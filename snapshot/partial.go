@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"sync"
 )
 
 // ProveAll returns one proof of what [Snapshot.Prove] would show of each name.
@@ -43,9 +44,15 @@ func (p paths) write(w *bytes.Buffer, n *node, depth int) {
 		left.write(w, n.child[0], depth+1)
 		right.write(w, n.child[1], depth+1)
 	default:
-		p.writeWithin(w, slices.Clone(*n.run), 0, n.run.count(), depth)
+		own := spareRuns.Get().(*run)
+		defer spareRuns.Put(own)
+		*own = append((*own)[:0], *n.run...)
+		p.writeWithin(w, *own, 0, own.count(), depth)
 	}
 }
+
+// spareRuns has room for the copies that are hashed.
+var spareRuns = sync.Pool{New: func() any { return new(run) }}
 
 // writeWithin is write for the entries of r from first up to last. It hashes each once, and nobody else may have r.
 func (p paths) writeWithin(w *bytes.Buffer, r run, first, last, depth int) {
