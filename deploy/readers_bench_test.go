@@ -115,7 +115,6 @@ func BenchmarkOwners(b *testing.B) {
 	write(b, dir+"/first", string(m.first.Bytes()))
 	write(b, dir+"/second", string(m.Network.Roster.Bytes()))
 	_, address := m.startArchive(b)
-	b.Setenv("XDG_CACHE_HOME", dir+"/history") // which remembers that a roster's keys are sound
 	since := " --roster second --from " + from.Add(-time.Second/2).Format(time.RFC3339Nano)
 	for _, c := range []struct {
 		name, command string
@@ -133,8 +132,8 @@ func BenchmarkOwners(b *testing.B) {
 			var cpu time.Duration
 			var peak float64
 			for b.Loop() {
-				if folder, first := strings.CutSuffix(c.name, "/first"); first {
-					os.RemoveAll(dir + "/" + folder)
+				if kept := map[string]string{"history/first": "second.checked", "monitor/first": "monitor"}[c.name]; kept != "" {
+					os.RemoveAll(dir + "/" + kept)
 				}
 				var out bytes.Buffer
 				p, ended := process{cmd: exec.Command("halden", strings.Fields(c.command+" --server http://"+address)...)}, make(chan error, 1)
