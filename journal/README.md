@@ -132,9 +132,9 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
 | [Answers from proofs](answers-from-proofs.md) | A light resolver runs the server's algorithm on a proof, in 37 MiB. Opt-out and unsigned zones cannot prove NXDOMAIN |
-| [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 20,000 to 25,000 lookups a second, short of the 40,000 aimed at |
+| [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A shortcut past `net/http` takes a core from 23,000 lookups a second to 42,000 |
 | [Polling](polling.md) | A whole copy of the root for 4.7 MB a day, and no write while the zone stays as it is |
-| [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 27 s a run. History comes from an index that proves nothing |
+| [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 18 s a run. History comes from an index that proves nothing |
 | [Several zones, and Knot Resolver](several-zones-and-knot-resolver.md) | A process for each zone. Knot Resolver 5 has no stub zone, so its file steps into the choice of a server |
 | [BIND asks itself](bind-asks-itself.md) | Two views keep validation and allow no fall-back, and an empty zone shows whether Unbound forwards |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |

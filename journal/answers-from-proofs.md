@@ -22,18 +22,45 @@ gives its readers a fifth of a core, so there the first walk takes about 25 s, o
 
 ## What cannot be proved
 
-Nine generated zones of each kind, with ten types, with and without DNSSEC:
+Twelve generated zones of each kind, with ten types, with and without DNSSEC:
 
 | zone | as NSD or Knot | NODATA for NXDOMAIN | SERVFAIL for a wildcard | other |
 | --- | --- | --- | --- | --- |
-| NSEC | 34,022 | 0 | 0 | 18 have the records of both |
-| NSEC3 | 36,880 | 0 | 0 | |
-| opt-out | 22,415 | 13,589 | 296 | 180 denials lack a wildcard's NSEC3 record |
-| unsigned | 22,028 | 11,614 | 398 | |
+| NSEC | 45,422 | 0 | 0 | 18 have the records of both |
+| NSEC3 | 49,040 | 0 | 0 | |
+| opt-out | 30,508 | 17,348 | 420 | 244 denials lack a wildcard's NSEC3 record |
+| unsigned | 29,918 | 14,968 | 554 | |
 
 Opt-out may leave out an empty non-terminal, which then looks like a name that does not exist. An honest server could prove a name below it, and answers would match NSD's.
 But a liar could omit that proof, and get NXDOMAIN for a name that exists. We chose the answer that depends on no server. Unbound and BIND both accept it.
-An ordered trie, or entries for empty non-terminals, would remove both limits.
+
+**No better reader exists.** Take a zone without `x`, and its twin, which also delegates `secret.x` unsigned. Opt-out lets the two have the same signed records, and `dnssec-verify` takes both.
+NSD says NXDOMAIN for `x` in the first, and NODATA in the twin. The hash of `secret.x` can lie in any subtree that a proof hides, so only a proof of the whole zone rules the twin out.
+The same twins decide whether a wildcard applies, and whether its NSEC3 record belongs in a denial. `TestTwinZonesForceTheLimitsOfALightResolver` shows all three with NSD.
+
+**No record is wrong.** Our denial is NSD's for the twin, record for record, and "no such records" is true of both zones. Where one zone has records to give and the other none, we say SERVFAIL.
+The comparison fails on any record that no stock server gives, and on any difference that is not in the table. It draws no wildcard with NS records, which RFC 4592 leaves undefined.
+
+| what would remove the limit | why it was not built |
+| --- | --- |
+| believe a server that shows no name below | A liar could then deny `co.tld`, and a resolver that follows RFC 8020 would deny every unsigned delegation under it |
+| an entry for each empty non-terminal, with a count of the names below, or a trie in the order of names | Either gives every zone another root. Each node and client would need both rules, and a switch at one statement. It belongs to a second version of the snapshot |
+| the registry signs without opt-out | It needs nothing from us, and is the remedy today |
+
+## 32 proofs at once, or 64
+
+With 64, a flood of junk once took 49.6 MiB, so the number was halved. `BenchmarkLightResolver` gives the price. It keeps 200 questions about new names waiting, and checks that each gets NXDOMAIN. The two builds ran alternately, on an idle AMD EPYC.
+
+| answers a second, with the server | 32 at once | 64 |
+| --- | --- | --- |
+| on loopback | 2,549; 2,336; 2,390 | 2,060; 1,986; 1,916 |
+| 20 ms away | 1,420; 1,435; 1,391 | 2,243; 1,816; 1,676 |
+| 100 ms away | 308; 308; 298 | 596; 598; 587 |
+| peak MiB in those runs | 36.1 to 38.1 | 36.4 to 39.0 |
+| peak MiB with a server that sends junk, in five runs on a busy machine | 39.6 to 39.9 | 39.7 to 40.6 |
+
+So a far server gives half as many answers: 32 for each round trip. On loopback 64 is slower, probably since the collector has less room. The 49.6 MiB did not come again in five runs.
+We keep 32: the 48 MiB are a promise, and a resolver that misses its cache 300 times a second should hold the zone, or have an archive near.
 
 ## What we had wrong
 

@@ -34,3 +34,20 @@ An archive's index is in bbolt, with a name and a number as the key. It proves n
 An index whose completeness could be proved would have to be in the statement.
 
 Dates become numbers by a search of the certificates. Three probes in four go by the log's pace, and the fourth halves the range.
+
+## Timed as whole commands
+
+`go test ./deploy -run '^$' -bench Owners -benchtime 1x -count 3` has an archive of a million delegations on loopback, 10,100 statements, and a handover from 4 witnesses to 2,000. These are on four cores of a busy AMD EPYC:
+
+| | seconds | s of CPU | peak MiB |
+| --- | --- | --- | --- |
+| `history`, 10 edits | 0.08; 0.07; 0.08 | 0.07 | 30 |
+| the same, the first time with a roster | 0.51; 0.58; 0.48 | 1.2 to 1.3 | 33 |
+| 100 edits | 0.16; 0.23; 0.20 | 0.26 to 0.30 | 32 |
+| from statement 1, across the handover | 1.02; 1.01; 1.11 | 1.8 to 1.9 | 187 |
+| the same with `--replay` | 1.64; 1.60; 1.77 | 2.0 to 2.1 | 210 |
+| `monitor --names`, a million, the first run | 40; 37; 39 | 36 to 38 | 801 |
+| a later run | 18; 15; 19 | 17 to 20 | 941 |
+
+The aim for `history` was a second, and the index meets it ten times over. Two other things can take longer. Checking a roster's 2,000 keys takes 1.2 s of CPU. The given roster is checked once, and later rosters at each run.
+And a name that came with the first zone is proved with that whole zone, since a statement commits to its changes by one hash.
