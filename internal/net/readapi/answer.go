@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/miekg/dns"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/store/ledger"
@@ -31,6 +32,10 @@ func (a *api) answer(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	return a.proveAnswer(r, name, mark)
+}
+
+func (a *api) proveAnswer(r *request, name snapshot.Name, mark uint64) (response, error) {
 	key := func(tip *ledger.Tip) nameKey { return nameKey{tip.Snapshot.Root(), name, true} }
 	work, cost := meter{request: r}, 0
 	defer work.settle()
@@ -41,7 +46,7 @@ func (a *api) answer(r *request) (response, error) {
 		return response{}, err
 	}
 	var unproved error
-	head, err := a.headWith(func(tip *ledger.Tip) []byte {
+	head, err := a.headWith(r, func(tip *ledger.Tip) []byte {
 		proof := a.names.get(key(tip), func() (proof []byte) {
 			proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
 			work.owe(len(proof) / proofBytesAMicrosecond)
@@ -70,7 +75,10 @@ func (a *api) sinceMark(mark, head uint64) []byte {
 
 func (a *api) proveSince(mark, head uint64) []byte {
 	a.owe(consistencyCost)
-	proof, err := a.Ledger.ProveTree(head, mark)
+	proof, err := tlog.ProveTree(int64(head), int64(mark), tlog.HashReaderFunc(a.readHashes))
+	if err != nil { // a ledger that has pruned has another way
+		proof, err = a.Ledger.ProveTree(head, mark)
+	}
 	if err != nil {
 		return nil
 	}
@@ -79,6 +87,24 @@ func (a *api) proveSince(mark, head uint64) []byte {
 		data = append(data, hash[:]...)
 	}
 	return data
+}
+
+// readHashes keeps the hashes of the log's subtrees. A mark needs nearly the same ones for each head, and the ledger opens a file for each.
+func (a *api) readHashes(indexes []int64) (hashes []tlog.Hash, err error) {
+	for i, index := range indexes {
+		hash := a.subtrees.get(index, func() []byte {
+			var read []tlog.Hash
+			if read, err = a.Ledger.ReadHashes(indexes[i : i+1]); err != nil {
+				return nil
+			}
+			return read[0][:]
+		})
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, tlog.Hash(hash))
+	}
+	return hashes, nil
 }
 
 // name returns the name at the end of the path.

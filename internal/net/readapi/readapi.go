@@ -81,13 +81,15 @@ type api struct {
 	prover light.Prover
 	names  hot[nameKey]
 	spans  hot[spanKey]
+
+	subtrees hot[int64] // by the index of a stored hash
 }
 
 // Register adds the read API's URLs to mux.
-func Register(mux *http.ServeMux, config Config) {
+func Register(mux *http.ServeMux, config Config) Proofs {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
-	a.names, a.spans = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits)
+	a.names, a.spans, a.subtrees = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits), newHot[int64](config.Limits)
 	for pattern, e := range map[string]endpoint{
 		"/roster":                  a.currentRoster,
 		"/roster/{g}":              a.roster,
@@ -113,6 +115,7 @@ func Register(mux *http.ServeMux, config Config) {
 	}
 	// Evidence holds whatever the state of the node that has it.
 	mux.Handle("GET /evidence", a.handle(a.evidence))
+	return a.proofs
 }
 
 // Values of Cache-Control and Content-Type.
@@ -195,7 +198,7 @@ func (a *api) holdsStranded(r *request) bool {
 
 func (a *api) handle(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, hr *http.Request) {
-		r, err := a.admit(hr)
+		r, err := a.admit(hr.Context(), hr)
 		defer r.release()
 		var answer response
 		if err == nil {
