@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 const (
@@ -32,16 +31,13 @@ type Entry struct {
 }
 
 // Bytes returns a header line and then the fields, each after its length.
-func (x *Excerpt) Bytes() []byte { return x.AppendTo(nil) }
-
-// AppendTo adds [Excerpt.Bytes] to data.
-func (x *Excerpt) AppendTo(data []byte) []byte {
+func (x *Excerpt) Bytes() []byte {
 	before := x.Before.Bytes()
 	size := len(excerptHeader) + 8 + len(before) + len(x.Certificate)
 	for _, e := range x.Entries {
 		size += 8 + len(e.Statement) + len(e.Attachment)
 	}
-	data = appendField(appendField(append(slices.Grow(data, size), excerptHeader...), before), x.Certificate)
+	data := appendField(appendField(append(make([]byte, 0, size), excerptHeader...), before), x.Certificate)
 	for _, e := range x.Entries {
 		data = e.AppendTo(data)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halden.example/halden/internal/net/shortcut"
 	"halden.example/halden/internal/node/archive"
 )
 
@@ -26,16 +25,13 @@ func RunArchive(ctx context.Context, c archive.Config, address string) (err erro
 	}
 	c.Log.Info("listening for readers", "address", listener.Addr())
 	group, running := errgroup.WithContext(ctx)
-	handler, proofs := a.Handler()
-	server := newServer(running, handler, c.Log)
+	server := newServer(running, a.Handler(), c.Log)
 	server.ConnState = newReaderLimiter(archive.Limits.Requests, math.MaxInt32, nil).note // only connections are limited
 	group.Go(func() error {
 		a.Run(running)
 		return server.Close()
 	})
-	group.Go(func() error {
-		return shortcut.Serve(server, listener, func(path string, spare []byte) (string, []byte) { return proofs(running, path, spare) })
-	})
+	group.Go(func() error { return server.Serve(listener) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -32,10 +32,6 @@ func (a *api) answer(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	return a.proveAnswer(r, name, mark)
-}
-
-func (a *api) proveAnswer(r *request, name snapshot.Name, mark uint64) (response, error) {
 	key := func(tip *ledger.Tip) nameKey { return nameKey{tip.Snapshot.Root(), name, true} }
 	work, cost := meter{request: r}, 0
 	defer work.settle()
@@ -46,7 +42,7 @@ func (a *api) proveAnswer(r *request, name snapshot.Name, mark uint64) (response
 		return response{}, err
 	}
 	var unproved error
-	head, err := a.headWith(r, func(tip *ledger.Tip) []byte {
+	head, err := a.headWith(func(tip *ledger.Tip) []byte {
 		proof := a.names.get(key(tip), func() (proof []byte) {
 			proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
 			work.owe(len(proof) / proofBytesAMicrosecond)

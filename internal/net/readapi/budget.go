@@ -1,7 +1,6 @@
 package readapi
 
 import (
-	"context"
 	"io"
 	"math"
 	"net/http"
@@ -25,9 +24,6 @@ var (
 	WitnessLimits = Limits{Requests: 256, Cores: 0.2}
 	ReplicaLimits = Limits{Requests: 16384, Cores: 2}
 )
-
-// AllCores is for a server that has no other work. It keeps no account of time, for which its cores would share a lock.
-const AllCores = 1 << 20
 
 // The estimate of what readers cost, in microseconds.
 const (
@@ -71,15 +67,11 @@ func newBudget(l Limits) *budget {
 type request struct {
 	*http.Request
 	budget *budget
-	ctx    context.Context
-	spare  []byte // empty, and may have room for the body
 }
 
-func (r *request) Context() context.Context { return r.ctx }
-
 // admit returns a request that must be released, even with an error.
-func (b *budget) admit(ctx context.Context, hr *http.Request) (*request, error) {
-	r := &request{Request: hr, budget: b, ctx: ctx}
+func (b *budget) admit(hr *http.Request) (*request, error) {
+	r := &request{Request: hr, budget: b}
 	if b.requests.Add(1) > int64(b.limits.Requests) {
 		return r, errBusy
 	}
@@ -91,9 +83,6 @@ func (r *request) release() { r.budget.requests.Add(-1) }
 // spend waits until the budget has that many microseconds. It queues anew for each slice,
 // so a cheap request waits for one slice of each other, however dear those are.
 func (r *request) spend(cost int) error {
-	if r.budget.limits.Cores == AllCores && r.ctx.Err() == nil {
-		return nil
-	}
 	for ; cost > 0; cost -= slice {
 		if r.budget.time.WaitN(r.Context(), min(cost, slice)) != nil {
 			return errBusy
@@ -118,7 +107,7 @@ func (r *request) endTurn() { <-r.budget.turns }
 // owe charges the budget without waiting, so later requests wait instead. It is for the costs
 // of a request that has waited once: a follower must not queue again when its statement is there.
 func (b *budget) owe(cost int) {
-	for ; cost > 0 && b.limits.Cores != AllCores; cost -= burst {
+	for ; cost > 0; cost -= burst {
 		b.time.ReserveN(time.Now(), min(cost, burst))
 	}
 }

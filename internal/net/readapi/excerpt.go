@@ -7,14 +7,13 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/snapshot"
 )
 
 // attachedInAll bounds the payloads that come along in one excerpt.
 const attachedInAll = 4 << 20
 
-func (a *api) head(r *request) (response, error) {
-	return a.headWith(r, func(*ledger.Tip) []byte { return nil })
+func (a *api) head(*request) (response, error) {
+	return a.headWith(func(*ledger.Tip) []byte { return nil })
 }
 
 func (a *api) lookup(r *request) (response, error) {
@@ -22,23 +21,19 @@ func (a *api) lookup(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	return a.proveLookup(r, name)
-}
-
-func (a *api) proveLookup(r *request, name snapshot.Name) (response, error) {
-	return a.headWith(r, func(tip *ledger.Tip) []byte {
+	return a.headWith(func(tip *ledger.Tip) []byte {
 		return a.names.get(nameKey{tip.Snapshot.Root(), name, false}, func() []byte { return tip.Snapshot.Prove(name) })
 	})
 }
 
-func (a *api) headWith(r *request, attachment func(*ledger.Tip) []byte) (response, error) {
+func (a *api) headWith(attachment func(*ledger.Tip) []byte) (response, error) {
 	tip, certificate := a.Ledger.Latest()
 	if certificate == nil {
 		return response{}, ledger.ErrUnpublished
 	}
 	before, err := a.frontierBefore(tip)
 	x := cosign.Excerpt{Before: before, Certificate: certificate, Entries: []cosign.Entry{{Statement: tip.Bytes, Attachment: attachment(tip)}}}
-	return response{cache: forASecond, kind: binary, body: x.AppendTo(r.spare)}, err
+	return response{cache: forASecond, kind: binary, body: x.Bytes()}, err
 }
 
 // frontierBefore reads the disk once for each head, and not for each lookup.

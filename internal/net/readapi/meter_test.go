@@ -12,7 +12,7 @@ func TestWorkBeyondItsEstimateIsPaidFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, began, worked := newBudget(WitnessLimits), time.Now(), time.Duration(0)
 		for time.Since(began) < time.Minute {
-			r, _ := b.admit(t.Context(), httptest.NewRequest("GET", "/", nil))
+			r, _ := b.admit(httptest.NewRequest("GET", "/", nil))
 			work := meter{request: r}
 			for range 2 {
 				work.spend(25)

@@ -86,7 +86,7 @@ type api struct {
 }
 
 // Register adds the read API's URLs to mux.
-func Register(mux *http.ServeMux, config Config) Proofs {
+func Register(mux *http.ServeMux, config Config) {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
 	a.names, a.spans, a.subtrees = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits), newHot[int64](config.Limits)
@@ -115,7 +115,6 @@ func Register(mux *http.ServeMux, config Config) Proofs {
 	}
 	// Evidence holds whatever the state of the node that has it.
 	mux.Handle("GET /evidence", a.handle(a.evidence))
-	return a.proofs
 }
 
 // Values of Cache-Control and Content-Type.
@@ -198,7 +197,7 @@ func (a *api) holdsStranded(r *request) bool {
 
 func (a *api) handle(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, hr *http.Request) {
-		r, err := a.admit(hr.Context(), hr)
+		r, err := a.admit(hr)
 		defer r.release()
 		var answer response
 		if err == nil {

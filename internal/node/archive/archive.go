@@ -29,7 +29,7 @@ import (
 )
 
 // Limits are those on an archive's readers. It has no other work, so they may have every core.
-var Limits = readapi.Limits{Requests: 65536, Cores: readapi.AllCores}
+var Limits = readapi.Limits{Requests: 65536, Cores: 1 << 20}
 
 // inMemory is the size up to which an archive keeps the zone in memory. A proof from pages on the disk must read and hash them first.
 const inMemory = 256 << 20
@@ -146,10 +146,10 @@ func (a *Archive) write(change func() error) error {
 	return change()
 }
 
-// Handler serves the read API, the index, and /readyz. The proofs are a shorter way to some of that.
-func (a *Archive) Handler() (http.Handler, readapi.Proofs) {
+// Handler serves the read API, the index, and /readyz.
+func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
-	proofs := readapi.Register(mux, readapi.Config{
+	readapi.Register(mux, readapi.Config{
 		Ledger: a.ledger, Serving: a.caughtUp.Load, Evidence: a.evidence.all, Full: a.full, Want: a.want, Limits: Limits,
 		Sure: func() bool { return false }, // all its servers may be hiding statements
 	})
@@ -163,7 +163,7 @@ func (a *Archive) Handler() (http.Handler, readapi.Proofs) {
 		fmt.Fprintf(w, "serving the log up to statement %d; at most %d statements and %d certificates are missing\n",
 			a.ledger.Head().Number, a.ledger.Holes(ledger.Statements), a.ledger.Holes(ledger.Certificates))
 	})
-	return mux, proofs
+	return mux
 }
 
 func (a *Archive) checkReady() error {

@@ -43,8 +43,7 @@ func run(t *testing.T, data string, servers ...string) running {
 	go func() { a.Run(ctx); done <- a.Close() }()
 	stop := sync.OnceFunc(func() { cancel(); must(0, <-done) })
 	t.Cleanup(stop)
-	handler, _ := a.Handler()
-	return running{handler, t, stop}
+	return running{a.Handler(), t, stop}
 }
 
 // get returns the status, and then the body.
