@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 )
 
 // A server is one try at getting an answer from one URL.
@@ -125,18 +126,18 @@ func (s server) get(path string, limit int) ([]byte, error) {
 	}
 }
 
-// readAll reads a body of up to limit bytes. Once a sixteenth of a large limit has come, it
+// readAll reads a body of up to limit bytes. Once a sixteenth of a large limit has come, or 16 MiB, it
 // takes the memory for all. To grow by steps would take twice that, and a payload can be gigabytes.
 func readAll(body io.Reader, limit int) ([]byte, error) {
-	const large = 64 << 20
-	if limit < large {
+	if limit < bulk.Large {
 		return io.ReadAll(body)
 	}
-	start, err := io.ReadAll(io.LimitReader(body, int64(limit/16)))
-	if err != nil || len(start) < limit/16 {
+	earnest := min(limit/16, 16<<20)
+	start, err := io.ReadAll(io.LimitReader(body, int64(earnest)))
+	if err != nil || len(start) < earnest {
 		return start, err
 	}
-	whole := bytes.NewBuffer(append(make([]byte, 0, limit+bytes.MinRead), start...))
+	whole := bytes.NewBuffer(append(bulk.Make(limit + bytes.MinRead)[:0], start...))
 	_, err = whole.ReadFrom(body)
 	return whole.Bytes(), err
 }

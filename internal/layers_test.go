@@ -21,26 +21,27 @@ const module = "halden.example/halden/"
 // counts. Only the last three rows reach lab or testkit, so neither is linked into halden.
 var mayImport = map[string]string{
 	// What a verifier needs.
-	"snapshot":     "",
-	"internal/bls": "",
-	"cosign":       "snapshot internal/bls",
-	"client":       "snapshot cosign",
+	"snapshot":      "",
+	"internal/bls":  "",
+	"cosign":        "snapshot internal/bls",
+	"internal/bulk": "",
+	"client":        "snapshot cosign internal/bulk",
 
 	// The machines, and the storage that they reach through a disk.FS.
 	"internal/protocol/wire": "cosign",
-	"internal/protocol/core": "snapshot cosign internal/protocol/wire",
-	"internal/store/disk":    tuning,
+	"internal/protocol/core": "snapshot cosign internal/bulk internal/protocol/wire",
+	"internal/store/disk":    "internal/bulk " + tuning,
 	"internal/store/pages":   "snapshot internal/store/disk internal/protocol/wire",
-	"internal/store/ledger":  "snapshot cosign internal/store/disk internal/store/pages internal/protocol/core internal/protocol/wire",
+	"internal/store/ledger":  "snapshot cosign internal/bulk internal/store/disk internal/store/pages internal/protocol/core internal/protocol/wire",
 	"internal/userfile":      "",
-	"internal/dns/zone":      "snapshot internal/userfile",
-	"internal/protocol":      "snapshot cosign internal/store internal/dns/zone",
+	"internal/dns/zone":      "snapshot internal/bulk internal/userfile",
+	"internal/protocol":      "snapshot cosign internal/bulk internal/store internal/dns/zone",
 
 	// The world around them.
 	"internal/node/procs": "",
 	"internal/node/slack": "",
-	"internal/net":        "snapshot cosign internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
-	"internal/dns":        "snapshot cosign client internal/store/disk internal/store/pages internal/net/writeapi internal/userfile",
+	"internal/net":        "snapshot cosign internal/bulk internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
+	"internal/dns":        "snapshot cosign client internal/bulk internal/store/disk internal/store/pages internal/net/writeapi internal/userfile",
 	"internal/node":       product,
 	"internal/ops":        product + " deploy",
 	"cmd/halden":          product,
@@ -54,7 +55,7 @@ var mayImport = map[string]string{
 
 const (
 	tuning  = "internal/node/procs internal/node/slack"
-	product = "snapshot cosign client internal/protocol internal/store internal/net internal/dns internal/node internal/ops internal/userfile"
+	product = "snapshot cosign client internal/bulk internal/protocol internal/store internal/net internal/dns internal/node internal/ops internal/userfile"
 )
 
 func under(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }

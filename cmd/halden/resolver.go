@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/client"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
@@ -113,6 +114,7 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		defer server.Close()
 	}
 	if !f.light {
+		bulk.Use(f.Data)
 		go node.LimitGarbage(cmd.Context())
 	}
 	return r.Run(cmd.Context())

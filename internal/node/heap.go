@@ -9,6 +9,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -44,8 +45,13 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		return
 	}
 	// Catching up is different, so this waits until the log has moved a few times.
-	for range 3 + rand.N(7) {
-		if !await(ctx, l.Changed()) {
+	for moves := 3 + rand.N(7); moves > 0; {
+		select {
+		case <-l.Changed():
+			moves--
+		case <-bulk.Grown():
+			whileMapped(ctx, 100)
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -58,6 +64,8 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		select {
 		case <-l.Changed():
 		case <-time.After(stalled):
+		case <-bulk.Grown():
+			whileMapped(ctx, percent)
 		case <-ctx.Done():
 			return
 		}
@@ -92,7 +100,14 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 func LimitGarbage(ctx context.Context) {
 	const ample = 256 << 20
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := 100; os.Getenv("GOGC") == "" && await(ctx, time.After(time.Second)); {
+	for percent := 100; os.Getenv("GOGC") == ""; {
+		select {
+		case <-time.After(time.Second):
+		case <-bulk.Grown():
+			whileMapped(ctx, percent)
+		case <-ctx.Done():
+			return
+		}
 		metrics.Read(live)
 		if p := int(max(leastPercent, min(100*ample/max(live[0].Value.Uint64(), 1), 100))); p != percent {
 			percent = p
@@ -101,10 +116,34 @@ func LimitGarbage(ctx context.Context) {
 	}
 }
 
+// whileMapped paces the collector until no [bulk] memory is left, and then sets it to after. Go takes that
+// memory for live, and would allow garbage in proportion.
+func whileMapped(ctx context.Context, after int) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent, collected := after, time.Now(); bulk.Mapped() > 0 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		metrics.Read(heap)
+		if p := mappedPercent(int64(heap[0].Value.Uint64()), bulk.Mapped()); p != percent {
+			percent = p
+			debug.SetGCPercent(p)
+		}
+		if time.Since(collected) > leastGap { // only a collection frees a file
+			runtime.GC()
+			collected = time.Now()
+		}
+	}
+	debug.SetGCPercent(after)
+	debug.FreeOSMemory()
+}
+
+// mappedPercent allows garbage of twice the headroom, or of leastPercent of what is live in plain memory.
+func mappedPercent(live, mapped int64) int {
+	return int(max(1, min(max(200*headroom, leastPercent*(live-mapped))/max(live, mapped, 1), 100)))
+}
+
 // allocate is for [core.Work].
 func allocate(size int) <-chan []byte {
 	made := make(chan []byte, 1)
-	go func() { made <- make([]byte, size) }()
+	go func() { made <- bulk.Make(size) }()
 	return made
 }
 

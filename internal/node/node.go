@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/node/slack"
@@ -71,6 +72,7 @@ func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error
 	if n.folder, err = disk.OpenFolder(c.Data); err != nil {
 		return nil, err
 	}
+	bulk.Use(c.Data)
 	if n.listener, err = (&net.ListenConfig{Control: limitUnsent}).Listen(context.Background(), "tcp", c.HTTP); err != nil {
 		return nil, fmt.Errorf("cannot listen for clients: %w", err)
 	}

@@ -106,7 +106,7 @@ func (c *Catchup) complete(now time.Time, e *entries) bool {
 		return false
 	}
 	if len(changes) > 0 {
-		batch = slices.Concat(batch, changes)
+		batch = c.env.Work.Concat(batch, changes)
 	}
 	e.list[s.Number-e.before.Size()-1].Payload, e.large = batch, nil
 	c.release(s)

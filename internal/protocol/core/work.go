@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/snapshot"
 )
 
@@ -83,7 +84,7 @@ func (w Work) Concat(parts ...[]byte) []byte {
 	if size == 0 {
 		return nil
 	}
-	whole := make([]byte, 0, size)
+	whole := bulk.Make(size)[:0]
 	for _, part := range parts {
 		for piece := range slices.Chunk(part, 1<<20) {
 			whole = append(whole, piece...)
@@ -120,6 +121,14 @@ func (w Work) Digest(data []byte) cosign.Digest {
 	w.Charge(Hashing, len(data))
 	data = w.Share(data)
 	return Once(w, contentOf(data), func() cosign.Digest { return cosign.DigestOf(data) })
+}
+
+// MustStillBe stops the node if data, which had the digest d, is in [bulk] memory that the disk has changed.
+// It follows the work on a batch, so that no statement is made or refused for local damage.
+func MustStillBe(d cosign.Digest, data []byte) {
+	if len(data) > bulk.Large && bulk.Mapped() > 0 && cosign.DigestOf(data) != d {
+		panic(bulk.ErrChanged)
+	}
 }
 
 // Verify is [ed25519.Verify].

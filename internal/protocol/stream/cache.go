@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -55,12 +56,40 @@ type block struct {
 	root    wire.Node      // set with the first symbol
 	symbols []*wire.Symbol // on a witness at most k, which complete any peer's set
 	have    uint64         // bit i is set if symbols has index i
+	stowed  *bulk.Piece    // if not nil it has the symbols, and the list has only the first, without its data: see [Receiver.stow]
 	asks    int            // how often more have been asked for
 	askAt   time.Time      // when to ask for more; zero until it is known to have been sent
 }
 
 func (b *block) add(m *wire.Symbol, root wire.Node) {
 	b.root, b.symbols, b.have = root, append(b.symbols, m), b.have|1<<m.Index
+}
+
+// count returns how many symbols a witness has of b.
+func (b *block) count() int { return bits.OnesCount64(b.have) }
+
+// symbolList is the form in which a block's symbols are stowed.
+type symbolList []*wire.Symbol
+
+func (l *symbolList) Code(c *wire.Codec) {
+	wire.List(c, (*[]*wire.Symbol)(l), wire.MaxSymbols, func(m **wire.Symbol) {
+		if *m == nil {
+			*m = new(wire.Symbol)
+		}
+		(*m).Code(c)
+	})
+}
+
+// all returns b's symbols in the order in which they came.
+func (b *block) all() symbolList {
+	if b.stowed == nil {
+		return b.symbols
+	}
+	var symbols symbolList
+	if err := wire.Unmarshal(b.stowed.Bytes(), &symbols); err != nil {
+		panic(err) // they are as they were written
+	}
+	return symbols
 }
 
 // coding reports whether m, whose tree has that root, is coded as b's symbols are.
@@ -141,8 +170,12 @@ func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(wire
 		}
 		lacks := s.shape(gap.Block).k - bits.OnesCount64(gap.Have)
 		// Two who are asked should not both begin with the same symbol.
-		symbols := s.blocks[gap.Block].symbols
-		first, owed := env.Rand.IntN(len(symbols)), lacks+lacks/2+1
+		b := &s.blocks[gap.Block]
+		first, owed := env.Rand.IntN(max(len(b.symbols), b.count())), lacks+lacks/2+1
+		if b.stowed != nil && (owed <= 0 || b.have&^gap.Have == 0) {
+			continue // nothing is read that the peer does not pay for
+		}
+		symbols := b.all()
 		for i := 0; i < len(symbols) && owed > 0; i++ {
 			symbol := symbols[(first+i)%len(symbols)]
 			if gap.Have&(1<<symbol.Index) != 0 {

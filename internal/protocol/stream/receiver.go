@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -45,6 +46,7 @@ type assembly struct {
 	missing int          // blocks that have fewer than k symbols
 	aided   int          // of the other blocks, those for which it had to ask
 	joiner  *core.Joiner // has their bytes; nil before the first and after the last
+	arena   bulk.Arena   // has their symbols, if they are stowed
 	data    []byte       // the whole, checked against the digest, or nil
 	heard   time.Time    // when it was first wanted, or last gained a symbol
 	begun   bool         // a symbol of it has come
@@ -118,7 +120,7 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 	}
 	// An old symbol that is sent again must not bring back a segment that has expired.
 	wanted := s == nil && r.env.Clock.Wall().Sub(time.UnixMilli(m.Sent)).Abs() < Retention ||
-		s != nil && !s.held && len(b.symbols) < s.shape(m.Block).k && (b.have&(1<<m.Index) == 0 || m.Sent > b.symbols[0].Sent)
+		s != nil && !s.held && b.count() < s.shape(m.Block).k && (b.have&(1<<m.Index) == 0 || m.Sent > b.symbols[0].Sent)
 	pass := m.Pass && from.IsReplica()
 	if !wanted && !pass {
 		return
@@ -194,8 +196,21 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
 		s.joiner.Hash()
 	}
 	s.aided += min(b.asks, 1)
+	r.stow(s, b)
 	if s.missing--; s.missing == 0 {
 		r.assemble(s)
+	}
+}
+
+// stowAbove bytes, a segment's symbols are kept in [bulk] memory. They take about as much as it does, and few are ever asked for.
+const stowAbove = 16 << 20
+
+// stow does that with a block that has become whole. Simulated nodes share their symbols instead.
+func (r *Receiver) stow(s *segment, b *block) {
+	if s.digest.Size > stowAbove && r.env.Work.Meter == nil {
+		first := *b.symbols[0]
+		first.Data, first.Path = nil, nil
+		b.stowed, b.symbols = new(s.arena.Keep(wire.Marshal(new(b.all())))), []*wire.Symbol{&first}
 	}
 }
 

@@ -136,7 +136,7 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 	m, asked := &wire.Repair{Segment: s.digest}, 0
 	for i := 0; i < len(s.blocks) && room > 0; i++ {
 		b := &s.blocks[i]
-		lacks := s.shape(i).k - len(b.symbols)
+		lacks := s.shape(i).k - b.count()
 		if lacks == 0 || b.askAt.IsZero() || now.Before(b.askAt) {
 			continue
 		}

@@ -189,7 +189,7 @@ func (w *Witness) examine(c *candidate) bool {
 		c.tip = tip
 	}
 	if c.fault != nil {
-		w.proveFault(c, parent, slices.Concat(batch.Data(), c.Changes))
+		w.proveFault(c, parent, w.env.Work.Concat(batch.Data(), c.Changes))
 		return true
 	}
 	if c.number() > w.lastStamp.Number {

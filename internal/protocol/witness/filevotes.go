@@ -35,5 +35,5 @@ func (w *Witness) fileVote(v *vote) bool {
 		return false
 	}
 	batch := w.batches.read(v.Batch)
-	return len(batch) == v.Batch.Size && w.ledger.Fill(before, []ledger.Entry{{Statement: v.Statement, Payload: slices.Concat(batch, v.Changes)}}) == nil
+	return len(batch) == v.Batch.Size && w.ledger.Fill(before, []ledger.Entry{{Statement: v.Statement, Payload: w.env.Work.Concat(batch, v.Changes)}}) == nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -53,6 +54,7 @@ func (w *Witness) prepare(d cosign.Digest, data []byte) {
 		w.batches.makeRoom()
 	}
 	p.job = fsys.Background(func() {
+		defer core.MustStillBe(d, data)
 		// A write that fails is tried again by whoever needs the batch on disk.
 		if p.batch = tip.Prepare(data); stored {
 			return

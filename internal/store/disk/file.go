@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"halden.example/halden/internal/bulk"
 )
 
 // WriteFile replaces a file atomically and durably. After a crash or an error
@@ -88,7 +90,7 @@ func readAll(f File) ([]byte, error) {
 	if err != nil || size == 0 {
 		return nil, err
 	}
-	data := make([]byte, size)
+	data := bulk.Make(int(size))
 	_, err = f.ReadAt(data, 0)
 	return data, err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
@@ -101,7 +102,7 @@ func (l *Ledger) storedPayload(s *cosign.Statement) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	payload := make([]byte, s.Batch.Size, s.PayloadSize())
+	payload := bulk.Make(s.PayloadSize())[:s.Batch.Size]
 	if _, err := f.ReadAt(payload, 0); err != nil {
 		return nil, err
 	}

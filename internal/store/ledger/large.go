@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -57,7 +58,7 @@ func (l *Ledger) readPart(s *cosign.Statement, d cosign.Digest) []byte {
 	if r == nil {
 		return nil
 	}
-	data := make([]byte, d.Size)
+	data := bulk.Make(d.Size)
 	if _, err := r.ReadAt(data, 0); err != nil {
 		return nil
 	}

@@ -1,0 +1,121 @@
+package bulk
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"unsafe"
+)
+
+// use gives a test a folder, and afterwards waits for every file to go.
+func use(t *testing.T) string {
+	dir := t.TempDir()
+	if inFile(dir, 4*Large) == nil {
+		t.Skip("this file system has no nameless files, or no room")
+	}
+	collect()
+	Use(dir)
+	t.Cleanup(func() { folder.Store(nil); collect() })
+	return dir
+}
+
+func collect() {
+	for Mapped() > 0 {
+		runtime.GC()
+	}
+}
+
+// isFile asks the system whether the first byte of data is in a file of dir.
+func isFile(t *testing.T, dir string, data []byte) bool {
+	maps, err := os.ReadFile("/proc/self/maps")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(maps)) {
+		var from, to uintptr
+		fmt.Sscanf(line, "%x-%x", &from, &to)
+		if at := uintptr(unsafe.Pointer(&data[0])); from <= at && at < to {
+			return strings.Contains(line, filepath.Base(filepath.Dir(dir)))
+		}
+	}
+	return false
+}
+
+func TestAnySliceKeepsItsFileAndNoneOutlivesIt(t *testing.T) {
+	dir := use(t)
+	data := Make(Large + 5)
+	if len(data) != Large+5 || cap(data) != len(data) || data[0] != 0 {
+		t.Fatal("it is not what make gives")
+	}
+	end := data[Large:]
+	copy(end, "hello")
+	for range 3 { // each of these is gone only after a collection and its finalizers
+		held := Mapped()
+		for Make(Large + 1); Mapped() > held; {
+			runtime.GC()
+		}
+	}
+	if !isFile(t, dir, end) || string(end) != "hello" {
+		t.Fatalf("its end is %q, or in no file", end)
+	}
+	if names, _ := os.ReadDir(dir); len(names) > 0 {
+		t.Errorf("a crash would leave %v", names)
+	}
+	collect()
+	if next := make([]byte, Large); isFile(t, dir, next[Large/2:]) {
+		t.Error("the heap has a file in it")
+	}
+}
+
+func TestWithoutAFileItIsPlainMemory(t *testing.T) {
+	dir := use(t)
+	if (&mapping{size: math.MaxInt / 4}).create(dir) && math.MaxInt > math.MaxInt32 {
+		t.Error("it has taken more than the disk has")
+	}
+	Use(dir + "/missing")
+	if data := Make(Large + 1); len(data) != Large+1 || Mapped() != 0 {
+		t.Error("there is no plain memory")
+	}
+}
+
+func TestPilesGiveBackWhatWasAdded(t *testing.T) {
+	use(t)
+	var piles Piles
+	var want [256][]byte
+	noise := rand.NewChaCha8([32]byte{})
+	for r, size := rand.New(noise), 0; size < 2*plainBytes; {
+		pile, data := byte(r.IntN(1+r.IntN(60))), make([]byte, r.IntN(3000))
+		noise.Read(data)
+		piles.Add(pile, data)
+		want[pile], size = append(want[pile], data...), size+len(data)
+	}
+	if Mapped() == 0 {
+		t.Error("all is in plain memory")
+	}
+	for i := range want {
+		if !bytes.Equal(piles.Take(byte(i)), want[i]) || piles.Take(byte(i)) != nil {
+			t.Fatalf("pile %d differs", i)
+		}
+	}
+}
+
+func TestAChangedPieceIsNeverGiven(t *testing.T) {
+	var arena Arena
+	pieces := []Piece{arena.Keep([]byte("b")), arena.Keep(nil), arena.Keep([]byte("cd"))}
+	if whole := Join([]byte("a"), pieces).Bytes(); string(whole) != "abcd" {
+		t.Fatalf("they make %q", whole)
+	}
+	pieces[2].data[1]++
+	defer func() {
+		if recover() != ErrChanged {
+			t.Error("it was given")
+		}
+	}()
+	Join(nil, pieces)
+}

@@ -1,0 +1,117 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A file is written out this often, and so much at a time, so that the sync of a vote never queues behind more.
+	flushEvery = time.Second
+	flushBytes = 4 << 20
+)
+
+// flushing is held for each such write.
+var flushing sync.Mutex
+
+// A mapping is a file in the place of some pages inside one object of Go's heap. The collector moves nothing, and
+// runs a finalizer before it uses an object's pages again. So every slice of them keeps the file, and none can outlive it.
+type mapping struct {
+	file, size int
+	at         uintptr // no pointer, which would keep the object
+
+	mu    sync.Mutex
+	ended bool // the pages are Go's again, and file is closed
+}
+
+// inFile returns nil if it cannot.
+func inFile(dir string, size int) []byte {
+	page := os.Getpagesize()
+	m := &mapping{size: (size + page - 1) / page * page}
+	if !m.create(dir) {
+		return nil
+	}
+	object := uncleared(m.size + page)
+	skip := -uintptr(unsafe.Pointer(object)) % uintptr(page)
+	start := unsafe.Add(unsafe.Pointer(object), skip)
+	m.at = uintptr(start)
+	mapped.Add(int64(m.size))
+	if _, err := unix.MmapPtr(m.file, 0, start, uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+		m.end(start)
+		return nil
+	}
+	runtime.SetFinalizer(object, func(object *byte) { m.end(unsafe.Add(unsafe.Pointer(object), skip)) })
+	go func() {
+		for offset := 0; m.flush(offset); offset += flushBytes {
+			if offset+flushBytes >= m.size {
+				time.Sleep(flushEvery)
+				offset = -flushBytes
+			}
+		}
+	}()
+	return unsafe.Slice((*byte)(start), size)
+}
+
+// create takes all the file's blocks at once, so no write to the memory finds the disk full.
+// All such files get at most half of the room, since the node has yet to store what they hold.
+func (m *mapping) create(dir string) bool {
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	if err != nil || int64(disk.Bavail)*int64(disk.Bsize) < Mapped()+2*int64(m.size) {
+		return false
+	}
+	if m.file, err = unix.Open(dir, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600); err != nil {
+		return false
+	}
+	if err = unix.Fallocate(m.file, 0, 0, int64(m.size)); err != nil {
+		unix.Close(m.file)
+	}
+	return err == nil
+}
+
+// uncleared returns the start of a new object. make would touch all its pages.
+func uncleared(size int) *byte {
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0)
+	return unsafe.StringData(b.String())
+}
+
+// flush writes out some of the file, and leaves its pages to the system's cache, from which they come back when they are
+// touched. The system then drops those sooner than the program's own. It reports whether the mapping lasts.
+func (m *mapping) flush(offset int) bool {
+	flushing.Lock()
+	defer flushing.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ended {
+		return false
+	}
+	size := min(flushBytes, m.size-offset)
+	if err := unix.SyncFileRange(m.file, int64(offset), int64(size), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) {
+		panic(fmt.Errorf("%w: %w", ErrChanged, err)) // Linux may drop the pages that it could not write
+	}
+	unix.Syscall(unix.SYS_MADVISE, m.at+uintptr(offset), uintptr(size), unix.MADV_DONTNEED)
+	return true
+}
+
+// end gives Go its pages back.
+func (m *mapping) end(start unsafe.Pointer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, err := unix.MmapPtr(-1, 0, start, uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED); err != nil {
+		panic(fmt.Errorf("out of memory: %w", err))
+	}
+	runtime.KeepAlive(start)
+	unix.Close(m.file)
+	m.ended = true
+	mapped.Add(-int64(m.size))
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package bulk
+
+func inFile(string, int) []byte { return nil }
