@@ -38,7 +38,7 @@ func plan(lists ...[]byte) (script, []step, error) {
 	if len(all) == 0 {
 		return nil, nil, nil
 	}
-	steps := make([]step, 0, 1+len(all)/100) // enough for most delegations
+	steps := make([]step, 0, all.room())
 	listAt := 0
 	for _, changes := range lists {
 		var name []byte // of the last step, while that may grow
@@ -56,9 +56,52 @@ func plan(lists ...[]byte) (script, []step, error) {
 	return all, all.sort(steps), nil
 }
 
-// sort deals steps out by their first bits, which leaves one or two to each place
-// unless the names were chosen to collide.
+// wholeZone bytes of changes have so many steps that their memory matters.
+const wholeZone = 32 << 20
+
+// room returns how many steps to expect.
+func (c script) room() (steps int) {
+	if len(c) < wholeZone {
+		return 1 + len(c)/100 // enough for most delegations
+	}
+	var name []byte
+	scanChanges(c, func([16]byte) { name = nil }, func(e rawEdit, _, _ int) { // plan reports an error
+		if !bytes.Equal(e.name, name) {
+			name, steps = e.name, steps+1
+		}
+	})
+	return steps + len(c)/maxStep
+}
+
+func (c script) compare(a, b step) int {
+	if a.start != b.start {
+		return cmp.Compare(a.start, b.start)
+	}
+	return cmp.Or(c.keyed(a).compare(c.keyed(b)), a.at-b.at)
+}
+
+// sort works in place if most steps are in order already, as those of a version are: a [Diff], and then the SOA record.
 func (c script) sort(steps []step) []step {
+	n := min(1, len(steps))
+	for n < len(steps) && c.compare(steps[n-1], steps[n]) < 0 {
+		n++
+	}
+	if n <= len(steps)/2 {
+		return c.deal(steps)
+	}
+	for rest := c.deal(steps[n:]); len(rest) > 0; {
+		if to, last := &steps[n+len(rest)-1], rest[len(rest)-1]; n > 0 && c.compare(steps[n-1], last) > 0 {
+			*to, n = steps[n-1], n-1
+		} else {
+			*to, rest = last, rest[:len(rest)-1]
+		}
+	}
+	return steps
+}
+
+// deal returns a sorted copy. It deals steps out by their first bits, which leaves one or two to each place
+// unless the names were chosen to collide.
+func (c script) deal(steps []step) []step {
 	width := min(bits.Len(uint(len(steps))), startBits)
 	place := func(s step) int { return int(s.start >> (startBits - width)) }
 	next := make([]int32, 1<<width+1) // where each place's next step goes
@@ -77,7 +120,7 @@ func (c script) sort(steps []step) []step {
 	var from int32
 	for _, to := range next {
 		if to-from > 1 {
-			slices.SortFunc(sorted[from:to], func(a, b step) int { return cmp.Or(c.keyed(a).compare(c.keyed(b)), a.at-b.at) })
+			slices.SortFunc(sorted[from:to], c.compare)
 		}
 		from = to
 	}
