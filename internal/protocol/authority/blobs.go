@@ -71,7 +71,7 @@ type work struct {
 }
 
 func (s *blobStore) store(it *blob, on *ledger.Tip) {
-	w, file, data := new(work), it.file(), it.data
+	w, file, data, d := new(work), it.file(), it.data, it.digest
 	it.work = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
@@ -79,6 +79,7 @@ func (s *blobStore) store(it *blob, on *ledger.Tip) {
 			w.batch = new(on.Prepare(data))
 			w.batch.File = file
 		}
+		core.MustStillBe(d, data)
 	})
 }
 

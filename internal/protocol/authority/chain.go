@@ -180,7 +180,7 @@ func (r *Replica) extend(before *ledger.Tip, statement []byte, s *cosign.Stateme
 		return nil, nil // it is being prepared
 	}
 	r.expectWork(s.PayloadSize())
-	return before.Extend(statement, slices.Concat(batch, inline))
+	return before.Extend(statement, core.Work{}.Concat(batch, inline))
 }
 
 // noteHead catches up with the ledger, whoever has moved it.

@@ -51,13 +51,14 @@ func (it *blob) behind(on *ledger.Tip) ledger.Lag {
 }
 
 func (s *blobStore) refresh(it *blob, on *ledger.Tip) {
-	w, old, file, data := new(work), it.batch, it.file(), it.data
+	w, old, file, data, d := new(work), it.batch, it.file(), it.data, it.digest
 	anew := 2*it.behind(on).Total() > len(data) // to move a batch, three tries are read
 	it.refresh = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
 		if anew {
 			w.batch = new(on.Prepare(data))
+			core.MustStillBe(d, data)
 		} else {
 			w.batch = new(old.On(on))
 		}

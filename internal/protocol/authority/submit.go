@@ -36,7 +36,11 @@ type Submission struct {
 // NewSubmission encodes and hashes a change, on any goroutine. force exempts it from the
 // gate's policy. Any error is [ErrInvalid].
 func NewSubmission(work core.Work, c snapshot.Change, force bool) (*Submission, error) {
-	data := snapshot.AppendChange(nil, c)
+	return EncodedSubmission(work, snapshot.AppendChange(nil, c), force)
+}
+
+// EncodedSubmission is [NewSubmission] for the encoding of exactly one change, which it keeps.
+func EncodedSubmission(work core.Work, data []byte, force bool) (*Submission, error) {
 	if most := snapshot.MaxLimit.Batch(); len(data) > most { // the gate holds it against the log's own limit
 		return nil, fmt.Errorf("%w: the change takes %d bytes, and the limit is %d: send it in smaller changes", ErrInvalid, len(data), most)
 	}
