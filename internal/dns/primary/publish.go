@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
@@ -26,6 +27,20 @@ type Writer interface {
 	Wait(ctx context.Context, key string) (number uint64, err error)
 }
 
+// A deltaWriter needs no list of a change's edits, as [writeapi.Primary] does not.
+type deltaWriter interface {
+	SubmitDelta(ctx context.Context, key string, d zone.Delta) (writeapi.Receipt, error)
+}
+
+var _ deltaWriter = writeapi.Primary{}
+
+func (a Authority) submit(ctx context.Context, key string, d zone.Delta) (writeapi.Receipt, error) {
+	if w, ok := a.Writer.(deltaWriter); ok {
+		return w.SubmitDelta(ctx, key, d)
+	}
+	return a.Writer.Submit(ctx, key, d.Edits())
+}
+
 const (
 	inDoubt   = "the zone may be published all the same; it is safe to send it again, which will tell: %w"
 	overtaken = "another change came first, and this zone was not taken; send it again, with a longer --timeout: %w"
@@ -36,18 +51,20 @@ const (
 // or 0 if none was needed. allow may veto the zone that would be replaced.
 func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow func(published *snapshot.Snapshot) error) (uint64, error) {
 	apex, limited := zone.FindApex(target), false
-	plan := func(published *snapshot.Snapshot, _ uint64) ([]snapshot.Edit, error) {
+	plan := func(published *snapshot.Snapshot, _ uint64) (*zone.Delta, error) {
 		if published.Root() == target.Root() {
 			return nil, nil
 		}
 		if err := allow(published); err != nil {
 			return nil, err
 		}
-		edits := snapshot.Diff(published, target)
-		if serials, _, _ := serialsOf(edits, apex); serials == nil && apex != "" && !limited {
-			edits = append(edits, soaEdit(target, apex, serialOf(target, apex))) // a whole zone takes its serial, even if that stays
+		d := &zone.Delta{Old: published, New: target}
+		atApex := snapshot.Difference{Name: apex, Old: published.Lookup(apex), New: target.Lookup(apex)}
+		same := slices.EqualFunc(atApex.Old, atApex.New, snapshot.Record.Equal)
+		if serials, _, _ := serialsOf(atApex.Edits(), apex); (same || serials == nil) && apex != "" && !limited {
+			d.Then = append(d.Then, soaEdit(target, apex, serialOf(target, apex))) // a whole zone takes its serial, even if that stays
 		}
-		return edits, nil
+		return d, nil
 	}
 	number, err := a.change(ctx, plan)
 	if refusal, refused := errors.AsType[*writeapi.Refusal](err); refused && refusal.Status == http.StatusForbidden {
@@ -62,7 +79,7 @@ func Publish(ctx context.Context, a Authority, target *snapshot.Snapshot, allow 
 // A difference must be applied to the snapshot that it was made from: to any other, it would cosign
 // a mixture that nobody made. So the idempotency key names that snapshot's root, and the gate
 // refuses the change if the zone has moved on, or is about to. Then plan is asked again.
-func (a Authority) change(ctx context.Context, plan func(published *snapshot.Snapshot, number uint64) ([]snapshot.Edit, error)) (uint64, error) {
+func (a Authority) change(ctx context.Context, plan func(published *snapshot.Snapshot, number uint64) (*zone.Delta, error)) (uint64, error) {
 	base, baseNumber, err := a.after(ctx, 0)
 	if err != nil {
 		return 0, err
@@ -71,12 +88,12 @@ func (a Authority) change(ctx context.Context, plan func(published *snapshot.Sna
 	// use, on which everyone agrees, makes the next key.
 	var used uint64
 	for {
-		edits, err := plan(base, baseNumber)
-		if err != nil || edits == nil {
+		delta, err := plan(base, baseNumber)
+		if err != nil || delta == nil {
 			return 0, err
 		}
 		key := fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
-		receipt, err := a.Writer.Submit(ctx, key, edits)
+		receipt, err := a.submit(ctx, key, *delta)
 		number, ours := receipt.Number, err == nil
 		switch refusal, refused := errors.AsType[*writeapi.Refusal](err); {
 		case ours:

@@ -11,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
@@ -37,7 +38,7 @@ func applySteps(read recordReader, soa zone.WireRecord, base *snapshot.Snapshot,
 			return nil, fmt.Errorf("a step starts at serial %d, not %d", from, at)
 		}
 		if at == last {
-			return moves.applyTo(base)
+			return moves.applyTo(base, movedAtOnce)
 		}
 		closed = closed || until != nil && at == *until
 		if err := half(snapshot.Remove); err != nil {
@@ -55,7 +56,10 @@ func applySteps(read recordReader, soa zone.WireRecord, base *snapshot.Snapshot,
 
 // moves are the records that some steps remove and add, by the first byte of their names' paths. Each is
 // op ‖ type ‖ TTL ‖ the lengths of its name and data ‖ name ‖ data, which leaves the collector nothing to visit.
-type moves [256][]byte
+type moves struct {
+	bulk.Piles
+	last []byte
+}
 
 const moveHeader = 1 + 2 + 4 + 1 + 4
 
@@ -72,9 +76,9 @@ func pathOf(name []byte) uint64 {
 }
 
 func (m *moves) add(op snapshot.Op, r zone.WireRecord) {
-	list := &m[pathOf([]byte(r.Name))>>56]
-	*list = be.AppendUint32(append(be.AppendUint32(be.AppendUint16(append(*list, byte(op)), r.Type), r.TTL), byte(len(r.Name))), uint32(len(r.Data)))
-	*list = append(append(*list, r.Name...), r.Data...)
+	m.last = be.AppendUint32(append(be.AppendUint32(be.AppendUint16(append(m.last[:0], byte(op)), r.Type), r.TTL), byte(len(r.Name))), uint32(len(r.Data)))
+	m.last = append(append(m.last, r.Name...), r.Data...)
+	m.Add(byte(pathOf([]byte(r.Name))>>56), m.last)
 }
 
 // sortedMoves returns those of one list in order of path, in which a zone on disk is read page by page. Those of one name keep their order.
@@ -94,25 +98,31 @@ func sortedMoves(list []byte) (all []move) {
 	return all
 }
 
-// applyTo returns what the moves make of base, and leaves none.
-func (m *moves) applyTo(base *snapshot.Snapshot) (*snapshot.Snapshot, error) {
-	var group errgroup.Group
-	group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
-	apex := zone.FindApex(base)
-	for i, list := range *m {
-		if list != nil {
-			group.Go(func() (err error) {
-				m[i], err = changeOf(sortedMoves(list), base, apex)
-				return err
-			})
+// movedAtOnce bounds the bytes of the moves that are in memory, but for one pile's.
+const movedAtOnce = 64 << 20
+
+// applyTo returns what the moves make of base, and leaves none. It applies about so many bytes of them at a time.
+func (m *moves) applyTo(base *snapshot.Snapshot, atOnce int) (next *snapshot.Snapshot, err error) {
+	next, apex := base, zone.FindApex(base)
+	for pile := 0; pile < 256 && err == nil; {
+		var group errgroup.Group
+		var changes [256][]byte
+		group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
+		for size := 0; pile < 256 && size < atOnce; pile++ {
+			if list, change := m.Take(byte(pile)), &changes[pile]; list != nil {
+				size += len(list)
+				group.Go(func() (err error) {
+					*change, err = changeOf(sortedMoves(list), base, apex)
+					return err
+				})
+			}
 		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		next, err = next.Apply(bytes.Join(changes[:], nil))
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	changes := bytes.Join(m[:], nil)
-	*m = moves{}
-	return base.Apply(changes)
+	return next, err
 }
 
 // changeOf returns a change that has the effect of sorted moves on base.

@@ -3,6 +3,7 @@ package primary
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/miekg/dns"
 
@@ -32,7 +33,7 @@ func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, un
 	if err == nil && base != nil && r.Type == dns.TypeSOA {
 		return applySteps(read, r, base, serial, until)
 	}
-	b := zone.Builder{Limit: limit}
+	b := zone.Builder{Limit: limit, Spill: true}
 	for ; err == nil; r, err = read() {
 		if err := b.AddUnchecked(r.Name, r.Record); err != nil {
 			return nil, fmt.Errorf("the transferred zone is bad: %w", err)
@@ -57,7 +58,18 @@ func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, un
 // withLowestTTLs gives each RRset one TTL, as RFC 2181, section 5.2, has a receiver do. NSD serves two if its file has two.
 func withLowestTTLs(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 	var edits []snapshot.Edit
-	for name, records := range s.All() {
+	for more := range snapshot.Spread(snapshot.Empty(), s, lowerTTLs) {
+		edits = append(edits, more...)
+	}
+	if edits == nil {
+		return s, nil
+	}
+	return zone.Apply(s, edits)
+}
+
+func lowerTTLs(names iter.Seq[snapshot.Difference]) (edits []snapshot.Edit) {
+	for d := range names {
+		name, records := d.Name, d.New
 		for start, end := 0, 0; start < len(records); start = end {
 			lowest := records[start].TTL
 			for ; end < len(records) && sameRRset(records[start], records[end]); end++ {
@@ -71,10 +83,7 @@ func withLowestTTLs(s *snapshot.Snapshot) (*snapshot.Snapshot, error) {
 			}
 		}
 	}
-	if edits == nil {
-		return s, nil
-	}
-	return zone.Apply(s, edits)
+	return edits
 }
 
 func sameRRset(a, b snapshot.Record) bool { return a.Type == b.Type && a.Covers() == b.Covers() }

@@ -30,9 +30,9 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 	defer cancel()
 	apex := f.Zone
 	own := serialOf(version, apex)
-	return f.Authority.change(ctx, func(published *snapshot.Snapshot, number uint64) ([]snapshot.Edit, error) {
+	return f.Authority.change(ctx, func(published *snapshot.Snapshot, number uint64) (*zone.Delta, error) {
 		if !hasSOA(published, apex) {
-			return snapshot.Diff(published, version), CheckSerial(published, version, apex)
+			return &zone.Delta{Old: published, New: version}, CheckSerial(published, version, apex)
 		}
 		t, err := f.counter.count(ctx, published, number)
 		if err != nil {
@@ -65,14 +65,14 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 
 // versionEdits returns the change that publishes a version. It ends by writing the SOA record twice: with the version's serial, and with
 // the one to publish. If changes by hand have advanced the serial to the version's, that is the next free one, unless the version is signed.
-func versionEdits(published, version *snapshot.Snapshot, apex snapshot.Name) []snapshot.Edit {
+func versionEdits(published, version *snapshot.Snapshot, apex snapshot.Name) *zone.Delta {
 	own, serial := serialOf(version, apex), serialOf(published, apex)
 	if zone.Newer(own, serial) || isSigned(version) {
 		serial = own
 	} else if !sameRecords(published, version, apex) {
 		serial++
 	}
-	return append(snapshot.Diff(published, version), soaEdit(version, apex, own), soaEdit(version, apex, serial))
+	return &zone.Delta{Old: published, New: version, Then: []snapshot.Edit{soaEdit(version, apex, own), soaEdit(version, apex, serial)}}
 }
 
 func isSigned(s *snapshot.Snapshot) bool { return zone.SealsOf(s).Any() }

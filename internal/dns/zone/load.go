@@ -2,20 +2,20 @@ package zone
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
 )
@@ -133,17 +133,18 @@ func (b *Builder) addAll(in io.ByteReader, zoneName func() (snapshot.Name, error
 // A Builder collects the records of a whole zone. The zero value is empty.
 type Builder struct {
 	Limit snapshot.Limit // on the zone
+	Spill bool           // a large zone is to take little memory, and may be slower to read
 
-	// blocks hold an edit for each record, which leaves the collector nothing to visit.
-	// They are filled from the end, so that of two equal records the first sets the TTL.
-	blocks  [][]byte
-	free    int // bytes at the start of the last block
+	// edits has one for each record, followed by its length, by the first byte of its name's path. That leaves the collector nothing to visit.
+	edits   bulk.Piles
 	count   int // of edits
+	bytes   int // that they take
 	size    int // the least that the snapshot will take, if no record is repeated
 	scratch []byte
 }
 
-const blockSize = 128 << 10 // holds the largest edit
+// spillBytes of edits are applied at a time, with [Builder.Spill].
+const spillBytes = 8 << 20
 
 // OrRaiseLimit ends a refusal for the log's limit.
 const OrRaiseLimit = "or raise zone_limit_mib in every replica's configuration"
@@ -168,41 +169,57 @@ func (b *Builder) Add(rr dns.RR) error {
 func (b *Builder) add(name snapshot.Name, r snapshot.Record) error {
 	// An endless input must not fill the memory.
 	b.size += len(r.Data) + 3
-	if err := CheckLimit(max(b.size, len(b.blocks)/3*blockSize), b.Limit); err != nil {
+	if err := CheckLimit(max(b.size, b.bytes/3), b.Limit); err != nil {
 		return err
 	}
 	b.scratch = snapshot.AppendEdits(b.scratch[:0], []snapshot.Edit{{Op: snapshot.Add, Name: name, Records: []snapshot.Record{r}}})
-	if len(b.scratch) > b.free {
-		b.trim()
-		b.blocks, b.free = append(b.blocks, make([]byte, blockSize)), blockSize
-	}
-	b.count, b.free = b.count+1, b.free-len(b.scratch)
-	copy(b.blocks[len(b.blocks)-1][b.free:], b.scratch)
+	b.count, b.bytes = b.count+1, b.bytes+len(b.scratch)
+	b.scratch = be.AppendUint32(b.scratch, uint32(len(b.scratch)))
+	b.edits.Add(sha256.Sum256([]byte(name))[0], b.scratch)
 	return nil
 }
 
-func (b *Builder) trim() {
-	if last := len(b.blocks) - 1; last >= 0 {
-		b.blocks[last], b.free = b.blocks[last][b.free:], 0
+// take returns as one change the piles from the first on, until that has so many bytes, and the next pile.
+// Each pile is taken from its end, so that of two equal records the first sets the TTL.
+func (b *Builder) take(first, bytes int) (change []byte, next int) {
+	const room = len(snapshot.Change{}.ID) + binary.MaxVarintLen64
+	change, count := make([]byte, room, room+min(bytes+b.bytes/128, b.bytes)), uint64(0)
+	for next = first; next < 256 && len(change)-room <= bytes; next++ {
+		for pile := b.edits.Take(byte(next)); len(pile) > 0; count++ {
+			end := len(pile) - 4
+			start := end - int(be.Uint32(pile[end:]))
+			change, pile = append(change, pile[start:end]...), pile[:start]
+		}
 	}
+	head := binary.AppendUvarint(make([]byte, len(snapshot.Change{}.ID)), count)
+	change = change[room-len(head):]
+	copy(change, head)
+	return change, next
 }
 
 // Snapshot returns the zone, which must pass [Apex]. It leaves b empty.
 func (b *Builder) Snapshot() (*snapshot.Snapshot, error) {
-	b.trim()
-	parts := append(b.blocks, binary.AppendUvarint(make([]byte, len(snapshot.Change{}.ID)), uint64(b.count)))
-	slices.Reverse(parts)
-	change := bytes.Join(parts, nil)
-	*b = Builder{Limit: b.Limit}
+	if b.Spill && b.bytes > scratchAbove {
+		return b.build(snapshot.NewPager(new(scratch), scratchAbove).Empty(), spillBytes)
+	}
+	return b.build(snapshot.Empty(), b.bytes)
+}
 
-	overflow := make(chan error, 1)
-	go func() {
-		_, err := snapshot.Empty().Weigh(change, 0)
-		overflow <- err
-	}()
-	s, err := snapshot.Empty().Apply(change)
-	if err = cmp.Or(<-overflow, err); err != nil {
-		return nil, err
+// build applies the edits to s, which is empty, about so many bytes at a time.
+func (b *Builder) build(s *snapshot.Snapshot, bytes int) (_ *snapshot.Snapshot, err error) {
+	defer func() { *b = Builder{Limit: b.Limit, Spill: b.Spill} }()
+	for pile := 0; pile < 256; {
+		var change []byte
+		change, pile = b.take(pile, bytes)
+		overflow := make(chan error, 1)
+		go func() {
+			_, err := snapshot.Empty().Weigh(change, 0)
+			overflow <- err
+		}()
+		s, err = s.Apply(change)
+		if err = cmp.Or(<-overflow, err); err != nil {
+			return nil, err
+		}
 	}
 	if err := CheckLimit(s.Size(), b.Limit); err != nil {
 		return nil, err

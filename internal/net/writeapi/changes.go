@@ -18,6 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
@@ -114,6 +115,9 @@ type change struct {
 	early      bool // the sender asks for a receipt without a number, and will ask for that
 	keepSerial bool // the sender wants no serial advanced for it
 
+	encoded *bulk.Piece // if not nil, the whole change, and edits has only its first
+	count   int         // of the edits in that
+
 	openSerial bool // the sender has left the serial to the authority
 	breaksSOA  bool // and the edit that advances it is in a signed zone
 
@@ -150,7 +154,7 @@ func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
 func (s Server) prepare(c *change) (err error) {
 	c.id = c.by.changeID(c.key)
 	s.log(slog.LevelInfo, c, "a change is submitted",
-		slog.String("from", c.from), slog.Bool("force", c.force), slog.Int("edits", len(c.edits)), slog.String("names", firstNames(c.edits)))
+		slog.String("from", c.from), slog.Bool("force", c.force), slog.Int("edits", max(c.count, len(c.edits))), slog.String("names", firstNames(c.edits)))
 	c.prepared, err = c.submission()
 	return err
 }
@@ -204,7 +208,7 @@ func (c *change) submission() (*authority.Submission, error) {
 	if err := c.by.allows(c.edits, c.force); err != nil {
 		return nil, err
 	}
-	s, err := authority.NewSubmission(core.Work{}, snapshot.Change{ID: c.id, Edits: c.edits}, c.force)
+	s, err := c.encode()
 	if err != nil {
 		return nil, err
 	}
@@ -215,6 +219,14 @@ func (c *change) submission() (*authority.Submission, error) {
 		s.MadeFrom(base)
 	}
 	return s, nil
+}
+
+func (c *change) encode() (*authority.Submission, error) {
+	if c.encoded == nil {
+		return authority.NewSubmission(core.Work{}, snapshot.Change{ID: c.id, Edits: c.edits}, c.force)
+	}
+	defer c.encoded.Bytes() // the checksum vouches for them until they have a digest
+	return authority.EncodedSubmission(core.Work{}, c.encoded.Bytes(), c.force)
 }
 
 // base returns the root of the snapshot from which c is a difference, if its key names one.
@@ -228,14 +240,16 @@ func (c *change) base() (snapshot.Hash, bool) {
 	return base, err == nil
 }
 
-// firstNames lists up to eight names that edits touch. The statement has them all, by the change's ID.
+const loggedNames = 8
+
+// firstNames lists up to loggedNames that edits touch. The statement has them all, by the change's ID.
 func firstNames(edits []snapshot.Edit) string {
 	var names []string
 	for i, e := range edits {
 		if i > 0 && e.Name == edits[i-1].Name || slices.Contains(names, e.Name.String()) {
 			continue
 		}
-		if len(names) == 8 {
+		if len(names) == loggedNames {
 			return strings.Join(names, " ") + " ..."
 		}
 		names = append(names, e.Name.String())
@@ -340,7 +354,18 @@ type Primary struct {
 
 // Submit is like [Client.Submit].
 func (p Primary) Submit(ctx context.Context, key string, edits []snapshot.Edit) (Receipt, error) {
-	receipt, err := p.Server.submit(ctx, &change{by: hiddenPrimary, from: p.Address, key: key, edits: edits, sent: time.Now(), early: true})
+	return p.send(ctx, &change{key: key, edits: edits, sent: time.Now()})
+}
+
+// SubmitDelta is [Primary.Submit] for edits that may be too many to hold.
+func (p Primary) SubmitDelta(ctx context.Context, key string, d zone.Delta) (Receipt, error) {
+	encoded, count := d.Change(hiddenPrimary.changeID(key))
+	return p.send(ctx, &change{key: key, edits: d.First(loggedNames + 1), encoded: &encoded, count: count, sent: time.Now()})
+}
+
+func (p Primary) send(ctx context.Context, c *change) (Receipt, error) {
+	c.by, c.from, c.early = hiddenPrimary, p.Address, true
+	receipt, err := p.Server.submit(ctx, c)
 	if status := statusOf(err); status/100 == 4 && status != http.StatusTooManyRequests {
 		err = &Refusal{status, err.Error()}
 	}

@@ -1,0 +1,44 @@
+package zone
+
+import (
+	"sync"
+
+	"halden.example/halden/internal/bulk"
+	"halden.example/halden/snapshot"
+)
+
+// A scratch keeps the pages of a zone that is never saved, in [bulk] memory. All go with the last snapshot that is made from it.
+// It is its own [snapshot.Store], draft and shelf.
+type scratch struct {
+	mu    sync.RWMutex
+	files [][]byte
+}
+
+// scratchAbove bytes, such a zone is paged.
+const scratchAbove = 32 << 20
+
+func (s *scratch) Append(page []byte) (snapshot.Place, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := len(s.files) - 1
+	if last < 0 || len(s.files[last])+len(page) > cap(s.files[last]) {
+		s.files, last = append(s.files, bulk.Make(bulk.Large + len(page))[:0]), last+1
+	}
+	at := snapshot.Place{File: uint32(last), Offset: uint32(len(s.files[last])), Size: uint32(len(page))}
+	s.files[last] = append(s.files[last], page...)
+	return at, nil
+}
+
+func (s *scratch) ReadPage(at snapshot.Place, page []byte) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	copy(page, s.files[at.File][at.Offset:])
+	return nil
+}
+
+func (s *scratch) Spill() snapshot.Draft                 { return s }
+func (s *scratch) Commit(uint32) (snapshot.Shelf, error) { return s, nil }
+func (*scratch) Keeps(uint32) bool                       { return true }
+func (*scratch) Close()                                  {}
+func (*scratch) Prefetch(snapshot.Place)                 {}
+func (*scratch) Damaged(*snapshot.DamageError)           {}
