@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"halden.example/halden/internal/ops/config"
@@ -36,6 +37,7 @@ type field struct {
 type player struct {
 	role string
 	*os.Process
+	own *atomic.Int64 // see [Cost.Own]
 }
 
 func newField(logs string, fail func(error)) *field {
@@ -58,8 +60,11 @@ func (f *field) start(role, name string, argv ...string) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	f.players = append(f.players, player{role, cmd.Process})
+	f.players = append(f.players, player{role, cmd.Process, new(atomic.Int64)})
+	ended := make(chan struct{})
+	go f.players[len(f.players)-1].sample(ended)
 	f.running.Go(func() {
+		defer close(ended)
 		err := fmt.Errorf("%s has ended (%v): see %s", name, cmd.Wait(), log.Name())
 		if !strings.HasPrefix(role, "knot") {
 			err = fmt.Errorf("%w: %w", ErrLost, err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"halden.example/halden/lab/report"
 )
@@ -31,14 +32,27 @@ type Phase struct {
 type Cost struct {
 	Role string        `json:"role"`
 	CPU  report.Millis `json:"cpu_ms"`
-	MiB  int64         `json:"mib"`      // resident at the end
-	Peak int64         `json:"peak_mib"` // since the process began
+	MiB  int64         `json:"mib"`          // resident at the end
+	Peak int64         `json:"peak_mib"`     // since the process began
+	Own  int64         `json:"own_peak_mib"` // likewise, without the pages of files, which the system can take back
+}
+
+// sample follows p's own memory, of which the system keeps no peak.
+func (p player) sample(ended <-chan struct{}) {
+	for {
+		select {
+		case <-ended:
+			return
+		case <-time.After(50 * time.Millisecond):
+			p.own.Store(max(p.own.Load(), report.ReadNumber(fmt.Sprintf("/proc/%d/status", p.Pid), `RssAnon:\s*(\d+)`)>>10))
+		}
+	}
 }
 
 func (f *field) costs() (all []Cost) {
 	for _, p := range f.players {
 		status := fmt.Sprintf("/proc/%d/status", p.Pid)
-		all = append(all, Cost{p.role, report.Of(report.CPU(p.Pid)), report.ReadNumber(status, `VmRSS:\s*(\d+)`) >> 10, report.ReadNumber(status, `VmHWM:\s*(\d+)`) >> 10})
+		all = append(all, Cost{p.role, report.Of(report.CPU(p.Pid)), report.ReadNumber(status, `VmRSS:\s*(\d+)`) >> 10, report.ReadNumber(status, `VmHWM:\s*(\d+)`) >> 10, p.own.Load()})
 	}
 	return all
 }
@@ -51,7 +65,7 @@ func since(now, before []Cost) (byRole []Cost) {
 		}
 		if last := len(byRole) - 1; last >= 0 && byRole[last].Role == c.Role {
 			was := byRole[last]
-			byRole[last] = Cost{c.Role, max(c.CPU, was.CPU), max(c.MiB, was.MiB), max(c.Peak, was.Peak)}
+			byRole[last] = Cost{c.Role, max(c.CPU, was.CPU), max(c.MiB, was.MiB), max(c.Peak, was.Peak), max(c.Own, was.Own)}
 		} else {
 			byRole = append(byRole, c)
 		}
@@ -70,9 +84,9 @@ func (r *Result) Table(to io.Writer) error {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.2f\n", p.Name, seconds(p.Knot), seconds(p.Halden), seconds(p.Behind), float64(p.LongestGap)/1000)
 	}
 	for _, p := range r.Phases {
-		fmt.Fprintf(w, "\n%s\tCPU, s\tMiB\tpeak so far\n", p.Name)
+		fmt.Fprintf(w, "\n%s\tCPU, s\tMiB\tpeak so far\twithout files\n", p.Name)
 		for _, c := range p.Costs {
-			fmt.Fprintf(w, "  %s\t%.2f\t%d\t%d\n", c.Role, float64(c.CPU)/1000, c.MiB, c.Peak)
+			fmt.Fprintf(w, "  %s\t%.2f\t%d\t%d\t%d\n", c.Role, float64(c.CPU)/1000, c.MiB, c.Peak, c.Own)
 		}
 	}
 	return w.Flush()
