@@ -73,6 +73,18 @@ func TestAnySliceKeepsItsFileAndNoneOutlivesIt(t *testing.T) {
 	}
 }
 
+// On a machine of 512 MiB, a witness ended when it took the addresses for a batch of 570 MB.
+func TestAWidenedHeapAsksTheSystemForNothingLarge(t *testing.T) {
+	const size = 1 << 30
+	var before, after runtime.MemStats
+	widen(size)
+	runtime.ReadMemStats(&before)
+	runtime.KeepAlive(uncleared(size))
+	if runtime.ReadMemStats(&after); after.HeapSys > before.HeapSys+size/2 {
+		t.Errorf("the heap has grown by %d MiB at once", (after.HeapSys-before.HeapSys)>>20)
+	}
+}
+
 func TestWithoutAFileItIsPlainMemory(t *testing.T) {
 	dir := use(t)
 	if (&mapping{size: math.MaxInt / 4}).create(dir) && math.MaxInt > math.MaxInt32 {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"runtime/debug"
 	"errors"
 	"fmt"
 	"os"
@@ -19,8 +20,10 @@ const (
 	flushBytes = 4 << 20
 )
 
-// flushing is held for each such write.
-var flushing sync.Mutex
+var (
+	flushing sync.Mutex // held for each such write
+	making   sync.Mutex // held by [inFile]
+)
 
 // A mapping is a file in the place of some pages inside one object of Go's heap. The collector moves nothing, and
 // runs a finalizer before it uses an object's pages again. So every slice of them keeps the file, and none can outlive it.
@@ -34,10 +37,16 @@ type mapping struct {
 
 // inFile returns nil if it cannot.
 func inFile(dir string, size int) []byte {
+	making.Lock()
+	defer making.Unlock()
 	page := os.Getpagesize()
 	m := &mapping{size: (size + page - 1) / page * page}
 	if !m.create(dir) {
 		return nil
+	}
+	var machine unix.Sysinfo_t
+	if unix.Sysinfo(&machine) == nil && uint64(size)+widenBy > uint64(machine.Totalram)*uint64(machine.Unit) {
+		widen(size)
 	}
 	object := uncleared(m.size + page)
 	skip := -uintptr(unsafe.Pointer(object)) % uintptr(page)
@@ -85,6 +94,24 @@ func uncleared(size int) *byte {
 	return unsafe.StringData(b.String())
 }
 
+const widenBy = 32 << 20
+
+// widen leaves Go's heap a free stretch of so many bytes, with some to spare for what other goroutines take meanwhile.
+// Linux refuses one request for more than the machine has, though none of it will be touched, and Go then ends the process.
+func widen(size int) {
+	var held []*byte
+	for stretch, end := 0, uintptr(0); stretch-4*widenBy < size; stretch += widenBy {
+		held = append(held, uncleared(widenBy))
+		start := uintptr(unsafe.Pointer(held[len(held)-1]))
+		if start != end {
+			stretch = 0
+		}
+		end = start + widenBy
+	}
+	runtime.KeepAlive(held)
+	debug.FreeOSMemory()
+}
+
 // flush writes out some of the file, and leaves its pages to the system's cache, from which they come back when they are
 // touched. The system then drops those sooner than the program's own. It reports whether the mapping lasts.
 func (m *mapping) flush(offset int) bool {
@@ -107,7 +134,7 @@ func (m *mapping) flush(offset int) bool {
 func (m *mapping) end(start unsafe.Pointer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if _, err := unix.MmapPtr(-1, 0, start, uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED); err != nil {
+	if _, err := unix.MmapPtr(-1, 0, start, uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE|unix.MAP_FIXED); err != nil {
 		panic(fmt.Errorf("out of memory: %w", err))
 	}
 	runtime.KeepAlive(start)
