@@ -115,7 +115,7 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	}
 	if !f.light {
 		bulk.Use(f.Data)
-		go node.LimitGarbage(cmd.Context())
+		go node.LimitGarbage(cmd.Context(), 48<<20)
 	}
 	return r.Run(cmd.Context())
 }

@@ -96,9 +96,8 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 }
 
 // LimitGarbage is for a replica or a resolver, and runs until ctx ends. By default garbage may come to as much as is live, and while a version of a large
-// zone passes that is gigabytes. Those have few pointers, so more collections cost little.
-func LimitGarbage(ctx context.Context) {
-	const ample = 256 << 20
+// zone passes that is gigabytes. Those have few pointers, so more collections cost little. It allows ample bytes, or an eighth of what is live.
+func LimitGarbage(ctx context.Context, ample uint64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent := 100; os.Getenv("GOGC") == ""; {
 		select {
@@ -109,7 +108,7 @@ func LimitGarbage(ctx context.Context) {
 			return
 		}
 		metrics.Read(live)
-		if p := int(max(leastPercent, min(100*ample/max(live[0].Value.Uint64(), 1), 100))); p != percent {
+		if p := int(max(leastPercent/2, min(100*ample/max(live[0].Value.Uint64(), 1), 100))); p != percent {
 			percent = p
 			debug.SetGCPercent(p)
 		}

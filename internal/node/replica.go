@@ -99,7 +99,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return err
 	}
 	n.makeReserve()
-	go LimitGarbage(ctx)
+	go LimitGarbage(ctx, 256<<20)
 	// What has gathered must be in before the machine's next deadline is judged.
 	do := func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) }
 	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do, Limit: r.Limit}
