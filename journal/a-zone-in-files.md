@@ -35,9 +35,9 @@ They are written out 4 MiB at a time, so that a vote's sync does not queue behin
 **The disk is not believed.** Small pieces have a CRC, and scratch pages their hashes. A witness and a replica hash a batch again after they have applied it, and stop if it has changed. A resolver checks the root anyway.
 Not covered: the gate's own reading, and the few edits that are applied again when a prepared batch moves to a later tip. There the file is trusted as swap would be.
 
-**The simulator** names no folder, and its nodes share their symbols. It sends what it sent.
+**The simulator** names no folder, and its nodes share their symbols. It sends what it sent. An archive names no folder yet either.
 
-**A wrong guess.** The first try on a machine of 512 MiB ended with "out of memory", with 127 MiB in use. Linux refuses one request for more addresses than the machine has memory, though none would be touched. A control group would not have shown that. The heap is now widened by 32 MiB at a time first.
+**A wrong guess.** The first try on a machine of 512 MiB ended with "out of memory", with 124 MiB in use. Linux refuses one request for more addresses than the machine has memory, though none would be touched. A control group would not have shown that. The heap is now widened by 32 MiB at a time first.
 
 ## Memory, measured
 
@@ -45,14 +45,16 @@ Not covered: the gate's own reading, and the few edits that are applied again wh
 
 | peak MiB of a replica / witness / resolver | before | own | resident |
 | --- | --- | --- | --- |
-@R2MEM@
+| 500,000, NSEC3, the whole race | 939 / 447 / 530 | 400 / 174 / 202 | 608 / 321 / 314 |
 | 2 million, NSEC, the whole race, the witness capped | | 348 / 176 / 196 | 922 / - / 634 |
 | 6 million, NSEC3, the first load | 8,196 / 4,156 / 2,251 | 1,333 / 350 / 775 | 2,562 / 1,703 / 1,310 |
 | a new resolver with less garbage fetches and checks that zone | | 450 | 473 |
 | 6 million, the re-signing, with that resolver | not run | 1,312 / 284 / 547 | no new peak / no new peak / 1,301 |
 
 Only the resolver's garbage was measured by itself: settled, it has 352 MiB in place of 559. The larger runs had one replica, one witness and no secondary, by changes to the race that are not committed, and did not compare the records with Knot's.
-@R2TIME@
+
+**The price.** With 500,000 names the first load took 71 s in place of 59, and a replica 70 s of CPU in place of 54. It now hashes the primary's zone at each reading, and the longer load also took in a comparison. The re-signing took 78 s in place of 74, with the same CPU.
+The files take room on the disk for a while: up to twice the zone on a witness, and three times on a replica.
 
 **Under a cap.** The witness of the second row was the log's only one, on an emulated machine (`qemu-system-x86_64 -accel tcg -m 512`) with 469 MiB for everything, its cache included, and no swap. It was sampled every 5 s.
 It took a first batch of 570 MB and a re-signing of 369 MB. The emulated core is slow, so those took 447 and 568 s, and two statements were up to 2.9 s apart. No replica or resolver was tried under a cap, nor 6 million names.
@@ -95,12 +97,12 @@ Figures marked † are from [six million names](six-million-names.md), [the race
 | aim, at 6 million | measured | roofline | verdict, and the cause of a miss |
 | --- | --- | --- | --- |
 | a version at most 3 s after a Knot secondary | 0.16 s at p99 with 2 million†. With 6, one version was verified by the resolver within 1.3 s of its NOTIFY | a tick | met at 2 million; **one sample** at 6, where Knot takes 8 to 10 s a version. It sends no NOTIFY while further updates wait, which made one version 14 s late at 2 million |
-| an update costs at most twice what it does at 100,000 | a replica 2.2 s for 1,500 at 800,000, against 2.7† | the trie's depth: 1.4 times | met at 800,000; **not measured** at 6 million. **Missed after a restart:** a replica or resolver rebuilds its DNSSEC indexes from the whole zone |
+| an update costs at most twice what it does at 100,000 | a replica 2.2 s for 1,500 at 800,000, against 2.7† | the trie's depth: 1.3 times | met at 800,000; **not measured** at 6 million. **Missed after a restart:** a replica or resolver rebuilds its DNSSEC indexes from the whole zone |
 | a witness in 512 MiB | 350 of its own | the steps and loose pages: 210 | **met;** under a cap only at 2 million |
 | a replica in 2 GiB | 1,333 | the indexes and three lists of steps: 760 | **met** behind a primary, with no cap tried. **Missed** through `halden submit --zone`, whose body is still parsed whole |
-| a resolver in 512 MiB | 450 from a snapshot, 547 in a re-signing | the indexes, steps and loose pages: 490 | **missed by 7%.** The indexes are in memory |
+| a resolver in 512 MiB | 450 from a snapshot, 547 in a re-signing | the indexes, steps and loose pages: about 500 | **missed by 7%.** The indexes are in memory |
 | the first load in twice its roofline | 608 s, and 497† | 193 s† | **missed: 2.6 to 3.2 times.** The stages follow one another: the transfer 43, making the change 78, the stream and the gate 315, the resolver 171 |
-| a re-signing likewise | 501 s from Knot's NOTIFY, after 287 of Knot's own. One statement of 903 MB | 903 MB at 50 Mbit/s: 144 s, less what packing saves; and 28 for signatures | **missed: at least 2.9 times,** for the same reason: the transfer 31, making the change 82, the stream and the gate @S@, the resolver @R@ |
+| a re-signing likewise | 501 s from Knot's NOTIFY, after 287 of Knot's own. One statement of 903 MB | 903 MB at 50 Mbit/s: 144 s, less what packing saves; and 28 for signatures | **missed: at least 2.9 times,** for the same reason: the transfer 31, making the change 82, the stream and the gate 240, the resolver 147 |
 | no late tick meanwhile | statements at most 2.8 s apart in the load. In the re-signing once 3.4, and otherwise 1.1 | 1 s | **not shown.** The witness stalled both times, while other work shared its disk. It was 1.3† |
 | 10 MB to 2,000 witnesses in 3 s | 8.4 s†, simulated | 2.5 s at a witness's pace | **missed.** The leader deals a copy to each of 16 groups, on one thread. It needs a second level of forwarders |
 | other changes within 3 s meanwhile | | | **not measured** |
@@ -110,7 +112,7 @@ Figures marked † are from [six million names](six-million-names.md), [the race
 | 300,000 updates a second | 13,000 to 31,000; `mpt` 21,000 to 24,000 | 100,000 on disk | **missed,** and beyond the roofline: see above |
 | `tld`: a p99 of 1 s, and 2 s at worst | 739 and 1,274 ms† | 255 | met, simulated |
 | `tld`: changes within 3 s | 4.4 s† simulated; 34 s [on machines](on-separate-machines.md#six-million) | 4.2 for a change that builds on another | **missed.** The cause of the 34 s is **still unknown.** One suspect: a new leader takes no signed change until its own check of the whole zone has ended |
-| `resign` out in 7 minutes | published @S@ s after its submission, with one witness and no fault | 172 s | **not played** with 2,000 witnesses: about 2 billion simulated packets† |
+| `resign` out in 7 minutes | published 240 s after its submission, with one witness and no fault | 172 s | **not played** with 2,000 witnesses: about 2 billion simulated packets† |
 | `eviction` resumes in 10 s | 1.4 s† | | met |
 
 **What comes next,** by gain: dealing a batch while it is still being made, and a resolver that checks signatures as the batch arrives; the DNSSEC indexes on disk; and a body that the write API does not parse whole.

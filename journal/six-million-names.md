@@ -32,6 +32,8 @@ four witnesses peaked at 757 to 768 MiB, against 796 to 802. That was not kept.
 
 ## Where it stands
 
+[A zone in files](a-zone-in-files.md) has later figures.
+
 | | 2 million: Knot | Halden | 6 million: Halden |
 | --- | --: | --: | --: |
 | first load, s | 34 | 297 | 497, and 677 in an earlier run |

@@ -2,10 +2,12 @@
 
 **How it showed.** [On separate machines](../on-separate-machines.md#with-a-true-cap-and-beyond-the-first-limit), witnesses that were capped at 1 GiB, with no swap, hung while they took the first zone: one of 20 with 850,000 signed names, and the one that was tried with 2 and with 6 million. The system did not kill them.
 
-**Cause.** A witness holds a batch whole, with its symbols and what applying it makes. That is three to five times its size.
+**Cause.** A witness held a batch whole, with its symbols and what applying it makes. That was three to five times its size.
 
-**Weighed.** [Collecting sooner](../six-million-names.md#what-each-change-gained) saves 5%. The batch would have to be a file at every stage, which is not built.
+**Weighed.** [Collecting sooner](../six-million-names.md#what-each-change-gained) saves 5%.
 
-**Tests.** `a-witness-holds-a-batch-whole` in `review/findings/` is expected to fail. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
+**Partly fixed.** A batch of over 64 MiB and its symbols are [in files](../a-zone-in-files.md). A witness on a machine of 512 MiB took 570 MB, and one without a cap took 6 million names in 350 MiB of its own.
 
-**Still open.** All of it.
+**Tests.** `a-witness-holds-a-batch-whole` in `review/findings/` is expected to fail: its witnesses peak at 234 to 270 MiB. `TestStowedSymbolsStillRepairANeighbour` and the tests of `internal/bulk` hold what is fixed. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
+
+**Still open.** A witness still needs up to 350 MiB for a batch, where a snapshot takes 160: the first 64 MiB that arrive, 16 bytes for each name, and 64 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.
