@@ -1,11 +1,11 @@
 package bulk
 
 import (
-	"runtime/debug"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
