@@ -2,7 +2,7 @@
 // nameless files, so the system can take it away and bring it back, as it does with its cache.
 //
 // To its user it is any other slice: the collector owns it, and the file goes when nothing refers to any part of it.
-// It is plain memory before [Use], on systems other than Linux, and on a disk that lacks the room.
+// It is plain memory before [Use], on systems other than Linux on amd64 or arm64, and on a disk that lacks the room.
 //
 // A disk can change bytes, so check them after they are used: by a [Piece], a digest or a snapshot's root.
 package bulk

@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package bulk
 
 import (
@@ -87,7 +89,7 @@ func TestAWidenedHeapAsksTheSystemForNothingLarge(t *testing.T) {
 
 func TestWithoutAFileItIsPlainMemory(t *testing.T) {
 	dir := use(t)
-	if (&mapping{size: math.MaxInt / 4}).create(dir) && math.MaxInt > math.MaxInt32 {
+	if (&mapping{size: math.MaxInt / 4}).create(dir) {
 		t.Error("it has taken more than the disk has")
 	}
 	Use(dir + "/missing")

@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package bulk
 
 import (
@@ -53,7 +55,7 @@ func inFile(dir string, size int) []byte {
 	start := unsafe.Add(unsafe.Pointer(object), skip)
 	m.at = uintptr(start)
 	mapped.Add(int64(m.size))
-	if _, err := unix.MmapPtr(m.file, 0, start, uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+	if m.cover(start, m.file, unix.MAP_SHARED) != 0 {
 		m.end(start)
 		return nil
 	}
@@ -130,14 +132,19 @@ func (m *mapping) flush(offset int) bool {
 	return true
 }
 
+// cover replaces the pages. [unix.MmapPtr] would make a pointer into the heap of its result, which the race detector forbids.
+func (m *mapping) cover(start unsafe.Pointer, file int, flags uintptr) unix.Errno {
+	_, _, err := unix.Syscall6(unix.SYS_MMAP, uintptr(start), uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, flags|unix.MAP_FIXED, uintptr(file), 0)
+	return err
+}
+
 // end gives Go its pages back.
 func (m *mapping) end(start unsafe.Pointer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if _, err := unix.MmapPtr(-1, 0, start, uintptr(m.size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE|unix.MAP_FIXED); err != nil {
+	if err := m.cover(start, -1, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE); err != 0 {
 		panic(fmt.Errorf("out of memory: %w", err))
 	}
-	runtime.KeepAlive(start)
 	unix.Close(m.file)
 	m.ended = true
 	mapped.Add(-int64(m.size))
