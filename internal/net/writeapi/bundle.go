@@ -80,6 +80,8 @@ func (it *item) check() error {
 	return nil
 }
 
+func (it *item) size() int { return len(it.Edits) + len(it.Binary) }
+
 // change reads an item that does not ask.
 func (it *item) change(by bearer, from string) (c *change, err error) {
 	c = &change{by: by, from: from, key: it.Key, force: it.Force, early: it.Async, keepSerial: it.Serial == "keep"}
@@ -186,13 +188,15 @@ func (b *bundle) begin(ctx context.Context, from string, verdicts chan<- *taken)
 	d, o := b.doorOf(b.by), b.newOutlook(ctx)
 	admitted := d.enter(len(changes))
 	for some := range slices.Chunk(changes, perTurn) {
-		if admitted && d.isOpen() {
-			b.hand(ctx, b.read(ctx, some, from, o), d, verdicts)
-		} else {
-			for _, i := range some {
+		var passed []int
+		for _, i := range some {
+			if admitted && d.isOpenTo(b.items[i].size()) {
+				passed = append(passed, i)
+			} else {
 				b.answer(i, Receipt{}, authority.ErrBusy)
 			}
 		}
+		b.hand(ctx, b.read(ctx, passed, from, o), d, verdicts)
 		d.leave(len(some))
 	}
 }
@@ -221,8 +225,9 @@ func (b *bundle) hand(ctx context.Context, changes []*taken, d *door, verdicts c
 		return
 	}
 	err := b.inTurn(ctx, func() {
-		busy := 0
+		busy, shortest := 0, maxBundle
 		for _, t := range changes {
+			shortest = min(shortest, b.items[t.index].size())
 			b.take(t.change, func(v verdict) {
 				if t.verdict = v; errors.Is(v.err, authority.ErrBusy) {
 					busy++
@@ -231,7 +236,7 @@ func (b *bundle) hand(ctx context.Context, changes []*taken, d *door, verdicts c
 			})
 		}
 		if busy == len(changes) {
-			d.shut()
+			d.shut(shortest)
 		}
 	})
 	if err != nil {

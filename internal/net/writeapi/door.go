@@ -17,7 +17,13 @@ const (
 // The replica counts only the changes that it has seen, so without that they would queue here for as long as it is behind.
 type door struct {
 	queued  atomic.Int64
-	opensAt atomic.Pointer[time.Time] // nil if it has never been shut
+	closure atomic.Pointer[closure] // the last, or nil
+}
+
+// A closure keeps out no change that is shorter than all that the authority has just turned away, since that has room set aside for short ones.
+type closure struct {
+	until    time.Time
+	shortest int // of those, by [item.size]
 }
 
 func (s Server) doorOf(by bearer) *door {
@@ -32,9 +38,9 @@ func (d *door) enter(changes int) bool {
 
 func (d *door) leave(changes int) { d.queued.Add(-int64(changes)) }
 
-func (d *door) shut() { d.opensAt.Store(new(time.Now().Add(shutFor))) }
+func (d *door) shut(shortest int) { d.closure.Store(&closure{time.Now().Add(shutFor), shortest}) }
 
-func (d *door) isOpen() bool {
-	at := d.opensAt.Load()
-	return at == nil || !time.Now().Before(*at)
+func (d *door) isOpenTo(size int) bool {
+	c := d.closure.Load()
+	return c == nil || size < c.shortest || !time.Now().Before(c.until)
 }
