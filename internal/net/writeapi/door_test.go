@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -51,4 +53,37 @@ func TestBundlesDoNotQueueWithoutBound(t *testing.T) {
 	if got := replies(t, server, "secret", changeLine("late"))[0]; got.Status != http.StatusOK {
 		t.Errorf("once the queue has gone: %+v", got)
 	}
+}
+
+// F1830. Neither the replica's clock nor the door's moves here, so the backlog fills and the door stays shut.
+func TestAShortChangeIsNotTurnedAwayWithLongerOnes(t *testing.T) {
+	s, _ := newServer(t, slog.DiscardHandler, mainSecret)
+	s.doors, s.catchUps, s.turn = new(sync.Map), new(catchUps), make(chan struct{}, 1)
+	stop, turns := s.Do, 0
+	s.Do = func(_ context.Context, f func()) error {
+		turns++
+		f()
+		return nil
+	}
+	_ = stop(t.Context(), func() {
+		synctest.Test(t, func(t *testing.T) {
+			sent := 0
+			isTaken := func(length int) bool {
+				sent++
+				edits := fmt.Sprintf("add k%06d.test. TXT %s", sent, strings.Repeat("a", length))
+				b := &bundle{Server: s, items: []item{{Key: fmt.Sprint(sent), Edits: edits, Serial: "keep"}}, answered: []bool{false}, open: 1}
+				verdicts := make(chan *taken, 1)
+				b.begin(t.Context(), "", verdicts)
+				return b.open == 1 && len(verdicts) == 0
+			}
+			for isTaken(250) {
+			}
+			if before := turns; sent < 1000 || isTaken(250) || turns != before {
+				t.Errorf("after %d long changes the door is not shut", sent)
+			}
+			if !isTaken(1) {
+				t.Error("the short change is turned away")
+			}
+		})
+	})
 }
