@@ -18,7 +18,7 @@ const (
 	lookEvery = 2 * time.Second
 	// A collection costs the same however little it frees: 4 ms on a busy log, which makes a
 	// fifth in a second. So garbage alone starts none sooner than this after the last.
-	leastGap = 10 * time.Second
+	leastGap = 5 * time.Second
 	// It waits for a certificate to do so, but no longer than this.
 	stalled = 5 * time.Second
 	// Go's own trigger is left for what cannot wait. It is far enough away for a batch

@@ -86,9 +86,6 @@ func (j *Joiner) Bytes() []byte {
 	if j.whole != nil {
 		return j.whole
 	}
-	if len(j.parts) == 1 && len(j.parts[0]) == j.size {
-		return j.work.Share(j.parts[0])
-	}
 	parts := make([][]byte, 0, len(j.parts))
 	for _, at := range slices.Sorted(maps.Keys(j.parts)) {
 		parts = append(parts, j.parts[at])

@@ -117,30 +117,19 @@ func encode(d cosign.Digest, segment []byte, block int, pack func(dst, src []byt
 	return symbols, tree[1]
 }
 
-var blockSpace = sync.Pool{New: func() any { return new([BlockSize]byte) }}
-
 // decode returns the block of which symbols are k different ones, or nil if the authority
 // has signed something that does not unpack to the block's length.
 func (s shape) decode(symbols []*wire.Symbol) []byte {
 	shards := make([][]byte, s.n)
-	space := blockSpace.Get().(*[BlockSize]byte)
-	defer blockSpace.Put(space)
-	for i := range s.k {
-		shards[i] = space[i*s.size:][:0:s.size] // the coder fills in those that stay empty
-	}
 	for _, m := range symbols {
-		if m.Index < s.k {
-			shards[m.Index] = append(shards[m.Index], m.Data...)
-		} else {
-			shards[m.Index] = m.Data
-		}
+		shards[m.Index] = m.Data
 	}
 	if err := s.coder().ReconstructData(shards); err != nil {
 		panic(err) // each symbol has passed wellFormed
 	}
-	data := space[:s.coded()]
+	data := slices.Concat(shards[:s.k]...)[:s.coded()]
 	if s.packed == 0 {
-		return slices.Clone(data)
+		return data
 	}
 	if size, err := s2.DecodedLen(data); err != nil || size != s.to-s.from {
 		return nil

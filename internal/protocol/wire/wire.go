@@ -16,7 +16,6 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"sync"
 )
 
 // MaxInTransit is how many of one peer's messages a node puts together at a time.
@@ -110,23 +109,6 @@ func Marshal(m Message) []byte {
 	var c Codec
 	m.Code(&c)
 	return c.data
-}
-
-var lent = sync.Pool{New: func() any { return new(Codec) }}
-
-// Lend shows use what [Marshal] returns for each message, in memory that is used again afterwards.
-func Lend[M Message](messages []M, use func([][]byte) error) error {
-	c := lent.Get().(*Codec)
-	var all [][]byte
-	for _, m := range messages {
-		at := len(c.data)
-		m.Code(c)
-		all = append(all, c.data[at:len(c.data):len(c.data)])
-	}
-	if c.data = c.data[:0]; cap(c.data) <= 512<<10 {
-		defer lent.Put(c)
-	}
-	return use(all)
 }
 
 // Unmarshal is the inverse of [Marshal]. m then shares memory with data. Unlike [Decode]

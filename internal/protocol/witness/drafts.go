@@ -144,7 +144,7 @@ func (s *draftStore) with(d *draft) []*draft {
 func (s *draftStore) keep(d *draft) (err error) {
 	kept := s.with(d)
 	if s.appendable && !s.log.Full() {
-		err = wire.Lend([]*draft{d}, func(entries [][]byte) error { return s.log.Append(entries...) })
+		err = s.log.Append(wire.Marshal(d))
 	} else {
 		kept = s.unsettled(kept)
 		err = s.rewrite(kept)
@@ -165,7 +165,11 @@ func (s *draftStore) noteInquiry(term uint64) error {
 }
 
 func (s *draftStore) rewrite(drafts []*draft) error {
-	err := wire.Lend(drafts, func(entries [][]byte) error { return s.log.Rewrite(append([][]byte{s.entry()}, entries...)...) })
+	entries := [][]byte{s.entry()}
+	for _, d := range drafts {
+		entries = append(entries, wire.Marshal(d))
+	}
+	err := s.log.Rewrite(entries...)
 	s.written, s.appendable = s.written || err == nil, err == nil
 	return err
 }

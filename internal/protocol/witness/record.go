@@ -195,11 +195,11 @@ func (r *record) names(batch cosign.Digest) bool {
 // cast adds the votes that are new, and returns nil only if all are on disk.
 // That takes one sync, or none if nothing is new.
 func (r *record) cast(votes []*vote) error {
-	var fresh []*vote
+	var fresh [][]byte
 	for _, v := range votes {
 		if _, known := r.voted[v.Stamp.Number]; !known {
 			r.remember(v)
-			fresh = append(fresh, v)
+			fresh = append(fresh, wire.Marshal(v))
 		}
 	}
 	if r.unsaved {
@@ -208,7 +208,7 @@ func (r *record) cast(votes []*vote) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	return wire.Lend(fresh, func(entries [][]byte) error { return r.write((*disk.Log).Append, entries) })
+	return r.write((*disk.Log).Append, fresh)
 }
 
 // save replaces the record on disk with the one in memory.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 )
 
 // A Log is a write-ahead log: a list of records that grows by [Log.Append] and
@@ -152,31 +151,15 @@ func (l *Log) append(records [][]byte) error {
 	if err := l.makeRoom(l.epoch%2, l.end, records); err != nil {
 		return err
 	}
-	frame := l.frame(l.epoch, l.end, records)
+	frame := makeFrame(l.space, l.epoch, l.end, records)
+	if len(frame) <= keptSpace {
+		l.space = frame
+	}
 	if err := writeSectors(l.files[l.epoch%2], l.end, frame); err != nil {
 		return err
 	}
 	l.end += len(frame) / sectorSize
 	return l.moveMark()
-}
-
-// frame returns one that is good until the next.
-func (l *Log) frame(epoch uint32, at int, records [][]byte) []byte {
-	frame := makeFrame(l.space, epoch, at, records)
-	if len(frame) <= keptSpace {
-		l.space = frame
-	}
-	return frame
-}
-
-// manyBlanks are for a busy log, which grows every few seconds.
-var manyBlanks = sync.OnceValue(func() []byte { return blanks((maxSpare + keptSpace) / sectorSize) })
-
-func blanksToGrowBy(count int) []byte {
-	if size := count * sectorSize; size > keptSpace/2 && size <= maxSpare+keptSpace {
-		return manyBlanks()[:size]
-	}
-	return blanks(count)
 }
 
 // makeRoom makes sure that file i has sectors for a frame of records at that sector,
@@ -191,7 +174,7 @@ func (l *Log) makeRoom(i uint32, at int, records [][]byte) error {
 		return nil
 	}
 	room, offset := max(l.size, need+min(need, maxSpare/sectorSize)), int64(l.room[i])*sectorSize
-	if err := l.files[i].WriteSectors(blanksToGrowBy(room-l.room[i]), offset); err != nil {
+	if err := l.files[i].WriteSectors(blanks(room-l.room[i]), offset); err != nil {
 		l.files[i].WriteAt(make([]byte, sectorSize), offset) // so that a restarted process does not count them
 		return err
 	}
@@ -225,7 +208,7 @@ func (l *Log) rewrite(records [][]byte) error {
 	if err := l.makeRoom(next, 0, records); err != nil {
 		return err
 	}
-	frame := l.frame(l.epoch+1, 0, records)
+	frame := makeFrame(nil, l.epoch+1, 0, records)
 	l.unsure = true
 	if err := writeSectors(l.files[next], 0, frame); err != nil {
 		return err

@@ -14,8 +14,6 @@ import (
 const (
 	// maxUnwritten bounds what waits in memory for a disk that is full, or fails to sync.
 	maxUnwritten = 8 << 20
-	// keptSpace bounds the memory that is kept between writes. A second of 300 changes takes 100 KB.
-	keptSpace = 256 << 10
 	// maxUnindexed bounds the places that wait in memory for a save to succeed.
 	maxUnindexed = 1 << 20
 )
@@ -39,9 +37,8 @@ type store struct {
 	weight    int64          // bytes that were ever added to history and the archive
 
 	// For the writing goroutine.
-	space     []byte // the memory of what was last unwritten, for the next
-	ragged    bool   // the file may go on after written, with the debris of a crash
-	refused   error  // why something is unwritten
+	ragged    bool  // the file may go on after written, with the debris of a crash
+	refused   error // why something is unwritten
 	bases     [indexedKinds]base
 	doubtBase atomic.Bool // a record could not be unpacked, and its base may be one of those
 
@@ -88,10 +85,6 @@ func (s *store) append(records ...record) error {
 		return errors.New("the ledger's index has not been saved for too long: make room on the disk")
 	}
 	before := len(s.unwritten)
-	if before == 0 && size <= keptSpace {
-		s.unwritten = slices.Grow(s.space[:0], size)
-		s.space = s.unwritten
-	}
 	s.unwritten = slices.Grow(s.unwritten, size)
 	for _, r := range records {
 		at := s.written + place(len(s.unwritten))
