@@ -102,6 +102,6 @@ Three more were against `dcbe12ce`, in which a lossy leader resigns to its succe
 | 5c6d6f6b | 2,112 | 7,822 | 174 | **9** | 19,328 | 9.07 | 503 | 0 |
 | dcbe12ce | 2,152 | 5,351 | 174 | **15** | 38,391 | 10.21 | 629 | 5 |
 
-**Why the tail is longer than at `a1858023` is not known.** We guessed at changes of leader, but no replica logged a claim in these six runs.
+**Why the tail is longer than at `a1858023` was not known.** We guessed at changes of leader, but no replica logged a claim in these six runs.
 Many late ticks are followed at once by a quick one, such as 6,066 and then 1,902. So statements came out while the earlier tick's marker still waited.
-The next thing to trace is the marker's way, among changes that wait about 8 s at the median.
+We have since [traced the marker's way](why-a-busy-zone-is-late.md), and found the cause.

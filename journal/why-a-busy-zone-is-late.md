@@ -39,7 +39,7 @@ A busy log's file grows every few seconds, and we suspected that Linux syncs suc
 
 Nothing was stolen. **The change gained nothing, and was not kept.**
 
-The disk is at its limit: it wrote 325 to 850 MB a second. In the slow spells its flushes fell from about 2,500 a second to about 300, and the cores waited for it for up to 24% of their time.
+The disk is at its limit: after the first two seconds it wrote 325 to 850 MB a second. In the slow spells its flushes fell from about 2,500 a second to about 300, and the cores waited for it for up to 24% of their time.
 A statement's 100 KB go into each witness's record and its ledger, which alone is 380 MB. Drafts, and the blank sectors by which files grow, come on top.
 
 But with no disk at all, the cores were 95% busy or more for most of the run, and the changes waited as long. Both limits are reached at once, so to lift one gains little.
@@ -90,7 +90,7 @@ And with 2,000:
 The 10 ms are not the price of 300 changes. They are what the machine has to give, and the leader sends fewer changes until that is enough: a witness sent 51 to 96 KiB a statement, where the small networks sent 105.
 The rest queue, and so the changes wait for tens of seconds. The small networks carried all, with a worst tick of 597 to 669 and a change's p99 of about 2,000.
 
-A witness's limit is 2.1 ms and 5 µs a change, or 3.6 ms here, which would be 7 cores. It takes at least three times that. The largest part of the gap is packets and waking for them: about 90 each way, each with its own seal and its own way through the kernel.
+A witness's limit is 2.1 ms and 5 µs a change, or 3.6 ms here, which would be 7 cores. It takes about three times that, without carrying all. The largest part of the gap is packets and waking for them: about 90 each way, each with its own seal and its own way through the kernel.
 To close it takes larger symbols, and a record that names the changes in the ledger instead of holding them. Both are changes of format, and neither was tried.
 
 ## `bursts`, and a handover
@@ -107,8 +107,7 @@ Each was played once, with the recorder's clients attached. The recorder's own r
 `bursts` met its aim in that one run. Its slow ticks are the twelve after the batch of 1,400 delegations, which every witness must decode, apply and store on the same cores.
 
 **The handover missed its aim, and neither run is a fair measure,** because the host took much of the processors during both. At `a1858023` the log stood still from 29 s until the end, and we stopped the run before its report.
-In the mended code, the leader's two deaths cost at most 961 ms. The ticks were slow from the 49th on, and we did not trace why. [F84](bugs/F84-late-ticks-with-2000-processes-on-one-machine.md) puts a new roster at 28 ms for each witness, which is 1.7 s of all their cores.
-HANDOVERNOTE
+In the mended code, the leader's two deaths cost at most 961 ms. The ticks were slow from the 49th on, and we did not trace why. No statement of that run had the handover itself.
 
 ## In the simulator
 
