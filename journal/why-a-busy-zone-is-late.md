@@ -95,7 +95,7 @@ To close it takes larger symbols, and a record that names the changes in the led
 
 ## `bursts`, and a handover
 
-Each was played once, with the recorder's clients attached. The recorder's own record was not checked. The aim is a worst tick of 2 s.
+These had the recorder's clients attached. The recorder's own record was not checked. The aim is a worst tick of 2 s.
 
 | scenario | commit | p50 | worst | late | a change's p99 | the batches | witness | leader | stolen, % |
 | --- | --- | --: | --: | --: | --: | --- | --: | --: | --: |
@@ -103,11 +103,15 @@ Each was played once, with the recorder's clients attached. The recorder's own r
 | | mended | 445 | 1,713 | 0 | 12,226 | 4,590; 10,996 | 8.39 | 416 | 0 |
 | the review's `handover`, 70 s | a1858023 | | | | | | | | |
 | | mended | 930 | **5,989** | **13** | 9,471 | | 7.48 | 368 | 13 |
+| the same, on another machine | mended | 3,679 | **7,503** | **41** | 23,643 | | 8.47 | 784 | 3 |
 
 `bursts` met its aim in that one run. Its slow ticks are the twelve after the batch of 1,400 delegations, which every witness must decode, apply and store on the same cores.
 
-**The handover missed its aim, and neither run is a fair measure,** because the host took much of the processors during both. At `a1858023` the log stood still from 29 s until the end, and we stopped the run before its report.
-In the mended code, the leader's two deaths cost at most 961 ms. The ticks were slow from the 49th on, and we did not trace why. No statement of that run had the handover itself.
+**The handover misses its aim, and in neither mended run did we find its statement in the log by the end.** We did not trace why.
+The host took much of the processors during the first two runs. At `a1858023` the log stood still from 29 s until the end, and we stopped that run before its report.
+
+The last run has no such excuse, and is the worse. The machine was 84% busy. Our guess is the 2,000 runs of `halden roster approve`, each of which reads both rosters on the witnesses' cores, and outranks them there.
+That belongs to [F550](bugs/F550-less-room-on-a-crowded-machine.md), which stays open.
 
 ## In the simulator
 
