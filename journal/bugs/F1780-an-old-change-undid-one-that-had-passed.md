@@ -10,4 +10,4 @@ Two simpler rules were weighed on paper. To forget the earlier feeds at the firs
 
 **Test.** `TestAChangeThatALeaderDidNotInheritUndoesNoLaterOne` failed before. It also fails if the list is empty, since the batch is then lost.
 
-**Since then** no change passes what a leader has inherited, and that file and this test are gone. `TestBugASmallChangePassesAnInheritedBatch` fails CI if one does again.
+**Since then** no change passes what a leader has inherited, and that file is gone. The test stays, in a form that holds with passing or without. `TestBugASmallChangePassesAnInheritedBatch` fails CI if a change passes again.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAnInheritedChangeKeepsItsKeyFromOneThatCouldPass` failed before.
 
-**Since then** no change passes what a leader has inherited, and that file and this test are gone. `TestBugASmallChangePassesAnInheritedBatch` fails CI if one does again.
+**Since then** no change passes what a leader has inherited, and that file is gone. The test stays, in a form that holds with passing or without. `TestBugASmallChangePassesAnInheritedBatch` fails CI if a change passes again.
