@@ -45,7 +45,7 @@ var stockServers = map[string]stockServer{
 	},
 	"Unbound": {
 		[]string{"unbound", "-d", "-c"},
-		`server: interface: 127.0.0.1@PORT username: "" chroot: "" pidfile: "" directory: "DIR" use-syslog: no do-ip6: no do-not-query-address: 0.0.0.0/0`,
+		`server: interface: 127.0.0.1@PORT username: "" chroot: "" pidfile: "" directory: "DIR" use-syslog: no do-ip6: no outgoing-port-avoid: 0-32767 do-not-query-address: 0.0.0.0/0`,
 		`auth-zone: name: "ZONE" primary: 127.0.0.1@PRIMARY`,
 		"",
 	},
