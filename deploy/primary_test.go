@@ -96,7 +96,7 @@ func TestSubmit(t *testing.T) {
 	need(t)
 	t.Parallel()
 	n, dir := startNetwork(t), t.TempDir()
-	serial := func() string { return strings.Fields(n.lookup(".")[strings.Index(n.lookup("."), " SOA "):])[3] }
+	serial := func() string { _, soa, _ := strings.Cut(n.lookup("."), " SOA "); return strings.Fields(soa)[2] }
 	file := func(text string) string { return write(t, filepath.Join(dir, rand.Text()), text) }
 
 	for want, args := range map[string][]string{
