@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -307,14 +308,20 @@ func keepAnEarlierFork(t *testing.T, earlierCommit string) {
 		n.awaitSigning("ann")
 	}
 	n.start("dan")
-	n.awaitFiles("dan", "data/evidence-*[0-9]", true)
-	var evidence string
-	awaitText(t, "halden-evidence", func() string { evidence = fetch(n.hosts["dan"].url() + "/evidence"); return evidence })
+	var evidence []string
+	eventually(t, func() error { // version 5 serves evidence before it has saved it
+		evidence = strings.Split(fetch(n.hosts["dan"].url()+"/evidence"), "halden-evidence/")[1:]
+		saved, _ := output("sh", "-c", `cat "$0"/data/evidence-*[0-9]`, n.hosts["dan"].dir)
+		if len(evidence) == 0 || slices.ContainsFunc(evidence, func(piece string) bool { return !strings.Contains(saved, piece) }) {
+			return fmt.Errorf("dan serves %q, and has saved %q", evidence, saved)
+		}
+		return nil
+	})
 	n.kill(n.all()...)
 
 	n.program = ""
 	n.start("dan")
-	for _, piece := range strings.Split(evidence, "halden-evidence/")[1:] { // more may have come between them since
+	for _, piece := range evidence { // more may have come between them since
 		awaitText(t, piece, func() string { return fetch(n.hosts["dan"].url() + "/evidence") })
 	}
 	n.kill("dan")
