@@ -32,7 +32,7 @@ func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
 
 	n.replace(witness3)
 	setAnswer(n, "unwitnessed")
-	awaitText(t, "unwitnessed", func() string { return n.lookup("*.halden.") })
+	n.awaitAtEachReplica("*.halden.", "unwitnessed")
 	missing := "line 1 asks for " + ours + ", which is absent"
 	out, err := onceCurrent(func() (string, error) {
 		return output("halden", "lookup", "*.halden.", "--roster", n.roster(), "--server", cache, "--policy", policy)

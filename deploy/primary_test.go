@@ -62,6 +62,10 @@ func TestFollowingKnot(t *testing.T) {
 		}
 	}
 	s := n.startResolver(testport.Free(), n.urls("witness"))
+	dryRun := func(file, serial string) string {
+		n.awaitAtEachReplica(".", " "+serial+" 1800 ")
+		return n.submit("--zone", file, "--dry-run")
+	}
 
 	// Two replicas race to publish each zone, and the third has the wrong key.
 	replicas := n.followPrimary(address, listen, secret, secret, wrong)
@@ -71,7 +75,7 @@ func TestFollowingKnot(t *testing.T) {
 	awaitText(t, "incremental", s.axfr)
 	awaitText(t, "IXFR, outgoing", knot.log)
 	awaitText(t, "notify, outgoing, remote "+at(listen[0])+", serial 3", knot.log)
-	if out := n.submit("--zone", file, "--dry-run"); !strings.HasPrefix(out, "; names that differ: 0,") {
+	if out := dryRun(file, "3"); !strings.HasPrefix(out, "; names that differ: 0,") {
 		t.Errorf("the published zone is not the primary's:\n%s", out)
 	}
 
@@ -85,8 +89,9 @@ func TestFollowingKnot(t *testing.T) {
 	for _, path := range paths {
 		text := string(must(os.ReadFile(path)))
 		reload(text)
-		awaitText(t, strings.Fields(text)[6], s.soa)
-		if out := n.submit("--zone", path, "--dry-run"); !strings.HasSuffix(out, "\n; names that differ: 0, records removed: 0, added: 0\n") {
+		serial := strings.Fields(text)[6]
+		awaitText(t, serial, s.soa)
+		if out := dryRun(path, serial); !strings.HasSuffix(out, "\n; names that differ: 0, records removed: 0, added: 0\n") {
 			t.Errorf("%s changed on its way:\n%.500s", path, out)
 		}
 	}
