@@ -21,7 +21,7 @@ func TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged(t *testing.T) {
 		lines = append(lines, n.save(name+".line", "keygen", "next", n.as(name)))
 		n.restart(name)
 	}
-	n.handOver(witnesses, lines...)
+	n.handOver(witnesses[:2], lines...) // a third approval could come after the handover
 	n.awaitSigning(witnesses...)
 	for _, name := range append(witnesses, "a") {
 		n.retireKey(name)
