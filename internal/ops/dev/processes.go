@@ -50,8 +50,10 @@ func startGroup(members []config.Member) (*processGroup, error) {
 func LogOf(m config.Member) string { return filepath.Join(m.Dir, "log") }
 
 func (c *processGroup) start(members []config.Member) error {
+	// A few witnesses harm nobody, and should not starve when the machine has other work.
+	crowd := len(members) > max(100, 4*runtime.NumCPU())
 	for _, m := range members {
-		if m.Role == "witness" {
+		if crowd && m.Role == "witness" {
 			lowerPriority() // the witnesses come last, and inherit it from this thread
 		}
 		log, err := os.OpenFile(LogOf(m), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
