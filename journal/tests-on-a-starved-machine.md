@@ -53,3 +53,19 @@ One more on two cores was stopped after three minutes, to free the machine. Both
 | any that starts nodes | Their ports were from the range that the system hands out, so another socket could get one first. With 24 copies of `byhand` at once, 11 runs of 288 failed | They take ports as the tests of `deploy` do: 0 of 288 |
 
 Other tests also publish a head and then read it by the real clock, so a pause of over a minute at the wrong moment could still fail one.
+
+## Rare failures, hunted on three cores
+
+Three of five runs of CI had failed, each in another test. So the tests that use real time were read, and repeated on three busy cores.
+
+Eight packages passed 30,490 runs of 298 tests, with `-short`. All that failed was in `deploy`:
+
+| test | failed | cause | fix |
+| --- | --- | --- | --- |
+| `TestWhatAnEarlierCommitKnewOfAForkIsKept` | 2 of 2 | Version 5 serves evidence before it saves it, and was killed in between | The test waits for the files |
+| `TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged` | 1 of 5 | Two approvals sufficed, and the third came after the handover | Two approve |
+| `TestARandomHistoryOfVersionsAndChangesByHand` | 1 of 8 | An order was not safe after 10 s, and the log stalled too. Probably the witnesses starved: `halden dev` ran even four at a low priority. 288 further orders took at most 843 ms | Only a crowd gives way, as in the lab. The test is unchanged |
+
+Reading found three more, none of which was seen to fail. Unbound drew the ports of its questions from those that tests had been promised. Two tests asked a replica once, after they had waited for another node. The wait for a process to end had no bound.
+
+The lab's `smoke` had late ticks in 3 of 7 runs on those cores. CI plays it on a quiet machine.
