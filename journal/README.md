@@ -205,7 +205,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The check with a forger](the-check-with-a-forger.md) | All 217 ordinary runs, 19 of them new. A new replica does not ask a far one for history |
 | [The check on one build](the-check-on-one-build.md) | All 221 ordinary runs at d201303: 205 held, and none showed a new bug |
 | [The check of one consensus](the-check-of-one-consensus.md) | New runs with a last replica, lost disks and rival leaders: no loss or wrong answer, seven bugs fixed and one open |
-| [An hour of trying to break one consensus](an-hour-of-breaking.md) | New faults with real processes found no loss or wrong answer. After all replicas lose their disks, changes can wait a minute for old batches to be read back |
+| [An hour of trying to break one consensus](an-hour-of-breaking.md) | New faults with real processes found no loss or wrong answer. After all replicas had lost their disks, changes waited a minute for old batches to be read back |
 | [The whole check of one consensus](the-whole-check-of-one-consensus.md) | All 254 ordinary runs at dcbe12ce: 236 held. No new loss or wrong answer, and six new ways to be late or to say 503 |
 | [Forty thousand storms](forty-thousand-storms.md) | Eight failed, none with a loss of what was confirmed. Two halts were fixed, and one stall is untraced |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |

@@ -7,7 +7,8 @@ Up to six runs at once shared five cores, which were often all busy.
 
 ## What is new
 
-**After every replica has lost its disk, changes can wait for a minute.** The ticks resume in seconds, but they are empty, and every change gets 503.
+**After every replica has lost its disk, changes waited for up to a minute.** The fix of F1789, made meanwhile, has ended most of that. What follows is from before it.
+The ticks resume in seconds, but they are empty, and every change gets 503.
 A leader takes no change until it has read back the keys of the last 600 statements or more. `catchup.ReadBack` fetches each payload of over 16 KiB only when the one before has come.
 
 | before all three disks are lost | played | then |
@@ -17,6 +18,7 @@ A leader takes no change until it has read back the keys of the last 600 stateme
 | 98 batches of 137 KB | processes, with delay and 1% loss: [`batches-and-lost-disks`](../review/scenarios/batches-and-lost-disks.json) | 17 empty statements |
 | 59 such batches in ten minutes | simulated, 20 witnesses | 12 empty statements |
 | 295 in ten minutes | likewise | 54 empty statements |
+| the same, at f8990b9d, which has the fix of F1789 | likewise | 9 empty statements |
 
 The lab reports nothing, since it covers no tick once all replicas have been wiped, even with `replicas_needed` at 1. If only the leader is wiped, and its successor is killed 14 to 18 s later, no change takes over 3.1 s (three simulations with 295 batches).
 
@@ -63,6 +65,7 @@ review/ordeal/run OUT CHORES SEED SECONDS WITNESSES INTERVAL
 | all | | | | | 382,093 | 2,867 | 60 | |
 
 Seeds up to 19 ran at 51bed6cf, 20 and 21 at 4d388e32, and the rest at b5d94893. Seeds 9 and 10 were not played. A late change is one violation of the recorder's "later changes go on".
+After the hour, seed 26 ran at f8990b9d (`careless,zones,members`, 150 s, 10 witnesses, 500 ms). It had 9,177 confirmed changes, 113 orders, and **two exits;** the rest held.
 The script grew meanwhile. Late copies of refused changes came with seed 11. Damaged witnesses, `--rebuild`, SIGTERM and new keys for all witnesses came with 16.
 Its verdict saw each of five violations that were planted in the record of seed 21: a lost statement's changes, a change published twice, a mixed zone, undone orders, and a refused change that was published.
 
@@ -88,7 +91,7 @@ All but the last row ran at 51bed6cf.
 | 7, 20, 21, 37011 | Replicas stalled for want of a core, and the lead moved every few seconds, even with no fault in force. Each new leader judges the waiting batches again ([F1701](bugs/F1701-an-inherited-batch-holds-up-every-change.md)). In 37011 no batch came out for 40 s after the last fault. This is read from the logs, and only 37011 was played again with room |
 | 8 | The leader's removal from the list was confirmed, and both others were then paused for 22 s. It went on publishing empty statements, and answered 503 |
 | 37001 | The flood's queue was lost with all three disks, and the repeats came in another order. None of them had been confirmed |
-| 13 and 22, the exits | A witness's writes began to fail while it was starting. It exited with 1 and named the file, where a running witness abstains. It started once the disk took writes |
+| 13, 22 and 26, the exits | A witness's writes began to fail while it was starting. It exited with 1 and named the file, where a running witness abstains. It started once the disk took writes |
 | 12 | The file `identity` was damaged, and the replicas asked their operator to delete it. The script now spares that file |
 | 4 | Knot ended without a word just after it had notified a killed replica, probably of SIGPIPE, which it now ignores. The versions that were held back then stayed so, rightly |
 | 1, 2 | The script revoked, without end, a token that had never been added. It also missed that a whole zone removes a name, after which a CNAME fits there. With that mended, both records had only the first failure |
