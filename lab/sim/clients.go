@@ -185,7 +185,7 @@ func (c *clients) noteLeader(n *node) {
 func (c *clients) noteWaiting() {
 	c.recorder.Inherited(unix(c.ledSince), func(key string) bool {
 		return slices.ContainsFunc(c.replicas, func(p core.Peer) bool {
-			if c.byName[p].down() {
+			if c.byName[p].down() || !c.byName[p].server.(*authority.Replica).Serving() {
 				return false
 			}
 			number, known := c.byName[p].server.(*authority.Replica).Receipt(snapshot.ChangeID(key))

@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -74,15 +75,15 @@ func (s *storm) noteWaiting() {
 	}
 }
 
-// neededAnExcusedOne reports whether c no longer fits the zone, now that a change to its name has been dropped with an excuse.
+// neededAnExcusedOne reports whether c does not fit the newest zone, and would after a change that has been dropped with an excuse.
 func (s *storm) neededAnExcusedOne(c *submission) bool {
-	touches := func(e snapshot.Edit) bool {
-		return slices.ContainsFunc(c.Edits, func(own snapshot.Edit) bool { return own.Name == e.Name })
+	r := slices.MaxFunc(s.running(), func(a, b *replica) int { return cmp.Compare(a.head(), b.head()) })
+	fits := func(zone *snapshot.Snapshot) bool {
+		return r.Policy().CheckAt(s.Now(), zone, snapshot.AppendChange(nil, c.Change)) == nil
 	}
 	return slices.ContainsFunc(s.submissions, func(o *submission) bool {
-		return o.excused && o.dropped && slices.ContainsFunc(o.Edits, touches)
-	}) && slices.ContainsFunc(s.running(), func(r *replica) bool {
-		return r.Policy().CheckAt(s.Now(), r.Ledger().Head().Snapshot, snapshot.AppendChange(nil, c.Change)) != nil
+		zone := r.Ledger().Head().Snapshot
+		return o.excused && o.dropped && !fits(zone) && fits(testnet.Must(zone.Apply(snapshot.AppendChange(nil, o.Change))))
 	})
 }
 
