@@ -134,7 +134,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
 | [Answers from proofs](answers-from-proofs.md) | A light resolver runs the server's algorithm on a proof, in 37 MiB. Opt-out and unsigned zones cannot prove NXDOMAIN |
-| [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A shortcut past `net/http` takes a core from 23,000 lookups a second to 42,000 |
+| [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 25,000 lookups a second. A shortcut past `net/http` gave 42,000, and was not kept |
 | [Polling](polling.md) | A whole copy of the root for 4.7 MB a day, and no write while the zone stays as it is |
 | [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 18 s a run. History comes from an index that proves nothing |
 | [Several zones, and Knot Resolver](several-zones-and-knot-resolver.md) | A process for each zone. Knot Resolver 5 has no stub zone, so its file steps into the choice of a server |

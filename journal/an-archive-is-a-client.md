@@ -68,7 +68,7 @@ Requests a second by the clock, on an idle AMD EPYC. Each pair of rows ran alter
 | before | 23,557; 23,915; 23,074 | 18,073; 17,058; 16,827 | 13,570; 12,900; 14,317 | |
 | with all five | 41,915; 41,690; 44,991 | 25,490; 27,634; 28,000 | 26,632; 25,440; 26,129 | |
 
-**The aim is met, with no room for a slower machine.** Each change alone was measured on a busy one, in thousands for each second of CPU, alternately with the row above it:
+**With it the aim was met, with no room for a slower machine.** Each change alone was measured on a busy one, in thousands for each second of CPU, alternately with the row above it:
 
 | | `/lookup/` | with a mark | gain |
 | --- | --- | --- | --- |
@@ -92,3 +92,13 @@ A profile at 25 µs, before the last two:
 
 The kernel and the proofs allow 56,000, and we have three quarters of that. The price: an answer that fails, or is over 64 KiB, is worked out twice.
 A proxy that adds fields outside the list, or opens a connection for each request, gets the old speed. Replicas and witnesses have no shortcut, since they limit their readers anyway.
+
+## Why the shortcut was not kept
+
+It is a second parser of strangers' requests, and a second copy of two routes and their headers. It rests on when `net/http` happens to read a connection, which no release of Go promises, and a mistake there mixes up readers' answers behind a cache.
+For all 40 million readers it would save 13 cores. So it stays in the history, at 5bd9b503, and **the aim of 40,000 is missed** by what `net/http` costs. The kept hashes, and the reuse of a run's memory, stay. Alternately, on an idle machine:
+
+| | `/lookup/` | `/answer/0/` | with a mark |
+| --- | --- | --- | --- |
+| before | 23,238; 25,503; 19,732 | 17,003; 17,433; 12,443 | 14,128; 14,629; 13,306 |
+| with those two | 26,007; 21,293; 24,875 | 18,122; 14,162; 17,118 | 17,190; 14,517; 14,901 |

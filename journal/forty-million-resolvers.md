@@ -123,6 +123,6 @@ These are by arithmetic. A light resolver is assumed to ask 1,000 questions a da
 | --- | --: | --: | --- |
 | take every statement of the root | 40 million | 580 | 1,300 of caches |
 | poll the root every 30 s, for 4.7 MB a day | 1.3 million | 17 | 44 of caches |
-| are light, for a TLD | 460,000 | 11 | 18 of archives, at 26,000 each |
+| are light, for a TLD | 460,000 | 11 | 31 of archives, at 14,900 each |
 
 The origin gets one request a statement from each cache of followers, and an archive is a follower.
