@@ -1,7 +1,6 @@
 package authority_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,6 +32,7 @@ func (s *storm) check() {
 			zone = testnet.Must(zone.Apply(snapshot.AppendChange(nil, change)))
 		}
 		s.checkWide(r, number, zone)
+		s.excuseDependants(r, number, zone)
 	}
 	for _, c := range s.submissions {
 		last, in := c.errands[len(c.errands)-1].answer, numbers[c]
@@ -59,6 +59,10 @@ func (s *storm) check() {
 func (s *storm) noteWaiting() {
 	running := s.running()
 	alone := s.minorityLedLast()
+	var top uint64
+	for _, r := range running {
+		top = max(top, r.head()+uint64(r.Status().Pending))
+	}
 	for _, c := range s.submissions {
 		have := 0
 		for _, r := range running {
@@ -70,21 +74,24 @@ func (s *storm) noteWaiting() {
 		if c.waited && !c.dropped {
 			c.excused = c.excused || alone || c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return r.Serving() && !r.knows(c.token) })
 			c.dropped = have == 0 && len(running) == len(s.replicas)
-			c.excused = c.excused || c.dropped && s.neededAnExcusedOne(c)
+			if have > 0 {
+				c.lastHeld = top
+			}
 		}
 	}
 }
 
-// neededAnExcusedOne reports whether c does not fit the newest zone, and would after a change that has been dropped with an excuse.
-func (s *storm) neededAnExcusedOne(c *submission) bool {
-	r := slices.MaxFunc(s.running(), func(a, b *replica) int { return cmp.Compare(a.head(), b.head()) })
-	fits := func(zone *snapshot.Snapshot) bool {
-		return r.Policy().CheckAt(s.Now(), zone, snapshot.AppendChange(nil, c.Change)) == nil
+// excuseDependants takes the zone of each statement. A change that was dropped while that was the last draft is excused if it does not
+// fit that zone, and would after a change that was dropped at the same time with an excuse.
+func (s *storm) excuseDependants(r *replica, number uint64, zone *snapshot.Snapshot) {
+	for _, c := range s.submissions {
+		fits := func(zone *snapshot.Snapshot) bool {
+			return r.Policy().CheckAt(s.Now(), zone, snapshot.AppendChange(nil, c.Change)) == nil
+		}
+		c.excused = c.excused || c.dropped && c.lastHeld == number && slices.ContainsFunc(s.submissions, func(o *submission) bool {
+			return o.excused && o.dropped && o.lastHeld == number && !fits(zone) && fits(testnet.Must(zone.Apply(snapshot.AppendChange(nil, o.Change))))
+		})
 	}
-	return slices.ContainsFunc(s.submissions, func(o *submission) bool {
-		zone := r.Ledger().Head().Snapshot
-		return o.excused && o.dropped && !fits(zone) && fits(testnet.Must(zone.Apply(snapshot.AppendChange(nil, o.Change))))
-	})
 }
 
 // minorityLedLast reports whether a minority leads, or has not been succeeded yet. What a deposed leader takes meanwhile, the log has gone on without.

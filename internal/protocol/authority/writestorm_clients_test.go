@@ -40,6 +40,8 @@ type submission struct {
 	excused bool     // from being published all the same
 	dropped bool     // no replica has it any more, so nothing that comes later is an excuse
 	banned  bool     // its token's revocation was confirmed before it was first sent
+
+	lastHeld uint64 // the last statement that was drafted while a replica had it
 }
 
 type token struct {
