@@ -513,6 +513,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1763](F1763-a-passing-change-was-dropped.md) | a change that had passed an inherited batch was dropped by two fail-overs | fixed |
 | [F1780](F1780-an-old-change-undid-one-that-had-passed.md) | an old change could undo one that had passed an inherited batch | fixed |
 | [F1781](F1781-a-passing-change-took-an-inherited-key.md) | a change that passed an inherited batch could take the key of one that waited | fixed |
+| [F1788](F1788-a-lost-piece-reordered-waiting-changes.md) | two fail-overs and a lost packet reordered waiting changes | fixed |
 | [F1789](F1789-a-busy-zone-was-read-back-slowly.md) | after all disks were lost, a busy zone took no change for a minute | fixed |
 | [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | **open** |
 | [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | fixed |

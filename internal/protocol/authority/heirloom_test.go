@@ -73,3 +73,25 @@ func TestAReplicaThatRestartsWithTheLastPlanServesInAnOutage(t *testing.T) {
 	n.await(3*time.Second, "it to serve", r.Serving)
 	n.drop = nil
 }
+
+// F1788: a standby misses the first piece of what a new leader has inherited, and then succeeds that leader.
+func TestWaitingChangesKeepTheirOrderThoughAPieceOfTheFeedIsLost(t *testing.T) {
+	n := newNetwork(t, 3)
+	first := n.leader()
+	n.silenceWitnesses()
+	n.Run(4 * time.Second) // no more statements are drafted
+	for range 150 {
+		n.must(n.submit(first, n.change("a")))
+	}
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		piece, ok := m.(*wire.Taken)
+		return ok && piece.First == 1 || !from.IsReplica() || !to.IsReplica()
+	}
+	n.kill(first)
+	n.Run(time.Second)
+	n.kill(n.leader())
+	n.drop = nil
+	n.start(first)
+	n.recovers()
+	n.publishes(5, 10*time.Second)
+}

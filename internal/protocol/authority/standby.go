@@ -150,7 +150,7 @@ func (r *Replica) onPlan(from core.Peer, m *wire.Plan) {
 }
 
 func (r *Replica) onTaken(from core.Peer, m *wire.Taken) {
-	if r.leading != nil || from != r.standby.leader {
+	if r.leading != nil || from != r.standby.leader || r.backlog.WouldReorder(m) {
 		return
 	}
 	before := r.backlog.Position()

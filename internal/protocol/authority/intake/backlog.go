@@ -122,6 +122,15 @@ func (b *Backlog) remove(c *Change) {
 	}
 }
 
+// WouldReorder reports whether a piece comes after a gap, while changes of an earlier feed are here that may belong in
+// that gap. It must then be left for the leader to send again, or [Backlog.All] would list it before those.
+func (b *Backlog) WouldReorder(m *wire.Taken) bool {
+	if m.Feed.Above(b.Feed) {
+		return m.First > 1 && len(b.byID) > 0
+	}
+	return m.First > b.Fed+1 && !b.IsSettled()
+}
+
 // Receive takes a piece of the feed, less the changes that are published, and returns those that are new.
 func (b *Backlog) Receive(m *wire.Taken, published func(id [16]byte) bool) (added []*Change) {
 	if m.Feed.Above(b.Feed) {
