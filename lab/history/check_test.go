@@ -126,6 +126,12 @@ func TestPlanted(t *testing.T) {
 			}
 		}
 	}
+	inheritedAt := func(since int64) func(*story, *History) {
+		return func(s *story, h *History) {
+			splitAt(ticks-2)(s, h)
+			h.Submissions = append(h.Submissions, Submission{Key: "waits", Sent: at(2), Acked: at(2), Inherited: since})
+		}
+	}
 	for _, c := range []struct {
 		name    string
 		promise Promise
@@ -202,6 +208,8 @@ func TestPlanted(t *testing.T) {
 			}
 		}},
 		{"a signed change is refused", Refused, "does not verify", story{}, func(_ *story, h *History) { h.Submissions[3].Refused = "it does not verify" }},
+		{"a change is kept out until a lie", Durable, "not published", story{}, inheritedAt(0)},
+		{"a change waits for a new leader at a lie", "", "", story{}, inheritedAt(at(ticks - 8))},
 		{"a batch is kept out", Stalled, "batch", story{}, func(_ *story, h *History) { waiting(h, 13, 1000) }},
 		{"a batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 15, 1000) }},
 		{"a large batch is on its way", "", "", story{}, func(_ *story, h *History) { waiting(h, 13, 3<<20) }},

@@ -19,6 +19,8 @@ import (
 // would need several misfortunes at once to expose a missing rule, because the
 // rules cover for each other.
 type observer struct {
+	forgot map[uint64][]*node // the witnesses that were excused at each number
+
 	*world
 	stamped   map[stampKey]bool // by the authority, honestly or not
 	certified uint64            // the highest number that has a certificate anywhere
@@ -195,14 +197,22 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 // among the dishonest. That it took its sample by the rules has been checked. In
 // a storm's handful of witnesses this does happen; in a scenario it must not.
 //
-// The witnesses are also the authority's memory. If over a quarter are dishonest, what only they had signed is not held against it.
+// The witnesses are also the authority's memory. If over a quarter have forgotten one statement, and every replica
+// has stopped at some time, their signatures of it are not held against the authority.
 func (o *observer) excuse(n *node, number uint64) {
 	if o.storm != nil && !slices.Contains(o.excused, n) {
 		o.note("%s has forgotten a signature that its sample never saw, and counts as dishonest", n)
 		o.excused = append(o.excused, n)
 	}
-	if 4*len(o.excused) > o.scenario.Witnesses {
-		for _, n := range o.excused {
+	if o.forgot == nil {
+		o.forgot = map[uint64][]*node{}
+	}
+	if !slices.Contains(o.forgot[number], n) {
+		o.forgot[number] = append(o.forgot[number], n)
+	}
+	ranThroughout := slices.ContainsFunc(o.nodes, func(r *node) bool { return r.isReplica() && r.boot == 1 })
+	if o.storm != nil && 4*len(o.forgot[number]) > o.scenario.Witnesses && !ranThroughout {
+		for _, n := range o.forgot[number] {
 			o.recorder.Unrelease(n.id, number)
 		}
 	}

@@ -115,7 +115,7 @@ func (s *storm) leadsAMinority(r *replica) bool {
 	if !status.Leading {
 		return false
 	}
-	following := len(slices.DeleteFunc(s.running(), func(other *replica) bool { return other.Status().Leader != r.peer }))
+	following := len(slices.DeleteFunc(s.running(), func(other *replica) bool { return other.Status().Leader != r.peer || other != r && !r.lists(other) }))
 	return 2*r.SetSize() <= len(status.Replicas) || 2*following <= len(status.Replicas) && 2*following >= r.SetSize()
 }
 
