@@ -13,6 +13,9 @@ To ask more often would help only with a backlog of a few packets.
 | before | 6 | 13 | 6,466 |
 | after | 3 | 4 | 3,515 |
 
-The three that are left were not traced. They look like [F1790](F1790-a-leader-undid-its-succession.md).
+On a later build, which also has [more parity](../a-new-leaders-first-segments.md), none of the 150 has a late tick, and the worst takes 2,486 ms.
 
-**Tests.** `an-heir-waits-for-a-lossy-replica` in `review/findings/` fails without the fix.
+**Tests.** `an-heir-waits-for-a-lossy-replica` in `review/findings/` fails without the fix. `a-lossy-replica-hands-down` is expected to fail.
+
+**Still open.** With 5 changes a second the fix shows no gain: of seeds 4000 to 6999, three have a tick of 5.4 to 7.4 s. In the two that we traced, the lossy replica was the first to answer the hand-down, and so was part of that majority.
+The leader would have to ask the sound standby for its backlog afterwards. That is not built.
