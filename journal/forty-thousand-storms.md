@@ -14,6 +14,33 @@ go run ./cmd/halden-lab simulate --seed N --seeds 20
 | 754421 | it never ended | [F1795](bugs/F1795-a-sole-leader-succeeded-itself.md), fixed |
 | 751944 | a waiting change was not published | It added a CNAME record after a change that removed the name's records. That one's token was revoked, and the sole replica restarted. So the second no longer fitted the zone. The check excuses only the first |
 | 9207860, 9217287 | two waiting changes were not published 16 statements later | Four or five leaders followed each other at four ticks a second, and then the authority lied, which ended the log. In the first, every replica still had both changes. In the second, the one that we traced was in an adopted statement |
-| 9210279, 9219743 | the log stalled before a handover | Nearly every witness had an old or an empty disk, as in [F130](../docs/threat-model.md#what-is-not-promised). But the operators had ended the sit-outs of those with old disks, and why that did not help is **not traced** |
+| 9210279, 9219743 | the log stalled before a handover | [F1796](bugs/F1796-a-batch-gave-way-to-its-own-statement.md), fixed. We had guessed at the old disks, which only set the scene |
 
-With those two fixes, at 68de2996, 6,800 storms of writes from seed 800,000 and 6,840 of faults from 9,300,000 all passed. No build has yet passed 20,000.
+With those two fixes, at 68de2996, 6,800 storms of writes from seed 800,000 and 6,840 of faults from 9,300,000 all passed.
+
+## Seventy thousand more
+
+All those storms of writes were of the plain kind. Seeds from one, two and three million on add floods, rosters, signed zones and harsher losses. From f8990b9d on, each kind had a quarter.
+A build was dropped as soon as there was a fix to try. The last was played until the machine was needed.
+
+| build | writes, from seed | faults, from seed | failed |
+| --- | --- | --- | --- |
+| 51bed6cf | 980 from 900,000 | 980 from 9,400,000 | 900258 |
+| a draft of F1798's fix | 3,300 from 920,000 | 3,320 from 9,420,000 | |
+| 4d729a37 | 920 from 940,000 | 920 from 9,440,000 | |
+| a52795c4 | 8,640 from 960,000 | 8,660 from 9,460,000 | 965163, 965265 |
+| c070f781 | 3,320 from 980,000 | 3,300 from 9,480,000 | 9480909 |
+| b5d94893 | 3,620 from 1,000,000 | 3,760 from 9,500,000 | 9500828 |
+| f8990b9d | 5,220 from 600,000 in each million | 5,460 from 9,520,000 | 2601732, 3603027 |
+| **1cac6dec** | 10,820 from 620,000 in each million | 11,160 from 9,540,000 | 2626202, 3620632 |
+
+| seed | why | what followed |
+| --- | --- | --- |
+| 965163 | [F1793](bugs/F1793-every-retry-went-to-one-source.md) | fixed |
+| 2601732 | [F1788](bugs/F1788-a-lost-piece-reordered-waiting-changes.md) | fixed |
+| 9480909 | **An honest authority stamped two statements at one number.** All five witnesses had silently gone back to a snapshot, and the sole replica had lost power before the draft was on its disk | That is L1, which now says so. Under Raft the replicas' disks alone prevented it. The check excuses it if over a quarter forgot that statement, and every replica has stopped |
+| 9500828 | F130: witnesses found their old signatures only after the operators had stopped looking | they look until the calm ends |
+| 900258, 3620632 | a minority went on without a waiting change, as it may. The check had looked too late, or counted a removed replica | the check is mended, and both pass |
+| 751944, 965265, 3603027, 2626202 | a waiting change needed an earlier one, whose token was revoked | The check excuses that if the last draft's zone shows it. **2626202 still fails,** since other waiting changes came between |
+
+So the last build failed 2 of 21,980, both by faults of the check. No build has played 20,000 without a failure.
