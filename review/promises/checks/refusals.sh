@@ -104,3 +104,15 @@ stopped-roster() {
 		expect "B9 D89" "and it serves the log by number" is 200 ask "$node" /certificate/3
 	done
 }
+
+restart-in-an-outage() {
+	network && publish r0 first 'add first. 60 TXT "x"' && moves r0 && crash w{4..9} && sleep 3
+	local node last
+	last=$(field r0 head) && crash "${replicas[@]}" && start "${replicas[@]}"
+	for node in "${replicas[@]}"; do
+		expect "B9 D399" "$node serves the log by number" within 15 is 200 ask "$node" /certificate/3
+		expect "D55 D81 D399" "it gives no head, and denies nothing" eval 'is 503 ask $node /checkpoint && is 503 ask $node /certificate/$((last + 50))'
+	done
+	start w{4..9}
+	expect B23 "the log goes on when the witnesses are back" moves r0
+}
