@@ -102,7 +102,7 @@ cache-and-a-crowd() {
 	while sleep 0.05; do for path in statement certificate payload; do get front /$path/$n; done; get front /entries/1/$n; done >/dev/null &
 	must 60 past r0 $((n - 1)) && must 5 past r1 $((n - 1)) && must 5 past r2 $((n - 1)) && kill %%
 	for path in statement certificate payload; do expect "D55 D76 D318" "no 404 for its $path outlasts the publication" is 200 ask front /$path/$n; done
-	expect "D56 D318" "nor does the short run" eval 'get front /entries/1/$n | grep -aq "^number $n$\|^$n$"'
+	expect "D56 D318" "nor does the short run" eval 'get front /entries/1/$n | grep -ax "number $n" >/dev/null'
 }
 
 # own-views gives BIND a view of the operator's with the shipped lines, and then a forwarder that would go around the copy.
