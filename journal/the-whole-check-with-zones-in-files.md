@@ -42,6 +42,8 @@ The new `restart-in-an-outage` checks it with real processes, and held.
 
 ## The group `large`
 
+**Other tests took 8 to 12 of the 32 cores during the first eight of its twelve minutes,** so these runs cannot be compared with earlier ones.
+
 **All four were broken, as last time, and marked as starved.** Unit tests ran beside them at low priority, at least at first. None lost anything or gave a wrong answer, and no node crashed.
 
 | run | late ticks | median and worst, in ms | what else | why |
