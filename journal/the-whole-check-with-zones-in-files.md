@@ -8,17 +8,19 @@ Of the runs that were broken [last time](the-whole-check-of-one-consensus.md), `
 
 ## Late on shared cores
 
-The first three were played once more, beside lighter runs, to tell overload from a regression. Their first verdict stands. The other four were not played again, so a regression there is not ruled out.
+The first three were played once more, beside lighter runs, to tell overload from a regression. Their first verdict stands.
 
 | run | late ticks, and the worst in ms | why | once more |
 | --- | --- | --- | --- |
 | `flood-and-drain` | 69 of 150; 24,283. Changes waited up to 115 s, and there were nine violations about full certificates' signers or stamps | The replicas logged 41 stalls, and passed the lead round long after the last fault: F1790 | 0; 1,915 |
 | `leader-carousel` | 1 of 83; 3,179 | The leader was paused, and a replica stalled just then | 0; 1,173 |
 | `five-replicas-storm-in-one-boot` | 7 of 138; 4,383. Two full certificates got 503 for 4.7 s after they had been served | Replicas logged stalls around those ticks. The 503s came while two replicas were cut off, as last time, and are still not traced | 0; 1,848 |
-| `outage+flood@40` | 8 of 71; 7,354 | Twice the lead moved without a fault, as replicas stalled for up to 1.1 s: F1790 | |
-| `busy-amnesia+flood@40` | 2 of 112; 4,175 | After a fail-over the new leader stalled, and passed the lead to a replica that seemed nearer. Last time one tick was late | |
-| `sick-leader@40` | 2 of 125; 3,622 | A leader on a degraded link took 2.5 s to resign. No replica logged a stall. It fits F1790, but was not traced further | |
-| `false-holders@40` | 0 of 100; 2,831. One full certificate came late | The lead moved twice in 6 s without a fault, and a replica stalled | |
+| `outage+flood@40` | 8 of 71; 7,354 | Twice the lead moved without a fault, as replicas stalled for up to 1.1 s: F1790 | 0; 342 |
+| `busy-amnesia+flood@40` | 2 of 112; 4,175 | After a fail-over the new leader stalled, and passed the lead to a replica that seemed nearer. Last time one tick was late | 0; 1,068 |
+| `sick-leader@40` | 2 of 125; 3,622 | A leader on a degraded link took 2.5 s to resign. No replica logged a stall. It fits F1790, but was not traced further | 0; 1,003 |
+| `false-holders@40` | 0 of 100; 2,831. One full certificate came late | The lead moved twice in 6 s without a fault, and a replica stalled | 0; 1,667 |
+
+The last four were replayed once, at 0787d39c, on a machine that was 30% busy. They held. The first verdicts stand.
 
 ## What was known
 
@@ -35,7 +37,7 @@ The first three were played once more, beside lighter runs, to tell overload fro
 ## Two faults of the checks
 
 **`cache-and-a-crowd` was broken by its own last line.** The cache had stored the whole run of entries by then. But `grep -q` stopped at the answer's second line, and `curl` can then fail to write the rest.
-On that very answer the old line failed 87 times in 1,000. The new line reads everything, wants the last statement itself, and failed in none of 1,000. The run was not played again.
+On that very answer the old line failed 87 times in 1,000. The new line reads everything, wants the last statement itself, and failed in none of 1,000. With it the run held.
 
 **`simulated-witness-rollback-storm` still says that no replica serves at the end.** The simulator's client asks only `Serving`, while the real read API also asks `Stranded`. So the simulator cannot see F1797's fix. That is not mended.
 The new `restart-in-an-outage` checks it with real processes, and held.
