@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // Refusals returns how many the replica remembers.
@@ -40,3 +41,11 @@ func (r *Replica) EnterToken(t orders.Token) {
 
 // SetSize returns how many processes the last plan names.
 func (r *Replica) SetSize() int { return len(r.standby.plan.Set) }
+
+// Place returns that of a waiting change in the replica's feed, or zero.
+func (r *Replica) Place(id [16]byte) (at wire.Rank) {
+	if c := r.backlog.Find(id); c != nil {
+		at = wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}
+	}
+	return at
+}

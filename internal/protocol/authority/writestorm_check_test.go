@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -32,7 +34,7 @@ func (s *storm) check() {
 			zone = testnet.Must(zone.Apply(snapshot.AppendChange(nil, change)))
 		}
 		s.checkWide(r, number, zone)
-		s.excuseDependants(r, number, zone)
+		s.excuseDependants(r, number, zone, numbers)
 	}
 	for _, c := range s.submissions {
 		last, in := c.errands[len(c.errands)-1].answer, numbers[c]
@@ -69,6 +71,14 @@ func (s *storm) noteWaiting() {
 			if _, known := r.Receipt(c.ID); known {
 				have++
 			}
+			if at := r.Place(c.ID); at.Serial != 0 && !c.dropped {
+				if c.places == nil {
+					c.places = map[wire.Ballot]uint64{}
+				}
+				if c.places[at.Ballot] = at.Serial; at.Ballot.Above(c.feed) {
+					c.feed = at.Ballot
+				}
+			}
 		}
 		c.waited = c.waited || 2*have > len(s.replicas)
 		if c.waited && !c.dropped {
@@ -81,17 +91,33 @@ func (s *storm) noteWaiting() {
 	}
 }
 
-// excuseDependants takes the zone of each statement. A change that was dropped while that was the last draft is excused if it does not
-// fit that zone, and would after a change that was dropped at the same time with an excuse.
-func (s *storm) excuseDependants(r *replica, number uint64, zone *snapshot.Snapshot) {
-	for _, c := range s.submissions {
+// excuseDependants takes the zone of each statement, and what is published so far. A change that was dropped while that was the last draft
+// is excused if it fits behind all that waited ahead of it, and not without those that were dropped with an excuse.
+func (s *storm) excuseDependants(r *replica, number uint64, zone *snapshot.Snapshot, published map[*submission][]uint64) {
+	for _, c := range s.byPlace(func(c *submission) wire.Ballot { return c.feed }) {
+		if c.excused || !c.dropped || c.lastHeld != number {
+			continue
+		}
+		with, without := zone, zone
+		for _, o := range s.byPlace(func(*submission) wire.Ballot { return c.feed }) {
+			if place := o.places[c.feed]; place == 0 || place >= c.places[c.feed] || published[o] != nil {
+				continue
+			}
+			change := snapshot.AppendChange(nil, o.Change)
+			if with = testnet.Must(with.Apply(change)); !o.dropped || !o.excused {
+				without = testnet.Must(without.Apply(change))
+			}
+		}
 		fits := func(zone *snapshot.Snapshot) bool {
 			return r.Policy().CheckAt(s.Now(), zone, snapshot.AppendChange(nil, c.Change)) == nil
 		}
-		c.excused = c.excused || c.dropped && c.lastHeld == number && slices.ContainsFunc(s.submissions, func(o *submission) bool {
-			return o.excused && o.dropped && o.lastHeld == number && !fits(zone) && fits(testnet.Must(zone.Apply(snapshot.AppendChange(nil, o.Change))))
-		})
+		c.excused = fits(with) && !fits(without)
 	}
+}
+
+// byPlace sorts the submissions by their places in a feed.
+func (s *storm) byPlace(feed func(*submission) wire.Ballot) []*submission {
+	return slices.SortedStableFunc(slices.Values(s.submissions), func(a, b *submission) int { return cmp.Compare(a.places[feed(a)], b.places[feed(b)]) })
 }
 
 // minorityLedLast reports whether a minority leads, or has not been succeeded yet. What a deposed leader takes meanwhile, the log has gone on without.

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -41,7 +42,9 @@ type submission struct {
 	dropped bool     // no replica has it any more, so nothing that comes later is an excuse
 	banned  bool     // its token's revocation was confirmed before it was first sent
 
-	lastHeld uint64 // the last statement that was drafted while a replica had it
+	lastHeld uint64                 // the last statement that was drafted while a replica had it
+	places   map[wire.Ballot]uint64 // in each feed that had it until then
+	feed     wire.Ballot            // the last of those
 }
 
 type token struct {
