@@ -255,7 +255,7 @@ func (r *Replica) sendOrders() {
 	if p := b.written.orders.Proposal; p != nil {
 		file = p.File
 	}
-	if b.writer.Write(b.edition, b.written.orders.Entries, file, r.next) {
+	if b.writer.Write(b.edition, func() [][]byte { return r.sum(b.written.orders).Entries() }, file, r.next) {
 		b.written.sentAt, b.tendAt = r.now, time.Time{}
 		b.restsTo = r.now.Add(time.Duration(len(r.head.Roster.Witnesses)) * restPerWitness)
 	}

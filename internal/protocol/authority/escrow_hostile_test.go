@@ -1,7 +1,6 @@
 package authority_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -28,7 +27,7 @@ func (n *network) watchEscrows() map[uint64]bool {
 }
 
 // A hundred approvals come in 2 s, in no order.
-func TestApprovalsThatTrickleInShareEscrowsAndChangeOnlyTheLastPages(t *testing.T) {
+func TestApprovalsThatTrickleInShareEscrowsThatDoNotGrow(t *testing.T) {
 	prereq.Long(t)
 	const witnesses, threshold, approvals = 150, 105, 100
 	keys := fakebls.NewNetwork(witnesses, threshold)
@@ -37,22 +36,50 @@ func TestApprovalsThatTrickleInShareEscrowsAndChangeOnlyTheLastPages(t *testing.
 	r := n.leader()
 	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))
 	escrows, confirmed := n.watchEscrows(), 0
+	watch, fetched := n.drop, 0
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if c, ok := m.(*wire.Chunk); ok && c.Digest.Size != len(next.Bytes()) {
+			fetched += c.Digest.Size
+		}
+		return watch(from, to, m)
+	}
 	for _, i := range n.Rand.Perm(witnesses)[:approvals] {
-		w, before := keys.Roster.Witnesses[i], r.EscrowEntries()
+		w := keys.Roster.Witnesses[i]
 		r.Approve(w.Name, fakebls.SignerOf(w).Sign(cosign.ApprovalMessage(keys.Roster.ID(), next.ID())), func(err error) {
 			n.must(err)
 			confirmed++
 		})
 		n.Wake(r.peer)
 		n.Run(20 * time.Millisecond)
-		if last := len(before) - 1; !slices.EqualFunc(before[:last], r.EscrowEntries()[:last], bytes.Equal) {
-			t.Fatal("an approval has moved earlier ones")
-		}
 	}
 	n.await(2*time.Second, "the last confirmation", func() bool { return confirmed == approvals })
 	if len(escrows) > 9 {
 		t.Errorf("there were %d escrows", len(escrows))
 	}
+	if each := fetched / witnesses / len(escrows); each == 0 || each > 300 {
+		t.Errorf("a witness has fetched %d bytes for each", each)
+	}
+}
+
+// Witnesses keep only their sum, to which later ones are added.
+func TestApprovalsOutlastTheLossOfEveryDiskBetweenThem(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next := n.successor(n.keys.Authority)
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.must(n.call(n.leader(), func(done func(error)) { n.leader().ProposeRoster(next.Roster, done) }))
+	var want []string
+	for _, i := range []int{3, 1} {
+		n.must(n.approve(n.leader(), i, i, next.Roster))
+		n.rebuild()
+		n.must(n.approve(n.leader(), 3, 3, next.Roster))
+		want = slices.Insert(want, 0, n.keys.Roster.Witnesses[i].Name)
+		if h, _, err := n.followers()[0].Handover(); err != nil || !slices.Equal(h.Approved, want) {
+			t.Fatalf("the proposal is %+v, %v, and %v have approved", h, err, want)
+		}
+	}
+	n.must(n.approve(n.leader(), 0, 0, next.Roster))
+	n.await(time.Minute, "the handover", n.hasHandedOver)
 }
 
 // That takes no token, so any one witness can do it.

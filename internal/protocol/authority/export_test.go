@@ -27,9 +27,6 @@ func (r *Replica) Planned(statement []byte) bool {
 	return slices.ContainsFunc(r.pending, func(l *pendingStatement) bool { return bytes.Equal(l.Bytes, statement) })
 }
 
-// EscrowEntries returns the orders as a leader would escrow them.
-func (r *Replica) EscrowEntries() [][]byte { return r.orders().Entries() }
-
 func (r *Replica) HandoverIssued() bool { return r.handingOver() }
 
 // EnterToken has a leader add a token without a look at the room that is left, as version 5 did.

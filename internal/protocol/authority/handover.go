@@ -43,6 +43,8 @@ type rosters struct {
 	rejected  cosign.Hash    // the id of the last proposed one that was invalid
 	nextReady margin         // whether enough of next's witnesses can sign
 
+	summed *orders.Orders // the last result of [Replica.sum]; or nil
+
 	guarding   guarding // against a thief of the present key
 	fileIsLost bool     // no replica in touch has that of the proposed one
 
@@ -74,6 +76,11 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	h := &Handover{
 		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
 		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold, Obstacles: r.obstacles(),
+	}
+	for i, w := range present.Witnesses {
+		if r.orders().Summed.Approvals.Signers.Has(i) {
+			h.Approved = append(h.Approved, w.Name)
+		}
 	}
 	for _, a := range r.orders().Approvals {
 		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
@@ -249,7 +256,7 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 
 func (r *Replica) approved() bool {
 	p := r.orders().Proposal
-	return p != nil && p.Roster == r.next.ID() && len(r.orders().Approvals) >= r.head.Roster.Threshold
+	return p != nil && p.Roster == r.next.ID() && r.orders().Approvers() >= r.head.Roster.Threshold
 }
 
 // approvedNext returns the proposed roster if it has its approvals, or nil.
@@ -291,18 +298,29 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 
 // approvals adds up those of the proposed roster. It returns nil if that fails.
 func (r *Replica) approvals() *cosign.Handover {
-	h := &cosign.Handover{Roster: r.next.ID(), Approvals: cosign.Aggregate{Signers: cosign.NewSet(len(r.head.Roster.Witnesses))}}
-	var signatures []cosign.Signature
-	for _, a := range r.orders().Approvals {
-		h.Approvals.Signers.Add(a.Witness)
-		signatures = append(signatures, a.Signature)
-	}
-	var err error
-	if h.Approvals.Signature, err = r.env.Crypto.Add(signatures); err != nil {
-		r.complain("cannot add the approvals", "error", err)
+	o := r.sum(r.orders())
+	if len(o.Approvals) > 0 {
 		return nil
 	}
-	return h
+	h := o.Summed
+	h.Approvals.Signers = cosign.NewSet(len(r.head.Roster.Witnesses))
+	copy(h.Approvals.Signers, o.Summed.Approvals.Signers)
+	return &h
+}
+
+// sum returns o with its approvals added up, unless that fails. Each signature is added only once, since a thousand would hold up a tick.
+func (r *Replica) sum(o *orders.Orders) *orders.Orders {
+	if o.Proposal == nil {
+		return o
+	}
+	if r.summed != nil && r.summed.Proposal.Nonce == o.Proposal.Nonce {
+		o = o.WithSum(r.summed.Summed)
+	}
+	o, err := o.Sum(r.env.Crypto.Add)
+	if r.summed = o; err != nil {
+		r.complain("cannot add the approvals", "error", err)
+	}
+	return o
 }
 
 // allHaveNextKey reports whether every replica is in touch, and signs with the next roster's key. That one

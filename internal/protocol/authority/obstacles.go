@@ -24,7 +24,7 @@ func (r *Replica) obstacles() (o Obstacles) {
 		o.Advice = r.adviseOnHistory()
 	}
 	ready := r.directory.Ready(next)
-	waitsIf(!r.approved(), "approvals: it has %d of %d", len(r.orders().Approvals), present.Threshold)
+	waitsIf(!r.approved(), "approvals: it has %d of %d", r.orders().Approvers(), present.Threshold)
 	waitsIf(ready < next.Threshold, "the next roster's witnesses to run and catch up: %d of %d have", ready, next.Threshold)
 	waitsIf(o.Advice != "", "a replica that keeps the log's whole history")
 	have, needed := r.directory.Heirs(next, r.heirsNeed)

@@ -108,13 +108,13 @@ func (r *Replica) onPetition(from core.Peer, m *wire.Petition) {
 	}
 	if s.theirs[from] = o; own == nil || theirs.rank().Above(own.rank()) {
 		next := r.standby.orders.Clone()
-		next.Revision, next.Proposal, next.ProposedTo, next.Approvals = o.Revision, o.Proposal, o.ProposedTo, o.Approvals
+		next.Revision, next.Proposal, next.ProposedTo, next.Approvals, next.Summed = o.Revision, o.Proposal, o.ProposedTo, o.Approvals, o.Summed
 		if own != nil {
-			next = next.WithApprovals(own.Approvals)
+			next = next.WithApprovals(own.Orders)
 		}
 		theirs.Orders = next
 		r.keepPetition(theirs)
-	} else if next := own.WithApprovals(o.Approvals); next != own.Orders {
+	} else if next := own.WithApprovals(o); next != own.Orders {
 		r.keepPetition(&petition{next, own.plan, own.revision, own.serial})
 	}
 }
@@ -125,12 +125,13 @@ func (r *Replica) granted(p *petition, o *orders.Orders) *orders.Orders {
 		return o
 	}
 	if p.revision == o.Revision && p.ProposedTo == r.head.Roster.ID() {
-		kept := o.Approvals
+		kept := o
 		o = o.Clone()
-		o.Revision, o.Proposal, o.ProposedTo, o.Approvals = r.env.Rand.Uint64(), p.Proposal, p.ProposedTo, nil
+		o.Propose(p.Proposal)
+		o.Revision, o.ProposedTo = r.env.Rand.Uint64(), p.ProposedTo
 		o = o.WithApprovals(kept)
 	}
-	return o.WithApprovals(p.Approvals)
+	return o.WithApprovals(p.Orders)
 }
 
 // endSiege is for when the replica takes a plan. Its leader may not have all the approvals.
@@ -145,7 +146,7 @@ func (r *Replica) endSiege() {
 
 func (r *Replica) sendPetition() {
 	p := r.siege.petition
-	body := orders.Orders{Revision: p.Revision, Proposal: p.Proposal, ProposedTo: p.ProposedTo, Approvals: p.Approvals}
+	body := orders.Orders{Revision: p.Revision, Proposal: p.Proposal, ProposedTo: p.ProposedTo, Approvals: p.Approvals, Summed: p.Summed}
 	r.env.Net.Send(&wire.Petition{Plan: p.plan, Revision: p.revision, Serial: p.serial, Orders: body.Bytes()}, r.others...)
 }
 

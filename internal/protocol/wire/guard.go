@@ -30,10 +30,15 @@ func (m *Guard) Signed(r *cosign.Roster) []byte {
 	return fmt.Appendf(nil, "halden-guard/v1\n%s\n", cosign.LeafHash(terms))
 }
 
+// Handover codes the approvals of a roster.
+func (c *Codec) Handover(h *cosign.Handover) {
+	c.Hash(&h.Roster)
+	c.Bytes((*[]byte)(&h.Approvals.Signers), MaxWitnesses/8)
+	c.Fixed(h.Approvals.Signature[:])
+}
+
 func (m *Guard) Code(c *Codec) {
-	c.Hash(&m.Handover.Roster)
-	c.Bytes((*[]byte)(&m.Handover.Approvals.Signers), 2<<10)
-	c.Fixed(m.Handover.Approvals.Signature[:])
+	c.Handover(&m.Handover)
 	c.Digest(&m.File)
 	m.Leads.Code(c)
 	m.Claims.Code(c)

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
@@ -22,6 +23,7 @@ const (
 	revokedEntry
 	removedEntry
 	annexEntry
+	summedEntry
 )
 
 // Entries returns the encoding of o. The same orders give the same bytes.
@@ -38,6 +40,9 @@ func (o *Orders) Entries() (entries [][]byte) {
 	}
 	for _, a := range o.Approvals {
 		add(approvalEntry, &a)
+	}
+	if o.Summed.Approvals.Signers.Count() > 0 {
+		add(summedEntry, (*summed)(&o.Summed))
 	}
 	for _, r := range o.Refusals {
 		add(refusalEntry, &r)
@@ -63,6 +68,8 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 		case entry[0] == approvalEntry:
 			o.Approvals = append(o.Approvals, Approve{})
 			m = &o.Approvals[len(o.Approvals)-1]
+		case entry[0] == summedEntry:
+			m = (*summed)(&o.Summed)
 		case entry[0] == refusalEntry:
 			o.Refusals = append(o.Refusals, Refusal{})
 			m = &o.Refusals[len(o.Refusals)-1]
@@ -90,6 +97,10 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 type ended string
 
 func (e *ended) Code(c *wire.Codec) { c.String((*string)(e), wire.MaxName) }
+
+type summed cosign.Handover
+
+func (s *summed) Code(c *wire.Codec) { c.Handover((*cosign.Handover)(s)) }
 
 type list [][]byte
 

@@ -30,6 +30,8 @@ type Orders struct {
 	Proposal   *Proposal   // of the next roster; or nil
 	ProposedTo cosign.Hash // the roster in office at the last proposal or withdrawal
 	Approvals  []Approve   // of Proposal, in order of arrival
+	// Summed is the sum of further approvals, or zero. Witnesses keep only that: one by one, 1,400 would cost the leader 360 MB.
+	Summed cosign.Handover
 
 	Refusals []Refusal // oldest first
 	Annexes  []Annex   // likewise
@@ -75,30 +77,10 @@ func (o *Orders) Clone() *Orders {
 	return &c
 }
 
-// Approved reports whether the operator of a witness has approved the proposed roster.
-func (o *Orders) Approved(witness int) bool {
-	return slices.ContainsFunc(o.Approvals, func(a Approve) bool { return a.Witness == witness })
-}
-
-// WithApprovals returns o with those of some approvals that are of its proposal. It returns o itself if it has them all.
-func (o *Orders) WithApprovals(more []Approve) *Orders {
-	next, has := o.Clone(), map[int]bool{}
-	for _, a := range o.Approvals {
-		has[a.Witness] = true
-	}
-	for _, a := range more {
-		if o.Proposal != nil && a.Roster == o.Proposal.Roster && !has[a.Witness] {
-			next.Approvals, has[a.Witness] = append(next.Approvals, a), true
-		}
-	}
-	if len(next.Approvals) == len(o.Approvals) {
-		return o
-	}
-	return next
-}
-
 // Propose replaces the proposal, with its approvals. With nil there is none.
-func (o *Orders) Propose(p *Proposal) { o.Proposal, o.Approvals = p, nil }
+func (o *Orders) Propose(p *Proposal) {
+	o.Proposal, o.Approvals, o.Summed = p, nil, cosign.Handover{}
+}
 
 // Has reports whether a token or the proposal has that nonce.
 func (o *Orders) Has(nonce uint64) bool {
