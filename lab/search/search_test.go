@@ -110,3 +110,17 @@ func TestBugASoleReplicaIsOnTimeAfterARestartOnTheWorstPaths(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+// What it has adopted is overdue from the start, and that is no reason to draft nothing behind it.
+func TestASoleReplicaDraftsAtOnceAfterARestartOnTheWorstPaths(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	arena := Arena{Witnesses: 40, Duration: 20, Changes: 5, Sole: true, Edge: true}
+	r, _, err := sim.Play(t.Context(), arena.Scenario(given("drop *")), sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, second := r.Ticks[15].Wait, r.Ticks[16].Wait; first > 3900 || second > 3000 {
+		t.Errorf("the first two ticks that count wait %v and %v ms", first, second)
+	}
+}

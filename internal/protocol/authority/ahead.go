@@ -102,7 +102,7 @@ func (r *Replica) cut(wall, tick int64) {
 		g.segments = nil
 	}
 	room := min(g.allowance.left(), maxSegment, r.sender().Room())
-	if r.stalledFor() > restampEvery || len(g.segments) == wire.MaxParts || room <= 0 {
+	if r.triedFor() > restampEvery || len(g.segments) == wire.MaxParts || room <= 0 {
 		return
 	}
 	queue := r.queue().Without(changesOf(g.segments))

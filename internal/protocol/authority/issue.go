@@ -24,7 +24,8 @@ type issuer struct {
 
 	limit snapshot.Limit // the least that its statements state
 
-	opensAt time.Time // see [Replica.firstDraftAt]
+	opensAt   time.Time // see [Replica.firstDraftAt]
+	claimedAt time.Time // when it began to lead; zero if that was by a hand-down
 }
 
 // keepTime issues a statement if one is due, and sends ahead the changes of the next.
@@ -61,7 +62,7 @@ func (r *Replica) issue(tick int64) {
 
 	// Behind a statement that is overdue, or behind the first, which is a whole zone,
 	// others would only queue. Each would lengthen the way back to being on time.
-	if r.stalledFor() > restampEvery || top.Number > 0 && r.head.Number == 0 {
+	if r.triedFor() > restampEvery || top.Number > 0 && r.head.Number == 0 {
 		return
 	}
 
@@ -123,6 +124,11 @@ func (r *Replica) issue(tick int64) {
 	r.counters.Issued++
 	g.tick, g.seen = tick, r.backlog.Fed
 	g.named(p)
+}
+
+// triedFor is [Replica.stalledFor], less any time before the leader's claim. A threshold of witnesses have answered since.
+func (r *Replica) triedFor() time.Duration {
+	return min(r.stalledFor(), r.now.Sub(r.leading.claimedAt))
 }
 
 // firstDraftAt is for a new leader. Changes have waited for it at every replica, and one that misses its first statement waits an interval more.

@@ -103,6 +103,9 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
 	}
 	g := &leader{term: term, inherited: term.Adopted, given: term.Adopted}
 	g.tick, g.opensAt, g.leaving = r.lastTick(f), r.firstDraftAt(), map[core.Peer]time.Time{}
+	if term.Ballot.Sub == 0 {
+		g.claimedAt = r.now
+	}
 	g.book = book{current: r.granted(r.siege.petition, f.Orders), version: 1, urgent: 1, edition: f.Edition}
 	r.leading, r.standby.coming, r.standby.leader = g, nil, ""
 	g.book.planned = r.fileOrders()
