@@ -17,6 +17,16 @@ with one of the two commits, and promises 2 and 3 rest on those. [F880](F880-a-l
 
 **With one consensus** `slow-replicas` has a median of 3.1 s: 820 ms until the plan is copied, 900 for the round, and 1,220 until the plan with the certificate is copied. `far-replicas-at-the-edge` has 2.6 s, and 4.4 at worst. On ordinary paths `target/continents` has no late tick.
 
+We measured what any cure among the replicas could gain, by taking their waits out with no regard for safety. These are single simulated runs of 200 witnesses.
+
+| late ticks, and the worst in ms | `slow-replicas` | `far-replicas-at-the-edge` | `barely-able` |
+| --- | --- | --- | --- |
+| as it is | 13; not served by the end | 4; 3,488 | 9; 4,056 |
+| a certificate is served before it is copied | 11; 3,369 | 3; 3,720 | 7; 3,528 |
+| nothing waits for a copy | 0; 2,892 | 5; 3,860 | 8; 3,144 |
+
+The last could be made safe, by a ballot that gives up its hand-down. That is one more rule in the model and a field in the plan, for one scenario of three, so it was not built. The rest is the witnesses' three round trips.
+
 **Still open.** If the replicas themselves are on the slowest paths that count, statements take about 3 to 4.6 s, and longer during an election; on three continents a fail-over can take over 4 s. Keep a majority of the replicas within about 50 ms of each other.
 
 **The only majority has a slow leader.** `TestReplicasOnPoorLinks` has four seeds of this. One turned late, at 3,046 ms, when a message grew by a byte. Of 100 seeds, 25 have a late tick at a1858023, so the four had passed by luck. A statement takes four slow steps, about 1,900 ms, and a change that just misses one waits 1,000 more.

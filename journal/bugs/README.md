@@ -526,3 +526,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1798](F1798-returning-replicas-deposed-a-sole-leader.md) | replicas that returned deposed a sole leader | fixed |
 | [F1799](F1799-a-returning-leader-deposed-its-successor.md) | a leader that had been cut off deposed its successor | fixed |
 | [F1830](F1830-a-short-change-was-turned-away.md) | a short change was turned away with the long ones | fixed |
+| [F1840](F1840-approvals-filled-the-leaders-link.md) | a roster's approvals filled the leader's link | fixed |
