@@ -19,7 +19,8 @@ import (
 // would need several misfortunes at once to expose a missing rule, because the
 // rules cover for each other.
 type observer struct {
-	forgot map[uint64][]*node // the witnesses that were excused at each number
+	forgot map[uint64][]*node       // the witnesses that were excused at each number
+	boots  map[uint64]map[*node]int // of each replica, when each number was first signed
 
 	*world
 	stamped   map[stampKey]bool // by the authority, honestly or not
@@ -187,8 +188,20 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 		o.excuse(n, r.Number)
 	}
 	p.signed[r.Number], p.remembers[r.Number], p.highest, p.wiped = r.Statement, true, max(p.highest, r.Number), false
-	if !slices.Contains(o.excused, n) {
+	if o.noteBoots(r.Number); !slices.Contains(o.excused, n) {
 		o.recorder.Release(n.id, r.Number, r.Time, r.Statement, r.Root)
+	}
+}
+
+func (o *observer) noteBoots(number uint64) {
+	if o.boots == nil {
+		o.boots = map[uint64]map[*node]int{}
+	}
+	if o.boots[number] == nil {
+		o.boots[number] = map[*node]int{}
+		for _, r := range o.nodes[o.scenario.Witnesses:] {
+			o.boots[number][r] = r.boot
+		}
 	}
 }
 
@@ -198,7 +211,7 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 // a storm's handful of witnesses this does happen; in a scenario it must not.
 //
 // The witnesses are also the authority's memory. If over a quarter have forgotten one statement, and every replica
-// has stopped at some time, their signatures of it are not held against the authority.
+// has stopped since it was first signed, their signatures of it are not held against the authority.
 func (o *observer) excuse(n *node, number uint64) {
 	if o.storm != nil && !slices.Contains(o.excused, n) {
 		o.note("%s has forgotten a signature that its sample never saw, and counts as dishonest", n)
@@ -210,7 +223,7 @@ func (o *observer) excuse(n *node, number uint64) {
 	if !slices.Contains(o.forgot[number], n) {
 		o.forgot[number] = append(o.forgot[number], n)
 	}
-	ranThroughout := slices.ContainsFunc(o.nodes, func(r *node) bool { return r.isReplica() && r.boot == 1 })
+	ranThroughout := slices.ContainsFunc(o.nodes, func(r *node) bool { return r.isReplica() && !r.down() && r.boot == o.boots[number][r] })
 	if o.storm != nil && 4*len(o.forgot[number]) > o.scenario.Witnesses && !ranThroughout {
 		for _, n := range o.forgot[number] {
 			o.recorder.Unrelease(n.id, number)
