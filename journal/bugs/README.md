@@ -516,7 +516,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1788](F1788-a-lost-piece-reordered-waiting-changes.md) | two fail-overs and a lost packet reordered waiting changes | fixed |
 | [F1789](F1789-a-busy-zone-was-read-back-slowly.md) | after all disks were lost, a busy zone took no change for a minute | fixed |
 | [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | **open** |
-| [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | **open** |
+| [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | fixed |
 | [F1792](F1792-a-witness-hangs-at-its-cap.md) | a witness that lacks the memory for a batch hangs | **open** |
 | [F1793](F1793-every-retry-went-to-one-source.md) | every retry of a small fetch went to the same source | fixed |
 | [F1794](F1794-a-dead-hand-down-stopped-all-serving.md) | a hand-down that had died kept every replica from serving | fixed |

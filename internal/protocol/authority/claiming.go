@@ -131,6 +131,7 @@ func (r *Replica) summon(c *claiming) {
 
 func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
 	if r.sawBallot(m.Promised); r.claim == nil || m.Ballot != r.claim.Ballot {
+		r.onLateStanding(paxos.Standing{Peer: from, Standing: m})
 		return
 	}
 	if m.Promised != m.Ballot {

@@ -83,9 +83,6 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 				d.unbroken = append(d.unbroken, s.Peer)
 			}
 		}
-		slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int {
-			return cmp.Or(rank(a.Feed.Ballot == plan.Feed)-rank(b.Feed.Ballot == plan.Feed), a.Feed.Compare(b.Feed))
-		})
 	}
 	r.backlog.Begin(g.term.Ballot)
 	adopted := slices.Clone(r.pending)
@@ -95,6 +92,21 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 			d.prints[i], _ = intake.Fingerprints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
 		}
 	})
+}
+
+// onLateStanding takes the backlog of a replica without which a hand-down has ended. One that was in time may be on a bad link.
+// Its plan comes too late to count, so its feed must be the one that the leader has found.
+func (r *Replica) onLateStanding(s paxos.Standing) {
+	g := r.leading
+	if g == nil || g.desk.gathered == nil || s.Ballot.Sub == 0 || s.Ballot != r.backlog.Feed || s.Promised != s.Ballot || s.Feed.Ballot != g.desk.feed {
+		return
+	}
+	d := &g.desk
+	if slices.Contains(g.term.Set, wire.Member{Name: string(s.Peer), Life: s.Life}) && slices.Contains(r.others, s.Peer) && !slices.Contains(d.unbroken, s.Peer) {
+		if d.unbroken = append(d.unbroken, s.Peer); s.Backlog.Size > 0 {
+			d.backlogs = append(d.backlogs, s)
+		}
+	}
 }
 
 // isOpen reports whether the leader knows every change that its chain has. Otherwise it might take one for the second time.
@@ -138,6 +150,9 @@ func (r *Replica) gatherHeirloom() bool {
 	if r.awaitsBacklogs() {
 		return false
 	}
+	slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int {
+		return cmp.Or(rank(a.Feed.Ballot == d.feed)-rank(b.Feed.Ballot == d.feed), a.Feed.Compare(b.Feed))
+	})
 	for _, s := range d.backlogs {
 		if m := d.gathered[s.Peer]; m != nil {
 			d.heirloom = append(d.heirloomsOf(m), d.heirloom...)

@@ -38,11 +38,12 @@ type standby struct {
 	struck   []uint64 // rule 10: what any plan has listed as revoked, until safe orders lack it
 	parsed   parsedOrders
 
-	leader   core.Peer // whom it last followed, or ""
-	beat     wire.Beat // that leader's last
-	ledUntil time.Time // when the leader counts as silent
-	wasLed   bool      // as of the last step
-	followed bool      // it has taken a plan since its start
+	leader   core.Peer     // whom it last followed, or ""
+	beat     wire.Beat     // that leader's last
+	ledUntil time.Time     // when the leader counts as silent
+	wasLed   bool          // as of the last step
+	followed bool          // it has taken a plan since its start
+	putOff   *wire.Summons // the last hand-down that it has left unanswered for its leader's sake; or nil
 	told     wire.Copied
 	tidied   bool // the files of earlier releases are gone
 }
@@ -109,6 +110,10 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 	}
 	if b != s.beat.Ballot {
 		s.beat = wire.Beat{Ballot: b}
+	}
+	if m := s.putOff; m != nil && m.Ballot == b { // the successor may still need its backlog
+		s.putOff = nil
+		r.onSummons(from, m)
 	}
 	if r.claim != nil && r.claim.IsHandDown() && len(r.claim.Set()) <= 1 {
 		r.claim = nil // the leader lives, and nobody has given it up
@@ -379,7 +384,11 @@ func (r *Replica) onSummons(from core.Peer, m *wire.Summons) {
 			return // the successor would wait for a plan that cannot reach it
 		}
 	}
-	if m.Ballot.IsOld() || r.shuns(from) || !ballot.Possible(m.Ballot, r.env.Clock.Wall()) || m.Ballot.Sub > 0 && m.Ballot != s.Promised && r.led() {
+	if m.Ballot.IsOld() || r.shuns(from) || !ballot.Possible(m.Ballot, r.env.Clock.Wall()) {
+		return
+	}
+	if m.Ballot.Sub > 0 && m.Ballot != s.Promised && r.led() {
+		s.putOff = m
 		return
 	}
 	if s.Promised.Above(m.Ballot) {
