@@ -44,6 +44,38 @@ func TestATallyByOtherRulesIsCountedAgain(t *testing.T) {
 	}
 }
 
+// A countedPile counts the pages that are read.
+type countedPile struct {
+	pile
+	reads int
+}
+
+func (p *countedPile) ReadPage(at Place, page []byte) error {
+	p.reads++
+	return p.pile.ReadPage(at, page)
+}
+
+// The gate moves a signed change whenever another has passed it.
+func TestAChangeAfterAMovedOneReadsOnlyItsOwnPages(t *testing.T) {
+	store := new(countedPile)
+	p := NewPager(store, 1<<24)
+	head, _, _ := p.Save(store.Spill, sample(5000))
+	removal := func(i int) []byte { return encode(Edit{Op: Remove, Name: nameOf(i)}) }
+	s := must(p.Load(head, store))
+	for i := 0; i < 300; i += 2 {
+		store.reads = 0
+		if s = must(s.Prepare(removal(i))).On(must(s.Apply(removal(i + 1)))).Result(); store.reads > 10 {
+			t.Fatalf("after %d changes, two more read %d pages", i, store.reads)
+		}
+	}
+	// One that was prepared before a save must still let go of what that has written.
+	early := must(s.Prepare(removal(300)))
+	p.Save(store.Spill, s)
+	if loose := early.On(s).Result().Rebased().Loose(); loose > s.Loose()/10 {
+		t.Errorf("%d of %d bytes stay loose after a save", loose, s.Loose())
+	}
+}
+
 // Whatever a page holds, a reader gets the true records or none.
 func FuzzPage(f *testing.F) {
 	sound, s := new(pile), sample(60)

@@ -31,10 +31,14 @@ func (p *Prepared) Reapplied() int { return p.reapplied }
 func (p *Prepared) On(s *Snapshot) *Prepared {
 	s = s.Rebased()
 	a := newApplier(p.result, p.script, p.steps)
+	// To rebase the result would walk all that has changed since the last save. There is no need if both its sources have been rebased on that.
+	if a.pager != s.pager || a.base != s.base {
+		a.base = 0
+	}
 	if s.pager != nil {
 		a.pager = s.pager
 	}
-	a.paged, a.loose, a.base = a.paged || s.paged, a.loose+max(0, s.Loose()-p.base.Loose()), 0
+	a.paged, a.loose = a.paged || s.paged, a.loose+max(0, s.Loose()-p.base.Loose())
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
 	return &Prepared{p.script, p.steps, s, a.finish(), a.reapplied}
 }
