@@ -47,9 +47,16 @@ func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.T
 		return
 	}
 	i := slices.Index(w.passed, s.Root())
+	keeps := s.Large() && !policy.Off
 	next := new(w.last)
 	w.next, w.of, w.began, w.passed = next, s.Root(), now, w.passed[i+1:]
-	w.job = fs.Background(func() { w.read(next, s, i >= 0 || policy.Off) }) // with the policy off, only the expiry is used
+	w.job = fs.Background(func() {
+		// With the policy off, only the expiry is used.
+		trusted := i >= 0 || policy.Off || keeps && next.good == nil && wasVerified(fs, s.Root())
+		if w.read(next, s, trusted); keeps && next.zone == s {
+			keepVerified(fs, s.Root())
+		}
+	})
 	w.collect()
 }
 
