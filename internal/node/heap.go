@@ -50,7 +50,7 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		case <-l.Changed():
 			moves--
 		case <-bulk.Grown():
-			whileMapped(ctx, 100)
+			whileMapped(ctx, 100, 2*headroom)
 		case <-ctx.Done():
 			return
 		}
@@ -65,7 +65,7 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		case <-l.Changed():
 		case <-time.After(stalled):
 		case <-bulk.Grown():
-			whileMapped(ctx, percent)
+			whileMapped(ctx, percent, 2*headroom)
 		case <-ctx.Done():
 			return
 		}
@@ -103,7 +103,7 @@ func LimitGarbage(ctx context.Context, ample uint64) {
 		select {
 		case <-time.After(time.Second):
 		case <-bulk.Grown():
-			whileMapped(ctx, percent)
+			whileMapped(ctx, percent, int64(min(ample, 2*headroom)))
 		case <-ctx.Done():
 			return
 		}
@@ -117,11 +117,11 @@ func LimitGarbage(ctx context.Context, ample uint64) {
 
 // whileMapped paces the collector until no [bulk] memory is left, and then sets it to after. Go takes that
 // memory for live, and would allow garbage in proportion.
-func whileMapped(ctx context.Context, after int) {
+func whileMapped(ctx context.Context, after int, ample int64) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent, collected := after, time.Now(); bulk.Mapped() > 0 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		metrics.Read(heap)
-		if p := mappedPercent(int64(heap[0].Value.Uint64()), bulk.Mapped()); p != percent {
+		if p := mappedPercent(int64(heap[0].Value.Uint64()), bulk.Mapped(), ample); p != percent {
 			percent = p
 			debug.SetGCPercent(p)
 		}
@@ -134,9 +134,9 @@ func whileMapped(ctx context.Context, after int) {
 	debug.FreeOSMemory()
 }
 
-// mappedPercent allows garbage of twice the headroom, or of leastPercent of what is live in plain memory.
-func mappedPercent(live, mapped int64) int {
-	return int(max(1, min(max(200*headroom, leastPercent*(live-mapped))/max(live, mapped, 1), 100)))
+// mappedPercent allows garbage of ample bytes, or an eighth of what is live in plain memory.
+func mappedPercent(live, mapped, ample int64) int {
+	return int(max(1, min(max(100*ample, leastPercent/2*(live-mapped))/max(live, mapped, 1), 100)))
 }
 
 // allocate is for [core.Work].
