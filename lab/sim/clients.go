@@ -337,7 +337,7 @@ func (c *clients) fetch(n *node, number uint64, done func()) {
 	deadline := c.now + fetchWithin
 	c.every(c.now, resubmitAfter, func() bool {
 		read, err := history.Read{Server: n.label(), At: unix(c.now), Number: number}, errors.New("it is not serving")
-		if n.serving() {
+		if n.serves(number) {
 			if read, err = c.read(n, number); err == nil && read.Certificate == "" {
 				err = errors.New("it has no certificate of it")
 			}

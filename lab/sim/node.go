@@ -28,6 +28,7 @@ type server interface {
 	core.Machine
 	Ledger() *ledger.Ledger
 	Serving() bool
+	Stranded() bool
 	Evidence() []*cosign.Evidence
 	Want(number uint64)
 }
@@ -112,6 +113,11 @@ func (n *node) down() bool          { return n.boot%2 == 0 }
 
 // serving reports whether a client would get an answer.
 func (n *node) serving() bool { return n.server != nil && !n.paused() && n.server.Serving() }
+
+// serves reports whether a client would get an answer about that statement. A stranded node gives those that it has reached.
+func (n *node) serves(number uint64) bool {
+	return n.serving() || n.server != nil && !n.paused() && n.server.Stranded() && number <= n.server.Ledger().Head().Number
+}
 
 // current reports whether the node gives its head as the newest.
 func (n *node) current() bool {

@@ -44,3 +44,14 @@ func TestReplicasOnPoorLinks(t *testing.T) {
 		}
 	}
 }
+
+// No replica can catch up while the witnesses are away, but the read API serves by number what it has.
+func TestAStrandedReplicaAnswersTheLastFetch(t *testing.T) {
+	t.Parallel()
+	r, _ := play(t, testnet.Must(scenario.Parse([]byte(`{"witnesses": 7, "duration_s": 25, "faults": [
+		{"at_s": 3.5, "do": "kill", "who": {"pick": "random", "count": 4}},
+		{"at_s": 5, "for_s": 1, "do": "kill", "who": {"pick": "authorities", "count": 3}}]}`))))
+	if r.Failed() || r.Reads.Fetched < 9 {
+		t.Errorf("%d fetches were answered: %v", r.Reads.Fetched, r.Violations)
+	}
+}
