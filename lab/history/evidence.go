@@ -61,7 +61,7 @@ func (c *checker) requireProof(shown int64, what string, proves func(Poll) bool)
 			continue
 		}
 		asked = true
-		if !proves(p) && !c.faulty(p.Server, shown-calmMS, p.At) {
+		if !proves(p) && !c.faulty(p.Server, shown-CalmMS, p.At) {
 			c.violate(NothingHidden, "%s had no evidence at %s, after %s at %s", p.Server, c.clock(p.At), what, c.clock(shown))
 		}
 	}

@@ -35,7 +35,7 @@ func (c *checker) measureLeftOut(fulls []*cosign.Certificate) {
 		for i := range cert.Aggregate.Signers.Complement(len(roster.Witnesses)).All() {
 			// One that has lied may stay marked, or owe fines, for longer than that.
 			name := roster.Witnesses[i].Name
-			if w := Witness(position[name]); !c.faulty(w, cert.Time-calmMS, p.FullAt) && !c.lied(w, 0, p.FullAt) {
+			if w := Witness(position[name]); !c.faulty(w, cert.Time-CalmMS, p.FullAt) && !c.lied(w, 0, p.FullAt) {
 				now[name] = before[name] + 1
 				p.LeftOut = max(p.LeftOut, now[name])
 			}

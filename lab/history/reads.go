@@ -66,7 +66,7 @@ func (c *checker) checkReads() {
 
 func (c *checker) anyReplicaWell() bool {
 	for i := range c.Run.Replicas {
-		if !c.faulty(Replica(i), c.Run.End-calmMS, forever) {
+		if !c.faulty(Replica(i), c.Run.End-CalmMS, forever) {
 			return true
 		}
 	}

@@ -11,8 +11,8 @@ import (
 const (
 	// DeadlineMS is the wait that is promised for a covered tick.
 	DeadlineMS = 3000
-	// calmMS is how long a network gets to recover before it counts as stalled.
-	calmMS = 15_000
+	// CalmMS is how long a network gets to recover before it counts as stalled.
+	CalmMS = 15_000
 )
 
 func (c *checker) checkTicks() {
@@ -51,7 +51,7 @@ func (c *checker) coveredToEnd(from int64) (ms int64) {
 func (c *checker) checkStalled(first *cosign.Roster) {
 	well := func(count int, node func(int) Node) (n int) {
 		for i := range count {
-			if !c.faulty(node(i), c.Run.End-calmMS, c.Run.End) {
+			if !c.faulty(node(i), c.Run.End-CalmMS, c.Run.End) {
 				n++
 			}
 		}

@@ -74,6 +74,7 @@ func Measure(s *scenario.Scenario, ticks []scenario.Tick, h *history.History, fo
 	r.measureFull(h, found)
 	r.measureOutages(h, found)
 	r.noteWaitsInTheLab(h)
+	r.noteUncoveredEnd(h)
 
 	// The statement of time 0 comes out just after it, and is no more one of the
 	// run's than those after the last tick.
@@ -136,6 +137,27 @@ func (r *Report) noteWaitsInTheLab(h *history.History) {
 	}
 	if h.Run.Queued > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("%d changes left late, because too many others were unanswered. Their waits count from when they were due.", h.Run.Queued))
+	}
+}
+
+// noteUncoveredEnd gives the waits that no other figure has, because so many disks were lost that no tick is covered again.
+func (r *Report) noteUncoveredEnd(h *history.History) {
+	var back int64
+	for _, f := range h.Faults {
+		if f.Do == string(scenario.Wipe) || f.Do == string(scenario.Rollback) && f.Victims[0].IsReplica() {
+			back = max(back, f.Until)
+		}
+	}
+	var waits []Millis
+	i := len(r.Ticks)
+	for ; back != 0 && i > 0 && !r.Ticks[i-1].Covered; i-- {
+		if h.Ticks[i-1].At >= back+history.CalmMS {
+			waits = append(waits, r.Ticks[i-1].Wait)
+		}
+	}
+	if p := PercentilesOf(waits); len(waits) > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("No tick is covered from %g s on, and lost disks count again only after covered time. The %d ticks from %g s on waited: p50 %v, max %v.",
+			r.Ticks[i].At, len(waits), r.Ticks[len(r.Ticks)-len(waits)].At, p.P50, p.Max))
 	}
 }
 

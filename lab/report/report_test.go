@@ -63,3 +63,28 @@ func TestMeasure(t *testing.T) {
 		t.Errorf("the page is wrong:\n%s", page)
 	}
 }
+
+// Wiped replicas count again after covered time, of which there is none without them.
+func TestTicksAfterAllDisksAreLostAreNoted(t *testing.T) {
+	s, err := scenario.Parse([]byte(`{"witnesses": 10, "duration_s": 40, "replicas_needed": 1}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	world, _ := scenario.NewWorld(s, "")
+	for wiped, want := range map[int]string{
+		2: "",
+		3: "No tick is covered from 8 s on, and lost disks count again only after covered time. The 15 ticks from 26 s on waited: p50 330 ms, max 400 ms.",
+	} {
+		strikes := []*scenario.Strike{{Fault: scenario.Fault{Do: scenario.Wipe}, From: 10 * time.Second, Until: 11 * time.Second, Victims: []int{10, 11, 12}[:wiped]}}
+		ticks := scenario.Ticks(s, world, strikes, func(time.Duration) int { return 12 })
+		h := &history.History{Run: history.Run{Interval: 1000}}
+		Annotate(h, s, time.Unix(1000, 0), strikes, ticks)
+		found := &history.Findings{Numbers: make([]uint64, len(ticks))}
+		for i := range ticks {
+			found.Waits = append(found.Waits, int64(10*(i+1)))
+		}
+		if got := strings.Join(Measure(s, ticks, h, found).Notes, "\n"); got != want {
+			t.Errorf("with %d replicas wiped, the notes are %q, want %q", wiped, got, want)
+		}
+	}
+}
