@@ -86,6 +86,9 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 			if ctx.Err() == nil {
 				fmt.Fprintf(out, "%s %d has ended: %s\n", exit.Role, exit.Index, exit.Reason)
 				ended = append(ended, exit)
+				if len(n.Exits) > 0 {
+					continue // count once for all that have ended together
+				}
 				if shortage := n.Shortage(ended); shortage != "" {
 					fmt.Fprintln(out, shortage)
 				}

@@ -181,6 +181,11 @@ func started(m config.Member) bool {
 		response, err := (&http.Client{Timeout: time.Second}).Get(m.URL + "/readyz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
+	return listening(m)
+}
+
+// listening reports whether a node's HTTP port is open.
+func listening(m config.Member) bool {
 	c, err := net.DialTimeout("tcp", m.HTTP, time.Second)
 	return err == nil && c.Close() == nil
 }

@@ -1,23 +1,28 @@
 package dev
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
-// Shortage returns what to say if the last of the nodes that have ended leaves too few of its kind, or else "".
+// Shortage returns what to say if the nodes that have ended leave too few of a kind, or else "".
+// A node whose port is open again has been started by hand, and counts.
 func (n *Network) Shortage(ended []Exit) string {
-	role := ended[len(ended)-1].Role
-	kind, all, needed := "witnesses", len(n.Witnesses), n.Roster.Threshold
-	if role == "authority" {
-		kind, all, needed = "replicas", len(n.Replicas), 1
-	}
-	left := all
+	down := map[string]int{}
 	for _, exit := range ended {
-		if exit.Role == role {
-			left--
+		if !listening(exit.Member) {
+			down[exit.Role]++
 		}
 	}
-	if left >= needed {
-		return ""
+	tooFew := func(kind string, all, down, needed int) string {
+		if all-down >= needed {
+			return ""
+		}
+		return fmt.Sprintf("Too few %s are left: %d of the %d, and it takes %d. Nothing is published unless you start some again, as %s/nodes.json says.",
+			kind, all-down, all, needed, n.Dir)
 	}
-	return fmt.Sprintf("Too few %s are left: %d of the %d that were started here, and it takes %d. Nothing is published unless you start some again, as %s/nodes.json says.",
-		kind, left, all, needed, n.Dir)
+	return cmp.Or(
+		tooFew("replicas", len(n.Replicas), down["authority"], 1),
+		tooFew("witnesses", len(n.Witnesses), down["witness"], n.Roster.Threshold),
+	)
 }
