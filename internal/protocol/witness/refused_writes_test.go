@@ -39,3 +39,42 @@ func TestAWitnessTellsOfEveryWriteThatItsDiskRefuses(t *testing.T) {
 		})
 	}
 }
+
+// What a witness reads at its start may be only in the system's cache, so it writes that again before it relies
+// on it. If the disk refuses from any write on, the witness runs or says what to do, and its next start has lost nothing.
+func TestADiskThatRefusesWritesAtTheStartLosesNothing(t *testing.T) {
+	for accepted, refused := 0, true; refused; accepted++ {
+		n := newNetwork(t, 1, 1)
+		w := n.nodes[0]
+		w.mirror = new(disk.Memory)
+		n.restart(w, w.disk)
+		head := n.advance(n.genesis, 3, w)
+		signed := after(head, "a")
+		n.wantPiece(w, n.propose(signed, w))
+		n.Kill(w.name)
+
+		writes := 0
+		w.disk.OnWrite(func(disk.Op) disk.Fault {
+			if writes++; writes > accepted {
+				return disk.Lost
+			}
+			return disk.Works
+		})
+		env := n.env
+		env.Self = w.name
+		if _, err := New(env, w.Witness.config); err != nil && !strings.Contains(err.Error(), "free some space") {
+			t.Errorf("after %d writes it says only: %v", accepted, err)
+		}
+		refused = writes > accepted
+
+		w.disk.OnWrite(nil)
+		n.start(w)
+		if n.Run(time.Second); w.record.SittingOut || w.promise.forgetful || w.head.Number != head.Number {
+			t.Fatalf("after %d writes it has lost something: %+v", accepted, w.Status())
+		}
+		n.wantPiece(w, n.propose(signed, w))
+		if n.signed(w, n.propose(after(head, "b"), w)) {
+			t.Fatalf("after %d writes it signs a second statement", accepted)
+		}
+	}
+}

@@ -16,6 +16,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"unsafe"
@@ -100,6 +101,14 @@ var (
 	// ErrVersion means that another release of the program wrote the file.
 	ErrVersion = errors.New("run the release of halden that wrote it, or a newer one")
 )
+
+// RefusedAtStart adds the remedy to the error, if any, of a write without which a folder cannot be opened.
+func RefusedAtStart(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: the disk refuses a write that the start needs: free some space or replace the disk, delete nothing in the data folder, and start again", err)
+}
 
 const sectorSize = 512
 

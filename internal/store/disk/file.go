@@ -141,7 +141,7 @@ func Claim(fsys FS, origin, owner string) error {
 	want := fmt.Sprintf("%s\norigin %s\nowner %s\n", identityFormat, origin, owner)
 	data, err := ReadFile(fsys, identityFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return WriteFile(fsys, identityFile, []byte(want))
+		return RefusedAtStart(WriteFile(fsys, identityFile, []byte(want)))
 	}
 	if err != nil || string(data) == want {
 		return err

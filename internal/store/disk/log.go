@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -107,18 +108,25 @@ func (l *Log) recover() ([][]byte, error) {
 		return newest.records, fmt.Errorf("one of its files is missing: %w", ErrCorrupt)
 	}
 	l.epoch, l.base, l.end = newest.number, newest.base, newest.end
-	// If the process was killed between a write and its sync, the last records
-	// are only in the page cache, and the caller is about to rely on them. They
-	// are written again, because after a sync has failed the next one skips them.
-	f := l.files[l.epoch%2]
-	if _, err := f.WriteAt(newest.lastFrame, int64(l.end*sectorSize-len(newest.lastFrame))); err != nil {
-		return nil, err
+	if err := l.secure(newest.lastFrame, other.end > 0); err != nil {
+		return nil, RefusedAtStart(err)
 	}
-	if err := errors.Join(f.Sync(), l.files[(l.epoch+1)%2].Sync()); err != nil || other.end > 0 {
-		return newest.records, err
+	return newest.records, nil
+}
+
+// secure makes durable what was just read. If the process was killed between a write and its sync, the
+// last records are only in the page cache, and the caller is about to rely on them. They are written again,
+// because after a sync has failed the next one skips them.
+func (l *Log) secure(lastFrame []byte, spareIsOlder bool) error {
+	f := l.files[l.epoch%2]
+	if _, err := f.WriteAt(lastFrame, int64(l.end*sectorSize-len(lastFrame))); err != nil {
+		return err
+	}
+	if err := cmp.Or(f.Sync(), l.files[(l.epoch+1)%2].Sync()); err != nil || spareIsOlder {
+		return err
 	}
 	// A failed Rewrite may be whole on the disk, and struck out only in the page cache.
-	return newest.records, l.invalidateSpare()
+	return l.invalidateSpare()
 }
 
 // invalidateSpare makes sure that the file not in use holds no newer epoch, which after

@@ -157,7 +157,7 @@ func open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	if failed := failure(); failed != nil { // what it did without may be there after all
 		err = fmt.Errorf("%w: start again; if the disk keeps failing on that file, delete the files ledger.*, and the log will be fetched again", failed)
 	} else if err == nil && l.store.written == 0 {
-		err = l.store.begin(l.segments.newest)
+		err = disk.RefusedAtStart(l.store.begin(l.segments.newest))
 	}
 	if err != nil {
 		l.store.close()
