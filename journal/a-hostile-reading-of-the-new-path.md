@@ -26,7 +26,7 @@ that only make sense together. And two hid behind a stand-in that was kinder tha
 
 ## What held
 
-- **The sum of [on-time.md](../docs/on-time.md).** We found nothing that puts off the sweep. Forged certificates do not reach the leader's
+- **The sum of [on-time.md](../internal/protocol/README.md#the-sum).** We found nothing that puts off the sweep. Forged certificates do not reach the leader's
   pairings, since the authority's signature is checked first and the leader has the certificate before any witness. Half-dropped pieces
   without reports or symbols, and stale lists of parts without symbols, gave worst waits of 368 and 483 ms, at 2,000 witnesses and 200 changes a second.
 - **The old halts,** played again at 2,000 for 12 ticks each. False round trips: 421 ms at worst. Floods of `Where`: 257 ms. Restless hellos: 483 ms.

@@ -63,3 +63,10 @@ The doctor notes a disk that is full within 60 days, and fails under 7. The aler
 **Resolvers.** `/readyz` fails 5 s after the DNS server's last good answer, and the NOTIFY is repeated every 30 s. Both servers are asked for the zone's keys, BIND for its serial, and Unbound for a name that does not exist and for one that must fail.
 The data folder is written when the zone changes, once an hour and at a stop, so a power cut may lose the place in the log, but never brings back an earlier zone. With its mirror, a restart costs the DNS server no whole transfer.
 A resolver with an empty folder also refuses a zone that never had NS records, or whose key-signing keys do not sign. Beyond `--every 1m`, each poll needs a new connection. A light resolver writes one small file for each new statement that it sees.
+
+**From a later cut.** If other changes overtake a whole zone twice, it gets a turn. A small change that may pass a batch still waits for a whole zone, and for changes at the same names.
+If the primary uses a serial that Halden advanced for an edit, an unsigned version is published under the next free serial. A log whose first zone takes over 256 MiB states a limit of 512 MiB even without the setting.
+A change that was over the limit is refused for another minute after the limit is raised. A signer has spare records while it changes chains, and Knot 3.2 leaves one below a name that is delegated again.
+Rosters, certificates and evidence may not have CRLF or a byte-order mark. `GOMEMLIMIT` takes a zone's temporary files for memory.
+A node repeats its writes after a failed sync. Each page of a large zone is checked when it is read, and witnesses and replicas read all pages every three days. A node that finds one damaged exits, and fetches the zone at its next start.
+L18 takes every witness that kept the first full certificate to lie, to have lost it, to have left the roster, or to be silent while 1,400 others answer. In a roster of up to 100, the silent do not count towards its quarter.

@@ -25,3 +25,11 @@ the answers are the same in both. To serve the stored zone in the first is to un
 ## L14. A hidden primary whose IXFR is false
 
 Without a digest, the IXFR is the same byte for byte as that of a primary which is sound. Only a whole transfer for each version tells the two apart, and a large zone cannot wait for that ([F1273](bugs/F1273-a-false-ixfr-is-cosigned.md)).
+
+## L15 to L17
+
+`/readyz` can only ask questions, and no answer shows what a DNS server does with another name ([F1254](bugs/F1254-a-forwarder-for-some-names-is-not-seen.md)).
+
+Nothing can be left out of a zone with ZONEMD. Unbound drops a zone that differs from its digest or has lost it, and only the signer can make another ([F1274](bugs/F1274-a-short-digest-stops-the-zone.md), [F1042](bugs/F1042-two-valid-zones-are-still-refused.md)).
+
+A cache that does not make readers wait must either repeat a refusal that may have become false, or hand the crowd to an origin in trouble ([F1165](bugs/F1165-uncacheable-answers-pass-one-at-a-time.md)).

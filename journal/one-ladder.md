@@ -7,7 +7,7 @@ files. Its deadlines were worked out from round trips that witnesses reported, f
 rounds, and each of those had been added for one slow case. Then 350 liars halted it by claiming a round trip of one second, which put
 their group's deadline past the next stamp. A cap would have ended that attack. It would not have told us that there was no other.
 
-So the aim was a tree whose worst case can be added up on [one page](../docs/on-time.md), from figures that no witness supplies.
+So the aim was a tree whose worst case can be added up on [one page](../internal/protocol/README.md#the-sum), from figures that no witness supplies.
 
 ## The design
 

@@ -9,7 +9,7 @@ statement's changes through a relay, 45 times over. At 1,000 changes a second, 2
 Commit 64e21c0 is the old path, and fa263eb is the old path in the present simulator.
 
 The plan was to stripe erasure-coded chunks over all the members of a group, as Turbine and RaptorCast do. That is
-[package stream](../internal/protocol/stream/doc.go). [The worst case and the constants](../docs/on-time.md#the-changes) have a page of their own.
+[package stream](../internal/protocol/stream/doc.go). [The worst case and the constants](../internal/protocol/README.md#the-changes) have a page of their own.
 All figures here are the simulator's unless they say otherwise. They are in milliseconds.
 
 ## What it carries

@@ -52,7 +52,7 @@ That was the "one tick's luck" between 648 and 949 ms in [the sixth results](the
 
 In the round in which 500 first sign wrongly, the total failed at 319 ms, and the audit's pairings kept four cores busy until 1,011. Now a large roster's count is also verified
 at half of the threshold, for one more pairing a round. The audit began at 175 ms, and the worst tick went from 1,116 to 906. Liars who keep their wrong pieces for the
-second half gain that time back, so [the sum](../docs/on-time.md) is unchanged. The kept attack `spoil-and-pester` went from 1,191 to 911.
+second half gain that time back, so [the sum](../internal/protocol/README.md#the-sum) is unchanged. The kept attack `spoil-and-pester` went from 1,191 to 911.
 
 By our reckoning, testing pairs in place of single pieces would save a quarter of the pairings against any liars. It needs blame by inference, and we did not write it.
 

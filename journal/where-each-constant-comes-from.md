@@ -1,6 +1,6 @@
 # Where each constant comes from
 
-[Why a statement is on time](../docs/on-time.md) has the sum for the worst round, and its envelope. This entry has the derivations under that sum, as they stood at 51bed6cf.
+[Why a statement is on time](../internal/protocol/README.md) has the sum for the worst round, and its envelope. This entry has the derivations under that sum, as they stood at 51bed6cf.
 They left that page because only someone who changes a constant needs them.
 
 ## The constants of a round

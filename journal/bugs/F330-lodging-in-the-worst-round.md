@@ -3,7 +3,7 @@
 **How it showed.** As the cost of [F18](F18-an-honest-authority-stamped-two-statements.md)'s fix. With one replica of three dead, 500 liars, the other 1,500 at 300 ms and 10%, and 60 changes a second, 3 ticks of 12 were late in the simulator, the worst at 3,064 ms.
 Once every statement was lodged, it took no dead replica: ticks took up to 3.4 s, and 4.5 s across a fail-over.
 
-**Cause.** A statement is lodged with witnesses before it is stamped. On those paths that is one more round trip of about 1,050 ms, and [the sum](../../docs/on-time.md#the-sum) had 150 to spare.
+**Cause.** A statement is lodged with witnesses before it is stamped. On those paths that is one more round trip of about 1,050 ms, and [the sum](../../internal/protocol/README.md#the-sum) had 150 to spare.
 
 **Fix,** in part ([`early.go`](../../internal/protocol/authority/early.go)). A statement is made before its tick, lodged and committed meanwhile, and never stamped before the tick.
 

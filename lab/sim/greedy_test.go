@@ -97,7 +97,7 @@ func TestBugOneGreedyWitnessStopsEveryBatch(t *testing.T) {
 // The pacer charges a message its bytes and one packet's overhead. A chunk is up to nine packets,
 // one of them a parity, and so takes 23% to 47% more of the link than it is charged. One witness
 // that keeps asking for chunks thus overfills a leader's 100 Mbit/s for good, and asks, symbols and
-// Raft all wait 100 ms and are dropped. The rest is the worst case of docs/on-time.md.
+// Raft all wait 100 ms and are dropped. The rest is the worst case of internal/protocol/README.md.
 func TestBugChunksOverfillThePacedLink(t *testing.T) {
 	long(t)
 	t.Parallel()

@@ -36,5 +36,5 @@
 //	repair.go    asking for what is missing
 //	greet.go     finding its group and its neighbours
 //
-// docs/on-time.md has the worst case, and journal/where-each-constant-comes-from.md derives the constants.
+// ../README.md has the worst case, and journal/where-each-constant-comes-from.md derives the constants.
 package stream

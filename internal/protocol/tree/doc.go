@@ -14,7 +14,7 @@
 //  3. From 600 ms on it believes no relay, and asks all who are missing, again and again.
 //
 // The last step is on the leader's own clock, so no witness can put it off. That alone
-// keeps the promise of three seconds: docs/on-time.md has the sum. The first step covers a
+// keeps the promise of three seconds: ../README.md has the sum. The first step covers a
 // new leader, a new plan, dead relays and lying ones, with no code for any of them.
 // After a round in which many asks were lost, the next takes the second early, and three times.
 //
