@@ -95,6 +95,9 @@ func (ring keyring) signing(records []snapshot.Record, rrtype uint16, now time.T
 	return s
 }
 
+// missedStep is the way out for a signer that did no wrong. Forcing its newest version would fail validators just the same.
+const missedStep = "; if the log has missed that step, first send the signer's version from that time"
+
 // CheckSuccession returns an error if resolvers that validate old would fail when next takes its place: its
 // signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1.1). Both must be well-formed.
 // If the SOA record of old has no current signature, resolvers cannot do worse, and anything may follow.
@@ -120,11 +123,11 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 				fault = fmt.Sprintf("would have only signatures that expired by %s: check the signer's clock, and that this is its newest zone", is.until.Format(time.RFC3339))
 			case is.by == nil || r.Type == dns.TypeDNSKEY || r.Type == dns.TypeCDS || r.Type == dns.TypeCDNSKEY: // the last three go by [Vouches]
 			case !slices.ContainsFunc(is.by, inBoth):
-				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone", is.by[0].tag())
+				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone"+missedStep, is.by[0].tag())
 			case recent.cachedBy(newKeys, is.by).After(now):
 				fault = fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag(), recent.cachedBy(newKeys, is.by).UTC().Format(time.RFC3339))
 			case was.by != nil && !slices.ContainsFunc(was.by, inBoth):
-				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone", was.by[0].tag())
+				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone"+missedStep, was.by[0].tag())
 			}
 			if fault != "" && slices.Contains(after.node(d.Name, d.New).signed(), r.Type) { // signers leave old signatures on what is hidden
 				return fmt.Errorf("the %v records of %v %s", dns.Type(r.Type), d.Name, fault)

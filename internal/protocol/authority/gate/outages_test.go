@@ -164,6 +164,8 @@ func TestWhichSignedZoneMayFollowWhich(t *testing.T) {
 		{version(9, "a", 'a'), version(9, "b", 'b'), "new key"},
 		{version(9, "a", 'a'), version(9, "ab", 'b'), "new key"},
 		{version(9, "ab", 'a'), version(9, "b", 'b'), "would be gone"},
+		{version(9, "a", 'a'), version(9, "ab", 'b'), "if the log has missed that step"},
+		{version(9, "ab", 'a'), version(9, "b", 'b'), "if the log has missed that step"},
 		// Pre-publication.
 		{version(9, "a", 'a'), version(9, "ab", 'a'), ""},
 		{version(9, "ab", 'a'), version(9, "ab", 'b'), ""},
