@@ -225,8 +225,10 @@ func (o *observer) excuse(n *node, number uint64) {
 	}
 	ranThroughout := slices.ContainsFunc(o.nodes, func(r *node) bool { return r.isReplica() && !r.down() && r.boot == o.boots[number][r] })
 	if o.storm != nil && 4*len(o.forgot[number]) > o.scenario.Witnesses && !ranThroughout {
-		for _, n := range o.forgot[number] {
-			o.recorder.Unrelease(n.id, number)
+		for _, n := range o.nodes[:o.scenario.Witnesses] {
+			if slices.Contains(o.forgot[number], n) || n.past.rolledBack && !n.past.remembers[number] { // it need not have signed again
+				o.recorder.Unrelease(n.id, number)
+			}
 		}
 	}
 }
