@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,5 +60,26 @@ func TestALongHoleThatIsBeingFilledKeepsNoNewerOneWaiting(t *testing.T) {
 		if w.nodes[self].ledger.Lacks(ledger.Certificates, number) {
 			t.Fatalf("it lacks certificate %d", number)
 		}
+	}
+}
+
+func TestAShortAnswerDoesNotHalveThePaceOfFilling(t *testing.T) {
+	prereq.Long(t)
+	g := ledgertest.New(testnet.New(witnesses, 7))
+	g.Grow(1000)
+	w := worldOf(t, g, 0, 1000)
+	var counts []int
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.Certificates); ok && len(answer.List) > 0 {
+			if counts = append(counts, len(answer.List)); len(counts) == 2 {
+				answer.List = answer.List[len(answer.List)-3:]
+			}
+		}
+		return m
+	}
+	w.reach(1000, 10*time.Second)
+	w.Run(20 * time.Second)
+	if len(counts) < 10 || slices.Min(counts[2:10]) < wire.MaxCertificates {
+		t.Errorf("the answers have %v certificates", counts)
 	}
 }

@@ -18,9 +18,9 @@ const (
 	Certificates
 )
 
-// Hole looks at up to limit numbers, going down from the highest that is at most
-// from and may be in a hole. If some lack what is asked about, it returns the first
-// run of them. next is where to look next, or 0 if there is nothing further down.
+// Hole passes over up to limit numbers that are whole, going down from the highest that is at most
+// from and may be in a hole. If the next lack what is asked about, it returns up to
+// limit of them. next is where to look next, or 0 if there is nothing further down.
 func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count int, next uint64) {
 	l.mu.RLock()
 	s, ok := l.holes[lack].highest(min(from, l.head.Number))
@@ -29,7 +29,7 @@ func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count in
 		return 0, 0, 0
 	}
 	n, failure := s.last, l.fsys.Watch() // after a failed read, a stray may pass for held
-	for ; n >= s.first && limit > 0 && !l.Lacks(lack, n) && failure() == nil; limit-- {
+	for left := limit; n >= s.first && left > 0 && !l.Lacks(lack, n) && failure() == nil; left-- {
 		n--
 	}
 	l.mu.Lock()
