@@ -88,10 +88,17 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	return h, r.next, nil
 }
 
+// Without a leader, only the operator can say that a proposal on the replicas' disks has not been withdrawn.
+var errProposeAgain = fmt.Errorf(`%w: no replica can lead, so none knows whether the roster is still proposed: the authority's operator must repeat "halden roster propose"`, ErrUnavailable)
+
 // knowsProposal returns an error unless r.next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
-	if p := r.orders().Proposal; !r.Serving() && !(r.isPetitioned() && p != nil) || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+	p := r.orders().Proposal
+	if p != nil && !r.Serving() && r.Besieged() && !r.isPetitioned() {
+		return errProposeAgain
+	}
+	if !r.Serving() && !(r.isPetitioned() && p != nil) || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
 		return errCatchingUp
 	}
 	return nil
@@ -149,9 +156,9 @@ func (r *Replica) handingOver() bool { return r.top().Roster.ID() != r.head.Rost
 func (r *Replica) Approve(witness string, signature cosign.Signature, done func(error)) {
 	present := r.head.Roster
 	i, listed := present.Index(witness)
-	switch {
-	case r.knowsProposal() != nil:
-		done(errCatchingUp)
+	switch unknown := r.knowsProposal(); {
+	case unknown != nil:
+		done(unknown)
 		return
 	case r.next == nil:
 		done(fmt.Errorf("%w: no roster is proposed", ErrConflict))

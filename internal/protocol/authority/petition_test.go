@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,4 +102,26 @@ func TestAPetitionUndoesNoWithdrawal(t *testing.T) {
 	if h, _, err := stale.Handover(); h != nil || err != nil || stale.Status().Generation != 1 {
 		t.Errorf("the roster is proposed again, or in office: %+v, %v", h, err)
 	}
+}
+
+func TestARosterFromBeforeASiegeIsProposedAgainAndKeepsItsApprovals(t *testing.T) {
+	prereq.Long(t)
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
+	next, r := n.successor(key), n.replicas[0]
+	n.petition(r, next.Roster)
+	n.must(n.approve(r, 0, 0, next.Roster))
+	n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.await(time.Minute, "the siege", func() bool { return r.Besieged() })
+	if err := n.approve(r, 1, 1, next.Roster); err == nil || !strings.Contains(err.Error(), "halden roster propose") {
+		t.Fatalf("the answer names no way out: %v", err)
+	}
+	n.petition(r, next.Roster)
+	n.must(inEffect(n.approve(r, 1, 1, next.Roster)))
+	n.must(inEffect(n.approve(r, 2, 2, next.Roster)))
+	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
 }
