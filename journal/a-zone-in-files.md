@@ -92,27 +92,28 @@ None was kept. The target's rush of 1,000 changes a second takes 5% of a core.
 
 ## Every aim
 
-Figures marked † are from [six million names](six-million-names.md), [the race](the-race-against-knot.md) and [playing the target](playing-the-target.md), and were not measured again.
+Figures marked † are from [six million names](six-million-names.md), [the race](the-race-against-knot.md) and [playing the target](playing-the-target.md), and were not measured again. Those marked ‡ are from [later runs](the-slow-changes-of-a-large-zone.md).
 
 | aim, at 6 million | measured | roofline | verdict, and the cause of a miss |
 | --- | --- | --- | --- |
-| a version at most 3 s after a Knot secondary | 0.16 s at p99 with 2 million†. With 6, one version was verified by the resolver within 1.3 s of its NOTIFY | a tick | met at 2 million; **one sample** at 6, where Knot takes 8 to 10 s a version. It sends no NOTIFY while further updates wait, which made one version 14 s late at 2 million |
-| an update costs at most twice what it does at 100,000 | a replica 2.2 s for 1,500 at 800,000, against 2.7† | the trie's depth: 1.3 times | met at 800,000; **not measured** at 6 million. **Missed after a restart:** a replica or resolver rebuilds its DNSSEC indexes from the whole zone |
+| a version at most 3 s after a Knot secondary | each of 14 serials at least 1.8 s before it‡; 0.16 s after it at p99 with 2 million† | a tick | **met.** Knot itself takes 8 to 10 s a version, and sends no NOTIFY while further updates wait |
+| an update costs at most twice what it does at 100,000 | a replica 1.5 times, a witness and a resolver 1.7‡ | the trie's depth: 1.3 times | **met,** though Knot makes fewer versions of the larger zone |
+| also after a fail-over or a restart | a fail-over holds a change for 0.7 s, at 2 million‡. After all replicas restart, none is taken for 13 to 23 s, at 850,000 on shared cores‡ | reading 320 MiB of indexes: under 1 s | met for a fail-over. **Missed after a restart:** a replica or resolver makes its DNSSEC indexes from the whole zone. A replica now mostly skips the signatures |
 | a witness in 512 MiB | 350 of its own | the steps and loose pages: 210 | **met;** under a cap only at 2 million |
-| a replica in 2 GiB | 1,333 | the indexes and three lists of steps: 760 | **met** behind a primary, with no cap tried. **Missed** through `halden submit --zone`, whose body is still parsed whole |
-| a resolver in 512 MiB | 450 from a snapshot, 547 in a re-signing | the indexes, steps and loose pages: about 500 | **missed by 7%.** The indexes are in memory |
+| a replica in 2 GiB | 1,333, and 1,192‡ | the indexes and three lists of steps: 760 | **met** behind a primary, with no cap tried. **Missed** through `halden submit --zone`, whose body is still parsed whole |
+| a resolver in 512 MiB | 465 in the first load, 505 in a re-signing‡ | the indexes, steps and loose pages: about 500 | **met** in one run, with nothing to spare and no cap tried |
 | the first load in twice its roofline | 608 s, and 497† | 193 s† | **missed: 2.6 to 3.2 times.** The stages follow one another: the transfer 43, making the change 78, the stream and the gate 315, the resolver 171 |
 | a re-signing likewise | 501 s from Knot's NOTIFY, after 287 of Knot's own. One statement of 903 MB | 903 MB at 50 Mbit/s: 144 s, less what packing saves; and 28 for signatures | **missed: at least 2.9 times,** for the same reason: the transfer 31, making the change 82, the stream and the gate 240, the resolver 147 |
-| no late tick meanwhile | statements at most 2.8 s apart in the load. In the re-signing once 3.4, and otherwise 1.1 | 1 s | **not shown.** The witness stalled both times, while other work shared its disk. It was 1.3† |
-| 10 MB to 2,000 witnesses in 3 s | 8.4 s†, simulated | 2.5 s at a witness's pace | **missed.** The leader deals a copy to each of 16 groups, on one thread. It needs a second level of forwarders |
-| other changes within 3 s meanwhile | | | **not measured** |
+| no late tick meanwhile | statements at most 1.21 s apart in two loads and a re-signing‡ | 1 s | **met,** with one witness. It was 2.8 and 3.4 s when other work stalled that witness's disk |
+| 10 MB to 2,000 witnesses in 3 s | 9.3 s‡, and earlier 8.4†, simulated | 2.5 s at a witness's pace | **missed.** The leader deals a copy to each of 16 groups, on one thread. It needs a second level of forwarders |
+| other changes within 3 s meanwhile | 6.0 s at p99 while the batch waits‡, simulated | the batch's own time | **missed** for the 3% that edit a name of the batch, and so must follow it. The rest took at most 2.5 s |
 | a witness signs 3 s after a restart, or a minute away | 1.0 and 2.2 s at the median, 3.8 and 5.1 at worst† | half a second of the link, and a tick | met at the median, **missed** at worst: it applies the minute's changes on one core |
 | a wiped one fetches at half its link | three quarters† | | met |
 | F83, F90 and F91 end | all open† | | **missed:** no window for a witness's own link, and too few cores |
 | 300,000 updates a second | 13,000 to 31,000; `mpt` 21,000 to 24,000 | 100,000 on disk | **missed,** and beyond the roofline: see above |
 | `tld`: a p99 of 1 s, and 2 s at worst | 739 and 1,274 ms† | 255 | met, simulated |
-| `tld`: changes within 3 s | 4.4 s† simulated; 34 s [on machines](on-separate-machines.md#six-million) | 4.2 for a change that builds on another | **missed.** The cause of the 34 s is **still unknown.** One suspect: a new leader takes no signed change until its own check of the whole zone has ended |
-| `resign` out in 7 minutes | published 240 s after its submission, with one witness and no fault | 172 s | **not played** with 2,000 witnesses: about 2 billion simulated packets† |
+| `tld`: changes within 3 s | 4.4 s† simulated. With real processes 3.5 s at 850,000, and 2.2 at 2 million with one near witness‡ | 4.2 for a change that builds on another | **missed:** such a change takes two confirmations. The 34 s [on machines](on-separate-machines.md#six-million) came before the fix of [F1850](bugs/F1850-each-signed-change-walked-all-recent-ones.md), and were not measured again |
+| `resign` out in 7 minutes | 240 s after its submission, with one witness and no fault. With 2,000 simulated, 62 s for 500,000 names and no late tick‡ | 172 s | **missed, by extrapolation:** about 600 s. The leader deals 21 times the batch, on one thread |
 | `eviction` resumes in 10 s | 1.4 s† | | met |
 
 **What comes next,** by gain: dealing a batch while it is still being made, and a resolver that checks signatures as the batch arrives; the DNSSEC indexes on disk; and a body that the write API does not parse whole.

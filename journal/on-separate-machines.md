@@ -114,7 +114,7 @@ The log published 605 statements in the 605 s of that load, though the probe saw
 | 540 / **1,552** / 1,567; none of 150 | 3,327, **34,339** | 82, 3,349 ms | signed every statement, in at most 151 MiB, while it fetched the history |
 
 Neither check found a violation. Four ticks took over 1 s, all between 104 and 118 s, after the old leader had come back. We did not find their cause.
-The busiest replica's CPU nearly doubled from 2 million names. Of the changes that were not held, the slowest 1% took over 4.9 s just to be taken, and one took 37.5 s. Half of all changes build on an earlier one, and inherit its wait. We drew no profile, so why taking them is slow is open.
+The busiest replica's CPU nearly doubled from 2 million names. Of the changes that were not held, the slowest 1% took over 4.9 s just to be taken, and one took 37.5 s. Half of all changes build on an earlier one, and inherit its wait. We drew no profile. A later one, of a smaller zone, found [F1850](bugs/F1850-each-signed-change-walked-all-recent-ones.md).
 At the end 31 changes had not been sent, and 33 had only an early receipt. We asked a replica for those 33, and each had been published.
 
 So the answer to question 2 is that one core, 1 GiB and 50 Mbit/s carry six million signed names and their changes, but not the passing of that whole zone as one batch.
