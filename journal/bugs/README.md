@@ -529,3 +529,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1840](F1840-approvals-filled-the-leaders-link.md) | a roster's approvals filled the leader's link | fixed |
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
 | [F1841](F1841-a-short-answer-halved-the-filling.md) | a short answer halved the pace of filling holes | fixed |
+| [F1842](F1842-silent-sources-kept-the-holder-from-being-asked.md) | silent sources kept the only holder from being asked | fixed |

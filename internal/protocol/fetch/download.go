@@ -156,19 +156,30 @@ func (s *Fetcher) fillWindows(b *blob, owed map[core.Peer]int, now time.Time) {
 	for b.has[f.first] {
 		f.first++
 	}
-	// A source that has let this node down is asked after those that have not.
-	for _, failed := range []bool{false, true} {
-		for _, source := range f.sources {
-			switch {
-			case source.failed != failed || now.Before(source.restUntil):
-			case source.lacked:
-				// One chunk, outside the window, so that blobs which nobody has keep no other waiting.
-				s.ask(b, source, 1-len(source.owed), now)
-			default:
-				owed[source.peer] += s.ask(b, source, s.room(source, owed[source.peer]), now)
-			}
+	for _, source := range slices.SortedStableFunc(slices.Values(f.sources), byTurn) {
+		switch {
+		case now.Before(source.restUntil):
+		case source.lacked:
+			// One chunk, outside the window, so that blobs which nobody has keep no other waiting.
+			s.ask(b, source, 1-len(source.owed), now)
+		default:
+			owed[source.peer] += s.ask(b, source, s.room(source, owed[source.peer]), now)
 		}
 	}
+}
+
+// byTurn puts the sources that have let this node down after the rest. Those take turns, or a few
+// silent ones would pass the last chunks among themselves for ever.
+func byTurn(a, b *source) int {
+	switch {
+	case a.failed && b.failed:
+		return a.heard.Compare(b.heard)
+	case a.failed:
+		return 1
+	case b.failed:
+		return -1
+	}
+	return 0
 }
 
 // writeOff stops waiting for the chunks that a source has skipped, and for all if it is silent.

@@ -276,3 +276,20 @@ func TestRetriesGoToEachSourceInTurn(t *testing.T) {
 		t.Error("three tries have not found the third source")
 	}
 }
+
+func TestSilentSourcesCannotKeepOneThatHasFailedOnceFromBeingAsked(t *testing.T) {
+	n := newNetwork(17, Config{})
+	n.data = n.data[:cosign.ChunkSize]
+	n.digest = n.nodes[leader].Put(n.data)
+	n.tamper = func(from core.Peer, m wire.Message) wire.Message {
+		if from == "w0" || from == leader && n.chunks[leader] > 1 {
+			return m
+		}
+		return nil
+	}
+	n.nodes["w0"].Fetch(n.digest, 0, append(slices.Clone(n.witnesses), leader))
+	n.Wake("w0")
+	if !n.RunUntil(25*time.Second, func() bool { return n.holds("w0") }) {
+		t.Errorf("the holder was asked %d times", n.chunks[leader])
+	}
+}
