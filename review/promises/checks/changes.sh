@@ -87,3 +87,23 @@ sudden-flood() {
 	expect "D25 D67" "the authority holds no more than it says ($waiting changes wait)" test "$waiting" -le 600
 	expect "B13 D25" "a small change is still taken" not is 429 post "$leader" small 'add small. 60 TXT "x"'
 }
+
+# lossy-hand-downs has four clients that each send a change as soon as the last has an early answer. Leader after leader loses 60% of its packets.
+lossy-hand-downs() {
+	local client round port clients=()
+	network
+	early() { is 20 ask "$(anyone)" /changes -H "$(bearer)" -H 'Prefer: respond-async' -H "Idempotency-Key: $1$2" --data-binary "replace $1. 60 TXT mark-$1-$2"; }
+	chain() { local i; for ((i = 1; ; i++)); do until WAIT=1 early "$1" $i; do sleep 0.05; done; echo "mark-$1-$i" >>"$1.waiting"; [ ! -e ending ] || return; sleep 0.05; done; }
+	for client in a b c d; do chain $client & clients+=($!); done
+	for round in {1..6}; do
+		must 60 all_vote && sleep 5 && elect "${replicas[@]}" && port=$(port_of "$leader")
+		nft -f - <<<"table inet cut { chain in { type filter hook input priority 0; udp dport $port numgen random mod 5 > 1 drop; udp sport $port numgen random mod 5 > 1 drop; }; }" || give_up "no nft"
+		within 15 find_leader "${others[@]}" && echo "$leader" >>heirs
+		sleep 4 && heal
+	done
+	touch ending && must 60 eval '! kill -0 "${clients[@]}" 2>/dev/null' && publish r0 last 'add last. 60 TXT x' && [ -s heirs ] || give_up "no leader was replaced"
+	timeout 60 "$halden" follow "${reading[@]}" $(servers r0) --from 1 --count "$(tip r0)" --changes >followed
+	for client in a b c d; do
+		expect "D3 D24 D402" "all $(wc -l <$client.waiting) changes of $client are published once and in order, through $(wc -l <heirs) changes of leader" cmp $client.waiting <(grep -o "mark-$client-[0-9]*" followed)
+	done
+}

@@ -144,3 +144,40 @@ over-the-limit() {
 	crash "${replicas[@]}" w0 && forget r1 && start "${replicas[@]}" w0
 	expect "B24 D30 D316" "it outlasts a restart of all, and reaches a replica with an empty disk" within 240 eval 'moves r0 && has r1 t9230. 0240 && has w0 t1. 0240 && ! has r0 u1. 0240'
 }
+
+# verified-zone has a signed zone of 36 MiB, whose signatures a replica need not check again after a restart.
+# A change of glue shows what the leader thinks of the zone, since one that is broken takes no change but a repair.
+verified-zone() {
+	local ksk zsk n=0 serial
+	ksk=$(ldns-keygen -a ECDSAP256SHA256 -k .) && zsk=$(ldns-keygen -a ECDSAP256SHA256 .) || give_up "no ldns-keygen"
+	{ zone 1 old old 200 && echo "x. 60 DS 1 13 2 $(digest 1)" && seq -f "t%.0f. 60 TXT$(printf ' %0250d' {1..16})" 9000; } >plain.zone
+	ldns-signzone -o . -f signed.zone plain.zone "$ksk" "$zsk" && network --zone "$out/signed.zone" --witnesses 2
+	trap 'kill -KILL "${pid[@]}" $(jobs -p) 2>/dev/null; rm -rf ./*.zone r?.old last "$net"/*/data' EXIT
+	takes() { put --serial keep --timeout 90s "add ns.x. 60 AAAA 2001:db8::$((++n))" && echo "ns.x. 2001:db8::$n" >>confirmed; }
+	# Its own reading of the zone may still be under way at the first try.
+	refuses() { for _ in 1 2; do spurns signature --serial keep --timeout 90s "add ns.x. 60 AAAA 2001:db8::bad:$((++n))" && sleep 3 || return; done; }
+	ds() { put --serial keep --timeout 90s "${@:2}" "replace x. 60 DS 1 13 2 $(digest "$1")" || give_up "$(cat said)"; }
+	noted() { [ "$(cat "$net"/authority-?/data/verified 2>/dev/null | grep -ao halden-verified | wc -l)" = 3 ]; }
+	must 60 noted && anew crash
+	expect D401 "a sound zone takes a change after a restart" takes
+	sleep 2 && save "${replicas[@]}" && ds 2 --force && sleep 3 && anew crash
+	expect "D42 D401" "one that was broken by force takes none" refuses
+	anew roll_back
+	expect "B24 D401" "nor with disks from when it was sound" refuses
+	ds 1
+	expect D401 "but it does once it is repaired" takes
+	printf '[policy]\noff = true\n' | tee -a "$net"/authority-?/authority.toml >/dev/null && anew crash && ds 3 && takes && sleep 3
+	sed -i '/^off = true/d' "$net"/authority-?/authority.toml && anew crash
+	expect "D42 D401" "one that was broken while the policy was off takes none when that is on again" refuses
+	ds 1
+	# Glue now passes signed changes at the gate, in a zone that lies in pages.
+	glue() { local n; for ((n = 1; ; n++)); do is '200.*"number"' post "r$((n % 3))" "glue$n" "add ns.x. 60 AAAA 2001:db8::1:$n" && echo "ns.x. 2001:db8::1:$n" >>confirmed & sleep 0.05; done; }
+	QUERY='?serial=keep' glue &
+	for serial in {2..11}; do
+		zone "$serial" old old 200 >plain.zone && ldns-signzone -o . -f next.zone plain.zone "$ksk" "$zsk"
+		awk '$4 == "SOA" || $5 == "SOA" || $5 == "NSEC" && $1 ~ /^n1/ { print "replace", $0 }' next.zone >edits && put --file edits --timeout 90s || give_up "$(cat said)"
+	done
+	kill %% && sleep 3 && anew crash && moves r0 60
+	expect "D14 D314" "the last zone is sound" eval 'exits 0 "$halden" export last.zone "${reading[@]}" $(servers r0) --state last && exits 0 ldns-verify-zone -V 1 last.zone'
+	expect "B28 D26 D314" "and has all $(wc -l <confirmed) confirmed addresses, and none that was refused" eval '! grep -q ::bad last.zone && [ -z "$(sort confirmed | comm -23 - <(awk "{ print \$1, \$NF }" last.zone | sort))" ]'
+}
