@@ -35,13 +35,16 @@ summed-approvals() {
 	expect D11 "there is no evidence" not accused
 }
 
-summed-approvals-of-a-key() {
+offer_key() {
 	local node
-	network && token r0 add thief && give_orders r0
 	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log || give_up keygen
 	for node in "${replicas[@]}"; do crash "$node" && start "$node" && must 30 all_vote; done
 	"$halden" roster next "$net/roster" authority.line >roster.next 2>>tools.log && must 30 exits 0 "$halden" roster propose roster.next "${writing[@]}" $(servers r0)
 	id=$(openssl dgst -sha256 -binary roster.next | base64)
+}
+
+summed-approvals-of-a-key() {
+	network && token r0 add thief && give_orders r0 && offer_key
 	confirm r0 w7 w8 w9 && save "${replicas[@]}" && confirm r1 w0 && anew roll_back
 	expect "B29 D400" "old disks lose no approval of a new key" all_name w0 w7 w8 w9
 	confirm r1 w0 w1 && anew wipe

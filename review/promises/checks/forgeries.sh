@@ -100,3 +100,26 @@ new-key-and-no-thief() {
 	kill "${pid[strace]}"
 	expect "B23 D127" "it does once the newcomer keeps the escrow" within 60 handed_over r0
 }
+
+# siege-and-a-sum begins the siege when the replicas have only the witnesses' sum of the first approvals.
+siege-and-a-sum() {
+	local node senders=()
+	network && offer_key && confirm r0 w7 w8 w9 && anew wipe && all_name w7 w8 w9 && must 30 all_vote || give_up "the approvals did not come back"
+	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
+	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
+	for node in "${replicas[@]}"; do crash "$node" && start "$node" && sleep 4; done
+	within 30 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log || give_up "the thief does not keep the replicas from leading"
+	approved() {
+		senders=()
+		for node in w{0..3} w9; do
+			"$halden" roster approve "$id" --config "$(config "$node")" $(servers "r$((${node#w} % 3))" "${replicas[@]}") --stopped --timeout 15s >>tools.log 2>&1 &
+			senders+=($!)
+		done
+		wait "${senders[@]}"
+		within 120 handed_over r0 && in_force
+	}
+	expect "D320 D400" "four more approvals, at different replicas, change the key" approved
+	! handed_over r0 || return
+	WITHIN=10s tell r0 roster propose roster.next
+	expect D400 "they do once the roster is proposed again" approved
+}
