@@ -120,6 +120,7 @@ siege-and-a-sum() {
 	}
 	expect "D320 D400" "four more approvals, at different replicas, change the key" approved
 	! handed_over r0 || return
+	expect D320 "the refusal names the way out" grep -q 'must repeat "halden roster propose"' tools.log
 	WITHIN=10s tell r0 roster propose roster.next
 	expect D400 "they do once the roster is proposed again" approved
 }
