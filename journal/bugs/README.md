@@ -528,3 +528,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1830](F1830-a-short-change-was-turned-away.md) | a short change was turned away with the long ones | fixed |
 | [F1840](F1840-approvals-filled-the-leaders-link.md) | a roster's approvals filled the leader's link | fixed |
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
+| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |

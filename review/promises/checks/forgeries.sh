@@ -107,8 +107,9 @@ siege-and-a-sum() {
 	network && offer_key && confirm r0 w7 w8 w9 && anew wipe && all_name w7 w8 w9 && must 30 all_vote || give_up "the approvals did not come back"
 	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
 	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
-	for node in "${replicas[@]}"; do crash "$node" && start "$node" && sleep 4; done
-	within 30 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log || give_up "the thief does not keep the replicas from leading"
+	# A replica can win a claim between two of the thief's.
+	besieged() { anew crash && within 15 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log; }
+	within 90 besieged || give_up "the thief does not keep the replicas from leading"
 	approved() {
 		senders=()
 		for node in w{0..3} w9; do
