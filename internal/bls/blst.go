@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	c "github.com/supranational/blst/bindings/go"
+	"halden.example/halden/internal/trial"
 )
 
 // blst is the [Library] in C. It is built in on the two kinds of processor for
@@ -26,6 +27,9 @@ func (blst) PublicKey(secret *Secret) [KeySize]byte {
 }
 
 func (blst) Sign(secret *Secret, message, domain []byte) [SignatureSize]byte {
+	if trial.Points {
+		return [SignatureSize]byte(hashed(message, domain).Mult(new(c.SecretKey).Deserialize(secret[:])).Compress())
+	}
 	return [SignatureSize]byte(new(c.P1Affine).Sign(new(c.SecretKey).Deserialize(secret[:]), message, domain).Compress())
 }
 
@@ -40,7 +44,7 @@ func blstValid(signature [SignatureSize]byte) *c.P1Affine {
 func (blst) Add(signatures [][SignatureSize]byte) ([SignatureSize]byte, int) {
 	points, terms := make([]c.P1Affine, len(signatures)), make([]*c.P1Affine, len(signatures))
 	for i := range signatures {
-		if terms[i] = points[i].Uncompress(signatures[i][:]); terms[i] == nil {
+		if terms[i] = decoded(&points[i], signatures[i]); terms[i] == nil {
 			return [SignatureSize]byte{}, i
 		}
 	}
@@ -94,7 +98,7 @@ func (blst) Verify(key *Key, message, domain []byte, signature [SignatureSize]by
 		return ErrIdentity
 	}
 	pairing := c.PairingCtx(true, nil)
-	c.PairingRawAggregate(pairing, key.blst(), c.HashToG1(message, domain).ToAffine())
+	c.PairingRawAggregate(pairing, key.blst(), hashed(message, domain).ToAffine())
 	c.PairingRawAggregate(pairing, minusGenerator(), point)
 	c.PairingCommit(pairing)
 	if !c.PairingFinalVerify(pairing) {
@@ -115,4 +119,43 @@ func (blst) VerifyAll(claims []Claim, domain []byte) bool {
 	}
 	c.PairingCommit(pairing)
 	return c.PairingFinalVerify(pairing)
+}
+
+var memo struct {
+	sync.Mutex
+	text   string
+	point  *c.P1
+	points map[[SignatureSize]byte]c.P1Affine
+}
+
+func hashed(message, domain []byte) *c.P1 {
+	if !trial.Points {
+		return c.HashToG1(message, domain)
+	}
+	memo.Lock()
+	defer memo.Unlock()
+	if text := string(domain) + "\x00" + string(message); text != memo.text {
+		memo.text, memo.point = text, c.HashToG1(message, domain)
+	}
+	return memo.point
+}
+
+func decoded(into *c.P1Affine, signature [SignatureSize]byte) *c.P1Affine {
+	if !trial.Points {
+		return into.Uncompress(signature[:])
+	}
+	memo.Lock()
+	defer memo.Unlock()
+	if point, ok := memo.points[signature]; ok {
+		*into = point
+		return into
+	}
+	if into.Uncompress(signature[:]) == nil {
+		return nil
+	}
+	if memo.points == nil || len(memo.points) > 4096 {
+		memo.points = map[[SignatureSize]byte]c.P1Affine{}
+	}
+	memo.points[signature] = *into
+	return into
 }

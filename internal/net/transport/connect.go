@@ -65,6 +65,10 @@ func (p *peer) disconnect() {
 func (p *peer) write(packets []byte, size int, to netip.AddrPort) {
 	if p.socket != nil && to == p.addr {
 		p.socket.write(packets, size, to)
+	} else if p.batch != nil && len(packets) == size {
+		p.t.socket.port.queue(p.batch, packets, to)
+		p.t.counts.packetsSent.Add(1)
+		p.t.counts.bytesSent.Add(uint64(size))
 	} else {
 		p.t.socket.write(packets, size, to)
 	}

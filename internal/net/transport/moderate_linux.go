@@ -5,7 +5,9 @@ package transport
 import (
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/trial"
 )
 
 // A busy zone sends each witness a few hundred symbols a second, each by its own path. Waking
@@ -40,7 +42,9 @@ type moderator struct {
 	packets  int           // read since the socket was last empty
 	bulk     bool          // a symbol of a large segment was among them
 	length   time.Duration // of the next pause, from shortestPause to the longest
-	proposed time.Time     // when the last proposal came; zero if a certificate has come since
+	segment  cosign.Digest
+	symbols  int
+	proposed time.Time // when the last proposal came; zero if a certificate has come since
 }
 
 func newModerator(replica bool) moderator {
@@ -60,6 +64,13 @@ func (m *moderator) note(message wire.Message, now time.Time) {
 	switch message := message.(type) {
 	case *wire.Symbol:
 		m.bulk = m.bulk || message.Segment.Size >= bulkSegment && now.Sub(m.proposed) >= roundTime
+		if s := message.Segment; trial.Symbols && !m.replica {
+			if m.segment != s {
+				m.segment, m.symbols = s, 0
+			}
+			m.symbols++
+			m.bulk = m.bulk || m.symbols == 1 && now.Sub(m.proposed) >= roundTime
+		}
 	case *wire.Proposal:
 		m.bulk, m.proposed = false, now
 	case *wire.Published:

@@ -30,6 +30,7 @@ type peer struct {
 	life    life    // this node's
 	counter uint64  // of the next packet
 	guard   guard
+	batch   *batch
 
 	asker
 	path

@@ -103,10 +103,7 @@ func (p *port) receive(uintptr) bool {
 	return errno != unix.EAGAIN
 }
 
-// write sends packets, which lie end to end and each have that size. It drops
-// them if the socket is full.
-func (p *port) write(packets []byte, size int, to netip.AddrPort) {
-	var a sockaddr
+func (p *port) sockaddr(to netip.AddrPort) (a sockaddr, ok bool) {
 	binary.BigEndian.PutUint16(a[2:], to.Port())
 	switch {
 	case !p.ipv4:
@@ -116,6 +113,16 @@ func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
 		*(*[4]byte)(a[4:]) = to.Addr().As4()
 	default:
+		return a, false
+	}
+	return a, true
+}
+
+// write sends packets, which lie end to end and each have that size. It drops
+// them if the socket is full.
+func (p *port) write(packets []byte, size int, to netip.AddrPort) {
+	a, ok := p.sockaddr(to)
+	if !ok {
 		return
 	}
 	p.epoll.Control(func(uintptr) {
@@ -124,4 +131,38 @@ func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 				0, uintptr(unsafe.Pointer(&a)), uintptr(len(a)))
 		}
 	})
+}
+
+const writeBatch = 64
+
+type batch struct {
+	headers [writeBatch]messageHeader
+	vectors [writeBatch]unix.Iovec
+	to      [writeBatch]sockaddr
+	packets [writeBatch][maxPacket]byte
+	n       int
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (p *port) queue(b *batch, packet []byte, to netip.AddrPort) {
+	i, ok := b.n, false
+	if b.to[i], ok = p.sockaddr(to); !ok {
+		return
+	}
+	b.vectors[i] = unix.Iovec{Base: &b.packets[i][0], Len: uint64(copy(b.packets[i][:], packet))}
+	b.headers[i].Msghdr = unix.Msghdr{Name: &b.to[i][0], Namelen: uint32(len(sockaddr{})), Iov: &b.vectors[i], Iovlen: 1}
+	if b.n++; b.n == writeBatch {
+		p.flush(b)
+	}
+}
+
+func (p *port) flush(b *batch) {
+	p.epoll.Control(func(uintptr) {
+		for i := 0; i < b.n; {
+			n, _, _ := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&b.headers[i])), uintptr(b.n-i), 0, 0, 0)
+			i += max(int(n), 1)
+		}
+	})
+	b.n = 0
 }

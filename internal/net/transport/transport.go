@@ -36,6 +36,7 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/trial"
 )
 
 // Config says who a node is.
@@ -206,13 +207,21 @@ func (t *Transport) send(lane wire.Lane, detour wire.Detour, invites bool, data 
 	}
 	frames := shardFrames(buffer, rand.Uint32(), data, shardRoom, lane)
 	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(len(frames))*frameCost))
+	var b *batch
+	if trial.Batch && len(to) > 4 {
+		b = batches.Get().(*batch)
+		defer batches.Put(b)
+		defer t.socket.port.flush(b)
+	}
 	for _, name := range to {
 		via, needed := core.Peer(""), false
 		t.with(name, func(p *peer) {
 			if invites {
 				p.invitedUntil = now.Add(invitedFor)
 			}
+			p.batch = b
 			p.send(lane, frames, now)
+			p.batch = nil
 			via, needed = p.needsDetour(detour)
 		})
 		if needed {

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/trial"
 )
 
 // A certificate is served once an honest witness has it on disk. Then it outlives the whole
@@ -101,6 +102,9 @@ func (r *Replica) likelyHolders(h *holding) (ask []core.Peer) {
 		for _, i := range slices.Backward(near) {
 			ask = append(ask, core.Witness(r.head.Roster, i))
 			rest.Remove(i)
+		}
+		if trial.Panel && len(near) > 0 {
+			return ask
 		}
 		return append(ask, r.root.Nearest(3*h.needed, rest)...)
 	}

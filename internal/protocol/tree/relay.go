@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/trial"
 )
 
 const (
@@ -123,6 +124,9 @@ func (m *Member) gather(from core.Peer, piece *wire.Piece) {
 	delete(j.waiting, from)
 	if j.reportAt = core.Earliest(j.reportAt, now.Add(reportAfter<<(j.reports/2))); len(j.waiting) == 0 {
 		j.reportAt = now
+	}
+	if soonest := j.began.Add(130 * time.Millisecond); trial.Reports && j.reportAt.Before(soonest) {
+		j.reportAt = soonest
 	}
 }
 
