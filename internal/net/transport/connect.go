@@ -63,9 +63,12 @@ func (p *peer) disconnect() {
 
 // write sends packets that lie end to end and each have that size.
 func (p *peer) write(packets []byte, size int, to netip.AddrPort) {
-	if p.socket != nil && to == p.addr {
+	switch {
+	case p.socket != nil && to == p.addr:
 		p.socket.write(packets, size, to)
-	} else {
+	case p.volley != nil:
+		p.t.socket.queue(p.volley, packets, size, to)
+	default:
 		p.t.socket.write(packets, size, to)
 	}
 }

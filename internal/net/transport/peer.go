@@ -26,6 +26,7 @@ type peer struct {
 	heard, spoke time.Time
 
 	socket  *socket // nil unless it has one of its own (connect.go)
+	volley  *volley // nil unless the lock's holder is sending to many
 	lastKey keyPair // that the peer used
 	life    life    // this node's
 	counter uint64  // of the next packet

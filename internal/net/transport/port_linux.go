@@ -103,10 +103,8 @@ func (p *port) receive(uintptr) bool {
 	return errno != unix.EAGAIN
 }
 
-// write sends packets, which lie end to end and each have that size. It drops
-// them if the socket is full.
-func (p *port) write(packets []byte, size int, to netip.AddrPort) {
-	var a sockaddr
+// sockaddr reports false if the socket cannot reach that kind of address.
+func (p *port) sockaddr(to netip.AddrPort) (a sockaddr, ok bool) {
 	binary.BigEndian.PutUint16(a[2:], to.Port())
 	switch {
 	case !p.ipv4:
@@ -116,12 +114,46 @@ func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
 		*(*[4]byte)(a[4:]) = to.Addr().As4()
 	default:
+		return a, false
+	}
+	return a, true
+}
+
+// write sends packets, which lie end to end and each have that size. It drops
+// them if the socket is full.
+func (p *port) write(packets []byte, size int, to netip.AddrPort) {
+	a, ok := p.sockaddr(to)
+	if !ok {
 		return
 	}
 	p.epoll.Control(func(uintptr) {
 		for packet := range slices.Chunk(packets, size) {
 			unix.RawSyscall6(unix.SYS_SENDTO, uintptr(p.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)),
 				0, uintptr(unsafe.Pointer(&a)), uintptr(len(a)))
+		}
+	})
+}
+
+// writeEach sends up to writeBatch packets, which lie end to end in bytes. One that is refused does not stop the rest.
+func (p *port) writeEach(bytes []byte, packets []outgoing) {
+	p.epoll.Control(func(uintptr) {
+		var (
+			headers   [writeBatch]messageHeader
+			vectors   [writeBatch]unix.Iovec
+			addresses [writeBatch]sockaddr
+			n         int
+		)
+		for _, o := range packets {
+			if a, ok := p.sockaddr(o.to); ok {
+				addresses[n], vectors[n] = a, unix.Iovec{Base: &bytes[0], Len: uint64(o.size)}
+				headers[n].Msghdr = unix.Msghdr{Name: &addresses[n][0], Namelen: uint32(len(a)), Iov: &vectors[n], Iovlen: 1}
+				n++
+			}
+			bytes = bytes[o.size:]
+		}
+		for i := 0; i < n; {
+			sent, _, _ := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&headers[i])), uintptr(n-i), 0, 0, 0)
+			i += max(int(sent), 1)
 		}
 	})
 }

@@ -41,3 +41,10 @@ func (p *port) write(packets []byte, size int, to netip.AddrPort) {
 		}
 	}
 }
+
+func (p *port) writeEach(bytes []byte, packets []outgoing) {
+	for _, o := range packets {
+		p.write(bytes[:o.size], o.size, o.to)
+		bytes = bytes[o.size:]
+	}
+}

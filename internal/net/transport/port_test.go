@@ -53,3 +53,27 @@ func TestReaderWakesForEachPacketAndAtTheEnd(t *testing.T) {
 		t.Error("a closed port gave a packet")
 	}
 }
+
+// The kernel stops at a packet that it refuses, such as one for port 0.
+func TestARefusedPacketDoesNotStopAVolley(t *testing.T) {
+	a, _ := testPort(t)
+	b, to := testPort(t)
+	s, v := &socket{port: a, counts: new(counts)}, new(volley)
+	refused := []netip.AddrPort{netip.AddrPortFrom(to.Addr(), 0), netip.AddrPortFrom(netip.IPv6Loopback(), 0)}
+	missing := map[string]bool{}
+	for size := 1; size <= 40; size++ {
+		packet := bytes.Repeat([]byte{byte(size)}, size)
+		missing[string(packet)] = true
+		s.queue(v, []byte{0}, 1, refused[size%2])
+		s.queue(v, packet, size, to)
+	}
+	s.flush(v)
+	defer time.AfterFunc(time.Minute, func() { b.Close() }).Stop()
+	for len(missing) > 0 {
+		packet, _, err := b.read()
+		if err != nil || !missing[string(packet)] {
+			t.Fatalf("with %d packets to come, got %x and %v", len(missing), packet, err)
+		}
+		delete(missing, string(packet))
+	}
+}

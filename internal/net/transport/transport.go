@@ -206,13 +206,21 @@ func (t *Transport) send(lane wire.Lane, detour wire.Detour, invites bool, data 
 	}
 	frames := shardFrames(buffer, rand.Uint32(), data, shardRoom, lane)
 	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(len(frames))*frameCost))
+	var v *volley
+	if len(to) >= leastVolley {
+		v = volleys.Get().(*volley)
+		defer volleys.Put(v)
+		defer t.socket.flush(v)
+	}
 	for _, name := range to {
 		via, needed := core.Peer(""), false
 		t.with(name, func(p *peer) {
 			if invites {
 				p.invitedUntil = now.Add(invitedFor)
 			}
+			p.volley = v
 			p.send(lane, frames, now)
+			p.volley = nil
 			via, needed = p.needsDetour(detour)
 		})
 		if needed {
