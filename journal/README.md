@@ -7,7 +7,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 ## Ten to read first
 
-1. [The eighth results](the-eighth-results.md): where the system stands, and which aims it misses.
+1. [The ninth results](the-ninth-results.md): where the system stands, and which aims it misses.
 2. [One ladder](one-ladder.md): how a tree that nobody could explain became one whose worst case fits on a page.
 3. [One path for all changes](one-path-for-all-changes.md): why every change is erasure-coded, and sent ahead of its statement.
 4. [Groups by round trip](groups-by-round-trip-not-by-region.md): the best place for a far group's relay is next to the leader.
@@ -24,7 +24,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [Why a busy zone is late on one machine](why-a-busy-zone-is-late.md) | Its longer tail was a fault, now mended. The cores and the disk run out together, and less garbage gained nothing |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
-| [The eighth results](the-eighth-results.md) | Where the system stands, and which aims it misses |
+| [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |
+| [The eighth results](the-eighth-results.md) | The shorter wait, with 2,000 processes |
 | [The seventh results](the-seventh-results.md) â€  | With Raft and three holders, `steady` took 260 ms |
 | [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |
 | [The sixth results](the-sixth-results.md) â€  | The new tree and stream, beside those that they replaced |
