@@ -41,6 +41,25 @@ A build was dropped as soon as there was a fix to try. The last was played until
 | 9480909 | **An honest authority stamped two statements at one number.** All five witnesses had silently gone back to a snapshot, and the sole replica had lost power before the draft was on its disk | That is L1, which now says so. Under Raft the replicas' disks alone prevented it. The check excuses it if over a quarter forgot that statement, and every replica has stopped |
 | 9500828 | F130: witnesses found their old signatures only after the operators had stopped looking | they look until the calm ends |
 | 900258, 3620632 | a minority went on without a waiting change, as it may. The check had looked too late, or counted a removed replica | the check is mended, and both pass |
-| 751944, 965265, 3603027, 2626202 | a waiting change needed an earlier one, whose token was revoked | The check excuses that if the last draft's zone shows it. **2626202 still fails,** since other waiting changes came between |
+| 751944, 965265, 3603027, 2626202 | a waiting change needed an earlier one, whose token was revoked | The check excuses that if the last draft's zone shows it. For 2626202 it must also apply the waiting changes that came between |
 
-So the last build failed 2 of 21,980, both by faults of the check. No build has played 20,000 without a failure.
+So that build failed 2 of 21,980, both by faults of the check.
+
+## With summed approvals
+
+| build | writes, from seed in each million | faults, from seed | failed |
+| --- | --- | --- | --- |
+| 9f280782 | 2,760 from 640,000 | 2,760 from 9,560,000 | |
+| 7f30680d | 2,060 from 660,000 | 2,040 from 9,580,000 | |
+| d7d79cc2 | | 2,080 from 9,600,000 | 9600433 |
+| 4f2eb899 | 10,400 from 680,000 | 10,400 from 9,620,000 | 2683577 |
+| 1b7081fa | 3,640 from 700,000 | 3,880 from 9,640,000 | |
+| **d01f3dd1** | 9,980 from 720,000 | 10,000 from 9,660,000 | 9664270 |
+
+| seed | why | what followed |
+| --- | --- | --- |
+| 9600433 | L1 again: all ten witnesses silently went back, and the sole replica was killed on a full disk. Two of them had not signed again, so the check did not count them as having forgotten | it now does |
+| 2683577 | [F1841](bugs/F1841-a-short-answer-halved-the-filling.md) | fixed |
+| 9664270 | An approved roster had not taken office 21 s after the storm, in which its newcomer had been wiped and another witness rolled back. The log went on | **not traced** |
+
+No build has played 20,000 without a failure.
