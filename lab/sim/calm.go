@@ -43,6 +43,7 @@ func (st *storm) schedule(w *world) {
 // and not in their record, after an old disk or a spell of lying. A storm can do that to more than
 // the threshold can spare, and then nothing else would start the log again: see F130. Fewer are left alone.
 // The same goes for those that have lost their drafts: only a threshold that remember can readmit them.
+// A handover rightly waits out the sit-outs that the next roster cannot spare. They outlast the calm, so those are ended just before it is over.
 func (st *storm) endSitOuts(w *world) {
 	spare := len(w.keys.Roster.Witnesses) - w.scenario.Threshold
 	for _, n := range w.nodes {
@@ -50,7 +51,7 @@ func (st *storm) endSitOuts(w *world) {
 			spare--
 		}
 	}
-	if spare >= 0 {
+	if spare >= 0 && !(w.now >= w.zero+st.length+calm-proof && w.succession.awaitsSitOuts(w)) {
 		return
 	}
 	for _, s := range w.director.Strikes {

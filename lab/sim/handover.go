@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 )
@@ -48,6 +49,21 @@ func successionFor(witnesses, threshold int) *succession {
 // retires reports whether n is the witness that leaves.
 func (s *succession) retires(n *node) bool { return s != nil && n.id == len(s.everyone)-2 }
 
+// awaitsSitOuts reports whether the next roster is yet to take office, and too many of it sit out for that.
+func (s *succession) awaitsSitOuts(w *world) bool {
+	if s == nil {
+		return false
+	}
+	left := len(s.next.Witnesses)
+	for _, n := range w.nodes {
+		m, runs := n.server.(*witness.Witness)
+		if runs && !s.retires(n) && m.Ledger().Head().Roster.Generation == 1 && (n.sitsOut() || m.Status().Hindrance == witness.SittingOut) {
+			left--
+		}
+	}
+	return left < s.next.Threshold
+}
+
 // operate plays the operators, who propose and approve until it is done.
 func (s *succession) operate(w *world, from time.Duration) {
 	done := false
@@ -67,7 +83,16 @@ func (s *succession) operate(w *world, from time.Duration) {
 	})
 	w.at(w.zero+w.scenario.End(), func() {
 		if !done && w.storm.recovered == 0 {
-			w.fail(history.Stalled, "the roster was approved, and never handed over to")
+			w.fail(history.Stalled, "the roster was approved, and never handed over to: the leader waits for %q", w.handoverWaitsFor())
 		}
 	})
+}
+
+func (w *world) handoverWaitsFor() (obstacles []string) {
+	for _, name := range w.replicas {
+		if r, runs := w.byName[name].server.(*authority.Replica); runs && r.Status().Leading {
+			obstacles = r.Status().Handover.WaitsFor
+		}
+	}
+	return obstacles
 }
