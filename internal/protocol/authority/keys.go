@@ -24,7 +24,8 @@ const (
 	keptChanges = 1 << 16
 
 	// Nodes may have pruned the rest all the same. A replica concludes that once nothing has come for prunedAfter
-	// while the log went on, or for withheldAfter if some node has the statement.
+	// while the log went on, or for withheldAfter if some node has the statement. It never gives up on keys that
+	// are promised: it takes no change until they have come, or are too old.
 	prunedAfter, withheldAfter = 5 * time.Second, 30 * time.Second
 	// readAtOnce statements are read in one job, unless they have over readBytes.
 	readAtOnce, readBytes = 64, 1 << 20
@@ -210,7 +211,11 @@ func (r *Replica) fetchPrevious() {
 	if k.lookedAt = r.now; fetched > k.fetched {
 		k.fetched, k.waited = fetched, 0
 	}
-	k.pruned = k.waited > withheldAfter || k.waited > prunedAfter && !awaited
+	if k.waited > withheldAfter || k.waited > prunedAfter && !awaited {
+		if k.pruned = k.From <= r.forgettable(r.head.Number); !k.pruned {
+			r.complain("no node gives this replica a recent statement, so as leader it takes no change until that comes, or its changes are too old to be repeated", "number", k.From)
+		}
+	}
 }
 
 // statementsIn returns how many statements fill a time at the present interval, and at least six.

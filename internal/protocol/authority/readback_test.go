@@ -1,11 +1,13 @@
 package authority_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/prereq"
@@ -80,15 +82,15 @@ func TestARebuildDoesNotTakeSilentWitnessesForPrunedOnes(t *testing.T) {
 	})
 }
 
-// Nobody serves the statements while the leader looks for them, so it goes on without their keys, and reads those later.
+// Nobody serves statements of over ten minutes ago while the leader looks for them, so it goes on without their keys, and reads those later.
 func TestKeysThatARebuildHasReadLateOutlastARestart(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 1, mayRebuild)
-	n.Run(5 * time.Minute)
+	n.Run(time.Minute)
 	first := n.change("a")
 	n.must(n.confirm(n.leader(), first))
 	number := n.numberOf(first)
-	n.Run(5 * time.Minute)
+	n.Run(11 * time.Minute)
 	n.drop = func(_, _ core.Peer, m wire.Message) bool {
 		ask, ok := m.(*wire.AskEntries)
 		return ok && ask.First <= number
@@ -142,4 +144,47 @@ func TestARebuildDoesNotTakeItsOwnPauseForPruning(t *testing.T) {
 		n.Run(100 * time.Millisecond)
 		n.drop = nil
 	})
+}
+
+// F1843: after a few seconds without an answer, the leader went on without keys that it had promised to know.
+func TestNoTimeOutShortensTheMemoryOfKeys(t *testing.T) {
+	long(t)
+	for _, replicas := range []int{1, 3} {
+		for _, served := range []bool{true, false} {
+			t.Run(fmt.Sprintf("replicas=%d/served=%v", replicas, served), func(t *testing.T) {
+				n := newNetwork(t, replicas, func(n *network) { n.config.Far = 10 })
+				first := n.change("a")
+				n.must(n.confirm(n.leader(), first))
+				number, sent := n.numberOf(first), n.Now()
+				n.Run(5 * time.Minute)
+				n.drop = func(_, _ core.Peer, m wire.Message) bool {
+					ask, ok := m.(*wire.AskEntries)
+					return ok && ask.First <= number
+				}
+				n.rebuild()
+				for head, began := n.head(), n.Now(); n.Now().Sub(sent) < 9*time.Minute; n.Run(20 * time.Second) {
+					if err := n.confirm(n.leader(), first); !errors.Is(err, authority.ErrUnavailable) {
+						t.Fatalf("a change of statement %d was repeated after %v, got %v, and is in statement %d", number, n.Now().Sub(sent), err, n.numberOf(first))
+					}
+					if n.leader().Lacks(first.ID) == nil {
+						t.Fatal("the leader says that no recent change has the key")
+					}
+					if due := head + uint64(n.Now().Sub(began)/time.Second); n.head()+2 < due {
+						t.Fatalf("the log is at %d, and not at %d", n.head(), due)
+					}
+				}
+				if served {
+					n.drop = nil
+					n.await(30*time.Second, "the answer to a repeat", func() bool { return n.confirm(n.leader(), first) == nil })
+					if again := n.numberOf(first); again != number {
+						t.Errorf("it was in statement %d, and is in %d", number, again)
+					}
+				}
+				next := n.change("b")
+				n.await(80*time.Second, "a new change", func() bool { return n.confirm(n.leader(), next) == nil })
+				n.drop = nil
+				n.Run(time.Minute)
+			})
+		}
+	}
 }
