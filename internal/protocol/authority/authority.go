@@ -114,10 +114,10 @@ const (
 type Replica struct {
 	env    core.Env
 	config Config
-	zone   []byte    // the changes of the first statement, if they may be needed
-	noZone error     // why those are missing, if they are
-	now    time.Time // by the steady clock, read at each Receive and step
-	wakeAt time.Time // the earliest time that any part has asked for in this step
+	zone   *Submission // the first statement's change, if that may be needed
+	noZone error       // why those are missing, if they are
+	now    time.Time   // by the steady clock, read at each Receive and step
+	wakeAt time.Time   // the earliest time that any part has asked for in this step
 
 	peers     *peers.Peers      // the other replicas
 	ledger    *ledger.Ledger    // the published log

@@ -189,8 +189,8 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 		return
 	}
 	it := r.blobs.name(d)
-	if first := r.zone; it.data == nil && len(first) == d.Size && cosign.DigestOf(first) == d {
-		it.data = first
+	if first := r.zone; it.data == nil && first != nil && first.entry.Stored == d {
+		it.data = first.data
 	}
 	r.blobs.fetch(d, 0, func() []core.Peer { return r.sourcesFrom(from) })
 	if !slices.Contains(it.askers, from) {

@@ -84,7 +84,7 @@ func (r *Replica) issue(tick int64) {
 	}
 	if p.batch != nil {
 		batchData = g.batchData
-	} else if top.Number == 0 && len(r.zone) > 0 {
+	} else if top.Number == 0 && r.zone != nil {
 		r.begin()
 		return
 	} else if top.Number == 0 && r.noZone != nil {
@@ -150,22 +150,26 @@ func (r *Replica) queue() intake.Queue {
 }
 
 // loadZone reads the first zone, if the log may still have to begin.
-func (r *Replica) loadZone() (err error) {
+func (r *Replica) loadZone() error {
 	if r.config.Zone == nil || r.ledger.Head().Number > 0 {
 		return nil
 	}
-	if r.zone, err = r.config.Zone(); errors.Is(err, fs.ErrNotExist) && (r.config.Rebuild || r.config.Later != nil) {
+	zone, err := r.config.Zone()
+	if errors.Is(err, fs.ErrNotExist) && (r.config.Rebuild || r.config.Later != nil) {
 		r.noZone = err // its operator says that the log has begun
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("loading the zone: %w", err)
 	}
 	// Before the first statement, the witnesses know of no higher limit.
-	if most := snapshot.Limit(snapshot.MaxSize).Batch(); len(r.zone) > most {
-		return fmt.Errorf("the first zone takes %d MiB, and a log can begin with %d: begin without it, and send it with halden submit --zone", len(r.zone)>>20, most>>20)
+	if most := snapshot.Limit(snapshot.MaxSize).Batch(); len(zone) > most {
+		return fmt.Errorf("the first zone takes %d MiB, and a log can begin with %d: begin without it, and send it with halden submit --zone", len(zone)>>20, most>>20)
 	}
-	if err := r.config.Policy.Within(r.Limit()).CheckZone(r.env.Work, r.zone, r.env.Clock.Wall()); err != nil {
+	if err := r.config.Policy.Within(r.Limit()).CheckZone(r.env.Work, zone, r.env.Clock.Wall()); err != nil {
 		return fmt.Errorf("the first zone: %w", err)
+	}
+	if len(zone) > 0 {
+		r.zone = newSubmission(r.env.Work, zone, true, true) // a leader that hashed it would be taken for dead
 	}
 	return nil
 }
@@ -174,6 +178,6 @@ func (r *Replica) loadZone() (err error) {
 func (r *Replica) begin() {
 	if g := r.leading; !g.begun && r.backlog.Count == 0 && g.desk.settled != 0 {
 		g.begun = true
-		r.submit(newSubmission(r.env.Work, r.zone, true, true), func(error) { g.begun = false })
+		r.submit(r.zone, func(error) { g.begun = false })
 	}
 }
