@@ -25,7 +25,7 @@ With 2 million names, one witness and the scenario's whole 150 s, a change now t
 **Not changed:** a client stays with the replica that gave it 429. In one run before the fix, the leader gave 630 of 728 such answers in 5 s, and up to eight to one change. To ask another replica would shorten that tail, but add copies just when there is no room.
 
 **Six million were not played again.** We tried, with the limit on a first zone lifted, and the log never began. A leader hashes its first zone on its own thread, and a stall of about that length showed: 0.3 s with 850,000 names, 0.7 s with 2 million and 2.4 s with 6.
-At 6 million that deposed each leader in turn, for 57 ballots. Each replica gathered 12 to 15 GB of pages, presumably from its abandoned examinations, and the disk filled up. A zone near today's limit of 1,280 MiB may do the same. It is not fixed: the digests should be made when the zone is read.
+At 6 million that deposed each leader in turn, for 57 ballots. Each replica gathered 12 to 15 GB of pages, presumably from its abandoned examinations, and the disk filled up. That is [F1844](bugs/F1844-a-leader-hashed-its-first-zone.md).
 
 ## After a restart
 

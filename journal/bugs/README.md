@@ -531,3 +531,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1841](F1841-a-short-answer-halved-the-filling.md) | a short answer halved the pace of filling holes | fixed |
 | [F1842](F1842-silent-sources-kept-the-holder-from-being-asked.md) | silent sources kept the only holder from being asked | fixed |
 | [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
+| [F1843](F1843-a-time-out-shortened-the-memory-of-keys.md) | a time-out shortened the memory of keys | fixed |
+| [F1844](F1844-a-leader-hashed-its-first-zone.md) | a leader hashed its first zone, and was taken for dead | fixed |
