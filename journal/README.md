@@ -127,6 +127,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [From a clean system](from-a-clean-system.md) | A package and `halden setup` replace 10 to 18 commands for each role |
 | [The guides, on machines of their own](the-guides-on-machines-of-their-own.md) | Every block of the guides was run under systemd, and what failed was mended |
 | [The guides, word for word](the-guides-word-for-word.md) | Five steps failed as written, and a sixth could destroy the key in office. No user's file was misread |
+| [The rest of the guides](the-rest-of-the-guides.md) | An HSM, a standby, TLS, going back and giving statements up. Four guides lacked a step |
 | [Rollovers and pruning, under systemd](the-guides-under-systemd.md) | The units and ordinary rollovers worked. The way out of a missed step did not |
 | [What the doctor can know](what-the-doctor-can-know.md) | Only a probe from a new socket shows a closed port |
 | [Watching without being in the way](watching-without-being-in-the-way.md) | Metrics are made at the scrape, and all watchers share one look |
