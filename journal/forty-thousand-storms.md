@@ -55,11 +55,13 @@ So that build failed 2 of 21,980, both by faults of the check.
 | 4f2eb899 | 10,400 from 680,000 | 10,400 from 9,620,000 | 2683577 |
 | 1b7081fa | 3,640 from 700,000 | 3,880 from 9,640,000 | |
 | d01f3dd1 | 10,000 from 720,000 | 10,000 from 9,660,000 | 9664270 |
+| **19adfde3** | 10,000 from 1,010,000 | 10,000 from 9,680,000 | 1010418 |
 
 | seed | why | what followed |
 | --- | --- | --- |
 | 9600433 | L1 again: all ten witnesses silently went back, and the sole replica was killed on a full disk. Two of them had not signed again, so the check did not count them as having forgotten | it now does |
 | 2683577 | [F1841](bugs/F1841-a-short-answer-halved-the-filling.md) | fixed |
 | 9664270 | The test was wrong. The next roster needed four of five, and two sat out: its newcomer had been wiped, and another rolled back. A handover then would have stopped the log. Left alone, the second signed again 24 s after the storm, and the roster took office 2.5 s later | the simulated operators end such a sit-out 12 s after the storm. The deadline is the same |
+| 1010418 | After the storm, five replicas had four approvals of a roster, of seven sent and five needed. The log went on | **not traced** |
 
 No build has played 20,000 without a failure.
