@@ -62,6 +62,6 @@ So that build failed 2 of 21,980, both by faults of the check.
 | 9600433 | L1 again: all ten witnesses silently went back, and the sole replica was killed on a full disk. Two of them had not signed again, so the check did not count them as having forgotten | it now does |
 | 2683577 | [F1841](bugs/F1841-a-short-answer-halved-the-filling.md) | fixed |
 | 9664270 | The test was wrong. The next roster needed four of five, and two sat out: its newcomer had been wiped, and another rolled back. A handover then would have stopped the log. Left alone, the second signed again 24 s after the storm, and the roster took office 2.5 s later | the simulated operators end such a sit-out 12 s after the storm. The deadline is the same |
-| 1010418 | After the storm, five replicas had four approvals of a roster, of seven sent and five needed. The log went on | **not traced** |
+| 1010418 | The test is wrong. Three approvals reached a standby that had not yet heard of the proposal, and were refused. The real route catches up first, and the storm's operators skip that | **not yet mended.** The seed passes if `approveAll` calls `CatchUp` |
 
 No build has played 20,000 without a failure.
