@@ -83,3 +83,10 @@ These are the changes from 2f48f915 to d01f3dd1.
 ## The shorter documents
 
 No promise was dropped. The numbers of lodging and the rare refusals moved to READMEs under `internal/`. That a failed sync is made good, and that pages are read every three days, now stand only in [the journal](a-manual-for-an-evening.md#details-that-left-the-guides).
+
+## After F1843
+
+The check was begun again at 19adfde3, in 11 lanes on 24 cores, and stopped after 151 of its 268 runs. **130 held, and 21 were broken.** Many were starved. This summary is by the author of the fixes.
+
+- `five-replicas-storm` had 43 changes with a 202 that were never published. None had been confirmed. They were taken around a hand-down, and the log stopped 16 statements later. That was not traced.
+- Six runs broke that had held above, and none was traced. `flood-and-drain`, `busy-shifts`, `lying-authority` and `simulated-returning-on-slow-paths` had late ticks, `operate` a slow follower, and `liars` a violation about full certificates.
