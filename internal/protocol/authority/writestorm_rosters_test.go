@@ -140,11 +140,22 @@ func (s *storm) approveAll(p *proposal, count int, limit time.Duration) {
 		signature := s.rosters.keys[w.Name].Sign(cosign.ApprovalMessage(p.from.ID(), p.ID()))
 		var confirmed bool
 		s.send(w.Name+" approves "+p.name, false, limit, func(r *replica, _ time.Duration, done func(error)) {
-			_, next, _ := r.Handover()
-			r.Approve(w.Name, signature, func(err error) {
-				confirmed = confirmed || err == nil && next != nil && next.ID() == p.ID()
-				done(err)
-			})
+			approve := func(err error) {
+				if err != nil {
+					done(err)
+					return
+				}
+				_, next, _ := r.Handover()
+				r.Approve(w.Name, signature, func(err error) {
+					confirmed = confirmed || err == nil && next != nil && next.ID() == p.ID()
+					done(err)
+				})
+			}
+			if r.Besieged() { // as in package writeapi
+				approve(nil)
+			} else {
+				r.CatchUp(approve)
+			}
 		}, func(err error) {
 			if err == nil && confirmed {
 				s.reach("an approval is confirmed")
