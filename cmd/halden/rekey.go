@@ -45,7 +45,11 @@ After the handover, move it over the old file, which destroys the retired keys.`
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), line)
-			cmd.PrintErrf("The next keys are in %s. Back them up.\n%s\n", c.NextKeyFile(), advice)
+			where := "The next keys are in %s. Back them up.\n%s\n"
+			if source.Agent != "" {
+				where = "%s only names the next key. Back up the key that the agent has.\n%s\n"
+			}
+			cmd.PrintErrf(where, c.NextKeyFile(), advice)
 			return nil
 		},
 	}
@@ -82,10 +86,22 @@ func nextAuthorityLine(c *config.Node, source config.KeySource) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	if len(keys) > 1 {
+	if len(keys) > 1 && source == (config.KeySource{}) {
 		return "authority " + keys[1].Verifier(), nil
 	}
 	name, _, _ := strings.Cut(keys[0].Verifier(), "+")
-	verifier, err := source.Create(c.NextKeyFile(), name)
+	verifier, file, err := source.Key(name)
+	switch {
+	case err != nil:
+		return "", err
+	case verifier == keys[0].Verifier():
+		return "", fmt.Errorf("that is the present key, as in %s: add a new one to the agent, and name it with --ssh-key", c.Key)
+	case len(keys) > 1 && verifier != keys[1].Verifier():
+		return "", fmt.Errorf("%s has another key: move it over %s if a roster has taken office with it, or remove it if no roster lists it", c.NextKeyFile(), c.Key)
+	case len(keys) > 1 && !source.Holds(keys[1]):
+		return "", fmt.Errorf("%s has that key, but does not name that agent: move the file away first", c.NextKeyFile())
+	case len(keys) == 1:
+		err = config.WriteSecret(c.NextKeyFile(), file)
+	}
 	return "authority " + verifier, err
 }

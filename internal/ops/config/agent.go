@@ -52,34 +52,50 @@ type KeySource struct {
 
 // Create writes the file of a key with that name, and returns the key as a roster has it.
 func (s KeySource) Create(path, name string) (verifier string, err error) {
+	verifier, file, err := s.Key(name)
+	if err != nil {
+		return "", err
+	}
+	return verifier, WriteSecret(path, file)
+}
+
+// Key returns a key with that name as a roster has it, and the text of its file.
+func (s KeySource) Key(name string) (verifier, file string, err error) {
 	fresh, err := cosign.GenerateAuthorityKey(rand.Reader, name) // this also judges the name
 	switch {
 	case err != nil:
-		return "", err
+		return "", "", err
 	case s.Agent == "" && s.PublicFile != "":
-		return "", errors.New("--ssh-key names a key in an agent: give its socket with --ssh-agent")
+		return "", "", errors.New("--ssh-key names a key in an agent: give its socket with --ssh-agent")
 	case s.Agent == "":
-		return fresh.Verifier(), WriteSecret(path, fresh.Secret())
+		return fresh.Verifier(), fresh.Secret(), nil
 	}
 	var public []byte
 	if s.PublicFile != "" {
 		if public, err = userfile.Text(s.PublicFile, userfile.Small); err != nil {
-			return "", err
+			return "", "", err
 		}
 	}
 	socket, err := filepath.Abs(s.Agent)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	key, err := sshagent.Find(socket, public)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	if err := sshagent.Try(key, []byte(authority.ProbeMessage)); err != nil {
-		return "", fmt.Errorf("that key cannot be the authority's: %w", err)
+		return "", "", fmt.Errorf("that key cannot be the authority's: %w", err)
 	}
 	if verifier, err = note.NewEd25519VerifierKey(name, key.PublicKey); err != nil {
-		return "", err
+		return "", "", err
 	}
-	return verifier, WriteSecret(path, fmt.Sprint(agentPrefix, verifier, " ", socket))
+	return verifier, fmt.Sprint(agentPrefix, verifier, " ", socket), nil
+}
+
+// Holds reports whether the key is asked for at that source's agent.
+func (s KeySource) Holds(key cosign.AuthoritySigner) bool {
+	k, inAgent := key.(agentKey)
+	socket, err := filepath.Abs(s.Agent)
+	return inAgent && err == nil && k.Socket == socket
 }

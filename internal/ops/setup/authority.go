@@ -84,7 +84,11 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 			if err := errors.Join(m.pin(filepath.Join(dir, "roster"), roster), config.WritePublic(filepath.Join(dir, firstZone), text)); err != nil {
 				return err
 			}
-			m.say("Back up %s: the log cannot go on without it.", filepath.Join(dir, "authority.key"))
+			secret := filepath.Join(dir, "authority.key")
+			if log.Key.Agent != "" {
+				secret = "the agent's key, which " + secret + " only names"
+			}
+			m.say("Back up %s: the log cannot go on without it.", secret)
 			return config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Node: log.Node, Token: "token", Zone: firstZone})
 		})
 	})
