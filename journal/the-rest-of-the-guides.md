@@ -28,11 +28,17 @@ Resident memory peaked at 467 to 510 MiB on the large zone's replicas, 275 to 28
 | **A replica with a large zone did not start under the old package,** as the guide's table said it would | The guide says to delete the ledger, as the changelog did. We tried that only on a witness |
 | Debian 12's agent refused the HSM with its Ed25519 key | The guide names a version that works |
 | `tls_ca` with the guide's port 53 gave only "context deadline exceeded" | The guide names the port |
-| With an agent, `halden setup` says to back up `authority.key`, which holds no secret | The guide warns. The message is unchanged |
-| **`halden keygen next --ssh-agent` took the key in office for the next key.** Run again with `--ssh-key` and a new key, it printed the old line, and said only that the keys "were made earlier" | The guide warns. **The command is not fixed:** it should refuse both |
+| With an agent, `halden setup` says to back up `authority.key`, which holds no secret | It names the agent's key |
+| **`halden keygen next --ssh-agent` took the key in office for the next key.** Run again with `--ssh-key` and a new key, it printed the old line, and said only that the keys "were made earlier" | The command refuses both |
 
 **Still not followed:** a replica's way back with a large zone, to its end; an upgrade from version 5; a handover under a policy, or from one key in an HSM to another; a retiring witness's ledger; and other platforms.
 Nor did the large zone get a later version: our Knot refused each update with "not enough space provided", probably for the size of its journal, which the shipped file leaves at its default.
+
+## Why ten statements stop the log
+
+This is from the code and the witnesses' refusal, `far_behind`. The restores erased every copy of ten certificates, while the statements survived in the mirrors.
+The leader releases certificates in order, so it needs the first again. By rule 4, a witness signs nothing more than eight numbers behind its highest, which its mirror remembers. Waiting cannot end that.
+The rule is one of safety, so we keep it. It takes a restore of every holder of those certificates at once.
 
 ## The words
 
