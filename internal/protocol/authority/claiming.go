@@ -222,12 +222,14 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 
 // coversKnown reports whether the findings lead to the newest statement that is known to be certified.
 // Within a window of that, the statements may be at hand only as reports: whoever showed it need not give the rest.
+// If they do not, the ledger must get there, even if that statement is pending: later orders may hide the plan that has it.
 func (r *Replica) coversKnown(f *paxos.Findings) bool {
 	if r.head.Number >= r.known {
 		return true
 	}
 	i := r.known - r.head.Number - 1
 	if i >= uint64(len(f.Chain)) || r.known <= r.vouched || r.shown == nil || f.Chain[i].Tip.Checkpoint != r.shown.Checkpoint {
+		r.catchup.Reach(r.known, "")
 		return false
 	}
 	f.Lodged = max(f.Lodged, r.known)
