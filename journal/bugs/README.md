@@ -533,3 +533,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
 | [F1843](F1843-a-time-out-shortened-the-memory-of-keys.md) | a time-out shortened the memory of keys | fixed |
 | [F1844](F1844-a-leader-hashed-its-first-zone.md) | a leader hashed its first zone, and was taken for dead | fixed |
+| [F1845](F1845-a-claim-waited-for-its-own-statement.md) | a claim waited for its own statement, and the log stopped | fixed |

@@ -123,3 +123,23 @@ func TestALiarsCertificateInALedgerIsNotServedAfterARestart(t *testing.T) {
 	n.start(others...)
 	n.servesOnlyOnceHeld(liar, number, func(wire.Message) bool { return false })
 }
+
+// Witnesses leave out of their answers what their certificate covers, and a later leader's orders hide the claimant's own plan.
+// Both leaders draft the same empty statement, each by itself.
+func TestAClaimantFetchesACertifiedStatementThatOnlyItsHiddenPlanHas(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.loss = 0
+	n.untilPhase(500 * time.Millisecond)
+	first, number := n.leader(), n.head()+1
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		p, proposal := m.(*wire.Proposal)
+		return proposal && p.Stamp.Number > number || from == first.peer || to == first.peer
+	}
+	n.await(10*time.Second, "the next leader to publish", func() bool { return n.head() == number })
+	n.Run(3 * time.Second)
+	n.kill(n.replicas...)
+
+	n.start(first)
+	n.drop = nil
+	n.await(20*time.Second, "the first leader to go on", func() bool { return first.head() > number })
+}
