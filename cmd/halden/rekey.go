@@ -46,7 +46,7 @@ After the handover, move it over the old file, which destroys the retired keys.`
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), line)
 			where := "The next keys are in %s. Back them up.\n%s\n"
-			if source.Agent != "" {
+			if isReplica && config.NamesAgentKey(c.NextKeyFile()) {
 				where = "%s only names the next key. Back up the key that the agent has.\n%s\n"
 			}
 			cmd.PrintErrf(where, c.NextKeyFile(), advice)
@@ -64,6 +64,15 @@ func addKeySource(cmd *cobra.Command, s *config.KeySource) {
 	// in an HSM, or must not lie in a file. See journal/a-key-that-the-replica-does-not-hold.md.
 	cmd.Flags().StringVar(&s.Agent, "ssh-agent", "", "use an Ed25519 key that stays in the ssh-agent at this `socket`, and make none")
 	cmd.Flags().StringVar(&s.PublicFile, "ssh-key", "", "the `file` of that key's public half, if the agent has several")
+	// An unset variable must not put a secret on the disk, or leave the choice of the key to the agent.
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		for _, name := range []string{"ssh-agent", "ssh-key"} {
+			if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty: give it a path, or leave it out", name)
+			}
+		}
+		return nil
+	}
 }
 
 func nextWitnessLine(c *config.Node) (string, error) {
@@ -85,6 +94,9 @@ func nextAuthorityLine(c *config.Node, source config.KeySource) (string, error) 
 	keys, err := config.ReadKeys(c, config.ReadAuthoritySigner)
 	if err != nil {
 		return "", err
+	}
+	if len(keys) > 1 && keys[1].Verifier() == keys[0].Verifier() {
+		return "", fmt.Errorf("the next key is a copy of the present one: remove %s first", c.NextKeyFile())
 	}
 	if len(keys) > 1 && source == (config.KeySource{}) {
 		return "authority " + keys[1].Verifier(), nil

@@ -44,6 +44,13 @@ func ReadAuthoritySigner(path string) (cosign.AuthoritySigner, error) {
 	})
 }
 
+// NamesAgentKey reports whether the file at path only names a key that an agent has.
+func NamesAgentKey(path string) bool {
+	key, err := ReadAuthoritySigner(path)
+	_, inAgent := key.(agentKey)
+	return err == nil && inAgent
+}
+
 // A KeySource says where a new key for the authority comes from. The zero value is chance.
 type KeySource struct {
 	Agent      string // the socket of an ssh-agent that has the key
