@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -30,6 +31,7 @@ type Roster struct {
 	Witnesses  []Witness
 
 	data      []byte
+	lines     []uint32 // where each witness's line begins in data, and then where the last ends
 	id        Hash
 	index     map[string]int32
 	authority authority
@@ -44,7 +46,7 @@ type Roster struct {
 }
 
 // A Witness is the part of a roster's line that is needed every day. For the
-// rest, see [Roster.Listings].
+// rest, see [Roster.Listing].
 type Witness struct {
 	Name, Country string
 	TransportKey  ed25519.PublicKey
@@ -154,6 +156,7 @@ func scanRoster(data []byte, witness func(*scanner) Witness) (*Roster, error) {
 	const shortestLine = 250
 	room := min(len(s.rest)/shortestLine, MaxWitnesses)
 	r.Witnesses, r.index = make([]Witness, 0, room), make(map[string]int32, room)
+	r.lines = append(make([]uint32, 0, room+1), uint32(len(data)-len(s.rest)))
 	for len(s.rest) > 0 {
 		w := witness(s)
 		if _, taken := r.index[w.Name]; taken {
@@ -164,6 +167,7 @@ func scanRoster(data []byte, witness func(*scanner) Witness) (*Roster, error) {
 		}
 		r.index[w.Name] = int32(len(r.Witnesses))
 		r.Witnesses = append(r.Witnesses, w)
+		r.lines = append(r.lines, uint32(len(data)-len(s.rest)))
 	}
 	if err := s.end(); err != nil {
 		return nil, fmt.Errorf("invalid roster: %w", err)
@@ -192,10 +196,28 @@ func (r *Roster) Index(name string) (int, bool) {
 // AuthorityKey returns the key in the roster's authority line.
 func (r *Roster) AuthorityKey() ed25519.PublicKey { return r.authority.key }
 
-// Listings returns the witnesses' whole lines, by reading the file again.
+// line returns the line of witness i, with its newline.
+func (r *Roster) line(i int) []byte { return r.data[r.lines[i]:r.lines[i+1]] }
+
+// Listing decodes the whole line of witness i. The caller may change the result.
+func (r *Roster) Listing(i int) Listing {
+	s := scanner{rest: r.line(i)}
+	return s.listing()
+}
+
+// Listings returns the [Roster.Listing] of every witness.
 func (r *Roster) Listings() []Listing {
-	_, listings, _ := peekRoster(r.data)
+	listings := make([]Listing, len(r.Witnesses))
+	for i := range listings {
+		listings[i] = r.Listing(i)
+	}
 	return listings
+}
+
+// SameLine reports whether other has exactly the line of r's witness i, and at which position.
+func (r *Roster) SameLine(i int, other *Roster) (int, bool) {
+	j, listed := other.Index(r.Witnesses[i].Name)
+	return j, listed && bytes.Equal(r.line(i), other.line(j))
 }
 
 // Key returns the BLS key of witness i. It must not be called after [PeekRoster].

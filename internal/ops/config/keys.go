@@ -60,7 +60,7 @@ func (k *WitnessKey) Listing() cosign.Listing {
 // ListedIn returns the one of keys that r lists, or nil. r may be from [Node.ReadLaterRoster].
 func ListedIn(r *cosign.Roster, keys []*WitnessKey) *WitnessKey {
 	for _, k := range keys {
-		if i, ok := r.Index(k.Name); ok && r.Listings()[i].Key == k.Signing.PublicKey() && r.Witnesses[i].TransportKey.Equal(k.Transport.Public()) {
+		if i, ok := r.Index(k.Name); ok && r.Listing(i).Key == k.Signing.PublicKey() && r.Witnesses[i].TransportKey.Equal(k.Transport.Public()) {
 			return k
 		}
 	}

@@ -53,12 +53,13 @@ func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
 }
 
 // NewLines returns the lines of next that are not in old.
-func NewLines(old, next *cosign.Roster) []cosign.Listing {
-	was := old.Listings()
-	return slices.DeleteFunc(next.Listings(), func(l cosign.Listing) bool {
-		i, known := old.Index(l.Name)
-		return known && l.String() == was[i].String()
-	})
+func NewLines(old, next *cosign.Roster) (lines []cosign.Listing) {
+	for i := range next.Witnesses {
+		if _, same := next.SameLine(i, old); !same {
+			lines = append(lines, next.Listing(i))
+		}
+	}
+	return lines
 }
 
 // Describe returns all that differs between two rosters, and what that means. For each
@@ -74,10 +75,10 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 	if old.Authority != next.Authority {
 		line("! the authority's key: %s, was %s", next.Authority, old.Authority)
 	}
-	was, fresh := old.Listings(), 0
-	for _, l := range was {
-		if _, stays := next.Index(l.Name); !stays {
-			line("- %s (%s)", l.Name, l.Country)
+	fresh := 0
+	for _, w := range old.Witnesses {
+		if _, stays := next.Index(w.Name); !stays {
+			line("- %s (%s)", w.Name, w.Country)
 		}
 	}
 	for _, l := range NewLines(old, next) {
@@ -85,12 +86,12 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 		case !known:
 			fresh++
 			line("+ %s (%s): %s", l.Name, l.Country, vouching(l.Name))
-		case l.Key != was[i].Key || !l.TransportKey.Equal(was[i].TransportKey):
+		case l.Key != old.Listing(i).Key || !l.TransportKey.Equal(old.Witnesses[i].TransportKey):
 			// A name proves nothing: whoever holds the new keys is the witness.
 			fresh++
 			line("~ %s (%s) has new keys: %s", l.Name, l.Country, vouching(l.Name))
-		case l.Country != was[i].Country:
-			line("~ %s (%s) was in %s: %s", l.Name, l.Country, was[i].Country, vouching(l.Name))
+		case l.Country != old.Witnesses[i].Country:
+			line("~ %s (%s) was in %s: %s", l.Name, l.Country, old.Witnesses[i].Country, vouching(l.Name))
 		}
 	}
 	line("\n%d of %d witnesses must sign (was %d of %d)", next.Threshold, len(next.Witnesses), old.Threshold, len(old.Witnesses))
