@@ -40,3 +40,19 @@ func TestALineIsTheSameOnlyIfAllItsFieldsAre(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyNewKeysAndProofsOfASuccessorAreChecked(t *testing.T) {
+	old := testnet.New(7, 5).Roster
+	l := old.Listings()[1:]
+	l[0].Name, l[1].Name, l[2].Country = l[1].Name, l[0].Name, "SE"
+	file := cosign.FormatRoster(old.Origin, 2, old.Authority, 5, l)
+	if next := must(must(old.VetSuccessor(file)).Continue(0)); next == nil {
+		t.Error("known keys wait to be checked")
+	} else if !bytes.Equal(next.Checked(), must(cosign.ParseRoster(file)).Checked()) {
+		t.Error("the keys that were taken over are not those of the file")
+	}
+	l[3].Proof = l[4].Proof
+	if _, err := old.ParseSuccessor(cosign.FormatRoster(old.Origin, 2, old.Authority, 5, l)); err == nil {
+		t.Error("a known name and key pass with another's proof")
+	}
+}

@@ -121,13 +121,17 @@ func PeekRoster(data []byte) (*Roster, error) {
 func peekRoster(data []byte) (*Roster, []Listing, error) {
 	var listings []Listing
 	r, err := scanRoster(data, func(s *scanner) Witness {
+		if listings == nil { // no sooner, since data may be a batch of changes
+			listings = make([]Listing, 0, mostWitnesses(s.rest))
+		}
 		listings = append(listings, s.listing())
 		return listings[len(listings)-1].Witness
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	owners := map[string]string{string(r.authority.key): "the authority"}
+	owners := make(map[string]string, 2*len(listings)+1)
+	owners[string(r.authority.key)] = "the authority"
 	for _, l := range listings {
 		for _, key := range []string{string(l.Key[:]), string(l.TransportKey)} {
 			if owner, taken := owners[key]; taken {
@@ -137,6 +141,12 @@ func peekRoster(data []byte) (*Roster, []Listing, error) {
 		}
 	}
 	return r, listings, nil
+}
+
+// mostWitnesses bounds the number of witnesses that valid lines can list.
+func mostWitnesses(lines []byte) int {
+	const shortestLine = 250
+	return min(len(lines)/shortestLine, MaxWitnesses)
 }
 
 // scanRoster reads a roster, calling witness to read each witness's line.
@@ -153,8 +163,7 @@ func scanRoster(data []byte, witness func(*scanner) Witness) (*Roster, error) {
 	r.authority = s.authority(r.Authority)
 	r.Threshold = int(s.number(s.field("threshold"), 1, MaxWitnesses))
 
-	const shortestLine = 250
-	room := min(len(s.rest)/shortestLine, MaxWitnesses)
+	room := mostWitnesses(s.rest)
 	r.Witnesses, r.index = make([]Witness, 0, room), make(map[string]int32, room)
 	r.lines = append(make([]uint32, 0, room+1), uint32(len(data)-len(s.rest)))
 	for len(s.rest) > 0 {

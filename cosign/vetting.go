@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -27,16 +28,21 @@ type provenKey struct {
 
 // newVetting takes over what predecessor, which may be nil, has checked already.
 func newVetting(r *Roster, listings []Listing, predecessor *Roster) *Vetting {
-	known := map[provenKey]*bls.Key{}
+	kept, edited := make([]*bls.Key, len(listings)), map[provenKey]*bls.Key{}
 	if predecessor != nil {
-		for i, l := range predecessor.Listings() {
-			known[provenKey{l.Key, l.Proof}] = &predecessor.keys[i]
+		for i := range predecessor.Witnesses {
+			if j, same := predecessor.SameLine(i, r); same {
+				kept[j] = &predecessor.keys[i]
+			} else {
+				l := predecessor.Listing(i)
+				edited[provenKey{l.Key, l.Proof}] = &predecessor.keys[i]
+			}
 		}
 	}
 	v := &Vetting{roster: r, predecessor: predecessor, listings: listings}
 	r.keys = make([]bls.Key, len(listings))
 	for i, l := range listings {
-		if point := known[provenKey{l.Key, l.Proof}]; point != nil {
+		if point := cmp.Or(kept[i], edited[provenKey{l.Key, l.Proof}]); point != nil {
 			r.keys[i] = *point
 		} else {
 			v.unchecked = append(v.unchecked, i)
