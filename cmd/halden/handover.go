@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -207,6 +208,8 @@ after vouches for a different line.`,
 	despite := cmd.Flags().Bool("despite-domains", false, "approve even a line whose domain vouches for another")
 	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
+		// With 2,000 witnesses the command then ends before its first collection: see journal/a-trace-of-the-handover.md.
+		debug.SetGCPercent(400)
 		c, err := config.ReadWitness(*file)
 		if err != nil {
 			return err
