@@ -1,7 +1,7 @@
 # A trace of the handover
 
 With 2,000 processes, the run `handover` is [late, and does not end](the-ninth-results.md#with-the-recorder). We traced one run at 8ebfa58f.
-**Nothing is fixed, and only one cause is measured.** [F550](bugs/F550-less-room-on-a-crowded-machine.md) stays open.
+**One cause is measured and cut: an approval takes 40 ms of CPU, and took 142. The run has not been played since.** [F550](bugs/F550-less-room-on-a-crowded-machine.md) stays open.
 
 The run had the recorder, 32 cores to itself and `perf` at 49 Hz. The host took at most 1% while it was played. The recorder's record was not checked.
 39 of 70 ticks were late, from the 17th on. The p50 was 3,339 ms and the worst 7,718. So the trouble need not begin at 55 s.
@@ -27,11 +27,42 @@ No approval was confirmed for 44 s. Besides the leader's two deaths, a leader re
 | one replica | 0.1 to 1.1 |
 | its protocol's goroutine | at most 0.5 |
 
-**An approval costs about 0.2 s of CPU:** 310 s for some 1,470. The lab runs witnesses at the lowest priority, so the commands go first. Witnesses logged 12,211 stalls, the start included.
-The command parses a whole roster nine times, since `Roster.Listings` reads the file again at each call. That is 28% of its profile, and the collector has 14%.
+**An approval cost about 0.2 s of CPU:** 310 s for some 1,470. The lab runs witnesses at the lowest priority, so the commands go first. Witnesses logged 12,211 stalls, the start included.
+The command parsed a whole roster nine times, since `Roster.Listings` read the file again at each call. That was 28% of its profile, and the collector had 14%.
 Proofs of possession are not the cost: only new keys are checked. No replica's goroutine is full.
 
-By estimate, an approval needs two parses, a pairing and a signature, or 10 to 20 ms. At 35 a second that is under one core.
+## A cheaper approval
+
+`go test ./cmd/halden -run '^$' -bench Approve -benchtime 50x` times the whole process against a mock replica, with 2,000 witnesses. `HALDEN` in the environment names another build.
+The builds took turns on four cores of a machine that simulations had filled. Each has the changes above it. Times are ms of CPU.
+
+| build | four turns | mean | its own gain |
+| --- | --- | --: | --: |
+| 699e5a7b | 139.1; 137.6; 150.0; 140.6 | 142 | |
+| a roster keeps where its lines begin, so one line is decoded alone, and two are compared as bytes | 65.8; 63.5; 57.9; 62.7 | 62 | 79 |
+| a successor takes over the keys of unchanged lines, and a parse sizes its list and map at once | 56.5; 55.8; 58.0; 53.2 | 56 | 7 |
+| the command lets its heap reach 16 MB, and so never collects | 36.7; 40.4; 40.7; 42.0 | **40** | 16 |
+| not kept: files are read into buffers of their size, and a name's domain is found twice, not three times | 36.0; 39.5; 38.3; 39.6 | 38 | 2 |
+| `halden version`, for comparison | 11.8; 10.0; 11.3; 11.6 | 11 | |
+
+The last change gains 4%, and would be a second way to read a file. Earlier single runs, mostly under more load, gave 145; 59 and 76; 64; 39, 47 and 43; and 43, 38 and 37 for the five builds.
+Keeping the decoded listings would cost every witness 0.4 MB a roster. The lines' positions cost 8 KB. No check was dropped.
+
+**It misses the roofline by a factor of two.** That was 10 to 20 ms, for two parses, a pairing and a signature. Those now take about 11, but the estimate left out the rest of a process.
+
+| where the 40 ms go, by shares of a profile | ms |
+| --- | --: |
+| starting and ending the program, as in `halden version` | 11 |
+| reading the present roster, with its checked keys | 5.4 |
+| parsing the proposed one | 5.0 |
+| describing the change, mostly by domains | 3.2 |
+| reading the replica's answers | 1.7 |
+| reading the witness's keys | 1.6 |
+| checking the certificate | 0.8 |
+| not attributed, such as threads, the HTTP transport and C code | 11 |
+
+At 35 approvals a second, that is 1.4 cores in place of 5. But the check starts the next approval as soon as one has printed the change, so cheaper approvals may also come faster.
+`review/promises/check OUT '^larger/handover@2000$'` will show what the run gains.
 
 ## Guesses that are not tested
 

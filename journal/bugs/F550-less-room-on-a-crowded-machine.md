@@ -41,6 +41,7 @@ With 1,400 approvals among the orders, a new leader's first escrow was safe only
 **Tests.** `TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder` holds the rule, and fails if the file is replaced. `review/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
 `pestered-on-few-cores` in `review/findings` is expected to fail. It shows an overload, but has no orders: the simulator has 7 late ticks of 14 there, and had 5 at 8fbd0fd.
 
-**A trace** of [one handover](../a-trace-of-the-handover.md) shows up to 10 cores in `halden roster approve`, five resignations, and 44 s with no approval confirmed. None of that is fixed.
+**A trace** of [one handover](../a-trace-of-the-handover.md) shows up to 10 cores in `halden roster approve`, five resignations, and 44 s with no approval confirmed. The command now takes 40 ms of CPU in place of 142, against a roofline of 10 to 20 that left out the 11 of starting the program.
+Of the gain, 79 are from parsing each roster once, 7 from taking over unchanged lines, and 16 from not collecting. `BenchmarkApprove` times it. The handover has not been played with that.
 
 **Still open.** With all 2,000 witnesses on one machine of 32 cores, a leader that fails during a handover can make ticks wait up to 12 s, and keep orders and the handover waiting for a minute or more. Hundreds of changes a second make ticks late there too. Use fewer witnesses on one machine, or more machines.
