@@ -145,7 +145,7 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 		if r.handingOver() && e.Roster == r.top().Roster.ID() && !r.orders().Approved(e.Witness) {
 			return false, errWaiting // nothing is written behind a handover, so it succeeds once that is published
 		}
-		return e.Roster == present || r.handingOver() && e.Roster == r.top().Roster.ID(), nil
+		return e.Roster == present, nil
 	case *orders.AbandonHistory:
 		p := r.orders().Proposal // while another is proposed, the operator has mistaken the id
 		return e.Roster == present && (p == nil || p.Roster == present), nil
