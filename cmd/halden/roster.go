@@ -73,6 +73,9 @@ func readRosterLines(files []string) (authority string, listings []cosign.Listin
 		if err != nil {
 			return "", nil, err
 		}
+		if strings.TrimSpace(string(text)) == "" {
+			return "", nil, fmt.Errorf(`%s is empty: it should have a line that "halden keygen" printed`, file)
+		}
 		for i, line := range strings.Split(string(text), "\n") {
 			line = strings.TrimSpace(line)
 			// A line of any other kind is not quoted: it may be a secret, given by mistake.
