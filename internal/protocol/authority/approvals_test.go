@@ -7,6 +7,9 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func TestAWrongApprovalIsRefusedThoughItsWitnessHasApproved(t *testing.T) {
@@ -45,4 +48,28 @@ func TestAForgedApprovalDoesNotStopTheLog(t *testing.T) {
 		n.must(n.approve(leader, i, i, next.Roster))
 	}
 	n.await(30*time.Second, "the handover", func() bool { return leader.Status().Generation == 2 })
+}
+
+// The leader drafts the handover from approvals that no witness keeps, and no witness gets that draft.
+func TestARepeatedApprovalIsNotConfirmedByADraft(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	next, r, drafted := n.proposeStrangers(), n.leader(), false
+	n.Run(10 * time.Second)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		if d, ok := m.(*wire.Lodge); ok && testnet.Must(cosign.ParseStatement(d.Statement)).Handover != nil {
+			drafted = true
+		}
+		_, escrow := m.(*wire.Escrow)
+		return !to.IsReplica() && (escrow || drafted)
+	}
+	for i, w := range n.keys.Roster.Witnesses {
+		r.Approve(w.Name, n.keys.Keys[i].Sign(cosign.ApprovalMessage(n.keys.Roster.ID(), next.Roster.ID())), func(error) {})
+	}
+	n.Wake(r.peer)
+	n.await(10*time.Second, "the handover's draft", func() bool { return drafted })
+	if err := n.approve(r, 0, 0, next.Roster); !errors.Is(err, authority.ErrUnavailable) {
+		t.Errorf("an approval that only the replicas have got %v", err)
+	}
+	n.drop = nil
+	n.await(time.Minute, "the handover", n.hasHandedOver)
 }
