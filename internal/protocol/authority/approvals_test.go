@@ -50,7 +50,7 @@ func TestAForgedApprovalDoesNotStopTheLog(t *testing.T) {
 	n.await(30*time.Second, "the handover", func() bool { return leader.Status().Generation == 2 })
 }
 
-// The leader drafts the handover from approvals that no witness keeps, and no witness gets that draft.
+// The leader drafts the handover from approvals that no witness in office keeps, and none of them gets that draft.
 func TestARepeatedApprovalIsNotConfirmedByADraft(t *testing.T) {
 	n := newNetwork(t, 3, withRealKeys)
 	next, r, drafted := n.proposeStrangers(), n.leader(), false
@@ -60,7 +60,8 @@ func TestARepeatedApprovalIsNotConfirmedByADraft(t *testing.T) {
 			drafted = true
 		}
 		_, escrow := m.(*wire.Escrow)
-		return !to.IsReplica() && (escrow || drafted)
+		_, inOffice := n.keys.Roster.Index(string(to))
+		return inOffice && (escrow || drafted)
 	}
 	for i, w := range n.keys.Roster.Witnesses {
 		r.Approve(w.Name, n.keys.Keys[i].Sign(cosign.ApprovalMessage(n.keys.Roster.ID(), next.Roster.ID())), func(error) {})
