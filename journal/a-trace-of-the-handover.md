@@ -64,11 +64,27 @@ Keeping the decoded listings would cost every witness 0.4 MB a roster. The lines
 At 35 approvals a second, that is 1.4 cores in place of 5. But the check starts the next approval as soon as one has printed the change, so cheaper approvals may also come faster.
 `review/promises/check OUT '^larger/handover@2000$'` will show what the run gains.
 
+## The leader refuses pages that it has
+
+Its fetcher keeps 32 spare blobs, and drops those that only peers want before those that it fetched itself.
+Each page of the escrow that it loads again costs 8 KiB of a budget of 7 MiB a second. That allows 900 a second, and other witnesses are told that it lacks the page.
+[F1840](bugs/F1840-approvals-filled-the-leaders-link.md) tried a separate count for pages, with no gain.
+
+We simulated the scenario `handover` with 2,000 witnesses, no approvals, and four new tokens a second for 60 s. The simulator was patched to add the tokens.
+In each pair, the second run gives 32 places of their own to blobs of up to 32 KiB that only peers want, and drops the least recently used. Times are in ms.
+
+| seed | requests refused, of about 190,000 | an order's p50 | its worst | the slowest escrow | a tick's p50 |
+| --: | --: | --: | --: | --: | --: |
+| 41 | 66,332; 0 | 3,976; 2,580 | 7,951; 6,074 | 3,895; 1,786 | 359; 366 |
+| 42 | 41,698; 2 | 3,310; 2,802 | 6,611; 6,040 | 3,774; 2,809 | 358; 362 |
+| 43 | 36,629; 0 | 3,371; 2,638 | 6,913; 5,869 | 2,940; 2,133 | 354; 357 |
+
+Orders are 15 to 35% faster at the median. No tick was late, and the worst did not move. With seed 41 the busiest replica sent a third more, for 35 escrows in place of 24.
+**That change is not in the code,** and has not been tried with processes. It does not explain 44 s without a confirmed approval.
+
 ## Guesses that are not tested
 
 - The commands starve the witnesses, and that makes leaders resign.
-- A new leader serves the escrow's pages too slowly. Its fetcher keeps 32 spare blobs, and drops those that only peers want before those that it fetched as a follower.
-  Each page that it loads again costs 8 KiB of a budget of 7 MiB a second. That allows 900 a second, for 1,800 witnesses that each want several. [F1840](bugs/F1840-approvals-filled-the-leaders-link.md) tried a separate count for pages in the simulator, with no gain.
 - A slow approval is sent to all three replicas, and each walks all its waiting orders at every step. That walk, with its resends, was 8% of the replicas' CPU.
 
 ## A run that shows only an overload
