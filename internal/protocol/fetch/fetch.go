@@ -88,6 +88,13 @@ func (s *Fetcher) open(d cosign.Digest) *blob {
 func (s *Fetcher) makeRoom() {
 	now, bytes := s.env.Clock.Now(), 0
 	spare := slices.DeleteFunc(slices.Clone(s.blobs), func(b *blob) bool { return !b.spare(now) })
+	// Small ones that only peers have asked for count apart, in at most 1 MiB. Or what a new leader fetched as a follower
+	// would leave one place for all the escrow's pages: see journal/a-trace-of-the-handover.md.
+	isPage := func(b *blob) bool { return b.wanted.IsZero() && b.digest.Size <= 4*cosign.ChunkSize }
+	if pages := slices.DeleteFunc(slices.Clone(spare), func(b *blob) bool { return !isPage(b) }); len(pages) >= maxBlobs {
+		s.Drop(slices.MinFunc(pages, func(a, b *blob) int { return a.used.Compare(b.used) }).digest)
+	}
+	spare = slices.DeleteFunc(spare, isPage)
 	slices.SortStableFunc(spare, func(a, b *blob) int { return cmp.Or(a.wanted.Compare(b.wanted), a.digest.Size-b.digest.Size) })
 	room := maxSpareBytes
 	for _, b := range spare {
