@@ -46,3 +46,13 @@ func (r *Replica) Place(id [16]byte) (at wire.Rank) {
 	}
 	return at
 }
+
+// LacksBatchOf reports whether a waiting change is a batch of which the replica has only the digest.
+func (r *Replica) LacksBatchOf(id [16]byte) bool {
+	c := r.backlog.Find(id)
+	if c == nil || !c.IsBatch() {
+		return false
+	}
+	it := r.blobs.find(c.Stored)
+	return it == nil || it.data == nil
+}

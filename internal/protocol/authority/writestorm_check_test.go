@@ -48,7 +48,7 @@ func (s *storm) check() {
 			s.t.Errorf("%s was confirmed in %v, and is in %v", c.name, c.numbers, in)
 		case len(in) > 0 && last != nil && !errors.Is(last, authority.ErrUnavailable):
 			s.t.Errorf("%s was refused, and is published in %v", c.name, in)
-		case len(in) == 0 && c.waited && !c.excused && !s.diskLost:
+		case len(in) == 0 && c.whole && !c.excused && !s.diskLost:
 			s.t.Errorf("%s was waiting, no disk was lost, and it is not published", c.name)
 		case len(in) > 0 && c.banned:
 			s.t.Errorf("%s is published in %v, and its token was gone before", c.name, in)
@@ -66,10 +66,12 @@ func (s *storm) noteWaiting() {
 		top = max(top, r.head()+uint64(r.Status().Pending))
 	}
 	for _, c := range s.submissions {
-		have := 0
+		have, whole := 0, 0
 		for _, r := range running {
 			if _, known := r.Receipt(c.ID); known {
-				have++
+				if have++; !r.LacksBatchOf(c.ID) {
+					whole++
+				}
 			}
 			if at := r.Place(c.ID); at.Serial != 0 && !c.dropped {
 				if c.places == nil {
@@ -80,7 +82,7 @@ func (s *storm) noteWaiting() {
 				}
 			}
 		}
-		c.waited = c.waited || 2*have > len(s.replicas)
+		c.waited, c.whole = c.waited || 2*have > len(s.replicas), c.whole || 2*whole > len(s.replicas)
 		if c.waited && !c.dropped {
 			c.excused = c.excused || alone || c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return r.Serving() && !r.knows(c.token) })
 			c.dropped = have == 0 && len(running) == len(s.replicas)

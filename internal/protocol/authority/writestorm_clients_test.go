@@ -38,6 +38,7 @@ type submission struct {
 	errands []*errand
 	numbers []uint64 // that its confirmations gave
 	waited  bool     // see [storm.noteWaiting]
+	whole   bool     // it has waited with a 202, or most have had its batch too
 	excused bool     // from being published all the same
 	dropped bool     // no replica has it any more, so nothing that comes later is an excuse
 	banned  bool     // its token's revocation was confirmed before it was first sent
@@ -201,7 +202,9 @@ func (s *storm) submit(c *submission, limit time.Duration) *errand {
 			if number, _ := r.Receipt(c.ID); err == nil {
 				c.numbers = append(c.numbers, number)
 			}
-			c.waited = c.waited || err == authority.ErrPending
+			if err == authority.ErrPending {
+				c.waited, c.whole = true, true
+			}
 			done(err)
 		})
 	}, func(error) {})
