@@ -2,7 +2,9 @@ package ledger_test
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,5 +100,17 @@ func TestALostStateDoesNotGiveUpRetainedHistory(t *testing.T) {
 	check(t, l.Jump(g.Tips[140].Frontier, g.Tips[141].Bytes, g.Tips[141].Snapshot, g.Certificates[141]))
 	if _, err := l.CertificateAt(100); err != nil || l.Floor() < floor {
 		t.Errorf("it kept statements from %d on, and now from %d on: %v", floor, l.Floor(), err)
+	}
+}
+
+type forbidden struct{ disk.FS }
+
+func (forbidden) Open(string) (disk.File, error)   { return nil, fs.ErrPermission }
+func (forbidden) Create(string) (disk.File, error) { return nil, fs.ErrPermission }
+
+func TestNobodyIsToldToDeleteAnotherUsersLedger(t *testing.T) {
+	_, err := ledger.Open(forbidden{disk.NewMemory()}, testnet.New(4, 3).Roster, ledger.Config{})
+	if err == nil || strings.Contains(err.Error(), "delete") || !strings.Contains(err.Error(), "give that file to the user") {
+		t.Errorf("got %v", err)
 	}
 }

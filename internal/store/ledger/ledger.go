@@ -31,6 +31,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -154,7 +155,9 @@ func open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	l.store = newStore(l.fsys)
 	failure := l.fsys.Watch()
 	err := snapshot.CatchDamage(l.recover)
-	if failed := failure(); failed != nil { // what it did without may be there after all
+	if failed := failure(); errors.Is(failed, fs.ErrPermission) {
+		err = fmt.Errorf("%w: give that file to the user who runs this node", failed)
+	} else if failed != nil { // what it did without may be there after all
 		err = fmt.Errorf("%w: start again; if the disk keeps failing on that file, delete the files ledger.*, and the log will be fetched again", failed)
 	} else if err == nil && l.store.written == 0 {
 		err = disk.RefusedAtStart(l.store.begin(l.segments.newest))
