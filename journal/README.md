@@ -25,7 +25,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Why a busy zone is late on one machine](why-a-busy-zone-is-late.md) | Its longer tail was a fault, now mended. The cores and the disk run out together, and less garbage gained nothing |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
 | [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |
-| [A trace of the handover](a-trace-of-the-handover.md) | Where the cores go in a handover of 2,000 processes, and what is still a guess |
+| [A trace of the handover](a-trace-of-the-handover.md) | Where the cores go in a handover of 2,000 processes. Cheaper approvals let it end, and its ticks are still late |
 | [The eighth results](the-eighth-results.md) | The shorter wait, with 2,000 processes |
 | [The seventh results](the-seventh-results.md) â€  | With Raft and three holders, `steady` took 260 ms |
 | [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |
@@ -216,7 +216,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The whole check of one consensus](the-whole-check-of-one-consensus.md) | All 254 ordinary runs at dcbe12ce: 236 held. No new loss or wrong answer, and six new ways to be late or to say 503 |
 | [The whole check, with zones in files](the-whole-check-with-zones-in-files.md) | All 262 ordinary runs at 23df27c3: 241 held, with no new loss or wrong answer. Versions of 72 MiB outlasted 16 faults |
 | [The check with summed approvals](the-check-with-summed-approvals.md) | 235 of 268 ordinary runs at 1b7081fa: 214 held, with no new loss or wrong answer. Six were late on an overloaded machine |
-| [Forty thousand storms](forty-thousand-storms.md) | Eight failed, none with a loss of what was confirmed. Two halts were fixed, and one stall is untraced |
+| [Changes that waited for a leader](changes-that-waited-for-a-leader.md) | Starved replicas pass the lead round, and changes with a 202 then wait for minutes |
+| [Forty thousand storms](forty-thousand-storms.md) | Every long series of storms, and why each failure came. The last 20,000 found one fault of the check |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |

@@ -1,7 +1,7 @@
 # A trace of the handover
 
 With 2,000 processes, the run `handover` is [late, and does not end](the-ninth-results.md#with-the-recorder). We traced one run at 8ebfa58f.
-**One cause is measured and cut: an approval takes 40 ms of CPU, and took 142. The run has not been played since.** [F550](bugs/F550-less-room-on-a-crowded-machine.md) stays open.
+**One cause is measured and cut: an approval takes 40 ms of CPU, and took 142. The handover now mostly ends, but as many ticks are late.** [F550](bugs/F550-less-room-on-a-crowded-machine.md) stays open.
 
 The run had the recorder, 32 cores to itself and `perf` at 49 Hz. The host took at most 1% while it was played. The recorder's record was not checked.
 39 of 70 ticks were late, from the 17th on. The p50 was 3,339 ms and the worst 7,718. So the trouble need not begin at 55 s.
@@ -62,7 +62,23 @@ Keeping the decoded listings would cost every witness 0.4 MB a roster. The lines
 | not attributed, such as threads, the HTTP transport and C code | 11 |
 
 At 35 approvals a second, that is 1.4 cores in place of 5. But the check starts the next approval as soon as one has printed the change, so cheaper approvals may also come faster.
-`review/promises/check OUT '^larger/handover@2000$'` will show what the run gains.
+
+## The run, with cheaper approvals
+
+Each pair of builds took turns on a quiet AMD EPYC of 32 cores, by `review/promises/check OUT '^larger/handover@2000$'`. The pairs had different machines. Times are in ms.
+
+| build | the handover ended | late ticks of 70 | p50 | worst | a change's p99 | CPU of the whole check, s | violations about full certificates |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 699e5a7b | no; no; no | 12; 9; 12 | 1,328; 759; 800 | 4,812; 13,492; 5,572 | 8,550; 18,546; 10,585 | 3,032; 3,233; 3,030 | 5; 2; 26 |
+| ac0ff186: cheaper approvals | yes; yes; yes | 8; 12; 12 | 592; 763; 695 | 8,202; 9,705; 10,941 | 7,267; 9,715; 10,878 | 2,371; 2,558; 2,516 | 1; 1; 1 |
+| ac0ff186 again | no; in statement 79; 78 | 25; 12; 13 | 751; 658; 633 | 8,945; 6,987; 7,745 | 20,023; 12,217; 9,261 | 2,852; 2,661; 2,597 | 4; 37; 12 |
+| 7f64aa8c: [pages count apart](#the-leader-refuses-pages-that-it-has) | in 70; 63; 64 | 25; 8; 17 | 939; 664; 753 | 11,086; 10,745; 10,266 | 12,755; 11,245; 16,558 | 2,602; 2,440; 2,449 | 4; 0; 1 |
+
+No run broke a promise of safety or durability. Cheaper approvals save 17% of all CPU, and no late tick. The worst tick was worse in two turns of three.
+
+**The aim of 2 s is missed, and the limit is this machine.** Late ticks now begin at 41 to 49 s. In the second pair, the cores were 63 to 87% busy before that, and mostly 80 to 90% afterwards. Up to a third of their time then went to waiting for the one disk.
+The kernel had 20 to 48%. Witnesses logged 6,500 to 9,600 stalls, and the emulator itself was 58 to 1,221 ms late at p99.
+At 8 to 9 ms a statement, 1,800 witnesses alone need 15 cores, before the emulator, the recorder and 100 restarts every ten seconds. What adds the last load at about 45 s was not profiled.
 
 ## The leader refuses pages that it has
 
@@ -80,7 +96,8 @@ In each pair, the second run gives 32 places of their own to blobs of up to 32 K
 | 43 | 36,629; 0 | 3,371; 2,638 | 6,913; 5,869 | 2,940; 2,133 | 354; 357 |
 
 Orders are 15 to 35% faster at the median. No tick was late, and the worst did not move. With seed 41 the busiest replica sent a third more, for 35 escrows in place of 24.
-**That change is not in the code,** and has not been tried with processes. It does not explain 44 s without a confirmed approval.
+With processes the handover came about ten statements sooner, and 8% of the CPU was saved. But no fewer ticks were late, and the worst was worse in all three turns, perhaps because the handover then falls among the 70 that count.
+Ticks come first, so **that change is only in the history,** as 7f64aa8c.
 
 ## Guesses that are not tested
 

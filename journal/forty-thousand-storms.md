@@ -55,13 +55,20 @@ So that build failed 2 of 21,980, both by faults of the check.
 | 4f2eb899 | 10,400 from 680,000 | 10,400 from 9,620,000 | 2683577 |
 | 1b7081fa | 3,640 from 700,000 | 3,880 from 9,640,000 | |
 | d01f3dd1 | 10,000 from 720,000 | 10,000 from 9,660,000 | 9664270 |
-| **19adfde3** | 10,000 from 1,010,000 | 10,000 from 9,680,000 | 1010418 |
+| 19adfde3 | 10,000 from 1,010,000 | 10,000 from 9,680,000 | 1010418 |
+| 25f75d5d | 3,700 from 770,000 | 3,940 from 9,700,000 | 2770166 |
+| 8b3fa072 | 5,720 from 780,000 | 6,000 from 9,720,000 | 3780869 |
+| **79a018ea** | 10,000 from 790,000 | 10,000 from 9,740,000 | 1792287 |
 
 | seed | why | what followed |
 | --- | --- | --- |
 | 9600433 | L1 again: all ten witnesses silently went back, and the sole replica was killed on a full disk. Two of them had not signed again, so the check did not count them as having forgotten | it now does |
 | 2683577 | [F1841](bugs/F1841-a-short-answer-halved-the-filling.md) | fixed |
 | 9664270 | The test was wrong. The next roster needed four of five, and two sat out: its newcomer had been wiped, and another rolled back. A handover then would have stopped the log. Left alone, the second signed again 24 s after the storm, and the roster took office 2.5 s later | the simulated operators end such a sit-out 12 s after the storm. The deadline is the same |
-| 1010418 | The test is wrong. Three approvals reached a standby that had not yet heard of the proposal, and were refused. The real route catches up first, and the storm's operators skip that | **not yet mended.** The seed passes if `approveAll` calls `CatchUp` |
+| 1010418 | The test is wrong. Three approvals reached a standby that had not yet heard of the proposal, and were refused. The real route catches up first, and the storm's operators skip that | `approveAll` calls `CatchUp` |
+| 2770166 | [F1845](bugs/F1845-a-claim-waited-for-its-own-statement.md) | fixed |
+| 3780869 | [F1846](bugs/F1846-a-draft-confirmed-an-approval.md) | fixed |
+| 1792287 | The check was wrong. It demanded a batch for which no client had a 202, because most replicas knew its digest. Only a dead leader had had the batch, and that replica was being removed | without a 202, it demands a batch only if most have had it whole |
 
-No build has played 20,000 without a failure.
+**79a018ea passed 19,999 of 20,000 as they were played, and passes the other with the mended check.** That mend changes no storm's course, and only drops a demand, so the rest were not played again.
+The two builds before it each showed a real bug within 12,000 storms. Rarer ones are therefore likely to remain.

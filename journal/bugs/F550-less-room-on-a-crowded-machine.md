@@ -42,7 +42,7 @@ With 1,400 approvals among the orders, a new leader's first escrow was safe only
 `pestered-on-few-cores` in `review/findings` is expected to fail. It shows an overload, but has no orders: the simulator has 7 late ticks of 14 there, and had 5 at 8fbd0fd.
 
 **A trace** of [one handover](../a-trace-of-the-handover.md) shows up to 10 cores in `halden roster approve`, five resignations, and 44 s with no approval confirmed. The command now takes 40 ms of CPU in place of 142, against a roofline of 10 to 20 that left out the 11 of starting the program.
-Of the gain, 79 are from parsing each roster once, 7 from taking over unchanged lines, and 16 from not collecting. `BenchmarkApprove` times it. The handover has not been played with that.
-In the simulator the leader also refuses a fifth to a third of the requests for blobs, since it keeps loading the escrow's pages again. That is not fixed.
+Of the gain, 79 are from parsing each roster once, 7 from taking over unchanged lines, and 16 from not collecting. `BenchmarkApprove` times it. With that, the handover ended in five runs of six, but as many ticks were late.
+In the simulator the leader also refuses a fifth to a third of the requests for blobs, since it keeps loading the escrow's pages again. A remedy made the handover sooner and the worst tick worse, and was not kept.
 
 **Still open.** With all 2,000 witnesses on one machine of 32 cores, a leader that fails during a handover can make ticks wait up to 12 s, and keep orders and the handover waiting for a minute or more. Hundreds of changes a second make ticks late there too. Use fewer witnesses on one machine, or more machines.
