@@ -109,7 +109,7 @@ func (forbidden) Open(string) (disk.File, error)   { return nil, fs.ErrPermissio
 func (forbidden) Create(string) (disk.File, error) { return nil, fs.ErrPermission }
 
 func TestNobodyIsToldToDeleteAnotherUsersLedger(t *testing.T) {
-	_, err := ledger.Open(forbidden{disk.NewMemory()}, testnet.New(4, 3).Roster, ledger.Config{})
+	_, err := ledger.Open(forbidden{new(disk.Memory)}, testnet.New(4, 3).Roster, ledger.Config{})
 	if err == nil || strings.Contains(err.Error(), "delete") || !strings.Contains(err.Error(), "give that file to the user") {
 		t.Errorf("got %v", err)
 	}
