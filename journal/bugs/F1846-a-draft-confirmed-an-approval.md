@@ -7,4 +7,6 @@ Had the leader died before lodging that, a confirmed approval would have been lo
 
 **Fix.** Such a repeat waits like any other order, until the orders are safe or the roster is in office.
 
-**Tests.** `TestARepeatedApprovalIsNotConfirmedByADraft` fails without the fix.
+A repeat of the proposal had the opposite fault: behind its own handover's draft it got "conflict". It now waits too.
+
+**Tests.** `TestARepeatedApprovalIsNotConfirmedByADraft` fails without either fix.

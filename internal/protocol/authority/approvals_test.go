@@ -71,6 +71,13 @@ func TestARepeatedApprovalIsNotConfirmedByADraft(t *testing.T) {
 	if err := n.approve(r, 0, 0, next.Roster); !errors.Is(err, authority.ErrUnavailable) {
 		t.Errorf("an approval that only the replicas have got %v", err)
 	}
+	propose := func() error {
+		return n.call(n.leader(), func(done func(error)) { n.leader().ProposeRoster(next.Roster, done) })
+	}
+	if err := propose(); !errors.Is(err, authority.ErrUnavailable) {
+		t.Errorf("the proposal's repeat got %v", err)
+	}
 	n.drop = nil
 	n.await(time.Minute, "the handover", n.hasHandedOver)
+	n.must(propose())
 }

@@ -132,6 +132,8 @@ func (r *Replica) admitsProposal(from, next cosign.Hash) error {
 	present := r.head.Roster
 	switch {
 	case next == present.ID():
+	case next == r.top().Roster.ID():
+		return errWaiting // a repeat, which succeeds once that is published
 	case from != present.ID() || r.handingOver():
 		return fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict)
 	case next == cosign.Hash{} && r.orders().Proposal == nil && r.justHandedOver():
