@@ -535,3 +535,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1844](F1844-a-leader-hashed-its-first-zone.md) | a leader hashed its first zone, and was taken for dead | fixed |
 | [F1845](F1845-a-claim-waited-for-its-own-statement.md) | a claim waited for its own statement, and the log stopped | fixed |
 | [F1846](F1846-a-draft-confirmed-an-approval.md) | a drafted handover confirmed an approval that was not yet safe | fixed |
+| [F1847](F1847-a-202-for-a-digest.md) | a batch got a 202 while most replicas had only its digest | fixed |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -47,6 +48,23 @@ type owed struct {
 	by          time.Time
 }
 
+// securedWhole returns how far most of the listed replicas have the feed, with the batches of which that has only the digests.
+func (r *Replica) securedWhole() uint64 {
+	g, listed := r.leading, r.replicas()
+	secured := g.term.Secured(listed)
+	for _, c := range r.backlog.Batches(g.secured, secured) {
+		it, have := r.blobs.name(c.Stored), 0
+		for _, p := range listed {
+			have += rank(r.holds(p, it))
+		}
+		if !paxos.IsMost(have, len(listed)) {
+			r.spread(it)
+			return c.Seq - 1
+		}
+	}
+	return secured
+}
+
 func (r *Replica) tendFollowers() {
 	g := r.leading
 	g.audience = r.followers()
@@ -58,7 +76,7 @@ func (r *Replica) tendFollowers() {
 	if r.sendPlan(); g.term.Copied(g.awaited) {
 		g.awaited, g.awaitedAt = g.serial, r.now
 	}
-	if secured := g.term.Secured(r.replicas()); secured > g.secured {
+	if secured := r.securedWhole(); secured > g.secured {
 		g.secured, g.beatAt = secured, core.Earliest(g.beatAt, r.now.Add(feedEvery))
 	}
 	if r.hasStalled() {

@@ -256,3 +256,13 @@ func (b *Backlog) Whole() *wire.Taken {
 	}
 	return m
 }
+
+// Batches returns those of this feed that are not published, with a Seq above after and up to last.
+func (b *Backlog) Batches(after, last uint64) (batches []*Change) {
+	for i, _ := b.search(after + 1); i < len(b.changes) && b.changes[i].Seq <= last; i++ {
+		if c := b.changes[i]; c.IsBatch() && !c.gone {
+			batches = append(batches, c)
+		}
+	}
+	return batches
+}
