@@ -216,7 +216,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The whole check of one consensus](the-whole-check-of-one-consensus.md) | All 254 ordinary runs at dcbe12ce: 236 held. No new loss or wrong answer, and six new ways to be late or to say 503 |
 | [The whole check, with zones in files](the-whole-check-with-zones-in-files.md) | All 262 ordinary runs at 23df27c3: 241 held, with no new loss or wrong answer. Versions of 72 MiB outlasted 16 faults |
 | [The check with summed approvals](the-check-with-summed-approvals.md) | 235 of 268 ordinary runs at 1b7081fa: 214 held, with no new loss or wrong answer. Six were late on an overloaded machine |
-| [The whole check, with cheaper approvals](the-whole-check-with-cheaper-approvals.md) | All 268 ordinary runs at ac0ff186: 222 held, with no new loss. A repeated proposal can be falsely refused, and a deaf leader stays too long |
+| [The whole check, with cheaper approvals](the-whole-check-with-cheaper-approvals.md) | All 268 ordinary runs at ac0ff186: 241 held, with no new loss. A repeated proposal can be falsely refused, and a deaf leader stays too long |
 | [Forty thousand storms](forty-thousand-storms.md) | Eight failed, none with a loss of what was confirmed. Two halts were fixed, and one stall is untraced |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |

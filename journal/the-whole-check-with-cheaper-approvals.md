@@ -1,8 +1,10 @@
 # The whole check, with cheaper approvals
 
-Someone who wrote none of the code played all 268 ordinary runs of [the check](../review/promises/README.md) at ac0ff186, in 11 lanes on 32 cores. **So far, 222 have held.**
+Someone who wrote none of the code played all 268 ordinary runs of [the check](../review/promises/README.md) at ac0ff186, in 11 lanes on 32 cores. **241 held, 23 were broken, and 4 came to no verdict.** Every run that this page does not list as broken or without a verdict held.
 
-**No run lost a confirmed change or order, or gave a wrong answer,** but for `silent-snapshot`, which is the limit L1. Reading the fixes found one false refusal.
+**No run lost a confirmed change or order, or gave a wrong answer,** but for `silent-snapshot`, which is the limit L1. None of the 6,942 logs has a panic. Reading the fixes found one false refusal.
+
+Of [the six that were left untraced](the-check-with-summed-approvals.md#after-f1843), `flood-and-drain`, `busy-shifts`, `lying-authority` and `liars` held, and so did `operate` once it could be played. That fits overload as their cause then, but does not prove it. The sixth is F83.
 
 ## What is new
 
@@ -10,7 +12,25 @@ Someone who wrote none of the code played all 268 ordinary runs of [the check](.
 `admitsProposal` does not ask which roster the draft has. To see it, propose `next.Roster` again in `TestARepeatedApprovalIsNotConfirmedByADraft`, once the draft is made. The same happens without the fix of F1846.
 
 **A leader that loses four in five incoming packets often leads for over 3 s,** against D151. `deaf-leader` broke in two rounds of three, on cores that were 28% busy. The run counts whole seconds, and may give up after two. So twelve more rounds were timed, on two cores that were 86% busy.
-Nine took 1.3 to 2.8 s, and the others 3.6, 5.3 and 8.2 s. Statements went on, and every confirmed change was published. [The known issues](../docs/known-issues.md#seen-but-not-yet-shown-by-a-test) mention this, and its cause was not traced.
+Nine took 1.3 to 2.8 s, and the others 3.6, 5.3 and 8.2 s. The fault is not new: on the same two cores 1b7081fa had ten rounds under 2.3 s, and two that reached the limit of about 30 s.
+Statements went on, and every confirmed change was published. [The known issues](../docs/known-issues.md#seen-but-not-yet-shown-by-a-test) say only "a few seconds". The cause was not traced.
+
+**A run with handovers can hold without its DNS server.** BIND was not yet installed when the four runs `handovers-under-fire…` and `handovers-and-lost-disks…` began, and none of them complained. So they showed nothing about D12. `handovers` in `kinds.sh` should demand a zone from BIND.
+
+## Late in one crowded minute
+
+Seven runs that shared the machine had all their late ticks between 07:47:16 and 07:48:09, and in each the replicas logged stalls then. That fits overload and F1790. The check did not mark them as starved, since it takes the mean over a run: 75 to 82% busy.
+The replays of `siege` below ran on two of the cores and the same disk until 07:47:37, and may have added to it. Each run was played once more, two at a time on six cores. Their first verdict stands.
+
+| run | late ticks, and the worst in ms | what else | once more |
+| --- | --- | --- | --- |
+| `five-far-replicas@40` | 9 of 130; 8,097 | Two replicas served a full certificate just as they were cut off. The other three said 503 of it for 6 s more. That is a known issue, and need not come from overload | 0; 2,576 |
+| `handovers@100` | 7 of 150; 6,475 | | 0; 2,376 |
+| `busy-amnesia+flood@40` | 8 of 112; 4,999 | Two full certificates came late | 0; 1,830 |
+| `follower-faults@40` | 4 of 95; 4,088 | | 0; 2,464 |
+| `sick-leader@40` | 2 of 125; 4,077 | | 0; 1,090 |
+| `outage+flood@40` | 1 of 71; 3,381 | | 0; 458 |
+| `slow-ticks@40` | 1 of 20; 3,027 | | 0; 768 |
 
 ## The other broken runs
 
@@ -31,8 +51,8 @@ Nine took 1.3 to 2.8 s, and the others 3.6, 5.3 and 8.2 s. Statements went on, a
 | run | why | played again |
 | --- | --- | --- |
 | `tools` | `nft` was not yet installed | held |
-| `operate` | Nor were nginx and BIND | not yet |
-| `far-keeper` | `halden dev` had given a witness port 19500, which the run wants for its detour | not yet |
+| `operate` | nginx and BIND were not yet installed | held |
+| `far-keeper` | `halden dev` had given a witness port 19500, which the run wants for its detour | held |
 | `siege` | A replica's claim got in before the thief's. That replica then kept the lead through 46 renewals, of which none succeeded, so no replica reported a siege. The run stopped there, and did not try to change the key | four times, to reach that state again. None did, and all held |
 
 ## The changes, judged
