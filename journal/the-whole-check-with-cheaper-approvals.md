@@ -16,6 +16,7 @@ Nine took 1.3 to 2.8 s, and the others 3.6, 5.3 and 8.2 s. The fault is not new:
 Statements went on, and every confirmed change was published. [The known issues](../docs/known-issues.md#seen-but-not-yet-shown-by-a-test) say only "a few seconds". The cause was not traced.
 
 **A run with handovers can hold without its DNS server.** BIND was not yet installed when the four runs `handovers-under-fire…` and `handovers-and-lost-disks…` began, and none of them complained. So they showed nothing about D12. `handovers` in `kinds.sh` should demand a zone from BIND.
+The two in one boot were played again with BIND. They held, with 79 and 87 of its zones checked.
 
 ## Late in one crowded minute
 
