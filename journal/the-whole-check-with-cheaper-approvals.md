@@ -73,3 +73,23 @@ These are the changes from 25f75d5d to ac0ff186. No test lost an assertion, and 
 `BenchmarkApprove` only times. Its replica accepts any approval.
 
 The fix of F1845 only adds a fetch of what is known to be certified, and that of F1846 only removes an early success. A successor's key still skips its check only if the predecessor has the same key with the same proof. None of these weakens a check.
+
+## After the last two fixes
+
+A repeated proposal now waits for its own handover ([F1846](bugs/F1846-a-draft-confirmed-an-approval.md)), and a batch gets its 202 only once most replicas have all of it ([F1847](bugs/F1847-a-202-for-a-digest.md)).
+Someone who wrote neither fix played twelve runs at 387b5782, once each, on six cores. **All twelve held,** as they had before. The other 256 were not played again.
+
+| subject | runs |
+| --- | --- |
+| changes that wait | `lossy-hand-downs`, `lost-receipt`, `wipe-pending`, `burst-and-lost-disks` |
+| batches | `batches-under-fire`, `large-changes` |
+| failing replicas | `last-replica`, `cramped-replicas` |
+| orders | `repeated-orders` (marked as starved, at 85% busy), `late-withdrawal` |
+| handovers | `tempest-and-handovers`, `handovers-under-fire-in-one-boot` |
+
+The authority's tests pass, with their storms. Each fix's test fails when that fix is taken out: the repeat gets "conflict", and the batch gets a 202 and is then not published.
+
+Neither fix was seen to do harm. In a simulation, a proposal was repeated behind the draft at all three replicas, and each repeat waited and then succeeded. A withdrawal behind the draft still got "conflict".
+A batch was sent to the leader and to a standby, with all three replicas up and with one down. Its 202 took 77 to 106 ms of simulated time, at most 4 ms more than without the fix.
+
+One gap was found by reading, and not played. A replica whose disk refuses a batch counts towards the 202, as F1847 says, but [the specification](../docs/spec.md) says that the change is then on most replicas' disks. Restarts could drop such a batch. It would not have been confirmed.
