@@ -217,7 +217,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The whole check, with zones in files](the-whole-check-with-zones-in-files.md) | All 262 ordinary runs at 23df27c3: 241 held, with no new loss or wrong answer. Versions of 72 MiB outlasted 16 faults |
 | [The check with summed approvals](the-check-with-summed-approvals.md) | 235 of 268 ordinary runs at 1b7081fa: 214 held, with no new loss or wrong answer. Six were late on an overloaded machine |
 | [Changes that waited for a leader](changes-that-waited-for-a-leader.md) | Starved replicas pass the lead round, and changes with a 202 then wait for minutes |
-| [Forty thousand storms](forty-thousand-storms.md) | Every long series of storms, and why each failure came. The last 20,000 found one fault of the check |
+| [Forty thousand storms](forty-thousand-storms.md) | Every long series of storms, and why each failure came. One unreadable message is not fixed |
 | [The whole check, with cheaper approvals](the-whole-check-with-cheaper-approvals.md) | All 268 ordinary runs at ac0ff186: 241 held, with no new loss. A repeated proposal can be falsely refused, and a deaf leader stays too long |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |

@@ -59,6 +59,7 @@ So that build failed 2 of 21,980, both by faults of the check.
 | 25f75d5d | 3,700 from 770,000 | 3,940 from 9,700,000 | 2770166 |
 | 8b3fa072 | 5,720 from 780,000 | 6,000 from 9,720,000 | 3780869 |
 | **79a018ea** | 10,000 from 790,000 | 10,000 from 9,740,000 | 1792287 |
+| 2f90e4ed | 3,920 from 810,000 and 3,000 from 820,000 | 3,980 from 9,760,000 and 3,260 from 9,780,000 | 9763850 |
 
 | seed | why | what followed |
 | --- | --- | --- |
@@ -69,6 +70,7 @@ So that build failed 2 of 21,980, both by faults of the check.
 | 2770166 | [F1845](bugs/F1845-a-claim-waited-for-its-own-statement.md) | fixed |
 | 3780869 | [F1846](bugs/F1846-a-draft-confirmed-an-approval.md) | fixed |
 | 1792287 | The check was wrong. It demanded a batch for which no client had a 202, because most replicas knew its digest. Only a dead leader had had the batch, and that replica was being removed | without a 202, it demands a batch only if most have had it whole |
+| 9763850 | A leader sent a `Published` with a field over its limit, which nobody can read. By reading, `askToHold` lists every earlier certificate that is not held, and the message takes eight | **not fixed.** It should probably wait until at most eight are left |
 
 **79a018ea passed 19,999 of 20,000 as they were played, and passes the other with the mended check.** That mend changes no storm's course, and only drops a demand, so the rest were not played again.
 The two builds before it each showed a real bug within 12,000 storms. Rarer ones are therefore likely to remain.
