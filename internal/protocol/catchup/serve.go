@@ -261,13 +261,15 @@ func (v *server) anchor(now time.Time, m *wire.AskAnchor) message {
 
 func (v *server) part(now time.Time, m *wire.AskPart) (message, int) {
 	snap := v.pin(now, m.Number)
-	if snap == nil || m.Parts == 0 {
+	prefix, ok := snapshot.PrefixOf(m.Index, m.Parts)
+	if snap == nil || !ok {
 		return nil, 0
 	}
-	if snap.Size()/m.Parts > wire.MaxPart {
-		return new(wire.Part), 0
+	size := wire.MaxPart // so that only a whole part is sent
+	if m.Piece {
+		prefix, size = snapshot.Prefix{Path: m.Path, Bits: m.Bits}, snapshot.PieceSize
 	}
-	data := snap.Part(m.Index, m.Parts)
+	data := snap.Piece(prefix, size)
 	if len(data) > wire.MaxPart {
 		return new(wire.Part), len(data)
 	}

@@ -23,13 +23,8 @@ const (
 	starvedAfter  = time.Second
 	hopelessAfter = 4 * time.Second
 
-	// "Too large" is a mere claim, and to act on it throws away all that has come. So three
-	// claims count only once no part has come for this long. In the last third of that time
-	// everyone is asked for the part, replicas too.
-	tooLargeAfter = starvedAfter * 3 / 2
-
-	// The number of parts is the word of one peer. If it turns out to make them far
-	// too small or too large, the transfer starts again with this many times fewer or more.
+	// The number of parts is the word of one peer. Those that are too large come in pieces. If they
+	// turn out to be far too small, the transfer starts again with this many times fewer.
 	resizeBy = 8
 	tinyPart = 4 << 10 // on average, over the first sixteen
 )
@@ -46,21 +41,19 @@ type transfer struct {
 	assembler *snapshot.Assembler // verifies the parts, and holds those that have come
 	parts     int                 // into how many the snapshot is cut
 	next      int                 // the first part that has never been asked for
+	rest      []*part             // left out of pieces that have come, and not asked for yet
 	open      []*part             // asked for, and not here yet
 	bytes     int                 // received, once unpacked
-	grown     bool                // so it must not shrink again
 
 	servers, refusing map[core.Peer]bool // peers that sent a part, and that no longer have the snapshot
 }
 
+// A part is one of a snapshot's parts, or a subtree that a piece of it has left out.
 type part struct {
 	task
-	index    int                // below [transfer.parts]
-	tooLarge int                // how often peers have said so
-	checked  map[core.Peer]bool // who has been asked for it since it was disputed
+	index  int // below [transfer.parts]
+	prefix snapshot.Prefix
 }
-
-func (p *part) disputed() bool { return p.tooLarge >= 3 }
 
 func newTransfer(now time.Time, l *ledger.Ledger, s *cosign.Statement, parts int, from *source) (*transfer, error) {
 	t := &transfer{
@@ -81,7 +74,7 @@ func (t *transfer) resize(parts int) error {
 	for _, p := range t.open {
 		p.done = true
 	}
-	t.assembler, t.parts, t.next, t.open, t.bytes = assembler, parts, 0, nil, 0
+	t.assembler, t.parts, t.next, t.rest, t.open, t.bytes = assembler, parts, 0, nil, nil, 0
 	return nil
 }
 
@@ -109,10 +102,6 @@ func (c *Catchup) giveUp(now time.Time, t *transfer) {
 // wakeTransfer fills every source's window.
 func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 	t.open = slices.DeleteFunc(t.open, func(p *part) bool { return p.done })
-	if now.Sub(t.fed) >= tooLargeAfter && t.parts < snapshot.MaxParts && slices.ContainsFunc(t.open, (*part).disputed) {
-		t.grown, t.fed = true, now
-		t.resize(min(t.parts*resizeBy, snapshot.MaxParts))
-	}
 	t.starved = t.starved || now.Sub(t.fed) >= starvedAfter
 	for _, s := range c.pool.ready(now, t.number, min(1+t.parts/4, manySources), t.starved) {
 		limit := window
@@ -125,26 +114,30 @@ func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 				break
 			}
 			c.send(now, s, &p.task, question{
-				number:  t.number,
-				message: &wire.AskPart{Number: t.number, Index: p.index, Parts: t.parts, Accept: fetch.Accepted(c.env.Self)},
-				take:    func(s *source, m message) error { return t.take(c.env, p, s, m) },
+				number: t.number,
+				message: &wire.AskPart{
+					Number: t.number, Index: p.index, Parts: t.parts, Accept: fetch.Accepted(c.env.Self),
+					Piece: true, Bits: p.prefix.Bits, Path: p.prefix.Path,
+				},
+				take: func(s *source, m message) error { return t.take(c.env, p, s, m) },
 			})
 		}
 	}
 	return now.Add(lookEvery)
 }
 
-// nextPart returns a part that nobody was asked for, or else one that is overdue or disputed.
+// nextPart returns a part that nobody was asked for, or else one that is overdue. The rest of
+// the latest piece goes first, since a piece stays in memory until its rest has come.
 func (c *Catchup) nextPart(now time.Time, t *transfer, s *source) *part {
-	if t.next < t.parts {
-		t.open, t.next = append(t.open, &part{index: t.next, checked: map[core.Peer]bool{}}), t.next+1
+	if len(t.rest) == 0 && t.next < t.parts {
+		prefix, _ := snapshot.PrefixOf(t.next, t.parts)
+		t.rest, t.next = append(t.rest, &part{index: t.next, prefix: prefix}), t.next+1
+	}
+	if last := len(t.rest) - 1; last >= 0 {
+		t.open, t.rest = append(t.open, t.rest[last]), t.rest[:last]
 		return t.open[len(t.open)-1]
 	}
 	for _, p := range t.open {
-		if p.disputed() && now.Sub(t.fed) >= starvedAfter && !p.checked[s.peer] {
-			p.checked[s.peer] = true
-			return p
-		}
 		if !now.Before(p.askAt) && !c.owes(s, &p.task) {
 			p.giveUpWaiting(now)
 			return p
@@ -161,17 +154,20 @@ func (t *transfer) take(env core.Env, p *part, s *source, m message) error {
 			t.refusing[s.peer] = true
 		}
 		return errUseless
-	case len(answer.Data) == 0:
-		p.tooLarge++
+	case len(answer.Data) == 0: // from a release that knows no pieces
 		return errUseless
 	}
 	data := fetch.Unpack(env.Work, answer.Data, answer.Packed, wire.MaxPart)
 	env.Work.Charge(core.Loading, len(data))
-	if err := t.assembler.Add(p.index, data); err != nil {
+	rest, err := t.assembler.AddPiece(p.prefix, data)
+	if err != nil {
 		return err
 	}
+	for _, prefix := range rest {
+		t.rest = append(t.rest, &part{index: p.index, prefix: prefix})
+	}
 	t.fed, t.bytes, t.servers[s.peer] = env.Clock.Now(), t.bytes+len(data), true
-	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy && !t.grown {
+	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy {
 		t.resize(t.parts / resizeBy)
 	}
 	return nil

@@ -12,7 +12,7 @@ func init() {
 	register(43, Bulk, new(Certificates), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: answerRate})
 	register(44, Stream, new(AskAnchor), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
 	register(45, Stream, new(Anchor), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: answerRate})
-	register(46, Stream, new(AskPart), Rule{From: Anyone, Size: 64, Work: Transfer, Rate: askRate})
+	register(46, Stream, new(AskPart), Rule{From: Anyone, Size: 128, Work: Transfer, Rate: askRate})
 	register(47, Bulk, new(Part), Rule{From: Anyone, Size: MaxSize, Work: Transfer, Rate: answerRate})
 	register(48, Stream, new(Unavailable), Rule{From: Anyone, Size: 32, Work: Lookup, Rate: answerRate})
 	// Only the last shard of an answer that was asked for takes a pairing. 12,000 a second fill a witness's link.
@@ -167,6 +167,11 @@ type AskPart struct {
 	Number       uint64
 	Index, Parts int
 	Accept       Packing
+	// Piece asks only for a first piece of the subtree, within that part, whose paths start with so many Bits of Path.
+	// An earlier release ignores that, and answers for the whole part.
+	Piece bool
+	Bits  int
+	Path  cosign.Hash
 }
 
 func (m *AskPart) Code(c *Codec) {
@@ -175,9 +180,14 @@ func (m *AskPart) Code(c *Codec) {
 	Number(c, &m.Index)
 	Number(c, &m.Parts)
 	codePacking(c, &m.Accept)
+	if c.More(true) {
+		c.Bool(&m.Piece)
+		Number(c, &m.Bits)
+		c.Hash(&m.Path)
+	}
 }
 
-// MaxPart bounds a part. A larger one has to be asked for in halves.
+// MaxPart bounds a part. A larger one has to be asked for in pieces.
 const MaxPart = MaxSize - 64
 
 // A Part answers [AskPart].
