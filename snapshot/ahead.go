@@ -24,7 +24,7 @@ func (a *applier) readAhead(n *node, depth int, steps []step) {
 			if n.page.kept.Load() == nil {
 				n.page.source.Prefetch(n.page.Place)
 			}
-			if n.page.total > int64(n.page.Size) { // it has pages below it
+			if n.page.hasMore() {
 				next = append(next, path{n, steps})
 			}
 		}

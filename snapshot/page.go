@@ -37,6 +37,9 @@ type ref struct {
 	total  int64  // the bytes of all those pages
 }
 
+// hasMore reports whether there are pages below this one.
+func (r ref) hasMore() bool { return r.total > int64(r.Size) }
+
 func (r ref) append(dst []byte) []byte {
 	for _, n := range [...]uint32{r.File, r.Offset, r.Size, r.File - r.oldest} {
 		dst = binary.AppendUvarint(dst, uint64(n))
@@ -237,7 +240,7 @@ type pageWriter struct {
 
 // keeps reports whether n can stay where it is.
 func (w *pageWriter) keeps(n *node) bool {
-	return n.isPaged() && n.page.source.pager == w.pager && w.Keeps(n.page.oldest)
+	return n.isPaged() && n.page.source.pager == w.pager && w.Keeps(n.page.source.Shelf, n.page.oldest)
 }
 
 // put writes a run or a branch.

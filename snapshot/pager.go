@@ -9,16 +9,17 @@ import (
 
 // A Store keeps pages for a [Pager]. Its methods are called from any goroutine.
 type Store interface {
-	// Spill begins a draft whose pages need not be durable yet.
-	Spill() Draft
+	// Spill returns what begins the drafts of one piece of work, one after another. Their pages need not be
+	// durable yet, and they share no file with other work, so that they can go if nothing comes of this.
+	Spill() (begin func() Draft)
 	// Damaged hears of a lost page, just before the panic.
 	Damaged(*DamageError)
 }
 
 // A Draft is the pages that are being written for one subtree.
 type Draft interface {
-	// Keeps reports whether they may refer to a subtree that has pages from that file on. If not, it is written again.
-	Keeps(oldest uint32) bool
+	// Keeps reports whether they may refer to a subtree that has pages on that shelf, from that file on. If not, it is written again.
+	Keeps(on Shelf, oldest uint32) bool
 	// Append adds a copy of a page.
 	Append(page []byte) (Place, error)
 	// Commit returns where the subtree can be read, which has pages from that file on.
@@ -60,10 +61,11 @@ func NewPager(store Store, above int) *Pager { return &Pager{store: store, above
 
 // paging is what a snapshot knows of its pager.
 type paging struct {
-	pager *Pager
-	paged bool   // it may have pages, and so may all that is made from it
-	loose int    // if paged, an estimate of the bytes in memory, which errs upwards
-	base  uint64 // the serial of the saved root on which it has been rebased
+	pager   *Pager
+	paged   bool   // it may have pages, and so may all that is made from it
+	spilled bool   // it has pages that the last save may lack
+	loose   int    // if paged, an estimate of the bytes in memory, which errs upwards
+	base    uint64 // the serial of the saved root on which it has been rebased
 }
 
 // Pager returns the pager of s, or nil.
@@ -71,6 +73,9 @@ func (s *Snapshot) Pager() *Pager { return s.pager }
 
 // Large reports whether s belongs in the pages of its pager.
 func (s *Snapshot) Large() bool { return s.paged || s.pager != nil && s.size > s.pager.above }
+
+// Spilled reports whether s has written pages of its own, which the snapshot on which it was last rebased does not have.
+func (s *Snapshot) Spilled() bool { return s.spilled }
 
 // Loose estimates the bytes that s takes in memory.
 func (s *Snapshot) Loose() int {
@@ -102,33 +107,34 @@ func (s *Snapshot) Rebased() *Snapshot {
 		return last
 	}
 	next := &Snapshot{tally: s.tally, paging: paging{pager: s.pager, paged: true, base: to.serial}}
-	next.root = rebase(s.root, to.root, &next.loose)
-	to.last.Store(next)
+	if next.root = next.rebase(s.root, to.root); !next.spilled { // or a trial's pages would stay until the next save
+		to.last.Store(next)
+	}
 	return next
 }
 
 // rebase returns n with the subtrees of onto in place of those that are equal, and counts what is left in memory.
-func rebase(n, onto *node, loose *int) *node {
+func (p *paging) rebase(n, onto *node) *node {
 	switch {
 	case n.sum() == onto.sum():
 		return onto
 	case n.isRun():
-		*loose += 2*nodeBytes + len(*n.run)
+		p.loose += 2*nodeBytes + len(*n.run)
 		return n
 	case n.isPaged(): // a copy, which does not hold the rest of its parent's page
-		*loose += 2 * nodeBytes
+		p.loose, p.spilled = p.loose+2*nodeBytes, true
 		return &node{hash: n.hash, page: &page{ref: n.page.ref, depth: n.page.depth, source: n.page.source}}
 	case n == nil:
 		return nil
 	}
-	if *loose += nodeBytes; onto.isPaged() {
-		*loose += pageBytes
+	if p.loose += nodeBytes; onto.isPaged() {
+		p.loose += pageBytes
 	}
 	var halves [2]*node
 	if onto = onto.open(); onto.isBranch() {
 		halves = onto.child
 	}
-	return &node{hash: n.hash, child: [2]*node{rebase(n.child[0], halves[0], loose), rebase(n.child[1], halves[1], loose)}}
+	return &node{hash: n.hash, child: [2]*node{p.rebase(n.child[0], halves[0]), p.rebase(n.child[1], halves[1])}}
 }
 
 // write returns a paged node for a subtree, and closes the draft.
@@ -222,11 +228,43 @@ func (s *Snapshot) Scrub(i, bits int) {
 	n.runs(func(*run) bool { return true })
 }
 
+// Files returns the numbers of the files in which s has pages. It reads all those of branches, and no others.
+func (s *Snapshot) Files() map[uint32]bool {
+	files := map[uint32]bool{}
+	var visit func(n *node)
+	visit = func(n *node) {
+		if n.isPaged() {
+			if files[n.page.File] = true; n.page.hasMore() {
+				n = n.open()
+			}
+		}
+		if n.isBranch() {
+			visit(n.child[0])
+			visit(n.child[1])
+		}
+	}
+	visit(s.root)
+	return files
+}
+
 // A spiller follows work that makes a trie from left to right, and writes out its finished subtrees
 // once too much is loose.
 type spiller struct {
 	spilling bool
-	refused  bool // by the store, which this work does not ask again
+	refused  bool         // by the store, which this work does not ask again
+	begin    func() Draft // nil until the first is needed
+}
+
+// spill returns a subtree of s in pages.
+func (w *spiller) spill(s *Snapshot, n *node, depth int) (*node, error) {
+	if w.begin == nil {
+		w.begin = s.pager.store.Spill()
+	}
+	paged, err := s.pager.write(w.begin(), n, depth)
+	if err == nil {
+		s.paged, s.spilled = true, true
+	}
+	return paged, err
 }
 
 // settle returns n, paged if that is due. s is the snapshot so far, of which so much was loose before n was begun.
@@ -238,11 +276,11 @@ func (w *spiller) settle(s *Snapshot, n *node, depth, before int) *node {
 	if w.spilling = w.spilling || s.loose > 2*s.pager.above; !w.spilling || s.loose-before <= s.pager.above/chunks {
 		return n
 	}
-	paged, err := s.pager.write(s.pager.store.Spill(), n, depth)
+	paged, err := w.spill(s, n, depth)
 	if w.refused = err != nil; w.refused {
 		return n
 	}
-	s.paged, s.loose = true, before+2*nodeBytes
+	s.loose = before + 2*nodeBytes
 	return paged
 }
 

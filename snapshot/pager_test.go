@@ -11,9 +11,10 @@ import (
 // A pile is a store of one file in memory, and its only draft and shelf.
 type pile struct{ data []byte }
 
-func (p *pile) Spill() Draft                 { return p }
+func (p *pile) Spill() func() Draft          { return p.begin }
+func (p *pile) begin() Draft                 { return p }
 func (p *pile) Damaged(*DamageError)         {}
-func (p *pile) Keeps(uint32) bool            { return true }
+func (p *pile) Keeps(Shelf, uint32) bool     { return true }
 func (p *pile) Commit(uint32) (Shelf, error) { return p, nil }
 func (p *pile) Prefetch(Place)               {}
 func (p *pile) Close()                       {}
@@ -35,7 +36,7 @@ func TestATallyByOtherRulesIsCountedAgain(t *testing.T) {
 	}
 	want, p := s.tally, NewPager(store, 1)
 	s.malformed += 7
-	head, _, _ := p.Save(store.Spill, s)
+	head, _, _ := p.Save(store.begin, s)
 	if must(p.Load(head, store)).tally != s.tally {
 		t.Error("the tally is not taken from the head")
 	}
@@ -59,7 +60,7 @@ func (p *countedPile) ReadPage(at Place, page []byte) error {
 func TestAChangeAfterAMovedOneReadsOnlyItsOwnPages(t *testing.T) {
 	store := new(countedPile)
 	p := NewPager(store, 1<<24)
-	head, _, _ := p.Save(store.Spill, sample(5000))
+	head, _, _ := p.Save(store.begin, sample(5000))
 	removal := func(i int) []byte { return encode(Edit{Op: Remove, Name: nameOf(i)}) }
 	s := must(p.Load(head, store))
 	for i := 0; i < 300; i += 2 {
@@ -70,7 +71,7 @@ func TestAChangeAfterAMovedOneReadsOnlyItsOwnPages(t *testing.T) {
 	}
 	// One that was prepared before a save must still let go of what that has written.
 	early := must(s.Prepare(removal(300)))
-	p.Save(store.Spill, s)
+	p.Save(store.begin, s)
 	if loose := early.On(s).Result().Rebased().Loose(); loose > s.Loose()/10 {
 		t.Errorf("%d of %d bytes stay loose after a save", loose, s.Loose())
 	}
@@ -79,7 +80,7 @@ func TestAChangeAfterAMovedOneReadsOnlyItsOwnPages(t *testing.T) {
 // Whatever a page holds, a reader gets the true records or none.
 func FuzzPage(f *testing.F) {
 	sound, s := new(pile), sample(60)
-	head, _, _ := NewPager(sound, 1).Save(sound.Spill, s)
+	head, _, _ := NewPager(sound, 1).Save(sound.begin, s)
 	f.Add(uint(0), []byte{tagBranch})
 	f.Add(uint(len(sound.data)-40), []byte{0xff, 0xff})
 	f.Fuzz(func(t *testing.T, at uint, damage []byte) {

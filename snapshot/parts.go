@@ -41,6 +41,7 @@ type Assembler struct {
 	missing  int
 	gaps     map[Prefix]*gap // what pieces have left out, until its own piece comes
 	made     Snapshot        // the counts so far
+	spiller
 }
 
 // NewAssembler returns an assembler of the snapshot with the given root, from n

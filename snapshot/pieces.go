@@ -177,8 +177,8 @@ func (a *Assembler) fill(g *gap, n *node) (rest []Prefix) {
 // close is for a gap of which nothing is missing. It goes into pages if the snapshot has turned out to be large.
 func (a *Assembler) close(g *gap) {
 	if s := &a.made; *g.slot != nil && s.Large() {
-		if paged, err := s.pager.write(s.pager.store.Spill(), *g.slot, g.Bits); err == nil {
-			s.paged, s.loose = true, s.loose-g.loose+4*nodeBytes
+		if paged, err := a.spill(s, *g.slot, g.Bits); err == nil {
+			s.loose += 4*nodeBytes - g.loose
 			*g.slot, g.loose = paged, 4*nodeBytes
 		}
 	}

@@ -38,7 +38,7 @@ func (p *Prepared) On(s *Snapshot) *Prepared {
 	if s.pager != nil {
 		a.pager = s.pager
 	}
-	a.paged, a.loose = a.paged || s.paged, a.loose+max(0, s.Loose()-p.base.Loose())
+	a.paged, a.spilled, a.loose = a.paged || s.paged, a.spilled || s.spilled, a.loose+max(0, s.Loose()-p.base.Loose())
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
 	return &Prepared{p.script, p.steps, s, a.finish(), a.reapplied}
 }

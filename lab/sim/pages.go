@@ -81,9 +81,9 @@ func (k *keeper) Scrub(_ io.WriterTo, size int) { k.spend(time.Duration(readCost
 // A sink is a [snapshot.Store] that charges for pages, and drops them.
 type sink struct{ spend func(time.Duration) }
 
-func (s sink) Spill() snapshot.Draft                 { return s }
+func (s sink) Spill() func() snapshot.Draft          { return func() snapshot.Draft { return s } }
 func (sink) Damaged(*snapshot.DamageError)           {}
-func (sink) Keeps(uint32) bool                       { return true }
+func (sink) Keeps(snapshot.Shelf, uint32) bool       { return true }
 func (s sink) Commit(uint32) (snapshot.Shelf, error) { return s, nil }
 func (sink) Close()                                  {}
 func (sink) ReadPage(snapshot.Place, []byte) error   { return disk.ErrCorrupt }

@@ -109,7 +109,6 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 			return nil
 		}
 	}
-	f.pages.Abandon() // any earlier one that broke off
 	done := f.workOn("fetching the whole zone")
 	s, head, err := f.client.Snapshot(ctx)
 	if done(); err != nil {

@@ -36,9 +36,9 @@ func (s *scratch) ReadPage(at snapshot.Place, page []byte) error {
 	return nil
 }
 
-func (s *scratch) Spill() snapshot.Draft                 { return s }
+func (s *scratch) Spill() func() snapshot.Draft          { return func() snapshot.Draft { return s } }
 func (s *scratch) Commit(uint32) (snapshot.Shelf, error) { return s, nil }
-func (*scratch) Keeps(uint32) bool                       { return true }
+func (*scratch) Keeps(snapshot.Shelf, uint32) bool       { return true }
 func (*scratch) Close()                                  {}
 func (*scratch) Prefetch(snapshot.Place)                 {}
 func (*scratch) Damaged(*snapshot.DamageError)           {}

@@ -86,6 +86,8 @@ const (
 	// stuckAfter is how long replay may get nowhere before a jump is tried. The
 	// peers may all have holes where it needs them.
 	stuckAfter = 10 * time.Second
+
+	collectEvery = 5 * time.Second // see [ledger.Ledger.Collect]
 )
 
 // A Catchup keeps a ledger up to date. Its machine offers it every message, and
@@ -112,7 +114,8 @@ type Catchup struct {
 	started  time.Time // when it was made
 	shardsAt time.Time // no run is asked for in shards before this
 
-	logAt time.Time // when a transfer is next worth a line in the log; zero if there is none
+	logAt     time.Time // when a transfer is next worth a line in the log; zero if there is none
+	collectAt time.Time // when the ledger is next to give back room
 
 	runs     []*run       // of replay, in order of number
 	tally    tally        // of what replay has verified; zero unless the ledger is behind
@@ -248,6 +251,10 @@ func (c *Catchup) Wake() time.Time {
 	c.expireCalls(now)
 	next := c.server.wake(now)
 	c.logProgress(now)
+	if !now.Before(c.collectAt) {
+		c.collectAt = now.Add(collectEvery)
+		c.ledger.Collect()
+	}
 	if now.Before(c.pauseUntil) {
 		return core.Earliest(next, c.pauseUntil)
 	}

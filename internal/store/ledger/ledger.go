@@ -72,6 +72,7 @@ type Config struct {
 	Keeper Keeper
 	// Damaged hears that a page of the snapshot is lost, and should end the process. If it is nil or returns, whatever
 	// needed the page panics. The next Open checks all of the snapshot, and if need be does without, so that it is fetched again.
+	// It also hears of a file that cannot be read, if that has twice in a row kept the ledger from pruning.
 	Damaged func(error)
 	Log     *slog.Logger
 	Work    core.Work
@@ -79,6 +80,8 @@ type Config struct {
 
 // largePayload is the most that the head keeps of its payload.
 const largePayload = 64 << 10
+
+const ifItKeepsFailing = "if the disk keeps failing on that file, delete the files ledger.*, and the log will be fetched again"
 
 // A Ledger is the published log.
 type Ledger struct {
@@ -118,6 +121,7 @@ type Ledger struct {
 	saved       place          // the end of the state on disk; under saving
 	savedPlaces map[place]bool // of that state's rosters and kept records; under saving
 	trailed     uint64         // the floor at the last [Ledger.trailSkipped]; under saving
+	unarchived  uint64         // no number below it has a batch in the archive; under saving
 	presync     *disk.Job      // see [Ledger.Presync]; for the writing goroutine
 	plan        savePlan       // under mu
 }
@@ -158,7 +162,7 @@ func open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	if failed := failure(); errors.Is(failed, fs.ErrPermission) {
 		err = fmt.Errorf("%w: give that file to the user who runs this node", failed)
 	} else if failed != nil { // what it did without may be there after all
-		err = fmt.Errorf("%w: start again; if the disk keeps failing on that file, delete the files ledger.*, and the log will be fetched again", failed)
+		err = fmt.Errorf("%w: start again; %s", failed, ifItKeepsFailing)
 	} else if err == nil && l.store.written == 0 {
 		err = disk.RefusedAtStart(l.store.begin(l.segments.newest))
 	}
@@ -253,12 +257,12 @@ func (l *Ledger) setHead(t *Tip, certificate []byte) {
 	}
 }
 
-// NewAssembler begins the snapshot for a [Ledger.Jump], and gives up any earlier one. It is for the writing goroutine.
+// Collect gives back the room on the disk of the snapshots that have been let go. A node calls it every few seconds,
+// since a log that stands still for want of that room has no save or trial that would.
+func (l *Ledger) Collect() { l.pages.Collect() }
+
+// NewAssembler begins the snapshot for a [Ledger.Jump].
 func (l *Ledger) NewAssembler(root snapshot.Hash, parts int) (*snapshot.Assembler, error) {
-	if l.saving.TryLock() {
-		l.pages.Abandon()
-		l.saving.Unlock()
-	}
 	return l.keeper.NewAssembler(root, parts)
 }
 

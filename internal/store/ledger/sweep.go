@@ -7,24 +7,46 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// sweep deletes the files to which a durable state no longer refers. What a crash or an
-// error leaves behind, the next sweep finds.
+// sweep deletes the files to which a durable state no longer refers. An error with one holds up no other.
+// What a crash or an error leaves behind, the next sweep finds.
 func (l *Ledger) sweep(s *state) error {
 	names, err := l.fsys.List()
 	for _, segment := range disk.Numbered(names, segmentPrefix) {
-		if segment < s.oldest && err == nil {
-			err = l.freeSegment(segment, s.floor, 0, func(record) bool { return false })
+		if segment < s.oldest {
+			err = errors.Join(err, l.deleteSegment(segment, s.floor))
 		}
 	}
 	for _, volume := range disk.Numbered(names, volumePrefix) {
-		if i := slot(volume) * volumeSlots; (i+volumeSlots).number() <= s.floor && err == nil {
-			err = l.fsys.Remove(i.volume())
+		if i := slot(volume) * volumeSlots; (i + volumeSlots).number() <= s.floor {
+			err = errors.Join(err, l.fsys.Remove(i.volume()))
 		}
 	}
-	if l.config.Trail && err == nil {
-		err = l.trailSkipped(s)
+	if l.config.Trail {
+		err = errors.Join(err, l.trailSkipped(s))
 	}
 	return err
+}
+
+// deleteSegment deletes a pruned segment and its batches. If it cannot be read, every number below the floor is
+// tried for a batch. Such a segment stays only where the trail wants its hashes, since a later read may succeed.
+func (l *Ledger) deleteSegment(segment int, floor uint64) error {
+	failure := l.fsys.Watch()
+	unread := l.freeSegment(segment, floor, 0, func(record) bool { return false })
+	if unread == nil || failure() == nil {
+		return unread
+	}
+	for ; l.unarchived < floor; l.unarchived++ {
+		if err := l.fsys.Remove(archivedBatch(l.unarchived)); err != nil {
+			return err
+		}
+	}
+	if l.config.Trail {
+		return unread
+	}
+	if err := errors.Join(l.fsys.SyncArchive(), l.fsys.Sync()); err != nil {
+		return err
+	}
+	return l.fsys.Remove(segmentFile(segment))
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

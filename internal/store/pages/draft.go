@@ -3,9 +3,10 @@ package pages
 import (
 	"errors"
 	"io/fs"
+	"maps"
+	"math"
 	"runtime"
 	"slices"
-	"sync"
 
 	"halden.example/halden/snapshot"
 )
@@ -18,10 +19,8 @@ const (
 
 var errUnsynced = errors.New("the disk has failed to sync some pages, which will be written again")
 
-// A tail is a file that is being appended to, by one draft at a time. Saves and spills have
-// one each, so that neither waits for the other.
+// A tail is a file that is being appended to, by one draft at a time. The saves have one, and so has all work that spills.
 type tail struct {
-	sync.Mutex
 	file   *file // nil until it is needed: a process appends to no file of an earlier one
 	buffer []byte
 }
@@ -30,8 +29,10 @@ type tail struct {
 type draft struct {
 	s *Store
 	*tail
-	floor, lap uint32 // the store's, when it began
-	files      shelf  // likewise; once committed, those that the subtree may need
+	lap   uint32          // the store's, when it began
+	moves int             // the bytes that it may move for that
+	uses  map[*shelf]*use // of the subtrees that it has met
+	files shelf           // once it is committed, those that its subtree may need
 
 	first     *file   // the tail when it began, or nil
 	added     []*file // the tails since
@@ -42,12 +43,22 @@ type draft struct {
 	committed bool
 }
 
+// A use is what a draft takes from the shelf of other subtrees.
+type use struct {
+	floor  uint32 // it may refer to no file below this one
+	oldest uint32 // it refers to none below this one
+}
+
+// begin lets a save move half a file for the lap, and as much again as the last has adopted, so that batches cannot outrun the lap.
 func (s *Store) begin(t *tail) *draft {
-	t.Lock()
+	s.writing.RLock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := &draft{s: s, tail: t, floor: s.floor, lap: s.lap, files: s.files}
-	if t.file != nil && (s.closed || t.file.number < max(s.floor, s.lap)) {
+	d := &draft{s: s, tail: t, uses: map[*shelf]*use{}}
+	if d.isSave() {
+		d.lap, d.moves = s.lap, s.config.Large/2+s.adopted
+	}
+	if t.file != nil && (s.closed || t.file.unfit.Load() || t.file.number < d.lap) {
 		t.file = nil
 	}
 	if d.first = t.file; t.file != nil {
@@ -58,15 +69,49 @@ func (s *Store) begin(t *tail) *draft {
 
 func (d *draft) isSave() bool { return d.tail == &d.s.saves }
 
-// Keeps implements [snapshot.Draft]. A save moves half a file for the lap.
-func (d *draft) Keeps(oldest uint32) bool {
-	if oldest < d.floor || oldest >= d.lap || !d.isSave() {
-		return oldest >= d.floor
+// Keeps implements [snapshot.Draft]. Only a save writes anything again.
+func (d *draft) Keeps(on snapshot.Shelf, oldest uint32) bool {
+	u := d.useOf(on.(*shelf))
+	if oldest < u.floor || oldest < d.lap && d.mayMove() {
+		return false
 	}
+	u.oldest = min(u.oldest, oldest)
+	return true
+}
+
+func (d *draft) useOf(on *shelf) *use {
+	if d.uses[on] == nil {
+		d.uses[on] = &use{oldest: math.MaxUint32}
+		for _, f := range *on {
+			if d.isSave() && f.unfit.Load() {
+				d.uses[on].floor = f.number + 1
+			}
+		}
+	}
+	return d.uses[on]
+}
+
+func (d *draft) mayMove() bool {
 	if d.moveUntil == 0 {
-		d.moveUntil = d.written + d.s.config.Large/2
+		d.moveUntil = d.written + d.moves
 	}
-	return d.written > d.moveUntil
+	return d.written <= d.moveUntil
+}
+
+// needs returns the files that the subtree may need: the draft's own, and those of what it has kept. So it has none of other work.
+func (d *draft) needs(oldest uint32) shelf {
+	needed := map[*file]bool{}
+	for on, u := range d.uses {
+		for _, f := range on.from(u.oldest) {
+			needed[f] = true
+		}
+	}
+	for _, f := range append([]*file{d.first}, d.added...) {
+		if f != nil && f.number >= oldest {
+			needed[f] = true
+		}
+	}
+	return slices.SortedFunc(maps.Keys(needed), byNumber)
 }
 
 // Append implements [snapshot.Draft].
@@ -127,10 +172,7 @@ func (d *draft) Commit(oldest uint32) (snapshot.Shelf, error) {
 	if err := d.flush(true); err != nil {
 		return nil, err
 	}
-	s, files := d.s, d.files.with(d.added)
-	if i, _ := files.search(oldest); i > 0 {
-		files = slices.Clone(files[i:]) // or it would hold the others open
-	}
+	s, files := d.s, d.needs(oldest)
 	if d.isSave() {
 		if err := s.sync(files); err != nil {
 			return nil, err
@@ -148,17 +190,37 @@ func (d *draft) Commit(oldest uint32) (snapshot.Shelf, error) {
 		}
 	}
 	s.mu.Lock()
-	s.files = s.files.with(d.added)
+	if d.isSave() {
+		s.list(files)
+	} else {
+		for _, f := range d.added {
+			s.strays = append(s.strays, strayOf(f, true))
+		}
+	}
 	s.mu.Unlock()
 	if d.files, d.committed = files, true; !d.isSave() && (len(d.added) > 0 || d.end/syncEvery != (d.end-int64(d.written))/syncEvery) {
 		s.pace(files)
 	}
-	return files, nil
+	return &files, nil
+}
+
+// list notes the files of a new checkpoint. It needs s.mu.
+func (s *Store) list(files shelf) {
+	s.brought = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return s.files.find(f.number) != nil })
+	s.files = slices.SortedFunc(slices.Values(slices.Concat(s.files, s.brought)), byNumber)
+	s.adopted = 0
+	s.strays = slices.DeleteFunc(s.strays, func(f stray) bool {
+		adopted := files.find(f.number) != nil
+		if adopted {
+			s.adopted += int(f.size.Load())
+		}
+		return adopted
+	})
 }
 
 // Close implements [snapshot.Draft]. On a full disk, it gives the room back.
 func (d *draft) Close() {
-	defer d.Unlock()
+	defer d.s.writing.RUnlock()
 	if d.committed {
 		return
 	}
@@ -187,15 +249,13 @@ func (s *Store) sync(files shelf) error {
 			f.named = true
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(files) > 0 && files[0].number < s.floor {
+	if slices.ContainsFunc(files, func(f *file) bool { return f.unfit.Load() }) {
 		return errUnsynced
 	}
 	return nil
 }
 
-// syncSpilled raises the floor past a file that fails to sync. Its pages may still be read from
+// syncSpilled marks a file that fails to sync. Its pages may still be read from
 // memory, but no later sync would write them.
 func (s *Store) syncSpilled(f *file) error {
 	f.syncing.Lock()
@@ -206,9 +266,7 @@ func (s *Store) syncSpilled(f *file) error {
 	}
 	err := f.Sync()
 	if f.synced = size; err != nil {
-		s.mu.Lock()
-		s.floor = max(s.floor, f.number+1)
-		s.mu.Unlock()
+		f.unfit.Store(true)
 	}
 	return err
 }

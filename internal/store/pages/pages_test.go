@@ -157,7 +157,7 @@ func TestAgainstSnapshotsInMemory(t *testing.T) {
 					p = []pair{p.apply(draw()), pick()}[r.IntN(2)]
 					p = pair{testnet.Must(p.plain.Apply(batch)), prepared.On(p.paged).Result()}
 				case 4:
-					n.Abandon()
+					n.Collect()
 				default:
 					p = p.apply(draw())
 				}
@@ -229,7 +229,7 @@ func TestPowerCutsAndFailingWrites(t *testing.T) {
 				err := snapshot.CatchDamage(func() error {
 					switch r.IntN(15) {
 					case 0:
-						n.Abandon()
+						n.Collect()
 						p.paged = transfer(r, p.plain, n.Pager)
 					case 1, 2:
 						p = p.apply(changes(r, names, names, 10))
@@ -456,10 +456,10 @@ func TestTheDiskAndTheMemoryAreBounded(t *testing.T) {
 			p.apply(changes(r, names, names, 0))
 		case i%333 == 0:
 			for range 5 {
-				n.Abandon()
+				n.Collect()
 				transfer(r, p.plain, n.Pager)
 			}
-			n.Abandon()
+			n.Collect()
 		}
 		if p = p.apply(changes(r, 1, names, 0)); n.Due(p.paged) {
 			same(t, "a save", n.save(p.paged), nil)

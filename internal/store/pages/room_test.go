@@ -1,0 +1,78 @@
+package pages_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// settle saves for as long as that is due, but at most so often: a node has one save for each statement.
+func (n *node) settle(t *testing.T, p *pair, statements int) {
+	t.Helper()
+	for ; statements > 0 && n.Due(p.paged); statements-- {
+		if err := n.save(p.paged); err != nil {
+			t.Fatal(err)
+		}
+		p.paged = p.paged.Rebased()
+	}
+}
+
+// The gate refuses twenty batches that touch the whole zone, and takes a small change after each. No save need come between them.
+func TestRefusedTrialsTakeNoRoom(t *testing.T) {
+	const names = 600
+	for _, saving := range []bool{false, true} {
+		r, m := rand.New(rand.NewPCG(8, 1)), new(disk.Memory)
+		n, p := saved(t, m, names)
+		whole := used(m)
+		for i := range 20 {
+			p.apply(changes(r, names, names, 20))
+			if saving {
+				p = p.apply(changes(r, 1, 5, 0))
+				same(t, "a save", n.save(p.paged), nil)
+			}
+			if used(m) > 7*whole/2 {
+				t.Fatalf("after %d trials, a zone of %d bytes takes %d", i+1, whole, used(m))
+			}
+		}
+		p.compare(t)
+	}
+}
+
+// Each batch replaces nearly all pages, and two statements lie between one and the next.
+func TestBatchesInARowFitFourTimesTheZone(t *testing.T) {
+	const names = 1500
+	r, d := rand.New(rand.NewPCG(8, 2)), &fullDisk{new(disk.Memory), 1 << 30}
+	n, p := saved(t, d, names)
+	d.room = 4 * used(d.Memory)
+	for i := range 12 {
+		p = p.apply(changes(r, names, names, 10))
+		if p.paged.Loose() > 2*large {
+			t.Fatalf("the disk has had no room for batch %d", i+1)
+		}
+		n.settle(t, &p, 2)
+	}
+	d.Crash(nil)
+	pair{p.plain, testnet.Must(open(d)).head}.compare(t)
+}
+
+// Saves have been too few for a lap to end, and now there is no room for one. A start frees the files that have no page of the snapshot.
+func TestAStartFreesAFullDiskOfDeadPages(t *testing.T) {
+	const names = 1500
+	r, d := rand.New(rand.NewPCG(8, 3)), &fullDisk{new(disk.Memory), 1 << 30}
+	n, p := saved(t, d, names)
+	whole := used(d.Memory)
+	for used(d.Memory) < 8*whole {
+		p = p.apply(changes(r, names/2, names/6, 20))
+	}
+	same(t, "a save", n.save(p.paged), nil)
+	d.room = used(d.Memory)
+	n = testnet.Must(open(d))
+	p.paged = n.head
+	if n.settle(t, &p, 1000); used(d.Memory) > 2*whole {
+		t.Errorf("a zone of %d bytes takes %d", whole, used(d.Memory))
+	}
+	d.Crash(nil)
+	pair{p.plain, testnet.Must(open(d)).head}.compare(t)
+}
