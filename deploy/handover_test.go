@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -190,8 +193,9 @@ func TestARetiredRosterCannotExtendTheLog(t *testing.T) {
 	for name, h := range n.hosts {
 		n.check(os.RemoveAll(h.path("data")))
 		n.check(os.Rename(h.path("before"), h.path("data")))
-		for _, mark := range must(filepath.Glob(h.path("data/record-mark*"))) {
-			n.check(os.Remove(mark)) // or the witness would notice the copy, and sit out
+		if len(must(filepath.Glob(h.path("data/record.?")))) > 0 {
+			folder := must(disk.OpenFolder(h.path("data")))
+			n.check(errors.Join(witness.AcceptCopy(folder), folder.Close())) // or the witness would sit out
 		}
 		n.start(name)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/witness"
@@ -57,6 +58,9 @@ imports it sits out, as after a restore.`,
 		Args:    cobra.ExactArgs(1),
 	}, "Exported. Take the file, the key, the roster and the configuration to the new machine, and run \"halden witness import\" there.",
 		func(folder disk.FS, args []string) error {
+			if err := node.LeaveMirror(folder); err != nil {
+				return err
+			}
 			// The file comes first, so that a mistyped path does not retire the folder.
 			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 			if err != nil {
@@ -93,6 +97,20 @@ func importEscrow(folder disk.FS, name string) error {
 	return os.Remove(name)
 }
 
+// checkExport refuses the wrong file while that is still easy to mend. If the key or the roster has yet to come, the start does.
+func checkExport(record []byte) error {
+	c, err := config.ReadWitness(witnessConfigFile)
+	if err != nil {
+		return err
+	}
+	key, keyErr := config.ReadWitnessKey(c.Key)
+	roster, rosterErr := config.ReadRoster(c.Roster)
+	if keyErr != nil || rosterErr != nil {
+		return nil
+	}
+	return witness.CheckExport(record, key.Name, key.Signing.PublicKey(), roster.Origin)
+}
+
 func witnessImport() *cobra.Command {
 	return onRecord(&cobra.Command{
 		Use:   "import FILE",
@@ -109,6 +127,9 @@ import a copy of it: start with an empty data folder instead.`,
 			record, err := userfile.Bytes(args[0], maxExport)
 			if err != nil {
 				return err
+			}
+			if err := checkExport(record); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			if err := witness.Import(folder, record); err != nil {
 				return err

@@ -2,7 +2,9 @@ package node
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -28,6 +30,55 @@ func openMirror(c *config.Witness, first *cosign.Roster, name string, log *slog.
 	}
 	log.Info("keeping no mirror of the signing record, so every restore must be declared", "to_keep_one_set", config.MirrorVariable)
 	return nil, nil
+}
+
+// mirrorNote is the file in a witness's data folder that says where its mirror is. The unit tells only the running witness.
+const mirrorNote = "mirror-path"
+
+// LeaveMirror is for one who is about to use a witness's record without the mirror that it last had.
+// That mirror will lack what the key signs next, so it must not vouch for a backup any more.
+func LeaveMirror(data disk.FS) error {
+	path, err := disk.ReadFile(data, mirrorNote)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := unmarkMirror(string(path)); err != nil {
+		return fmt.Errorf("the last mirror of the signing record cannot be retired: %w: delete that folder, or if it is another witness's, the file %q in the data folder", err, mirrorNote)
+	}
+	return nil
+}
+
+func unmarkMirror(path string) error {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	mirror, err := disk.OpenFolder(path)
+	if errors.Is(err, disk.ErrInUse) {
+		return nil // by the original of a folder that was copied, which keeps it up to date
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(disk.Unmark(mirror), mirror.Close())
+}
+
+// switchMirror leaves the last mirror, unless it is this one, and notes this one. mirror may be nil.
+func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
+	if mirror == nil {
+		return LeaveMirror(data)
+	}
+	path, err := filepath.Abs(mirror.Path())
+	if last, _ := disk.ReadFile(data, mirrorNote); err != nil || string(last) == path {
+		return err
+	}
+	if err := LeaveMirror(data); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(data, mirrorNote, []byte(path)); err != nil {
+		log.Warn("cannot note where the mirror is: make room on the disk, and restart", "error", err)
+	}
+	return nil
 }
 
 // openReplicaMirror returns nil if no folder is named, or that cannot be used. It holds only evidence that

@@ -51,3 +51,32 @@ func TestEachWitnessOfEachLogHasItsOwnMirror(t *testing.T) {
 		t.Errorf("a second copy of one witness got %v", err)
 	}
 }
+
+func TestAMirrorThatIsLeftBehindVouchesForNothing(t *testing.T) {
+	log := slog.New(slog.DiscardHandler)
+	another := testnet.Must(disk.OpenVolatile(t.TempDir()))
+	defer another.Close()
+	for name, leave := range map[string]func(disk.FS) error{
+		"a restart":              nil,
+		"an export":              LeaveMirror,
+		"a run without a mirror": func(data disk.FS) error { return switchMirror(data, nil, log) },
+		"a run with another":     func(data disk.FS) error { return switchMirror(data, another, log) },
+	} {
+		data, dir, want := new(disk.Memory), t.TempDir(), disk.Original
+		run := func() disk.Origin {
+			mirror := testnet.Must(disk.OpenVolatile(dir))
+			defer mirror.Close()
+			testnet.Must(0, switchMirror(data, mirror, log))
+			record, _, origin, err := disk.OpenMarked(mirror, "record", 1<<10)
+			testnet.Must(0, errors.Join(err, record.Rewrite([]byte("a vote")), record.Close()))
+			return origin
+		}
+		if run(); leave != nil {
+			testnet.Must(0, leave(data))
+			want = disk.Restored
+		}
+		if origin := run(); origin != want {
+			t.Errorf("after %s the mirror's origin is %v, want %v", name, origin, want)
+		}
+	}
+}

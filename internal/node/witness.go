@@ -70,11 +70,15 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
-	if mirror, err := openMirror(c, n.roster, key.Name, n.env.Log); err != nil {
+	mirror, err := openMirror(c, n.roster, key.Name, n.env.Log)
+	if err != nil {
 		return err
 	} else if mirror != nil {
 		defer mirror.Close()
 		machine.Mirror = mirror
+	}
+	if err := switchMirror(n.folder, mirror, n.env.Log); err != nil {
+		return err
 	}
 	later := &laterRoster{config: &c.Node, log: n.env.Log}
 	defer later.writes.Wait()

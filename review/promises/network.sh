@@ -36,8 +36,16 @@ wipe() { local node; crash "$@"; for node; do forget "$node"; done; }
 save() { local node; for node; do pause "$node"; sleep 0.05; rm -rf "$node.old"; cp -a "$(home "$node")/data" "$node.old"; resume "$node"; done; }
 roll_back() { local node; wipe "$@"; for node; do cp -a "$node.old" "$(home "$node")/data"; done; }
 roll_back_in_one_boot() { local node; crash "$@"; for node; do rm -rf "$(home "$node")/data" && cp -a "$node.old" "$(home "$node")/data"; done; }
-# A witness notices a copy of its files. Without its marks it does not, just as with a snapshot of its whole disk.
-as_snapshots() { local node; for node; do rm -f "$(home "$node")"/data/record-mark*; done; }
+# A witness notices a copy of its files. With marks that name themselves it does not, just as with a snapshot of its whole disk.
+as_snapshots() {
+	local node mark inode seconds nanoseconds
+	for node; do
+		for mark in "$(home "$node")"/data/{record,drafts,escrow,promise}-mark; do
+			rm -f "$mark"-* && touch "$mark~" && IFS=' .' read -r inode seconds nanoseconds < <(LC_ALL=C stat -c '%i %.9W' "$mark~")
+			mv "$mark~" "$mark-$(printf '%x-%x-%x-%016x' "$inode" "$seconds" $((10#$nanoseconds)) 0)"
+		done
+	done
+}
 cut_off() {
 	local port
 	port=$(sed -n 's/^listen = ".*:\(.*\)"/\1/p' "$(config "$1")")

@@ -204,7 +204,7 @@ func CreateWitness(dir, name, country string) (*WitnessKey, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	return key, witness.Create(folder, name)
+	return key, witness.Create(folder, name, key.Signing.PublicKey())
 }
 
 // SitesIn returns the addresses of the network that was laid out in dir, if any.

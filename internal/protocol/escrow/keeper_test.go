@@ -148,7 +148,7 @@ func TestAKeeperStandsByItsWordToLeadersOfVersion6(t *testing.T) {
 	}
 }
 
-func TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder(t *testing.T) {
+func TestAFurtherEscrowTakesOneSyncAndThenMovesItsMark(t *testing.T) {
 	b := newBench()
 	b.ask(b.label(1, 5))
 	var ops []string
@@ -156,7 +156,7 @@ func TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder(t *testing.T) {
 		ops = append(ops, op.Kind)
 		return disk.Works
 	})
-	if a := b.ask(b.label(1, 6)); a == nil || a.Rank.Serial != 6 || !slices.Equal(ops, []string{"write", "sync"}) {
+	if a := b.ask(b.label(1, 6)); a == nil || a.Rank.Serial != 6 || !slices.Equal(ops, []string{"write", "sync", "rename"}) {
 		t.Errorf("the answer %+v took %v", a, ops)
 	}
 }

@@ -16,10 +16,41 @@ import (
 // This file keeps the three together. A witness has either all that it ever said that it keeps, or is forgetful.
 
 // keeperLogs are the keeper's files. The promise comes last, since it vouches for the others.
-var keeperLogs = [...]struct {
+var keeperLogs = [...]keeperLog{{draftsName, draftsSize}, {escrow.LogName, escrow.LogSize}, {promiseName, promiseSize}}
+
+type keeperLog struct {
 	name string
 	size int
-}{{draftsName, draftsSize}, {escrow.LogName, escrow.LogSize}, {promiseName, promiseSize}}
+}
+
+// keeperMayBeOld reports whether any of the keeper's logs may have been put back, or deleted. Each has a mark,
+// even while it is empty, from the first start with this release on.
+func keeperMayBeOld(fsys disk.FS, o *owner) (bool, error) {
+	for _, l := range keeperLogs {
+		log, _, origin, err := disk.OpenMarked(fsys, l.name, l.size)
+		if log == nil {
+			return false, err
+		}
+		if log.Close(); mayBeOld(origin) && (origin != disk.Unmarked || o.Origin != "") {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// markKeeper makes logs that are not open count as the newest, as they are.
+func markKeeper(fsys disk.FS, logs ...keeperLog) error {
+	for _, l := range logs {
+		log, _, _, err := disk.OpenMarked(fsys, l.name, l.size)
+		if log == nil {
+			return err
+		}
+		if err := errors.Join(log.Remark(), log.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // mendKeeper takes from the mirror, if that is this witness's, what the keeper lacks. covered says that a restore has then lost nothing.
 func (w *Witness) mendKeeper(ownMirror bool) (covered bool, err error) {
@@ -61,8 +92,11 @@ func (w *Witness) openKeeper() (err error) {
 // A keeperFile is the records of each of the [keeperLogs].
 type keeperFile [len(keeperLogs)]entries
 
-// readKeeper returns that of a witness that is not running, or nil if any of it is damaged.
-func readKeeper(fsys disk.FS) (*keeperFile, error) {
+// readKeeper returns that of a witness that is not running, or nil if any of it is damaged or may be old.
+func readKeeper(fsys disk.FS, o *owner) (*keeperFile, error) {
+	if old, err := keeperMayBeOld(fsys, o); old || err != nil {
+		return nil, err
+	}
 	k := new(keeperFile)
 	for i, l := range keeperLogs {
 		log, records, err := disk.OpenLog(fsys, l.name, l.size)
@@ -77,17 +111,19 @@ func readKeeper(fsys disk.FS) (*keeperFile, error) {
 	return k, nil
 }
 
-// writeKeeper replaces the keeper of a witness that is not running. With nil, the witness is forgetful.
+// lostKeeper returns that of a forgetful witness.
+func lostKeeper() *keeperFile {
+	return &keeperFile{len(keeperLogs) - 1: pledge{forgetful: true}.records()}
+}
+
+// writeKeeper replaces the keeper of a witness that is not running.
 func writeKeeper(fsys disk.FS, k *keeperFile) error {
-	if k == nil {
-		k = &keeperFile{len(keeperLogs) - 1: pledge{forgetful: true}.records()}
-	}
 	for i, l := range keeperLogs {
-		log, records, err := disk.OpenLog(fsys, l.name, l.size)
+		log, records, origin, err := disk.OpenMarked(fsys, l.name, l.size)
 		if log == nil {
 			return err
 		}
-		if err != nil || len(records)+len(k[i]) > 0 {
+		if err != nil || len(records)+len(k[i]) > 0 || origin == disk.Restored {
 			err = log.Rewrite(k[i]...)
 		}
 		if err = errors.Join(err, log.Close()); err != nil {
@@ -130,5 +166,8 @@ func acceptLoss(fsys disk.FS, s *promiseStore) error {
 	if err = errors.Join(err, drafts.rewrite(drafts.kept)); err != nil {
 		return err
 	}
-	return s.save(p)
+	if err := s.save(p); err != nil {
+		return err
+	}
+	return markKeeper(fsys, keeperLogs[:]...)
 }

@@ -12,11 +12,12 @@ import (
 // machine stays up has forgotten nothing that binds the witness.
 //
 // The mirror only ever adds to the record. The one sit-out that it spares is that of restored
-// files, and only if its own mark shows that it was not restored with them.
+// files, and only if its own mark shows that it was not restored with them. Whoever uses the
+// record without its mirror, or exports it, takes that mark away first.
 
 // openMirror takes from the mirror what the record and the keeper lack, and starts the mirror anew from both. It opens the promise.
-func (w *Witness) openMirror() error {
-	log, entries, origin, err := openMarked(w.config.Mirror)
+func (w *Witness) openMirror(keeperIsOld bool) error {
+	log, entries, origin, err := disk.OpenMarked(w.config.Mirror, recordName, recordSize)
 	if log == nil {
 		return mirrorError(err)
 	}
@@ -25,7 +26,7 @@ func (w *Witness) openMirror() error {
 	}
 	r := w.record
 	r.mirror = log
-	whole := err == nil && origin == disk.Original
+	whole := err == nil && !mayBeOld(origin)
 	kept, err := parseRecord(entries)
 	own := err == nil && kept.Name == r.Name
 
@@ -34,14 +35,19 @@ func (w *Witness) openMirror() error {
 	if w.promise, err = openPromise(w.keeperFolder()); err != nil {
 		return err
 	}
-	ahead := own && r.recall(kept, whole)
-	if failure != nil || ahead && !covered {
+	spared := own && whole && (r.restored || r.isImage()) && kept.reach() >= r.reach()
+	if spared {
+		r.spare(vouchedUnless(kept, w.env.Clock.Wall().Sub(kept.lastStamped(w.certifiedAt()))))
+		r.SittingOut, r.Excused = kept.SittingOut, kept.Excused
+	}
+	ahead := own && r.recall(kept) || spared
+	if failure != nil || ahead && !covered || keeperIsOld && !(own && whole && covered) {
 		w.forget()
 		r.SittingOut = r.SittingOut || w.promise.unsaved
 	}
 	if ahead {
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
-		w.noteWrite(r.save())
+		r.unsaved = true
 	} else if err := log.Rewrite(r.entries()...); err != nil {
 		r.unsaved = true
 		w.noteWrite(mirrorError(err))
@@ -57,12 +63,8 @@ func mirrorError(err error) error {
 }
 
 // recall binds r to all that kept is bound to, and reports whether any of that is new.
-// If kept is whole, a record that was restored has then forgotten nothing.
-func (r *record) recall(kept *record, whole bool) bool {
+func (r *record) recall(kept *record) bool {
 	before, votes := r.recordHeader, r.votes
-	if r.restored && whole && kept.reach() >= r.reach() {
-		r.SittingOut, r.Excused, r.restored = kept.SittingOut, kept.Excused, false
-	}
 	r.Settled = max(r.Settled, kept.Settled)
 
 	// A sit-out that the disk has lost track of begins anew, unless an operator has just ended it.

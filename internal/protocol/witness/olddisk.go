@@ -33,6 +33,11 @@ func (w *Witness) checkMemory(c *cosign.Certificate) {
 		return // the name had another key then
 	}
 	w.env.Log.Warn("sitting out, because this key has signed what its record lacks: the disk is an old one, or the key is in use elsewhere", "number", c.Number)
+	w.beginSitOut()
+}
+
+// beginSitOut is for a witness that finds out while it runs that its disk may be old.
+func (w *Witness) beginSitOut() {
 	w.forget()
 	w.record.SittingOut, w.forgotBy = true, w.sinceStart()
 	w.noteWrite(w.record.save())

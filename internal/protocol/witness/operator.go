@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
@@ -14,7 +16,12 @@ import (
 
 // Create makes the first signing record of the named witness. Only key
 // generation may call it, for it says that the key has never signed anything.
-func Create(fsys disk.FS, name string) error { return CreateSettled(fsys, name, 0) }
+// Without a key, as in a test, the record is of the one with which it is first used.
+func Create(fsys disk.FS, name string, key ...cosign.PublicKey) error {
+	r := newRecord(recordHeader{Name: name})
+	r.owner.Keys = key
+	return install(fsys, r, new(keeperFile))
+}
 
 // CreateSettled is [Create] for the simulator, whose logs may begin before their witnesses start. It says
 // that the key has signed nothing but the published statements up to that number, which the folder holds.
@@ -24,7 +31,7 @@ func CreateSettled(fsys disk.FS, name string, settled uint64) error {
 
 // install puts r in a folder that has no record in use, after its keeper.
 func install(fsys disk.FS, r *record, keeper *keeperFile) error {
-	old, err := openRecord(fsys)
+	old, err := openRecord(fsys, time.Time{})
 	if old == nil {
 		return err
 	}
@@ -35,13 +42,21 @@ func install(fsys disk.FS, r *record, keeper *keeperFile) error {
 	if err := writeKeeper(fsys, keeper); err != nil {
 		return err
 	}
-	r.log = old.log
+	if r.owner.Origin != "" {
+		if err := markKeeper(fsys, keeperLogs[:]...); err != nil {
+			return err
+		}
+	}
+	r.fsys, r.log, r.savedOwner = fsys, old.log, old.savedOwner
+	if err := r.saveOwner(); err != nil {
+		return err
+	}
 	return r.save()
 }
 
 // amend changes the signing record on disk.
 func amend(fsys disk.FS, change func(*record) error) error {
-	r, err := openRecord(fsys)
+	r, err := openRecord(fsys, time.Time{})
 	if r == nil {
 		return err
 	}
@@ -65,8 +80,10 @@ func DeclareRestore(fsys disk.FS) error {
 // network on one machine that has been copied whole, and of which no other part remembers more.
 func AcceptCopy(fsys disk.FS) error {
 	return amend(fsys, func(r *record) error {
-		r.SittingOut = r.SittingOut && !r.restored
-		return nil
+		if r.restored || r.isImage() {
+			r.spare(0)
+		}
+		return markKeeper(fsys, keeperLogs[:]...)
 	})
 }
 
@@ -82,13 +99,17 @@ func EndSitOut(fsys disk.FS) error {
 	}
 	defer s.log.Close()
 	return amend(fsys, func(r *record) error {
-		if !r.SittingOut && r.Barred == 0 && !s.forgetful {
+		old, err := keeperMayBeOld(fsys, &r.owner)
+		if err != nil {
+			return err
+		}
+		if !r.SittingOut && r.Barred == 0 && !r.inDoubt() && !s.forgetful && !old {
 			return errors.New("this witness is not sitting out")
 		}
 		if err := acceptLoss(fsys, s); err != nil {
 			return err
 		}
-		r.SittingOut, r.Barred, r.BarredBy, r.Excused = false, 0, 0, untilItSigns
+		r.SittingOut, r.Barred, r.BarredBy, r.Excused, r.owner.Unless = false, 0, 0, untilItSigns, 0
 		return nil
 	})
 }
@@ -98,7 +119,8 @@ const exportFormat = "halden-signing-record-export/v2"
 // An export is a signing record as one file.
 type export struct {
 	record entries
-	keeper *keeperFile // nil if it was damaged, or the witness of version 6
+	keeper *keeperFile // nil if it was damaged under an earlier release, or the witness of version 6
+	owner  owner       // zero if an earlier release wrote the file
 }
 
 func (e *export) Code(c *wire.Codec) {
@@ -106,6 +128,9 @@ func (e *export) Code(c *wire.Codec) {
 		e.keeper = cmp.Or(e.keeper, new(keeperFile))
 		for i := range e.keeper {
 			e.keeper[i].Code(c)
+		}
+		if c.More(true) {
+			e.owner.Code(c)
 		}
 	}
 }
@@ -123,19 +148,19 @@ func (e *entries) Code(c *wire.Codec) {
 // Export can be repeated, but nothing here shows whether the first file was lost or
 // was used. So the second is a backup, and whoever imports it sits out.
 func Export(fsys disk.FS) ([]byte, error) {
-	r, err := openRecord(fsys)
+	r, err := openRecord(fsys, time.Time{})
 	if r != nil {
 		defer r.log.Close()
 	}
 	if err != nil {
 		return nil, err
 	}
-	keeper, err := readKeeper(fsys)
+	keeper, err := readKeeper(fsys, &r.owner)
 	if err != nil {
 		return nil, err
 	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), keeper}))
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), r.owner}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -148,25 +173,42 @@ func Export(fsys disk.FS) ([]byte, error) {
 func Import(fsys disk.FS, file []byte) error {
 	r, keeper, err := parseExport(file)
 	if err != nil {
-		return fmt.Errorf("not a whole exported signing record: %w", err)
+		return err
 	}
 	// A record that comes back no further on than it left may be a copy of one that has been in use.
-	if left, err := openRecord(fsys); left != nil {
+	if left, err := openRecord(fsys, time.Time{}); left != nil {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
 	return install(fsys, r, keeper)
 }
 
-func parseExport(file []byte) (*record, *keeperFile, error) {
-	data, err := disk.Unseal(exportFormat, file)
+// CheckExport returns an error if a file for [Import] is known to be of another witness, key or log.
+func CheckExport(file []byte, name string, key cosign.PublicKey, origin string) error {
+	r, _, err := parseExport(file)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
+	if err := r.belongsTo(name, origin); err != nil || !ofAnotherKey(&r.owner, key) {
+		return err
+	}
+	return errors.New("the signing record is that of another key")
+}
+
+func parseExport(file []byte) (r *record, _ *keeperFile, _ error) {
 	var e export
-	if err := wire.Unmarshal(data, &e); err != nil {
-		return nil, nil, err
+	data, err := disk.Unseal(exportFormat, file)
+	if err == nil {
+		err = wire.Unmarshal(data, &e)
 	}
-	r, err := parseRecord(e.record)
-	return r, e.keeper, err
+	if err == nil {
+		r, err = parseRecord(e.record)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("not a whole exported signing record: %w", err)
+	}
+	if r.owner = e.owner; r.origin() == "" && !neverUsed(r) {
+		r.sitOut() // it may be of any log
+	}
+	return r, cmp.Or(e.keeper, lostKeeper()), nil
 }

@@ -172,6 +172,7 @@ func (w *Witness) showsAllSince(number uint64) bool {
 func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	s := w.promise
 	switch {
+	case w.record.inDoubt():
 	case w.shutsOut(b) && b.Generation <= w.roster.Generation:
 	case b.IsOld():
 		return s.Promised.IsOld() && !s.unsaved // no answer: that leader would count even a refusal

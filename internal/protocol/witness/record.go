@@ -2,10 +2,12 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
@@ -73,6 +75,10 @@ func (v *vote) Code(c *wire.Codec) {
 // A record is the witness's memory of what it has signed.
 type record struct {
 	recordHeader
+	owner      owner
+	savedOwner []byte // its encoding on disk; nil if the folder has never had one
+
+	fsys   disk.FS
 	log    *disk.Log // on disk: the header, and then the votes
 	mirror *disk.Log // the same again, written second, or nil: see mirror.go
 
@@ -91,43 +97,64 @@ type record struct {
 // errNoRecord means that the folder is empty, or as good as empty.
 var errNoRecord = errors.New("the data folder has no usable signing record")
 
-// openMarked opens a log with a signing record. If that is damaged, it returns the log as well as the error.
-func openMarked(fsys disk.FS) (*disk.Log, [][]byte, disk.Origin, error) {
-	log, entries, damage := disk.OpenLog(fsys, recordName, recordSize)
-	if log == nil {
-		return nil, nil, 0, damage
-	}
-	origin, err := log.Mark()
-	if err != nil {
-		log.Close()
-		return nil, nil, 0, err
-	}
-	return log, entries, origin, damage
-}
-
 // openRecord reads the signing record. If it is missing or damaged, the error is errNoRecord, and the record
-// returned is an unsaved one that sits out. One that was restored from a backup is unsaved and sits out too.
-func openRecord(fsys disk.FS) (*record, error) {
-	log, entries, origin, err := openMarked(fsys)
+// returned is an unsaved one that sits out. One that was restored from a backup is unsaved too, and sits
+// out or is in doubt. certified is the time of the newest certificate in the folder, if the caller knows it.
+func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
+	log, entries, origin, damage := disk.OpenMarked(fsys, recordName, recordSize)
 	if log == nil {
-		return nil, fmt.Errorf("signing record: %w", err)
+		return nil, fmt.Errorf("signing record: %w", damage)
 	}
 	var r *record
-	if err == nil {
-		r, err = parseRecord(entries)
+	if damage == nil {
+		r, damage = parseRecord(entries)
 	}
-	if errors.Is(err, disk.ErrVersion) {
+	o, err := readOwner(fsys)
+	if errors.Is(err, disk.ErrCorrupt) {
+		damage, err = cmp.Or(damage, err), nil
+	}
+	if errors.Is(damage, disk.ErrVersion) {
+		err = damage
+	} else if damage != nil {
+		r, damage = emptyDiskRecord(), fmt.Errorf("%w: %w", errNoRecord, damage)
+	}
+	proven := !mayBeOld(origin)
+	if err == nil && origin == disk.Unmarked && o == nil {
+		proven, err = bornBeforeItsContents(log, r, certified)
+	}
+	if err != nil {
 		log.Close()
 		return nil, err
 	}
-	if err != nil {
-		r, err = emptyDiskRecord(), fmt.Errorf("%w: %w", errNoRecord, err)
+	r.fsys, r.log = fsys, log
+	if o != nil {
+		r.owner, r.savedOwner = *o, wire.Marshal(o)
 	}
-	if mayBeOld(origin) && !r.SittingOut {
-		r.SittingOut, r.Excused, r.restored, r.unsaved = true, 0, true, true
+	if !proven && !r.SittingOut {
+		r.sitOut()
+		if r.restored = true; neverUsed(r) {
+			r.spare(vouchedUnless(r, 0))
+		}
 	}
-	r.log = log
-	return r, err
+	return r, damage
+}
+
+// sitOut begins a sit-out that nothing spares.
+func (r *record) sitOut() { r.SittingOut, r.Excused, r.restored, r.unsaved = true, 0, false, true }
+
+// spare takes back the sit-out of a record that is a copy, on the condition in unless: see [owner].
+func (r *record) spare(unless uint64) {
+	r.SittingOut, r.restored, r.owner.Unless = false, false, unless
+}
+
+// lastStamped returns the time of the newest vote, or since if that is later.
+func (r *record) lastStamped(since time.Time) time.Time {
+	for _, v := range r.votes {
+		if stamped := time.UnixMilli(v.Stamp.Time); stamped.After(since) {
+			since = stamped
+		}
+	}
+	return since
 }
 
 func newRecord(s recordHeader) *record {
@@ -212,7 +239,20 @@ func (r *record) cast(votes []*vote) error {
 }
 
 // save replaces the record on disk with the one in memory.
-func (r *record) save() error { return r.write((*disk.Log).Rewrite, r.entries()) }
+// The write renews the mark, so a doubt must be on disk before it. An owner without a mark would pass for a restore.
+func (r *record) save() (err error) {
+	if r.inDoubt() {
+		err = r.saveOwner()
+	}
+	if err == nil {
+		err = r.write((*disk.Log).Rewrite, r.entries())
+	}
+	if err == nil {
+		err = r.saveOwner()
+	}
+	r.unsaved = err != nil
+	return err
+}
 
 // write puts entries in the log, and then in its mirror.
 func (r *record) write(how func(*disk.Log, ...[]byte) error, entries [][]byte) error {

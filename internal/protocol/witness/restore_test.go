@@ -20,20 +20,27 @@ type machine struct {
 	dir     string
 	folders []*disk.Folder
 	head    *ledger.Tip
+	born    map[string]time.Time // by the network's clock, when a file's identity was first asked for
 }
 
-// newMachine backs the witness up while it runs, has it sign a statement that no peer sees, and stops it.
-func newMachine(t *testing.T) *machine {
+// newIdleMachine returns one that has never run.
+func newIdleMachine(t *testing.T) *machine {
 	n := newNetwork(t, 4, 3)
-	m := &machine{network: n, w: n.nodes[0], dir: t.TempDir()}
+	m := &machine{network: n, w: n.nodes[0], dir: t.TempDir(), born: map[string]time.Time{}}
 	t.Cleanup(m.stop)
 	n.check(Create(m.open(disk.OpenFolder, "data"), string(m.w.name)))
 	m.stop()
 	m.shell("cp -a data unused")
+	return m
+}
+
+// newMachine backs the witness up while it runs, has it sign a statement that no peer sees, and stops it.
+func newMachine(t *testing.T) *machine {
+	m := newIdleMachine(t)
 	m.run()
-	m.head = n.advance(n.genesis, 2, n.nodes...)
+	m.head = m.advance(m.genesis, 2, m.nodes...)
 	m.shell("cp -a data backup; cp -a mirror mirror-backup; tar -cf backup.tar data")
-	n.wantPiece(m.w, n.propose(after(m.head, "a"), m.w))
+	m.wantPiece(m.w, m.propose(after(m.head, "a"), m.w))
 	m.stop()
 	return m
 }
@@ -45,7 +52,18 @@ func (m *machine) open(how func(string) (*disk.Folder, error), name string) *dis
 }
 
 // A folder that is inStep works only while the simulated time runs, and so holds still for a backup.
-type inStep struct{ *disk.Folder }
+type inStep struct {
+	*disk.Folder
+	m *machine
+}
+
+func (f inStep) Identity(name string) (disk.Identity, error) {
+	id, err := f.Folder.Identity(name)
+	if err == nil && f.m.born[id.Word].IsZero() {
+		f.m.born[id.Word] = f.m.Wall()
+	}
+	return disk.Identity{Word: id.Word, Born: f.m.born[id.Word]}, err
+}
 
 func (inStep) Background(work func()) *disk.Job {
 	job := new(disk.Job)
@@ -55,8 +73,11 @@ func (inStep) Background(work func()) *disk.Job {
 }
 
 func (m *machine) run() {
-	m.w.config.FS, m.w.config.Mirror = inStep{m.open(disk.OpenFolder, "data")}, inStep{m.open(disk.OpenVolatile, "mirror")}
+	m.w.config.FS, m.w.config.Mirror = inStep{m.open(disk.OpenFolder, "data"), m}, inStep{m.open(disk.OpenVolatile, "mirror"), m}
 	m.start(m.w)
+	for _, name := range testnet.Must(m.w.config.FS.List()) {
+		testnet.Must(m.w.config.FS.Identity(name))
+	}
 	m.Run(time.Second)
 }
 
@@ -100,6 +121,7 @@ func TestRestoredFilesSitOut(t *testing.T) {
 		"tar over the files":      "tar -x --overwrite -f backup.tar",
 		"mv":                      "mv data lost; mv backup data",
 		"from before its start":   "rm -r data; mv unused data",
+		"one without empty files": "rm backup/*-mark*; rsync -aI --inplace --delete backup/ data",
 		"one that missed a mark":  "rm backup/record-mark-*; rsync -aI --inplace --delete backup/ data",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -138,7 +160,7 @@ func TestWhatIsNoRestoreBeginsNoSitOut(t *testing.T) {
 	for name, do := range map[string]func(*machine){
 		"chown, chmod and touch": shell(`chown -R "$(id -u)" data; chmod -R g+rX data; touch data/*`),
 		"a rename":               shell("mv data elsewhere; ln -s elsewhere data"),
-		"an upgrade":             shell("rm data/record-mark*"),
+		"an upgrade":             shell(asVersion6("data")),
 		"a release that keeps no mark has run": func(m *machine) {
 			log, entries, err := disk.OpenLog(m.open(disk.OpenFolder, "data"), recordName, recordSize)
 			m.check(err)

@@ -61,7 +61,7 @@ func caughtUp(r *request) Refusal {
 // It asks a random sample of its peers what they have signed. They must be of the roster
 // in office, for one that has retired knows of nothing since. It waits...
 func heardFromSample(r *request, m *startupFacts) Refusal {
-	return when(m.sampled == nil || m.sampled.ID() != r.head.Roster.ID(), Starting)
+	return when(m.sampled == nil || m.sampled.ID() != r.head.Roster.ID() || r.record.inDoubt(), Starting)
 }
 
 // ...until two thirds of the sample have answered, so that quick liars cannot
@@ -120,9 +120,9 @@ func provesForgetting(c *cosign.Certificate, r *record) bool {
 	return c.Number > max(r.Settled, r.Barred, r.Excused) && (v == nil || v.Stamp.Root != c.Root)
 }
 
-// Files that are a copy may be old too, though nothing proves it.
+// Files may be old too, though nothing proves it, unless their mark shows that they are no copy. trustrules.go has the details.
 func mayBeOld(files disk.Origin) bool {
-	return files == disk.Restored
+	return files != disk.Original
 }
 
 // With a disk that is empty, damaged, or may be old, the witness also sits out...

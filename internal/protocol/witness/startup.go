@@ -297,7 +297,7 @@ func (w *Witness) hindrance() Refusal {
 	if w.signer != nil {
 		return ""
 	}
-	return cmp.Or(when(w.counters.trouble != nil, DiskFailed), notSittingOut(&request{head: w.head, record: w.record}))
+	return cmp.Or(when(w.counters.trouble != nil, DiskFailed), when(w.record.inDoubt(), Starting), notSittingOut(&request{head: w.head, record: w.record}))
 }
 
 // maxLag is how far a certificate may overtake its statement before the witness
@@ -307,13 +307,16 @@ const maxLag = 2
 // strandedAfter is several times what catching up takes when there is anyone to catch up from.
 const strandedAfter = 10 * time.Second
 
-// updateReadiness tells the tree and the read API what they can expect.
+// updateReadiness tells the tree what it can expect.
 func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
 	w.directory.SetHistory(w.ledger.WholeTo())
 	w.directory.SetKeyless(w.signer == nil)
 	w.directory.SetHindered(w.hindrance() != "")
+}
 
+// updateServing tells the read API what it can expect.
+func (w *Witness) updateServing() {
 	// A witness that the roster in office does not list has no sample of it, and goes by its head moving to
 	// a fresh statement. It cannot verify a later roster's certificates, so no lag tells it of those.
 	listed := w.sample != nil && w.sample.roster == w.roster

@@ -18,6 +18,7 @@
 //   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
 //   - rollcall.go makes sure of a threshold's addresses, and hearsay.go uses them to bring two views together;
+//   - trust.go and owner.go find out whether its files are the newest of its key and its log;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
 //   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
@@ -242,36 +243,14 @@ func (w *Witness) open() (err error) {
 	if err := disk.Claim(fsys, w.config.Roster.Origin, "witness "+name); err != nil {
 		return err
 	}
-	switch w.record, err = openRecord(fsys); {
-	case errors.Is(err, errNoRecord):
-		w.env.Log.Warn("sitting out until the log has passed all that this key may have signed", "because", err)
-		w.record.Name = name
-		w.noteWrite(w.record.save())
-	case err != nil:
-		return err
-	case w.record.Exported:
-		return errors.New(`the signing record was exported from this data folder: run the witness where it was imported, or if that is gone for good, run "halden witness restored" here`)
-	case w.record.Name != name && w.record.Name != "":
-		return fmt.Errorf("the signing record is that of witness %q, not of %q: choose another data folder", w.record.Name, name)
-	}
-	w.record.Name = name
-	if w.config.Mirror != nil {
-		err = w.openMirror()
-	} else {
-		w.promise, err = openPromise(w.keeperFolder())
-	}
-	if err != nil {
-		return err
-	}
-	if w.record.restored {
-		w.env.Log.Warn("sitting out until the log has passed all that this key may have signed", "because", "the data folder is a copy, or was restored from one")
-		w.noteWrite(w.record.save())
-	}
 	tuning := w.config.Ledger
 	tuning.Rand, tuning.Log, tuning.Work = w.env.Rand, w.env.Log, w.env.Work
 	// Enough for a peer to jump to. On a busy log, more would be most of the heap.
 	tuning.Recent = cmp.Or(tuning.Recent, cosign.Window*3/2)
 	if w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning); err != nil {
+		return err
+	}
+	if err := w.openTrusted(); err != nil {
 		return err
 	}
 	files, err := fsys.List()
@@ -393,6 +372,8 @@ func (w *Witness) Wake() time.Time {
 	w.tendLodgings(now)
 	w.tendErrands(now)
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
+	w.updateServing()
+	w.reviewDoubt()
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
@@ -36,9 +37,8 @@ type FS interface {
 	Remove(name string) error
 	// List returns the names of the files, sorted.
 	List() ([]string, error)
-	// Identity returns a word that no copy of the file has. It outlasts a rename, a boot, and any change of
-	// owner, mode or times. Only a snapshot of the whole file system has it too.
-	Identity(name string) (string, error)
+	// Identity returns what tells a file from its copies.
+	Identity(name string) (Identity, error)
 	// Sync makes what Create, Rename and Remove have done durable.
 	Sync() error
 	// Link gives a file a second name, which starts with [Archive], in place of any
@@ -51,6 +51,13 @@ type FS interface {
 	// simulated one does the work before it returns, but the job is done only when
 	// the time for it has passed.
 	Background(work func()) *Job
+}
+
+// An Identity outlasts a rename, a boot, and any change of owner, mode or times. No copy of the file has
+// it, but a snapshot of the whole file system does. What a file system cannot tell is zero.
+type Identity struct {
+	Word string
+	Born time.Time
 }
 
 // A Job is some work in the background. Until it is done, all that the work writes

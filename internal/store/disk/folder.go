@@ -110,6 +110,9 @@ func (d *Folder) hasAIO() bool {
 	return d.aio != nil
 }
 
+// Path returns where the folder is, as it was given.
+func (d *Folder) Path() string { return d.dir.Name() }
+
 func (d *Folder) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
 // Open implements [FS].

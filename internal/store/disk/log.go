@@ -34,7 +34,7 @@ type Log struct {
 
 	damage error // why Append is refused until the next Rewrite
 	unsure bool  // a Rewrite failed, and may yet be found after a crash
-	mark   *mark // nil unless [Log.Mark] has been called
+	mark   *mark // nil unless it was opened by [OpenMarked]
 }
 
 const (
@@ -202,13 +202,17 @@ func (l *Log) Rewrite(records ...[]byte) error {
 	return l.mirror.Rewrite(records...)
 }
 
-func (l *Log) rewrite(records [][]byte) error {
+func (l *Log) rewrite(records [][]byte) (err error) {
+	epoch := l.epoch + 1
 	if l.epoch == 0 {
 		if err := l.create(); err != nil {
 			return err
 		}
+		if epoch, err = l.firstEpoch(); err != nil {
+			return err
+		}
 	}
-	next := (l.epoch + 1) % 2
+	next := epoch % 2
 	records = append([][]byte{Seal(logFormat, nil)}, records...)
 	if err := l.shrink(next); err != nil {
 		return err
@@ -216,12 +220,12 @@ func (l *Log) rewrite(records [][]byte) error {
 	if err := l.makeRoom(next, 0, records); err != nil {
 		return err
 	}
-	frame := makeFrame(nil, l.epoch+1, 0, records)
+	frame := makeFrame(nil, epoch, 0, records)
 	l.unsure = true
 	if err := writeSectors(l.files[next], 0, frame); err != nil {
 		return err
 	}
-	l.epoch++
+	l.epoch = epoch
 	l.base, l.end = len(frame)/sectorSize, len(frame)/sectorSize
 	l.unsure, l.damage = false, nil
 	return l.moveMark()

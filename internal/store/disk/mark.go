@@ -1,9 +1,12 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A mark shows whether a log's files have been put back from a backup. It is an empty file whose name holds its
@@ -24,13 +27,52 @@ type Origin int
 const (
 	Unmarked Origin = iota // nothing: they have never had a mark
 	Original               // they are those that were written, or part of a snapshot of the whole file system
-	Restored               // they are a copy, and may lack the last writes
+	Restored               // they are a copy, and may lack the last writes; or the file system cannot tell
 )
 
-// Mark says where the log's files come from, and has each later write keep the mark up to date. So
-// the next write makes them [Original], and should be one that records what the caller has learned.
-func (l *Log) Mark() (Origin, error) {
-	m := &mark{prefix: l.name + "-mark"}
+// A log that is made anew begins at an epoch of its own, so that the files of an earlier one are not merely ahead of
+// its mark. maxLead is how many epochs a crash, or a release that keeps no mark, may have left a mark behind.
+const maxLead = 1 << 18
+
+// firstEpoch returns an odd number for a log whose files have just been made.
+func (l *Log) firstEpoch() (uint32, error) {
+	if l.mark == nil {
+		return 1, nil
+	}
+	id, err := l.fsys.Identity(l.fileName(0))
+	return Checksum([]byte(id.Word))>>2 | 1<<24 | 1, err
+}
+
+// OpenMarked is like [OpenLog], and says where the log's files come from. Each later write keeps the mark up
+// to date. So the next write makes them [Original], and should be one that records what the caller has learned.
+func OpenMarked(fsys FS, name string, size int) (*Log, [][]byte, Origin, error) {
+	log, records, damage := OpenLog(fsys, name, size)
+	if log == nil {
+		return nil, nil, 0, damage
+	}
+	origin, err := log.readMark()
+	if err != nil {
+		log.Close()
+		return nil, nil, 0, err
+	}
+	return log, records, origin, damage
+}
+
+// Unmark makes sure that the logs in a folder do not pass for [Original] ones.
+func Unmark(fsys FS) error {
+	names, err := fsys.List()
+	for _, name := range names {
+		if strings.Contains(name, markSuffix+"-") {
+			err = errors.Join(err, fsys.Remove(name))
+		}
+	}
+	return errors.Join(err, fsys.Sync())
+}
+
+const markSuffix = "-mark"
+
+func (l *Log) readMark() (Origin, error) {
+	m := &mark{prefix: l.name + markSuffix}
 	names, err := l.fsys.List()
 	if err != nil {
 		return 0, err
@@ -46,7 +88,7 @@ func (l *Log) Mark() (Origin, error) {
 		if err != nil {
 			return 0, err
 		}
-		if !strings.HasPrefix(name, stem) || name > stem+l.position() {
+		if position, own := strings.CutPrefix(name, stem); !own || stem == m.prefix+"--" || !l.hasPassed(position) {
 			return Restored, nil
 		}
 		if origin = Original; len(marks) == 1 && expected {
@@ -56,8 +98,37 @@ func (l *Log) Mark() (Origin, error) {
 	return origin, nil
 }
 
-// position is a text that sorts later after each write.
-func (l *Log) position() string { return fmt.Sprintf("%08x%08x", l.epoch, l.end) }
+// Remark makes the log's files [Original] as they are, even if there are none.
+func (l *Log) Remark() error {
+	if l.mark.file == l.mark.stem+l.position() {
+		return nil
+	}
+	return l.moveMark()
+}
+
+// BornBefore reports whether the log's files were made, and their folder claimed, before t.
+func (l *Log) BornBefore(t time.Time) (bool, error) {
+	for _, name := range []string{l.fileName(0), l.fileName(1), identityFile} {
+		id, err := l.fsys.Identity(name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		}
+		if id.Born.IsZero() || !id.Born.Before(t) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// hasPassed reports whether the log can have got to where it is from that position.
+func (l *Log) hasPassed(position string) bool {
+	return position == positionOf(0, 0) || position <= l.position() && position >= positionOf(l.epoch-min(l.epoch, maxLead), 0)
+}
+
+func (l *Log) position() string { return positionOf(l.epoch, l.end) }
+
+// positionOf returns a text that sorts later after each write.
+func positionOf(epoch uint32, end int) string { return fmt.Sprintf("%08x%08x", epoch, end) }
 
 func (m *mark) among(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, m.prefix+"-") })
@@ -65,7 +136,7 @@ func (m *mark) among(names []string) []string {
 
 func (m *mark) stemOf(fsys FS, file string) (string, error) {
 	identity, err := fsys.Identity(file)
-	return m.prefix + "-" + identity + "-", err
+	return m.prefix + "-" + identity.Word + "-", err
 }
 
 // moveMark brings the mark, if the log keeps one, up to a write that is durable.

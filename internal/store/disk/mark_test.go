@@ -7,11 +7,7 @@ import (
 
 func openMarked(t testing.TB, fsys FS) (*Log, Origin) {
 	t.Helper()
-	l, _, err := OpenLog(fsys, "log", 16<<10)
-	if err != nil {
-		t.Fatal(err)
-	}
-	origin, err := l.Mark()
+	l, _, origin, err := OpenMarked(fsys, "log", 16<<10)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,7 +74,7 @@ type overlay struct {
 	identity string
 }
 
-func (o *overlay) Identity(string) (string, error) { return o.identity, nil }
+func (o *overlay) Identity(string) (Identity, error) { return Identity{Word: o.identity}, nil }
 
 func (o *overlay) Rename(from, to string) error {
 	o.identity = "upper"

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Memory is an [FS] for tests and the simulator. It does the worst that the
@@ -291,8 +292,8 @@ func (m *Memory) List() ([]string, error) {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool { return strings.HasPrefix(name, Archive) }), nil
 }
 
-// Identity implements [FS]. A Memory is only ever copied whole, by [Memory.Clone], so one word does for all files.
-func (m *Memory) Identity(string) (string, error) { return "0", nil }
+// Identity implements [FS]. A Memory is only ever copied whole, by [Memory.Clone], so one identity does for all files.
+func (m *Memory) Identity(string) (Identity, error) { return Identity{"0", time.Unix(0, 0)}, nil }
 
 // Background implements [FS].
 func (m *Memory) Background(work func()) *Job {

@@ -16,10 +16,10 @@ type Mirrored struct {
 type Merge func(own, mirrored [][]byte) [][]byte
 
 // Mend gives a log what only its mirror has, and then the mirror all of that. Without merge, it takes nothing from the mirror.
-// A log that is damaged stays so. covered says that the mirror was sound, and had the log if the folder did.
+// A log that is damaged stays so. covered says that the mirror had the log, and that was sound.
 // After an error, the folder may lack what the mirror has.
 func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err error) {
-	log, own, damage := OpenLog(m.FS, name, size)
+	log, own, damage := OpenLog(m.FS, name, size) // its mark must stay as it is, until the caller has judged the result
 	if log == nil {
 		return false, damage
 	}
@@ -30,7 +30,7 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 	}
 	defer mirror.Close()
 	same := func(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) }
-	covered, all := mirrorDamage == nil && (len(mirrored) > 0 || len(own) == 0), own
+	covered, all := mirror.epoch != 0, own
 	switch {
 	case merge == nil || cmp.Or(damage, mirrorDamage) != nil || len(mirrored) == 0 || same(own, mirrored):
 	case len(own) == 0:
@@ -43,16 +43,16 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 			return covered, err
 		}
 	}
-	if !same(all, mirrored) || mirrorDamage != nil {
+	if !same(all, mirrored) || !covered {
 		_ = mirror.Rewrite(all...) // so does the next write, and nothing rests on that until it has
 	}
 	return covered, nil
 }
 
-// OpenLog is like the function of that name, for a log whose writes go to both folders.
+// OpenLog is like [OpenMarked], for a log whose writes go to both folders.
 // It reads only the first, so [Mirrored.Mend] must come before. The first write must be a [Log.Rewrite].
 func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
-	log, records, damage := OpenLog(m.FS, name, size)
+	log, records, _, damage := OpenMarked(m.FS, name, size)
 	if log == nil || m.Mirror == nil {
 		return log, records, damage
 	}

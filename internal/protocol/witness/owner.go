@@ -1,0 +1,96 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// The owner has a file of its own, since the release before would take a longer header of the record for damage.
+const ownerName, ownerFormat = recordName + "-owner", "halden-record-owner/v1"
+
+// An owner says whose a signing record is. That of an earlier release has none.
+type owner struct {
+	// Keys are those of which the record has every signature. None is ever dropped.
+	Keys []cosign.PublicKey
+	// Origin is that of the log. It is set at the first start, once each of the keeper's logs has a mark.
+	Origin string
+	// Unless, if not 0, says that the record is the newest unless the log has reached that number: see [vouchedUnless].
+	Unless uint64
+}
+
+func (o *owner) Code(c *wire.Codec) {
+	wire.List(c, &o.Keys, math.MaxInt, func(key *cosign.PublicKey) { c.Fixed(key[:]) })
+	c.String(&o.Origin, math.MaxInt)
+	wire.Number(c, &o.Unless)
+}
+
+// readOwner returns nil if the folder has none.
+func readOwner(fsys disk.FS) (*owner, error) {
+	sealed, err := disk.ReadFile(fsys, ownerName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	data, err := disk.Unseal(ownerFormat, sealed)
+	if o := new(owner); err == nil {
+		return o, wire.Unmarshal(data, o)
+	}
+	return nil, fmt.Errorf("%s: %w", ownerName, err)
+}
+
+// saveOwner returns nil only if the record's owner is on disk.
+func (r *record) saveOwner() error {
+	data := wire.Marshal(&r.owner)
+	if slices.Equal(data, r.savedOwner) {
+		return nil
+	}
+	if r.savedOwner == nil {
+		// From here on, a backup without an owner must not pass for the original: see [bornBeforeItsContents].
+		if err := disk.RenewClaim(r.fsys); err != nil {
+			return err
+		}
+	}
+	r.savedOwner = []byte{} // a write that fails may have happened
+	err := disk.WriteFile(r.fsys, ownerName, disk.Seal(ownerFormat, data))
+	if err == nil {
+		r.savedOwner = data
+	}
+	return err
+}
+
+// origin returns that of the record's log, or "" if nothing shows it.
+func (r *record) origin() string {
+	if len(r.votes) > 0 {
+		return r.votes[0].Stamp.Origin
+	}
+	return r.owner.Origin
+}
+
+// belongsTo returns an error if the record is known to be of another witness or log.
+func (r *record) belongsTo(name, origin string) error {
+	if r.Name != "" && r.Name != name {
+		return fmt.Errorf("the signing record is that of witness %q, not of %q", r.Name, name)
+	}
+	if own := r.origin(); own != "" && own != origin {
+		return fmt.Errorf("the signing record is of the log %q, not of %q", own, origin)
+	}
+	return nil
+}
+
+// keys returns the witness's key, and then any next one. The simulator's signers have none.
+func (c *Config) keys() (keys []cosign.PublicKey) {
+	if key, ok := c.Signer.(*cosign.SecretKey); ok {
+		if keys = append(keys, key.PublicKey()); c.NextSigner != nil {
+			keys = append(keys, c.NextSigner.PublicKey())
+		}
+	}
+	return keys
+}

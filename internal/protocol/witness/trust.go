@@ -1,0 +1,113 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+)
+
+// A witness trusts its files only on proof that they are the newest of its key and its log. What counts
+// as proof is in startrules.go. This file asks for it at a start, and acts on the answer.
+
+const sitsOut = "sitting out until the log has passed all that this key may have signed"
+
+// openTrusted opens the record and the promise. By its end the witness sits out, or is forgetful, if it must.
+func (w *Witness) openTrusted() (err error) {
+	if w.record, err = openRecord(w.config.FS, w.certifiedAt()); errors.Is(err, errNoRecord) {
+		w.env.Log.Warn(sitsOut, "because", err)
+	} else if err != nil {
+		return err
+	}
+	r, keys := w.record, w.config.keys()
+	if r.Exported {
+		return errors.New(`the signing record was exported from this data folder: run the witness where it was imported, or if that is gone for good, run "halden witness restored" here`)
+	}
+	if err := r.belongsTo(string(w.env.Self), w.config.Roster.Origin); err != nil {
+		return fmt.Errorf("%w: choose another data folder", err)
+	}
+	r.Name = string(w.env.Self)
+	if len(keys) > 0 && ofAnotherKey(&r.owner, keys[0]) {
+		w.env.Log.Warn(sitsOut, "because", "the signing record is that of another key")
+		r.sitOut()
+	}
+	keeperIsOld, err := keeperMayBeOld(w.config.FS, &r.owner)
+	if err != nil {
+		return err
+	}
+	keeperIsOld = keeperIsOld && !r.isImage() // then the doubt goes for the keeper too
+	if w.config.Mirror != nil {
+		err = w.openMirror(keeperIsOld)
+	} else if w.promise, err = openPromise(w.keeperFolder()); err == nil && keeperIsOld {
+		w.forget()
+	}
+	if err != nil {
+		return err
+	}
+	if r.restored {
+		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, or was restored from one")
+	}
+	if r.unsaved {
+		w.noteWrite(r.save())
+	}
+	w.complain(w.takeOwnership(keys))
+	return nil
+}
+
+// takeOwnership makes the files pass for this witness's newest at the next start. That must wait until the disk has all doubts about them.
+func (w *Witness) takeOwnership(keys []cosign.PublicKey) error {
+	r := w.record
+	if r.unsaved || w.promise.unsaved {
+		return nil
+	}
+	if err := errors.Join(w.promise.log.Remark(), markKeeper(w.config.FS, keeperLogs[:len(keeperLogs)-1]...)); err != nil {
+		return err
+	}
+	r.owner.Origin = w.config.Roster.Origin
+	for _, key := range keys {
+		if !slices.Contains(r.owner.Keys, key) {
+			r.owner.Keys = append(r.owner.Keys, key)
+		}
+	}
+	if err := r.log.Remark(); err != nil {
+		return err
+	}
+	return r.saveOwner()
+}
+
+// certifiedAt returns the time of the ledger's newest certificate, or the zero time.
+func (w *Witness) certifiedAt() time.Time {
+	if roster, err := w.ledger.RosterAt(w.ledger.Head().Number); err == nil {
+		if c, err := cosign.ParseCertificate(roster, w.ledger.Certificate()); err == nil {
+			return time.UnixMilli(c.Time)
+		}
+	}
+	return time.Time{}
+}
+
+// inDoubt reports whether the witness has yet to learn from its peers if its files are the newest. Until then it signs and keeps nothing.
+func (r *record) inDoubt() bool { return r.owner.Unless != 0 }
+
+// isImage reports whether the record is a copy of a first one, and has no other reason to sit out.
+func (r *record) isImage() bool { return r.inDoubt() && neverUsed(r) && !r.SittingOut }
+
+// reviewDoubt ends that doubt once the witness knows where the log stands. If the roster in office
+// does not list the key, it has signed nothing that it could be asked to sign again.
+func (w *Witness) reviewDoubt() {
+	switch r := w.record; {
+	case !r.inDoubt():
+		return
+	case r.SittingOut:
+	case w.signer != nil && w.published >= r.owner.Unless:
+		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
+		w.beginSitOut()
+	case !w.serving.Load() || w.signer != nil && !w.sampled():
+		return
+	}
+	if !w.record.unsaved {
+		w.record.owner.Unless = 0
+		w.noteWrite(w.record.save())
+	}
+}

@@ -1,0 +1,13 @@
+# F2004: a key beside the fresh record of another signed twice
+
+**Found by** a model that played suspected losses on real processes.
+
+**How it showed.** After the loss of a disk, `keygen` ran on the new machine, and the old key was put over the new one. The witness signed at once, and twice.
+
+**Cause.** A record named its witness, and not its key.
+
+**Fix.** `record-owner` lists the keys: the one of `keygen`, and each that the witness has since been started with as its next. With any other it sits out. A record that an earlier release made is taken to be of the key with which this one first finds it.
+
+**Cost.** Next keys that replace the old before the witness has once been started with both cost a sit-out.
+
+**Test.** `TestAKeyBesideTheRecordOfAnotherSitsOut`.

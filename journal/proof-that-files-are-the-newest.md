@@ -1,0 +1,23 @@
+# Proof that files are the newest
+
+**The problem.** [The mark](a-mark-against-restores.md) was asked whether it showed a restore, and silence counted as a no. Six ways were found to keep it silent (F2001 to F2006), and one in which it stopped a log that had no fault (F2084).
+Now a witness asks for proof, and sits out without it. The proofs are in [`trustrules.go`](../internal/protocol/witness/trustrules.go). The options that were not chosen were reasoned out, and not built.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Whose record is it? | A file beside it, with the keys and the log | A longer header: the release before takes that for damage, so a step back of 30% would stop the log |
+| Are files without a mark the originals? | They were born before the newest stamp in them | Always sit out: an upgrade from version 5 stops all nodes at once. Ask the mirror: version 5 has none. Compare ctime and mtime: `chown -R` looks the same |
+| What if there is no time of birth? | The handle for NFS | Always sit out: a power cut of all would stop such a log. The ctime of a second file: `rsync` leaves that file alone |
+| Is the mirror the newest? | Whoever leaves it takes its mark. And it vouches only while no sit-out elsewhere can have ended | Never let it vouch: restores of 4 in 30 every 9 s then stop the log (F130). Go by time alone: a restore during an outage would make the outage last for good |
+| Has an image run before? | Ask the sample | Leave a first record unmarked: each later unpacking would sign at once |
+| Is a file merely ahead of its mark, as after a crash? | A new log begins at an epoch that is drawn from its file's identity, and may lead its mark by 2¹⁸ | Carry the epoch in the export: that misses an empty disk |
+
+**What is left.**
+
+- A snapshot of the disk, and the original folder of a key that has since run elsewhere: [F36](bugs/F36-an-old-disk-signs-twice.md).
+- A copy of an exported file that is imported a second time, into an empty folder.
+- An export that cannot see the mirror's folder, as from another container. The mirror then vouches for 15 s or 16 statements more.
+- Files of version 5 or 6 that were restored in place before this release first ran.
+- A restore, and then the log's files of a *later* backup without their marks. They pass for being ahead.
+
+The Spin model has one rule for all of this, `mayBeOld`, and does not check these proofs.
