@@ -58,6 +58,7 @@ Each has a function in [`rules.go`](../model/consensus/rules.go), under this num
 9. A leader drafts a handover only once a threshold of the next roster keep its newest orders. Behind a handover, drafted or adopted, a ballot drafts nothing and writes nothing.
    An adopted handover is lodged again at once. Orders wait for the next roster's claim.
 10. A revocation or withdrawal also goes at once to the replicas, beside the plan, and those are merged by union. A leader judges by all that it is shown, and writes them with its next orders.
+    That was wrong: it must spare what a later order has affirmed ([F2009](bugs/F2009-a-failed-order-undid-a-later-one.md)).
 
 **Hand-downs**
 
@@ -191,6 +192,7 @@ Under Raft a thief of the key could spoil the escrow while the log went on. With
 2. A witness checks the approvals, and reads that key in the roster's file. For the guard's 10 s it takes no other ballot and no other label. To refuse is always safe, and rule 2 lets the owner outbid what the thief has left.
 3. Orders that do not parse count as none. So do orders that do not open, but only if every listed replica has run since the last claim: an old disk knows nothing of a signer that has come since.
 4. Once every replica has said that it has the proposed key, so do orders without its seal that outrank the plan's. Before, those of a second set of replicas without that key could be taken over, by withdrawing the roster.
+   That trusted old orders: see [F2008](bugs/F2008-old-orders-took-confirmed-ones-for-a-thiefs.md).
 
 Against a thief that claims every 20 or 100 ms, or that sends a label of the leader's ballot before each of its writes, only the guard gets the key changed. The design had each witness remember what its own operator had approved, and every warrant signed twice.
 But `halden roster approve` does not reach the witness's process, and a guard costs nothing until it is needed.

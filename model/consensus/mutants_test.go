@@ -171,6 +171,15 @@ var firstDesign = []mutant{
 			return best
 		}
 	}},
+	{"failed-revocation-undoes-a-repeat", "repeat", undoneOrder, func(w *world) { w.merges = func(own, shown entries) entries { return own | shown } }},
+	{"held-up-revocation-undoes-a-repeat", "repeat", undoneOrder, func(w *world) { w.keepsOut = func(*leader, entries) bool { return false } }},
+	{"one-replica-names-the-thief", "change-of-key", lostOrder, func(w *world) {
+		w.maxRestarts = 0
+		w.passesOver = func(r *run, l uint8) bool { return r.leaders[l].newest.ballot != 0 }
+	}},
+	{"disks-name-the-thief", "change-of-key", lostOrder, func(w *world) {
+		w.passesOver = func(r *run, l uint8) bool { return r.leaders[l].newest.ballot != 0 && r.setSize(l) == r.standbys }
+	}},
 	{"next-key-outranks", "handover", deadEnd, func(w *world) {
 		w.mayClaim = func(r *run) []ballot {
 			const byNextKey = ofNextRoster >> 1

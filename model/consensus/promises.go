@@ -11,6 +11,7 @@ const (
 	missedStamp
 	brokenChain
 	deadEnd
+	undoneOrder
 )
 
 func (r *run) breach(b breach, broken bool) {
@@ -34,6 +35,9 @@ func (r *run) broken(of breach) breach {
 			if later.phase >= leading && later.ballot > g.ballot {
 				r.breach(missedStamp, g.lodged > g.base && !later.chain.extends(stamps)) // up to its base, the stamps are not g's
 				r.breach(lostOrder, g.confirmed&^later.entries != 0 && (!r.resumed || later.ballot.sub() == 0))
+			}
+			if later.phase >= leading && later.ballot >= g.ballot {
+				r.breach(undoneOrder, g.confirmed&repeat != 0 && later.entries&revocation != 0)
 			}
 		}
 		r.see(strayBehindBar, g.chain.has(change) && r.barred&revocation != 0)
@@ -63,7 +67,10 @@ const (
 	nextRosterStamps
 	readmission
 	tooManyForgot
-	everything sight = 1<<iota - 1
+	everything sight = 1<<iota - 1 // of those above
+
+	voidRevocation sight = 1 << (iota - 1)
+	passedOver
 )
 
 func (r *run) see(s sight, happens bool) {

@@ -1,5 +1,7 @@
 package consensus
 
+import "cmp"
+
 // canBeRescued reports whether a sole replica with an empty disk can publish a new statement, escrow orders
 // and bring back every witness that has forgotten. It must manage with everybody, and without any one
 // witness that a threshold can spare. The liars stand for honest witnesses that have been sent nothing.
@@ -57,7 +59,8 @@ func (r *run) rescue(present uint8) bool {
 	if hasEnded(g) {
 		return r.rescue(present)
 	}
-	if r.recall(l, revocation); g.writes == 0 {
+	order := cmp.Or(g.entries&repeat, revocation) // the one revocation is older than the repeat
+	if r.recall(l, order); g.writes == 0 {
 		return false
 	}
 	r.each(present, func(w *witness) { r.keepOrders(l, w, 1) })
@@ -66,5 +69,5 @@ func (r *run) rescue(present uint8) bool {
 		r.keepOrders(l, w, 1)
 		allAnswer = allAnswer && (r.mayAnswer(w) || w.rosters&g.ballot.roster() == 0)
 	})
-	return allAnswer && g.enough&keptOrders(1) != 0 && (g.confirmed&revocation != 0 || !mustConfirm)
+	return allAnswer && g.enough&keptOrders(1) != 0 && (g.confirmed&order != 0 || !mustConfirm)
 }

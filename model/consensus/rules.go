@@ -28,6 +28,9 @@ type rules struct {
 	mayTell     func(g *leader) entries
 	mayHandOver func(g *leader) bool
 	spreads     func(e entries) entries
+	merges      func(own, shown entries) entries
+	keepsOut    func(g *leader, e entries) bool
+	passesOver  func(r *run, l uint8) bool
 
 	startsTooLate func(g *leader) bool
 	isOfSet       func(s standing) bool
@@ -49,7 +52,7 @@ type rules struct {
 var design = rules{
 	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, leavesOut, adopts, stillStand,
 	mayDraft, keepers, isLodged, mayStamp, syncs,
-	mayWrite, areSafe, mayTell, mayHandOver, spreads,
+	mayWrite, areSafe, mayTell, mayHandOver, spreads, merges, keepsOut, passesOver,
 	startsTooLate, isOfSet, isCopied, maySendOrders, handsDown, hasSucceeded,
 	remembers, remembers, recallsBehind, readmits, askedInTime,
 	panelSuffices, isFirm,
@@ -162,8 +165,30 @@ func mayHandOver(g *leader) bool { return g.writes > 0 && g.inherited == g.write
 // ...and behind a handover, its ballot drafts nothing and writes nothing.
 func hasEnded(g *leader) bool { return g.ballot.roster() == first && g.chain.has(handover) }
 
-// Rule 10: revocations and withdrawals go to the replicas at once, and are merged by union.
+// Rule 10: revocations and withdrawals go to the replicas at once, and are merged by union...
 func spreads(e entries) entries { return e & (revocation | withdrawal) }
+
+// ...but none hits what an order has affirmed since.
+func merges(own, shown entries) entries {
+	if own&repeat != 0 {
+		shown &^= revocation
+	}
+	return own | shown
+}
+
+// Like any order, a repeat keeps out those that were sent before it.
+func keepsOut(g *leader, e entries) bool { return e == revocation && g.entries&repeat != 0 }
+
+// During a change of the key, a claim takes orders that no plan has for a thief's. That needs the
+// answers of all the replicas, from the very processes of the newest plan's set.
+func passesOver(r *run, l uint8) bool {
+	for i := range r.begun {
+		if r.leaders[i].ballot == r.leaders[l].newest.ballot {
+			return r.setSize(l) == r.standbys && r.countReplicas(i, isOfSet) == r.standbys
+		}
+	}
+	return false
+}
 
 // Rule 11: a claim's set is the processes that ran when it began...
 func startsTooLate(g *leader) bool { return g.phase == claiming }

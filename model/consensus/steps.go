@@ -80,12 +80,16 @@ func (r *run) lead(l uint8, lie holding) {
 		g.entries |= r.spreads(old.entries)
 		old.phase = renewed
 	}
-	g.found = g.found.plus(lie)
+	if g.found = g.found.plus(lie); r.changingKey && r.passesOver(r, l) {
+		g.found.orders = orders{}
+		r.see(passedOver, true)
+	}
 	found := r.findings(g)
 	r.adopt(g, found)
 	r.see(revocationFromReplica, g.entries&^found.orders.entries&revocation != 0)
 	r.see(ordersCrossHandover, found.orders.entries != 0 && found.orders.ballot.roster() != g.ballot.roster())
-	all := g.entries | found.orders.entries
+	all := r.merges(found.orders.entries, g.entries)
+	r.see(voidRevocation, g.entries&^all != 0)
 	g.orders, g.entries = found.orders, r.stillStand(all, g.chain)
 	r.see(overtakenOrder, g.entries != all)
 	r.see(successorHasOrders, g.ballot.sub() > 0 && g.orders.entries != 0)
@@ -206,8 +210,9 @@ func (r *run) learn(w *witness, n uint8) {
 
 // take has a leader judge by an order or a refusal from now on.
 func (r *run) take(l uint8, e entries) {
-	g := &r.leaders[l]
-	g.entries |= stillStand(e, g.chain)
+	if g := &r.leaders[l]; !r.keepsOut(g, e) {
+		g.entries |= stillStand(e, g.chain)
+	}
 }
 
 // write makes the next orders, with e added. They name the lowest head that they may.

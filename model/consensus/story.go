@@ -128,8 +128,10 @@ func (o orders) String() string {
 	return fmt.Sprintf("orders %d of %v (%v, at %v)", o.serial, o.ballot, o.entries, o.head)
 }
 
-func (e entries) String() string { return names(e, "the revocation", "the refusal", "the withdrawal") }
-func (l loss) String() string    { return names(l, "its promise", "its statements", "its orders") }
+func (e entries) String() string {
+	return names(e, "the revocation", "the refusal", "the withdrawal", "the repeat")
+}
+func (l loss) String() string { return names(l, "its promise", "its statements", "its orders") }
 
 func (b breach) String() string {
 	return names(b,
@@ -139,7 +141,8 @@ func (b breach) String() string {
 		"something is published that was refused, revoked or withdrawn",
 		"a later leader lacks a stamped statement",
 		"a leader adopts a draft that does not follow its chain",
-		"a sole replica cannot go on")
+		"a sole replica cannot go on",
+		"an order that was not confirmed undoes a later one that was")
 }
 
 func (s sight) String() string {
@@ -160,5 +163,7 @@ func (s sight) String() string {
 		"orders cross a handover",
 		"a statement of the next roster is stamped",
 		"a witness that forgot answers again",
-		"too many have forgotten for the log to go on")
+		"too many have forgotten for the log to go on",
+		"a revocation from a replica gives way to a repeat",
+		"a claim may pass over the witnesses' orders")
 }

@@ -36,6 +36,7 @@ type world struct {
 	unnoticed     bool // a witness does not know of its loss
 	soundReplicas bool // every claim hears most replicas, and none of their disks is lost or old
 	resumed       bool // a replica comes back from a snapshot of its memory, as the same process
+	changingKey   bool // any orders may lack the next key's seal. Every leader is one of the standbys
 }
 
 func (w *world) start() *run {
@@ -183,7 +184,8 @@ func (m *menu) addAnswers(r *run, l uint8) {
 		}
 	}
 	givenUp := g.renews != 0 && r.leaderOf(g.renews) == nil // its process has finished another claim
-	if r.claimIsDone(r, l) && r.askedInTime(g) && !givenUp && (!r.soundReplicas || 2*r.setSize(l) > r.standbys) {
+	stranger := r.changingKey && r.setSize(l) == 0
+	if r.claimIsDone(r, l) && r.askedInTime(g) && !givenUp && !stranger && (!r.soundReplicas || 2*r.setSize(l) > r.standbys) {
 		for _, lie := range r.lies(g) {
 			*m = append(*m, move{kind: leads, leader: l, lie: lie})
 		}
@@ -239,8 +241,8 @@ func (m *menu) addDecisions(r *run, l uint8) {
 	for i := range r.allReplicas() {
 		m.add(copiesPlan, l, i, 0)
 	}
-	for _, e := range []entries{0, revocation, refusal, withdrawal} {
-		if e&r.orders&^g.entries != e {
+	for _, e := range []entries{0, revocation, refusal, withdrawal, repeat} {
+		if e&r.orders&^g.entries != e || e == repeat && g.entries&revocation != 0 { // that would be another token
 			continue
 		}
 		if r.written < r.maxWritten && g.writes < maxWrites {

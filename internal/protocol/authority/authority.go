@@ -20,9 +20,9 @@
 // The life of an order:
 //
 //	order.go      any replica takes it to the leader: tokens.go, replicas.go, serial.go and handover.go have the kinds
-//	book.go       the leader carries it out, and has the witnesses keep the result
+//	book.go       the leader carries it out, and has the witnesses keep the result; struck.go has a revocation hold until then
 //	verdicts.go   it is confirmed once they do
-//	guard.go      keeps a thief of the key from holding up its change, and petition.go from holding up the proposal
+//	guard.go      keeps a thief of the key from holding up its change, petition.go from holding up the proposal, and foreign.go from withdrawing it
 //
 // serving.go says when a replica may answer clients, and access.go which other replicas it hears. history.go and
 // keeper.go see that the log's history stays. Package full keeps the full certificates.

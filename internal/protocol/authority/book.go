@@ -45,11 +45,10 @@ type book struct {
 	restsTo   time.Time // before this, only an urgent version is written
 	tendAt    time.Time
 	forgetful []*forgetful
-	recallAt  time.Time // no other recall is written before this
+	recallAt  time.Time           // no other recall is written before this
+	affirmed  map[uint64][]uint64 // the nonces that this term has drawn, each with those that it replaces
 	holdBack
 }
-
-type struck struct{ nonce, version uint64 }
 
 type revision struct {
 	orders  *orders.Orders
@@ -89,6 +88,7 @@ func (r *Replica) openBook() {
 	b := &g.book
 	b.writer = escrow.NewWriter(r.env, escrow.Config{Directory: r.directory, Pacer: r.pacer, Keys: &r.seals}, g.term.Roster)
 	b.written, b.kept, b.safe, b.tendAt, b.forgetful, b.holdBack = nil, 0, 0, time.Time{}, nil, holdBack{}
+	b.affirmed = map[uint64][]uint64{}
 }
 
 // revise replaces the orders.
@@ -98,9 +98,7 @@ func (r *Replica) revise(next *orders.Orders, urgent bool) {
 	if b.version++; urgent {
 		b.urgent = b.version
 	}
-	for _, nonce := range b.current.Lost(next) {
-		b.struck, g.dirty = append(b.struck, struck{nonce, b.version}), true
-	}
+	r.noteStruck(b.current.Lost(next))
 	for _, p := range b.current.Replicas {
 		if !slices.Contains(next.Replicas, p) && p != r.env.Self {
 			g.leaving[p] = r.now.Add(farewellFor)
@@ -109,26 +107,6 @@ func (r *Replica) revise(next *orders.Orders, urgent bool) {
 	b.current, b.tendAt = next, time.Time{}
 	r.noteOrders()
 	r.again()
-}
-
-// strike is rule 10: a leader carries out every revocation and withdrawal that a replica shows it.
-func (r *Replica) strike(nonces []uint64) {
-	for _, nonce := range nonces {
-		// Rule 5: the chain outranks the orders.
-		if o := r.orders(); o.Has(nonce) && !(o.Proposal != nil && o.Proposal.Nonce == nonce && r.handingOver()) {
-			o = o.Clone()
-			o.Strike(nonce)
-			o.Revision = r.env.Rand.Uint64()
-			r.revise(o, true)
-		}
-	}
-}
-
-func (b *book) struckNonces() (nonces []uint64) {
-	for _, s := range b.struck[max(0, len(b.struck)-wire.MaxStruck):] {
-		nonces = append(nonces, s.nonce)
-	}
-	return nonces
 }
 
 func (b *book) isSafe() bool { return b.safe == b.version }

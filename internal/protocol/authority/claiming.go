@@ -258,26 +258,20 @@ func (r source) Planned(p *wire.Plan, holder core.Peer) *orders.Orders {
 	return r.gather(p, holder)
 }
 
-func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, void bool) {
+func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) (_ *orders.Orders, void bool) {
 	if !r.seals.Ready(r.Roster) {
 		return nil, r.config.Rebuild // its signatures vary, so it can lead only with the orders of a plan
 	}
 	w := r.labels[l]
 	if w == nil {
 		w = &reading{reader: r.seals.Open(r.Roster, l)}
-		w.void = w.reader == nil && (r.config.Rebuild || r.opensAllOwnOrders() || !l.SignedBy(r.Roster))
+		w.void = w.reader == nil && (r.config.Rebuild || !l.SignedBy(r.Roster))
 		r.labels[l] = w
 	}
-	if r.isGuarded() {
-		if vouches, sure := r.seals.NextVouches(r.Roster.Origin, l); !vouches {
-			return nil, sure
-		}
+	if thiefs, sure := r.isThiefs(l, f); thiefs || !sure {
+		return nil, sure
 	}
-	if next := cmp.Or(r.next, r.peeked); next != nil && next.Authority != r.Roster.Authority && r.keyFor(next) == nil && r.setIsWhole() {
-		r.complain("somebody else has written orders, and only the authority's next key can tell whether that was a thief: give this replica that key")
-		return nil, false
-	}
-	if w.reader == nil && !w.void {
+	if w.void = w.void || w.reader == nil && r.opensAllOwnOrders(f); w.reader == nil && !w.void {
 		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas")
 	}
 	if w.reader != nil && w.orders == nil && !w.void {
@@ -293,20 +287,6 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 	return w.orders, false
 }
 
-// opensAllOwnOrders reports whether orders that do not open must be a thief's. An old disk knows nothing of signers that have come since.
-func (r *Replica) opensAllOwnOrders() bool {
-	return r.setIsWhole() && r.standby.plan.Sample == r.seals.Sample(r.head.Roster)
-}
-
-// setIsWhole reports whether every listed replica has run since the last claim, so that none has written orders unseen.
-func (r *Replica) setIsWhole() bool {
-	set := r.standby.plan.Set
-	return slices.Contains(set, r.member()) && !slices.ContainsFunc(r.others, func(p core.Peer) bool {
-		n, inTouch := r.peers.Last(p)
-		return !inTouch || !slices.Contains(set, n.Member())
-	})
-}
-
 func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {
 	entries, whole, err := w.reader.Read(r.env, r.fetcher, holders)
 	switch {
@@ -319,18 +299,4 @@ func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {
 	if w.void = err != nil; w.void {
 		r.env.Log.Error("the authority's key has sealed orders that make no sense, so somebody else has it: change it", "error", err)
 	}
-}
-
-// isGuarded reports whether orders count only if their writer had the next key. That is so while this replica's own
-// orders propose that key, and every other replica has said that it has one. Any others are a thief's.
-// A petition counts as that only once it is approved, and rests on some plan: else the last orders are at the witnesses alone.
-func (r *Replica) isGuarded() bool {
-	if p := r.siege.petition; p != nil && r.standby.orders.Proposal == nil && (r.approvedNext() == nil || p.plan.Ballot.IsOld()) {
-		return false
-	}
-	next := cmp.Or(r.next, r.peeked)
-	return next != nil && next.Authority != r.head.Roster.Authority && r.keyFor(next) != nil && !slices.ContainsFunc(r.others, func(p core.Peer) bool {
-		n, _ := r.peers.Last(p)
-		return !n.NextKey
-	})
 }

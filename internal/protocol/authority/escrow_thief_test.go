@@ -249,37 +249,47 @@ func TestTheOrdersOfOtherReplicasAreTakenOverDuringAChangeOfTheKey(t *testing.T)
 	}
 }
 
-func meetAThiefWith(t *testing.T, problem string, nextKey func(cosign.AuthoritySigner) cosign.AuthoritySigner) {
-	n, _ := proposeNewKey(t)
-	key := n.config.NextKey
-	restart := func(next cosign.AuthoritySigner) {
-		n.kill(n.replicas...)
-		n.config.NextKey = next
-		n.start(n.replicas...)
-		n.Run(15 * time.Second)
-	}
-	restart(nextKey(key))
+func (n *network) restartWithNextKey(next cosign.AuthoritySigner) {
+	n.kill(n.replicas...)
+	n.config.NextKey = next
+	n.start(n.replicas...)
+	n.Run(15 * time.Second)
+}
+
+func (n *network) meetAThiefWith(nextKey cosign.AuthoritySigner, problem string) {
+	n.restartWithNextKey(nextKey)
 	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
 	n.Run(2 * time.Second)
 	n.addToken("unsafe")
 	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("the proposal is gone")
+		n.t.Error("the proposal is gone")
 	}
 	n.standsStillBecause(problem)
-	restart(key)
-	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("with the next key, the proposal is gone")
-	}
 }
 
+// After the restart, the thief's orders might as well be confirmed ones that the disks lack.
 func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
 	prereq.Long(t)
-	meetAThiefWith(t, "next key", func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
+	n, next := proposeNewKey(t)
+	key := n.config.NextKey
+	n.meetAThiefWith(nil, "next key")
+	n.restartWithNextKey(key)
+	n.must(n.addToken("bob"))
+	n.must(n.proposeAt(n.leader(), next.Roster))
+	n.startEscrowThief(&escrowThief{every: time.Second, entries: new(orders.Orders).Entries()})
+	n.Run(4 * time.Second)
+	n.changeTheKey(next)
+	n.hasTokens("bob")
 }
 
 func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 	prereq.Long(t)
-	meetAThiefWith(t, "does not sign", func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
-		return outsideKey{key, &replica{signerDead: true}}
-	})
+	n, _ := proposeNewKey(t)
+	agent := &replica{signerDead: true}
+	n.meetAThiefWith(outsideKey{n.config.NextKey, agent}, "does not sign")
+	agent.signerDead = false
+	n.publishes(3, 15*time.Second)
+	if h, _, _ := n.leader().Handover(); h == nil {
+		t.Error("with the next key, the proposal is gone")
+	}
 }

@@ -117,13 +117,14 @@ func (r *Replica) carryOut(order orders.Order, revision uint64, d *debt) error {
 	switch {
 	case err != nil:
 		return err
-	case approves && changed:
-		r.revise(next, false)
-	case changed && revision != next.Revision:
+	case changed && !approves && revision != next.Revision:
 		return errOvertaken
-	case changed || orders.Cancels(order):
-		next.Revision = r.env.Rand.Uint64()
+	}
+	if renewed := r.affirm(next, order); !approves {
+		next.Revision = r.env.Rand.Uint64() // a repeat too keeps out the earlier orders that are still on their way
 		r.revise(next, true)
+	} else if changed || renewed {
+		r.revise(next, false)
 	}
 	d.version = g.book.version
 	return nil

@@ -24,13 +24,15 @@ type Order interface {
 	Apply(o *Orders, nonce uint64) (changed bool, err error)
 }
 
-// Cancels reports whether an order is to keep out earlier ones that are still on their way, even if it changes nothing.
-func Cancels(order Order) bool {
-	switch order.(type) {
-	case *RevokeToken, *Withdraw, *RemoveReplica, *ResetSerial:
-		return true
+// Affirms returns the nonce of the token or the proposal that the success of an order shows to stand, or 0. It has been applied to o.
+func Affirms(order Order, o *Orders) uint64 {
+	switch e := order.(type) {
+	case *AddToken:
+		return o.Token(e.Name).Nonce
+	case *Propose, *Approve, *AbandonHistory:
+		return o.Proposal.Nonce
 	}
-	return false
+	return 0
 }
 
 // AddToken lets a bearer submit changes.

@@ -16,7 +16,7 @@ import (
 
 // Orders are the state of all that has been ordered. The zero value has none.
 type Orders struct {
-	// Revision is drawn anew by each order but an approval. An order that was sent at another revision may be a late copy.
+	// Revision is drawn anew by each order but an approval, also by a repeat. An order that was sent at another revision may be a late copy.
 	Revision uint64
 
 	Tokens   []*Token    // oldest first
@@ -100,9 +100,22 @@ func (o *Orders) Strike(nonce uint64) {
 	o.Tokens, o.byID = slices.DeleteFunc(slices.Clone(o.Tokens), func(t *Token) bool { return t.Nonce == nonce }), nil
 }
 
-// Lost returns the nonces that o has and next lacks.
+// Renew gives the token or the proposal that has a nonce another.
+func (o *Orders) Renew(nonce, fresh uint64) {
+	if p := o.Proposal; p != nil && p.Nonce == nonce {
+		o.Proposal = new(*p)
+		o.Proposal.Nonce = fresh
+	}
+	if i := slices.IndexFunc(o.Tokens, func(t *Token) bool { return t.Nonce == nonce }); i >= 0 {
+		o.Tokens, o.byID = slices.Clone(o.Tokens), nil
+		o.Tokens[i] = new(*o.Tokens[i])
+		o.Tokens[i].Nonce = fresh
+	}
+}
+
+// Lost returns the nonces of what next has revoked or withdrawn. A proposal that another replaces is not withdrawn.
 func (o *Orders) Lost(next *Orders) (nonces []uint64) {
-	if p := o.Proposal; p != nil && !next.Has(p.Nonce) {
+	if p := o.Proposal; p != nil && next.Proposal == nil {
 		nonces = append(nonces, p.Nonce)
 	}
 	if len(next.Tokens) < len(o.Tokens) {
