@@ -10,8 +10,9 @@
 //
 // The life of a change:
 //
-//	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one
+//	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
 //	desk.go       the leader's gate takes it, or refusals.go remembers why not; turn.go gets a whole zone in
+//	secured.go    it is said to be waiting once most replicas have saved it
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
 //	publish.go    the statement is stamped and signed, and holders.go has its certificate stored
@@ -313,9 +314,9 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:
-		r.blobs.heard(from, m.Digest, true)
+		r.blobs.heard(from, m.Digest, custody{has: true, saved: !m.Unsaved})
 	case *wire.NotStored:
-		r.blobs.heard(from, m.Digest, false)
+		r.blobs.heard(from, m.Digest, custody{})
 	}
 }
 

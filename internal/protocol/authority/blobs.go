@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/fetch"
@@ -59,7 +58,7 @@ type blob struct {
 	since    time.Time     // when it was first named
 	askers   []core.Peer   // wait to hear that it is stored
 
-	holders, deniers map[core.Peer]time.Time // when each other replica last said that it has it, or lacks it
+	others map[core.Peer]custody
 }
 
 // work is the writing of a blob and its preparation as a batch. That is done in
@@ -71,13 +70,15 @@ type work struct {
 }
 
 func (s *blobStore) store(it *blob, on *ledger.Tip) {
-	w, file, data, d := new(work), it.file(), it.data, it.digest
+	w, file, data, d := &work{batch: it.batch}, it.file(), it.data, it.digest
 	it.work = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
 		if w.err = disk.WriteFile(s.fs, file, data); w.err == nil {
 			w.batch = new(on.Prepare(data))
 			w.batch.File = file
+		} else if w.batch == nil {
+			w.batch = new(on.Prepare(data)) // or its statement would do all that on the machine's thread
 		}
 		core.MustStillBe(d, data)
 	})
@@ -155,7 +156,7 @@ func (s *blobStore) get(d cosign.Digest) []byte {
 func (s *blobStore) name(d cosign.Digest) *blob {
 	it, now := s.find(d), s.env.Clock.Now()
 	if it == nil {
-		it = &blob{digest: d, since: now, holders: map[core.Peer]time.Time{}, deniers: map[core.Peer]time.Time{}}
+		it = &blob{digest: d, since: now, others: map[core.Peer]custody{}}
 		s.all = append(s.all, it)
 	}
 	it.named = now
@@ -201,17 +202,6 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	}
 }
 
-// heard notes another replica's word on a blob.
-func (s *blobStore) heard(from core.Peer, d cosign.Digest, has bool) {
-	if it := s.find(d); it != nil && has {
-		it.holders[from] = s.env.Clock.Now()
-		delete(it.deniers, from)
-	} else if it != nil {
-		it.deniers[from] = s.env.Clock.Now()
-		delete(it.holders, from)
-	}
-}
-
 // receiveStored takes in what has been fetched, and writes what has been taken in.
 func (r *Replica) receiveStored() {
 	for _, it := range r.blobs.all {
@@ -229,7 +219,7 @@ func (r *Replica) receiveStored() {
 			it.retryAt = r.now.Add(rewriteAfter + time.Duration(len(it.data))*rewriteAfterPerByte)
 		}
 		if it.tried() && len(it.askers) > 0 {
-			r.env.Net.Send(&wire.Stored{Digest: it.digest}, it.askers...)
+			r.env.Net.Send(&wire.Stored{Digest: it.digest, Unsaved: !it.durable}, it.askers...)
 			it.askers = nil
 		}
 		it.collect()
@@ -277,45 +267,4 @@ func (r *Replica) tendBlobs() {
 		return r.now.Sub(it.named) > blobLife && it.work == nil &&
 			(it.data == nil || r.ledger.Presync() && r.syncLedger() == nil && r.config.FS.Remove(it.file()) == nil)
 	})
-}
-
-// holds reports whether a replica is known to have stored a blob.
-func (r *Replica) holds(p core.Peer, it *blob) bool {
-	if p == r.env.Self {
-		return it.tried()
-	}
-	return r.now.Sub(it.holders[p]) < 3*remindEvery
-}
-
-// spread asks the other replicas to store a blob, for as long as it is called. Each answers whether it has it.
-func (r *Replica) spread(it *blob) {
-	if r.now.Before(it.remindAt) {
-		return
-	}
-	if it.remindAt = r.now.Add(remindEvery); slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return !r.holds(p, it) }) {
-		it.remindAt = r.now.Add(choresEvery)
-	}
-	to := r.others
-	if r.leading != nil {
-		to = r.followers()
-	}
-	r.env.Net.Send(&wire.Store{Digest: it.digest}, to...)
-}
-
-// setHas reports whether most of the leader's set have stored a blob. A plan that named it sooner would hold up the ticks.
-func (r *Replica) setHas(d cosign.Digest) bool {
-	it := r.blobs.find(d)
-	return it != nil && r.leading.term.MostOfSet(func(c *paxos.Copy) bool { return r.holds(c.Peer, it) })
-}
-
-// isLost reports whether a blob has been missing for some seconds, and every replica in touch lacks it too.
-func (r *Replica) isLost(d cosign.Digest, after time.Duration) bool {
-	it := r.blobs.name(d)
-	if it.data != nil {
-		return false
-	}
-	if r.spread(it); len(r.neighbours()) < len(r.others) {
-		after = blobLife // one that is silent may have it
-	}
-	return r.now.Sub(it.since) > after && !slices.ContainsFunc(r.neighbours(), func(p core.Peer) bool { return r.now.Sub(it.deniers[p]) > 2*remindEvery })
 }

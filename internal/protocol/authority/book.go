@@ -31,6 +31,8 @@ type book struct {
 	version uint64         // of current; it counts from 1 for each leader
 	urgent  uint64         // the last version that is written without a rest
 	struck  []struck       // what the versions that are not safe have revoked
+	// mayLead has the replicas of every version since the last that is safe, since a rival may find any of those. It is nil until one is known to be safe.
+	mayLead []core.Peer
 
 	spreading *revision    // is being stored; or nil
 	planned   *revision    // the plan names it
@@ -103,6 +105,9 @@ func (r *Replica) revise(next *orders.Orders, urgent bool) {
 		if !slices.Contains(next.Replicas, p) && p != r.env.Self {
 			g.leaving[p] = r.now.Add(farewellFor)
 		}
+	}
+	if b.mayLead != nil {
+		b.mayLead = union(b.mayLead, next.Replicas)
 	}
 	b.current, b.tendAt = next, time.Time{}
 	r.noteOrders()
@@ -247,6 +252,7 @@ func (r *Replica) noteKept() {
 		return
 	}
 	b.kept, b.safe, g.verdicts.settleAt = b.edition.Serial, b.written.version, time.Time{}
+	b.mayLead = union(b.written.orders.Replicas, b.current.Replicas) // the list changes at most once between two writes
 	if len(b.struck) > 0 && g.term.Firm {
 		b.struck, g.dirty = slices.DeleteFunc(b.struck, func(s struck) bool { return s.version <= b.safe }), true
 	}

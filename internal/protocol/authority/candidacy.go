@@ -68,6 +68,9 @@ func (r *Replica) onOutbid(from core.Peer, w wire.Warrant) {
 }
 
 func (r *Replica) onKeepalive(from core.Peer, m *wire.Keepalive) {
+	if last, _ := r.peers.Last(from); last.Life != m.Life {
+		r.blobs.forget(from)
+	}
 	r.peers.Receive(from, m)
 	if r.sawBallot(m.Promised); !r.Current() {
 		r.choresAt = time.Time{}

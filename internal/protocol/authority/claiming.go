@@ -34,6 +34,7 @@ type claiming struct {
 	askedAt   []time.Time // of each witness, for the question's nonce
 	askAt     time.Time   // when any is next due
 	summonAt  time.Time
+	fetchAt   time.Time // when witnesses are next asked for a batch that they have reported
 	summoned  int       // how often
 	resolveAt time.Time // when the answers are next looked at
 	doneAt    time.Time // since when only the replicas or the calm have been waited for; or zero
@@ -247,7 +248,11 @@ func (r source) Extend(before *ledger.Tip, o *paxos.Report) (*ledger.Tip, error)
 		return l.tip, nil
 	}
 	r.keepPayload(o.Statement.Changes, o.Changes)
-	return r.extend(before, o.Bytes, o.Statement, func() []core.Peer { return append(escrow.Draw(r.env.Rand, o.Holders), r.neighbours()...) })
+	from := func() []core.Peer { return append(escrow.Draw(r.env.Rand, o.Holders), r.neighbours()...) }
+	if it := r.blobs.find(o.Statement.Batch); it != nil && it.data == nil && len(o.Holders) > 0 && !r.now.Before(r.fetchAt) {
+		it.retryAt, r.fetchAt = time.Time{}, r.now.Add(refetchAfter) // the plan and the backlog name it too, and ask only replicas
+	}
+	return r.extend(before, o.Bytes, o.Statement, from)
 }
 
 func (r source) Planned(p *wire.Plan, holder core.Peer) *orders.Orders {
@@ -255,7 +260,8 @@ func (r source) Planned(p *wire.Plan, holder core.Peer) *orders.Orders {
 		return r.standby.orders
 	}
 	r.release(p.Head, p.Feed, holder)
-	return r.gather(p, holder)
+	r.gather(p, holder)
+	return r.ordersOf(p, holder)
 }
 
 func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) (_ *orders.Orders, void bool) {

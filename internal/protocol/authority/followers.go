@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -23,12 +22,13 @@ const (
 
 // followers is a leader's state for keeping the standbys in step.
 type followers struct {
-	beatAt    time.Time // when the next beat is due
-	beatenAt  time.Time // when the last was; or zero
-	beats     uint64    // how many there have been
-	busyUntil time.Time // the leader computes until then, and has said so
-	heir      core.Peer // stands first if the leader falls silent; or ""
-	secured   uint64    // as it last said
+	beatAt    time.Time  // when the next beat is due
+	beatenAt  time.Time  // when the last was; or zero
+	beats     uint64     // how many there have been
+	busyUntil time.Time  // the leader computes until then, and has said so
+	heir      core.Peer  // stands first if the leader falls silent; or ""
+	secured   uint64     // as it last said
+	unchecked []fedToken // oldest first
 
 	fed       uint64    // the feed has been sent up to here
 	fedAt     time.Time // when it last was
@@ -48,23 +48,6 @@ type owed struct {
 	by          time.Time
 }
 
-// securedWhole returns how far most of the listed replicas have the feed, with the batches of which that has only the digests.
-func (r *Replica) securedWhole() uint64 {
-	g, listed := r.leading, r.replicas()
-	secured := g.term.Secured(listed)
-	for _, c := range r.backlog.Batches(g.secured, secured) {
-		it, have := r.blobs.name(c.Stored), 0
-		for _, p := range listed {
-			have += rank(r.holds(p, it))
-		}
-		if !paxos.IsMost(have, len(listed)) {
-			r.spread(it)
-			return c.Seq - 1
-		}
-	}
-	return secured
-}
-
 func (r *Replica) tendFollowers() {
 	g := r.leading
 	g.audience = r.followers()
@@ -76,7 +59,7 @@ func (r *Replica) tendFollowers() {
 	if r.sendPlan(); g.term.Copied(g.awaited) {
 		g.awaited, g.awaitedAt = g.serial, r.now
 	}
-	if secured := r.securedWhole(); secured > g.secured {
+	if secured := min(r.securedWhole(), r.authorised()); secured > g.secured {
 		g.secured, g.beatAt = secured, core.Earliest(g.beatAt, r.now.Add(feedEvery))
 	}
 	if r.hasStalled() {
@@ -119,6 +102,7 @@ func (r *Replica) sendFeed() {
 	for g := r.leading; g.fed < r.backlog.Fed; g.fedAt = r.now {
 		m := r.backlog.Piece(g.fed+1, pieceBytes)
 		g.fed = m.Last
+		r.noteTokens(m)
 		r.env.Net.Send(m, g.audience...)
 		if g.fed == r.backlog.Fed { // a plan that names a lost piece would wait for a round trip
 			r.env.Net.Send(m, slices.DeleteFunc(slices.Clone(g.audience), func(p core.Peer) bool { return r.peers.Copies(p) == 1 })...)

@@ -21,7 +21,7 @@ const (
 const (
 	headerRecord  = iota // the format
 	planRecord           // a [wire.Plan], after the payloads that it names
-	payloadRecord        // the small changes of a statement
+	payloadRecord        // the small changes of a statement, or orders that have no file yet
 	takenRecord          // a [wire.Taken]
 )
 
@@ -32,10 +32,11 @@ type journal struct {
 	fs  disk.FS
 	log *disk.Log // belongs to the write that is under way, if there is one
 
-	writing, next *write   // what is under way, and what has been queued since; or nil
-	tried, saved  bookmark // of the last write that has ended, and of the last that worked
-	full          bool     // it is time to write it anew
-	failure       error    // of the last write. Nothing is appended until it has been written anew
+	writing, next *write        // what is under way, and what has been queued since; or nil
+	tried, saved  bookmark      // of the last write that has ended, and of the last that worked
+	orders        cosign.Digest // of the last plan, if they are among the records
+	full          bool          // it is time to write it anew
+	failure       error         // of the last write. Nothing is appended until it has been written anew
 	failedAt      time.Time
 	took          time.Duration // by the last write
 	endedAt       time.Time
@@ -147,9 +148,12 @@ func (r *Replica) openStandby() (err error) {
 			return fmt.Errorf("the journal: %w", err)
 		}
 	}
+	if p := s.payloads[s.plan.Orders]; p != nil {
+		r.blobs.put(s.plan.Orders, p.data)
+	}
 	if o := r.ordersOf(s.plan, ""); o != nil {
 		s.orders = o
-	} else { // its file was never saved
+	} else { // its file is lost
 		s.plan, r.pending = new(wire.Plan), nil
 	}
 	if s.plan.Ballot.IsOld() {
@@ -186,12 +190,18 @@ func (r *Replica) replay(kind byte, data []byte) (err error) {
 func (r *Replica) bookmark() bookmark { return bookmark{r.standby.plan.Rank, r.backlog.Position()} }
 
 // planRecords returns those of the plan, and of its payloads: of all, or of those that the journal lacks.
+// A plan is of no use without its orders, so those are among them until their own file is saved.
 func (r *Replica) planRecords(all bool) (records [][]byte) {
 	s := &r.standby
 	for _, statement := range statementsOf(s.plan) {
 		if p := s.payloads[statement.Changes]; p != nil && (all || !p.saved) {
 			records, p.saved = append(records, record(payloadRecord, p.data)), true
 		}
+	}
+	if it, j := r.blobs.find(s.plan.Orders), r.journal; it == nil || it.durable {
+		j.orders = cosign.Digest{}
+	} else if all || j.orders != it.digest {
+		records, j.orders = append(records, record(payloadRecord, it.data)), it.digest
 	}
 	plan := *s.plan
 	plan.Struck = s.struck

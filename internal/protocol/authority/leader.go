@@ -107,6 +107,9 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
 		g.claimedAt = r.now
 	}
 	g.book = book{current: r.granted(r.siege.petition, f.Orders), version: 1, urgent: 1, edition: f.Edition}
+	if f.OwnOrders && f.Newest.Plan.Safe {
+		g.book.mayLead = f.Orders.Replicas
+	}
 	r.leading, r.standby.coming, r.standby.leader = g, nil, ""
 	g.book.planned = r.fileOrders()
 	r.openDesk(f)
@@ -185,7 +188,7 @@ func (r *Replica) rollCall(witness int) (called, answered bool) {
 }
 
 // checked returns a time before which no later leader had begun.
-func (r *Replica) checked() time.Time { return r.leading.term.Checked(r.replicas()) }
+func (r *Replica) checked() time.Time { return r.leading.term.Checked(r.leading.book.mayLead) }
 
 // complaintLasts spans several looks, since some problems are met only now and then.
 const complaintLasts = 3 * time.Second

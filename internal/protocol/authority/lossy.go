@@ -108,7 +108,7 @@ func (r *Replica) shunIf(excess int) {
 		needed := n.Missed + excess + tooManyMissed*rank(n.Trip > silenceFor)
 		better += rank(n.Peer != w.watched && bits.OnesCount16(w.missed) >= needed)
 	}
-	if paxos.IsMost(better, len(r.replicas())) {
+	if better > 1 && paxos.IsMost(better, len(r.replicas())) { // the list may have no other, while the leader is being removed
 		w.shunUntil, r.standby.ledUntil = r.now.Add(shunFor), core.Earliest(r.standby.ledUntil, r.now)
 		r.again()
 	}

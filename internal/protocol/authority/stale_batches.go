@@ -32,7 +32,7 @@ func (r *Replica) refreshNext() {
 // None waits because of small changes, which may never stop coming.
 func (s *blobStore) ready(d cosign.Digest, on *ledger.Tip) bool {
 	it := s.find(d)
-	if it == nil || !it.durable {
+	if it == nil || !it.tried() {
 		return true
 	}
 	if it.refresh == nil && it.behind(on).Total() > staleBytes {
@@ -52,6 +52,9 @@ func (it *blob) behind(on *ledger.Tip) ledger.Lag {
 
 func (s *blobStore) refresh(it *blob, on *ledger.Tip) {
 	w, old, file, data, d := new(work), it.batch, it.file(), it.data, it.digest
+	if !it.durable {
+		file = ""
+	}
 	anew := 2*it.behind(on).Total() > len(data) // to move a batch, three tries are read
 	it.refresh = w
 	s.env.Work.Expect(core.Long)

@@ -332,9 +332,6 @@ func (r *Replica) tellLeader(asked bool) {
 		m.Has, m.Saved = s.told.Has, s.told.Saved
 	}
 	m.Fed, m.Stored = serial(r.backlog.Position(), feed), serial(j.saved.feed, feed)
-	if j.writing == nil && j.failure == nil {
-		m.Stored = m.Fed
-	}
 	if own := serial(s.plan.Rank, m.Ballot); m.Saved < own {
 		if tried, saved := r.blobsOfPlan(); tried {
 			if m.Has = max(m.Has, serial(j.tried.plan, m.Ballot)); saved {

@@ -174,7 +174,7 @@ type Copied struct {
 
 	// The serials of the newest plan that has come, that it has with all it names, and that is so on its disk.
 	Seen, Has, Saved uint64
-	Fed, Stored      uint64   // how far it has the feed, and how far it has tried to save that
+	Fed, Stored      uint64   // how far it has the feed, and how far that is on its disk
 	Struck           []uint64 // what it knows to be revoked, and the plan's orders still have
 }
 

@@ -110,10 +110,18 @@ type Store struct{ Digest cosign.Digest }
 
 func (m *Store) Code(c *Codec) { c.Digest(&m.Digest) }
 
-// Stored answers [Store].
-type Stored struct{ Digest cosign.Digest }
+// Stored answers [Store], once a write has ended.
+type Stored struct {
+	Digest  cosign.Digest
+	Unsaved bool // that has failed, so that the sender has the bytes only in memory
+}
 
-func (m *Stored) Code(c *Codec) { c.Digest(&m.Digest) }
+func (m *Stored) Code(c *Codec) {
+	c.Digest(&m.Digest)
+	if c.More(true) {
+		c.Bool(&m.Unsaved)
+	}
+}
 
 // NotStored answers [Store] while the sender lacks the bytes.
 type NotStored struct{ Digest cosign.Digest }

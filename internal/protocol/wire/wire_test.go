@@ -26,7 +26,7 @@ func FuzzDecode(f *testing.F) {
 		m, err := Decode(data)
 		ignored := MaxExtension
 		switch m.(type) {
-		case *Hello, *Symbol, *AskEntries:
+		case *Stored, *Hello, *Symbol, *AskEntries:
 			if missing, sooner := bytes.CutPrefix(Encode(m), data); sooner && len(bytes.Trim(missing, "\x00")) == 0 {
 				return // one of an earlier release ends sooner, and what it lacks is zero
 			}

@@ -73,6 +73,8 @@ func (b *bench) Extend(before *ledger.Tip, o *Report) (*ledger.Tip, error) {
 	return nil, nil
 }
 
+func (b *bench) Denied(*Report, []Standing) bool { return false }
+
 func (b *bench) Escrowed(l *wire.Label, _ []core.Peer, _ *Findings) (*orders.Orders, bool) {
 	if b.missing[l.Rank] || b.void[l.Rank] {
 		return nil, b.void[l.Rank]

@@ -25,8 +25,10 @@ type Source interface {
 	// Escrowed returns the orders that a label names, or nil until they are at hand. If it is void they never count.
 	// f has the newest plan, and its orders.
 	Escrowed(l *wire.Label, holders []core.Peer, f *Findings) (o *orders.Orders, void bool)
-	// Planned returns the orders of a replica's plan, or nil until those and its payloads are at hand.
+	// Planned returns the orders of a replica's plan, or nil until those are at hand.
 	Planned(p *wire.Plan, holder core.Peer) *orders.Orders
+	// Denied reports whether those replicas have all said that they lack the payload of a statement.
+	Denied(o *Report, by []Standing) bool
 }
 
 // A Claim gathers the answers to one ballot. With a sub-ballot it is a hand-down, which asks no witness.
@@ -317,7 +319,7 @@ func (c *Claim) findChain(src Source, f *Findings, head *ledger.Tip, counted cos
 			} else if !follows && o.ballot == stamped {
 				continue // only a thief stamps that
 			} else if follows {
-				if o.Planned != nil || o.ballot == stamped && !o.withheld(now) {
+				if c.awaits(src, f, o, now) {
 					return false
 				}
 				for _, i := range o.namedBy {
@@ -336,6 +338,15 @@ func (c *Claim) findChain(src Source, f *Findings, head *ledger.Tip, counted cos
 		f.Chain, before = append(f.Chain, next), next.Tip
 	}
 	return true
+}
+
+// awaits reports whether the claim cannot end without the payload of o. Full disks can take a plan, and not its batch.
+// The draft then counts for as much as if those disks were lost: if it was lodged, witnesses name it.
+func (c *Claim) awaits(src Source, f *Findings, o rival, now time.Time) bool {
+	if o.Planned == nil {
+		return o.ballot == stamped && !o.withheld(now)
+	}
+	return o.ballot == stamped || c.IsHandDown() || !src.Denied(o.Report, f.Standings)
 }
 
 // A rival is a report with the ballot that it has once the newest plan is counted.

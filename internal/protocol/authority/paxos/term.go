@@ -131,11 +131,14 @@ func (t *Term) Backed() time.Time {
 
 // Checked returns a time before which no later leader had begun. It may be zero.
 //
-// A deposed leader can keep its set, so that takes the word of a panel too. Or it takes that of every listed
-// replica, if none has restarted since a panel gave it: no other could have claimed.
-func (t *Term) Checked(listed []core.Peer) time.Time {
-	all := t.env.Clock.Now()
-	for _, p := range listed {
+// A deposed leader can keep its set, so that takes the word of a panel too. Or it takes that of every replica
+// that may lead, if those are known, and none has restarted since a panel gave it.
+func (t *Term) Checked(mayLead []core.Peer) time.Time {
+	var all time.Time
+	if len(mayLead) > 0 {
+		all = t.env.Clock.Now()
+	}
+	for _, p := range mayLead {
 		if c := t.Copy(p); c == nil || c.Since.After(t.witnessed) {
 			all = time.Time{}
 		} else {

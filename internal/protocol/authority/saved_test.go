@@ -1,0 +1,173 @@
+package authority_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+func (n *network) refuseNewFiles() {
+	for _, r := range n.replicas {
+		r.refuse("create", "stored-")
+	}
+}
+
+func (n *network) restartWithRoom() {
+	n.kill(n.replicas...)
+	for _, r := range n.replicas {
+		r.disk.OnWrite(nil)
+	}
+	n.drop = nil
+	n.start(n.replicas...)
+}
+
+// A driver delivers all that has arrived before it wakes the machine. Here that is a change, and then a beat.
+func TestAStandbyAnswersABurstWithOnlyWhatItHasWritten(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+	n.untilPhase(300 * time.Millisecond)
+	standby := n.followers()[0]
+	var last wire.Copied
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		if answer, ok := m.(*wire.Copied); ok && from == standby.peer {
+			last = *answer
+		}
+		return false
+	}
+	standby.paused = true
+	n.must(n.submit(n.leader(), n.change("a")))
+	n.Run(100 * time.Millisecond)
+	for _, deliver := range standby.inbox {
+		deliver()
+	}
+	if last.Fed != last.Stored+1 {
+		t.Errorf("before any write, it has the feed up to %d, and has saved it up to %d", last.Fed, last.Stored)
+	}
+	standby.inbox = nil
+	if n.resume(standby); last.Fed != last.Stored {
+		t.Errorf("after the write, it has saved %d of %d", last.Stored, last.Fed)
+	}
+}
+
+func TestABatchIsSaidToWaitOnlyOnceMostDisksHaveIt(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.refuseNewFiles()
+	n.silenceWitnesses()
+	c := n.largeChange("a")
+	for _, r := range n.replicas[:2] {
+		if err := n.submit(n.leader(), c); !errors.Is(err, authority.ErrUnavailable) {
+			t.Fatalf("before %s has room: %v", r.peer, err)
+		}
+		r.disk.OnWrite(nil)
+	}
+	n.insist(c)
+	n.restartWithRoom()
+	n.awaitPublished(c, 20*time.Second)
+}
+
+func TestAnOrderThatHasNoFileCostsNoWaitingChange(t *testing.T) {
+	t.Parallel()
+	for name, logSize := range map[string]int{"appended": 0, "compacted": 4 << 10} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = logSize })
+			n.refuseNewFiles()
+			n.must(n.addToken("alice"))
+			n.Run(10 * time.Second)
+			n.untilPhase(300 * time.Millisecond)
+			n.must(n.submit(n.leader(), n.change("a")))
+			n.restartWithRoom()
+			n.hasTokens("alice")
+		})
+	}
+}
+
+func TestTheLogGoesOnWithoutADraftedBatchThatNoReplicaHasSaved(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		for _, keepers := range []int{0, 7} {
+			t.Run(fmt.Sprint(replicas, " replicas, and ", keepers, " witnesses keep the draft"), func(t *testing.T) {
+				n := newNetwork(t, replicas)
+				n.refuseNewFiles()
+				c, drafted := n.largeChange("a"), false
+				n.drop = func(from, _ core.Peer, m wire.Message) bool {
+					l, lodges := m.(*wire.Lodge)
+					drafted = drafted || lodges && testnet.Must(cosign.ParseStatement(l.Statement)).Batch.Size > 0
+					return drafted && (!from.IsReplica() || lodges && keepers == 0)
+				}
+				n.leader().Submit(c, func(error) {})
+				n.await(10*time.Second, "the draft", func() bool { return drafted })
+				n.Run(500 * time.Millisecond)
+				n.restartWithRoom()
+				if keepers == 0 {
+					n.drop = func(from, _ core.Peer, m wire.Message) bool { return !from.IsReplica() && carriesBatch(m) }
+				} else {
+					n.acked = append(n.acked, c)
+				}
+				n.publishes(4, 10*time.Second)
+				n.insist(n.change("b"))
+			})
+		}
+	}
+}
+
+// deposeTwo has one replica of three go on alone. The others still follow their leader.
+func (n *network) deposeTwo() (old, second, far *replica) {
+	old, second, far = n.leader(), n.followers()[0], n.followers()[1]
+	n.leaveAlone(far)
+	n.await(10*time.Second, "the third to go on alone", func() bool { return n.leader() == far && far.Current() })
+	return old, second, far
+}
+
+func TestARemovalThatIsNotSafeMakesNoReplicaCurrent(t *testing.T) {
+	n := newNetwork(t, 3)
+	old, second, far := n.deposeTwo()
+	n.publishes(3, 5*time.Second)
+	if err := n.call(old, func(done func(error)) { old.ExpelReplica(far.Address(), done) }); err != authority.ErrNotSafe {
+		t.Fatal(err)
+	}
+	for _, r := range []*replica{old, second} {
+		if err := n.call(r, r.CatchUp); r.Current() || err == nil {
+			t.Errorf("%s is at %d of %d, and may deny the rest", r.peer, r.head(), far.head())
+		}
+	}
+}
+
+func TestDeposedReplicasDoNotSayThatARevokedTokensChangeWaits(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	old, second, _ := n.deposeTwo()
+	n.must(n.revoke("alice"))
+	for _, r := range []*replica{old, second} {
+		s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("alice"), false))
+		s.Early = true
+		s.SentWith(new(tokenOf("alice")))
+		if err := n.call(r, func(done func(error)) { r.Take(s, done) }); err == authority.ErrPending || !errors.Is(err, authority.ErrUnavailable) {
+			t.Errorf("%s: %v", r.peer, err)
+		}
+	}
+}
+
+func TestASoleReplicaIsNotRemovedForOneThatHearsNoWitness(t *testing.T) {
+	n := newNetwork(t, 1)
+	old, fresh := n.replicas[0], n.listNewcomer()
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return slices.Contains([]core.Peer{from, to}, fresh.peer) && from.IsReplica() != to.IsReplica()
+	}
+	n.start(fresh)
+	n.add(old, fresh)
+	n.Run(10 * time.Second)
+	if err := n.call(old, func(done func(error)) { old.RemoveReplica(old.Address(), done) }); inEffect(err) == nil {
+		t.Errorf("the removal: %v", err)
+	}
+	n.publishes(15, 17*time.Second)
+	n.drop = nil
+	n.Run(time.Minute)
+	n.remove(old, old)
+}
