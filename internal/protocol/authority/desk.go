@@ -1,8 +1,6 @@
 package authority
 
 import (
-	"cmp"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
@@ -18,95 +16,42 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// inheritFor is how long a new leader waits for what a replica that has fallen silent has of the last one's changes. None of them is confirmed.
-const inheritFor = 3 * time.Second
-
 // A desk is a leader's state for judging changes. It begins with those that waited for the last leader, in their order, and then takes new ones.
 type desk struct {
 	gate    *gate.Gate
 	average wire.Average
 	turn    turn
 	refusals
+	inheritance
 
 	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
 	reading *disk.Job         // does that, and the prints of those drafts belong to it
 	prints  [][]wire.Fingerprint
 
-	since    time.Time
-	backlogs []paxos.Standing          // of the replicas whose backlogs are being fetched
-	gathered map[core.Peer]*wire.Taken // those that have come, and the leader's own
-	unbroken []core.Peer               // the listed replicas that have answered the claim, and have run since the last
-	heirloom []heirloom                // what is left to judge again
-	trusted  bool                      // the orders are those of the newest plan
-	feed     wire.Ballot               // of that plan
-	ancestor wire.Ballot               // see [wire.Plan.Since]
-	lodged   uint64                    // the last statement that the claim has shown to be stamped
-	offerAt  time.Time                 // when the first is next offered
-	settled  uint64                    // see [wire.Plan]
+	settled uint64 // see [wire.Plan]
 
 	putBackUntil time.Time // only a put-back is taken before this: see [gated.MayFollow]
 }
 
-// An heirloom is a change that an earlier leader has taken.
-type heirloom struct {
-	wire.Change
-	vetted bool // that leader knew of every refusal in the orders. A deposed one did not
-}
-
-// heirloomsOf returns the changes of a replica's backlog.
-func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
-	for _, c := range m.Changes {
-		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
-			continue // the log has gone on without the imported folder
-		}
-		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld())})
-	}
-	return all
-}
-
-// openDesk begins the leader's feed. What waited is inherited only from the feeds that the newest plan names, and only if no statement
-// beyond that plan may have been published: a change from an old disk could undo a later one.
+// openDesk begins the leader's feed.
 func (r *Replica) openDesk(f *paxos.Findings) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.desk
-	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average, since: r.now, trusted: f.OwnOrders, feed: plan.Feed, ancestor: g.term.Ballot, lodged: f.Lodged}
+	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average}
 	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
-	if imported := plan.Ballot.IsOld(); f.Lodged <= plan.Top() || imported && f.Edition.Ballot.IsOld() {
-		if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported {
-			d.ancestor = plan.Since
-		}
-		d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
-			return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
-		})
-		for _, s := range f.Standings {
-			if slices.Contains(plan.Set, wire.Member{Name: string(s.Peer), Life: s.Life}) && slices.Contains(f.Orders.Replicas, s.Peer) {
-				d.unbroken = append(d.unbroken, s.Peer)
-			}
-		}
+	r.findBacklogs(f)
+	if r.backlog.Begin(g.term.Ballot); d.gathered == nil {
+		r.backlog.Settle() // or this replica's next term would inherit what this one must not
 	}
-	r.backlog.Begin(g.term.Ballot)
 	adopted := slices.Clone(r.pending)
 	d.prints = make([][]wire.Fingerprint, len(adopted))
+	unplanned := unplannedChanges(f)
 	d.reading = r.config.FS.Background(func() {
+		d.unplanned = intake.SurveysOf(unplanned)
 		for i, l := range adopted {
 			d.prints[i], _ = intake.Fingerprints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
 		}
 	})
-}
-
-// onLateStanding takes the backlog of a replica without which a hand-down has ended. One that was in time may be on a bad link.
-// Its plan comes too late to count, so its feed must be the one that the leader has found.
-func (r *Replica) onLateStanding(s paxos.Standing) {
-	g := r.leading
-	if g == nil || g.desk.gathered == nil || s.Ballot.Sub == 0 || s.Ballot != r.backlog.Feed || s.Promised != s.Ballot || s.Feed.Ballot != g.desk.feed {
-		return
-	}
-	d := &g.desk
-	if slices.Contains(g.term.Set, wire.Member{Name: string(s.Peer), Life: s.Life}) && slices.Contains(r.others, s.Peer) && !slices.Contains(d.unbroken, s.Peer) {
-		if d.unbroken = append(d.unbroken, s.Peer); s.Backlog.Size > 0 {
-			d.backlogs = append(d.backlogs, s)
-		}
-	}
 }
 
 // isOpen reports whether the leader knows every change that its chain has. Otherwise it might take one for the second time.
@@ -142,79 +87,6 @@ func (r *Replica) tendDesk() {
 	if d.gate.Wake() {
 		r.again()
 	}
-}
-
-// gatherHeirloom reports whether the other replicas' backlogs have come, or had their time. One that has more of the feed goes first.
-func (r *Replica) gatherHeirloom() bool {
-	d := &r.leading.desk
-	if r.awaitsBacklogs() {
-		return false
-	}
-	slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int {
-		return cmp.Or(rank(a.Feed.Ballot == d.feed)-rank(b.Feed.Ballot == d.feed), a.Feed.Compare(b.Feed))
-	})
-	for _, s := range d.backlogs {
-		if m := d.gathered[s.Peer]; m != nil {
-			d.heirloom = append(d.heirloomsOf(m), d.heirloom...)
-		}
-	}
-	d.backlogs, d.gathered = nil, nil
-	return true
-}
-
-// awaitsBacklogs fetches them. A change that was said to be waiting is at most of the replicas. So once
-// the leader has all that a majority have, the rest get one try: they may be on the link for which it has taken over.
-func (r *Replica) awaitsBacklogs() (awaits bool) {
-	d := &r.leading.desk
-	waited, complete := r.now.Sub(d.since), len(d.unbroken)
-	for _, s := range d.backlogs {
-		if d.gathered[s.Peer] != nil {
-			continue
-		}
-		if data, m := r.fetcher.Get(s.Backlog), new(wire.Taken); data != nil && wire.Unmarshal(data, m) == nil {
-			d.gathered[s.Peer] = m
-			continue
-		}
-		r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
-		r.fetcher.Retry(s.Backlog, refetchAfter)
-		n, inTouch := r.peers.Last(s.Peer)
-		awaits = awaits || waited < inheritFor || inTouch && n.Life == s.Life && waited < blobLife
-		complete -= rank(slices.Contains(d.unbroken, s.Peer))
-	}
-	return awaits && (waited < refetchAfter || !paxos.IsMost(complete, len(r.replicas())))
-}
-
-// judgeHeirloom offers the gate one change at a time, so that none overtakes another. The zone may differ from that by which they were judged.
-func (r *Replica) judgeHeirloom() {
-	g := r.leading
-	d := &g.desk
-	for range 256 { // about 10 ms
-		if len(d.heirloom) == 0 {
-			d.settled, g.dirty = r.backlog.Fed+1, true
-			r.backlog.Settle()
-			return
-		}
-		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted
-		switch {
-		case d.gate.Has(c.ID):
-			return
-		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
-			d.heirloom, d.offerAt = d.heirloom[1:], time.Time{}
-		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
-			if !r.isLost(c.Stored, inheritFor) {
-				return
-			}
-			r.env.Log.Error("a waiting change is dropped, because no replica in touch has all of it: submit it again", "id", hex.EncodeToString(c.ID[:]))
-			d.heirloom = d.heirloom[1:]
-		case r.now.Before(d.offerAt):
-			return // the gate has let it wait
-		default:
-			d.offerAt = r.now.Add(choresEvery)
-			d.gate.Offer(c)
-			d.gate.Wake()
-		}
-	}
-	r.again()
 }
 
 var errHorizon = fmt.Errorf("%w: the change may have been refused before a new leader began: say with Halden-Sent when it was sent, and send it again", ErrUnavailable)
@@ -289,6 +161,10 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 		e.passedAt = r.now
 		return false
 	}
+	if d.settled == 0 && d.mayUndo(c) {
+		r.dropHeirloom("another leader has drafted a change to the same names")
+		return false
+	}
 	// Others may have filled the backlog while it waited at the gate.
 	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load) {
 		return false
@@ -300,6 +176,12 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	r.noteTaken(c)
 	r.again()
 	return true
+}
+
+func (r gated) PutOff(c *intake.Change, reason error) {
+	if r.leading.desk.settled == 0 {
+		r.putOffHeirloom(reason)
+	}
 }
 
 // dnssec is what a replica knows of the signatures in the published zone.

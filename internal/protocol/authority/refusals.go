@@ -92,6 +92,10 @@ func (m *refusals) binding(c *intake.Change) *refusal {
 func (r gated) Refuse(c *intake.Change, reason error) {
 	g, head := r.leading, r.head.Number
 	m := &g.desk.refusals
+	if g.desk.settled == 0 {
+		r.dropHeirloom("the gate no longer passes it")
+		return
+	}
 	if reason == gate.ErrStaleBase {
 		reason = ErrStaleBase
 	} else {

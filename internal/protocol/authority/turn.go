@@ -42,7 +42,7 @@ func (t *turn) served(head uint64) { t.expiresAt, t.ends = 0, min(t.ends, head) 
 
 // noteOvertaken is for a difference from another zone, whose refusal is told once a statement is published.
 func (r *Replica) noteOvertaken(c *intake.Change, final uint64) {
-	if d := &r.leading.desk; d.settled != 0 && r.isWholeZone(&c.Change) {
+	if d := &r.leading.desk; r.isWholeZone(&c.Change) {
 		d.turn.overtaken(c.Base, r.backlog.Fed, r.head.Number, final+r.statementsIn(turnLasts+time.Duration(c.Size())*turnPerByte))
 	}
 }

@@ -36,6 +36,8 @@ type Log interface {
 	Take(*intake.Change, wire.Average) bool
 	// Refuse records why a change is refused.
 	Refuse(*intake.Change, error)
+	// PutOff says why a change is neither taken nor refused. Unless that is [ErrNotAllowed], it may pass when it is offered again.
+	PutOff(*intake.Change, error)
 	// Average returns the last that was given to Take, by any leader.
 	Average() wire.Average
 	// Token returns the valid token with that ID, or nil.
@@ -249,9 +251,9 @@ func (g *Gate) trySlowly(w *waiter) {
 	var survey *intake.Survey
 	large := w.IsBatch()
 	g.job = g.fs.Background(func() {
-		if x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force); large && x.verified != nil {
+		if x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force); large && x.err == nil {
 			g.env.Work.Charge(core.Checking, len(data))
-			survey = intake.SurveyOf(data) // for a re-signing that takes seconds, which no tick can spare
+			survey = intake.SurveyOf(data) // that takes seconds for a whole zone, which no tick can spare
 		}
 	})
 	g.halting, g.current = w.stale, w
@@ -261,46 +263,76 @@ func (g *Gate) trySlowly(w *waiter) {
 	}
 }
 
-// conclude gives the verdict.
+// conclude gives the verdict, or has the change examined again.
 func (g *Gate) conclude(w *waiter, x *examination) {
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
 	if !g.isBase(w.Change) {
 		err = ErrStaleBase
 	}
-	if w.Token != "" && (!w.allowed || w.token == nil || w.token != g.log.Token(w.Token)) {
-		delete(g.offered, w.ID) // with no refusal, which would hold for the same change under another token
-		return
-	}
-	if err == errStale {
+	allowed := w.Token == "" || w.allowed && w.token != nil
+	if err == errStale && allowed || w.token != g.log.Token(w.Token) {
 		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
 		return
 	}
-	delete(g.offered, w.ID)
-	if err != nil {
+	switch delete(g.offered, w.ID); {
+	case !allowed:
+		g.log.PutOff(w.Change, ErrNotAllowed) // a refusal would hold for the same change under another token
+	case err != nil:
 		g.log.Refuse(w.Change, err)
-		return
+	default:
+		if err := g.reasonToWait(x, next.snapshot); err != nil {
+			g.log.PutOff(w.Change, err)
+		} else {
+			g.take(w, x, next)
+		}
 	}
-	needsLimit := x.oversized || x.policy.limit > snapshot.MaxSize && g.ceiling+next.snapshot.Size()-g.snapshot.Size() > snapshot.MaxSize
-	if x.addsEmpty && !g.log.SignsEmptyRecords() || needsLimit && !g.log.StateLimit(x.policy.limit) {
+}
+
+// Why a change is put off.
+var (
+	// ErrNotAllowed means that a change's token has been revoked or narrowed since it was sent.
+	ErrNotAllowed = errors.New("its token no longer allows it")
+
+	errOldWitnesses = errors.New("it needs version 7 of the protocol")
+	errNoRoomYet    = errors.New("it needs the room that earlier changes will make")
+	errPutBack      = errors.New("a serial is being put back, and too few witnesses keep the highest so far")
+)
+
+// reasonToWait returns why a change that has passed, and makes next, cannot be taken now, if there is a reason.
+func (g *Gate) reasonToWait(x *examination, next *snapshot.Snapshot) error {
+	needsLimit := x.oversized || x.policy.limit > snapshot.MaxSize && g.ceiling+next.Size()-g.snapshot.Size() > snapshot.MaxSize
+	switch {
+	case x.addsEmpty && !g.log.SignsEmptyRecords() || needsLimit && !g.log.StateLimit(x.policy.limit):
 		if now := g.env.Clock.Now(); now.After(g.quietUntil) {
 			g.quietUntil = now.Add(time.Minute)
 			g.env.Log.Warn(`a change that adds a record without data, or needs a higher limit, waits for version 7 of the protocol: "halden status" says who must upgrade`)
 		}
-		return
+		return errOldWitnesses
+	case !g.fitsInAnyOrder(next, x.policy.limit):
+		return errNoRoomYet
+	case !g.log.MayFollow(g.snapshot, next):
+		return errPutBack
 	}
+	return nil
+}
+
+func (g *Gate) take(w *waiter, x *examination, next state) {
 	if x.settled != nil { // a refusal is of the change as it was sent, so that it holds for every copy
 		w.Change = new(*w.Change)
 		w.Fingerprint, w.Data, w.Stored = intake.FingerprintOf(x.settled), x.settled, cosign.Digest{}
 	}
-	w.Aloof = x.aloof && !w.IsBatch()
-	if g.fitsInAnyOrder(next.snapshot, x.policy.limit) && g.log.MayFollow(g.snapshot, next.snapshot) && g.log.Take(w.Change, next.average) {
-		g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
-		if x.verified != nil || x.aloof {
-			g.good = next.snapshot.Root()
-			g.log.Watch().pass(g.good)
-		}
-		g.state = next
+	if w.Aloof = x.aloof && !w.IsBatch(); w.IsBatch() && w.Survey == nil { // it was small enough to be examined at once
+		w.Survey = intake.SurveyOf(g.log.Data(w.Change))
 	}
+	if !g.log.Take(w.Change, next.average) {
+		return
+	}
+	g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
+	if x.verified != nil || x.aloof {
+		g.good = next.snapshot.Root()
+		g.log.Watch().pass(g.good)
+	}
+	g.state = next
 }
 
 // ErrStaleBase refuses a difference from another zone. To apply it would give a mixture that nobody made.

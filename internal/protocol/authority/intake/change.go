@@ -51,12 +51,17 @@ func AttemptOf(f wire.Fingerprint, force bool) wire.Attempt {
 	return wire.Attempt(sum[:])
 }
 
+// ChangesIn returns those of the two parts of a statement's payload that are lists of changes.
+func ChangesIn(s *cosign.Statement, batch, inline []byte) [][]byte {
+	if s.Handover != nil {
+		return [][]byte{inline} // the batch is the roster
+	}
+	return [][]byte{batch, inline}
+}
+
 // Fingerprints returns those of the changes in the two parts of a statement's payload.
 func Fingerprints(s *cosign.Statement, batch, inline []byte) (all []wire.Fingerprint, err error) {
-	if s.Handover != nil {
-		batch = nil // it is the roster
-	}
-	for _, part := range [][]byte{batch, inline} {
+	for _, part := range ChangesIn(s, batch, inline) {
 		changes, err := snapshot.SplitChanges(part)
 		if err != nil {
 			return nil, err

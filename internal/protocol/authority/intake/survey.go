@@ -48,6 +48,27 @@ func SurveyOf(data []byte) *Survey {
 	return s
 }
 
+// SurveysOf returns that of each change in some well-formed lists, by ID.
+func SurveysOf(lists [][]byte) map[[16]byte]*Survey {
+	all := map[[16]byte]*Survey{}
+	for _, list := range lists {
+		changes, _ := snapshot.SplitChanges(list)
+		for _, data := range changes {
+			all[[16]byte(data)] = SurveyOf(data)
+		}
+	}
+	return all
+}
+
+// Meets reports whether the order of c and another change matters to some name. If c is a batch, it must have its survey.
+func (c *Change) Meets(other *Survey) bool {
+	own := Queue{}.survey(c)
+	if len(own.touches) > len(other.touches) {
+		own, other = other, own
+	}
+	return (&passed{batches: []*Survey{other}}).meets(own)
+}
+
 func (q Queue) survey(c *Change) *Survey {
 	if c.Survey == nil {
 		c.Survey = SurveyOf(q.Data(c))
