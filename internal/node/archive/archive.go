@@ -95,6 +95,9 @@ func Open(config Config) (_ *Archive, err error) {
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), ledger: a.ledger}
 	a.index = &index{path: filepath.Join(config.Data, indexFile), ledger: a.ledger}
+	if err := a.index.unseal(); err != nil {
+		return nil, errors.Join(err, a.ledger.Close())
+	}
 	return a, nil
 }
 

@@ -24,7 +24,8 @@ import (
 
 // An index lists the statements that edit each name. It is made from the ledger alone, so one that is lost or damaged is made anew.
 //
-// Its keys are a name in wire format, which begins no other, and a statement's number. One more key, which no name begins, has the last statement that is whole.
+// Its keys are a name in wire format, which begins no other, and a statement's number. bbolt has no checksums over
+// them. So the file is opened only if it is as it was closed (seal.go), and each key vouches for the next (chain.go).
 type index struct {
 	path   string
 	ledger *ledger.Ledger
@@ -42,7 +43,7 @@ const (
 )
 
 var (
-	bucket, reachedKey = []byte("edited/v1"), []byte("\xffreached")
+	bucket = []byte("edited/v2")
 
 	errDamaged = errors.New("the index is damaged, and will be made anew")
 	errBehind  = errors.New("this archive's index has not come that far: try again, or ask another")
@@ -61,11 +62,11 @@ func guarded(use func() error) (err error) {
 }
 
 // use runs a transaction, and throws the index away if that finds it damaged.
-func (x *index) use(begin func(*bbolt.DB, func(*bbolt.Tx) error) error, work func(*bbolt.Bucket) error) error {
+func (x *index) use(begin func(*bbolt.DB, func(*bbolt.Tx) error) error, work func(chain) error) error {
 	x.mu.RLock()
 	db, err := x.db, errBehind
 	if db != nil {
-		err = guarded(func() error { return begin(db, func(tx *bbolt.Tx) error { return work(tx.Bucket(bucket)) }) })
+		err = guarded(func() error { return begin(db, func(tx *bbolt.Tx) error { return work(chain{tx.Bucket(bucket)}) }) })
 	}
 	if x.mu.RUnlock(); errors.Is(err, errDamaged) {
 		x.mu.Lock()
@@ -89,7 +90,7 @@ func (x *index) open() error {
 		if db, err = bbolt.Open(x.path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType}); err != nil {
 			return fmt.Errorf("%w: %w", errDamaged, err)
 		}
-		return db.Update(func(tx *bbolt.Tx) error { _, err := tx.CreateBucketIfNotExists(bucket); return err })
+		return db.Update(beginChain)
 	})
 	if err == nil {
 		x.db = db
@@ -109,14 +110,12 @@ func (x *index) close() error {
 	if x.db = nil; db == nil {
 		return nil
 	}
-	return db.Close()
-}
-
-func reached(b *bbolt.Bucket) uint64 {
-	if value := b.Get(reachedKey); value != nil {
-		return binary.BigEndian.Uint64(value)
+	// This writes the list of free pages afresh, which is read only at a start.
+	sound := guarded(func() error { return db.Update(beginChain) }) == nil
+	if err := guarded(db.Close); err != nil || !sound {
+		return err
 	}
-	return 0
+	return x.seal()
 }
 
 func keyOf(name []byte, number uint64) []byte {
@@ -128,7 +127,7 @@ func (x *index) update(ctx context.Context) error {
 	var at uint64
 	err := x.open()
 	if err == nil {
-		err = x.use((*bbolt.DB).View, func(b *bbolt.Bucket) error { at = reached(b); return nil })
+		err = x.use((*bbolt.DB).View, func(c chain) (err error) { at, err = c.reached(); return err })
 	}
 	for head := x.ledger.Head().Number; err == nil && at < head && ctx.Err() == nil; {
 		var keys [][]byte
@@ -165,15 +164,15 @@ func (x *index) appendKeys(keys [][]byte, number uint64) ([][]byte, error) {
 func (x *index) add(ctx context.Context, keys [][]byte, upTo uint64) error {
 	slices.SortFunc(keys, bytes.Compare)
 	for some := range slices.Chunk(append(keys, reachedKey), keysAtOnce) {
-		err := x.use((*bbolt.DB).Update, func(b *bbolt.Bucket) (err error) {
+		err := x.use((*bbolt.DB).Update, func(c chain) error {
 			for _, key := range some {
-				var value []byte
 				if bytes.Equal(key, reachedKey) {
-					value = keyOf(nil, upTo)
+					return c.setReached(upTo)
+				} else if err := c.insert(key); err != nil {
+					return err
 				}
-				err = cmp.Or(err, b.Put(key, value))
 			}
-			return err
+			return nil
 		})
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -184,18 +183,18 @@ func (x *index) add(ctx context.Context, keys [][]byte, upTo uint64) error {
 
 // list returns a line for each statement from first to last that edits a name.
 func (x *index) list(name snapshot.Name, first, last uint64) (lines []byte, err error) {
-	err = x.use((*bbolt.DB).View, func(b *bbolt.Bucket) error {
-		if reached(b) < last {
-			return errBehind
+	err = x.use((*bbolt.DB).View, func(c chain) error {
+		if reached, err := c.reached(); err != nil || reached < last {
+			return cmp.Or(err, errBehind)
 		}
-		c, end, count := b.Cursor(), keyOf([]byte(name), last), 0
-		for key, _ := c.Seek(keyOf([]byte(name), first)); key != nil && bytes.Compare(key, end) <= 0; key, _ = c.Next() {
+		count := 0
+		return c.each(keyOf([]byte(name), first), keyOf([]byte(name), last), func(key []byte) error {
 			if count++; count > client.MaxEdited {
 				return errTooMany
 			}
 			lines = fmt.Appendln(lines, binary.BigEndian.Uint64(key[len(name):]))
-		}
-		return nil
+			return nil
+		})
 	})
 	return lines, err
 }
