@@ -84,6 +84,8 @@ type Client struct {
 	complaints sync.Map              // the keys of the warnings that were lately logged
 	large      sync.Map              // a mutex for each server's URL: see [server.takeTurnsIfLarge]
 
+	unjoined atomic.Pointer[cosign.Certificate] // see [Client.settleUnjoined]
+
 	// writing is held by the one goroutine that has, or waits for, the store's lock. It is
 	// taken before mu, so a process that is paused with that lock keeps no call past its deadline.
 	writing sync.Mutex
@@ -228,13 +230,16 @@ func (c *Client) floor() (*floor, error) {
 
 // acceptHead moves the mark to a head that is fresh, and not below the call's floor.
 func (s server) acceptHead(head *Entry, f *floor) error {
-	if err := s.checkAge(head.Number, head.Time()); err != nil {
+	if err := s.checkAge(head.Number, head.Time(), s.config.Now()); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	reached := f.number
 	s.mu.Unlock()
 	if head.Number < reached {
+		if known, ok := s.remembered(head.Number); ok && known != head.Checkpoint && head.Certificate.Roster() == s.Roster() {
+			return s.forked(head.Number, s.Mark(), head.Certificate)
+		}
 		return behind(head.Number, reached)
 	}
 	if err := s.accept(head); err != nil {
@@ -280,15 +285,17 @@ func (c *Client) checkLag(number uint64, stamped time.Time) error {
 
 // CheckFresh returns [ErrStale] unless e is known to have been the newest statement
 // within [Config.MaxAge].
-func (c *Client) CheckFresh(e *Entry) error {
+func (c *Client) CheckFresh(e *Entry) error { return c.checkFreshAt(e, c.config.Now()) }
+
+func (c *Client) checkFreshAt(e *Entry, now time.Time) error {
 	if e.AsOf.IsZero() {
 		return fmt.Errorf("%w: nothing shows that statement %d is still the newest", ErrStale, e.Number)
 	}
-	return c.checkAge(e.Number, e.AsOf)
+	return c.checkAge(e.Number, e.AsOf, now)
 }
 
-func (c *Client) checkAge(number uint64, stamped time.Time) error {
-	switch age := c.config.Now().Sub(stamped); {
+func (c *Client) checkAge(number uint64, stamped, now time.Time) error {
+	switch age := now.Sub(stamped); {
 	case age > c.config.MaxAge:
 		return fmt.Errorf("%w: statement %d is %v old, and the limit is %v", ErrStale, number, age.Round(time.Millisecond), c.config.MaxAge)
 	case age < -max(c.config.MaxAge, 2*cosign.Freshness):

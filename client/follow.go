@@ -56,6 +56,28 @@ func (c *Client) Resume(place cosign.Checkpoint) *Follower {
 	return f
 }
 
+// CheckPlace fails if the follower's place is past the log's head, or contradicts the mark. A place
+// below the mark is checked by the next statement. So call it before saying that nothing is left to read.
+func (f *Follower) CheckPlace(ctx context.Context) error {
+	c, err := f.client, ErrBadPlace
+	ahead := func() bool { mark := c.Mark(); return mark == nil || f.last.Number > mark.Number }
+	if f.last.Root == (cosign.Hash{}) {
+		return nil
+	} else if ahead() {
+		_, failure := c.Head(ctx)
+		err = cmp.Or(failure, err)
+	}
+	switch mark := c.Mark(); {
+	case ahead():
+		return fmt.Errorf("no server has come as far as statement %d, so either all lag, or %w", f.last.Number, err)
+	case mark.Number != f.last.Number || mark.Checkpoint == f.last:
+		return nil
+	case f.stored:
+		return ErrBadPlace
+	}
+	return &ForkError{Number: f.last.Number}
+}
+
 // FollowFrom returns a follower that starts with statement first.
 func (c *Client) FollowFrom(first uint64) *Follower {
 	return c.Follow(cosign.Checkpoint{Number: max(first, 1) - 1})
@@ -88,6 +110,11 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 
 func (f *Follower) fetch(ctx context.Context) error {
 	c, after, stored := f.client, f.last, f.stored
+	if stored {
+		if err := f.CheckPlace(ctx); err != nil {
+			return err
+		}
+	}
 	first, age := after.Number+1, c.config.Now().Sub(f.stamped)
 	if mark := c.Mark(); mark != nil {
 		f.head = max(f.head, mark.Number)
@@ -185,11 +212,10 @@ func (s server) entriesAfter(after cosign.Checkpoint, stored bool, path string) 
 		if stored && !earlier && s.accept(entries...) == nil {
 			return nil, fatal{ErrBadPlace}
 		}
-		fork := &ForkError{Number: after.Number}
 		if mark := s.Mark(); mark != nil {
-			fork.Evidence = s.evidenceAgainst(mark, entries[0].Certificate)
+			return nil, s.forked(after.Number, mark, entries[0].Certificate)
 		}
-		return nil, fatal{fork}
+		return nil, fatal{&ForkError{Number: after.Number}}
 	}
 	if earlier {
 		return entries, nil

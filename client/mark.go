@@ -2,23 +2,13 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
 )
-
-// A ForkError reports two logs that both have valid certificates. That takes a
-// dishonest authority and many dishonest witnesses, so the client goes no further.
-type ForkError struct {
-	Number   uint64
-	Evidence *cosign.Evidence // nil if the two certificates could not be had
-}
-
-func (e *ForkError) Error() string {
-	return fmt.Sprintf("the log has forked: a valid certificate disagrees with statement %d as this client accepted it", e.Number)
-}
 
 // Mark returns the highest certificate that the client has accepted or found in its store, or
 // nil. If that is of a roster which the client lacks, it has a checkpoint and nothing else.
@@ -83,27 +73,24 @@ func (c *Client) asOf(e *Entry) time.Time {
 // connect proves that the mark is of the same log as a path of consecutive
 // checkpoints, of which the last has that certificate.
 func (s server) connect(mark *cosign.Certificate, path []cosign.Checkpoint, certificate *cosign.Certificate) error {
-	if mark == nil || s.isKnown(certificate.Checkpoint) || slices.Contains(path, mark.Checkpoint) ||
+	known, remembered := s.remembered(certificate.Number)
+	if mark == nil || known == certificate.Checkpoint || slices.Contains(path, mark.Checkpoint) ||
 		s.bridged == [2]cosign.Checkpoint{mark.Checkpoint, certificate.Checkpoint} {
 		return nil
 	}
-	if path[0].Number <= mark.Number && mark.Number <= certificate.Number {
-		return fatal{&ForkError{mark.Number, s.evidenceAgainst(mark, certificate)}}
+	if remembered || path[0].Number <= mark.Number && mark.Number <= certificate.Number {
+		return s.forked(min(mark.Number, certificate.Number), mark, certificate)
 	}
-	low, high := mark, certificate
-	if low.Number > high.Number {
-		low, high = high, low
-	}
-	proof, err := s.get(fmt.Sprintf("/consistency/%d/%d", low.Number, high.Number), cosign.MaxConsistency)
-	if err != nil {
+	low, high := inOrder(mark, certificate)
+	err := s.prove(low.Checkpoint, high.Checkpoint)
+	if err == nil || errors.Is(err, errLate) {
 		return err
 	}
-	if err = cosign.CheckConsistency(low.Checkpoint, high.Checkpoint, proof); err == nil {
-		return nil
-	}
-	// Anyone can send a bad proof. Only a second certificate shows a fork.
-	if evidence := s.evidenceAgainst(mark, certificate); evidence != nil {
-		return fatal{&ForkError{mark.Number, evidence}}
+	// Anyone can send a bad proof, or none. That alone shows no fork.
+	if fork := s.findFork(low, high); fork != nil && fork.Evidence != nil {
+		return fatal{fork}
+	} else if fork != nil {
+		return s.forked(low.Number, fork.Certificates[0], fork.Certificates[1])
 	}
 	if mark.Roster() == nil {
 		return fmt.Errorf("%w: check that the stored state, which is from under another roster, is of this log", err)
@@ -120,31 +107,12 @@ func (s server) prove(low, high cosign.Checkpoint) error {
 	return cosign.CheckConsistency(low, high, proof)
 }
 
-// evidenceAgainst looks for a certificate that contradicts the mark.
-func (s server) evidenceAgainst(mark, other *cosign.Certificate) *cosign.Evidence {
-	if mark.Roster() == nil {
-		return nil
-	}
-	if other.Number != mark.Number {
-		data, err := s.get(fmt.Sprint("/certificate/", mark.Number), cosign.MaxCertificate)
-		if err != nil {
-			return nil
-		}
-		if other, err = cosign.ParseCertificate(mark.Roster(), data); err != nil {
-			return nil
-		}
-	}
-	evidence := cosign.NewTwoCertificates(mark, other)
-	if mark.Roster().CheckEvidence(evidence) != nil {
-		return nil
-	}
-	return evidence
-}
-
-func (c *Client) isKnown(checkpoint cosign.Checkpoint) bool {
+// remembered returns the checkpoint of the mark's log at a number, if that was lately seen.
+func (c *Client) remembered(number uint64) (cosign.Checkpoint, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.roots[checkpoint.Number%uint64(len(c.roots))] == checkpoint
+	known := c.roots[number%uint64(len(c.roots))]
+	return known, known.Number == number
 }
 
 // commit ends accept, unless the mark is no longer the one that was proved

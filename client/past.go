@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,32 +42,68 @@ func (c *Client) Complete(ctx context.Context, e *Entry) (err error) {
 // MaxEdited bounds the statements that one index lists for a name.
 const MaxEdited = 100_000
 
+// An UnlistedError says that a server, which may be the only honest archive, has listed nothing from a statement on.
+type UnlistedError struct {
+	From uint64
+	Err  error
+}
+
+func (e *UnlistedError) Error() string {
+	return fmt.Sprintf("not every archive has listed the statements from %d on: %v", e.From, e.Err)
+}
+
+func (e *UnlistedError) Unwrap() error { return e.Err }
+
 // Edited returns, in order, the numbers from first to last that any server's index lists as editing a name. Only archives have an
 // index. Nothing is proved: the list may have statements that do no such thing, and without an honest archive it may lack any.
+//
+// If one archive answers, and it or another lags or fails, the list comes with an [UnlistedError].
 func (c *Client) Edited(ctx context.Context, name snapshot.Name, first, last uint64) ([]uint64, error) {
 	if !name.Valid() {
 		return nil, errNotCanonical
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.quick().patience)
-	defer cancel()
-	lists, errs := make([][]uint64, len(c.servers)), make([]error, len(c.servers))
-	var asking sync.WaitGroup
-	for i, url := range c.servers {
-		asking.Go(func() {
-			if lists[i], errs[i] = (server{Client: c, ctx: ctx, url: url}).edited(name, first, last); errs[i] != nil {
-				errs[i] = fmt.Errorf("%s: %w", url, errs[i])
+	var (
+		mu       sync.Mutex
+		all      []uint64
+		failures error
+		answered bool
+		unlisted = UnlistedError{From: last + 1}
+	)
+	c.askAll(ctx, func(_ int, s server) {
+		numbers, next, err := s.editedSoFar(name, first, last)
+		mu.Lock()
+		defer mu.Unlock()
+		if all, answered = append(all, numbers...), answered || err == nil || next > first; err == nil {
+			return
+		}
+		err = fmt.Errorf("%s: %w", s.url, err)
+		if failures = errors.Join(failures, err); !hasStatus(err, http.StatusNotFound) { // or else it is no archive
+			unlisted = UnlistedError{min(unlisted.From, next), errors.Join(unlisted.Err, err)}
+		}
+	})
+	if !answered {
+		return nil, failures
+	}
+	if slices.Sort(all); unlisted.Err != nil {
+		return slices.Compact(all), &unlisted
+	}
+	return slices.Compact(all), nil
+}
+
+// editedSoFar returns the server's list of the statements before next, and why that does not reach last.
+func (s server) editedSoFar(name snapshot.Name, first, last uint64) (numbers []uint64, next uint64, err error) {
+	if numbers, err = s.edited(name, first, last); err == nil {
+		return numbers, last + 1, nil
+	}
+	if hasStatus(err, http.StatusServiceUnavailable) {
+		data, _ := s.get("/checkpoint", cosign.MaxCertificate)
+		if head, _ := cosign.PeekCheckpoint(data); first <= head.Number && head.Number < last {
+			if numbers, again := s.edited(name, first, head.Number); again == nil {
+				return numbers, head.Number + 1, err
 			}
-		})
-	}
-	if asking.Wait(); !slices.Contains(errs, nil) {
-		return nil, errors.Join(errs...)
-	}
-	for i, err := range errs {
-		if status, ok := errors.AsType[*statusError](err); err != nil && !(ok && status.code == 404) { // or else it is no archive
-			c.complain(i, err)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...)))), nil
+	return nil, first, err
 }
 
 func (s server) edited(name snapshot.Name, first, last uint64) (numbers []uint64, _ error) {

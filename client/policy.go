@@ -106,7 +106,7 @@ func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certif
 	case err == nil && full.Number != e.Number:
 		return nil, fmt.Errorf("it sent the full certificate of statement %d for %d", full.Number, e.Number)
 	case err == nil && full.Root != e.Root:
-		return nil, fatal{&ForkError{e.Number, s.evidenceAgainst(e.Certificate, full)}}
+		return nil, s.forked(e.Number, e.Certificate, full)
 	case err == nil:
 		if unmet = policy.Check(full); unmet == nil {
 			return full, nil

@@ -105,6 +105,11 @@ func (e *statusError) Error() string {
 	return fmt.Sprintf("GET %s: status %d: %q", e.path, e.code, e.reason)
 }
 
+func hasStatus(err error, code int) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return ok && status.code == code
+}
+
 func (s server) get(path string, limit int) ([]byte, error) {
 	if data, ok := s.enclosed[path]; ok {
 		return data, nil

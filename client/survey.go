@@ -12,17 +12,23 @@ import (
 )
 
 // A View is what one server shows. A server may be a moment behind the others and
-// have no error, so only [Client.CheckFresh] says whether its head is known to be fresh.
+// have no error, so only Fresh says whether its head is known to be fresh.
 type View struct {
 	Server   string
 	Head     *Entry             // nil unless it is valid, and of the same log as the mark
 	Evidence []*cosign.Evidence // checked
 	Err      error              // what is wrong with the server, such as [ErrStale] or a [ForkError]
 
+	Fresh bool // its head passed [Client.CheckFresh] as of when it came, however long other servers then took
 	Whole bool // its evidence was read to the end
 	// Unread, if not nil, is a statement that the authority has stamped and that is not in
 	// the log, against which the server has evidence that could not be fetched.
 	Unread *cosign.Statement
+	// Unjoined, if not nil, is the server's valid certificate past the mark, which no server has proved
+	// to be of the mark's log, or of another. The client keeps one such until a later survey can tell.
+	Unjoined *cosign.Certificate
+
+	came time.Time // when its head did
 }
 
 // Survey asks every server for its head and its evidence, and proves all the
@@ -32,6 +38,7 @@ func (c *Client) Survey(ctx context.Context) []View {
 	c.askAll(ctx, func(i int, s server) {
 		views[i].Server = s.url
 		views[i].Head, _, views[i].Err = s.head("/head")
+		views[i].came = c.config.Now()
 		readings[i] = s.readEvidence(ordinaryEvidence)
 	})
 
@@ -46,6 +53,7 @@ func (c *Client) Survey(ctx context.Context) []View {
 	for _, view := range answered {
 		c.compare(ctx, view)
 	}
+	c.settleUnjoined(ctx, views)
 
 	// A file that did not hold may accuse a roster of which the heads have only now told.
 	if c.Roster() != known {
@@ -100,10 +108,19 @@ func (c *Client) compare(ctx context.Context, view *View) {
 	})
 	if err == nil {
 		stamped := time.UnixMilli(min(head.Certificate.Time, accepted.Certificate.Time))
-		view.Head, view.Err = accepted, c.checkAge(head.Number, stamped)
+		view.Head, view.Err = accepted, c.checkAge(head.Number, stamped, view.came)
+		view.Fresh = c.checkFreshAt(accepted, view.came) == nil
 		return
 	}
-	view.Head, view.Err = nil, err
+	view.Head = nil
+	if view.blame(err); !isFork(err) && !errors.Is(err, cosign.ErrPolicy) {
+		view.Unjoined = head.Certificate
+	}
+}
+
+// blame adds an error to the view, with its evidence.
+func (view *View) blame(err error) {
+	view.Err = errors.Join(view.Err, err)
 	if fork, ok := errors.AsType[*ForkError](err); ok && fork.Evidence != nil {
 		view.Evidence = append(view.Evidence, fork.Evidence)
 	}

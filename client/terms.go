@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -97,22 +98,39 @@ func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
 		if !errors.Is(err, cosign.ErrOtherRoster) {
 			return certificate, err
 		}
-		entries, why := s.excerpt(fmt.Sprint("/handover/", known+1), s.openKnown)
-		if why == nil {
-			why = s.accept(entries...)
-		}
-		if why == nil && s.Roster().Generation == known {
-			why = errors.New("the statement offered is no such handover")
-		}
+		why := s.followHandover(known)
 		// Another log has either no such handover, or one that its own roster signed.
-		if status, ok := errors.AsType[*statusError](why); ok && status.code == http.StatusNotFound || errors.Is(why, cosign.ErrOtherRoster) {
+		if hasStatus(why, http.StatusNotFound) || errors.Is(why, cosign.ErrOtherRoster) {
 			return nil, wrongRoster{s.Roster()}
 		} else if why != nil {
 			return nil, fmt.Errorf("%w, and no handover leads on from generation %d: %w", err, known, why)
 		}
-		if s.heard != nil {
-			s.heard(stride) // a handover is progress, however few its bytes
-		}
+	}
+}
+
+// followHandover fetches and accepts the handover from a generation.
+func (s server) followHandover(from uint64) error {
+	entries, err := s.excerpt(fmt.Sprint("/handover/", from+1), s.openKnown)
+	if err == nil {
+		err = s.accept(entries...)
+	}
+	if err == nil && s.Roster().Generation == from {
+		return errors.New("the statement offered is no such handover")
+	}
+	if err == nil && s.heard != nil {
+		s.heard(stride) // a handover is progress, however few its bytes
+	}
+	return err
+}
+
+// FollowHandovers adds to [Client.Rosters] until no server shows a further handover. It needs
+// no head, which replicas may withhold while the log has stopped. A later roster may be in office.
+func (c *Client) FollowHandovers(ctx context.Context) {
+	p := c.quick()
+	p.tries = 1
+	for err := error(nil); err == nil; {
+		from := c.Roster().Generation
+		_, err = race(ctx, c, p, func(s server) (none struct{}, _ error) { return none, s.followHandover(from) })
 	}
 }
 

@@ -205,11 +205,11 @@ func (f *followCommand) describe(e *client.Entry) (followed, error) {
 		line.Handover = h.Roster.String()
 	}
 	if f.changes {
+		var edits []snapshot.Edit
 		for _, change := range changes {
-			for _, edit := range change.Edits {
-				line.Edits = append(line.Edits, zone.FormatEdit(edit)...)
-			}
+			edits = append(edits, change.Edits...)
 		}
+		line.Edits = zone.FormatEdits(edits)
 	}
 	return line, err
 }

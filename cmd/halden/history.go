@@ -64,15 +64,19 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if history.Client, err = h.client(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))); err != nil {
 		return err
 	}
+	what := history.Name.String()
+	if h.from != "" || h.to != "" {
+		what += " between those dates"
+	}
 	switch first, last, err := history.List(cmd.Context()); {
 	case err != nil:
 		return withEvidence(err)
 	case last < first:
 		cmd.PrintErrln("The log has no statement between those dates.")
 	case h.replay:
-		cmd.PrintErrf("Statements %d to %d have no other edit of %v\n", first, last, history.Name)
+		cmd.PrintErrf("Statements %d to %d have no other edit of %v\n", first, last, what)
 	default:
-		cmd.PrintErrf("No archive lists another edit of %v in statements %d to %d. Only --replay proves that none is missing.\n", history.Name, first, last)
+		cmd.PrintErrf("No archive lists another edit of %v in statements %d to %d. Only --replay proves that none is missing.\n", what, first, last)
 	}
 	return nil
 }

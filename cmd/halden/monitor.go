@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/dns/monitor"
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/snapshot"
 )
@@ -118,7 +117,7 @@ func (m *monitorCommand) names(args []string) (names []snapshot.Name, err error)
 		}
 	}
 	for _, arg := range args {
-		name, err := zone.ParseName(arg)
+		name, err := monitor.ParseName(arg)
 		if err != nil {
 			return nil, err
 		}

@@ -76,8 +76,8 @@ func withEvidence(err error) error {
 	if !ok {
 		return err
 	}
-	if fork.Evidence != nil {
-		err = fmt.Errorf("%w\nSave the lines below, and publish them: \"halden verify\" checks them.\n%s", err, fork.Evidence.Bytes())
+	if proof := fork.Proof(); len(proof) > 0 {
+		err = fmt.Errorf("%w\nSave the lines below, and publish them: \"halden verify\" checks them.\n%s", err, proof)
 	}
 	return exitError{statusCheated, err}
 }

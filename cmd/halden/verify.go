@@ -79,8 +79,10 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 		}
 	}
 	if v.line = []*cosign.Roster{v.roster}; len(v.servers) > 0 {
-		if v.line, err = succession.Line(cmd.Context(), v.roster, v.servers); err != nil {
+		if v.line, err = succession.Line(cmd.Context(), v.roster, v.servers); len(v.line) == 0 {
 			return err
+		} else if err != nil { // evidence is valid whatever has become of the log
+			cmd.PrintErrf("halden: there may be rosters after generation %d: %v\n", v.line[len(v.line)-1].Generation, err)
 		}
 	}
 	v.seen, v.stale, v.out = map[uint64]*cosign.Certificate{}, map[uint64]error{}, cmd.OutOrStdout()

@@ -69,14 +69,15 @@ func restedOn(records []snapshot.Record, watcher func(snapshot.Record) snapshot.
 	return kept, watched
 }
 
-// reportRecords reports the records of some of the watched names, and those that they rest on.
+// reportRecords reports the records of some of the watched names, those below them, and those that they rest on.
 func (m *Monitor) reportRecords(names []snapshot.Name, made time.Time) {
 	event, of := Event{Kind: Records, Time: made.UTC()}, m.view.dependencies
 	if len(names) < len(m.Names) {
 		of = newDependencies(m.view.Snapshot, names)
 	}
+	shown := make(map[snapshot.Name]bool, len(names))
 	for _, name := range names {
-		event.Number = m.knownAt(name)
+		event.Number, shown[name] = m.knownAt(name), true
 		event.Name, event.Added = name.String(), zone.Lines(name, m.view.Lookup(name))
 		m.Report(event)
 	}
@@ -85,7 +86,7 @@ func (m *Monitor) reportRecords(names []snapshot.Name, made time.Time) {
 	}
 	var owners []snapshot.Name
 	for name, records := range m.view.All() {
-		if m.isWatched(name) {
+		if shown[name] {
 			continue
 		}
 		if kept, _ := taken(name, records); len(kept) > 0 {
@@ -96,7 +97,10 @@ func (m *Monitor) reportRecords(names []snapshot.Name, made time.Time) {
 	for _, name := range owners {
 		kept, watcher := taken(name, m.view.Lookup(name))
 		event.Number = m.knownAt(name)
-		event.Name, event.For, event.Added = name.String(), watcher.String(), zone.Lines(name, kept)
+		event.Name, event.For, event.Added = name.String(), "", zone.Lines(name, kept)
+		if !m.isWatched(name) {
+			event.For = watcher.String()
+		}
 		m.Report(event)
 	}
 }

@@ -24,21 +24,49 @@ type History struct {
 	Report func(Event) error // hears of each statement that edits the name, in order
 }
 
-// errEarlierRoster is for a statement whose own certificate cannot be checked.
-var errEarlierRoster = errors.New("statements from before this roster cannot be dated: give an earlier roster, or a later --from")
+// maxUnlisted bounds the statements that are read one by one because some archive has not listed them: an hour's.
+const maxUnlisted = 3600
 
-// List returns the numbers of the first and the last statement between the dates. If there is none, the last is the lower.
+// List reports the edits that are stamped between the dates. It returns the statements at
+// which the log passes those. If it has none between them, the last is the lower.
 func (h History) List(ctx context.Context) (first, last uint64, err error) {
-	if first, last, err = h.span(ctx); err != nil || last < first {
-		return first, last, err
-	}
-	if h.Replay {
-		return first, last, h.replay(ctx, first, last)
-	}
-	numbers, err := h.Client.Edited(ctx, h.Name, first, last)
+	inner, outer, err := h.spans(ctx)
 	if err != nil {
-		return first, last, fmt.Errorf("no server's index lists the name's changes: name an archive with --server, or give --replay\n%w", err)
+		return 0, 0, err
 	}
+	report := h.Report
+	h.Report = func(e Event) error {
+		inner = span{min(inner.first, e.Number), max(inner.last, e.Number)}
+		return report(e)
+	}
+	if h.Replay || inner.last < inner.first { // only the margins are left then, which need no archive
+		err = h.replay(ctx, outer.first, outer.last)
+	} else {
+		err = h.askArchives(ctx, outer)
+	}
+	return inner.first, inner.last, err
+}
+
+// askArchives goes by their lists only as far as every one has answered, since any may be the honest one.
+func (h History) askArchives(ctx context.Context, s span) error {
+	numbers, err := h.Client.Edited(ctx, h.Name, s.first, s.last)
+	switch unlisted, partial := errors.AsType[*client.UnlistedError](err); {
+	case err == nil:
+		return h.fetchAll(ctx, numbers)
+	case !partial:
+		return fmt.Errorf("no server's index lists the name's changes: name an archive with --server, or give --replay\n%w", err)
+	case s.last-unlisted.From >= maxUnlisted:
+		return errors.Join(h.fetchAll(ctx, numbers), fmt.Errorf("edits may be missing: try again, leave out the server that failed, or give --replay\n%w", err))
+	default:
+		listed, _ := slices.BinarySearch(numbers, unlisted.From)
+		if err := h.fetchAll(ctx, numbers[:listed]); err != nil {
+			return err
+		}
+		return h.replay(ctx, unlisted.From, s.last)
+	}
+}
+
+func (h History) fetchAll(ctx context.Context, numbers []uint64) error {
 	for some := range slices.Chunk(numbers, lookups) {
 		events := make([]Event, len(some))
 		group, ctx := errgroup.WithContext(ctx)
@@ -49,15 +77,15 @@ func (h History) List(ctx context.Context) (first, last uint64, err error) {
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return first, last, err
+			return err
 		}
 		for _, event := range events {
 			if err := h.report(event); err != nil {
-				return first, last, err
+				return err
 			}
 		}
 	}
-	return first, last, nil
+	return nil
 }
 
 func (h History) fetch(ctx context.Context, number uint64) (Event, error) {
@@ -97,9 +125,7 @@ func (h History) eventOf(ctx context.Context, e *client.Entry) (Event, error) {
 	if err != nil || len(edits) == 0 {
 		return event, err
 	}
-	for _, edit := range edits {
-		event.Edits = append(event.Edits, zone.FormatEdit(edit)...)
-	}
+	event.Edits = zone.FormatEdits(edits)
 	own := e.Certificate
 	if own.Number != e.Number {
 		if own, err = h.Client.Certificate(ctx, e.Checkpoint); err != nil {
@@ -111,73 +137,8 @@ func (h History) eventOf(ctx context.Context, e *client.Entry) (Event, error) {
 }
 
 func (h History) report(e Event) error {
-	if len(e.Edits) == 0 {
+	if len(e.Edits) == 0 || e.Time.Before(h.From) || !h.To.IsZero() && e.Time.After(h.To) {
 		return nil
 	}
 	return h.Report(e)
-}
-
-// A dated statement has a zero time if it is from before the pinned roster, or is number 0.
-type dated struct {
-	number uint64
-	time   time.Time
-}
-
-func (h History) span(ctx context.Context) (first, last uint64, err error) {
-	newest, err := h.Client.Newest(ctx)
-	if err != nil {
-		return 0, 0, err
-	}
-	head := dated{newest.Number, newest.Time()}
-	if h.To.IsZero() || !head.time.After(h.To) { // later statements would count
-		if err := h.Client.CheckFresh(newest); err != nil {
-			return 0, 0, fmt.Errorf("%w: later changes may be hidden, so give an earlier --to", err)
-		}
-	}
-	var before, end dated
-	if h.From.IsZero() && h.Client.Rosters()[0].Generation > 1 {
-		return 0, 0, errEarlierRoster
-	} else if !h.From.IsZero() {
-		if before, err = h.lastBy(ctx, h.From.Add(-time.Nanosecond), before, head); err != nil {
-			return 0, 0, err
-		}
-	}
-	if before.number > 0 && before.time.IsZero() {
-		return 0, 0, errEarlierRoster
-	}
-	if end = head; !h.To.IsZero() {
-		end, err = h.lastBy(ctx, h.To, before, head)
-	}
-	return before.number + 1, end.number, err
-}
-
-// lastBy returns the last statement from low to high that was stamped by a time, or else low. Statements come at
-// an even pace, so three probes in four go by that. The rest halve the range, which bounds the search after outages.
-func (h History) lastBy(ctx context.Context, t time.Time, low, high dated) (dated, error) {
-	if !high.time.After(t) {
-		return high, nil
-	}
-	for probes := 0; high.number-low.number > 1; probes++ {
-		width := high.number - low.number
-		step := width / 2
-		if probes == 0 && low.number == 0 {
-			step = 1 // which gives the pace
-		} else if probes%4 != 0 && !low.time.IsZero() {
-			step = uint64(max(float64(width)*t.Sub(low.time).Seconds()/high.time.Sub(low.time).Seconds(), 0))
-		}
-		probe := dated{number: low.number + min(max(step, 1), width-1)}
-		e, err := h.Client.Statement(ctx, probe.number)
-		if err != nil {
-			return low, fmt.Errorf("fetching statement %d: %w", probe.number, err)
-		}
-		if e.Certificate.Number == e.Number {
-			probe.time = e.Time()
-		}
-		if probe.time.After(t) {
-			high = probe
-		} else {
-			low = probe
-		}
-	}
-	return low, nil
 }

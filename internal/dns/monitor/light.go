@@ -196,9 +196,11 @@ func (m *Monitor) takeEdits(ctx context.Context, e *client.Entry) error {
 		if !m.isWatched(name) {
 			event.For = watcher(edits[0]).String()
 		}
-		for ; len(edits) > 0 && edits[0].Name == name; edits = edits[1:] {
-			event.Edits = append(event.Edits, zone.FormatEdit(edits[0])...)
+		count := 1
+		for count < len(edits) && edits[count].Name == name {
+			count++
 		}
+		event.Edits, edits = zone.FormatEdits(edits[:count]), edits[count:]
 		if m.Report(event); len(m.since) < maxKept {
 			m.want(name)
 		}
@@ -206,7 +208,7 @@ func (m *Monitor) takeEdits(ctx context.Context, e *client.Entry) error {
 	return nil
 }
 
-// sealLight makes a light monitor's file of a place: a line for each name that it keeps, with the statement of its proof, and an empty line before that place.
+// sealLight makes a light monitor's position of a whole one's: a line for each name that it keeps, with the statement of its proof, and an empty line before it.
 func (m *Monitor) sealLight(place []byte) []byte {
 	var data []byte
 	for _, name := range slices.Sorted(maps.Keys(m.since)) {

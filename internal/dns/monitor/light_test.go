@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -214,20 +213,6 @@ func TestAFileOfNamesIsNotMisread(t *testing.T) {
 		testnet.Must(0, os.WriteFile(path, []byte(text), 0o600))
 		if names, err := ReadNames(path); !strings.Contains(fmt.Sprint(names, err), want) {
 			t.Errorf("%q: got %v, %v", text, names, err)
-		}
-	}
-}
-
-func TestADamagedLightPlaceIsRefused(t *testing.T) {
-	log, store := testlog.New(network), client.Folder(t.TempDir())
-	log.Publish("add mine. NS ns.host.")
-	watch(t, log.Serve(t), true, store, "mine")()
-	file := testnet.Must(store.Load(placeName))
-	for i := range file {
-		damaged := slices.Clone(file)
-		damaged[i] ^= 1
-		if _, place := unsealLight(damaged); place != nil {
-			t.Fatalf("byte %d may be anything", i)
 		}
 	}
 }

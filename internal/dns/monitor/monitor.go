@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -87,12 +88,12 @@ func (m *Monitor) Pass(ctx context.Context) error {
 	}
 	err := m.start(ctx)
 	if err == nil {
-		from := m.at.Number
+		from, knew := m.at.Number, maps.Clone(m.since)
 		// What has been reported is stored even if the rest could not be had.
 		if err = m.replay(ctx, m.Client.Mark().Number); err == nil && m.Light {
 			err = m.learn(ctx)
 		}
-		if m.at.Number > from {
+		if m.at.Number > from || !maps.Equal(m.since, knew) {
 			err = errors.Join(err, m.save())
 		}
 	}
@@ -123,10 +124,7 @@ func (m *Monitor) survey(ctx context.Context, views []client.View) (valid bool) 
 		} else if view.Err != nil && ctx.Err() == nil {
 			m.Report(Event{Kind: Server, Server: view.Server, Text: view.Err.Error()})
 		}
-		if view.Head != nil {
-			valid = true
-			m.date(view.Head)
-		}
+		valid, m.fresh = valid || view.Head != nil, m.fresh || view.Fresh
 	}
 	return valid
 }
@@ -134,6 +132,9 @@ func (m *Monitor) survey(ctx context.Context, views []client.View) (valid bool) 
 // checkEvidenceRead fails if evidence may have been missed.
 func checkEvidenceRead(views []client.View) error {
 	for _, view := range views {
+		if view.Unjoined != nil {
+			return fmt.Errorf("%s has a valid certificate of statement %d, and no server shows that it is of this log: the log may have forked", view.Server, view.Unjoined.Number)
+		}
 		if view.Unread != nil {
 			return fmt.Errorf("%s has evidence against a statement %d that was stamped and is not in the log, and it could not be fetched: get %[1]s/evidence, for \"halden verify\"",
 				view.Server, view.Unread.Number)
@@ -163,7 +164,7 @@ func (m *Monitor) reportFork(fork *client.ForkError, server string) {
 	if fork.Evidence != nil {
 		m.reportEvidence(fork.Evidence, server)
 	} else {
-		m.Report(Event{Kind: Evidence, Number: fork.Number, Server: server, Text: fork.Error()})
+		m.Report(Event{Kind: Evidence, Number: fork.Number, Server: server, Text: fork.Error(), File: string(fork.Proof())})
 	}
 }
 
@@ -202,6 +203,9 @@ func (m *Monitor) replay(ctx context.Context, head uint64) error {
 	follower := m.Client.Resume(m.at)
 	if m.lostMark {
 		follower = m.Client.Follow(m.at)
+	}
+	if err := follower.CheckPlace(ctx); err != nil {
+		return err
 	}
 	follower.Patience = patience
 	for m.at.Number < head {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 
 	"halden.example/halden/internal/dns/zone"
@@ -12,7 +13,23 @@ import (
 // maxNamesFile is enough for ten million names of the usual length.
 const maxNamesFile = 256 << 20
 
-// ReadNames returns the names in a file that has one on each line. A line that begins with # or ; is a comment.
+// A name that is misread has no records, and so would never change. So what may be more than a name is refused.
+var (
+	beforeComment = regexp.MustCompile(`^(\\.|[^#;])*`)
+	plainName     = regexp.MustCompile(`^(\\.|[-\w.*[:^ascii:]])*$`)
+	oneArgument   = regexp.MustCompile(`^(\\.|[^\\ ,#:])*$`)
+)
+
+// ParseName reads a name to watch that is given as an argument.
+func ParseName(text string) (snapshot.Name, error) {
+	name, err := zone.ParseName(text)
+	if err == nil && !oneArgument.MatchString(text) {
+		return "", fmt.Errorf(`%.80q is not one name: give each as an argument of its own, and put \ before a space, comma, colon or # in one`, text)
+	}
+	return name, err
+}
+
+// ReadNames returns the names in a file that has one on each line. A # or ; begins a comment.
 func ReadNames(path string) ([]snapshot.Name, error) {
 	data, err := userfile.Text(path, maxNamesFile)
 	if err != nil {
@@ -21,14 +38,13 @@ func ReadNames(path string) ([]snapshot.Name, error) {
 	var names []snapshot.Name
 	number := 0
 	for line := range strings.Lines(string(data)) {
-		text := strings.TrimSpace(line)
-		if number++; text == "" || text[0] == '#' || text[0] == ';' {
+		text := strings.TrimSpace(beforeComment.FindString(line))
+		if number++; text == "" {
 			continue
 		}
 		name, err := zone.ParseName(text)
-		// A name that is misread has no records, and so would never change.
-		if strings.ContainsAny(text, " \t,/") {
-			err = fmt.Errorf(`%.80q is not one name: give each a line to itself, and write a space, comma or slash in one as \DDD`, text)
+		if !plainName.MatchString(text) {
+			err = fmt.Errorf(`%.80q is not one name: give each a line to itself, and write a space or a punctuation mark in one as \DDD`, text)
 		} else if !strings.HasSuffix(line, "\n") {
 			err = fmt.Errorf("the file ends in mid-line, so %.80q may be cut short: end it with a newline", text)
 		}

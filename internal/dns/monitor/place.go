@@ -15,46 +15,77 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
-// The monitor's place is one file: this line, a checkpoint, an empty line, and the
-// snapshot at that checkpoint. A second file lists the names that it is for, one a line.
-// A light monitor's place has another form: see [Monitor.sealLight].
+// The monitor's place is one sealed file, so that it is stored whole or not at all: the names that it is for, one a line, an
+// empty line, and a position. That is placeHeader, a checkpoint, an empty line, and the snapshot at that checkpoint.
+// A light monitor's position has more: see [Monitor.sealLight].
 //
 // To move the place is to use changes up. So it moves only when their reports have been
 // delivered, and only for a monitor that watches all of its names.
 const (
 	placeName   = "monitor"
+	placeFormat = "halden-monitor/v2"
 	placeHeader = "halden-monitor/v1\n"
-	namesName   = "monitor-names"
+	// Up to version 7 the file was only the position, and the names were in this one.
+	oldNamesName = "monitor-names"
 )
 
 func (m *Monitor) save() error {
 	if err := m.deliver(); err != nil || m.Store == nil {
 		return err
 	}
-	file := bytes.NewBufferString(placeHeader + m.at.Text() + "\n")
-	if _, err := m.view.WriteTo(file); err != nil {
-		return err
-	}
-	place := file.Bytes()
-	if m.Light {
-		place = m.sealLight(place)
-	}
 	unlock, err := client.Lock(m.Store, placeName)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	stored, err := m.checkNames()
-	if err == nil && stored != namesFile(m.Names) { // another first run has come between
-		err = m.saveNames()
-	}
-	if err != nil {
+	if _, _, err := m.readPlace(); err != nil && !errors.Is(err, fs.ErrNotExist) { // another run may have added a name
 		return err
 	}
-	return m.Store.Save(placeName, place)
+	file := bytes.NewBufferString(namesFile(m.Names) + "\n")
+	names := file.Len()
+	file.WriteString(placeHeader + m.at.Text() + "\n")
+	if _, err := m.view.WriteTo(file); err != nil {
+		return err
+	}
+	place := file.Bytes()
+	if m.Light {
+		place = append(place[:names], m.sealLight(place[names:])...)
+	}
+	return m.Store.Save(placeName, disk.Seal(placeFormat, place))
+}
+
+// readPlace returns the two parts of the stored place. It fails unless the monitor watches all of the names.
+func (m *Monitor) readPlace() (names string, position []byte, err error) {
+	if position, err = m.Store.Load(placeName); err != nil {
+		return "", nil, err
+	}
+	var list []byte
+	if bytes.HasPrefix(position, []byte(placeHeader)) || bytes.HasPrefix(position, []byte(lightFormat)) {
+		if list, err = m.Store.Load(oldNamesName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", nil, err
+		}
+	} else {
+		place, err := disk.Unseal(placeFormat, position)
+		if err != nil {
+			return "", nil, damagedPlace(err)
+		}
+		for line := range bytes.Lines(place) {
+			if position = place[len(list)+len(line):]; len(line) == 1 {
+				break
+			}
+			list = place[:len(list)+len(line)]
+		}
+	}
+	names = string(list)
+	return names, position, m.checkNames(names)
+}
+
+func damagedPlace(err error) error {
+	return fmt.Errorf("the monitor's stored place is damaged or of an unknown version; remove it to start afresh: %w", err)
 }
 
 // deliver makes sure of the reports so far. If they may be lost, the monitor goes back to its stored place.
@@ -69,44 +100,37 @@ func (m *Monitor) deliver() error {
 	return nil
 }
 
-// load takes the stored place. If there is none, it claims the store for the monitor's names.
+// load takes the stored place, if there is one.
 func (m *Monitor) load() error {
 	if m.Store == nil {
 		return nil
 	}
-	unlock, err := client.Lock(m.Store, placeName)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	data, err := m.Store.Load(placeName)
+	names, data, err := m.readPlace()
 	if errors.Is(err, fs.ErrNotExist) {
-		return m.saveNames()
+		return nil
 	} else if err != nil {
 		return err
 	}
 	if light := bytes.HasPrefix(data, []byte(lightFormat)); light && !m.Light {
 		return errors.New("this state is that of a light monitor: add --light, or use another folder")
-	} else if bytes.HasPrefix(data, []byte(placeHeader)) && m.Light {
+	} else if !light && m.Light {
 		return errors.New("this state has the whole zone: leave out --light, or use another folder")
 	} else if m.Light {
 		m.since, data = unsealLight(data)
 	}
 	at, s, err := parsePlace(data)
 	if err != nil {
-		return fmt.Errorf("the monitor's stored place is damaged or of an unknown version; remove it to start afresh: %w", err)
+		return damagedPlace(err)
 	}
-	if m.loadedNames, err = m.checkNames(); err == nil {
-		m.at, m.view = at, m.viewOf(s)
-	}
-	return err
+	m.at, m.view, m.loadedNames = at, m.viewOf(s), names
+	return nil
 }
 
-// takeNames claims a place that has just been loaded for the monitor's names. Watching starts
-// here for those that are new, or for all if the place is from before names were stored.
+// takeNames claims a place that has just been loaded for the monitor's names. Watching starts here
+// for those that it does not list, and for those of which a light one has no proof.
 func (m *Monitor) takeNames(ctx context.Context) (err error) {
-	stored := m.loadedNames
-	if m.loadedNames = ""; stored == namesFile(m.Names) {
+	stored, lacks := m.loadedNames, func(name snapshot.Name) bool { return m.since[name] == unproved }
+	if m.loadedNames = ""; stored == namesFile(m.Names) && !slices.ContainsFunc(m.Names, lacks) {
 		return nil
 	}
 	defer func() {
@@ -114,28 +138,18 @@ func (m *Monitor) takeNames(ctx context.Context) (err error) {
 			m.at, m.view = cosign.Checkpoint{}, nil
 		}
 	}()
+	had := map[string]bool{}
+	for line := range strings.Lines(stored) {
+		had[line] = m.NewOnly
+	}
+	shown := slices.DeleteFunc(slices.Clone(m.Names), func(name snapshot.Name) bool { return had[name.String()+"\n"] && !lacks(name) })
 	if m.Light {
 		if err := m.learn(ctx); err != nil {
 			return err
 		}
 	}
-	had := map[string]bool{}
-	for line := range strings.Lines(stored) {
-		had[line] = m.NewOnly
-	}
-	m.reportRecords(slices.DeleteFunc(slices.Clone(m.Names), func(name snapshot.Name) bool { return had[name.String()+"\n"] }), time.Time{})
-	if err := m.deliver(); err != nil {
-		return err
-	}
-	unlock, err := client.Lock(m.Store, placeName)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	if _, err := m.checkNames(); err != nil { // another run may have come between
-		return err
-	}
-	return m.saveNames()
+	m.reportRecords(shown, time.Time{})
+	return m.save()
 }
 
 func namesFile(names []snapshot.Name) string {
@@ -160,24 +174,18 @@ func DefaultFolder(pinned *cosign.Roster, names []snapshot.Name) (string, error)
 	return filepath.Join(state, "halden", fmt.Sprintf("monitor-%x", id[:12])), nil
 }
 
-func (m *Monitor) saveNames() error { return m.Store.Save(namesName, []byte(namesFile(m.Names))) }
-
-// checkNames returns the file of names, and fails if the monitor does not watch them all.
-func (m *Monitor) checkNames() (string, error) {
-	data, err := m.Store.Load(namesName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
+// checkNames fails if the monitor does not watch all of a place's names.
+func (m *Monitor) checkNames(names string) error {
 	if m.Forget {
-		return string(data), nil
+		return nil
 	}
-	for line := range strings.Lines(string(data)) {
+	for line := range strings.Lines(names) {
 		text := strings.TrimSuffix(line, "\n")
 		if name, err := snapshot.ParseName(text); err != nil || !m.isWatched(name) {
-			return "", fmt.Errorf("this state is also for %s, whose changes would go unreported: watch that name too, use another folder, or give --forget", text)
+			return fmt.Errorf("this state is also for %s, whose changes would go unreported: watch that name too, use another folder, or give --forget", text)
 		}
 	}
-	return string(data), nil
+	return nil
 }
 
 func parsePlace(data []byte) (cosign.Checkpoint, *snapshot.Snapshot, error) {

@@ -48,6 +48,8 @@ func (r *Resolver) stop(ctx context.Context, lie error) error {
 		} else {
 			lie = fmt.Errorf("%w; the evidence is in %s, for \"halden verify\"", lie, filepath.Join(r.config.Data, evidenceFile))
 		}
+	} else if ok && fork.Proof() != nil {
+		lie = fmt.Errorf("%w; these are the certificates:\n%s", lie, fork.Proof())
 	}
 	var complained time.Time
 	for last := false; ; last = !sleep(ctx, time.Second) {

@@ -89,10 +89,14 @@ func follow(pinned *cosign.Roster, servers []string, ask func(*client.Client) er
 	}
 }
 
-// Line returns a pinned roster and all its successors that the servers know of.
+// Line returns a pinned roster and all its successors that the servers know of. If
+// none gives a head, those that they do show come with the error.
 func Line(ctx context.Context, pinned *cosign.Roster, servers []string) (line []*cosign.Roster, err error) {
 	_, err = follow(pinned, servers, func(c *client.Client) error {
 		_, err := c.Newest(ctx)
+		if err != nil {
+			c.FollowHandovers(ctx)
+		}
 		line = c.Rosters()
 		return err
 	})

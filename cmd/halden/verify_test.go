@@ -1,0 +1,36 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// The second key has equivocated, the log has stopped, and the replica gives no head.
+func TestEvidenceIsValidWhileNoServerGivesAHead(t *testing.T) {
+	t.Parallel()
+	log, folder := testlog.New(testnet.New(4, 3)), t.TempDir()
+	testnet.Must(0, os.WriteFile(filepath.Join(folder, "roster"), log.Network.Roster.Bytes(), 0o644))
+	log.Publish()
+	log.HandOver(testnet.Generation(2, 4, 3))
+	at := log.Publish().Checkpoint
+	stamp := func(b byte) *cosign.Stamp {
+		return new(log.Network.Authority.Stamp(at, cosign.Hash{b}, log.Network.Roster.ID(), 1))
+	}
+	testnet.Must(0, os.WriteFile(filepath.Join(folder, "evidence"), cosign.NewTwoStamps(stamp(1), stamp(2)).Bytes(), 0o644))
+	server := http.NewServeMux()
+	server.Handle("/", testlog.Handler(log.Config()))
+	server.HandleFunc("/head", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	verify := exec.CommandContext(t.Context(), "halden", "verify", "--roster", "roster", "--server", testlog.Serve(t, server), "evidence")
+	verify.Dir = folder
+	if out, err := verify.CombinedOutput(); err != nil || !strings.Contains(string(out), "valid evidence") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
