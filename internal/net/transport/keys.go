@@ -226,7 +226,7 @@ func (k *keyring) deriveAll(name core.Peer) (keys []sharedKey) {
 				continue
 			}
 			if s := k.secretOf(pair, name); s != nil {
-				keys = append(keys, sharedKey{pair, derive(s, k.self, name), derive(s, name, k.self), unlisted || listed(k.own[i])})
+				keys = append(keys, sharedKey{pair, derive(s, k.self, name), derive(s, name, k.self), unlisted || listed(k.own[i]) || name.IsReplica()})
 			}
 		}
 	}

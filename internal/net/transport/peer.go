@@ -112,6 +112,7 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	}
 	if fresh {
 		p.heard, p.lastKey, p.detour = now, key, detour{}
+		p.t.lastHeard.Store(now.UnixNano())
 		p.cameFrom(from, now)
 		p.earn(frame)
 	}

@@ -61,10 +61,12 @@ func (p *peer) emit(to netip.AddrPort, now time.Time, frames ...[]byte) {
 func (p *peer) seal(frames [][]byte, now time.Time, use func(packets []byte, size int)) {
 	keys := p.sharedKeys()
 	trusted := now.Sub(p.heard) < trustKeyFor && slices.ContainsFunc(keys, func(k sharedKey) bool { return k.keyPair == p.lastKey })
+	// A node that nobody answers may have missed the handover that lists its next key.
+	lost := now.Sub(time.Unix(0, p.t.lastHeard.Load())) >= trustKeyFor
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	for rank, key := range keys {
-		if wanted := rank == 0 || trusted && key.keyPair == p.lastKey || !trusted && key.offered; !wanted {
+		if wanted := rank == 0 || trusted && key.keyPair == p.lastKey || !trusted && (key.offered || lost); !wanted {
 			continue
 		}
 		packets := (*buffer)[:0]

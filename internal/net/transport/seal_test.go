@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -103,6 +104,23 @@ func TestNewKeyLosesNothing(t *testing.T) {
 		n.Send(datagram(2), a.self)
 		a.await(t, n, datagram(2))
 	}
+}
+
+// The peer has restarted since, and so knows neither the old key nor the node's address.
+func TestANodeThatMissedItsChangeOfKeysIsHeard(t *testing.T) {
+	t.Parallel()
+	next := network.Edited(2, func(i int, w *cosign.Witness) {
+		if i == 0 {
+			w.TransportKey = testnet.Generation(2, 2, 2).Roster.Witnesses[0].TransportKey
+		}
+	})
+	a, b := start(t, "w0", "127.0.0.1:0", network.TransportKeys[0], testnet.Generation(2, 2, 2).TransportKeys[0]), witness(t, 1)
+	b.Admit(next.Roster)
+	a.Locate(b.self, b.Address())
+	a.Send(datagram(1), b.self)
+	b.await(t, a, datagram(1))
+	b.Send(datagram(2), a.self)
+	a.await(t, b, datagram(2))
 }
 
 // Two nodes that have always used the old keys shut the old roster out at different times.

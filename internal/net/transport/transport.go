@@ -84,7 +84,9 @@ type Transport struct {
 	unasked   *rate.Limiter // credentials, each of which is verified
 	recalls   *rate.Limiter // of borrowed room, each of which looks at every peer
 
-	counts                                                 counts
+	counts    counts
+	lastHeard atomic.Int64 // when any peer was, in Unix nanoseconds
+
 	held, borrowed, queued                                 atomic.Int64 // bytes, from and for all peers
 	resent, refused, malformed, unknown, dropped, detoured atomic.Uint64
 

@@ -107,7 +107,7 @@ func (w *Witness) admit(from core.Peer, p *wire.Proposal) *candidate {
 		}
 		c = &candidate{statement: statement, since: w.env.Clock.Now()}
 		c.Stamp, c.Statement = p.Stamp, p.Statement
-		w.keepEvidence(w.contradict(&p.Stamp))
+		w.contradict(&p.Stamp)
 		if !w.makeRoom(c) {
 			return nil
 		}
@@ -207,7 +207,7 @@ func (w *Witness) prune(head *ledger.Tip) {
 	passed := w.pool[:w.pool.upTo(head.Number)]
 	for _, c := range passed {
 		w.giveUp(c)
-		w.keepEvidence(w.contradictPublished(&c.Stamp))
+		w.judgePassed(&c.Stamp)
 	}
 	w.pool = slices.Delete(w.pool, 0, len(passed))
 	for _, c := range w.pool {

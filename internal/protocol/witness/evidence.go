@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"time"
@@ -13,30 +14,33 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// contradict returns what would be evidence if s is genuine, or nil if s agrees
-// with all that the witness has seen. It checks no signature, so agreeing is cheap.
-func (w *Witness) contradict(s *cosign.Stamp) *cosign.Evidence {
+// contradict holds s against all that the witness has seen, and keeps what conflicts. It reports
+// false only if s is certainly forged. It checks a signature only then, so agreeing is cheap.
+func (w *Witness) contradict(s *cosign.Stamp) bool {
+	seen := w.stampsAt(s.Number, s.Roster)
 	if s.Number <= w.head.Number {
-		return w.contradictPublished(s)
-	}
-	for _, seen := range w.stampsAt(s.Number, s.Roster) {
-		if !sameClaim(seen, s) {
-			return cosign.NewTwoStamps(seen, s)
+		if root, known := w.rootAt(s.Number); s.Number == 0 || !known || root == s.Root {
+			return true
+		}
+		if !stampedBy(w.rosterAt(s.Number), s) {
+			return false
+		}
+		w.judgePassed(s)
+		if _, err := w.ledger.CertificateAt(s.Number); err != nil && w.record.voted[s.Number] != nil {
+			seen = append(seen, &w.record.voted[s.Number].Stamp)
 		}
 	}
-	return nil
+	for _, other := range seen {
+		if !sameClaim(other, s) {
+			return w.keepEvidence(cosign.NewTwoStamps(other, s))
+		}
+	}
+	return true
 }
 
-func (w *Witness) contradictPublished(s *cosign.Stamp) *cosign.Evidence {
-	if root, known := w.rootAt(s.Number); s.Number == 0 || !known || root == s.Root {
-		return nil
-	}
-	certificate, err := w.ledger.CertificateAt(s.Number)
-	if err != nil {
-		w.catchup.Want(s.Number) // for the next time that the stamp comes by
-		return nil
-	}
-	return cosign.NewStampAgainstCertificate(s, certificate)
+// stampedBy reports whether that roster's authority has signed s, whichever roster s names.
+func stampedBy(roster *cosign.Roster, s *cosign.Stamp) bool {
+	return s.Origin == roster.Origin && ed25519.Verify(roster.AuthorityKey(), s.Signed(), s.Signature[:])
 }
 
 func (c *candidate) hidesChange() bool { return errors.Is(c.fault, ledger.ErrHiddenChange) }
@@ -53,7 +57,7 @@ func (w *Witness) proveFault(c *candidate, parent *ledger.Tip, payload []byte) {
 		if reported := w.reported[number]; reported != nil {
 			w.reported[number] = slices.DeleteFunc(reported, func(h cosign.Hash) bool { return h == c.Stamp.Statement })
 		}
-		if before, ok := w.frontierBefore(parent); ok && w.evidence.wants(cosign.HiddenChange, number) {
+		if before, ok := w.frontierBefore(parent); ok && w.evidence.wants(charge{parent.Roster.Authority, cosign.HiddenChange}, number) {
 			w.keepEvidence(cosign.NewHiddenChange(&c.Stamp, c.Statement, payload, parent.Bytes, before, parent.Snapshot))
 		}
 	case parent.Number == 0:
@@ -77,17 +81,38 @@ func (w *Witness) frontierBefore(tip *ledger.Tip) (cosign.Frontier, bool) {
 	return frontier, err == nil
 }
 
+// accused returns the roster whose authority e would be evidence against. That is the one of its number,
+// unless a key has signed outside its time, as a thief of it goes on doing after it has been changed.
+func (w *Witness) accused(e *cosign.Evidence) *cosign.Roster {
+	own := w.rosterAt(e.Number)
+	if w.keyHolders == nil {
+		for g := w.head.Roster.Generation; g > 0; g-- {
+			if r, err := w.ledger.RosterOf(g); err == nil && !slices.ContainsFunc(w.keyHolders, func(o *cosign.Roster) bool { return o.Authority == r.Authority }) {
+				w.keyHolders = append(w.keyHolders, r)
+			}
+		}
+	}
+	for _, r := range w.keyHolders {
+		if r.Authority != own.Authority && len(e.Stamps) > 0 && stampedBy(r, &e.Stamps[0]) {
+			return r
+		}
+	}
+	return own
+}
+
 // keepEvidence checks evidence that is news, keeps it, and passes it on. It reports
-// false only if e, which may be nil, is certainly false.
+// false only if e is certainly false.
 func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
-	if e == nil || !w.evidence.wants(e.Kind, e.Number) {
+	accused := w.accused(e)
+	if !w.evidence.wants(charge{accused.Authority, e.Kind}, e.Number) {
 		return true
 	}
-	if err := w.rosterAt(e.Number).CheckEvidenceAfter(w.rosterAt(e.Number-1), e); err != nil {
-		return errors.Is(err, cosign.ErrOtherRoster) // then it may hold for a peer that has that roster
+	if err := accused.CheckEvidenceAfter(w.rosterAt(e.Number-1), e); err != nil {
+		// It may hold for a peer that has a later roster.
+		return errors.Is(err, cosign.ErrOtherRoster) || e.Number > w.head.Number && len(e.Stamps) > 0 && e.Stamps[0].Roster != w.roster.ID() && !stampedBy(accused, &e.Stamps[0])
 	}
 	text := e.Bytes()
-	if !w.evidence.add(&storedEvidence{Evidence: e, text: text}) {
+	if !w.evidence.add(&storedEvidence{Evidence: e, key: accused.Authority, text: text}) {
 		return true
 	}
 	w.env.Log.Error("the authority has cheated: fetch /evidence and check it with halden verify", "kind", e.Kind.String(), "number", e.Number, "evidence", e.String())
@@ -102,6 +127,25 @@ func (w *Witness) receiveEvidence(from core.Peer, m *wire.Evidence) {
 	if e, err := cosign.ParseEvidence(m.Text); err != nil || !w.keepEvidence(e) {
 		w.budget.Fine(from, budget.Forgery)
 	}
+}
+
+// bequeath is for a witness that the roster in office does not list, and with which nobody gossips. For as long as
+// that roster listens to it, it sends its evidence to a few of them at each turn, and looks up the next few.
+func (w *Witness) bequeath() {
+	g := &w.gossip
+	if w.signer != nil || w.retired == nil || w.evidence.fingerprint == 0 {
+		return
+	}
+	for _, heir := range g.heirs {
+		if w.directory.CanVisit(heir) {
+			w.shareEvidence(heir)
+		}
+	}
+	g.heirs = nil
+	for peers := shuffledPeers(w.env, w.roster); len(g.heirs) < min(gossipPeers, len(peers)); {
+		g.heirs = append(g.heirs, core.Witness(w.roster, int(peers[len(g.heirs)])))
+	}
+	w.directory.Visit(g.heirs...)
 }
 
 // shareEvidence sends the newest evidence and one more at random, so that peers

@@ -18,12 +18,18 @@ const (
 	evidenceFormat = "halden-evidence-file/v1"
 	evidencePrefix = "evidence-"
 
-	// maxOfKind bounds the evidence of one kind. One is proof enough, and an
+	// maxOfKind bounds the evidence of one charge. One is proof enough, and an
 	// authority can make as many as it likes.
 	maxOfKind = 8
 )
 
-// An evidenceStore keeps evidence: of each kind the earliest and the latest few, and
+// A charge is what some evidence proves. More of one charge never displaces the proof of another.
+type charge struct {
+	key  string // the authority's, as a roster has it
+	kind cosign.EvidenceKind
+}
+
+// An evidenceStore keeps evidence: of each charge the earliest and the latest few, and
 // one for each number. What it keeps does not depend on the order of arrival, so
 // witnesses that pass everything on come to agree, and fall silent.
 type evidenceStore struct {
@@ -36,19 +42,24 @@ type evidenceStore struct {
 
 type storedEvidence struct {
 	*cosign.Evidence
+	key      string // that it accuses
+	name     string // of its file
 	text     []byte // its encoding
 	saved    bool   // its file has been written
 	reserved bool   // until then, it is durable in the folder's reserve
 	mirrored bool   // failing that, it is in the mirror's, which outlasts the process
 }
 
-func (x *storedEvidence) file() string {
+func (x *storedEvidence) charge() charge { return charge{x.key, x.Kind} }
+
+// title is the same at every witness. It is the name of the file, unless evidence against another key has taken that.
+func (x *storedEvidence) title() string {
 	return fmt.Sprintf("%s%s-%d", evidencePrefix, x.Kind, x.Number)
 }
 
 func (x *storedEvidence) large() bool { return len(x.text) > wire.MaxEvidence }
 
-func openEvidenceStore(fsys, mirror disk.FS, files []string, log *slog.Logger) *evidenceStore {
+func openEvidenceStore(fsys, mirror disk.FS, files []string, accused func(*cosign.Evidence) *cosign.Roster, log *slog.Logger) *evidenceStore {
 	s := &evidenceStore{fsys: fsys, mirror: mirror}
 	s.public.Store(new([]*cosign.Evidence))
 	for _, file := range files {
@@ -57,8 +68,8 @@ func openEvidenceStore(fsys, mirror disk.FS, files []string, log *slog.Logger) *
 		}
 		if e, text, err := readEvidence(fsys, file); err != nil {
 			log.Warn("skipping a file of evidence", "file", file, "because", err)
-		} else if s.wants(e.Kind, e.Number) {
-			s.add(&storedEvidence{Evidence: e, text: text, saved: true})
+		} else {
+			s.add(&storedEvidence{Evidence: e, key: accused(e).Authority, name: file, text: text, saved: true})
 		}
 	}
 	// A process that was killed before its sync can leave names that a power cut would still take.
@@ -75,8 +86,8 @@ func openEvidenceStore(fsys, mirror disk.FS, files []string, log *slog.Logger) *
 		}
 	}
 	for _, text := range texts {
-		if e, err := cosign.ParseEvidence(text); err == nil && s.wants(e.Kind, e.Number) {
-			s.add(&storedEvidence{Evidence: e, text: text})
+		if e, err := cosign.ParseEvidence(text); err == nil {
+			s.add(&storedEvidence{Evidence: e, key: accused(e).Authority, text: text})
 		}
 	}
 	return s
@@ -95,32 +106,36 @@ func readEvidence(fsys disk.FS, file string) (*cosign.Evidence, []byte, error) {
 	return e, text, err
 }
 
-func (s *evidenceStore) ofKind(kind cosign.EvidenceKind) []*storedEvidence {
-	return slices.DeleteFunc(slices.Clone(s.kept), func(x *storedEvidence) bool { return x.Kind != kind })
+func (s *evidenceStore) of(c charge) []*storedEvidence {
+	return slices.DeleteFunc(slices.Clone(s.kept), func(x *storedEvidence) bool { return x.charge() != c })
 }
 
-// wants reports whether the store would keep evidence of that kind and number.
-func (s *evidenceStore) wants(kind cosign.EvidenceKind, number uint64) bool {
-	same := s.ofKind(kind)
+// wants reports whether the store would keep evidence of that charge and number.
+func (s *evidenceStore) wants(c charge, number uint64) bool {
+	same := s.of(c)
 	if slices.ContainsFunc(same, func(x *storedEvidence) bool { return x.Number == number }) {
 		return false
 	}
 	return len(same) < maxOfKind || number < same[0].Number || number > same[1].Number
 }
 
-// add keeps evidence that the store wants, unless it would be a second large one.
+// add keeps evidence if the store wants it, unless it would be a second large one against its key.
 // It is written before anyone can see it, and before it displaces any other.
 func (s *evidenceStore) add(x *storedEvidence) bool {
-	if x.large() && slices.ContainsFunc(s.kept, (*storedEvidence).large) {
+	if !s.wants(x.charge(), x.Number) || x.large() && slices.ContainsFunc(s.kept, func(o *storedEvidence) bool { return o.large() && o.key == x.key }) {
 		return false
+	}
+	x.name = cmp.Or(x.name, x.title())
+	for slices.ContainsFunc(s.kept, func(o *storedEvidence) bool { return o.name == x.name }) {
+		x.name += "+"
 	}
 	s.kept = append(s.kept, x)
 	s.save()
 	slices.SortFunc(s.kept, func(x, y *storedEvidence) int {
 		return cmp.Or(cmp.Compare(x.Number, y.Number), cmp.Compare(x.Kind, y.Kind))
 	})
-	if same := s.ofKind(x.Kind); len(same) > maxOfKind {
-		s.fsys.Remove(same[1].file()) // if this fails, the next start drops it again
+	if same := s.of(x.charge()); len(same) > maxOfKind {
+		s.fsys.Remove(same[1].name) // if this fails, the next start drops it again
 		s.kept = slices.DeleteFunc(s.kept, func(x *storedEvidence) bool { return x == same[1] })
 	}
 	var public []*cosign.Evidence
@@ -129,7 +144,7 @@ func (s *evidenceStore) add(x *storedEvidence) bool {
 		public = append(public, x.Evidence)
 		if !x.large() {
 			h := fnv.New64a()
-			h.Write([]byte(x.file()))
+			h.Write([]byte(x.title()))
 			s.fingerprint += h.Sum64()
 		}
 	}
@@ -142,7 +157,7 @@ func (s *evidenceStore) add(x *storedEvidence) bool {
 func (s *evidenceStore) save() (failure error) {
 	for _, x := range s.kept {
 		if !x.saved {
-			err := disk.WriteFile(s.fsys, x.file(), disk.Seal(evidenceFormat, x.text))
+			err := disk.WriteFile(s.fsys, x.name, disk.Seal(evidenceFormat, x.text))
 			x.saved, failure = err == nil, cmp.Or(failure, err)
 		}
 		if !x.saved && !x.reserved {

@@ -30,6 +30,7 @@ type gossip struct {
 	peers  []core.Peer // oldest first
 	cursor int         // in the sample, where the next peer is looked for
 	toured int         // counts the calls of [Witness.tour]
+	heirs  []core.Peer // see [Witness.bequeath]
 
 	offsets []clockReading // the latest of each of a few peers, oldest first
 	shared  bool           // evidence has been sent to a peer in this turn
@@ -66,12 +67,14 @@ func (w *Witness) doChores(now time.Time) time.Time {
 
 	w.sendGossip()
 	w.tour(now)
+	w.bequeath()
 	w.askReplicas()
 	w.tendPeerCache()
 	w.retire(now)
 	w.recheckClocks()
 	w.soundAlarm(now)
 	w.retryDisk(now)
+	w.tendSuspects()
 	w.settle()
 	w.tendPrepared(now)
 	w.stream.Tidy()
@@ -96,6 +99,7 @@ func (w *Witness) sendGossip() {
 			w.directory.Locate(peer)
 		}
 		w.env.Net.Send(w.view(), peer)
+		w.showRival(peer)
 		if len(w.hearsay) > 0 {
 			w.show(peer, w.hearsay[g.turn/len(g.peers)%len(w.hearsay)])
 		}
@@ -163,7 +167,7 @@ func (w *Witness) askReplicas() {
 
 func (w *Witness) receiveGossip(from core.Peer, m *wire.Gossip) {
 	w.noteClock(from, m.Wall)
-	if e := w.contradict(&m.Stamp); !w.keepEvidence(e) {
+	if !w.contradict(&m.Stamp) {
 		w.budget.Fine(from, budget.Forgery)
 	}
 	w.noteHearsay(from, &m.Stamp)

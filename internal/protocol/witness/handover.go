@@ -22,7 +22,7 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 		w.retired, w.retiresAt = w.roster, time.Time{}
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
-	w.roster, w.vetter, w.guards = roster, ledger.Vetter{}, guards{}
+	w.roster, w.vetter, w.guards, w.keyHolders = roster, ledger.Vetter{}, guards{}, nil
 	if w.config.InOffice != nil {
 		w.config.InOffice(roster)
 	}

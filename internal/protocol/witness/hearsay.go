@@ -74,7 +74,7 @@ func (w *Witness) judgeHearsay() {
 		if s.Number > w.head.Number {
 			return s.Roster != w.head.Roster.ID()
 		}
-		w.keepEvidence(w.contradictPublished(s))
+		w.judgePassed(s)
 		return true
 	})
 }

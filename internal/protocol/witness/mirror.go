@@ -3,6 +3,7 @@ package witness
 import (
 	"fmt"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -83,6 +84,7 @@ func (r *record) recall(kept *record) bool {
 		case own == nil && v.Stamp.Number > before.Settled:
 			votes, news = append(votes, v), true
 		case own != nil && !sameClaim(&own.Stamp, &v.Stamp):
+			r.conflicts = append(r.conflicts, cosign.NewTwoStamps(&own.Stamp, &v.Stamp))
 			*own, r.Barred, news = *v, max(r.Barred, v.Stamp.Number), true
 		}
 	}

@@ -107,11 +107,7 @@ func (w *Witness) fileCertificate(from core.Peer, c *cosign.Certificate) {
 		return
 	}
 	w.budget.Fine(from, budget.OldNews)
-	if data, err := w.ledger.CertificateAt(c.Number); err == nil {
-		if own, err := cosign.ParseCertificate(c.Roster(), data); err == nil && own.Root != c.Root {
-			w.keepEvidence(cosign.NewTwoCertificates(own, c))
-		}
-	}
+	w.keepSuspect(suspectCertificate(c.Checkpoint, c.Bytes()))
 }
 
 // rootAt returns the root of the published log at a number, if the ledger has it.
@@ -222,7 +218,7 @@ func (w *Witness) settle() {
 	if w.env.Clock.Now().Before(w.settleAfter) && w.record.size < 16*w.settleAt {
 		return
 	}
-	if w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() || !w.ledger.Presync() {
+	if w.suspects.unsaved || w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() || !w.ledger.Presync() {
 		return
 	}
 	lacked := w.fileVotes()

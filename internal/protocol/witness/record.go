@@ -87,6 +87,8 @@ type record struct {
 	highest uint64           // the highest number voted at
 	size    int              // of the votes, in bytes
 
+	conflicts []*cosign.Evidence // between its votes and the mirror's, at the start
+
 	// unsaved says that memory is ahead of the disk. A write that fails may
 	// still have happened, so nothing is ever taken back from memory.
 	unsaved bool

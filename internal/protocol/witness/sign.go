@@ -29,7 +29,7 @@ func (w *Witness) receiveProposal(from core.Peer, p *wire.Proposal) {
 	}
 	if p.Stamp.Number <= w.head.Number {
 		w.budget.Fine(from, budget.Trifle)
-		w.keepEvidence(w.contradictPublished(&p.Stamp))
+		w.contradict(&p.Stamp)
 		w.answer(from, w.request(&p.Stamp, nil))
 		return
 	}
@@ -77,7 +77,7 @@ func (w *Witness) rosterAt(number uint64) *cosign.Roster {
 			return roster
 		}
 	}
-	return w.roster
+	return cmp.Or(w.roster, w.head.Roster) // the first is nil while the folder is opened
 }
 
 func (w *Witness) request(stamp *cosign.Stamp, branch []*candidate) *request {

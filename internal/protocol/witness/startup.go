@@ -191,6 +191,9 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 func (w *Witness) takePending(from core.Peer, p *wire.Proposal, isReport bool) bool {
 	number, statement := p.Stamp.Number, p.Stamp.Statement
 	if number <= w.head.Number {
+		if !w.contradict(&p.Stamp) {
+			w.budget.Fine(from, budget.Trifle) // it may be of a key that has been changed since
+		}
 		return true
 	}
 	c := w.pool.find(&p.Stamp)

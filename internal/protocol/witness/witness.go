@@ -21,7 +21,7 @@
 //   - trust.go and owner.go find out whether its files are the newest of its key and its log;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
-//   - gossip.go and evidence.go find out a cheating authority, and keep the proof.
+//   - gossip.go, rivals.go and evidence.go find out a cheating authority, and keep the proof.
 //
 // Relaying, moving changes, catching up and keeping the authority's orders are left to the
 // packages tree, stream, fetch, catchup and escrow, which the machine embeds.
@@ -123,15 +123,17 @@ type Witness struct {
 	drafts   *draftStore    // what leaders have lodged with it
 	batches  *batches       // the batches that those two name, and a few spare
 	evidence *evidenceStore // against the authority
+	suspects suspects       // what may yet become evidence
 	deposits *deposit.Box   // the full certificates that it keeps for the authority
 
 	head   *ledger.Tip    // the ledger's, when the witness last looked
 	roster *cosign.Roster // that signs the statement after head
 	signer core.Signer    // nil unless that roster lists this witness
 
-	retired   *cosign.Roster // the one before, while it may still connect
-	retiresAt time.Time      // when retired is shut out; zero until the new roster has published
-	vetter    ledger.Vetter  // of a roster that has been offered
+	retired    *cosign.Roster   // the one before, while it may still connect
+	retiresAt  time.Time        // when retired is shut out; zero until the new roster has published
+	keyHolders []*cosign.Roster // one for each key that the authority has had; nil until evidence needs them
+	vetter     ledger.Vetter    // of a roster that has been offered
 
 	preparing *preparation   // in the background, or nil
 	prepared  []*preparation // oldest first
@@ -186,7 +188,6 @@ func New(env core.Env, config Config) (*Witness, error) {
 		w.Close()
 		return nil, err
 	}
-	w.head = w.ledger.Head()
 	w.published, w.firstHead = w.head.Number, w.head.Number
 	w.silence.movedAt = w.started
 	w.silence.heardAt.Store(new(w.started))
@@ -231,7 +232,12 @@ func New(env core.Env, config Config) (*Witness, error) {
 	for _, v := range w.record.votes {
 		if v.Stamp.Number > w.head.Number {
 			w.admit("", &wire.Proposal{Stamp: v.Stamp, Statement: v.Statement, Changes: v.Changes})
+		} else {
+			w.judgePassed(&v.Stamp)
 		}
+	}
+	for _, e := range w.record.conflicts {
+		w.keepEvidence(e)
 	}
 	return w, nil
 }
@@ -250,6 +256,7 @@ func (w *Witness) open() (err error) {
 	if w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning); err != nil {
 		return err
 	}
+	w.head = w.ledger.Head()
 	if err := w.openTrusted(); err != nil {
 		return err
 	}
@@ -261,7 +268,10 @@ func (w *Witness) open() (err error) {
 	w.peerCache = readPeerCache(fsys)
 	watched := &disk.Watched{FS: fsys}
 	failure := watched.Watch()
-	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.env.Log)
+	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.accused, w.env.Log)
+	if w.suspects.all, err = readRivals(fsys); err != nil {
+		return err
+	}
 	w.deposits = deposit.Open(w.env.Net, watched, files)
 	return failure()
 }
