@@ -25,6 +25,8 @@ const (
 
 	// blobLife is how long a blob is kept after anything last named it.
 	blobLife = 30 * time.Second
+	// trialLife is the same for its preparation, which holds the pages of two zones.
+	trialLife = 3 * remindEvery
 	// A write that has failed is tried again after half a second, and a second more for each 20 MB.
 	// Each try may fill the disk for a moment, and the ledger needs the room in between.
 	rewriteAfter, rewriteAfterPerByte = 500 * time.Millisecond, 50 * time.Nanosecond
@@ -69,18 +71,21 @@ type work struct {
 	batch *ledger.Batch // the prepared batch, if it could be made
 }
 
+// store writes a blob, and prepares it unless the zone is in pages. There each trial can take as much room as the zone, so it waits for its turn.
 func (s *blobStore) store(it *blob, on *ledger.Tip) {
 	w, file, data, d := &work{batch: it.batch}, it.file(), it.data, it.digest
 	it.work = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
-		if w.err = disk.WriteFile(s.fs, file, data); w.err == nil {
+		defer core.MustStillBe(d, data)
+		if w.err = disk.WriteFile(s.fs, file, data); on.Snapshot.Large() {
+			return
+		} else if w.err == nil {
 			w.batch = new(on.Prepare(data))
 			w.batch.File = file
 		} else if w.batch == nil {
 			w.batch = new(on.Prepare(data)) // or its statement would do all that on the machine's thread
 		}
-		core.MustStillBe(d, data)
 	})
 }
 
@@ -259,6 +264,11 @@ func (r *Replica) tendBlobs() {
 	maps.DeleteFunc(s.payloads, func(_ cosign.Digest, p *payloadBytes) bool {
 		return r.now.Sub(p.named) > restampEvery && r.claim == nil && s.coming == nil
 	})
+	for _, it := range r.blobs.all {
+		if r.now.Sub(it.named) > trialLife {
+			it.batch = nil
+		}
+	}
 	if !r.Serving() {
 		return // the others may have plans that name more
 	}

@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// A batch is prepared as it arrives, and its statement must make up for all that has joined the chain since. In a zone on
+// A batch is prepared in advance, and its statement must make up for all that has joined the chain since. In a zone on
 // disk that takes up to a second a megabyte, and a leader that is silent for so long is replaced by one that has the same to do.
 // So the batch whose turn is next is prepared again in the background.
 
@@ -35,7 +35,7 @@ func (s *blobStore) ready(d cosign.Digest, on *ledger.Tip) bool {
 	if it == nil || !it.tried() {
 		return true
 	}
-	if it.refresh == nil && it.behind(on).Total() > staleBytes {
+	if it.named = s.env.Clock.Now(); it.refresh == nil && it.behind(on).Total() > staleBytes {
 		s.refresh(it, on)
 	}
 	it.collect()

@@ -140,6 +140,10 @@ func (g *Gate) Wake() (again bool) {
 	if g.job != nil && g.job.Done() {
 		g.job, g.halting, g.current = nil, false, nil
 		g.finish()
+		g.finish = nil // or it would hold the pages of a trial
+	}
+	if g.snapshot != nil {
+		g.snapshot = g.snapshot.Rebased() // likewise, once the ledger has saved its own
 	}
 	if g.snapshot != nil && g.job == nil && g.env.Clock.Now().Sub(g.opened) > reopenAfter {
 		if g.opened = g.env.Clock.Now(); g.pendingBytes() <= 4*quickBytes {
