@@ -201,7 +201,7 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 	}
 	c.HearReplica(r.env.Self, r.standing(c.Ballot))
 	f := c.Resolve(source{r, c}, r.head, r.config.Replicas, r.now)
-	if f == nil || r.headIsHearsay() || !r.coversKnown(f) || !r.chooseOrders(f) {
+	if f == nil || r.headIsHearsay() || !r.coversKnown(f) || !r.hasFolders(f) || !r.chooseOrders(f) {
 		return nil
 	}
 	if c.IsHandDown() {

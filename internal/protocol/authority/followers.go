@@ -124,7 +124,7 @@ func (r *Replica) sendPlan() bool {
 	p := &wire.Plan{
 		Rank: wire.Rank{Ballot: g.term.Ballot, Serial: g.serial}, Set: g.term.Set, Head: r.head.Number, Lodged: g.term.Lodged, Tick: g.tick,
 		Edition: g.book.edition, Orders: g.book.planned.digest, Struck: g.book.struckNonces(), Safe: g.book.isSafe() && g.term.Firm, Sample: r.seals.Sample(g.term.Roster),
-		Feed: r.backlog.Feed, Since: g.desk.ancestor, Oldest: r.backlog.Oldest(), Settled: g.desk.settled, Average: g.desk.average,
+		Feed: r.backlog.Feed, Since: g.desk.ancestor, Oldest: r.backlog.Oldest(), Settled: g.desk.settled, Average: g.desk.average, Unranked: r.stillImports(),
 	}
 	for _, l := range r.pending {
 		p.Pending = append(p.Pending, l.Planned)

@@ -19,6 +19,8 @@ import (
 //
 //   - A change is dropped if it might follow, and so undo, one that was taken after it.
 //   - Each is soon taken or dropped. None is refused: its sender finds that it is gone, and sends it again.
+//
+// Only those that version 5 acknowledged are taken as they are: see imported.go.
 const (
 	// inheritFor is how long a new leader waits for what a replica that has fallen silent has of those changes.
 	inheritFor = 3 * time.Second
@@ -33,6 +35,7 @@ type inheritance struct {
 	gathered map[core.Peer]*wire.Taken // those that have come, and the leader's own; nil if none is wanted
 	unbroken []core.Peer               // the listed replicas that have answered the claim, and have run since the last
 
+	imports         bool        // see [wire.Plan.Unranked]
 	trusted         bool        // the orders are those of the newest plan
 	feed            wire.Ballot // of that plan
 	oldest, newFrom uint64      // its [wire.Plan.Oldest] and [wire.Plan.Settled]
@@ -71,7 +74,7 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 // findBacklogs chooses the backlogs to inherit: those of the feeds that the newest plan names, if the log has kept to that plan.
 func (r *Replica) findBacklogs(f *paxos.Findings) {
 	d, plan := &r.leading.desk, &f.Newest.Plan
-	d.inheritance = inheritance{since: r.now, trusted: f.OwnOrders, feed: plan.Feed, oldest: plan.Oldest, newFrom: plan.Settled, ancestor: r.leading.term.Ballot, lodged: f.Lodged}
+	d.inheritance = inheritance{since: r.now, imports: plan.Unranked, trusted: f.OwnOrders, feed: plan.Feed, oldest: plan.Oldest, newFrom: plan.Settled, ancestor: r.leading.term.Ballot, lodged: f.Lodged}
 	stamped, imported := r.head, plan.Ballot.IsOld()
 	if l := r.pendingAt(f.Lodged); l != nil {
 		stamped = l.tip
@@ -79,7 +82,7 @@ func (r *Replica) findBacklogs(f *paxos.Findings) {
 	if !isPlanned(stamped, plan) && !(imported && f.Edition.Ballot.IsOld()) {
 		return
 	}
-	if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported {
+	if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported || d.imports {
 		d.ancestor = plan.Since
 	}
 	d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
@@ -178,6 +181,9 @@ func (r *Replica) awaitsBacklogs() (awaits bool) {
 		}
 		r.fetcher.Fetch(s.Backlog, 0, []core.Peer{s.Peer})
 		r.fetcher.Retry(s.Backlog, refetchAfter)
+		if d.imports {
+			return true // until [Replica.lacksFolder]
+		}
 		n, inTouch := r.peers.Last(s.Peer)
 		awaits = awaits || waited < inheritFor || inTouch && n.Life == s.Life && waited < blobLife
 		complete -= rank(slices.Contains(d.unbroken, s.Peer))
@@ -195,7 +201,7 @@ func (r *Replica) judgeHeirloom() {
 			r.backlog.Settle()
 			return
 		}
-		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted
+		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted || d.heirloom[0].Promised
 		switch {
 		case d.gate.Has(c.ID):
 			return
@@ -206,6 +212,12 @@ func (r *Replica) judgeHeirloom() {
 				return
 			}
 			r.dropHeirloom("no replica in touch has all of it")
+			for i := range d.heirloom {
+				d.heirloom[i].Promised = false // it may be wrong without that one
+			}
+		case c.Promised:
+			r.backlog.Take(c)
+			r.noteTaken(c)
 		case r.now.Before(d.offerAt):
 			return // the gate has let it wait
 		default:

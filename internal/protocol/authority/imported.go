@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/oldfolder"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -28,24 +29,99 @@ const (
 
 var tooManyNames = fmt.Sprintf("the tokens have over %d MiB of names, which the witnesses need not keep: revoke some", orders.MaxTokenBytes>>20)
 
-// importFolder reads the replicated log of an earlier release, if there is one. Its statements make no plan,
-// since those of an old disk could outrank a lodged draft. Their changes wait again.
+// importFolder reads the replicated log of an earlier release, if there is one that no leader has taken over whole.
 func (r *Replica) importFolder() error {
+	plan := r.standby.plan
+	if fed := plan.Settled != 0 && r.backlog.Fed+1 >= plan.Settled; !plan.Ballot.IsOld() && (!plan.Unranked || fed) {
+		return nil
+	}
 	folder, err := oldfolder.Read(r.config.FS, r.env.Clock.Wall(), r.statementsIn(bindsFor))
 	if folder == nil || err != nil {
 		return err
 	}
+	if plan.Ballot.IsOld() {
+		r.importPlan(folder)
+	}
+	for i := range folder.Changes {
+		c := &folder.Changes[i]
+		c.Seq, c.AsOf, c.First, c.Promised = 0, folder.Last, folder.Last-min(folder.Last, cosign.Window), folder.Unranked
+	}
+	r.backlog.Receive(&wire.Taken{Feed: r.backlog.Feed, Changes: folder.Changes}, func(id [16]byte) bool {
+		return r.receipts.has(id) || r.backlog.Find(id) != nil
+	})
+	return nil
+}
+
+// importPlan makes a plan of a folder. Version 6 lodged every statement before it stamped that, so a claim finds them.
+// Those of version 5 may be known only here. They have the lowest ballot, so those of an old disk outrank nothing.
+func (r *Replica) importPlan(folder *oldfolder.Folder) {
 	folder.Orders.Revision = r.env.Rand.Uint64()
 	data, s := folder.Orders.Bytes(), &r.standby
 	s.plan = &wire.Plan{Rank: wire.Rank{Serial: folder.Progress}, Edition: wire.Edition{Rank: folder.Rank}, Orders: cosign.DigestOf(data), Unranked: folder.Unranked, Average: folder.Average}
 	s.orders = folder.Orders
-	r.blobs.put(s.plan.Orders, data)
-	for i := range folder.Changes {
-		c := &folder.Changes[i]
-		c.Seq, c.AsOf, c.First = 0, folder.Last, folder.Last-min(folder.Last, cosign.Window)
+	if r.blobs.put(s.plan.Orders, data); !folder.Unranked {
+		return
 	}
-	r.backlog.Receive(&wire.Taken{Changes: folder.Changes}, r.receipts.has)
-	return nil
+	s.plan.Head = folder.Last - uint64(len(folder.Open))
+	for _, open := range folder.Open {
+		statement, err := cosign.ParseStatement(open.Bytes)
+		if err != nil || len(s.plan.Pending) == wire.MaxPending {
+			return
+		}
+		s.plan.Pending = append(s.plan.Pending, wire.Planned{Bytes: open.Bytes})
+		r.keepPayload(statement.Changes, r.importPayload(statement.Changes, open.Inline))
+		if batch := r.importPayload(statement.Batch, open.Batch); batch != nil {
+			r.blobs.put(statement.Batch, batch)
+		}
+	}
+}
+
+// importPayload returns one part of a payload, from its own file or from its changes. Without either it must be fetched.
+func (r *Replica) importPayload(d cosign.Digest, changes []wire.Change) []byte {
+	data := r.blobs.get(d)
+	if data != nil {
+		return data
+	}
+	for _, c := range changes {
+		data = append(append(data, c.Data...), r.blobs.get(c.Stored)...)
+	}
+	if cosign.DigestOf(data) != d {
+		return nil
+	}
+	return data
+}
+
+// hasFolders reports whether a claim has heard enough replicas for what version 5 kept only in their folders. Until some leader
+// has taken that over, it needs all. Then it needs most, until the changes are published. A ballot alone shows neither.
+func (r *Replica) hasFolders(f *paxos.Findings) bool {
+	plan := &f.Newest.Plan
+	traceless := plan.Rank == wire.Rank{} && f.Edition.Ballot == wire.Ballot{} && r.head.Number > 0
+	if !plan.Unranked && !traceless || r.leading != nil || r.config.Rebuild {
+		return true
+	}
+	listed := r.config.Replicas
+	missing := slices.DeleteFunc(slices.Clone(listed), func(p core.Peer) bool {
+		return slices.ContainsFunc(f.Standings, func(s paxos.Standing) bool { return s.Peer == p })
+	})
+	if len(missing) == 0 || !plan.Ballot.IsOld() && paxos.IsMost(len(listed)-len(missing), len(listed)) {
+		return true
+	}
+	if r.now.Sub(r.claim.Began) > restampEvery {
+		r.complain("before any replica can lead, the log waits for the folders of " + addresses(missing) + ": start those replicas, or take any that is gone for good out of authorities")
+	}
+	return false
+}
+
+// stillImports reports whether the leader has yet to publish some changes that version 5 acknowledged.
+func (r *Replica) stillImports() bool {
+	d := &r.leading.desk
+	return d.imports && (d.settled == 0 || r.backlog.Oldest() < d.settled)
+}
+
+// lacksFolder reports whether the leader has waited in vain for those of another replica. A new claim then finds who else has them.
+func (r *Replica) lacksFolder() bool {
+	d := &r.leading.desk
+	return d.imports && d.gathered != nil && r.now.Sub(d.since) > blobLife
 }
 
 // chooseOrders chooses between a folder of version 5 and an escrow that outranks it, and reports whether it could without the operator.

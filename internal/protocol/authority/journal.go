@@ -156,9 +156,7 @@ func (r *Replica) openStandby() (err error) {
 	} else { // its file is lost
 		s.plan, r.pending = new(wire.Plan), nil
 	}
-	if s.plan.Ballot.IsOld() {
-		err = r.importFolder()
-	}
+	err = r.importFolder()
 	s.Promised = s.plan.Ballot
 	r.sawBallot(s.Promised)
 	if r.noteOrders(); r.journal.full {
@@ -226,7 +224,7 @@ func (r *Replica) compactJournal() {
 			j.rewrite(r.bookmark(), r.journalRecords())
 		}
 	}
-	if !r.standby.tidied && !j.saved.plan.Ballot.IsOld() && r.standby.plan.Settled != 0 {
+	if !r.standby.tidied && !j.saved.plan.Ballot.IsOld() && r.standby.plan.Settled != 0 && !r.standby.plan.Unranked {
 		r.standby.tidied = true
 		for _, name := range oldfolder.Files {
 			_ = r.config.FS.Remove(name) // a journal with a plan outranks any that stays

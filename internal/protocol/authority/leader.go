@@ -150,6 +150,10 @@ func (r *Replica) stepDown(because string) {
 
 // lead is a leader's part of a step.
 func (r *Replica) lead() {
+	if r.lacksFolder() {
+		r.stepDown("a replica with changes of version 5 has not sent them")
+		return
+	}
 	g := r.leading
 	r.tendDesk()
 	r.tendBook()

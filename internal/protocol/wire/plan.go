@@ -44,6 +44,7 @@ type Plan struct {
 	Safe    bool          // a threshold of witnesses keep all of Orders
 	Sample  [16]byte      // of the leader's key for escrows: see package escrow
 	// Unranked is for a folder of version 5, whose orders were never offered to the witnesses. Edition does not show which are newer.
+	// A leader's plans have it until the changes of that folder are published.
 	Unranked bool
 
 	Feed    Ballot  // under which the leader began to take changes: see [Taken]

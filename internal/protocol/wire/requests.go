@@ -34,6 +34,8 @@ type Change struct {
 	Token string      // the ID of the one that it was sent with, unless that was the authority's own
 	Force bool        // it is exempt from the gate's policy
 	Base  cosign.Hash // unless it is zero, the root of the only zone to which it may be made
+	// Promised says that version 5 acknowledged it, after which it could no longer be refused. No gate judges it again.
+	Promised bool
 
 	// AsOf was published before this copy was sent, and First before any that may have been taken.
 	AsOf, First uint64
@@ -50,7 +52,7 @@ func (e *Change) Code(c *Codec) {
 	}
 	c.String(&e.Token, MaxName)
 	hasBase := e.Base != cosign.Hash{}
-	if c.Bools(&e.Force, &hasBase); hasBase {
+	if c.Bools(&e.Force, &hasBase, &e.Promised); hasBase {
 		if c.Hash(&e.Base); e.Base == (cosign.Hash{}) {
 			c.fail(errNumber)
 		}

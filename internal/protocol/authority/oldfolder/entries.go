@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -30,16 +29,13 @@ const (
 type state struct {
 	orders.Orders
 	revision uint64
-	taken    uint64
-	changes  []wire.Change     // all that may not be published, in the order in which they were taken
-	drafted  map[uint64]uint64 // the number of the statement that has each, by Seq
-	released uint64            // statements up to this one are published
-	last     uint64
+	chain
 	tick     int64 // of the last statement
 	average  wire.Average
 	refusals []refusal
-	handover *cosign.Statement // the last that was issued, or nil
 }
+
+func newState() *state { return &state{chain: chain{known: map[[16]byte]bool{}}} }
 
 type refusal struct {
 	attempt wire.Attempt // zero if it stands for some that are not listed
@@ -117,27 +113,21 @@ func readRefusal(c *wire.Codec) (r refusal, reason []byte) {
 
 // restore reads a whole state.
 func (st *state) restore(c *wire.Codec) {
-	changes := func(in uint64) {
+	changes := func() (all []wire.Change) {
 		each(c, func() {
 			seq, e := number(c), st.change(c)
-			if e.Seq = seq; seq != 0 {
-				st.changes, st.drafted[seq] = append(st.changes, e), in
-			}
+			e.Seq, st.known[e.ID] = seq, true
+			all = append(all, e)
 		})
+		return all
 	}
-	changes(0)
-	st.taken, st.released = number(c), number(c)
-	st.last = st.released
+	st.waiting, st.taken, st.released = changes(), number(c), number(c)
 	each(c, func() {
-		st.last++
-		text(c)
-		number(c)
-		changes(st.last)
-		changes(st.last)
+		statement, _ := text(c), number(c)
+		st.open = append(st.open, Statement{statement, changes(), changes()})
 		each(c, func() { c.Digest(new(cosign.Digest)) })
 		text(c)
 	})
-	slices.SortFunc(st.changes, func(a, b wire.Change) int { return cmp.Compare(a.Seq, b.Seq) })
 	st.tick, st.revision, st.Replicas = int64(number(c)), number(c), replicas(c)
 	each(c, func() { number(c); st.Proposal = proposal(c) })
 	wire.List(c, &st.Approvals, wire.MaxWitnesses, func(a *orders.Approve) { a.Code(c) })
@@ -148,7 +138,10 @@ func (st *state) restore(c *wire.Codec) {
 		r.tick = int64(number(c))
 		st.refusals = append(st.refusals, r)
 	})
-	each(c, func() { fingerprint(c); number(c) })
+	each(c, func() {
+		f, _ := fingerprint(c), number(c)
+		st.published, st.known[f.ID] = append(st.published, f.ID), true
+	})
 }
 
 // The kinds of entry.
@@ -183,27 +176,17 @@ func (st *state) apply(entry []byte, escrowed bool) error {
 		}
 		switch entry[0] {
 		case changeEntry:
-			if e := st.change(c); !slices.ContainsFunc(st.changes, func(o wire.Change) bool { return o.ID == e.ID }) {
-				st.taken++
-				e.Seq = st.taken
-				st.changes = append(st.changes, e)
-			}
+			st.add(st.change(c))
 		case issueEntry:
 			st.issue(c)
 		case adoptEntry:
 			n, statement, published := number(c), text(c), false
-			each(c, func() { fingerprint(c) })
-			if c.Bool(&published); n > st.released {
-				maps.DeleteFunc(st.drafted, func(_, in uint64) bool { return in >= n })
-				st.last = n
-				st.noteHandover(statement)
-			}
-			if published {
-				st.release(n)
-			}
+			var prints []wire.Fingerprint
+			each(c, func() { prints = append(prints, fingerprint(c)) })
+			c.Bool(&published)
+			st.endProposal(st.adopt(n, statement, prints, published))
 		case abandonEntry:
-			seq := number(c)
-			st.changes = slices.DeleteFunc(st.changes, func(e wire.Change) bool { return e.Seq == seq })
+			st.abandon(number(c))
 		case replicasEntry:
 			if revision, list := number(c), replicas(c); len(list) > 0 && revises(revision) {
 				st.Replicas = list
@@ -238,35 +221,19 @@ func (st *state) issue(c *wire.Codec) {
 	c.Runs(&batch)
 	c.Runs(&inline)
 	each(c, func() { c.Digest(new(cosign.Digest)) })
-	if n == st.last+1 {
-		st.last, st.tick = n, tick
-		for _, seq := range append(batch, inline...) {
-			st.drafted[seq] = n
-		}
-		st.noteHandover(statement)
+	if n == st.last()+1 {
+		st.tick, st.open = tick, append(st.open, Statement{statement, st.takeInOrder(batch), st.takeInOrder(inline)})
 	}
-	st.release(number(c))
+	st.endProposal(st.release(number(c)))
 }
 
-// noteHandover remembers a statement whose publication ends the proposal, and so counts as a revision.
-func (st *state) noteHandover(statement []byte) {
-	if s, err := cosign.ParseStatement(statement); err == nil && s.Handover != nil {
-		st.handover = s
-	}
-}
-
-func (st *state) release(n uint64) {
-	st.released = max(st.released, min(n, st.last))
-	st.changes = slices.DeleteFunc(st.changes, func(e wire.Change) bool {
-		in := st.drafted[e.Seq]
-		if in != 0 && in <= st.released {
-			delete(st.drafted, e.Seq)
+// endProposal does that if its handover is among some statements that are now published. It counts as a revision.
+func (st *state) endProposal(published []Statement) {
+	for _, p := range published {
+		if s, err := cosign.ParseStatement(p.Bytes); err == nil && s.Handover != nil && st.Proposal != nil && s.Roster == st.Proposal.From {
+			st.revision++
+			st.Propose(nil)
 		}
-		return in != 0 && in <= st.released
-	})
-	if s := st.handover; s != nil && s.Number <= st.released && st.Proposal != nil && s.Roster == st.Proposal.From {
-		st.revision++
-		st.Propose(nil)
 	}
 }
 

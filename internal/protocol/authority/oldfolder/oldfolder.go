@@ -26,7 +26,8 @@ var Files = []string{logName + ".0", logName + ".1", "hearsay", "removed"}
 type Folder struct {
 	// Progress ranks the folders of one group, as Raft would in an election.
 	Progress uint64
-	Last     uint64 // the last statement that it has issued
+	Last     uint64      // the last statement that it has issued
+	Open     []Statement // those up to Last that are not known to be published
 	Orders   *orders.Orders
 	Rank     wire.Rank // of those among the witnesses' escrows
 	// Unranked says that the orders were never offered to the witnesses, so the rank does not show which are newer.
@@ -75,7 +76,7 @@ func parse(records [][]byte, now time.Time, binds uint64) (*Folder, error) {
 		})
 		image = text(c)
 	}))
-	st := &state{drafted: map[uint64]uint64{}}
+	st := newState()
 	if err == nil && len(image) > 0 {
 		if image, err = disk.Unseal(stateFormat, image); err == nil {
 			err = wire.Unmarshal(image, coded(st.restore))
@@ -94,8 +95,8 @@ func parse(records [][]byte, now time.Time, binds uint64) (*Folder, error) {
 	if len(st.Replicas) == 0 {
 		st.Replicas = members
 	}
-	f := &Folder{Progress: term<<40 | (index+uint64(len(entries)))&(1<<40-1), Last: st.last, Unranked: unranked, Changes: st.changes, Average: st.average}
-	f.Orders, f.Rank = st.result(now, st.last+binds)
+	f := &Folder{Progress: term<<40 | (index+uint64(len(entries)))&(1<<40-1), Last: st.last(), Open: st.open, Unranked: unranked, Changes: st.unpublished(), Average: st.average}
+	f.Orders, f.Rank = st.result(now, st.last()+binds)
 	return f, err
 }
 
@@ -124,7 +125,7 @@ func readEntries(records [][]byte, index uint64) (entries []entry, unranked bool
 
 // Escrowed reads the orders that witnesses keep for a leader of version 6. Refusals that are recent at that time bind until a number.
 func Escrowed(entries [][]byte, now time.Time, until uint64) (*orders.Orders, error) {
-	st := &state{drafted: map[uint64]uint64{}}
+	st := newState()
 	for _, entry := range entries {
 		if err := st.apply(entry, true); err != nil {
 			return nil, err
