@@ -84,6 +84,8 @@ type Client struct {
 	complaints sync.Map              // the keys of the warnings that were lately logged
 	large      sync.Map              // a mutex for each server's URL: see [server.takeTurnsIfLarge]
 
+	noLaterHead, noFullerCertificate excuses
+
 	unjoined atomic.Pointer[cosign.Certificate] // see [Client.settleUnjoined]
 
 	// writing is held by the one goroutine that has, or waits for, the store's lock. It is
@@ -182,7 +184,7 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return race(ctx, c, c.quick(), func(s server) (*Entry, error) {
+	return race(ctx, c, c.forHead(), func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
 		if err != nil {
 			return nil, err
@@ -201,7 +203,7 @@ func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error
 		return nil, err
 	}
 	path := "/lookup/" + inPath(name)
-	return race(ctx, c, c.quick(), func(s server) (*Answer, error) {
+	return race(ctx, c, c.forHead(), func(s server) (*Answer, error) {
 		head, proof, err := s.head(path)
 		if err != nil {
 			return nil, err

@@ -10,20 +10,20 @@ import (
 // trial is how long a server has a payload to itself, and how long the next gets, from its first byte, to show its pace.
 const trial = time.Second
 
-// A contest is the downloads of one payload. Nothing but another server shows whether the first is
+// A contest is the downloads of one payload or snapshot. Nothing but another server shows whether the first is
 // slow or the client's own link is, so the next is asked after a second. But on a thin link two downloads
 // halve each other. So a latecomer stands back after its trial, for as long as the others
 // deliver at least half of what it did, and at most for a second a megabyte.
 type contest struct {
-	path  string
-	size  int
-	bytes atomic.Int64 // that have come, from all servers
+	size      int
+	bytes     atomic.Int64 // that have come, from all servers
+	returning atomic.Bool  // one that stood back has yet to show its pace, so the others wait
 }
 
 var errStandingBack = errors.New("another server is about as fast")
 
-// get fetches the payload from one server. It is not checked.
-func (c *contest) get(s server) ([]byte, error) {
+// contend downloads from one server, at its turn.
+func contend[T any](c *contest, s server, download func(server) (T, error)) (none T, _ error) {
 	var own atomic.Int64
 	counted := s
 	counted.heard = func(bytes int) {
@@ -31,16 +31,13 @@ func (c *contest) get(s server) ([]byte, error) {
 		c.bytes.Add(int64(bytes))
 		s.heard(bytes)
 	}
-	if c.bytes.Load() == 0 {
-		return counted.get(c.path, c.size)
-	}
 
 	ctx, end := context.WithCancelCause(s.ctx)
 	defer end(nil)
 	onTrial := counted
 	onTrial.ctx = ctx
 	onTrial.heard = func(bytes int) {
-		if before := c.bytes.Load(); bytes > 0 && own.Load() == 0 {
+		if before := c.bytes.Load(); before > 0 && bytes > 0 && own.Load() == 0 {
 			time.AfterFunc(trial, func() {
 				mine := own.Load()
 				if others := c.bytes.Load() - before - mine; mine < int64(c.size/2) && others >= mine/2 {
@@ -50,13 +47,13 @@ func (c *contest) get(s server) ([]byte, error) {
 		}
 		counted.heard(bytes)
 	}
-	if data, err := onTrial.get(c.path, c.size); err == nil || context.Cause(ctx) != errStandingBack {
+	if data, err := download(onTrial); err == nil || context.Cause(ctx) != errStandingBack {
 		return data, err
 	}
 	if err := c.standBack(s, own.Load()); err != nil {
-		return nil, err
+		return none, err
 	}
-	return counted.get(c.path, c.size)
+	return download(counted)
 }
 
 // standBack waits while the others keep up with half of pace, which is in bytes a trial.
@@ -71,7 +68,8 @@ func (c *contest) standBack(s server, pace int64) error {
 			return errLate
 		case <-time.After(trial):
 		}
-		if c.bytes.Load()-before <= pace/2 {
+		if c.bytes.Load()-before <= pace/2 && !c.returning.Swap(true) {
+			time.AfterFunc(2*trial, func() { c.returning.Store(false) })
 			break
 		}
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"time"
 
 	"halden.example/halden/cosign"
 )
@@ -19,14 +21,21 @@ func (c *Client) Certificate(ctx context.Context, at cosign.Checkpoint) (*cosign
 	return race(ctx, c, p, func(s server) (*cosign.Certificate, error) { return s.certificateOf(at) })
 }
 
+// fullLag is how far behind the log an honest server's full certificates may be.
+const fullLag = 4 * time.Second
+
 // FullCertificate is like [Client.Certificate] for the full one, whatever the policy. Nothing shows a certificate
-// to be full. So it asks all servers, and takes the one with the most signers that comes within 1.5 s of the first.
+// to be full. So it asks all servers, and takes the one with the most signers. A server that does not have it yet is asked for 4 s.
+// One that lately had nothing better than the others gets 1.5 s.
 func (c *Client) FullCertificate(ctx context.Context, at cosign.Checkpoint) (*cosign.Certificate, error) {
 	p := c.quick()
-	p.tries, p.parallel, p.compare = 1, len(c.servers), closing
+	p.parallel, p.compare, p.excuses = len(c.servers), closing, &c.noFullerCertificate
+	p.tries, p.retry, p.giveUp = 0, fullLag, time.Now().Add(fullLag)
 	return race(ctx, c, p, func(s server) (*cosign.Certificate, error) {
 		full, err := s.certificateAt("/full/certificate/", at)
-		if err != nil {
+		if hasStatus(err, http.StatusNotFound) {
+			return nil, final{err}
+		} else if err != nil {
 			return nil, err
 		}
 		signers := full.Aggregate.Signers.Count()

@@ -169,8 +169,8 @@ func (f *Follower) fetch(ctx context.Context) error {
 // askHead learns how far there is to go. Without an answer, or with a low one,
 // the follower merely goes on one statement at a time.
 func (f *Follower) askHead(ctx context.Context) {
-	p := f.client.quick()
-	p.tries, p.patience = 1, 2*time.Second
+	p := f.client.forHead()
+	p.remind = 2 * time.Second
 	head, err := race(ctx, f.client, p, func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
 		if err != nil {
@@ -243,9 +243,9 @@ func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, beh
 	defer func() { f.slow = f.slow || time.Since(began) > allowed/2 }()
 	p.due = min(allowed, c.config.Hedge+trial)
 	p.hedge = p.due
-	downloads := &contest{path: fmt.Sprint("/payload/", statement.Number), size: size}
+	downloads, path := &contest{size: size}, fmt.Sprint("/payload/", statement.Number)
 	return race(ctx, c, p, func(s server) ([]byte, error) {
-		payload, err := downloads.get(s)
+		payload, err := contend(downloads, s, func(s server) ([]byte, error) { return s.get(path, size) })
 		if err == nil {
 			_, _, err = statement.SplitPayload(payload)
 		}

@@ -61,10 +61,15 @@ func TestAnOldHeadDoesNotWinByBeingFirst(t *testing.T) {
 			t.Errorf("the snapshot is that of %d", head.Number)
 		}
 
-		// If the log has stopped, a server that hangs costs a second, and the old head will do.
-		began, hangs := time.Now(), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-		if head := must(clientOf(liar, hangs).Head(t.Context())); head.Number != 1 || time.Since(began) > time.Second {
-			t.Errorf("got %d after %v", head.Number, time.Since(began))
+		// If the log has stopped, a server that hangs is waited for once. Then it costs a second, and the old head will do.
+		hangs := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		c, limit := clientOf(liar, hangs), 10*time.Second
+		for call := range 200 {
+			began := time.Now()
+			if head := must(c.Head(t.Context())); head.Number != 1 || time.Since(began) > limit {
+				t.Fatalf("call %d got %d after %v", call, head.Number, time.Since(began))
+			}
+			limit = time.Second
 		}
 		time.Sleep(time.Minute) // for the requests that lost
 	})

@@ -18,6 +18,7 @@ func (c *Client) Newest(ctx context.Context) (*Entry, error) {
 	var fresh sync.Map // the numbers of the heads that were fresh when they came
 	p := c.quick()
 	p.compare, p.tries, p.giveUp = p.patience, 0, time.Now().Add(2*time.Second)
+	p.retry = p.patience // giveUp comes first
 	p.suffices = func(number uint64) bool {
 		_, ok := fresh.Load(number)
 		return ok && number > c.lastHandover()

@@ -38,7 +38,7 @@ func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*sna
 		return nil, err
 	}
 	mark := floor.number
-	return race(ctx, c, c.quick(), func(s server) (*Proof, error) {
+	return race(ctx, c, c.forHead(), func(s server) (*Proof, error) {
 		defer s.takeTurnsIfLarge()()
 		proof, consistency, err := s.proofFor(mark, name)
 		if err == nil {

@@ -18,7 +18,7 @@ func (c *Client) HeadSince(ctx context.Context, last *Entry) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return race(ctx, c, c.quick(), func(s server) (*Entry, error) {
+	return race(ctx, c, c.forHead(), func(s server) (*Entry, error) {
 		head, err := s.headSince(last)
 		if _, refused := errors.AsType[*statusError](err); refused || errors.Is(err, errNoBridge) {
 			head, _, err = s.head("/head") // which every version serves, and which shows a fork

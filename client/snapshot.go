@@ -21,15 +21,18 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 		return nil, nil, err
 	}
 	from := &floor{first.Number}
-	r, err := race(ctx, c, c.bulk(4<<20, c.policyWait()), func(s server) (r result, err error) {
-		if r.head, _, err = s.head("/head"); err != nil {
+	downloads := &contest{size: math.MaxInt32} // nothing says how large it is, but no false one gets far
+	r, err := race(ctx, c, c.bulk(4<<20, c.policyWait()), func(s server) (result, error) {
+		return contend(downloads, s, func(counted server) (r result, err error) {
+			if r.head, _, err = s.head("/head"); err != nil {
+				return r, err
+			}
+			if err := s.acceptHead(r.head, from); err != nil {
+				return r, err
+			}
+			r.snapshot, err = counted.snapshotOf(r.head)
 			return r, err
-		}
-		if err := s.acceptHead(r.head, from); err != nil {
-			return r, err
-		}
-		r.snapshot, err = s.snapshotOf(r.head)
-		return r, err
+		})
 	})
 	return r.snapshot, r.head, err
 }

@@ -29,11 +29,6 @@ type span struct{ first, last uint64 }
 // spans returns where the log passes the two dates, and around that all statements that can be stamped between them.
 func (h History) spans(ctx context.Context) (inner, outer span, err error) {
 	newest, err := h.Client.Newest(ctx)
-	if err == nil && h.Client.CheckFresh(newest) != nil { // it may have aged while another server hung
-		if head, err := h.Client.Head(ctx); err == nil {
-			newest = head
-		}
-	}
 	if err != nil {
 		return inner, outer, err
 	}

@@ -93,7 +93,7 @@ func Open(config Config) (_ *Archive, err error) {
 	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log, Large: inMemory, Damaged: pages.Exit(a.log)}); err != nil {
 		return nil, err
 	}
-	a.full = &fullCertificates{Store: full.NewStore(), ledger: a.ledger}
+	a.full = &fullCertificates{Store: full.NewStore(), fuller: full.NewStore(), ledger: a.ledger}
 	a.index = &index{path: filepath.Join(config.Data, indexFile), ledger: a.ledger}
 	if err := a.index.unseal(); err != nil {
 		return nil, errors.Join(err, a.ledger.Close())

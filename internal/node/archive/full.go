@@ -22,8 +22,29 @@ const (
 // fullCertificates are those of the last hour. They are not stored: the servers have them for as long.
 type fullCertificates struct {
 	*full.Store
+	fuller *full.Store // those that came later than the one in Store, with more signers
 	adding sync.Mutex
 	ledger *ledger.Ledger
+}
+
+// Certificate implements [readapi.Full].
+func (f *fullCertificates) Certificate(number uint64) []byte {
+	if fuller := f.fuller.Certificate(number); fuller != nil {
+		return fuller
+	}
+	return f.Store.Certificate(number)
+}
+
+// Newest implements [readapi.Full].
+func (f *fullCertificates) Newest() (uint64, []byte) {
+	number, _ := f.Store.Newest()
+	return number, f.Certificate(number)
+}
+
+func (f *fullCertificates) add(to *full.Store, c *cosign.Certificate) {
+	f.adding.Lock()
+	defer f.adding.Unlock()
+	to.Add(c)
 }
 
 // Outdated implements [readapi.Full].
@@ -37,27 +58,49 @@ func (f *fullCertificates) MayCome(number uint64) bool {
 	return number+fullKept >= f.ledger.Head().Number
 }
 
-// copyFull reports whether a server had the full certificate of a statement.
-func (a *Archive) copyFull(ctx context.Context, number uint64) bool {
+// copyFull returns the full certificate of a statement, or nil if no server had it.
+func (a *Archive) copyFull(ctx context.Context, number uint64) *cosign.Certificate {
 	c, err := a.fetch(ctx, number, a.client.FullCertificate)
 	if err != nil {
-		return false // the client has logged why
+		return nil // the client has logged why
 	}
-	a.full.adding.Lock()
-	defer a.full.adding.Unlock()
-	a.full.Add(c)
-	return true
+	a.full.add(a.full.Store, c)
+	return c
 }
+
+// secondLook is how long after taking a certificate that lacks a witness the archive asks again.
+const secondLook = 5 * time.Second
+
+// improveFull asks once more, for nothing shows a certificate to be full, and the honest server may have been late.
+func (a *Archive) improveFull(ctx context.Context, taken *cosign.Certificate) {
+	select {
+	case <-time.After(secondLook):
+	case <-ctx.Done():
+		return
+	}
+	if c, err := a.client.FullCertificate(ctx, taken.Checkpoint); err == nil && signers(c) > signers(taken) {
+		a.full.add(a.full.fuller, c)
+	}
+}
+
+func signers(c *cosign.Certificate) int { return c.Aggregate.Signers.Count() }
 
 // followFull asks for each new statement's full certificate at once. The server answers as soon as that is closed.
 func (a *Archive) followFull(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(atOnce)
+	var improving sync.WaitGroup
+	defer improving.Wait()
 	for asked := uint64(0); ; {
 		changed := a.ledger.Changed()
 		if head, mark := a.ledger.Head().Number, a.client.Mark(); mark != nil && head+cosign.Window > mark.Number {
 			for n := max(asked, head-min(head, cosign.Window)) + 1; n <= head; n++ {
-				group.Go(func() error { a.copyFull(ctx, n); return nil })
+				group.Go(func() error {
+					if c := a.copyFull(ctx, n); c != nil && signers(c) < len(c.Roster().Witnesses) {
+						improving.Go(func() { a.improveFull(ctx, c) })
+					}
+					return nil
+				})
 			}
 			asked = head
 		}
@@ -81,7 +124,7 @@ func (a *Archive) mendFull(ctx context.Context) error {
 			continue
 		}
 		group.Go(func() error {
-			if a.copyFull(ctx, n) {
+			if a.copyFull(ctx, n) != nil {
 				misses.Add(-1)
 			} else {
 				misses.Add(1)

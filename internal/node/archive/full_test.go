@@ -1,0 +1,26 @@
+package archive
+
+import (
+	"testing"
+	"time"
+)
+
+// The honest server has nothing until the archive has taken the other's certificate.
+func TestAFullerCertificateReplacesTheOneThatWasTaken(t *testing.T) {
+	t.Parallel()
+	honest, thin := newLog(), newLog()
+	thin.Close(0, 3)
+	a := run(t, t.TempDir(), thin.Serve(t), tampering(t, honest, func(path, answer string) string {
+		if path == "/full/certificate/1" {
+			honest.Close(0, 4) // for the next request
+		}
+		return answer
+	}))
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if want := "200 " + string(honest.Full.Certificate(1)); get(a, "/full/certificate/1") == want && get(a, "/full/checkpoint") == want {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal("it keeps the thinner certificate")
+		}
+	}
+}
