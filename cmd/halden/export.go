@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
@@ -20,13 +22,18 @@ func init() {
 		Short: "Write the verified zone as a zone file",
 		Long: `Fetch the zone of the newest statement, check it as "halden resolver" would, and write
 every record to FILE, or else to the standard output. FILE is replaced whole or not
-at all, so it stays as it was if the head is stale or the zone is broken.`,
+at all, so it stays as it was if the head is stale or the zone is broken, or if
+another run has written a later zone to it meanwhile.`,
 		Example: "  halden export root.zone --roster roster.txt --server https://cache.example --state state",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if err := checkDestination(args, flags.json); err != nil {
 			return err
+		}
+		var was string
+		if len(args) > 0 {
+			was = firstLine(args[0])
 		}
 		file, of, err := exportZone(cmd, &flags)
 		if err != nil {
@@ -36,13 +43,41 @@ at all, so it stays as it was if the head is stale or the zone is broken.`,
 			_, err := cmd.OutOrStdout().Write(file)
 			return err
 		}
-		if err := config.WritePublic(args[0], file); err != nil {
+		if err := replaceExport(flags.store(), args[0], was, of.Number, file); err != nil {
 			return err
 		}
 		return show(cmd.OutOrStdout(), flags.json, of)
 	}
 	flags.addTo(cmd)
 	root.AddCommand(cmd)
+}
+
+const exportHeading = "; The zone of "
+
+// replaceExport writes the zone of a statement, unless an overlapping run has written a later one. was is the file's first line as this run began.
+func replaceExport(store client.Store, path, was string, number uint64, file []byte) error {
+	unlock, err := client.Lock(store, "export")
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	var written uint64
+	is := firstLine(path)
+	if fmt.Sscanf(is, exportHeading+"statement %d", &written); is != was && written > number {
+		return fmt.Errorf("%s is left as it is: another run has written the zone of statement %d while this one fetched that of %d", path, written, number)
+	}
+	return config.WritePublic(path, file)
+}
+
+// firstLine returns "" for a file that cannot be read.
+func firstLine(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	line, _, _ := bufio.NewReader(file).ReadLine()
+	return string(line)
 }
 
 func checkDestination(args []string, asJSON bool) error {
@@ -70,7 +105,7 @@ func exportZone(cmd *cobra.Command, flags *readingFlags) (_ []byte, of certified
 		return nil, of, fmt.Errorf("the zone of statement %d is cosigned but broken, so tell the authority: %w", head.Number, err)
 	}
 	of = describeCertificate(head.Certificate)
-	file := bytes.NewBufferString(fmt.Sprintf("; The zone of %v\n", of))
+	file := bytes.NewBufferString(fmt.Sprintf(exportHeading+"%v\n", of))
 	err = zone.Write(file, s)
 	return file.Bytes(), of, err
 }
