@@ -43,6 +43,7 @@ type follower struct {
 	regained  position      // how far regain has come from there
 	firstHead uint64        // the first head that this process was shown; 0 until then
 	polled    *client.Entry // the head of the last poll, or nil
+	stuck     bool          // following has lately failed at a statement that is published, or has been too slow
 	savedRoot snapshot.Hash // of the snapshot on disk
 	unsaved   bool          // the last try has failed
 	savedAt   time.Time     // when that was last tried
@@ -53,16 +54,16 @@ func (f *follower) run(ctx context.Context) error {
 	defer f.storeMark()
 	defer f.save()
 	var complained time.Time
-	for replay := true; ; {
+	for {
 		err := f.regain(ctx)
 		if !isLie(err) { // the head may be sound, and then the last good zone is not needed
-			err = f.jump(ctx, replay)
+			err = f.jump(ctx, !f.stuck)
 		}
 		if err == nil {
-			replay, err = false, f.regain(ctx)
+			err = f.regain(ctx)
 		}
 		if err == nil && f.config.Every > 0 {
-			replay, err = f.poll(ctx)
+			err = f.poll(ctx)
 		} else if err == nil {
 			err = f.follow(ctx)
 		}
@@ -96,6 +97,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 			f.show()
 		}
 		if err != nil {
+			f.stuck = false // it was cut off, which says nothing of what the servers lack
 			return err
 		}
 		switch f.firstHead = cmp.Or(f.firstHead, head.Number); {
@@ -127,37 +129,43 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 func (f *follower) follow(ctx context.Context) error {
 	statements := f.client.Follow(f.at.Checkpoint)
 	for old := 0; old <= maxReplay; old++ {
-		at, err := step(ctx, statements, f.at)
-		if err != nil {
+		if err := f.advance(ctx, statements); err != nil {
 			return err
 		}
-		if f.reach(at); time.Since(at.time) < statementTimeout {
+		if time.Since(f.at.time) < statementTimeout {
 			old = 0
 		}
 	}
+	f.stuck = true
 	return nil
+}
+
+// advance takes the next statement. To have waited for one that may not exist is no reason to fetch a whole snapshot.
+func (f *follower) advance(ctx context.Context, statements *client.Follower) error {
+	at, err := step(ctx, statements, f.at)
+	if f.stuck = err != nil && f.client.Mark().Number > f.at.Number; err == nil {
+		f.reach(at)
+	}
+	return err
 }
 
 // longestReplay allows for the statements between two polls, at one a second.
 func (f *follower) longestReplay() uint64 { return maxReplay + uint64(f.config.Every/time.Second) }
 
 // poll goes to the head every so often. It reads the statements between only if the snapshot has changed.
-// When it fails, it reports whether replaying is still the way on: a poll that is lost is no reason to fetch a whole snapshot.
-func (f *follower) poll(ctx context.Context) (replay bool, _ error) {
+func (f *follower) poll(ctx context.Context) error {
 	for {
 		statements := f.client.Follow(f.at.Checkpoint)
 		for head := f.client.Mark().Number; f.at.Number < head; {
-			at, err := step(ctx, statements, f.at)
-			if err != nil {
-				return false, err
+			if err := f.advance(ctx, statements); err != nil {
+				return err
 			}
-			f.reach(at)
 		}
 		if !sleep(ctx, f.config.Every) {
-			return true, nil
+			return nil
 		}
 		if err := f.jump(ctx, true); err != nil {
-			return true, err
+			return err
 		}
 	}
 }
