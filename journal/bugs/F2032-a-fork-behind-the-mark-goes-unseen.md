@@ -12,6 +12,6 @@ A rival that is ahead, and whose server withholds all else, cannot be exposed ye
 
 **Cost.** A proof that fails takes up to four more requests.
 
-**What is left.** Only monitors and archives compare all their servers. A resolver that is content with its first server asks no other.
+**Scope.** As before, only monitors and archives compare all their servers. A resolver that is content with its first server asks no other.
 
 **Tests.** `TestAForkBehindTheMarkIsReported`, `TestARivalAheadIsKeptUntilItIsEvidence` and `TestALookupMeetsAForkBehindTheMark` failed before. `TestAHeadWithoutAProofAccusesNobody` is their control.

@@ -99,3 +99,20 @@ func TestASoundPlaceShowsAForkWithoutTheMark(t *testing.T) {
 		}
 	}
 }
+
+func TestProofAgainstARetiredKeyHidesNoneAgainstTheNext(t *testing.T) {
+	log, _ := forkedLogs()
+	equivocate := func() *cosign.Evidence {
+		at := log.Publish().Checkpoint
+		stamp := func(b byte) *cosign.Stamp {
+			return new(log.Network.Authority.Stamp(at, cosign.Hash{b}, log.Network.Roster.ID(), 1))
+		}
+		return cosign.NewTwoStamps(stamp(1), stamp(2))
+	}
+	old := equivocate()
+	log.HandOver(testnet.Generation(2, 4, 3))
+	config, next := log.Config(), equivocate()
+	config.Evidence = func() []*cosign.Evidence { return []*cosign.Evidence{old, next, next} }
+	events := testnet.Must(pass(t, nil, false, testlog.Serve(t, testlog.Handler(config))))
+	expect(t, events, "evidence 2 -0+0", "evidence 4 -0+0", "records 4 example.-0+1", "checked 4 -0+0")
+}

@@ -71,7 +71,7 @@ type Monitor struct {
 	loadedNames string                   // the file of names that came with the place, until takeNames has read it
 	lostMark    bool                     // the client had no mark when a pass began, so the one that it has now says nothing of the place
 	fresh       bool                     // this pass has seen a fresh statement
-	reported    map[cosign.EvidenceKind]bool
+	reported    map[charge]bool
 	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 }
 
@@ -149,13 +149,23 @@ func checkEvidenceRead(views []client.View) error {
 // date notes whether a statement that this pass reaches is fresh.
 func (m *Monitor) date(e *client.Entry) { m.fresh = m.fresh || m.Client.CheckFresh(e) == nil }
 
-// reportEvidence reports one of each kind, since every server may have its own.
+// A charge is one way in which one key of the authority's has cheated.
+type charge struct {
+	kind cosign.EvidenceKind
+	key  string
+}
+
+// reportEvidence reports one file for each charge, since every server may have its own.
 func (m *Monitor) reportEvidence(e *cosign.Evidence, server string) {
 	if m.reported == nil {
-		m.reported = map[cosign.EvidenceKind]bool{}
+		m.reported = map[charge]bool{}
 	}
-	if !m.reported[e.Kind] {
-		m.reported[e.Kind] = true
+	c := charge{kind: e.Kind}
+	if accused, err := cosign.Accused(m.Client.Rosters(), e); err == nil {
+		c.key = accused.Authority
+	}
+	if !m.reported[c] {
+		m.reported[c] = true
 		m.Report(Event{Kind: Evidence, Number: e.Number, Server: server, Text: e.String(), File: string(e.Bytes())})
 	}
 }
