@@ -36,17 +36,20 @@ func isWide(roster *cosign.Roster, counted int) bool { return counted >= Wide(ro
 
 // Wide returns how many answers make a claim wide: 1,699 of 2,000.
 func Wide(roster *cosign.Roster) int {
-	n := len(roster.Witnesses)
-	if n <= smallRoster {
+	if panel, needed := KeepersNeeded(roster); panel == len(roster.Witnesses) && needed == roster.Threshold {
 		return roster.Threshold
 	}
-	return max(roster.Threshold, min(n, n-unfound(roster)+2*roster.Threshold-n-1))
+	return len(roster.Witnesses) - unfound(roster) + mostLiars(roster)
 }
 
+// mostLiars is how many signing survives: 799 of 2,000.
+func mostLiars(roster *cosign.Roster) int { return 2*roster.Threshold - len(roster.Witnesses) - 1 }
+
 // unfound is how many may keep a draft in vain: a quarter that lie, and all beyond a threshold, whom a claim may miss.
+// Under a high threshold it is more, so that a claim which misses 15% is still wide.
 func unfound(roster *cosign.Roster) int {
 	n := len(roster.Witnesses)
-	return n/4 + n - roster.Threshold
+	return max(n/4+n-roster.Threshold, mostLiars(roster)+n*15/100)
 }
 
 // Any other claim gives the rest more time, unless it renews a ballot and has heard most of the replicas.
@@ -58,15 +61,19 @@ func hides(writer, draft wire.Ballot) bool { return !writer.IsOld() && writer.Ab
 
 // Rule 7: a draft is lodged once more of its panel keep it than can be among the [unfound], by 4.75 standard
 // deviations. That is 264 of 400, which 1,100 of 2,000 are one time in a million.
+//
+// A panel must also be able to do with its share of a threshold. If none can do both, the draft is lodged on a threshold.
 func KeepersNeeded(roster *cosign.Roster) (panel, needed int) {
 	n := len(roster.Witnesses)
-	if n <= smallRoster {
-		return n, roster.Threshold
+	share := min(float64(unfound(roster))/float64(n), 1)
+	for n > smallRoster && panel < n {
+		panel = min(n, max(panelSize, 2*panel))
+		luck := 4.75 * math.Sqrt(float64(panel)*share*(1-share)*float64(n-panel)/float64(n))
+		if needed = panel*unfound(roster)/n + int(math.Ceil(luck)) + 1; needed <= panel*roster.Threshold/n {
+			return panel, needed
+		}
 	}
-	share := float64(unfound(roster)) / float64(n)
-	panel = min(n, panelSize)
-	luck := 4.75 * math.Sqrt(float64(panel)*share*(1-share)*float64(n-panel)/float64(n))
-	return panel, min(panel*unfound(roster)/n+int(math.Ceil(luck))+1, panel*roster.Threshold/n)
+	return n, roster.Threshold
 }
 
 // MayStamp is the rest of rule 7: a draft is stamped once it and all before it are lodged under this very ballot.
