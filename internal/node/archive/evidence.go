@@ -15,7 +15,7 @@ import (
 
 const evidenceFile = "evidence"
 
-// evidence is the first file of each kind that the archive has checked. One is enough to convict.
+// evidence is the first file of each kind, against each of the authority's keys, that the archive has checked. One is enough to convict.
 type evidence struct {
 	files atomic.Pointer[[]*cosign.Evidence]
 
@@ -43,14 +43,14 @@ func (a *Archive) loadEvidence() error {
 	return nil
 }
 
-// keepEvidence adds those files whose kinds are new, and saves all that are not on disk. It serves them even if that fails.
+// keepEvidence adds those files that are news, and saves all that are not on disk. It serves them even if that fails.
 func (a *Archive) keepEvidence(found ...*cosign.Evidence) error {
 	a.evidence.mu.Lock()
 	defer a.evidence.mu.Unlock()
 	files := slices.Clip(a.evidence.all())
 	defer a.evidence.files.Store(&files)
 	for _, file := range found {
-		if !slices.ContainsFunc(files, func(e *cosign.Evidence) bool { return e.Kind == file.Kind }) {
+		if !slices.ContainsFunc(files, func(e *cosign.Evidence) bool { return e.Kind == file.Kind && a.accusedKey(e) == a.accusedKey(file) }) {
 			files = append(files, file)
 			a.log.Error("there is evidence that the authority has cheated: see /evidence", "kind", file.Kind, "statement", file.Number)
 		}
@@ -67,6 +67,14 @@ func (a *Archive) keepEvidence(found ...*cosign.Evidence) error {
 	}
 	a.evidence.saved = len(files)
 	return nil
+}
+
+// accusedKey returns the key that a file convicts, or "" if no roster that the archive knows has it.
+func (a *Archive) accusedKey(e *cosign.Evidence) string {
+	if roster, err := cosign.Accused(a.client.Rosters(), e); err == nil {
+		return roster.Authority
+	}
+	return ""
 }
 
 // copyEvidence asks every server for its own, and holds their heads against each other.

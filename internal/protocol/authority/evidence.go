@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ const (
 	evidenceFormat = "halden-evidence-list/v1"
 )
 
-// evidence is the proof, one of each kind, that the authority's key has been
+// evidence is the proof, one of each kind for each of its keys, that the authority's key has been
 // misused. An honest operator is the first who needs to know.
 type evidence struct {
 	kept    atomic.Pointer[[]*cosign.Evidence] // in order of arrival; replaced, and never changed in place
@@ -59,28 +60,26 @@ func (r *Replica) loadEvidence() error {
 		}
 	}
 	for _, text := range reserved {
-		if e, err := cosign.ParseEvidence(text); err == nil && !r.hasEvidence(e.Kind) {
+		if e, err := cosign.ParseEvidence(text); err == nil && !slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool { return bytes.Equal(kept.Bytes(), text) }) {
 			r.keepEvidence(e)
 		}
 	}
 	return err
 }
 
-func (r *Replica) hasEvidence(kind cosign.EvidenceKind) bool {
-	return slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool { return kept.Kind == kind })
-}
-
 func (r *Replica) onEvidence(from core.Peer, text []byte) {
 	e, err := cosign.ParseEvidence(text)
-	if err == nil && r.hasEvidence(e.Kind) {
-		return
-	}
 	roster := r.head.Roster
 	if err == nil && e.Number <= r.head.Number {
 		roster, err = r.ledger.RosterAt(e.Number)
 	}
 	if err == nil {
 		previous, _ := r.ledger.RosterAt(min(e.Number-1, r.head.Number)) // without it, less evidence holds
+		if slices.ContainsFunc(r.Evidence(), func(kept *cosign.Evidence) bool {
+			return kept.Kind == e.Kind && roster.CheckEvidenceAfter(previous, kept) == nil
+		}) {
+			return
+		}
 		err = roster.CheckEvidenceAfter(previous, e)
 	}
 	if err != nil {

@@ -52,3 +52,23 @@ func TestAReplicaThatWasAddedHearsOfEvidence(t *testing.T) {
 	n.start(late)
 	n.await(30*time.Second, "the evidence at a replica that was down", func() bool { return len(late.Evidence()) > 0 })
 }
+
+func TestProofAgainstARetiredKeyKeepsOutNoneAgainstTheNext(t *testing.T) {
+	n, next := proposeNewKey(t)
+	r := n.replicas[0]
+	accuse := func(key *cosign.AuthorityKey, roster *cosign.Roster, number uint64, kept int) {
+		t.Helper()
+		stamp := func(b byte) *cosign.Stamp {
+			return new(key.Stamp(cosign.Checkpoint{Origin: testnet.Origin, Number: number, Root: cosign.Hash{b}}, cosign.Hash{b}, roster.ID(), 1))
+		}
+		r.Receive(core.Witness(roster, 1), &wire.Evidence{Text: cosign.NewTwoStamps(stamp(1), stamp(2)).Bytes()})
+		if n.Run(time.Second); len(r.Evidence()) != kept {
+			t.Errorf("after the proof at %d it keeps %d", number, len(r.Evidence()))
+		}
+	}
+	accuse(n.keys.Authority, n.keys.Roster, 1000, 1)
+	n.changeTheKeyAt(r, next)
+	for _, number := range []uint64{1000, 1001} {
+		accuse(n.config.NextKey.(*cosign.AuthorityKey), next.Roster, number, 2)
+	}
+}
