@@ -17,6 +17,7 @@ import (
 
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/authority/orders"
 )
 
 func init() {
@@ -37,7 +38,8 @@ func tokenAdd() *cobra.Command {
 		Use:   "add NAME",
 		Short: "Make a token, and write its secret to NAME.token",
 		Long: `Make a token, and write its secret to NAME.token. If that file exists, its secret is
-used, so a command that was interrupted can be repeated.`,
+used, so a command that was interrupted can be repeated. But after a token of that name
+has been revoked, the file may be that token's: it becomes NAME.token.old.`,
 		Example: "  halden token add sidn --only nl.,amsterdam. --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -52,6 +54,9 @@ used, so a command that was interrupted can be repeated.`,
 			return errors.New("--only names nothing: leave it out if the token is for the whole zone")
 		}
 		file := args[0] + ".token"
+		if err := setRevokedAside(ctx, cmd, replicas, args[0], file); err != nil {
+			return err
+		}
 		secret, err := config.ReadToken(file)
 		isNew := errors.Is(err, fs.ErrNotExist)
 		if isNew {
@@ -71,6 +76,30 @@ used, so a command that was interrupted can be repeated.`,
 		}
 		return err
 	})
+}
+
+// setRevokedAside renames a file whose secret may have been revoked, perhaps on another machine. The orders keep only the names of such tokens.
+func setRevokedAside(ctx context.Context, cmd *cobra.Command, replicas *writeapi.Client, name, file string) error {
+	secret, err := config.ReadToken(file)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && secret == replicas.Token {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	all, err := replicas.Tokens(ctx)
+	if err != nil || slices.ContainsFunc(all, func(t writeapi.Token) bool { return isSecretOf(t, secret) }) {
+		return err
+	}
+	revoked, err := replicas.Revoked(ctx)
+	if err != nil || !slices.Contains(revoked, name) && len(revoked) < orders.MaxEnded {
+		return err
+	}
+	cmd.PrintErrf("The secret in %s may have been revoked, so that file is now %[1]s.old.\n", file)
+	return os.Rename(file, file+".old")
+}
+
+func isSecretOf(t writeapi.Token, secret string) bool {
+	return sha256.Sum256([]byte(secret)) == [sha256.Size]byte(t.SHA256)
 }
 
 func tokenList() *cobra.Command {
@@ -119,7 +148,7 @@ func tokenRevoke() *cobra.Command {
 		i := slices.IndexFunc(all, func(t writeapi.Token) bool { return t.Name == args[0] })
 		// The secret goes first, whatever becomes of the order, or "token add" could bring it back.
 		var kept error
-		if unread == nil && i >= 0 && sha256.Sum256([]byte(secret)) == [sha256.Size]byte(all[i].SHA256) {
+		if unread == nil && i >= 0 && isSecretOf(all[i], secret) {
 			kept = os.Remove(file)
 		}
 		// Even if it is not listed, for this may be the repeat of a revocation that was not yet safe.
