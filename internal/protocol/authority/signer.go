@@ -32,7 +32,7 @@ const (
 const ProbeMessage = "halden-probe/v1\n"
 
 var (
-	errSignerStalled = errors.New("it takes over " + signerStall.String())
+	errSignerStalled = errors.New("it is too slow for the ticks")
 	errSignerVaries  = errors.New("its signatures of one message differ, so no order could be read back from the witnesses: use a signer that follows RFC 8032")
 )
 
@@ -155,6 +155,7 @@ func (r *Replica) askSigner(s *signer, message []byte) {
 
 // tendSigners notes the requests that have ended or stalled, and tries idle signers.
 func (r *Replica) tendSigners() {
+	longest := min(signerStall, max(r.config.Interval, time.Second)/3) // a statement takes three signatures
 	for _, s := range r.keys {
 		if s.inProcess() {
 			continue
@@ -163,7 +164,7 @@ func (r *Replica) tendSigners() {
 		s.requests = slices.DeleteFunc(s.requests, func(q *signature) bool {
 			age := r.now.Sub(q.since)
 			if q.job != nil && q.job.Done() {
-				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
+				if q.job, s.failure = nil, q.err; q.err == nil && age > longest {
 					s.failure = errSignerStalled
 				}
 				if q.err == nil && r.makesSeed(q.message) {
@@ -173,7 +174,7 @@ func (r *Replica) tendSigners() {
 					s.failure = errSignerVaries
 				}
 				q.since, s.endedAt, age = r.now, r.now, 0
-			} else if q.job != nil && age > signerStall {
+			} else if q.job != nil && age > longest {
 				s.failure = errSignerStalled
 			}
 			return q.job == nil && (age > signatureLife || q.err != nil && age > choresEvery)

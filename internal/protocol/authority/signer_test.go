@@ -224,3 +224,12 @@ func TestAnEscrowOfALaterBallotThatDoesNotOpenStopsOldDisksToo(t *testing.T) {
 	n.recovers()
 	n.hasTokens()
 }
+
+func TestALeaderWhoseSignerCannotKeepUpGivesWay(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	slow := n.leader()
+	slow.signTime = 420 * time.Millisecond
+	if n.publishes(20, 21*time.Second); n.leader() == slow {
+		t.Error("it still leads")
+	}
+}
