@@ -118,7 +118,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger()), follower.Status()}
 	})
 	readapi.Register(mux, readapi.Config{
-		Ledger: r.Ledger(), Serving: r.CaughtUp, Stranded: r.Stranded, Current: r.Current, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
+		Ledger: r.Ledger(), Serving: r.CaughtUp, Stranded: r.Stranded, Held: r.Held, Current: r.Current, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
 		Want: func(number uint64) { n.driver.post(func() { r.Want(number) }) },
 		Wall: n.env.Clock.Wall, Untold: r.Untold, Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})

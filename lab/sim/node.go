@@ -116,6 +116,9 @@ func (n *node) serving() bool { return n.server != nil && !n.paused() && n.serve
 
 // serves reports whether a client would get an answer about that statement. A stranded node gives those that it has reached.
 func (n *node) serves(number uint64) bool {
+	if r, bounded := n.server.(interface{ Held() uint64 }); bounded && number > r.Held() {
+		return n.serving()
+	}
 	return n.serving() || n.server != nil && !n.paused() && n.server.Stranded() && number <= n.server.Ledger().Head().Number
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
 	Stranded func() bool
+	// Held, which may be nil, returns the last statement that it may then serve, of those in its ledger.
+	Held func() uint64
 	// MayHaveSigned, which may be nil, reports whether a number past the head could
 	// have been published with this node's signature.
 	MayHaveSigned func(number uint64) bool
@@ -189,10 +191,19 @@ func (a *api) holdsStranded(r *request) bool {
 		return err == nil && number <= newest
 	}
 	head := a.Ledger.Head()
-	if _, last, err := tileOf(r); err == nil {
-		return last <= head.Number
+	held, generation := head.Number, head.Roster.Generation
+	if a.Held != nil {
+		held = min(held, a.Held())
 	}
-	return reached("n", head.Number) || reached("last", head.Number) || reached("new", head.Number) || reached("g", head.Roster.Generation)
+	for ; held < head.Number && generation > 1; generation-- {
+		if number, err := a.Ledger.Handover(generation); err == nil && number <= held {
+			break
+		}
+	}
+	if _, last, err := tileOf(r); err == nil {
+		return last <= held
+	}
+	return reached("n", held) || reached("last", held) || reached("new", held) || reached("g", generation)
 }
 
 func (a *api) handle(e endpoint) http.HandlerFunc {

@@ -178,9 +178,8 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 	}
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	data := wire.Append((*buffer)[:0], m)
-	*buffer = data
-	if err := wire.Check(wire.Anyone, data[0], len(data)); err != nil {
+	data, err := wire.Append((*buffer)[:0], m)
+	if *buffer = data; err != nil {
 		// The receiver would rightly shut us out.
 		t.log.Error("not sending an oversized message", "error", err)
 		return

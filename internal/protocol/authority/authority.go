@@ -159,6 +159,7 @@ type Replica struct {
 	choresAt  time.Time                 // when they are next due
 	caughtUp  atomic.Bool               // see [Replica.CaughtUp]
 	stranded  atomic.Bool               // see [Replica.Stranded]
+	held      atomic.Uint64             // see [Replica.Held]
 	serving   tenure                    // see [Replica.Serving]
 	current   tenure                    // see [Replica.Current]
 	published atomic.Uint64             // known, for other threads

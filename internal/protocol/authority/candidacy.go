@@ -47,6 +47,7 @@ type candidacy struct {
 func (r *Replica) sawBallot(b wire.Ballot) {
 	if c := &r.candidacy; b.Above(c.highest) && ballot.Possible(b, r.env.Clock.Wall()) {
 		r.siege.ballots++
+		r.poll.ballots++
 		if c.highest = b; b != r.standby.Promised || r.claim == nil {
 			r.poll.moved(r.now)
 		}
@@ -99,7 +100,7 @@ func (r *Replica) considerStanding() {
 		return
 	}
 	listed := slices.Contains(r.replicas(), r.env.Self)
-	if c.unlisted || !listed && s.followed {
+	if c.unlisted && !r.mayBreakSiege() || !listed && s.followed {
 		return
 	}
 	r.due(r.now.Add(beatEvery / 4))
@@ -117,7 +118,7 @@ func (r *Replica) considerStanding() {
 	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || !r.mayBegin() {
 		return
 	}
-	if listed && r.hasMajority() || r.standsStill(stillFor) {
+	if listed && (r.hasMajority() || r.mayBreakSiege()) || r.standsStill(stillFor) {
 		r.beginClaim()
 	}
 }

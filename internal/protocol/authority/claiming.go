@@ -131,6 +131,9 @@ func (r *Replica) summon(c *claiming) {
 }
 
 func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
+	if !isWellFormed(&m.Plan) {
+		return
+	}
 	if r.sawBallot(m.Promised); r.claim == nil || m.Ballot != r.claim.Ballot {
 		r.onLateStanding(paxos.Standing{Peer: from, Standing: m})
 		return

@@ -30,7 +30,7 @@ func (r *Replica) problem() string {
 	case r.fileIsLost:
 		return lostFile
 	case r.candidacy.unlisted:
-		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild`
+		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild; if a thief has listed those, change the key`
 	case r.now.Before(r.complaints.until):
 		return r.complaints.problem
 	}

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -83,7 +84,9 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 		}
 	}
 	for _, a := range r.orders().Approvals {
-		h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
+		if a.Witness < len(present.Witnesses) { // orders do not say how large their roster is, so none could be checked as they came
+			h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
+		}
 	}
 	return h, r.next, nil
 }
@@ -120,6 +123,8 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 		done(fmt.Errorf("%w: the next roster must be generation %d of %s", ErrInvalid, present.Generation+1, present.Origin))
 	case r.keyFor(next) == nil:
 		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
+	case len(next.Bytes()) > escrow.MaxBytes:
+		done(fmt.Errorf("%w: witnesses keep a proposed roster of up to %d MiB", ErrInvalid, escrow.MaxBytes>>20))
 	default:
 		file := next.Bytes()
 		r.orderRoster(&orders.Propose{Proposal: orders.Proposal{From: present.ID(), Roster: next.ID(), File: cosign.DigestOf(file)}}, file, done)
@@ -170,14 +175,23 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		return
 	}
 	e := &orders.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
-	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: signature}
-	piece.Signers.Add(i)
-	// Only these very bytes have been checked. Any others may yet enter the orders, if the proposal is made anew.
-	if !slices.Contains(r.orders().Approvals, *e) && !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0] {
+	if !r.isGenuine(e) {
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
 	r.orderRoster(e, nil, done)
+}
+
+// isGenuine reports whether a witness of the present roster has signed an approval.
+func (r *Replica) isGenuine(e *orders.Approve) bool {
+	present := r.head.Roster
+	if e.Witness >= len(present.Witnesses) {
+		return false
+	}
+	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: e.Signature}
+	piece.Signers.Add(e.Witness)
+	// Only these very bytes have been checked. Any others may yet enter the orders, if the proposal is made anew.
+	return slices.Contains(r.orders().Approvals, *e) || r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0]
 }
 
 // orderRoster is [Replica.order], for those orders that a siege must not hold up.

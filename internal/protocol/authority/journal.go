@@ -169,7 +169,7 @@ func (r *Replica) replay(kind byte, data []byte) (err error) {
 	switch kind {
 	case planRecord:
 		p := new(wire.Plan)
-		if err = wire.Unmarshal(data, p); err == nil {
+		if err = wire.Unmarshal(data, p); err == nil && isWellFormed(p) {
 			r.turnTo(p)
 		}
 	case payloadRecord:

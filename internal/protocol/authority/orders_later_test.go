@@ -137,3 +137,19 @@ func TestBackupsFromBeforeTheWithdrawalOfAKeyUndoNoOrder(t *testing.T) {
 	n.Run(10 * time.Second)
 	n.hasTokens("bob")
 }
+
+func TestOrdersThatLackTheSealOfAnEmptyAgentAreTakenOver(t *testing.T) {
+	t.Parallel()
+	for name, stillEmpty := range map[string]bool{"it is filled": false, "it stays empty": true} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := proposeNewKey(t)
+			backups, agent := n.backUpAll(), &replica{signerDead: true}
+			n.restartWithNextKey(outsideKey{n.config.NextKey, agent})
+			n.must(n.revoke("alice"))
+			agent.signerDead = stillEmpty
+			n.restoreAll(backups)
+			n.Run(10 * time.Second)
+			n.hasTokens()
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A thief of the key can outbid every claim, and only a guard ends that. A guard needs an approved roster, and so that must not need a leader.
+// A thief of the key can outbid every claim, or write orders that list other replicas, and only a guard ends that. A guard needs an approved roster, and so that must not need a leader.
 // So replicas that are besieged keep the proposal and its approvals in a petition, which they pass among themselves.
 // It binds nobody. The next leader takes it as it would a late order: only if no other order has come between.
 const (
@@ -50,12 +51,17 @@ type petitioner struct {
 	done  func(error)
 }
 
-// Besieged reports whether most replicas are in touch, and none of their claims succeeds. They
+// Besieged reports whether somebody else keeps the replicas that are in touch from leading. They
 // then take orders about a change of the key without a leader. It is safe for concurrent use.
 func (r *Replica) Besieged() bool { return r != nil && r.siege.besieged.Load() }
 
 // isPetitioned reports whether the replica may give its petition as the proposal.
 func (r *Replica) isPetitioned() bool { return r.Besieged() && r.siege.petition != nil }
+
+// mayBreakSiege reports whether a guard would now keep the thief out.
+func (r *Replica) mayBreakSiege() bool { return r.isPetitioned() && r.approvedNext() != nil }
+
+var errKeptByFew = fmt.Errorf("%w: this replica keeps the order, and goes by it, but too few others have it", ErrUnavailable)
 
 // petition takes an order in a siege. It calls done exactly once, and never with success.
 func (r *Replica) petition(order orders.Order, file []byte, done func(error)) {
@@ -106,7 +112,11 @@ func (r *Replica) onPetition(from core.Peer, m *wire.Petition) {
 	if s.theirs == nil {
 		s.theirs = map[core.Peer]*orders.Orders{}
 	}
-	if s.theirs[from] = o; own == nil || theirs.rank().Above(own.rank()) {
+	heard := o
+	if earlier := s.theirs[from]; earlier != nil && earlier.Revision == o.Revision {
+		heard = o.WithApprovals(earlier) // they may come in several messages
+	}
+	if s.theirs[from] = heard; own == nil || theirs.rank().Above(own.rank()) {
 		next := r.standby.orders.Clone()
 		next.Revision, next.Proposal, next.ProposedTo, next.Approvals, next.Summed = o.Revision, o.Proposal, o.ProposedTo, o.Approvals, o.Summed
 		if own != nil {
@@ -146,14 +156,17 @@ func (r *Replica) endSiege() {
 
 func (r *Replica) sendPetition() {
 	p := r.siege.petition
-	body := orders.Orders{Revision: p.Revision, Proposal: p.Proposal, ProposedTo: p.ProposedTo, Approvals: p.Approvals, Summed: p.Summed}
-	r.env.Net.Send(&wire.Petition{Plan: p.plan, Revision: p.revision, Serial: p.serial, Orders: body.Bytes()}, r.others...)
+	for _, body := range p.Petitions() {
+		r.env.Net.Send(&wire.Petition{Plan: p.plan, Revision: p.revision, Serial: p.serial, Orders: body}, r.others...)
+	}
 }
 
 // tendSiege is one of the chores.
 func (r *Replica) tendSiege() {
 	s := &r.siege
-	besieged := s.ballots >= siegeBallots && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter && r.hasMajority() &&
+	// A minority may just be cut off from a leader, unless the log stands still.
+	keptOut := r.hasMajority() && (s.ballots >= siegeBallots || r.candidacy.unlisted) || min(s.ballots, r.poll.ballots) >= siegeBallots
+	besieged := keptOut && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter &&
 		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
 	if s.besieged.Store(besieged); besieged && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
 		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key, so change it`)
@@ -172,6 +185,8 @@ func (r *Replica) tendSiege() {
 		switch {
 		case paxos.IsMost(have, len(r.replicas())):
 			w.done(ErrNotSafe)
+		case have > len(r.inTouch()):
+			w.done(errKeptByFew)
 		case r.now.After(w.until):
 			w.done(errWaiting)
 		default:

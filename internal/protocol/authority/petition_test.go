@@ -125,3 +125,37 @@ func TestARosterFromBeforeASiegeIsProposedAgainAndKeepsItsApprovals(t *testing.T
 	n.must(inEffect(n.approve(r, 2, 2, next.Roster)))
 	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
 }
+
+func TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging(t *testing.T) {
+	prereq.Long(t)
+	n, next := besiege(t, &escrowThief{entries: (&orders.Orders{Replicas: []core.Peer{core.Replica("thief")}}).Entries()})
+	n.petition(n.replicas[0], next.Roster)
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.changeTheKeyAt(n.replicas[0], next)
+	n.keepsTokensWithTheNewKeyAlone(next, "alice")
+}
+
+func TestTheSurvivorOfTwoReplicasChangesTheKeyInASiege(t *testing.T) {
+	prereq.Long(t)
+	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+	n := newNetwork(t, 2, withRealKeys)
+	next, r, stolen := n.successor(key), n.replicas[0], n.replicas[1].Address()
+	n.kill(n.replicas...)
+	n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
+	n.config.NextKey = key
+	n.start(r)
+	n.await(time.Minute, "the siege", r.Besieged)
+	if err := n.proposeAt(r, next.Roster); inEffect(err) == nil {
+		t.Errorf("one replica of two has the proposal: %v", err)
+	}
+	n.startWitness(next, 3)
+	n.startWitness(next, 4)
+	n.Run(time.Second)
+	for i := range 3 {
+		n.approve(r, i, i, next.Roster)
+	}
+	n.await(time.Minute, "the lead", r.Serving)
+	n.must(n.call(r, func(done func(error)) { r.ExpelReplica(stolen, done) }))
+	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+}

@@ -43,6 +43,7 @@ type findings struct {
 
 	highest    uint64    // the newest number that is known to have a certificate
 	certified  int64     // the time of that, in Unix milliseconds
+	ballots    int       // how many the replica has seen since
 	movedAt    time.Time // when the replica last learned of a new certificate, or of another's claim
 	answeredAt time.Time // when the last poll was sent that most have answered
 }
@@ -56,7 +57,7 @@ func (p *findings) moved(now time.Time) {
 // saw takes a valid certificate.
 func (p *findings) saw(now time.Time, c *cosign.Certificate) {
 	if c.Number > p.highest {
-		p.highest, p.certified = c.Number, c.Time
+		p.highest, p.certified, p.ballots = c.Number, c.Time, 0
 		p.moved(now)
 	}
 }
@@ -64,7 +65,7 @@ func (p *findings) saw(now time.Time, c *cosign.Certificate) {
 // published takes the ledger's new head.
 func (p *findings) published(now time.Time, head *ledger.Tip, wall time.Time) {
 	if head.Number > p.highest {
-		p.highest, p.certified = head.Number, wall.UnixMilli()
+		p.highest, p.certified, p.ballots = head.Number, wall.UnixMilli(), 0
 		p.moved(now)
 	}
 }

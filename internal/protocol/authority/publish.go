@@ -141,7 +141,7 @@ func (r *Replica) publish() {
 			// The last leader made it, and may or may not have had it held.
 			l.certificate, _ = cosign.ParseCertificate(r.head.Roster, l.Certificate)
 		}
-		if l.certificate == nil {
+		if l.certificate == nil || len(unsafe) > cosign.Window { // a leader may adopt more than one message can carry
 			break
 		}
 		if !l.held() {

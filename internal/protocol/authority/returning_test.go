@@ -24,15 +24,15 @@ func TestAReplicaThatRestartsInAnOutageServesWhatIsHeld(t *testing.T) {
 	n.start(n.replicas...)
 	n.Run(10 * time.Second)
 	for _, r := range n.replicas {
-		if r.head() != head || r.Stranded() || r.CaughtUp() {
-			t.Errorf("%s has %d of %d statements on one witness's word, and serves them: %t", r.peer, r.head(), head, r.Stranded() || r.CaughtUp())
+		if r.head() != head || r.Held() > 0 || r.CaughtUp() {
+			t.Errorf("%s has %d of %d statements on one witness's word, and serves them: %t", r.peer, r.head(), head, r.Held() > 0 || r.CaughtUp())
 		}
 	}
 
 	answering = n.keys.Roster.Threshold - 1
 	n.Run(5 * time.Second)
 	for _, r := range n.replicas {
-		if !r.Stranded() || r.Current() || r.head() != head {
+		if !r.Stranded() || r.Current() || r.Held() != head {
 			t.Errorf("%s has %d of %d statements; it serves those: %t, and as the newest: %t", r.peer, r.head(), head, r.Stranded(), r.Current())
 		}
 	}
@@ -116,4 +116,19 @@ func TestALeaderThatWasCutOffDoesNotDeposeItsSuccessor(t *testing.T) {
 	n.Run(500 * time.Millisecond)
 	n.drop = nil
 	n.recovers()
+}
+
+func TestAReplicaThatWasBehindServesWhatItHeldInAnOutage(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, had := n.followers()[0], n.head()
+	n.publishes(2, 3*time.Second)
+	n.kill(r)
+	n.publishes(3, 4*time.Second)
+	n.Run(500 * time.Millisecond)
+	n.kill(n.running()...)
+	n.drop = func(from, _ core.Peer, _ wire.Message) bool { return n.seated(from, 1, 7) }
+	n.start(r)
+	if n.Run(10 * time.Second); !r.Stranded() || r.Held() < had || r.Held() >= r.head() {
+		t.Errorf("it held %d, and has %d on one witness's word; it serves up to %d: %t", had, r.head(), r.Held(), r.Stranded())
+	}
 }

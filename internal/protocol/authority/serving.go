@@ -20,8 +20,11 @@ const lease = 2 * time.Second
 func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 
 // Stranded reports whether the replica has waited in vain for a leader, as in an outage of the witnesses. It
-// may then serve by number what it has. It is safe for concurrent use.
+// may then serve by number up to [Replica.Held]. It is safe for concurrent use.
 func (r *Replica) Stranded() bool { return r.stranded.Load() || r.Besieged() }
+
+// Held returns the last statement in the ledger that is known to outlast the authority: see hearsay.go. It is safe for concurrent use.
+func (r *Replica) Held() uint64 { return r.held.Load() }
 
 // Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
 // last [lease]. It is safe for concurrent use.
@@ -88,12 +91,13 @@ func (t *tenure) end() {
 // judgeServing decides whether the ledger is recent enough to answer clients.
 func (r *Replica) judgeServing() {
 	r.published.Store(r.known)
+	r.held.Store(r.safeHead())
+	r.stranded.Store(!r.led() && r.now.Sub(r.standby.ledUntil) > lease && slices.Contains(r.replicas(), r.env.Self))
 	// A replica that was removed hears of nothing new, and would not know that it lags.
 	if r.head.Number+cosign.Window < r.known || r.headIsHearsay() || !slices.Contains(r.replicas(), r.env.Self) {
 		r.stopServing()
 		return
 	}
-	r.stranded.Store(!r.led() && r.now.Sub(r.standby.ledUntil) > lease)
 	m, asOf := r.leadersWord()
 	served := max(r.head.Number, r.known, m.Head)
 	if r.serving.renew(word{r.now, asOf.Add(lease - m.Backed), served}, r.head.Number) {
@@ -107,7 +111,6 @@ func (r *Replica) judgeServing() {
 
 func (r *Replica) stopServing() {
 	r.caughtUp.Store(false)
-	r.stranded.Store(false)
 	r.serving.end()
 	r.current.end()
 }

@@ -146,7 +146,7 @@ func (r *Replica) onBeat(from core.Peer, m *wire.Beat) {
 
 func (r *Replica) onPlan(from core.Peer, m *wire.Plan) {
 	s := &r.standby
-	if m.Ballot == s.beat.Ballot && s.beat.Resigns || !r.follow(from, m.Ballot) {
+	if !isWellFormed(m) || m.Ballot == s.beat.Ballot && s.beat.Resigns || !r.follow(from, m.Ballot) {
 		return
 	}
 	if m.Above(s.plan.Rank) && (s.coming == nil || m.Above(s.coming.Rank)) {
@@ -197,6 +197,23 @@ func statementsOf(p *wire.Plan) iter.Seq2[*wire.Planned, *cosign.Statement] {
 			}
 		}
 	}
+}
+
+// isWellFormed is asked of each plan that comes from a peer or from the disk. Its statements are in order, and their segments are within their changes.
+func isWellFormed(p *wire.Plan) bool {
+	number := p.Head
+	for planned, s := range statementsOf(p) {
+		left := s.Changes.Size
+		for _, part := range planned.Parts {
+			if left -= part.Size; left < 0 {
+				return false
+			}
+		}
+		if number++; s.Number != number {
+			return false
+		}
+	}
+	return number == p.Top()
 }
 
 // gather returns the orders of a plan once they and its payloads are at hand. Until then it asks holder, and the other replicas.

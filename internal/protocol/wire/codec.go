@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -17,13 +18,14 @@ const (
 )
 
 var (
-	errShort  = errors.New("it ends too early")
-	errLong   = errors.New("a field is over its limit")
-	errNumber = errors.New("a number is out of range or not in its shortest form")
+	errShort   = errors.New("it ends too early")
+	errLong    = errors.New("a field is over its limit")
+	errInvalid = errors.New("a field makes no sense")
+	errNumber  = errors.New("a number is out of range or not in its shortest form")
 )
 
 // A Codec either writes the fields that it is shown or fills them in. After the
-// first error in decoding it leaves the remaining fields empty.
+// first error in decoding it leaves the remaining fields empty. In encoding it notes the same errors, and goes on.
 type Codec struct {
 	data     []byte
 	decoding bool
@@ -31,8 +33,15 @@ type Codec struct {
 }
 
 func (c *Codec) fail(err error) {
-	if c.err == nil {
-		c.data, c.err = nil, err
+	if c.err = cmp.Or(c.err, err); c.decoding {
+		c.data = nil
+	}
+}
+
+// Require fails unless a field that has been coded is valid.
+func (c *Codec) Require(valid bool) {
+	if !valid {
+		c.fail(errInvalid)
 	}
 }
 
@@ -50,10 +59,10 @@ func (c *Codec) take(n int) []byte {
 
 // length codes the length of a string or a list.
 func (c *Codec) length(n, limit int) int {
-	Number(c, &n)
-	if c.decoding && n > limit {
-		c.fail(errLong)
-		return 0
+	if Number(c, &n); n > limit {
+		if c.fail(errLong); c.decoding {
+			return 0
+		}
 	}
 	return n
 }
@@ -61,7 +70,9 @@ func (c *Codec) length(n, limit int) int {
 // Number codes an integer that is not negative.
 func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {
 	if !c.decoding {
-		c.data = binary.AppendUvarint(c.data, uint64(*v))
+		if c.data = binary.AppendUvarint(c.data, uint64(*v)); *v < 0 {
+			c.fail(errNumber)
+		}
 		return
 	}
 	u, n := binary.Uvarint(c.data)
@@ -97,7 +108,7 @@ func List[T any](c *Codec, v *[]T, limit int, element func(*T)) {
 		// Growing further only as elements arrive keeps a false length from costing memory.
 		*v = slices.Grow(*v, min(n, len(c.data), 64))
 	}
-	for i := 0; i < n && c.err == nil; i++ {
+	for i := 0; i < n && (c.err == nil || !c.decoding); i++ {
 		if c.decoding {
 			*v = append(*v, *new(T))
 		}

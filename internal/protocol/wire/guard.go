@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	register(159, Datagram, new(Guard), Rule{From: Replicas, Size: 4 << 10, Work: Pairing})
+	register(159, Datagram, new(Guard), Rule{From: Replicas, Size: MaxWitnesses/8 + 1<<10, Work: Pairing})
 	register(158, Paced, new(Petition), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 }
 

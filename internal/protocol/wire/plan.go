@@ -134,7 +134,7 @@ func (c *Codec) Runs(numbers *[]uint64) {
 		for i := uint64(0); c.decoding && i <= uint64(r.more); i++ {
 			*numbers = append(*numbers, r.first+i)
 		}
-		if c.decoding && len(*numbers) > MaxChanges {
+		if len(*numbers) > MaxChanges {
 			c.fail(errLong)
 		}
 	})

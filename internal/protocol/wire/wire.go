@@ -74,14 +74,20 @@ func LaneOf(m Message) Lane {
 	return KindOf(m).lane
 }
 
-// Encode returns the bytes of m.
-func Encode(m Message) []byte { return Append(make([]byte, 0, 128), m) }
+// Encode returns the bytes of m, even if it is over a limit. To send them, use [Append].
+func Encode(m Message) []byte {
+	data, _ := Append(make([]byte, 0, 128), m)
+	return data
+}
 
-// Append appends the bytes of m to dst.
-func Append(dst []byte, m Message) []byte {
-	c := Codec{data: append(dst, KindOf(m).Tag)}
-	m.Code(&c)
-	return c.data
+// Append appends the bytes of m to dst. With an error, [Decode] would refuse them.
+func Append(dst []byte, m Message) ([]byte, error) {
+	k := KindOf(m)
+	c := Codec{data: append(dst, k.Tag)}
+	if m.Code(&c); c.err != nil {
+		return c.data, fmt.Errorf("malformed %s: %w", k.Name, c.err)
+	}
+	return c.data, Check(Anyone, k.Tag, len(c.data)-len(dst))
 }
 
 // Decode parses a message, which then shares memory with data. It ignores up to

@@ -101,3 +101,19 @@ func TestMalformed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEncoderRefusesJustWhatTheDecoderWould(t *testing.T) {
+	for m, fits := range map[Message]bool{
+		&Published{Earlier: make([][]byte, cosign.Window)}:                                                   true,
+		&Published{Earlier: make([][]byte, cosign.Window+1)}:                                                 false,
+		&Published{Certificate: make([]byte, MaxCertificate+1)}:                                              false,
+		&Want{Chunks: []int{-1}}:                                                                             false,
+		&Order{Body: make([]byte, MaxSize)}:                                                                  false,
+		&Guard{Handover: cosign.Handover{Approvals: cosign.Aggregate{Signers: cosign.NewSet(MaxWitnesses)}}}: true,
+	} {
+		data, unsent := Append(nil, m)
+		if _, unread := Decode(data); (unsent == nil) != fits || (unread == nil) != fits {
+			t.Errorf("%T of %d bytes: %v, %v", m, len(data), unsent, unread)
+		}
+	}
+}

@@ -4,6 +4,7 @@ package testworld
 
 import (
 	"container/heap"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -27,6 +28,7 @@ type World struct {
 	nodes  map[core.Peer]*node
 	events events
 	count  int
+	buffer []byte // for encoding
 }
 
 // New returns an empty world, at the start of a second.
@@ -103,8 +105,12 @@ type node struct {
 }
 
 func (n *node) Send(m wire.Message, to ...core.Peer) {
+	data, err := wire.Append(n.world.buffer[:0], m)
+	if n.world.buffer = data; err != nil {
+		panic(fmt.Sprintf("%s sent a message that nobody can read: %v", n.self, err))
+	}
 	if n.self.IsReplica() {
-		n.written += int64(wire.CostOf(m) * len(to))
+		n.written += int64(wire.LaneOf(m).Cost(len(data)) * len(to))
 	}
 	for _, p := range to {
 		if m, delay := n.world.Path(n.self, p, m); m != nil {

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // In these signatures each witness has a byte, so a sum shows how often each was added.
@@ -68,5 +69,24 @@ func TestASumCountsOnlyForItsProposal(t *testing.T) {
 	}
 	if summed.Propose(nil); summed.Approved(3) {
 		t.Error("a sum has outlasted its proposal")
+	}
+}
+
+func TestThePetitionsOfTheLargestRosterCanBeSent(t *testing.T) {
+	o := &orders.Orders{Proposal: new(orders.Proposal)}
+	for i := range cosign.MaxWitnesses {
+		o.Approvals = append(o.Approvals, orders.Approve{Witness: i})
+	}
+	merged := &orders.Orders{Proposal: o.Proposal}
+	for _, file := range o.Petitions() {
+		_, unsent := wire.Append(nil, &wire.Petition{Orders: file})
+		part, err := orders.Parse(file)
+		if unsent != nil || err != nil {
+			t.Fatal(unsent, err)
+		}
+		merged = merged.WithApprovals(part)
+	}
+	if merged.Approvers() != cosign.MaxWitnesses {
+		t.Errorf("%d have arrived", merged.Approvers())
 	}
 }

@@ -83,7 +83,7 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 			o.Removed = append(o.Removed, "")
 			m = (*ended)(&o.Removed[len(o.Removed)-1])
 		case entry[0] == restEntry:
-			m = rest{o}
+			m, o.Replicas = rest{o}, nil
 		default:
 			return nil, fmt.Errorf("an entry of unknown kind %d", entry[0])
 		}
@@ -110,6 +110,16 @@ func (l *list) Code(c *wire.Codec) {
 
 // Bytes returns the entries as one file, for the replicas.
 func (o *Orders) Bytes() []byte { return wire.Marshal(new(list(o.Entries()))) }
+
+// Petitions returns the proposal and its approvals, in files that each fit a message. Sums would be smaller, but two of them cannot be merged.
+func (o *Orders) Petitions() (files [][]byte) {
+	const most = 2048
+	for first := 0; first == 0 || first < len(o.Approvals); first += most {
+		part := Orders{Revision: o.Revision, Proposal: o.Proposal, ProposedTo: o.ProposedTo, Approvals: o.Approvals[first:min(first+most, len(o.Approvals))], Summed: o.Summed}
+		files = append(files, part.Bytes())
+	}
+	return files
+}
 
 // Parse is the inverse of [Orders.Bytes].
 func Parse(data []byte) (*Orders, error) {
@@ -175,6 +185,7 @@ func (p *Proposal) Code(c *wire.Codec) {
 func (e *Approve) Code(c *wire.Codec) {
 	c.Hash(&e.Roster)
 	wire.Number(c, &e.Witness)
+	c.Require(e.Witness < cosign.MaxWitnesses)
 	c.Fixed(e.Signature[:])
 }
 
@@ -210,4 +221,7 @@ func (e *Withdraw) Code(c *wire.Codec)       { c.Hash(&e.From) }
 func (e *AbandonHistory) Code(c *wire.Codec) { c.Hash(&e.Roster) }
 func (e *AddReplica) Code(c *wire.Codec)     { codePeer(c, &e.Peer) }
 
-func codePeer(c *wire.Codec, p *core.Peer) { c.String((*string)(p), wire.MaxName) }
+func codePeer(c *wire.Codec, p *core.Peer) {
+	c.String((*string)(p), wire.MaxName)
+	c.Require(p.IsReplica())
+}

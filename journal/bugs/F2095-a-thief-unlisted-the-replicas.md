@@ -1,0 +1,13 @@
+# F2095: a thief who replaced the list of replicas kept the key from being changed
+
+**Found by** a model testing evidence and changes of the key.
+
+**How it showed.** A stolen replica was started with `--rebuild`. The true ones never claimed again, and took no proposal.
+
+**Cause.** A replica whose claim finds that it is not listed stands by for good. Only repeated outbidding counted as a siege.
+
+**Fix.** Most of the replicas that find themselves unlisted are besieged too, and take a petition. Once that is approved they claim again, pass over the thief's orders, and send guards.
+
+**Cost.** None. They need their disks: empty ones have no orders but the thief's, and need `--rebuild`.
+
+**Tests.** `TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging`.
