@@ -35,6 +35,8 @@ type version struct {
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].
 	bases []base
+	// replaced says, by serial, about how many bytes of each base later versions have replaced.
+	replaced map[uint32]int
 }
 
 type base struct {
@@ -44,6 +46,23 @@ type base struct {
 
 // maxBases is plenty for servers on this machine, which are told of each serial.
 const maxBases = 8
+
+// replacedLimit bounds what the bases hold beyond the zone itself. A server that is further behind gets the whole zone.
+func (v *version) replacedLimit() int { return max(v.snapshot.Size()/4, 16<<20) }
+
+// replacedSince estimates the bytes of old that v does not share, and stops counting past the limit.
+func (v *version) replacedSince(old *version) (size int) {
+	const withEachName = 2 << 10 // its neighbours are copied with it
+	for d := range snapshot.Differences(old.snapshot, v.snapshot) {
+		for _, r := range d.Old {
+			size += len(r.Data)
+		}
+		if size += withEachName; size > v.replacedLimit() {
+			break
+		}
+	}
+	return min(size, old.snapshot.Size())
+}
 
 // newVersion keeps the apex of old, which may be nil, if that is still one.
 func newVersion(at position, old *version) (*version, error) {
@@ -105,9 +124,15 @@ func (v *version) inherit(old *version, unspent bool, sent snapshot.Hash) {
 	if old == nil || old.apex != v.apex {
 		return
 	}
-	v.bases = slices.DeleteFunc(slices.Clone(old.bases), func(b base) bool { return b.serial == v.soa.Serial })
+	v.replaced = map[uint32]int{}
+	more := v.replacedSince(old)
+	for _, b := range old.bases {
+		if replaced := old.replaced[b.serial] + more; b.serial != v.soa.Serial && (replaced <= v.replacedLimit() || b.snapshot.Root() == sent) {
+			v.bases, v.replaced[b.serial] = append(v.bases, b), replaced
+		}
+	}
 	if unspent {
-		v.bases = append(v.bases, base{v.soa.Serial, v.snapshot})
+		v.bases = append(v.bases, base{serial: v.soa.Serial, snapshot: v.snapshot})
 	}
 	if len(v.bases) > maxBases+1 {
 		oldest := slices.IndexFunc(v.bases, func(b base) bool { return b.snapshot.Root() != sent })
