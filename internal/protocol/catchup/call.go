@@ -20,8 +20,12 @@ const (
 )
 
 // errUseless is an answer that does not help, but that an honest peer might give.
-// Any other error from a question's take is a lie.
+// Any error from a question's take is a lie, but for this one and the next.
 var errUseless = errors.New("the answer is of no use")
+
+// errScant is an answer that has been used, but has less than a peer with the whole log gives. Its sender gets a
+// strike, or a quick liar would stay the best source, and set the pace.
+var errScant = errors.New("the answer is cut short")
 
 // A message is a question or an answer.
 type message interface {
@@ -163,6 +167,9 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 	switch err := k.take(s, m); {
 	case err == nil:
 		s.strikes, s.claimant, k.task.done = 0, false, true
+	case errors.Is(err, errScant):
+		k.task.done = true
+		s.strike(now)
 	case errors.Is(err, errUseless):
 		s.head, s.restUntil = min(s.head, k.number-1), now.Add(shortestRest<<min(s.strikesAt(now), 3))
 		s.strike(now)

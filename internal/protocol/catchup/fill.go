@@ -246,7 +246,7 @@ func (c *Catchup) takeOld(f *fill, m *wire.Entries) error {
 		}
 	}
 	f.entries = e
-	return nil
+	return checkFull(e, f.count)
 }
 
 func (c *Catchup) takeCertificates(f *fill, m *wire.Certificates) error {

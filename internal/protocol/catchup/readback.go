@@ -136,8 +136,21 @@ func (b *readBack) take(m *wire.Entries, root cosign.Hash) error {
 	if e.checkpoint.Root != root {
 		return errors.New("other statements than were published")
 	}
+	err = checkFull(e, int(b.last+1-b.first))
 	if b.entries == nil {
 		b.first, b.entries = e.before.Size()+1, e
+	}
+	return err
+}
+
+// checkFull returns [errScant] if an old run has fewer statements than were asked for, and no size that explains it.
+func checkFull(e *entries, asked int) error {
+	size := 0
+	for _, entry := range e.list {
+		size += len(entry.Statement) + len(entry.Payload)
+	}
+	if len(e.list) < asked && size < answerSize && (e.large == nil || e.large.PayloadSize() <= largePayload) {
+		return errScant
 	}
 	return nil
 }
