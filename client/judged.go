@@ -36,11 +36,11 @@ func (c *Client) saveJudged(next *cosign.Roster, statement []byte) error {
 }
 
 // takesStored reports whether a stored handover counts for this client. A policy that was
-// written for a later roster than the pinned one takes all up to the first that it fits.
+// written for a later roster than the pinned one lets those up to the first that it fits bring in its newcomers.
 // One that the approvals alone meet needs no server to judge the handover.
 func (c *Client) takesStored(old, next *cosign.Roster, h *cosign.Handover, statement []byte) (bool, error) {
 	p := c.config.Policy
-	if p == nil || !c.policyFits() || p.Approves(old, h) && p.CheckHandover(old, next, h) == nil {
+	if p == nil || !c.policyFits() && p.Introduces(c.rosters(), next, h) || p.Approves(old, h) && p.CheckHandover(old, next, h) == nil {
 		return true, nil
 	}
 	judged, err := c.load(judgedName(next))

@@ -15,6 +15,10 @@ import (
 // such a head is never returned. Servers that lag look like a log that has stopped, so only
 // [Client.CheckFresh] shows it to be recent, and only [Client.InOffice] that it has missed no handover.
 func (c *Client) Newest(ctx context.Context) (*Entry, error) {
+	floor, err := c.floor()
+	if err != nil {
+		return nil, err
+	}
 	var fresh sync.Map // the numbers of the heads that were fresh when they came
 	p := c.quick()
 	p.compare, p.tries, p.giveUp = p.patience, 0, time.Now().Add(2*time.Second)
@@ -27,6 +31,9 @@ func (c *Client) Newest(ctx context.Context) (*Entry, error) {
 		head, err := s.anyHead()
 		if err != nil {
 			return nil, err
+		}
+		if head.Number < floor.number {
+			return nil, behind(head.Number, floor.number)
 		}
 		if s.CheckFresh(head) == nil {
 			fresh.Store(head.Number, nil)

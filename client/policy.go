@@ -28,10 +28,13 @@ func (c *Client) policyWait() time.Duration {
 // checkPolicyFits accepts a policy that was written for the pinned roster, or for one
 // in the store.
 func (c *Client) checkPolicyFits() error {
-	if p := c.config.Policy; p != nil && !c.policyFits() {
-		return p.Fits(c.Roster())
+	p, last := c.config.Policy, c.terms[len(c.terms)-1]
+	if p == nil || c.policyFits() {
+		return nil
+	} else if last.until != 0 {
+		return fmt.Errorf("%w; and the policy cannot vouch for the stored handover to roster %d: if that roster is right, pin it", p.Fits(last.roster), last.roster.Generation+1)
 	}
-	return nil
+	return p.Fits(last.roster)
 }
 
 // policyFits reports whether the policy fits any roster so far. It needs mu.

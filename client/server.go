@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/bulk"
@@ -30,7 +32,15 @@ type server struct {
 
 // withoutRedirects keeps a server from sending the client to URLs of its choice. The
 // client follows only those that [archiveIn] allows.
-var withoutRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var withoutRedirects = &http.Client{
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+		TLSHandshakeTimeout: patience, IdleConnTimeout: 90 * time.Second, ForceAttemptHTTP2: true,
+		// To give a request up closes no connection of HTTP/2. Only pings show that one is dead.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: patience / 2, PingTimeout: patience / 2},
+	},
+}
 
 var (
 	errNotYet = errors.New("nothing new has been published there")

@@ -189,9 +189,12 @@ func (c *Client) refresh() error {
 	return damaged(err)
 }
 
+// ErrDamagedStore reports a [Store] whose files cannot be read, or do not fit the roster.
+var ErrDamagedStore = errors.New("the client's stored state is damaged or of another log; remove it to start afresh")
+
 func damaged(err error) error {
 	if err != nil {
-		return fmt.Errorf("the client's stored state is damaged or of another log; remove it to start afresh: %w", err)
+		return fmt.Errorf("%w: %w", ErrDamagedStore, err)
 	}
 	return nil
 }

@@ -26,9 +26,14 @@ func (c *Client) Roster() *cosign.Roster {
 }
 
 // Rosters returns the pinned roster, and then all that it has been handed over to.
-func (c *Client) Rosters() (rosters []*cosign.Roster) {
+func (c *Client) Rosters() []*cosign.Roster {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.rosters()
+}
+
+// rosters needs mu.
+func (c *Client) rosters() (rosters []*cosign.Roster) {
 	for _, t := range c.terms {
 		rosters = append(rosters, t.roster)
 	}

@@ -45,6 +45,26 @@ func (p *Policy) Approves(old *Roster, h *Handover) bool {
 	return p.fit(old).missing(h.Approvals.Signers) == ""
 }
 
+// Introduces is Approves for a policy that names witnesses which no roster of line has yet. The handover from the
+// last of those may bring them in. But it may give no other named witness a key without its approval, and those who
+// approved must meet the policy's numbers. A policy that names a country is never met so.
+func (p *Policy) Introduces(line []*Roster, next *Roster, h *Handover) bool {
+	var named, numbers Policy
+	for _, r := range p.rules {
+		if slices.ContainsFunc(r.members, func(m member) bool { return m.group < 0 && isCountry(m.name) }) {
+			return false
+		} else if len(r.members) == 0 {
+			numbers.rules = append(numbers.rules, r)
+		}
+		r.members = slices.DeleteFunc(slices.Clone(r.members), func(m member) bool {
+			return !slices.ContainsFunc(line, func(r *Roster) bool { _, listed := r.Index(m.name); return listed })
+		})
+		named.rules = append(named.rules, r)
+	}
+	old := line[len(line)-1]
+	return named.CheckHandover(old, next, h) == nil && numbers.Approves(old, h)
+}
+
 // CheckAfter is Check for a certificate of a later roster than trusted. A threshold
 // could have made that roster in secret, and given its own keys any names and
 // countries. So the policy must also be met by the signers whose keys trusted lists,
