@@ -10,8 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -84,7 +86,7 @@ func Open(config Config) (_ *Archive, err error) {
 	if err := disk.Claim(a.folder, config.Roster.Origin, "archive"); err != nil {
 		return nil, err
 	}
-	if a.client, err = client.New(client.Config{Roster: config.Roster, Servers: config.Servers, Store: client.Folder(config.Data), Log: a.log}); err != nil {
+	if a.client, err = a.openClient(config); err != nil {
 		return nil, err
 	}
 	if err := a.loadEvidence(); err != nil {
@@ -99,6 +101,24 @@ func Open(config Config) (_ *Archive, err error) {
 		return nil, errors.Join(err, a.ledger.Close())
 	}
 	return a, nil
+}
+
+// openClient begins afresh if the client's files are damaged. The ledger still holds the archive to one log.
+func (a *Archive) openClient(config Config) (*client.Client, error) {
+	reading := client.Config{Roster: config.Roster, Servers: config.Servers, Store: client.Folder(config.Data), Log: a.log}
+	c, err := client.New(reading)
+	if !errors.Is(err, client.ErrDamagedStore) {
+		return c, err
+	}
+	a.log.Warn("the stored mark or a stored handover is damaged, so they are fetched again")
+	handovers, err := fs.Glob(os.DirFS(config.Data), "handover-*")
+	for _, name := range append([]string{"mark"}, handovers...) {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(config.Data, name)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client.New(reading)
 }
 
 // Close releases all that [Open] took, once [Archive.Run] has returned.

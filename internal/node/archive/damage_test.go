@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func TestADamagedIndexGivesNoAnswer(t *testing.T) {
@@ -71,4 +73,19 @@ func TestASoundIndexOutlastsARestart(t *testing.T) {
 	again := must(Open(Config{Roster: network.Roster, Servers: []string{origin}, Data: data}))
 	defer again.Close()
 	must(os.Stat(filepath.Join(data, indexFile)))
+}
+
+func TestADamagedMarkIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	l, data := newLog(), t.TempDir()
+	l.HandOver(testnet.Generation(2, 3, 2))
+	for _, name := range []string{"", "mark", "handover-2", "roster-2"} {
+		if name != "" {
+			must(0, os.Truncate(filepath.Join(data, name), 60))
+		}
+		head := l.Publish().Number
+		a := run(t, data, l.Serve(t))
+		a.await("/readyz", whole(head))
+		a.stop()
+	}
 }
