@@ -59,7 +59,9 @@ func (a *api) entry(r *request) (response, error) {
 		}
 	}
 	body, err := await(a, r, number, followerAskAfter, followerWait, a.single)
-	if errors.Is(err, ledger.ErrUnpublished) {
+	if witness := a.Full == nil; witness && errors.Is(err, ledger.ErrUnpublished) && !a.mayDeny() {
+		return response{}, errUnsure // the log may go on without it
+	} else if errors.Is(err, ledger.ErrUnpublished) {
 		// If this could not be cached, an outage would send every follower that the
 		// cache was holding through to the origin, every few seconds.
 		return response{cache: forASecond}, nil
