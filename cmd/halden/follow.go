@@ -58,7 +58,7 @@ func (f *followCommand) run(cmd *cobra.Command) error {
 		return err
 	}
 	if f.state != "" {
-		unlock, err := f.lockPlace()
+		unlock, err := f.lockPlace("follow", followName)
 		if err != nil {
 			return err
 		}
@@ -106,33 +106,6 @@ func (f *followCommand) keepPlace(out *report, after cosign.Checkpoint) error {
 		place += after.Text() + "\n"
 	}
 	return f.store().Save(followName, []byte(place))
-}
-
-// lockPlace keeps out a second follower, which would make this one skip what that one has printed.
-// It allows 3 s for one that is just ending.
-func (f *followCommand) lockPlace() (unlock func(), err error) {
-	type lock struct {
-		unlock func()
-		err    error
-	}
-	locked, tooLate := make(chan lock), make(chan struct{})
-	go func() {
-		unlock, err := client.Lock(f.store(), followName)
-		select {
-		case locked <- lock{unlock, err}:
-		case <-tooLate:
-			if err == nil {
-				unlock()
-			}
-		}
-	}()
-	select {
-	case l := <-locked:
-		return l.unlock, l.err
-	case <-time.After(3 * time.Second):
-		close(tooLate)
-		return nil, fmt.Errorf("another halden follow keeps its place in %s: give this one a --state of its own", f.state)
-	}
 }
 
 // next complains while it waits, but never gives up: that would throw away a payload that is on its way.

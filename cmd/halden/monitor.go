@@ -80,6 +80,11 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
+	unlock, err := m.lockPlace("monitor", "monitor-run")
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	watcher.Store = m.store()
 	if watcher.Client, err = m.client(nil); err != nil {
 		return err

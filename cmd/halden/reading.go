@@ -52,6 +52,33 @@ func (f *readingFlags) store() client.Store {
 	return client.Folder(f.state)
 }
 
+// lockPlace keeps out a second run of a command, with which this one would skip or repeat what it prints.
+// It allows 3 s for one that is just ending.
+func (f *readingFlags) lockPlace(command, name string) (unlock func(), err error) {
+	type lock struct {
+		unlock func()
+		err    error
+	}
+	locked, tooLate := make(chan lock), make(chan struct{})
+	go func() {
+		unlock, err := client.Lock(f.store(), name)
+		select {
+		case locked <- lock{unlock, err}:
+		case <-tooLate:
+			if err == nil {
+				unlock()
+			}
+		}
+	}()
+	select {
+	case l := <-locked:
+		return l.unlock, l.err
+	case <-time.After(3 * time.Second):
+		close(tooLate)
+		return nil, fmt.Errorf("another halden %s keeps its place in %s: give this one a --state of its own", command, f.state)
+	}
+}
+
 // client returns a client that tells log, which may be nil, of bad servers.
 func (f *readingFlags) client(log *slog.Logger) (*client.Client, error) {
 	roster, err := config.ReadRoster(f.roster)

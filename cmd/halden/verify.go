@@ -62,11 +62,11 @@ type verifyCommand struct {
 	maxAge     time.Duration
 	json       bool
 
-	roster *cosign.Roster
-	line   []*cosign.Roster // roster and its successors
-	seen   map[uint64]*cosign.Certificate
-	stale  map[uint64]error // for each number whose certificate is too old, and in no conflict so far
-	out    io.Writer
+	roster  *cosign.Roster
+	line    []*cosign.Roster // roster and its successors
+	seen    map[uint64]*cosign.Certificate
+	refused map[uint64]error // for each number whose certificate is too old or fails the policy, and is in no conflict so far
+	out     io.Writer
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
@@ -85,7 +85,7 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 			cmd.PrintErrf("halden: there may be rosters after generation %d: %v\n", v.line[len(v.line)-1].Generation, err)
 		}
 	}
-	v.seen, v.stale, v.out = map[uint64]*cosign.Certificate{}, map[uint64]error{}, cmd.OutOrStdout()
+	v.seen, v.refused, v.out = map[uint64]*cosign.Certificate{}, map[uint64]error{}, cmd.OutOrStdout()
 	for _, path := range args {
 		if err := v.file(path, cmd.InOrStdin()); errors.Is(err, cosign.ErrOtherRoster) {
 			return fmt.Errorf("%s: %w\n%s", path, err, handedOver)
@@ -93,8 +93,8 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if len(v.stale) > 0 {
-		return v.stale[slices.Min(slices.Collect(maps.Keys(v.stale)))]
+	if len(v.refused) > 0 {
+		return v.refused[slices.Min(slices.Collect(maps.Keys(v.refused)))]
 	}
 	return nil
 }
@@ -141,19 +141,23 @@ func (v *verifyCommand) certificate(data []byte) error {
 	if err != nil {
 		return err
 	}
+	var refusal error
+	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
+		refusal = fmt.Errorf("certificate %d is stale: it is %v old. If it need not be the newest, give --max-age 0", c.Number, age.Round(time.Second))
+	}
 	if v.policy.Policy != nil {
 		if err := v.policy.Check(c); err != nil {
-			return fmt.Errorf("%w\nA replica has a certificate with everyone who answered, at /full/certificate/%d", err, c.Number)
+			refusal = fmt.Errorf("%w\nA replica has a certificate with everyone who answered, at /full/certificate/%d", err, c.Number)
 		}
 	}
 	absent := v.roster.Names(c.Aggregate.Signers.Complement(len(v.roster.Witnesses)))
-	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
-		v.stale[c.Number] = fmt.Errorf("certificate %d is stale: it is %v old. If it need not be the newest, give --max-age 0", c.Number, age.Round(time.Second))
+	if refusal != nil {
+		v.refused[c.Number] = refusal
 	} else if err := show(v.out, v.json, validCertificate{"certificate", describeCertificate(c), absent}); err != nil {
 		return err
 	}
 	if other := v.seen[c.Number]; other != nil && other.Root != c.Root {
-		delete(v.stale, c.Number)
+		delete(v.refused, c.Number)
 		return v.evidence(cosign.NewTwoCertificates(other, c))
 	}
 	v.seen[c.Number] = c

@@ -34,3 +34,19 @@ func TestEvidenceIsValidWhileNoServerGivesAHead(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+func TestAPolicyHidesNoConflict(t *testing.T) {
+	t.Parallel()
+	network, folder := testnet.New(4, 3), t.TempDir()
+	certificate := func(root byte) string {
+		return string(network.CertifyBy(cosign.Checkpoint{Origin: network.Roster.Origin, Number: 1, Root: cosign.Hash{root}}, 1, 0, 3).Bytes())
+	}
+	for name, text := range map[string]string{"roster": string(network.Roster.Bytes()), "policy": "quorum w3\n", "ours": certificate(1), "theirs": certificate(2)} {
+		testnet.Must(0, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o644))
+	}
+	verify := exec.CommandContext(t.Context(), "halden", "verify", "--roster", "roster", "--policy", "policy", "ours", "theirs")
+	verify.Dir = folder
+	if out, err := verify.CombinedOutput(); !strings.Contains(string(out), "3 witnesses signed both") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
