@@ -54,7 +54,7 @@ func (h *hop) startServer() {
 	// Unbound writes its copy to this file after each transfer. It must not read it back.
 	os.Remove(h.path("copy"))
 	h.server = startUnbound(h.t, h.address, h.primary, "", `"."`, strconv.Quote(h.apex), "_halden.", "_halden."+strings.TrimPrefix(h.apex, "."),
-		"zonemd-check: yes", fmt.Sprintf("zonemd-check: yes\n zonefile: %q", h.path("copy")))
+		"zonemd-check: no", fmt.Sprintf("zonemd-check: no\n zonefile: %q", h.path("copy")))
 }
 
 func (h *hop) pause(paused bool) {

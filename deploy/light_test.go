@@ -46,18 +46,19 @@ func (s *site) serveLight(host, unboundOptions, bindOptions string) {
 // runKresd is serveLight for Knot Resolver. Its hints and the zone's NS record name a host that it may ask.
 func (s *site) runKresd(host string) {
 	own, _, _ := net.SplitHostPort(s.primary)
-	file := write(s.t, s.path("kresd.lua"), adapt(s.t, s.path("etc/halden/kresd.lua"), "127.0.0.153", own))
 	if s.apex != "." { // a root that delegates the zone to that host
 		rootHost := strings.Replace(host, "127.54.", "127.56.", 1)
-		zone := write(s.t, s.path("root"), fmt.Sprintf(". 60 SOA r. h. 1 60 60 60 60\n. 60 NS r.\nr. 60 A %s\n%s 60 NS own.%[2]s\nown.%[2]s 60 A %s\n", rootHost, s.apex, host))
-		start(s.t, "nsd", "-d", "-c", write(s.t, s.path("nsd.conf"), fmt.Sprintf(`server: ip-address: %s username: "" pidfile: "" database: "" zonelistfile: "" xfrdfile: "" xfrdir: %q
-			remote-control: control-enable: no zone: name: "." zonefile: %q`, rootHost, s.dir, zone)))
-		awaitPort(s.t, rootHost+":53")
+		s.serveZones(rootHost, ".", fmt.Sprintf(". 60 SOA r. h. 1 60 60 60 60\n. 60 NS r.\nr. 60 A %s\n%s 60 NS own.%[2]s\nown.%[2]s 60 A %s\n", rootHost, s.apex, host))
 		host = rootHost
 	}
+	s.startKresd(host, s.key, adapt(s.t, s.path("etc/halden/kresd.lua"), "127.0.0.153", own))
+}
+
+// startKresd starts Knot Resolver with one root server, a key to trust, and the text of halden's file.
+func (s *site) startKresd(root, key, text string) {
 	s.server = start(s.t, "kresd", "-n", "-c", write(s.t, s.path("kresd.conf"), fmt.Sprintf(`log_target("stderr") net.ipv6 = false net.listen("127.0.0.1", %s)
 		cache.open(10 * MB, "lmdb://.") option("ALLOW_LOCAL", true) modules.load("hints > iterate") hints.root({ ["r."] = %q })
-		trust_anchors.remove(".") trust_anchors.add_file(%q, true) dofile(%q)`, portOf(s.address), host, s.key+".key", file)), s.t.TempDir())
+		trust_anchors.remove(".") trust_anchors.add_file(%q, true) dofile(%q)`, portOf(s.address), root, key+".key", write(s.t, s.path("kresd.lua"), text))), s.t.TempDir())
 	awaitPort(s.t, s.address)
 }
 
@@ -128,7 +129,11 @@ func (s *site) neverGoesRound(t *testing.T, signing string) {
 		t.Errorf("a new name: %s", got)
 	}
 
-	awaitText(t, "own.", func() string { return dig(s.address, "+short", s.apex, "NS") }) // now it has the zone's servers in its cache
+	servers := "NS\town." // which it then has in its cache
+	if s.kind == "unbound" && s.apex != "." {
+		servers = "status: SERVFAIL" // since it would ask those when a child fails
+	}
+	awaitText(t, servers, func() string { return dig(s.address, s.apex, "NS") })
 	lying.Store(true)
 	awaitText(t, "SERVFAIL", func() string { return s.outcome("fourth TXT +cd") })
 	s.resolver.stop(syscall.SIGKILL)

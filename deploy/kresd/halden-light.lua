@@ -68,6 +68,47 @@ if not package.loaded["kres_modules.halden"] then
 	}
 	package.loaded["kres_modules.halden"] = M
 	modules.load("halden < cache")
+
+	-- passed_over returns the highest apex that lies below the present cut, and has the answer to a packet's question.
+	local function passed_over(query, packet)
+		local name, cut, found = packet:qname():lower(), kres.dname2wire(query.zone_cut.name), nil
+		local parents = packet:qtype() == kres.type.DS -- a name's DS records are in the zone above it
+		while #name > #cut do
+			found = not parents and M.addresses[name] and name or found
+			name, parents = name:sub(name:byte(1) + 2), false
+		end
+		return found
+	end
+
+	local function refers_no_lower_than(name, packet)
+		local refers = false
+		for _, rrset in ipairs(packet:rrsets(kres.section.AUTHORITY)) do
+			if rrset.type == kres.type.SOA or rrset.type == kres.type.NS and #rrset:owner() > #name then
+				return false
+			end
+			refers = refers or rrset.type == kres.type.NS
+		end
+		return refers and packet:rcode() == kres.rcode.NOERROR and packet:ancount() == 0 and not packet:aa()
+	end
+
+	-- A parent's server may have a copy of the zone too. It is believed only when it refers. Any other
+	-- answer counts as a refusal, and the question is asked again with the cut at the zone's apex.
+	package.loaded["kres_modules.halden_parent"] = { layer = {
+		consume = function(state, request, packet)
+			local query = request:current()
+			if query == nil or query.flags.CACHED or query.flags.FORWARD or query.flags.STUB or packet:qdcount() == 0 then
+				return state
+			end
+			local name = passed_over(query, packet)
+			if name and not refers_no_lower_than(name, packet) then
+				packet:clear_payload()
+				packet:rcode(kres.rcode.REFUSED)
+				ffi.C.kr_zonecut_set(query.zone_cut, name)
+			end
+			return state
+		end,
+	} }
+	modules.load("halden_parent < iterate")
 end
 package.loaded["kres_modules.halden"].addresses[apex] = ip
 

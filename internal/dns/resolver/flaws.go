@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
 )
 
 // inspect asks a DNS server that holds v whether its clients get answers from v, and validated ones.
@@ -71,8 +73,21 @@ func (v *version) flawIn(keys *dns.Msg) trouble {
 		return rejected
 	case keys.AuthenticatedData && !slices.ContainsFunc(keys.Answer, v.signedBy): // it has cached other keys
 		return rejected
+	case keys.AuthenticatedData && v.outlastedByKeys(time.Now()):
+		return lapsed
 	}
 	return none
+}
+
+// outlastedByKeys reports whether some signatures have expired while that of the keys has not, which no question for the keys can show.
+func (v *version) outlastedByKeys(now time.Time) bool {
+	records := v.snapshot.Lookup(v.apex)
+	first := zone.ExpiryOf(records)
+	if v.verified != nil { // a light resolver has only the apex
+		first = v.verified.Expiry()
+	}
+	ofKeys := slices.DeleteFunc(slices.Clone(records), func(r snapshot.Record) bool { return r.Covers() != dns.TypeDNSKEY })
+	return first.Before(now) && now.Before(zone.ExpiryOf(ofKeys))
 }
 
 // signedBy reports whether a record is a key that a signature of the SOA record names.

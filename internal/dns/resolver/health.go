@@ -37,6 +37,7 @@ const (
 	forwards  trouble = "the zone is verified, but a DNS server sends questions around it: remove its forward-zone, and give it (each view of BIND) all of the halden.conf of this release"
 	credulous trouble = "the zone is verified, but a DNS server answers from it without validating: give it the halden.conf of this release"
 	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log, its trust anchor and its forwarders"
+	lapsed    trouble = "the zone is verified, but some of its signatures have expired, and a DNS server fails for those names: tell the authority"
 )
 
 // AtWork begins a line of /readyz while the zone is fetched or checked.

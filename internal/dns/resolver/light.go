@@ -35,7 +35,7 @@ type Light struct {
 	questions, proving chan struct{} // a value for each that is counted
 	lie                chan error    // takes the first
 	timedOut           chan struct{} // holds a value once a question has, until [Light.persevere] takes it
-	canaries           sync.Map      // the names that a DNS server has been asked, and has yet to ask here
+	canaries           sync.Map      // the names that a DNS server has been asked, each with nil until its request arrives here
 }
 
 // OpenLight is like [Open]. A data folder may serve the two in turn.
@@ -102,10 +102,9 @@ func (l *Light) answer(ctx context.Context, request *dns.Msg) *dns.Msg {
 	if rcode := refusalOf(request); rcode != dns.RcodeSuccess {
 		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: rcode}}
 	}
-	q, edns := request.Question[0], request.IsEdns0()
-	reply, err := l.resolve(ctx, q, edns != nil && edns.Do())
+	reply, err := l.resolve(ctx, request)
 	if err != nil {
-		l.log.Warn("answering SERVFAIL", "name", q.Name, "reason", err)
+		l.log.Warn("answering SERVFAIL", "name", request.Question[0].Name, "reason", err)
 		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
 	}
 	return reply
@@ -125,17 +124,22 @@ func refusalOf(request *dns.Msg) (rcode int) {
 	return dns.RcodeSuccess
 }
 
-func (l *Light) resolve(ctx context.Context, q dns.Question, dnssec bool) (*dns.Msg, error) {
+func (l *Light) resolve(ctx context.Context, request *dns.Msg) (*dns.Msg, error) {
+	q, edns := request.Question[0], request.IsEdns0()
 	name, err := snapshot.ParseName(q.Name)
 	if err != nil {
 		return nil, err
 	}
-	l.canaries.Delete(name)
+	l.canaries.CompareAndSwap(name, nil, request)
 	proof, err := l.prove(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return light.Answer(proof.Partial, name, q.Qtype, dnssec)
+	reply, err := light.Answer(proof.Partial, name, q.Qtype, edns != nil && edns.Do())
+	if err == nil && fromUnbound(request) {
+		reply = forUnbound(reply)
+	}
+	return reply, err
 }
 
 // prove returns a fresh proof that decides every question about a name.

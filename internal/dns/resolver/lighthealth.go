@@ -18,6 +18,7 @@ import (
 const (
 	unproved trouble = "NOT SERVING: there is no fresh proof of a sound apex"
 	bypassed trouble = "the zone is verified, but a DNS server answers without asking here: remove its forward-zone and root-hints, and give it halden-light.conf"
+	unmarked trouble = "the zone is verified, but Unbound may turn to the zone's own servers: give it the halden-light.conf of this release"
 )
 
 // Handler is like [Resolver.Handler]. Each request has a proof fetched, and /readyz then asks the DNS servers.
@@ -79,11 +80,14 @@ func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version) trou
 	}
 	l.canaries.Store(canary, nil)
 	_, err = dns.ExchangeContext(ctx, new(dns.Msg).SetQuestion(canary.String(), dns.TypeCNAME), server.address.String())
-	_, awaited := l.canaries.LoadAndDelete(canary)
-	if awaited && err != nil {
+	seen, _ := l.canaries.LoadAndDelete(canary)
+	switch request, arrived := seen.(*dns.Msg); {
+	case !arrived && err != nil:
 		return silent
-	} else if awaited {
+	case !arrived:
 		return bypassed
+	case v.apex != "\x00" && !fromUnbound(request) && server.isUnbound(ctx):
+		return unmarked
 	}
 	keys, err := server.askForKeys(ctx, v.apex.String())
 	if err != nil {

@@ -1,0 +1,49 @@
+package resolver
+
+import (
+	"context"
+	"slices"
+
+	"github.com/miekg/dns"
+)
+
+// Unbound uses two things in its cache in place of asking a stub zone's server, and no setting stops
+// that. So a light resolver keeps them out of that cache. See journal/what-unbound-may-cache.md.
+
+// unboundsMark is the edns-client-string of halden-light.conf.
+const unboundsMark = "halden-unbound"
+
+func fromUnbound(request *dns.Msg) bool {
+	edns := request.IsEdns0()
+	return edns != nil && slices.ContainsFunc(edns.Option, func(option dns.EDNS0) bool {
+		local, ok := option.(*dns.EDNS0_LOCAL)
+		return ok && string(local.Data) == unboundsMark
+	})
+}
+
+// isUnbound reports whether a server answers a question that only Unbound knows.
+func (s *dnsServer) isUnbound(ctx context.Context) bool {
+	request := new(dns.Msg).SetQuestion("trustanchor.unbound.", dns.TypeTXT)
+	request.Question[0].Qclass = dns.ClassCHAOS
+	reply, err := dns.ExchangeContext(ctx, request, s.address.String())
+	return err == nil && reply.Rcode == dns.RcodeSuccess
+}
+
+// forUnbound returns what Unbound may be told of a reply.
+func forUnbound(reply *dns.Msg) *dns.Msg {
+	// When a child's servers fail, Unbound asks for its delegation again: at the servers that the zone's
+	// cached NS records name, unless the zone is the root. Even a TTL of 0 keeps those for up to a second.
+	// Only the apex's NS records are ever an answer.
+	if slices.ContainsFunc(reply.Answer, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeNS && rr.Header().Name != "." }) {
+		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
+	}
+	// Unbound denies DS records from the denials of other names, while it has the SOA record of a signed one.
+	if slices.ContainsFunc(reply.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeRRSIG }) {
+		for _, rr := range reply.Ns {
+			if rr.Header().Rrtype == dns.TypeSOA {
+				rr.Header().Ttl = 0
+			}
+		}
+	}
+	return reply
+}
