@@ -31,7 +31,7 @@ func zonesBugWithin(limit time.Duration, ok func() bool) bool {
 }
 
 // zonesBugKnot makes the replicas follow the shipped Knot, and returns two ways to give Knot a new zone.
-func zonesBugKnot(t *testing.T, n *network, first string) (replicas []*process, reload, restart func(text string)) {
+func zonesBugKnot(t *testing.T, n *network, first string, settings ...string) (replicas []*process, reload, restart func(text string)) {
 	dir, address := t.TempDir(), testport.Free()
 	secret, listen := base64.StdEncoding.EncodeToString([]byte(rand.Text())), []string{testport.Free(), testport.Free(), testport.Free()}
 	file := write(t, filepath.Join(dir, "root.zone"), first)
@@ -53,7 +53,7 @@ func zonesBugKnot(t *testing.T, n *network, first string) (replicas []*process, 
 		knot = start(t, "knotd", "-c", config)
 		awaitText(t, "loaded, serial", knot.log)
 	}
-	return n.followPrimary(address, listen, secret, secret, secret), reload, restart
+	return n.followPrimaryWith(strings.Join(settings, "\n"), address, listen, secret, secret, secret), reload, restart
 }
 
 // docs/zones.md: "The primary's next serial undoes any change that was made by hand."
@@ -173,7 +173,7 @@ func TestBugAPrimaryThatReusedASerialIsNeverMatchedAgain(t *testing.T) {
 		t.Run(fmt.Sprint("reused=", reused), func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t)
-			_, reload, restart := zonesBugKnot(t, n, exampleWith(2, "revoked. NS ns.old."))
+			_, reload, restart := zonesBugKnot(t, n, exampleWith(2, "revoked. NS ns.old."), "believe_ixfr = true")
 			awaitText(t, "ns.old.", func() string { return n.lookup("revoked.") })
 			time.Sleep(3 * time.Second) // for all three to have their copies
 			restart(exampleWith(map[bool]int{true: 2, false: 3}[reused], ""))

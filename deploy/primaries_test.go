@@ -75,6 +75,13 @@ func (n *network) startPrimary(server, first string, pairs ...string) *stockPrim
 	return p
 }
 
+// startBelieved is like startPrimary, with replicas that believe its IXFR.
+func (n *network) startBelieved(server, first string, pairs ...string) *stockPrimary {
+	p := n.startServer(server, first, pairs...)
+	p.replicas = n.followPrimaryWith("believe_ixfr = true\n", p.address, p.notify, primarySecret, primarySecret, primarySecret)
+	return p
+}
+
 // restart has the server begin anew with a zone, and without its journal.
 func (p *stockPrimary) restart(text string) {
 	p.stop(syscall.SIGTERM)
@@ -117,7 +124,7 @@ func TestEachStockPrimaryIsFollowedByIXFR(t *testing.T) {
 				fmt.Fprintf(&bulk, "n%d. NS ns%d.example.\n", i, i)
 			}
 			n := startNetwork(t)
-			p := n.startPrimary(server, exampleWith(2, bulk.String()+"gone. NS ns.example.\nretimed. 60 TXT a"))
+			p := n.startBelieved(server, exampleWith(2, bulk.String()+"gone. NS ns.example.\nretimed. 60 TXT a"))
 			s := n.startResolver(testport.Free(), n.urls("witness"))
 			for i := range p.replicas {
 				n.awaitLook(i, 2)
@@ -232,7 +239,7 @@ func TestAFalseIXFROfASigningKnotIsMended(t *testing.T) {
 	need(t, "knotd", "knotc", "dig")
 	t.Parallel()
 	n := startNetwork(t)
-	p := n.startPrimary("Knot", exampleWith(2, "moved. NS ns.old."), "zonefile-load: difference", "dnssec-signing: on")
+	p := n.startBelieved("Knot", exampleWith(2, "moved. NS ns.old."), "zonefile-load: difference", "dnssec-signing: on")
 	for i := range p.replicas {
 		n.awaitLook(i, 3)
 	}
@@ -253,7 +260,7 @@ func TestAFalseIXFRIsMendedThoughEveryReplicaIsKilled(t *testing.T) {
 	need(t, "knotd", "knotc", "dig")
 	t.Parallel()
 	n := startNetwork(t, "--interval", "200ms")
-	p := n.startPrimary("Knot", exampleWith(2, "revoked. NS ns.example."))
+	p := n.startBelieved("Knot", exampleWith(2, "revoked. NS ns.example."))
 	for i := range p.replicas {
 		n.awaitLook(i, 2)
 	}

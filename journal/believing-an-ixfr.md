@@ -1,5 +1,7 @@
 # Believing an IXFR
 
+This is now the way of `believe_ixfr`, which is off: [F1273](bugs/F1273-a-false-ixfr-is-cosigned.md) says why.
+
 **The problem.** Since [F44](bugs/F44-the-primarys-serials.md) an IXFR counted only if a ZONEMD record vouched for its result. So every update cost each replica the whole zone, as a transfer or as a digest.
 
 | option | outcome |

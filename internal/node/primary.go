@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
 )
@@ -17,7 +19,7 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary
 	if c == (config.Primary{}) {
 		return nil, nil
 	}
-	p := primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, Folder: n.folder, Log: n.env.Log}
+	p := primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, BelieveIXFR: c.BelieveIXFR, Folder: n.folder, Log: n.env.Log}
 	if p.Zone, err = zone.ParseName(c.Zone); err != nil {
 		return nil, fmt.Errorf("the primary's zone: %w", err)
 	}
@@ -47,17 +49,26 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary
 		return head.Snapshot, head.Number, nil
 	}
 	p.Changes = func(number uint64) ([]snapshot.Change, error) {
-		statement, err := r.Ledger().Parsed(number)
-		if err != nil || statement.PayloadSize() == 0 {
-			return nil, err
+		changes, err := changesAt(r.Ledger(), number, p.Zone)
+		if errors.Is(err, ledger.ErrMissing) {
+			err = primary.ErrNotYet
 		}
-		payload, err := r.Ledger().Payload(number)
-		if err != nil {
-			return nil, err
-		}
-		return snapshot.ChangesAt(statement.ChangesIn(payload), p.Zone)
+		return changes, err
 	}
 	return primary.Open(p)
+}
+
+// changesAt returns the changes of a published statement, with only their edits of one name.
+func changesAt(l *ledger.Ledger, number uint64, name snapshot.Name) ([]snapshot.Change, error) {
+	statement, err := l.Parsed(number)
+	if err != nil || statement.PayloadSize() == 0 {
+		return nil, err
+	}
+	payload, err := l.Payload(number)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.ChangesAt(statement.ChangesIn(payload), name)
 }
 
 // follow runs a follower, unless that is nil, until stop.

@@ -1,7 +1,11 @@
-# F1273: a false IXFR is cosigned until the next comparison
+# F1273: a false IXFR was cosigned until the next comparison
 
-**How it shows.** A primary uses a serial twice, and its next IXFR fits both zones. Version 6 took the whole zone for each version unless a digest vouched for the steps, and had a test of this.
+**How it showed.** A primary uses a serial twice, and its next IXFR fits both zones. Version 6 took the whole zone for each version unless a digest vouched for the steps, and had a test of this.
 
-**A limit.** It is L14 of [the threat model](../../docs/threat-model.md#what-is-not-promised), and the price of [believing an IXFR](../believing-an-ixfr.md).
+**Cause.** [An IXFR was believed](../believing-an-ixfr.md), for speed.
 
-**Test.** `TestBugAZoneThatThePrimaryNeverHadIsCosigned` is that test, and is marked.
+**Fix.** An IXFR now only shows whether there is a new version, which is then transferred whole. `believe_ixfr`, which is off, brings back the old way.
+
+**Cost.** Each replica transfers each version whole, so a version takes time in proportion to the zone.
+
+**Test.** `TestBugAZoneThatThePrimaryNeverHadIsCosigned`.

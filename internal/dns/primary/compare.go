@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
@@ -52,12 +53,16 @@ func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 		}
 	default:
 	}
-	believed, err := f.servers[from].transfer(ctx, f.copy, nil)
-	if err != nil {
+	base := f.copy
+	if f.wasSilent {
+		base, whole = nil, nil
+	}
+	believed, err := f.servers[from].transfer(ctx, base, nil)
+	if f.wasSilent = errors.Is(err, errSilent); err != nil {
 		return nil, err
 	}
 	serial := serialOf(believed, f.Zone)
-	f.stepped = f.copy != nil && (f.stepped || serial != serialOf(f.copy, f.Zone))
+	f.stepped = f.BelieveIXFR && f.copy != nil && (f.stepped || serial != serialOf(f.copy, f.Zone))
 	if whole == nil || f.copy == nil {
 		return believed, nil
 	}

@@ -6,17 +6,13 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
 func TestBugAZoneThatThePrimaryNeverHadIsCosigned(t *testing.T) {
-	if knownbug.Open(t, "F1273") {
-		return
-	}
 	address, _ := serve(t, key, "2 a b 2", "2 1 2 b 2")
 	a := newAuthority("1 a revoked")
-	f := a.follower(Config{Address: address}, nil)
+	f := a.followerAsGiven(Config{Address: address}, nil)
 	f.copy = a.head()
 	must(0, look(f))
 	a.want(t, "1 a revoked", "2 a b")

@@ -50,6 +50,8 @@ type Config struct {
 	Keys    []Key
 	TLS     *tls.Config // nil for plain TCP
 	Listen  string      // for NOTIFY
+	// BelieveIXFR has versions made from the steps of an IXFR, which may be false. Without it each is transferred whole.
+	BelieveIXFR bool
 
 	Folder    disk.FS // the replica's data
 	Authority Authority
@@ -70,9 +72,10 @@ func (c Config) limit() snapshot.Limit {
 // A Follower follows a primary.
 type Follower struct {
 	Config
-	servers     []server                      // the primary, and its standby if it has one
-	followed    atomic.Int32                  // an index in servers
-	otherSerial atomic.Pointer[heard[uint32]] // see [Follower.probe]
+	servers     []server               // the primary, and its standby if it has one
+	followed    atomic.Int32           // an index in servers
+	otherSerial atomic.Pointer[probed] // see [Follower.probe]; nil while that server does not answer
+	resets      atomic.Uint64          // of the order, as read before the copy was transferred
 	port        *dnsserver.Port
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
@@ -87,7 +90,9 @@ type Follower struct {
 	believed  *snapshot.Hash     // [recordsOf] a copy that IXFRs have made false, and that may have been published; or nil
 	unchecked unchecked          // as on disk
 	judged    bool               // a version has been
-	resets    uint64             // of the order, as read before the copy was transferred
+	settled   bool               // a look has found nothing wrong, or the other server has been tried
+	trails    bool               // the followed server has had a serial below the present highest, after that was reached
+	wasSilent bool               // the last IXFR has timed out
 	highest   uint32             // the highest serial taken, when a version was last judged
 	refused   bool               // no look has succeeded since a version was refused
 	standsIn  bool               // it has published the last version itself
@@ -136,7 +141,7 @@ func (f *Follower) follow(ctx context.Context) {
 	for err != nil && sleep(ctx, firstRetry/10) { // the replica is starting
 		order, err = f.Orders.Serial(ctx)
 	}
-	f.resets = order.Resets
+	f.resets.Store(order.Resets)
 	for retry := firstRetry; ctx.Err() == nil; {
 		pause, other := pollEvery, f.otherSerial.Load()
 		err := f.refresh(ctx)
@@ -148,7 +153,7 @@ func (f *Follower) follow(ctx context.Context) {
 			f.Log.Error("cannot follow the primary", "reason", err)
 			pause, retry = retry, min(2*retry, pollEvery)
 		}
-		if _, inDoubt := errors.AsType[inDoubtError](err); !inDoubt && f.move(other) {
+		if f.move(other, err) {
 			continue
 		}
 		select {
@@ -168,6 +173,8 @@ func (f *Follower) keepSerial(ctx context.Context) {
 	}
 }
 
+var errNoTransfer = errors.New("the published zone stays as it was")
+
 // An inDoubtError is no fault of the primary's: the authority has neither published its version, nor refused it.
 type inDoubtError struct{ error }
 
@@ -184,7 +191,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 	}
 	if err != nil {
 		f.health.failed("no transfer from the primary succeeds: this replica's log says why")
-		return fmt.Errorf("%w; the published zone stays as it was", err)
+		return fmt.Errorf("%w; %w", err, errNoTransfer)
 	}
 	if f.stepped {
 		f.noteUnchecked(f.trimmed)
@@ -210,7 +217,8 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.health.failed(notAbove(serial, f.highest).Error())
 	case err == nil, errors.Is(err, errOvertaken):
 		if number != 0 {
-			f.highest = serial
+			f.highest, f.trails = serial, false
+			f.health.counted(serial)
 			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
 		}
 		f.believed, f.refused, f.standsIn = nil, false, number != 0 || f.standsIn && !isNews
@@ -236,6 +244,9 @@ func (f *Follower) refresh(ctx context.Context) error {
 // readAhead answers each NOTIFY with a transfer until stop, which returns the newest version. A primary's journal
 // can be shorter than the wait for a statement: Knot's has 20 versions by default, and then it sends the whole zone.
 func (f *Follower) readAhead(ctx context.Context, version *snapshot.Snapshot) (stop func() *snapshot.Snapshot) {
+	if !f.BelieveIXFR {
+		return func() *snapshot.Snapshot { return version }
+	}
 	stopped, notified := make(chan struct{}), false
 	go func() {
 		for {

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -29,6 +30,9 @@ const (
 	lookBack = 3600
 )
 
+// ErrNotYet is the error of [Config.Changes] for a statement that the replica is still fetching.
+var ErrNotYet = errors.New("the statement has not been fetched yet")
+
 // Orders keeps the highest serial, as [writeapi.Primary] does.
 type Orders interface {
 	// Serial returns the order as it was at some time after the call.
@@ -42,7 +46,10 @@ type tally struct {
 	order   writeapi.SerialOrder // from which it was counted
 	number  uint64               // of the statement; 0 if nothing is counted yet
 	highest uint32
+	kept    uint32 // what an order must say: also the serials that were put back, or are about to be
 	last    author // of the last change
+	seen    bool   // a change was read that takes highest, so that is no advanced serial
+	pending bool   // highest may be too high, for want of statements that the replica is still fetching
 }
 
 // An author is what a change's edits show of who made it.
@@ -70,17 +77,23 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// Only the operator's order says what the log does not. Any other stands in for statements, and may count an advanced serial.
 	t := c.last
-	if t.number == 0 || t.order != order {
-		t = tally{order: order, number: order.AsOf, highest: order.Highest}
+	if t.number == 0 || t.order.Resets != order.Resets || t.number < order.AsOf {
+		t = tally{number: order.AsOf, highest: order.Highest}
 	}
+	if t.order != order {
+		t.kept = order.AtLeast(t.highest)
+	}
+	t.order = order
 	// Read back to there. Unless those statements take a serial, before is the one that was published ahead of them.
 	var taken []uint32
 	n, before, isLast := number, serialOf(published, c.Zone), true
 	for ; n > t.number && number-n < lookBack; n-- {
 		changes, err := c.Changes(n)
 		if err != nil {
-			break // it is pruned
+			t.pending = errors.Is(err, ErrNotYet) && len(taken) == 0
+			break // or else it is pruned
 		}
 		for _, change := range slices.Backward(changes) {
 			serials, advances, by := serialsOf(change.Edits, c.Zone)
@@ -99,14 +112,19 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 		if t.highest = order.AtLeast(before); isLast {
 			t.last = unknown
 		}
+		t.kept, t.seen = t.highest, false
 	}
 	for _, serial := range slices.Backward(taken) {
-		if zone.Newer(serial, t.highest) {
-			t.highest = serial
+		if serial == t.highest || zone.Newer(serial, t.highest) {
+			t.highest, t.seen = serial, true
+		}
+		if zone.Newer(serial, t.kept) {
+			t.kept = serial
 		}
 	}
-	t.number = max(t.number, number)
-	c.last = t
+	if t.number = max(t.number, number); !t.pending {
+		c.last = t
+	}
 	return t, nil
 }
 
@@ -118,11 +136,11 @@ func (c *counter) note(ctx context.Context) error {
 	}
 	serial := serialOf(published, c.Zone)
 	t, err := c.count(ctx, published, number)
-	if err != nil || t.order.AtLeast(serial) == t.highest || t.order.AsOf != 0 && number < t.order.AsOf+noteEvery {
+	if err != nil || t.pending || t.order.AtLeast(serial) == t.kept || t.order.AsOf != 0 && number < t.order.AsOf+noteEvery {
 		return err
 	}
-	c.Log.Info("noting the highest serial among the orders", "serial", t.highest, "published", serial)
-	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.highest, AsOf: number, Resets: t.order.Resets})
+	c.Log.Info("noting the highest serial among the orders", "serial", t.kept, "published", serial)
+	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.kept, AsOf: number, Resets: t.order.Resets})
 }
 
 // serialsOf returns the serials that a change takes, how often it advances the serial, and who made it.

@@ -198,6 +198,7 @@ func TestVersionsCostNoOrderUnlessTheSerialsDiffer(t *testing.T) {
 
 // The model is one number: the highest serial of a version or a whole zone that was published. A version that is offered
 // goes out if and only if it is above that, so none goes out twice, and no old one undoes a change by hand.
+// The exception is the rest of F2062: a replica that has restarted may refuse a version up to an advanced serial that was put back.
 func TestRandomHistories(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		highest := rapid.SampledFrom([]uint32{7, 1<<31 - 3, 1<<32 - 3}).Draw(r, "first")
@@ -205,17 +206,20 @@ func TestRandomHistories(t *testing.T) {
 		replicas := []*Follower{s.replica(), s.replica(), s.replica()}
 		which, names := rapid.IntRange(0, 2), rapid.SampledFrom([]string{" a", " b", " a x", " b x y"})
 		near := func(r *rapid.T) uint32 { return highest + uint32(rapid.IntRange(-3, 3).Draw(r, "step")) }
+		putBack := highest
 		raise := func(serial uint32) {
 			if zone.Newer(serial, highest) {
 				highest = serial
 			}
 		}
 		offer := func(r *rapid.T) {
-			serial, was := near(r), s.head()
+			serial, was, statements := near(r), s.head(), len(s.history)
 			s.offer(replicas[which.Draw(r, "replica")], fmt.Sprint(serial, names.Draw(r, "names")))
 			switch isNew, changed := zone.Newer(serial, highest), s.head().Root() != was.Root(); {
 			case !isNew && changed:
 				r.Fatalf("version %d was published after %d", serial, highest)
+			case isNew && len(s.history) == statements && !zone.Newer(serial, putBack):
+				return
 			case isNew && slices.ContainsFunc(snapshot.Diff(s.head(), s.offered), func(e snapshot.Edit) bool { return e.Name != root }):
 				r.Fatalf("version %d was not published after %d", serial, highest)
 			case changed && !zone.Newer(serialOf(s.head(), root), serialOf(was, root)):
@@ -231,13 +235,14 @@ func TestRandomHistories(t *testing.T) {
 				target := zoneOf(fmt.Sprint(serial, names.Draw(r, "names")))
 				changes := [][]snapshot.Edit{append(snapshot.Diff(s.head(), target), soaEdit(target, root, serial)), byHand("y")}
 				s.issue(changes[:rapid.IntRange(1, 2).Draw(r, "in its statement")]...)
-				if raise(serial); zone.Newer(was, serial) {
-					raise(was)
+				if raise(serial); zone.Newer(was, serial) && zone.Newer(was, putBack) {
+					putBack = was
 				}
 			},
 			"order": func(r *rapid.T) {
 				highest = near(r)
 				s.setHighest(highest)
+				putBack = highest
 			},
 			"restart": func(r *rapid.T) { replicas[which.Draw(r, "replica")] = s.replica() },
 			"note":    func(r *rapid.T) { must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context())) },

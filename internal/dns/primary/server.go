@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/miekg/dns"
@@ -33,7 +34,14 @@ type remote struct {
 	address string
 }
 
-// transfer lets an IXFR that fails, or does not fit its base, give way to an AXFR.
+var (
+	// errSteps ends an IXFR whose steps are not to be believed.
+	errSteps = errors.New("the primary has sent only a difference")
+	// errSilent ends a look, so that a standby need not wait for an AXFR to time out too. The next look tries that.
+	errSilent = errors.New("the primary has fallen silent")
+)
+
+// transfer lets an IXFR that fails, does not fit its base or is not to be believed give way to an AXFR.
 func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (next *snapshot.Snapshot, err error) {
 	request := new(dns.Msg).SetAxfr(r.Zone.String())
 	if base != nil {
@@ -42,7 +50,9 @@ func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *ui
 	}
 	reached := false
 	err = r.ask(ctx, request, func(read recordReader) (err error) {
-		reached = true
+		if reached = true; base != nil && !r.BelieveIXFR {
+			read = withoutSteps(read)
+		}
 		next, err = assemble(read, r.Zone, base, until, r.limit())
 		return err
 	})
@@ -53,9 +63,24 @@ func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *ui
 		return base, nil // the first record says so, and is signed; OpenDNSSEC then repeats it
 	case base == nil || !reached || ctx.Err() != nil:
 		return nil, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, fmt.Errorf("%w: %w", errSilent, err)
+	case !errors.Is(err, errSteps):
+		r.Log.Info("taking the primary's whole zone, since its IXFR has failed", "reason", err)
 	}
-	r.Log.Info("taking the primary's whole zone, since its IXFR has failed", "reason", err)
 	return r.transfer(ctx, nil, nil)
+}
+
+// withoutSteps fails at an SOA record in the second place, with which steps begin.
+func withoutSteps(read recordReader) recordReader {
+	count := 0
+	return func() (zone.WireRecord, error) {
+		r, err := read()
+		if count++; count == 2 && err == nil && r.Type == dns.TypeSOA {
+			err = errSteps
+		}
+		return r, err
+	}
 }
 
 func (r remote) serial(ctx context.Context) (serial uint32, err error) {

@@ -2,8 +2,11 @@ package primary
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
 	"time"
+
+	"halden.example/halden/internal/dns/zone"
 )
 
 const (
@@ -48,6 +51,10 @@ func (f *Follower) Status() *Status {
 		s.Problem = "the primary does not send its whole zone, so a false IXFR would stand: this replica's log says why"
 	case h.probesFailed >= lostAfter:
 		s.Problem = "one of the two primaries does not answer, so there is none to fall back on: this replica's log says why"
+	case h.other.mayBeOld && h.highest != nil && zone.Newer(h.other.serial, *h.highest):
+		s.Problem = fmt.Sprintf(`the other primary has serial %d, which may be from before "halden serial", so it is not followed: give it the present zone, or a new version`, h.other.serial)
+	case !h.other.lowSince.IsZero() && time.Since(h.other.lowSince) > slowAfter:
+		s.Problem = fmt.Sprintf("the other primary has a new version that is not published, since its serial %d is below %d: raise the serial there", h.other.serial, h.other.owed)
 	}
 	return &s
 }
@@ -61,6 +68,30 @@ type health struct {
 	wasFalse     bool      // the last comparison found a difference
 	probesFailed int       // in a row
 	wholesFailed int       // in a row, while the looks succeeded
+	highest      *uint32   // the highest serial taken, once a version has been judged
+	other        struct {  // the server that is not followed
+		serial   uint32
+		mayBeOld bool      // see [probed]
+		lowSince time.Time // when it changed to a serial below owed, unless it has reached that since; or zero
+		owed     uint32    // the highest serial at that time
+	}
+}
+
+func (h *health) counted(highest uint32) { h.note(func() { h.highest = &highest }) }
+
+// otherHas notes an answer of the server that is not followed.
+func (h *health) otherHas(serial uint32, changed, mayBeOld bool) {
+	h.note(func() {
+		o := &h.other
+		o.serial, o.mayBeOld = serial, mayBeOld
+		isLow := h.highest != nil && zone.Newer(*h.highest, serial)
+		if !isLow || !zone.Newer(o.owed, serial) {
+			o.lowSince = time.Time{}
+		}
+		if changed && isLow && o.lowSince.IsZero() {
+			o.lowSince, o.owed = time.Now(), *h.highest
+		}
+	})
 }
 
 func (h *health) note(change func()) {

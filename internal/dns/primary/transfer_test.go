@@ -227,7 +227,13 @@ func FuzzAssemble(f *testing.F) {
 }
 
 // follower returns that of a leader. Unless it is given a server, it asks the primary at c.Address.
+// It believes an IXFR.
 func (a *authority) follower(c Config, from server) *Follower {
+	c.BelieveIXFR = true
+	return a.followerAsGiven(c, from)
+}
+
+func (a *authority) followerAsGiven(c Config, from server) *Follower {
 	c.Zone, c.Keys, c.Log = root, append(c.Keys, key), slog.New(slog.DiscardHandler)
 	c.Authority, c.Orders, c.Changes, c.Leads = a.api(), a, a.read, leads(true)
 	if c.Folder == nil {

@@ -38,21 +38,26 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		if err != nil {
 			return nil, err
 		}
-		raised, reset := !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets
-		f.judged, f.highest, f.resets = true, t.highest, t.order.Resets
+		raised, reset := !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets.Swap(t.order.Resets)
+		// A version that the primary has made after the highest serial was reached cannot be the one that took it.
+		f.trails = zone.Newer(t.highest, own) && !raised || f.trails && t.highest == f.highest && !reset
+		f.judged, f.highest = true, t.highest
+		f.health.counted(t.highest)
 		switch was := serialOf(published, apex); {
 		case reset:
 			f.copy = nil // it is from before the operator's order, so its serial may be one of the old
+			f.leaveStandby()
 			return nil, errOvertaken
 		case zone.Newer(own, t.highest):
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
 				return nil, serialError{err}
 			}
 		case own == t.highest && (sameRecords(published, version, apex) || sameRecords(published, f.copy, apex)): // it may have been published with its spares
+			f.trails = false
 			return nil, nil
 		case own == t.highest && !zone.Newer(own, was) && t.last == follower && f.believed != nil && recordsOf(published, apex) == *f.believed:
 			// What went out as this version came of a false IXFR, and no change by hand has followed.
-		case own == t.highest && (t.last == editor && !zone.Newer(own, was) || t.last == unknown && zone.Newer(was, own)):
+		case own == t.highest && (t.seen || !t.pending && !f.trails) && (t.last == editor && !zone.Newer(own, was) || t.last == unknown && zone.Newer(was, own)):
 			return nil, nil // changes by hand have followed it
 		case raised:
 			return nil, errOvertaken

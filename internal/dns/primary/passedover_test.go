@@ -1,0 +1,143 @@
+package primary
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/snapshot"
+)
+
+func newStandby(version string) *livePrimary {
+	standby := &livePrimary{journal: map[uint32]*snapshot.Snapshot{}}
+	standby.load(version)
+	return standby
+}
+
+// F2057: the standby is a secondary, and keeps its old zone when the serials begin anew.
+func TestBeginningAnewBringsBackNoOldZoneOfTheStandbys(t *testing.T) {
+	for _, story := range []string{"stays up", "restarts", "follows the standby"} {
+		t.Run(story, func(t *testing.T) {
+			live(t, "499 old", func(t *testing.T, p *livePrimary) {
+				standby := newStandby("500 old")
+				if story != "follows the standby" {
+					p.load("500 old")
+				}
+				f := p.start(true, standby)
+				p.after(time.Minute, "500 old")
+				p.load("1 new")
+				must(0, p.publish("1 new", false))
+				p.locked(func() { p.setHighest(1) })
+				if story == "restarts" {
+					f = p.start(true, standby)
+				}
+				if p.after(time.Hour, "1 new"); !strings.Contains(f.Status().Problem, "serial 500") {
+					t.Errorf("the standby is passed over in silence: %+v", f.Status())
+				}
+				p.load("2 next")
+				p.after(pollEvery, "2 next")
+				p.load("")
+				standby.load("3 mended")
+				p.after(2*probeEvery, "3 mended")
+			})
+		})
+	}
+}
+
+// F2058, F2061: a replica with a new disk looks at the primary before the log's history has come.
+func TestHistoryThatIsStillFetchedIsCountedOnceItHasCome(t *testing.T) {
+	for _, story := range [][]string{{"offer 8 b", "hand x", "hand y", "offer 9 c", "want 11 c"}, {"order 0", "offer 1 b", "hand y", "offer 2 c", "want 10 c"}} {
+		s := &site{authority: newAuthority("7 a")}
+		s.play(t, s.replica(), story[:2]...)
+		s.idle(noteEvery)
+		f := s.replica()
+		f.counter.Changes = func(uint64) ([]snapshot.Change, error) { return nil, ErrNotYet }
+		look(f)
+		must(0, f.counter.note(t.Context()))
+		f.counter.Changes = s.read
+		s.play(t, f, story[2:]...)
+	}
+}
+
+// F2062: an edit is undone by sending the primary's version again, which puts the advanced serial back.
+func TestASerialThatWasAdvancedAndPutBackIsNotTaken(t *testing.T) {
+	s := &site{authority: newAuthority("4 a")}
+	s.play(t, s.replica(), "offer 5 a", "hand wrong", "send 5 a", "hand right", "offer 6 b", "want 7 b")
+
+	s = &site{authority: newAuthority("4 a")}
+	s.play(t, s.replica(), "offer 5 a", "hand wrong", "send 5 a", "hand right")
+	f := s.replica()
+	if s.offer(f, "5 a"); s.offer(f, "6 b") == nil && s.head().Lookup("\x01b\x00") == nil {
+		t.Error("after a restart, version 6 is passed over in silence")
+	}
+}
+
+func TestBugAfterARestartASerialThatWasPutBackCountsAsTaken(t *testing.T) {
+	if knownbug.Open(t, "F2062") {
+		return
+	}
+	s := &site{authority: newAuthority("4 a")}
+	s.play(t, s.replica(), "offer 5 a", "hand wrong", "send 5 a", "hand right")
+	s.play(t, s.replica(), "offer 6 b", "want 7 b")
+}
+
+// F2059: after a fail-over the primary is restored from a backup, and makes versions below the highest serial.
+func TestVersionsOfTheOtherPrimaryAreNotPassedOverInSilence(t *testing.T) {
+	live(t, "100 first", func(t *testing.T, p *livePrimary) {
+		f := p.start(true, newStandby("200 second"))
+		p.load("")
+		p.after(15*time.Second, "200 second")
+		for serial := 101; serial < 110; serial++ {
+			p.load(fmt.Sprint(serial, " first"))
+			pass(10 * time.Second)
+		}
+		if !strings.Contains(f.Status().Problem, "serial 109 is below 200") {
+			t.Errorf("%+v", f.Status())
+		}
+		p.load("201 first")
+		if p.after(2*time.Minute, "201 first"); f.Status().Problem != "" {
+			t.Errorf("once it is raised: %+v", f.Status())
+		}
+	})
+}
+
+// F2060: two signers are in step, and the replicas follow the second. One restarts, and begins with the first.
+func TestAReplicaThatRestartsAfterAFailOverFindsThePublishedSigner(t *testing.T) {
+	live(t, "1 first", func(t *testing.T, p *livePrimary) {
+		standby := newStandby("2 second")
+		p.start(true, standby)
+		p.after(time.Minute, "2 second")
+		p.load("2 first")
+		f := p.start(false, standby)
+		if p.after(15*time.Second, "2 second"); *f.Status() != (Status{Serial: 2}) {
+			t.Errorf("%+v", f.Status())
+		}
+	})
+}
+
+// F2063: the primary takes connections, and says nothing. The standby gets ahead during that look.
+func TestOneTimeOutOfThePrimaryIsEnoughToMove(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	a := newAuthority("1 a")
+	f := a.follower(Config{Address: listener.Addr().String()}, nil)
+	f.copy = a.head()
+	var asked atomic.Int32
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			defer conn.Close()
+			asked.Add(1)
+			f.otherSerial.Store(&probed{heard: heard[uint32]{1, 2}})
+		}
+	}()
+	if moved := f.move(nil, f.refresh(t.Context())); !moved || asked.Load() != 1 {
+		t.Errorf("after %d time-outs, moved is %v", asked.Load(), moved)
+	}
+}
