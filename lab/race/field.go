@@ -198,7 +198,7 @@ func (r *race) startHalden() (string, error) {
 		return "", err
 	}
 	plan.Replica.Primary = config.Primary{Address: r.at.primary, Zone: apex, Key: key, Notify: r.at.replicas[0], BelieveIXFR: true} // as the secondary does
-	const mostBytes = 500 // of a delegation
+	const mostBytes = 500                                                                                                           // of a delegation
 	plan.Replica.ZoneLimitMiB = uint32(max(snapshot.MaxSize, int64(r.Delegations)*mostBytes) >> 20)
 	plan.Replica.Profile, plan.Witness.Profile = r.Profile, r.Profile
 	network, err := config.LayOut(plan)

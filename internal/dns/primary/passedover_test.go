@@ -141,3 +141,44 @@ func TestOneTimeOutOfThePrimaryIsEnoughToMove(t *testing.T) {
 		t.Errorf("after %d time-outs, moved is %v", asked.Load(), moved)
 	}
 }
+
+// F2220: edits by hand have put the published serial ahead, so the order is renewed between a false IXFR and the comparison.
+func TestAFalseIXFRIsMendedThoughThePublishedSerialRunsAhead(t *testing.T) {
+	live(t, "7 a revoked", func(_ *testing.T, p *livePrimary) {
+		f := p.start(true)
+		p.hand("x")
+		p.hand("y")
+		p.load("7 a")
+		p.load("8 b")
+		f.wake()
+		p.after(time.Second, "10 b revoked")
+		p.after(2*time.Minute, "11 b")
+	})
+}
+
+// F2225: the primary is dead, and the operator lowers the highest serial for a standby that counts in its own way.
+func lowerForTheStandby(p *livePrimary) *livePrimary {
+	standby := newStandby("7 second")
+	p.start(true, standby)
+	p.load("")
+	p.locked(func() { p.setHighest(6) })
+	pass(time.Minute)
+	return standby
+}
+
+func TestALoweredSerialLetsTheStandbysNextVersionOut(t *testing.T) {
+	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
+		lowerForTheStandby(p).load("8 next")
+		p.after(2*probeEvery, "101 next")
+	})
+}
+
+func TestBugALoweredSerialHoldsBackTheStandbysPresentVersion(t *testing.T) {
+	if knownbug.Open(t, "F2225") {
+		return
+	}
+	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
+		lowerForTheStandby(p)
+		p.after(0, "101 second")
+	})
+}

@@ -191,6 +191,9 @@ func (f *Follower) refresh(ctx context.Context) error {
 	}
 	if err != nil {
 		f.health.failed("no transfer from the primary succeeds: this replica's log says why")
+		if published, number, _ := f.Authority.Published(ctx); f.judged && number != 0 && hasSOA(published, f.Zone) {
+			f.recount(ctx, published, number) // for [Follower.move]; if it fails, the next look tries again
+		}
 		return fmt.Errorf("%w; %w", err, errNoTransfer)
 	}
 	if f.stepped {

@@ -34,19 +34,14 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		if !hasSOA(published, apex) {
 			return &zone.Delta{Old: published, New: version}, CheckSerial(published, version, apex)
 		}
-		t, err := f.counter.count(ctx, published, number)
+		t, raised, reset, err := f.recount(ctx, published, number)
 		if err != nil {
 			return nil, err
 		}
-		raised, reset := !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets.Swap(t.order.Resets)
 		// A version that the primary has made after the highest serial was reached cannot be the one that took it.
-		f.trails = zone.Newer(t.highest, own) && !raised || f.trails && t.highest == f.highest && !reset
-		f.judged, f.highest = true, t.highest
-		f.health.counted(t.highest)
+		f.trails = f.trails || zone.Newer(t.highest, own) && !raised
 		switch was := serialOf(published, apex); {
 		case reset:
-			f.copy = nil // it is from before the operator's order, so its serial may be one of the old
-			f.leaveStandby()
 			return nil, errOvertaken
 		case zone.Newer(own, t.highest):
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
@@ -66,6 +61,20 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		}
 		return versionEdits(published, version, apex), nil
 	})
+}
+
+// recount brings the highest serial up to date, and reports whether it has been raised, or set by the operator.
+func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, number uint64) (t tally, raised, reset bool, err error) {
+	if t, err = f.counter.count(ctx, published, number); err != nil {
+		return t, false, false, err
+	}
+	raised, reset = !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets.Swap(t.order.Resets)
+	f.judged, f.highest, f.trails = true, t.highest, f.trails && t.highest == f.highest && !reset
+	if f.health.counted(t.highest); reset {
+		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
+		f.leaveStandby()
+	}
+	return t, raised, reset, nil
 }
 
 // versionEdits returns the change that publishes a version. It ends by writing the SOA record twice: with the version's serial, and with

@@ -50,6 +50,9 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (seri
 	if !r.served.state().Known {
 		return 0, false // it may still send the next question to the root servers
 	}
+	if server.validates.Load() && v.hasLapsed(time.Now()) {
+		return v.soa.Serial, true // it would keep an expired denial that it is asked for in its time of grace
+	}
 	// Unbound does not answer for its copy. But it needs that to resolve a name that is
 	// in no cache. The type is one for which no alias is followed.
 	request.SetQuestion(v.below("halden-"+rand.Text()+"."), dns.TypeCNAME)

@@ -27,6 +27,7 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	if err != nil {
 		return false
 	}
+	s.validates.Store(keys.AuthenticatedData)
 	flaw := v.flawIn(keys)
 	// Both files put an empty zone beside the copy. Unbound fails for a name in that, and BIND denies it with
 	// that zone's SOA record. Any other answer has come from elsewhere.
@@ -73,21 +74,24 @@ func (v *version) flawIn(keys *dns.Msg) trouble {
 		return rejected
 	case keys.AuthenticatedData && !slices.ContainsFunc(keys.Answer, v.signedBy): // it has cached other keys
 		return rejected
-	case keys.AuthenticatedData && v.outlastedByKeys(time.Now()):
+	case keys.AuthenticatedData && v.hasLapsed(time.Now()):
 		return lapsed
 	}
 	return none
 }
 
-// outlastedByKeys reports whether some signatures have expired while that of the keys has not, which no question for the keys can show.
-func (v *version) outlastedByKeys(now time.Time) bool {
+// keysLinger is how long Unbound may still call keys valid whose signature has expired: a day of grace, and a day in its cache.
+const keysLinger = 48 * time.Hour
+
+// hasLapsed reports whether some signatures have expired, while no question for the keys can be relied on to show that.
+func (v *version) hasLapsed(now time.Time) bool {
 	records := v.snapshot.Lookup(v.apex)
 	first := zone.ExpiryOf(records)
 	if v.verified != nil { // a light resolver has only the apex
 		first = v.verified.Expiry()
 	}
 	ofKeys := slices.DeleteFunc(slices.Clone(records), func(r snapshot.Record) bool { return r.Covers() != dns.TypeDNSKEY })
-	return first.Before(now) && now.Before(zone.ExpiryOf(ofKeys))
+	return first.Before(now) && now.Before(zone.ExpiryOf(ofKeys).Add(keysLinger))
 }
 
 // signedBy reports whether a record is a key that a signature of the SOA record names.

@@ -25,6 +25,8 @@ type dnsServer struct {
 	answered atomic.Pointer[time.Time]
 	// flaw is what those answers showed: see [dnsServer.inspect]. It is set before answered is.
 	flaw atomic.Pointer[trouble]
+	// validates is whether it called the zone's keys valid in those answers.
+	validates atomic.Bool
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.
