@@ -53,11 +53,10 @@ func FindChange(changes []byte, id [16]byte) (edits []Edit, found bool) {
 	return edits, found && err == nil
 }
 
-// EditsBefore is like [FindChange], for the edits of those names in the changes before that one.
-func EditsBefore(changes []byte, id [16]byte, names map[Name]bool) (edits []Edit) {
-	var reached bool
-	scanChanges(changes, func(next [16]byte) { reached = reached || next == id }, func(e rawEdit, _, _ int) { // what is malformed edits nothing
-		if !reached && names[Name(e.name)] {
+// EditsAt returns the edits of those names in a list of changes. They share memory with the list.
+func EditsAt(changes []byte, names map[Name]bool) (edits []Edit) {
+	scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { // what is malformed edits nothing
+		if names[Name(e.name)] {
 			edits = append(edits, e.decode())
 		}
 	})

@@ -198,6 +198,13 @@ func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err 
 	if r, ok := errors.AsType[*writeapi.Refusal](err); ok && r.Status == http.StatusConflict && otherwise != nil {
 		receipt, err = f.client.Submit(ctx, f.key, otherwise) // the key is taken, so this only asks by what
 	}
+	if r, ok := errors.AsType[*writeapi.Refusal](err); ok && r.Status == http.StatusConflict {
+		if filled, unread := submit.FilledIn(ctx, &f.client, f.key, edits, otherwise); unread != nil {
+			return fmt.Errorf("a change with the key %q is published, and it is not known whether it is this one: %w", f.key, unread)
+		} else if filled != nil {
+			receipt, err = f.client.Submit(ctx, f.key, filled)
+		}
+	}
 	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if err != nil && (time.Since(began) > keyLasts || strings.Contains(err.Error(), authority.ErrKeyTooOld.Error())) {

@@ -24,9 +24,12 @@ func CheckTTLs(d snapshot.Difference) error {
 	return nil
 }
 
+// OpenTTL stands in the records of an edit that [LeavesTTLOpen].
+const OpenTTL = defaultTTL
+
 // LeavesTTLOpen reports whether e is an add without a TTL of its own: it selects no type, and its records have the default.
 func LeavesTTLOpen(e snapshot.Edit) bool {
-	return e.Op == snapshot.Add && e.Type == 0 && !slices.ContainsFunc(e.Records, func(r snapshot.Record) bool { return r.TTL != defaultTTL })
+	return e.Op == snapshot.Add && e.Type == 0 && !slices.ContainsFunc(e.Records, func(r snapshot.Record) bool { return r.TTL != OpenTTL })
 }
 
 // SettleTTLs gives the records of each edit that [LeavesTTLOpen] the TTL of their RRset: the last that

@@ -57,6 +57,42 @@ func Unmatched(before *snapshot.Snapshot, edits []snapshot.Edit) (lines []string
 	return lines
 }
 
+// UnmatchedAfter is [Unmatched] for each of some encoded changes, by ID, as they follow a first one and one another.
+// The first may be large: only its edits of the names that the others remove from are decoded.
+func UnmatchedAfter(s *snapshot.Snapshot, first []byte, others [][]byte) map[[16]byte][]string {
+	names := map[snapshot.Name]bool{}
+	for _, data := range others {
+		snapshot.EditedNames(data, func(name []byte, op snapshot.Op) {
+			if op == snapshot.Remove {
+				names[snapshot.Name(name)] = true
+			}
+		})
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	all := map[[16]byte][]string{}
+	unapplied := map[snapshot.Name][]snapshot.Edit{} // s has all other edits of those names so far
+	for i, data := range append([][]byte{first}, others...) {
+		edits := snapshot.EditsAt(data, names)
+		var due []snapshot.Edit
+		for _, e := range edits {
+			due = append(due, unapplied[e.Name]...)
+			delete(unapplied, e.Name)
+		}
+		if len(due) > 0 {
+			s, _ = s.Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: due})) // they have just been decoded
+		}
+		if lines := Unmatched(s, edits); lines != nil && i > 0 {
+			all[[16]byte(data)] = lines
+		}
+		for _, e := range edits {
+			unapplied[e.Name] = append(unapplied[e.Name], e)
+		}
+	}
+	return all
+}
+
 // A selection is what a removal is about. Each field but the name may be zero, for any.
 type selection struct {
 	rrset

@@ -99,7 +99,7 @@ func (s Server) explain(c *change, receipt Receipt, err error) (Receipt, error) 
 	}
 	receipt.Warning = zone.ExpiryWarning(expiryOf(c.edits), time.Now())
 	if err == nil {
-		s.noteUnmatched(&receipt, c.id, c.edits)
+		s.noteUnmatched(&receipt, c)
 	}
 	return receipt, err
 }
@@ -118,8 +118,9 @@ type change struct {
 	encoded *bulk.Piece // if not nil, the whole change, and edits has only its first
 	count   int         // of the edits in that
 
-	openSerial bool // the sender has left the serial to the authority
-	breaksSOA  bool // and the edit that advances it is in a signed zone
+	openSerial bool            // the sender has left the serial to the authority
+	breaksSOA  bool            // and the edit that advances it is in a signed zone
+	otherwise  []snapshot.Edit // without that edit if edits has it, and else with it; or nil
 
 	id       [16]byte              // set by prepare
 	prepared *authority.Submission // likewise, unless that fails
@@ -188,8 +189,6 @@ func (s Server) conclude(ctx context.Context, c *change, v verdict) (Receipt, er
 	receipt, err := Receipt{Key: c.key}, v.err
 	if err == nil {
 		receipt.Number = v.number
-	} else if errors.Is(err, authority.ErrConflict) && (c.openSerial || slices.ContainsFunc(c.edits, zone.LeavesTTLOpen)) {
-		receipt.Number, err = s.findRepeated(ctx, c, err)
 	}
 	switch status := statusOf(err); {
 	case c.early && errors.Is(err, authority.ErrPending):
@@ -216,7 +215,13 @@ func (c *change) submission() (*authority.Submission, error) {
 		s.SentWith(c.by.token)
 	}
 	if base, named := c.base(); named {
-		s.MadeFrom(base)
+		if s.MadeFrom(base); !c.keepSerial {
+			s.MustRaiseSerial()
+		}
+	}
+	if c.otherwise != nil {
+		s.Or(snapshot.Change{ID: c.id, Edits: c.otherwise})
+		c.otherwise = nil
 	}
 	return s, nil
 }
@@ -288,8 +293,14 @@ func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool, o 
 	if receipt, known, err = s.receipt(ctx, by, of, wait && !known); err != nil || known {
 		return receipt, err
 	}
-	unsure, err := ask(ctx, s, func() error { return s.Replica.Lacks(by.changeID(of.Key)) })
-	return receipt, cmp.Or(err, unsure, error(errNoChange))
+	q, _ := by.asks(of)
+	denial, err := ask(ctx, s, func() error {
+		if s.standing(q).supplanted {
+			return cmp.Or(s.Replica.KnowsAllKeys(), error(errSupplanted))
+		}
+		return cmp.Or(s.Replica.Lacks(q.id), error(errNoChange))
+	})
+	return receipt, cmp.Or(err, denial)
 }
 
 // A question is about the change with an ID, and with a sum if that is not empty.
@@ -328,9 +339,10 @@ func (s Server) receipt(ctx context.Context, by bearer, of Receipt, wait bool) (
 	for limit := time.After(waitLimit); ; {
 		changed := s.Replica.Ledger().Changed()
 		a, err := ask(ctx, s, func() standing { return s.standing(q) })
-		if a.supplanted {
+		if a.supplanted && a.number != 0 {
 			return Receipt{}, false, errSupplanted
 		}
+		a.known = a.known && !a.supplanted // the other may have been dropped long ago
 		receipt = Receipt{Key: of.Key, Number: a.number}
 		if err != nil || a.number != 0 || !a.known || !wait {
 			return receipt, a.known, err
@@ -364,7 +376,7 @@ func (p Primary) SubmitDelta(ctx context.Context, key string, d zone.Delta) (Rec
 }
 
 func (p Primary) send(ctx context.Context, c *change) (Receipt, error) {
-	c.by, c.from, c.early = hiddenPrimary, p.Address, true
+	c.by, c.from, c.early, c.keepSerial = hiddenPrimary, p.Address, true, true
 	receipt, err := p.Server.submit(ctx, c)
 	if status := statusOf(err); status/100 == 4 && status != http.StatusTooManyRequests {
 		err = &Refusal{status, err.Error()}

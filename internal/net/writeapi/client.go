@@ -151,7 +151,7 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		var err error
 		if receipt.Number == 0 {
 			receipt.Number, err = c.wait(ctx, key, receipt.Sum)
-			if receipt.Sum = ""; err == nil && len(receipt.Unmatched) > 0 {
+			if receipt.Sum = ""; err == nil && mayMiss(key, edits) {
 				return c.finalReceipt(ctx, req, receipt), nil
 			}
 		}
@@ -168,6 +168,7 @@ func (c *Client) finalReceipt(ctx context.Context, req request, early Receipt) R
 	for req.mayBeTaken = true; ; time.Sleep(retryPause) {
 		var final Receipt
 		if c.call(ctx, req, &final) != nil {
+			early.warn(cannotTell)
 			return early
 		} else if final.Number != 0 {
 			return final
@@ -194,10 +195,16 @@ func (c *Client) Read(ctx context.Context, path string) ([]byte, error) {
 	return c.race(ctx, request{method: "GET", path: path})
 }
 
+// Payload returns that of a statement, unverified.
+func (c *Client) Payload(ctx context.Context, number uint64) ([]byte, error) {
+	return c.race(ctx, request{method: "GET", path: fmt.Sprint("/payload/", number), longest: math.MaxInt32, patience: lately})
+}
+
 type request struct {
 	method, path, key string
 	body              []byte
 	patience          time.Duration // how much longer than usual the answer may take
+	longest           int64         // of its answer, if that is not [maxAnswer]
 	mayBeTaken        bool          // an earlier copy may have been
 	copies            *copies       // nil unless it is a change
 	item              *item         // the same request as a line of a bundle, or nil if it must go alone
@@ -386,7 +393,7 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	body, err := io.ReadAll(io.LimitReader(response.Body, cmp.Or(req.longest, maxAnswer)))
 	if err != nil || response.StatusCode/100 == 2 {
 		return body, err
 	}

@@ -1,14 +1,10 @@
 package writeapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
-
-	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
@@ -16,7 +12,7 @@ import (
 )
 
 // A sender may leave two things to the authority: the serial, which this file sees to, and the TTL of an add,
-// which the gate does. So what is published under a key can differ from a repeat of the request that made it.
+// which the gate does. The zone may be signed between two copies of a request, so the replica is given both its forms.
 
 // An outlook is the published zone, as the changes of one request see it. They share the work of finding it.
 type outlook struct {
@@ -49,76 +45,25 @@ func (s Server) advance(c *change, o *outlook) error {
 	if head.Number == 0 {
 		return fmt.Errorf("%w: this replica is catching up, or has nothing published yet", authority.ErrUnavailable)
 	}
-	base, hasBase := c.base()
-	if o.see(head.Snapshot); o.apex == "" || hasBase && base != o.published.Root() { // another replica may just have confirmed that zone
+	if o.see(head.Snapshot); o.apex == "" { // another replica may just have confirmed a zone
 		if err := o.catchUp(); err != nil {
 			return err
 		}
 		o.see(s.Replica.Ledger().Head().Snapshot)
 	}
-	published, apex, signed := o.published, o.apex, o.signed
+	apex, signed := o.apex, o.signed
 	c.openSerial = len(c.edits) > 0 && !slices.ContainsFunc(c.edits, func(e snapshot.Edit) bool {
 		return e.Name == apex && (isAdvance(e) || e.Op != snapshot.Remove && zone.SOA(apex, e.Records) != nil)
 	})
-	if hasBase && base == published.Root() && !c.force && !s.Replica.Policy().Off && keepsSerial(published, c.edits) {
-		// The gate spares a difference that rule. Every copy has the same base, and so gets this refusal.
-		return &Refusal{http.StatusUnprocessableEntity, "DNS servers would not fetch this change, since it does not raise the serial: raise that, or say ?serial=keep"}
+	if !c.openSerial || apex == "" {
+		return nil
 	}
-	if c.openSerial && apex != "" && !(signed && (c.force || s.Replica.Policy().Off)) {
-		// To advance any other name does nothing.
-		c.edits = append(slices.DeleteFunc(c.edits, isAdvance), snapshot.Edit{Op: snapshot.Advance, Name: apex})
-		c.breaksSOA = signed
+	// To advance any other name does nothing.
+	c.otherwise = append(slices.DeleteFunc(slices.Clone(c.edits), isAdvance), snapshot.Edit{Op: snapshot.Advance, Name: apex})
+	if !signed || !c.force && !s.Replica.Policy().Off {
+		c.edits, c.otherwise, c.breaksSOA = c.otherwise, c.edits, signed
 	}
 	return nil
 }
 
-// keepsSerial reports whether edits set the SOA record of s, and leave it with no higher serial.
-func keepsSerial(s *snapshot.Snapshot, edits []snapshot.Edit) bool {
-	apex := zone.FindApex(s)
-	was := zone.SOA(apex, s.Lookup(apex))
-	var is *dns.SOA
-	for _, e := range edits {
-		if e.Name == apex && isAdvance(e) && is != nil {
-			is.Serial++
-		} else if e.Name == apex && e.Op != snapshot.Remove {
-			is = cmp.Or(zone.SOA(apex, e.Records), is)
-		}
-	}
-	return was != nil && is != nil && !zone.Newer(is.Serial, was.Serial)
-}
-
 func isAdvance(e snapshot.Edit) bool { return e.Op == snapshot.Advance }
-
-// findRepeated returns the statement that has published c under its key, or else the error conflict.
-func (s Server) findRepeated(ctx context.Context, c *change, conflict error) (uint64, error) {
-	receipt, _, err := s.receipt(ctx, c.by, Receipt{Key: c.key}, false)
-	if err != nil {
-		return 0, err
-	}
-	payload, _ := s.Replica.Ledger().Payload(receipt.Number)
-	switch published, found := snapshot.FindChange(payload, c.id); {
-	case !found:
-		return 0, fmt.Errorf("%w: this replica cannot read the change that has the key", authority.ErrUnavailable)
-	case !c.mayBecome(published):
-		return 0, conflict
-	}
-	return receipt.Number, nil
-}
-
-// mayBecome reports whether the published edits are c's, but for what c leaves open.
-func (c *change) mayBecome(published []snapshot.Edit) bool {
-	sent := c.edits
-	if c.openSerial {
-		sent, published = slices.DeleteFunc(slices.Clone(sent), isAdvance), slices.DeleteFunc(published, isAdvance)
-	}
-	return slices.EqualFunc(sent, published, func(a, b snapshot.Edit) bool {
-		open := zone.LeavesTTLOpen(a)
-		return a.Op == b.Op && a.Name == b.Name && (open || a.Type == b.Type && a.Covers == b.Covers) &&
-			slices.EqualFunc(a.Records, b.Records, func(x, y snapshot.Record) bool {
-				if open {
-					x.TTL = y.TTL
-				}
-				return x.Equal(y)
-			})
-	})
-}

@@ -33,12 +33,14 @@ type Server struct {
 	room     *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
 	doors    *sync.Map // a *door for each bearer's label
 	catchUps *catchUps
+	replays  *replays
 	turn     chan struct{} // held by the one bundle that is calling Do
 }
 
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server) {
 	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), new(catchUps), make(chan struct{}, 1)
+	s.replays = new(replays)
 	mux.HandleFunc("POST /bundle", s.postBundle)
 	for pattern, h := range map[string]handler{
 		"POST /changes":              s.forBearers(s.postChange),

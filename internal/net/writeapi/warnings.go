@@ -3,40 +3,85 @@ package writeapi
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
 
-// noteUnmatched tells in a receipt of the removals that found nothing. It looks at the zone before
-// the change, so a repeat of a removal that did find something is not blamed.
-func (s Server) noteUnmatched(receipt *Receipt, id [16]byte, edits []snapshot.Edit) {
-	if strings.HasPrefix(receipt.Key, ZoneKey) || !slices.ContainsFunc(edits, func(e snapshot.Edit) bool { return e.Op == snapshot.Remove }) {
-		return
-	}
-	before := s.Replica.Ledger().Head().Snapshot // for a change that still waits
-	if receipt.Number != 0 {
-		before = s.Replica.Ledger().SnapshotAt(receipt.Number - 1)
-	}
-	warning := "this replica no longer has the zone from before the change, so it cannot tell whether each removal found something: check their spelling"
-	if before != nil {
-		if receipt.Unmatched = zone.Unmatched(before, edits); receipt.Unmatched != nil && receipt.Number != 0 {
-			receipt.Unmatched = zone.Unmatched(s.withEarlierEdits(before, receipt.Number, id, edits), edits)
-		}
-		warning = zone.UnmatchedWarning(receipt.Unmatched)
-	}
-	receipt.Warning = strings.Trim(receipt.Warning+"; "+warning, "; ")
+const cannotTell = "it is not known whether each removal found something: look the names up"
+
+// mayMiss reports whether a change's receipt may list removals that found nothing.
+func mayMiss(key string, edits []snapshot.Edit) bool {
+	return !strings.HasPrefix(key, ZoneKey) && slices.ContainsFunc(edits, func(e snapshot.Edit) bool { return e.Op == snapshot.Remove })
 }
 
-// withEarlierEdits applies to the zone before a statement what that does to the names of a change, ahead of the change.
-func (s Server) withEarlierEdits(before *snapshot.Snapshot, number uint64, id [16]byte, edits []snapshot.Edit) *snapshot.Snapshot {
-	names := map[snapshot.Name]bool{}
-	for _, e := range edits {
-		names[e.Name] = names[e.Name] || e.Op == snapshot.Remove
+func (r *Receipt) warn(warning string) { r.Warning = strings.Trim(r.Warning+"; "+warning, "; ") }
+
+// noteUnmatched tells in a receipt of the removals that found nothing. It goes by the zone just before
+// the change, so a repeat of a removal that did find something is not blamed.
+func (s Server) noteUnmatched(receipt *Receipt, c *change) {
+	known, log := true, s.Replica.Ledger()
+	switch {
+	case !mayMiss(c.key, c.edits):
+	case receipt.Number == 0:
+		receipt.Unmatched = zone.Unmatched(log.Head().Snapshot, c.edits)
+	default:
+		receipt.Unmatched, known = s.replays.unmatched(log, receipt.Number, c)
 	}
-	payload, _ := s.Replica.Ledger().Payload(number)
-	if after, err := zone.Apply(before, snapshot.EditsBefore(payload, id, names)); err == nil {
-		return after
+	if receipt.warn(zone.UnmatchedWarning(receipt.Unmatched)); !known {
+		receipt.warn("this replica no longer has the zone from before the change, so it cannot tell whether each removal found something: check their spelling")
 	}
-	return before
+}
+
+// replays has the removals that found nothing in the last statements. Each is replayed once, however many ask.
+type replays struct {
+	mu   sync.Mutex
+	ring [64]replay // by number; a ledger keeps fewer snapshots
+}
+
+type replay struct {
+	number    uint64
+	unmatched map[[16]byte][]string // by ID, for each change but the first
+	first     [16]byte              // its ID. It may be a whole zone, and nothing comes before it
+}
+
+func (r *replays) unmatched(log *ledger.Ledger, number uint64, c *change) (lines []string, known bool) {
+	before := log.SnapshotAt(number - 1)
+	if before == nil {
+		return nil, false
+	}
+	p := r.of(log, number, before)
+	if p.number != number {
+		return nil, false
+	} else if p.first == c.id {
+		return zone.Unmatched(before, c.edits), true
+	}
+	return p.unmatched[c.id], true
+}
+
+// of returns the replay of a statement, or of another if that cannot be read.
+func (r *replays) of(log *ledger.Ledger, number uint64, before *snapshot.Snapshot) replay {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := &r.ring[number%uint64(len(r.ring))]
+	if p.number == number {
+		return *p
+	}
+	s, err := log.Parsed(number)
+	payload, payloadErr := log.Payload(number)
+	if err != nil || payloadErr != nil {
+		return *p
+	}
+	var changes [][]byte
+	for _, list := range intake.ChangesIn(s, payload[:s.Batch.Size], payload[s.Batch.Size:]) {
+		more, _ := snapshot.SplitChanges(list) // witnesses have checked their form
+		changes = append(changes, more...)
+	}
+	if len(changes) > 0 {
+		*p = replay{number, zone.UnmatchedAfter(before, changes[0], changes[1:]), [16]byte(changes[0])}
+	}
+	return *p
 }

@@ -31,7 +31,7 @@ func TestTheReasonOutlastsATryThatIsCutShort(t *testing.T) {
 			}))
 			defer server.Close()
 			reader := testnet.Must(client.New(client.Config{Roster: testnet.New(1, 1).Roster, Servers: []string{server.URL}}))
-			if _, _, err := awaitSnapshot(ctx, reader); !strings.Contains(fmt.Sprint(err), "the reason") {
+			if _, _, err := awaitSnapshot(ctx, reader, 0); !strings.Contains(fmt.Sprint(err), "the reason") {
 				t.Errorf("it says only: %v", err)
 			}
 		})

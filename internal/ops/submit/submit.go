@@ -38,8 +38,15 @@ func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (
 	}
 	reader, err := client.New(client.Config{Roster: roster, Servers: c.Servers, HTTP: c.HTTP})
 	return func(ctx context.Context) (*snapshot.Snapshot, uint64, error) {
+		var least uint64
+		if c.Token != "" { // a dry run may have none
+			var err error
+			if least, err = c.Newest(ctx); err != nil {
+				return nil, 0, fmt.Errorf("reading the published zone: %w", err)
+			}
+		}
 		catchUp(ctx, reader)
-		s, head, err := awaitSnapshot(ctx, reader)
+		s, head, err := awaitSnapshot(ctx, reader, least)
 		if err != nil {
 			return nil, 0, fmt.Errorf("reading the published zone: %w", err)
 		}
@@ -47,11 +54,14 @@ func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (
 	}, err
 }
 
-// awaitSnapshot asks until ctx ends, since the reader gives up within seconds, and replicas
+// awaitSnapshot returns that of statement least, or of a later one. It asks until ctx ends, since the reader gives up within seconds, and replicas
 // say 503 for as long as they are not current. A log that has stopped or forked is not waited for.
-func awaitSnapshot(ctx context.Context, reader *client.Client) (*snapshot.Snapshot, *client.Entry, error) {
+func awaitSnapshot(ctx context.Context, reader *client.Client, least uint64) (*snapshot.Snapshot, *client.Entry, error) {
 	for last := error(nil); ; {
 		s, head, err := reader.Snapshot(ctx)
+		if err == nil && head.Number < least {
+			err = fmt.Errorf("a replica is at statement %d, and %d is published", head.Number, least)
+		}
 		if _, forked := errors.AsType[*client.ForkError](err); err == nil || forked || errors.Is(err, client.ErrStale) {
 			return s, head, err
 		} else if ctx.Err() != nil && last != nil { // this try was cut short, and may have learnt nothing

@@ -63,3 +63,36 @@ func (d direct) RoundTrip(r *http.Request) (*http.Response, error) {
 	d(answer, r)
 	return answer.Result(), nil
 }
+
+// F2021: the first replica has just been cut off, and still serves its head. The last is paused.
+func TestAZoneIsNotReadFromAReplicaThatWasJustCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the requests that lost a race
+		keys, began := testnet.New(4, 3), time.Now()
+		stale, current := testlog.New(keys), testlog.New(keys)
+		stale.Publish("add . SOA a. b. 1 1 1 1 1")
+		current.Publish("add . SOA a. b. 1 1 1 1 1")
+		current.Publish("add a. NS thief.")
+		cutOff, leader := testlog.Handler(stale.Config()), testlog.Handler(current.Config())
+		replicas := direct(func(w http.ResponseWriter, r *http.Request) {
+			switch asks := strings.HasPrefix(r.URL.Path, "/changes/"); {
+			case r.Host == "leader" && asks:
+				http.Error(w, "no recent change has this key", http.StatusNotFound)
+			case r.Host == "leader":
+				time.Sleep(1100 * time.Millisecond) // too slow for a survey
+				leader.ServeHTTP(w, r)
+			case r.Host == "cut-off" && !asks && time.Since(began) < 8*time.Second:
+				cutOff.ServeHTTP(w, r)
+			case r.Host == "paused":
+				<-r.Context().Done()
+				fallthrough
+			default:
+				http.Error(w, "not current", http.StatusServiceUnavailable)
+			}
+		})
+		c := &writeapi.Client{Servers: []string{"https://cut-off", "https://leader", "https://paused"}, Token: "secret", HTTP: &http.Client{Transport: replicas}}
+		if _, number, err := testnet.Must(Published(t.Context(), c))(t.Context()); err != nil || number != 2 {
+			t.Errorf("statement %d, %v", number, err)
+		}
+	})
+}

@@ -34,9 +34,9 @@ type chain struct {
 type pendingStatement struct {
 	wire.Planned
 	Number uint64
-	prints []wire.Fingerprint // of its changes; nil until they are known, and empty if it has none
-	tip    *ledger.Tip        // the log and the snapshot after it
-	since  time.Time          // when it joined the chain, or its tick if that is later
+	prints []intake.Print // of its changes; nil until they are known, and empty if it has none
+	tip    *ledger.Tip    // the log and the snapshot after it
+	since  time.Time      // when it joined the chain, or its tick if that is later
 	attempt
 }
 
@@ -158,9 +158,9 @@ func (r *Replica) addPending(p wire.Planned) bool {
 // noteDrafted notes which changes of the backlog l has.
 func (r *Replica) noteDrafted(l *pendingStatement, changes []*intake.Change) {
 	r.backlog.Draft(l.Number, changes)
-	l.prints = make([]wire.Fingerprint, len(changes))
+	l.prints = make([]intake.Print, len(changes))
 	for i, c := range changes {
-		l.prints[i] = c.Fingerprint
+		l.prints[i] = c.Print()
 	}
 }
 

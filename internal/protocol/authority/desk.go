@@ -26,7 +26,7 @@ type desk struct {
 
 	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
 	reading *disk.Job         // does that, and the prints of those drafts belong to it
-	prints  [][]wire.Fingerprint
+	prints  [][]intake.Print
 
 	settled uint64 // see [wire.Plan]
 
@@ -44,12 +44,12 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 		r.backlog.Settle() // or this replica's next term would inherit what this one must not
 	}
 	adopted := slices.Clone(r.pending)
-	d.prints = make([][]wire.Fingerprint, len(adopted))
+	d.prints = make([][]intake.Print, len(adopted))
 	unplanned := unplannedChanges(f)
 	d.reading = r.config.FS.Background(func() {
 		d.unplanned = intake.SurveysOf(unplanned)
 		for i, l := range adopted {
-			d.prints[i], _ = intake.Fingerprints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
+			d.prints[i], _ = intake.Prints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
 		}
 	})
 }
@@ -70,7 +70,7 @@ func (r *Replica) tendDesk() {
 				d.adopted[f.ID] = true
 			}
 			if l := r.pendingAt(g.inherited + 1 - uint64(len(d.prints)-i)); l != nil {
-				l.prints = append([]wire.Fingerprint{}, prints...)
+				l.prints = append([]intake.Print{}, prints...)
 			}
 		}
 		d.prints = nil
@@ -111,7 +111,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 	}
 	d := &r.leading.desk
 	for _, sent := range m.Changes {
-		c, by := &intake.Change{Change: sent}, asker{from, sent.Seq}
+		c, by := &intake.Change{Change: sent, RaisesSerial: m.RaisesSerial}, asker{from, sent.Seq}
 		if r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
 			continue
 		}

@@ -222,7 +222,7 @@ func (r *Replica) judgeHeirloom() {
 			return // the gate has let it wait
 		default:
 			d.offerAt = r.now.Add(choresEvery)
-			d.gate.Offer(c)
+			d.gate.Offer(&intake.Change{Change: intake.AsSent(c.Change)})
 			d.gate.Wake()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
@@ -113,4 +114,22 @@ func TestAnInheritedChangeThatMustWaitHoldsUpOthersOnlyForAWhile(t *testing.T) {
 	n.start(n.replicas...)
 	n.await(20*time.Second, "the status to say why changes wait", func() bool { return strings.Contains(n.leader().Status().Problem, "put back") })
 	n.insist(n.change("takedown"))
+}
+
+// F2020: an add has got its TTL from a change before it, which the next leader drops since its token is revoked.
+func TestAnInheritedAddWithoutATTLTakesThePresentOne(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, token := n.leader(), tokenOf("a7")
+	n.must(n.addToken("a7"))
+	n.must(n.confirm(leader, parseChange("first", "add a7.test. 86400 NS a.example.")))
+	n.holdBatch()
+	n.must(n.offerWith(leader, &token, parseChange("ttl", "replace a7.test. 300 NS a.example.")))
+	add := snapshot.Change{ID: snapshot.ChangeID("add"), Edits: testnet.Must(zone.ParseOpenEdits(strings.NewReader("add a7.test. NS b.example.")))}
+	leader.Submit(add, func(error) {})
+	n.must(n.revoke("a7"))
+	n.kill(leader)
+	n.drop = nil
+	n.awaitPublished(add, 20*time.Second)
+	n.acked = append(n.acked, parseChange("add", "add a7.test. 86400 NS b.example."))
+	n.must(n.confirm(n.leader(), add))
 }

@@ -85,6 +85,9 @@ type request struct {
 	early  bool        // see [Submission]
 	done   func(error) // nil once it has ended
 
+	forms        []intake.Print // see [Submission]
+	raisesSerial bool           // likewise
+
 	deadline time.Time     // when an outcome that is not final becomes the answer
 	sendAt   time.Time     // when it is next sent
 	restsTo  time.Time     // see [restFor]
@@ -171,13 +174,13 @@ func (r *Replica) addChange(q *request) {
 
 // outcomeOf returns what to say of a change now, and whether to say it before the deadline.
 func (r *Replica) outcomeOf(q *request) (final bool, err error) {
-	sum, number, known := r.receipt(q.change.ID)
+	holder, number, known := r.receipt(q.change.ID)
 	switch c := r.backlog.Find(q.change.ID); {
-	case number != 0 && sum == q.change.Sum:
+	case number != 0 && slices.ContainsFunc(q.forms, holder.IsOf):
 		return true, nil
 	case number != 0:
 		return true, fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
-	case known && sum == q.change.Sum && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
+	case known && holder.Answers(q.change.Sum) && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
 		return q.early, ErrPending
 	}
 	return false, errWaiting // another with its key may yet be lost, and this one be taken in its place
@@ -278,10 +281,11 @@ func (r *Replica) forward(changes []*request) {
 		if r.inbox.setTaken(q, c != nil && c.Seq != 0); q.taken || !r.isDue(q) {
 			continue
 		}
-		if m.Changes, size = append(m.Changes, q.change), size+intake.WireSize(&q.change); size >= pieceBytes {
+		if size >= pieceBytes || size > 0 && q.raisesSerial != m.RaisesSerial {
 			r.sendToLeader(m)
 			m, size = &wire.Forward{Sent: m.Sent}, 0
 		}
+		m.Changes, m.RaisesSerial, size = append(m.Changes, q.change), q.raisesSerial, size+intake.WireSize(&q.change)
 	}
 	if len(m.Changes) > 0 {
 		r.sendToLeader(m)

@@ -37,9 +37,9 @@ var ErrKeyTooOld = fmt.Errorf("%w: an earlier copy of the change is too old for 
 // receipts is the index, and what it takes to keep that in step with the ledger. It goes no further than may be served.
 type receipts struct {
 	intake.Keys
-	offered map[uint64][]wire.Fingerprint // of statements after To, where they are known without reading
-	reading *readJob                      // or nil
-	readAt  time.Time                     // no other begins before this
+	offered map[uint64][]intake.Print // of statements after To, where they are known without reading
+	reading *readJob                  // or nil
+	readAt  time.Time                 // no other begins before this
 
 	root     cosign.Hash   // of the log up to From
 	waited   time.Duration // for statement From, while the log went on
@@ -48,7 +48,15 @@ type receipts struct {
 	pruned   bool          // nobody has it
 	retryAt  time.Time     // when the ledger is next looked at for it all the same
 
-	reckonedAt, forgettable uint64 // the last argument and result of [Replica.forgettable]
+	ageing ageing
+}
+
+// ageing is the state of [Replica.forgettable].
+type ageing struct {
+	aged              uint64    // this statement is known to be old enough
+	reckonedAt        uint64    // the head when the search for a later one last began
+	sought            uint64    // the statement whose certificate that search waits for, or 0
+	soughtAt, askedAt time.Time // since when, and when it was last sent for
 }
 
 // A readJob reads statements from the ledger: those after To, or those from From down.
@@ -60,11 +68,11 @@ type readJob struct {
 
 type readStatement struct {
 	history cosign.Hash
-	prints  []wire.Fingerprint
+	prints  []intake.Print
 }
 
 func (k *receipts) restart(head *ledger.Tip) {
-	*k = receipts{root: head.Root, offered: map[uint64][]wire.Fingerprint{}}
+	*k = receipts{root: head.Root, ageing: k.ageing, offered: map[uint64][]intake.Print{}}
 	k.Restart(head.Number)
 }
 
@@ -73,7 +81,7 @@ func (k *receipts) has(id [16]byte) bool {
 	return number != 0
 }
 
-func (k *receipts) offer(number uint64, prints []wire.Fingerprint) {
+func (k *receipts) offer(number uint64, prints []intake.Print) {
 	if prints != nil && number > k.To {
 		k.offered[number] = prints
 	}
@@ -88,9 +96,9 @@ func (r *Replica) remembers() bool {
 func (r *Replica) readsBackTo() uint64 {
 	head := r.head.Number
 	if r.receipts.Count() >= keptChanges {
-		return r.forgettable(head)
+		return r.forgettable()
 	}
-	return min(r.forgettable(head), head-min(head, recall(r.config.Interval, ledger.Limits{})))
+	return min(r.forgettable(), head-min(head, recall(r.config.Interval, ledger.Limits{})))
 }
 
 func (r *Replica) tendReceipts() {
@@ -111,20 +119,20 @@ func (r *Replica) tendReceipts() {
 		case k.From > r.readsBackTo() && (!k.pruned || !r.now.Before(k.retryAt)):
 			r.beginReading(k.From, r.readsBackTo()+1, false)
 		default:
-			k.Forget(r.forgettable(r.head.Number), keptChanges)
+			k.Forget(r.forgettable(), keptChanges)
 			return
 		}
 	}
 }
 
-func (r *Replica) indexNext(prints []wire.Fingerprint) {
+func (r *Replica) indexNext(prints []intake.Print) {
 	k := &r.receipts
 	k.Append(prints)
 	delete(k.offered, k.To)
 	r.noteReceipts(prints)
 }
 
-func (r *Replica) noteReceipts(prints []wire.Fingerprint) {
+func (r *Replica) noteReceipts(prints []intake.Print) {
 	r.backlog.Published(prints)
 	for _, f := range prints {
 		r.answerChanges(f.ID)
@@ -143,7 +151,7 @@ func (r *Replica) beginReading(first, last uint64, forward bool) {
 			if err != nil {
 				return
 			}
-			prints, _ := intake.Fingerprints(s, payload[:s.Batch.Size], payload[s.Batch.Size:]) // witnesses have checked their form
+			prints, _ := intake.Prints(s, payload[:s.Batch.Size], payload[s.Batch.Size:]) // witnesses have checked their form
 			if w.read, size = append(w.read, readStatement{s.History, prints}), size+len(payload); n == last {
 				return
 			}
@@ -197,7 +205,7 @@ func (r *Replica) fetchPrevious() {
 		if err != nil {
 			break
 		}
-		prints, _ := intake.Fingerprints(s, entry.Payload[:s.Batch.Size], entry.Payload[s.Batch.Size:])
+		prints, _ := intake.Prints(s, entry.Payload[:s.Batch.Size], entry.Payload[s.Batch.Size:])
 		r.indexPrevious(readStatement{s.History, prints})
 	}
 	if !k.readAt.After(r.now) {
@@ -212,7 +220,7 @@ func (r *Replica) fetchPrevious() {
 		k.fetched, k.waited = fetched, 0
 	}
 	if k.waited > withheldAfter || k.waited > prunedAfter && !awaited {
-		if k.pruned = k.From <= r.forgettable(r.head.Number); !k.pruned {
+		if k.pruned = k.From <= r.forgettable(); !k.pruned {
 			r.complain("no node gives this replica a recent statement, so as leader it takes no change until that comes, or its changes are too old to be repeated", "number", k.From)
 		}
 	}
@@ -226,20 +234,32 @@ func (r *Replica) keptStatements() uint64 {
 	return max(keptStatements, uint64(keptFor/r.config.Interval))
 }
 
-// forgettable returns the last statement whose keys may be forgotten once another is published.
-// The interval may have been shorter before a restart, so it goes by the certificates too, where it has them.
-func (r *Replica) forgettable(published uint64) uint64 {
-	if m := &r.receipts; m.reckonedAt != published {
-		number, kept := published, r.keptStatements()
-		// 5 s of slack keep a statement that was a little late from doubling the memory.
-		for recent := true; recent && number > 0; {
-			number -= min(number, kept)
-			age, known := r.ageOf(number)
-			recent = known && age >= 0 && age < keptFor-5*time.Second
-		}
-		m.reckonedAt, m.forgettable = published, number
+// forgettable returns the last statement whose keys may be forgotten. The interval may have been shorter before a restart, so no
+// count of statements shows that one is [keptFor] old. That takes its certificate, which is sent for if the ledger lacks it.
+func (r *Replica) forgettable() uint64 {
+	a, head, kept := &r.receipts.ageing, r.head.Number, r.keptStatements()
+	latest := head - min(head, kept)
+	if a.reckonedAt != head && (a.sought == 0 || r.now.Sub(a.soughtAt) > prunedAfter) {
+		a.reckonedAt, a.sought, a.soughtAt = head, latest, r.now
 	}
-	return r.receipts.forgettable
+	for a.sought > a.aged {
+		age, known := r.ageOf(a.sought)
+		seen, _ := r.inbox.headAt(r.now.Add(-keptFor))
+		switch {
+		case known && age >= 0 && age < keptFor-5*time.Second: // the slack keeps a statement that was a little late from doubling the memory
+			a.sought, a.soughtAt = a.sought-min(a.sought, kept), r.now
+		case known || a.sought <= seen || latest < r.ledger.Floor(): // with such limits, the ledger takes no certificate that could show it
+			a.aged = a.sought
+		default:
+			if r.now.Sub(a.askedAt) >= choresEvery {
+				a.askedAt = r.now
+				r.catchup.Want(a.sought)
+			}
+			return min(a.aged, latest)
+		}
+	}
+	a.sought = 0
+	return min(a.aged, latest)
 }
 
 // ageOf returns how long ago a statement was certified, if the ledger has its certificate.
@@ -263,34 +283,42 @@ func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
 	return number, known
 }
 
-func (r *Replica) receipt(id [16]byte) (sum [16]byte, number uint64, known bool) {
-	if sum, number = r.receipts.Find(id); number != 0 {
+func (r *Replica) receipt(id [16]byte) (p intake.Print, number uint64, known bool) {
+	if p, number = r.receipts.Find(id); number != 0 {
 		if number > r.safeHead() {
 			number = 0
 		}
-		return sum, number, true
+		return p, number, true
 	}
 	if c := r.backlog.Find(id); c != nil {
-		return c.Sum, 0, true
+		return c.Print(), 0, true
 	}
-	return sum, 0, false
+	return p, 0, false
 }
 
-// Supplanted reports whether the ID is that of a change with another sum. The change that
+// Supplanted reports whether the ID is that of another change than was sent with that sum. The change that
 // was waiting under it may have been dropped, and another been taken in its place.
 func (r *Replica) Supplanted(id, sum [16]byte) bool {
 	holder, _, known := r.receipt(id)
-	return known && holder != sum
+	return known && !holder.Answers(sum)
 }
 
 // Lacks is for after [Replica.CatchUp]. It returns nil if no recent change has that ID.
 func (r *Replica) Lacks(id [16]byte) error {
+	if _, known := r.Receipt(id); known {
+		return errCatchingUp
+	}
+	return r.KnowsAllKeys()
+}
+
+// KnowsAllKeys is for after [Replica.CatchUp]. It returns nil if the replica knows every recent change, and none that was dropped.
+func (r *Replica) KnowsAllKeys() error {
 	unread := func(p wire.Planned) bool {
 		s, err := cosign.ParseStatement(p.Bytes)
 		return err != nil || s.Number > r.receipts.To && s.PayloadSize() > 0 && len(p.Batch)+len(p.Inline) == 0
 	}
 	plan := r.standby.plan
-	if _, _, known := r.receipt(id); known || !r.remembers() || r.receipts.To < max(r.head.Number, plan.Head) || plan.Settled == 0 || slices.ContainsFunc(plan.Pending, unread) {
+	if !r.remembers() || r.receipts.To < max(r.head.Number, plan.Head) || plan.Settled == 0 || !r.backlog.IsSettled() || slices.ContainsFunc(plan.Pending, unread) {
 		return errCatchingUp
 	}
 	return nil

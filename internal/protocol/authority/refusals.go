@@ -116,7 +116,7 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 
 // expired returns the statement before which no copy that can still come was sent.
 func (r *Replica) expired() uint64 {
-	oldest := r.forgettable(r.head.Number)
+	oldest := r.forgettable()
 	return oldest - min(oldest, r.statementsIn(bindsFor))
 }
 

@@ -29,8 +29,10 @@ type Submission struct {
 	// Early asks for [ErrPending] as soon as that is so, in place of the wait for a statement.
 	Early bool
 
-	entry wire.Change // what goes to the leader
-	data  []byte      // if the entry names it by digest
+	entry        wire.Change    // what goes to the leader
+	data         []byte         // if the entry names it by digest
+	forms        []intake.Print // of the entry, and then of whatever else the same request may have been made into
+	raisesSerial bool           // see [wire.Forward]
 }
 
 // NewSubmission encodes and hashes a change, on any goroutine. force exempts it from the
@@ -58,12 +60,24 @@ func (s *Submission) SentWith(t *orders.Token) { s.entry.Token = t.ID() }
 // [ErrStaleBase] unless the changes before it leave exactly that zone.
 func (s *Submission) MadeFrom(base snapshot.Hash) { s.entry.Base = base }
 
+// MustRaiseSerial has the gate refuse a difference that sets the SOA record, and leaves no higher serial. It always does so with other changes.
+func (s *Submission) MustRaiseSerial() {
+	if !s.entry.Force {
+		s.raisesSerial, s.entry.Attempt = true, intake.RaisingAttemptOf(s.entry.Fingerprint)
+	}
+}
+
+// Or notes that another copy of the same request may have been submitted as c. If that is published, so is this.
+func (s *Submission) Or(c snapshot.Change) {
+	s.forms = append(s.forms, intake.PrintOf(snapshot.AppendChange(nil, c)))
+}
+
 // Sum tells the change from others with its ID: see [Replica.Supplanted].
 func (s *Submission) Sum() [16]byte { return s.entry.Sum }
 
 func newSubmission(work core.Work, data []byte, large, force bool) *Submission {
-	prints := intake.FingerprintOf(data)
-	s := &Submission{entry: wire.Change{Fingerprint: prints, Attempt: intake.AttemptOf(prints, force), Force: force}}
+	p := intake.PrintOf(data)
+	s := &Submission{entry: wire.Change{Fingerprint: p.Fingerprint, Attempt: intake.AttemptOf(p.Fingerprint, force), Force: force}, forms: []intake.Print{p}}
 	if large {
 		s.data = work.Share(data)
 		s.entry.Stored = work.Digest(s.data)
@@ -121,7 +135,7 @@ func (r *Replica) remembersKeys(age time.Duration) bool {
 
 // submit dates a change by the statements, and has the inbox take it to the leader.
 func (r *Replica) submit(s *Submission, done func(error)) {
-	q := &request{change: s.entry, data: s.data, early: s.Early, done: done}
+	q := &request{change: s.entry, data: s.data, forms: s.forms, raisesSerial: s.raisesSerial, early: s.Early, done: done}
 	head, dated := r.inbox.headAt(r.now.Add(-s.Age))
 	if s.Age > 0 && !dated {
 		done(errTooOld)
@@ -129,7 +143,7 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 	}
 	if q.change.AsOf, q.change.First = head, r.safeHead(); s.Age == 0 { // it may have been on its way for ten minutes
 		head, _ = r.inbox.headAt(r.now.Add(-keptFor))
-		q.change.AsOf = min(r.safeHead(), max(head, r.forgettable(r.head.Number)))
+		q.change.AsOf = min(r.safeHead(), max(head, r.forgettable()))
 	}
 	if s.FirstAge > 0 {
 		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)

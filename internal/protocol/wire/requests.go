@@ -73,11 +73,17 @@ func (l *Changes) Code(c *Codec) {
 type Forward struct {
 	Sent    time.Duration // by the sender's steady clock
 	Changes Changes
+	// RaisesSerial has the gate refuse them if they set the SOA record and leave no higher serial, even if they have a base.
+	RaisesSerial bool
 }
 
 func (m *Forward) Code(c *Codec) {
 	Number(c, &m.Sent)
-	m.Changes.Code(c)
+	if m.Changes.Code(c); c.More(m.RaisesSerial) {
+		if c.Bool(&m.RaisesSerial); !m.RaisesSerial {
+			c.fail(errNumber)
+		}
+	}
 }
 
 // Taken is a piece of a leader's feed: those from First to Last of the changes that it has taken, which are not published yet.

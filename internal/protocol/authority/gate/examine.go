@@ -260,7 +260,7 @@ func (p Policy) CheckAt(now time.Time, s *snapshot.Snapshot, change []byte) erro
 
 // ForWholeZones returns the policy as it is for the difference between two versions of the zone.
 func (p Policy) ForWholeZones() Policy {
-	p.wholeZone = true
+	p.wholeZone, p.anySerial = true, true
 	return p
 }
 

@@ -212,6 +212,7 @@ func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 	g.recall()
 	w.token, policy = g.log.Token(w.Token), g.policy.Within(g.log.Limit())
 	policy.Off, policy.wholeZone = policy.Off || w.Force, w.Base != snapshot.Hash{}
+	policy.anySerial = policy.wholeZone && !w.RaisesSerial
 	return data, policy
 }
 

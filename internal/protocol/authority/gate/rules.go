@@ -33,6 +33,7 @@ type Policy struct {
 	RemovalPercent float64 `toml:"removal_percent,omitzero"`
 
 	wholeZone bool           // the change at hand is the difference between two versions of the zone
+	anySerial bool           // and its sender has compared their serials
 	limit     snapshot.Limit // the log's, which no force lifts
 }
 
@@ -154,9 +155,9 @@ func (p Policy) checkForKnot(old, next *snapshot.Snapshot) error {
 }
 
 // checkSerial refuses edits that set the SOA record and do not raise its serial, since no DNS server would fetch
-// the result. The sender of a whole zone has compared the serials itself.
+// the result.
 func (p Policy) checkSerial(old, next *snapshot.Snapshot, change []byte) error {
-	if p.wholeZone || old.Root() == next.Root() || !snapshot.Adds(change, dns.TypeSOA) {
+	if p.anySerial || old.Root() == next.Root() || !snapshot.Adds(change, dns.TypeSOA) {
 		return nil
 	}
 	apex := zone.FindApex(old)

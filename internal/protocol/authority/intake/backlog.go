@@ -206,7 +206,7 @@ func (b *Backlog) Draft(number uint64, changes []*Change) {
 }
 
 // Published forgets the changes whose keys a statement has used.
-func (b *Backlog) Published(changes []wire.Fingerprint) {
+func (b *Backlog) Published(changes []Print) {
 	swept := true
 	for _, f := range changes {
 		if c := b.byID[f.ID]; c != nil {

@@ -77,7 +77,7 @@ func TestTheChangesOfAnEarlierFeedStayKnownUntilTheNextIsSettled(t *testing.T) {
 func TestAPublishedStatementDecidesWhichChangeHasAKey(t *testing.T) {
 	own, other := change("k", 1, "a."), change("k", 1, "b.")
 	b := backlogOf(own)
-	if b.Published([]wire.Fingerprint{other.Fingerprint}); b.Find(own.ID) != nil || b.Load != (Load{}) || b.Oldest() != 2 {
+	if b.Published([]Print{other.Print()}); b.Find(own.ID) != nil || b.Load != (Load{}) || b.Oldest() != 2 {
 		t.Error("another change with its key is published, and it still waits")
 	}
 }

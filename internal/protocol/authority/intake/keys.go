@@ -1,18 +1,15 @@
 package intake
 
-import (
-	"slices"
-
-	"halden.example/halden/internal/protocol/wire"
-)
+import "slices"
 
 // Keys is an index of a run of published statements, by the IDs of their changes. The zero value covers none.
 type Keys struct {
 	From, To uint64 // it covers the statements after From, up to To
 
 	byID     map[[16]byte]receipt
-	byNumber []listing // of those statements that have changes, oldest first
-	count    int       // the changes in all of them
+	outlines map[[16]byte]outline // of the few that have one. Apart, so that the collector need not scan byID
+	byNumber []listing            // of those statements that have changes, oldest first
+	count    int                  // the changes in all of them
 }
 
 type listing struct {
@@ -25,10 +22,11 @@ type receipt struct {
 	number uint64
 }
 
-// Find returns the sum of the change with that ID, and the statement that has published it, or 0.
-func (k *Keys) Find(id [16]byte) (sum [16]byte, number uint64) {
+// Find returns the print of the change with that ID, and the statement that has published it, or 0.
+func (k *Keys) Find(id [16]byte) (p Print, number uint64) {
 	r := k.byID[id]
-	return r.sum, r.number
+	p.ID, p.Sum, p.outline = id, r.sum, k.outlines[id]
+	return p, r.number
 }
 
 // Count returns how many changes it covers.
@@ -38,28 +36,31 @@ func (k *Keys) Count() int { return k.count }
 func (k *Keys) Restart(number uint64) { *k = Keys{From: number, To: number} }
 
 // Append adds the statement after To.
-func (k *Keys) Append(changes []wire.Fingerprint) {
+func (k *Keys) Append(changes []Print) {
 	if k.To++; len(changes) > 0 {
 		k.byNumber = append(k.byNumber, k.index(k.To, changes))
 	}
 }
 
 // Prepend adds statement From.
-func (k *Keys) Prepend(changes []wire.Fingerprint) {
+func (k *Keys) Prepend(changes []Print) {
 	if len(changes) > 0 {
 		k.byNumber = slices.Insert(k.byNumber, 0, k.index(k.From, changes))
 	}
 	k.From--
 }
 
-func (k *Keys) index(number uint64, changes []wire.Fingerprint) listing {
+func (k *Keys) index(number uint64, changes []Print) listing {
 	var ids [][16]byte
 	if k.byID == nil {
-		k.byID = map[[16]byte]receipt{}
+		k.byID, k.outlines = map[[16]byte]receipt{}, map[[16]byte]outline{}
 	}
 	for _, c := range changes {
 		if ids = append(ids, c.ID); k.byID[c.ID].number < number {
 			k.byID[c.ID] = receipt{c.Sum, number}
+			if delete(k.outlines, c.ID); c.ttls != "" {
+				k.outlines[c.ID] = c.outline
+			}
 		}
 	}
 	k.count += len(ids)
@@ -76,6 +77,7 @@ func (k *Keys) Forget(number uint64, left int) {
 		for _, id := range first.ids {
 			if k.byID[id].number == first.number {
 				delete(k.byID, id)
+				delete(k.outlines, id)
 			}
 		}
 		k.From, k.count, k.byNumber[0] = first.number, k.count-len(first.ids), listing{}

@@ -2,13 +2,11 @@ package intake
 
 import (
 	"testing"
-
-	"halden.example/halden/internal/protocol/wire"
 )
 
-func prints(keys ...string) (all []wire.Fingerprint) {
+func prints(keys ...string) (all []Print) {
 	for _, key := range keys {
-		all = append(all, change(key, 1, "a.").Fingerprint)
+		all = append(all, change(key, 1, "a.").Print())
 	}
 	return all
 }
@@ -16,7 +14,7 @@ func prints(keys ...string) (all []wire.Fingerprint) {
 func (k *Keys) want(t *testing.T, from uint64, numbers map[string]uint64) {
 	t.Helper()
 	for key, want := range numbers {
-		if sum, got := k.Find(prints(key)[0].ID); got != want || want != 0 && sum != prints(key)[0].Sum {
+		if p, got := k.Find(prints(key)[0].ID); got != want || want != 0 && p.Sum != prints(key)[0].Sum {
 			t.Errorf("%s is in statement %d, and not in %d", key, got, want)
 		}
 	}

@@ -37,9 +37,9 @@ func backlogOf(changes ...*Change) *Backlog {
 }
 
 func publish(b *Backlog, number uint64, changes ...*Change) {
-	var prints []wire.Fingerprint
+	var prints []Print
 	for _, c := range changes {
-		prints = append(prints, c.Fingerprint)
+		prints = append(prints, c.Print())
 	}
 	b.Draft(number, changes)
 	b.Published(prints)

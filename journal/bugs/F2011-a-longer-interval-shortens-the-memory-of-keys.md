@@ -1,0 +1,15 @@
+# F2011: a repeat is published twice by an empty replica with a longer interval
+
+**Found by** a model testing the authority.
+
+**How it showed.** A log had run at 10 ms. Its replica came back with an empty disk and the default interval, and published a change of a minute ago again.
+
+**Cause.** The replica goes by certificates to find the statement that is ten minutes old. It took a missing certificate for an old one.
+
+**Fix.** A statement counts as old only on proof: its certificate, which is sent for, or the replica's own ten minutes of running. Until then it reads further back.
+
+One case is left. If the ledger's limits keep less than ten minutes at the *present* interval, it takes no such certificate, and the replica goes by that interval.
+
+**Cost.** After the loss of its disk a leader takes no change until that certificate has come.
+
+**Test.** `TestAnEmptyDiskAndALongerIntervalShortenNoMemoryOfKeys`.
