@@ -105,7 +105,7 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want: func(number uint64) { n.driver.post(func() { w.Want(number) }) },
-		Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
+		Durable: w.Ledger().Durable, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
 	})
 	err = n.run(ctx, mux, meter(netutil.LimitListener(n.listener, readapi.WitnessLimits.Requests), 8000))
 	return errors.Join(err, w.Close())

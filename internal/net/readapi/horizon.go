@@ -1,7 +1,6 @@
 package readapi
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -11,74 +10,43 @@ import (
 // node denies a number, it asks its clock whether that statement could have been stamped. If so, it waits for news.
 
 const (
-	// Only the authority is told the interval. Others go by the last stamps, within these bounds.
-	shortestInterval, usualInterval = 10 * time.Millisecond, time.Second
+	// shortestInterval is the least that an authority can be set to. The last stamps are no guide, for the setting may just have changed.
+	shortestInterval = 10 * time.Millisecond
 	// clockSlack is how far a clock may be behind the leader's, on top of the time that a round takes.
 	clockSlack = 100 * time.Millisecond
 )
 
-// A pace is what the last certificates show of the statements to come.
-type pace struct {
-	head     uint64        // of which it was worked out
-	stamped  time.Time     // the head's time
-	due      time.Time     // when the head would have been stamped, had none of the last window been late
-	interval time.Duration // the median of that window
+// A dated head is a number with the time of its certificate.
+type dated struct {
+	number  uint64
+	stamped time.Time
 }
 
-func (a *api) paceAt(head uint64) *pace {
-	if p := a.pace.Load(); p != nil && p.head == head {
-		return p
+func (a *api) datedHead() *dated {
+	head, certificate := a.Ledger.Latest()
+	if d := a.dated.Load(); d != nil && d.number == head.Number {
+		return d
 	}
-	var last []*cosign.Certificate
-	var intervals []time.Duration
-	for number := head - min(head, cosign.Window); number <= head; number++ {
-		c := a.certificateAt(number)
-		if c == nil {
-			continue
-		}
-		if len(last) > 0 {
-			before := last[len(last)-1]
-			intervals = append(intervals, time.Duration(c.Time-before.Time)*time.Millisecond/time.Duration(number-before.Number))
-		}
-		last = append(last, c)
-	}
-	p := &pace{head: head, interval: shortestInterval}
-	if slices.Sort(intervals); len(intervals) > 0 {
-		p.interval = min(max(intervals[(len(intervals)-1)/2], shortestInterval), usualInterval)
-	}
-	for i, c := range last {
-		p.stamped = time.UnixMilli(c.Time)
-		if due := p.stamped.Add(time.Duration(head-c.Number) * p.interval); i == 0 || due.Before(p.due) {
-			p.due = due
+	d := &dated{number: head.Number}
+	if roster, err := a.Ledger.RosterAt(head.Number); err == nil {
+		if c, err := cosign.ParseCertificate(roster, certificate); err == nil {
+			d.stamped = time.UnixMilli(c.Time)
 		}
 	}
-	a.pace.Store(p)
-	return p
+	a.dated.Store(d)
+	return d
 }
 
-// certificateAt returns nil if the ledger lacks it.
-func (a *api) certificateAt(number uint64) *cosign.Certificate {
-	data, err := a.Ledger.CertificateAt(number)
-	if err != nil {
-		return nil
-	}
-	roster, err := a.Ledger.RosterAt(number)
-	if err != nil {
-		return nil
-	}
-	c, _ := cosign.ParseCertificate(roster, data)
-	return c
-}
-
-// horizon returns the highest number that may have been published so long ago.
+// horizon returns the highest number that may have been published so long ago. A window
+// of statements may have been pending behind the head, as after an outage.
 func (a *api) horizon(ago time.Duration) uint64 {
 	if a.Wall == nil {
 		return 0
 	}
 	told := a.Untold != nil && a.Untold() < ago
-	p, then := a.paceAt(a.Ledger.Head().Number), a.Wall().Add(clockSlack-ago)
-	if told || p.stamped.After(then) {
-		return p.head
+	head, then := a.datedHead(), a.Wall().Add(clockSlack-ago)
+	if told || head.stamped.After(then) {
+		return head.number
 	}
-	return p.head + uint64(then.Sub(p.due)/p.interval)
+	return head.number + cosign.Window + uint64(then.Sub(head.stamped)/shortestInterval)
 }

@@ -33,10 +33,8 @@ func TestANumberThatIsDueIsNotDeniedWithoutNews(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			_, config := ticking(time.Second)
 			h, began := testlog.Handler(config), time.Now()
-			status(t, h, path, 404)
-			time.Sleep(time.Second)
-			status(t, h, "/certificate/14", 404)
-			if took := time.Since(began) - time.Second; took > 0 {
+			status(t, h, "/certificate/31", 404)
+			if took := time.Since(began); took > 0 {
 				t.Errorf("to deny what is not due took %v", took)
 			}
 			status(t, h, path, 503)
@@ -44,13 +42,16 @@ func TestANumberThatIsDueIsNotDeniedWithoutNews(t *testing.T) {
 	}
 }
 
-func TestMoreIsDueWhereTicksAreClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, config := ticking(50 * time.Millisecond)
-		time.Sleep(time.Second)
-		status(t, testlog.Handler(config), "/entry/40", 404)
-		status(t, testlog.Handler(config), "/entry/32", 503)
-	})
+// The interval may just have been set to 10 ms, and a window may have been pending.
+func TestWhatIsDueDoesNotDependOnThePaceSoFar(t *testing.T) {
+	for _, interval := range []time.Duration{50 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			_, config := ticking(interval)
+			time.Sleep(time.Second)
+			status(t, testlog.Handler(config), "/entry/131", 404)
+			status(t, testlog.Handler(config), "/entry/130", 503)
+		})
+	}
 }
 
 // The statements that were pending in an outage are stamped again, and published together.

@@ -43,6 +43,9 @@ type Config struct {
 	// Sure, which may be nil, reports false while the node cannot show that nothing is published
 	// past its head. It then gives all that it has, and denies no statement.
 	Sure func() bool
+	// Durable, which may be nil, returns nil once no crash can take back the ledger's head. Without
+	// that too, the node gives only the answers that hold for ever.
+	Durable func() error
 	// Wall, which may be nil, is the node's clock. A number that is due by that is denied only after news.
 	Wall func() time.Time
 	// Untold, which may be nil, returns how long ago the leader last knew that nothing past the head was published.
@@ -78,7 +81,7 @@ type api struct {
 		body   []byte
 	}
 	before atomic.Pointer[cosign.Frontier] // of the log without its head
-	pace   atomic.Pointer[pace]
+	dated  atomic.Pointer[dated]
 	shared sharedBodies
 	prover light.Prover
 	names  hot[nameKey]
@@ -157,6 +160,7 @@ var (
 	// Nobody's silence shows that a statement has no certificate.
 	errUnconfirmed = failure{http.StatusServiceUnavailable, "this witness has signed that statement, and cannot learn whether it was published: ask another"}
 	errUnsure      = failure{http.StatusServiceUnavailable, "this node has no news of the log, and cannot learn whether that was published: ask another"}
+	errUnsaved     = failure{http.StatusServiceUnavailable, "this node cannot store the newest statements: ask another"}
 	errBusy        = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
 )
 
@@ -171,6 +175,9 @@ func (a *api) whenServing(e endpoint) endpoint {
 		answer, err := e(r)
 		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
+		}
+		if err == nil && answer.cache != forEver && a.Durable != nil && a.Durable() != nil {
+			return response{}, errUnsaved
 		}
 		if errors.Is(err, ledger.ErrUnpublished) && !(sure && a.mayDeny()) {
 			return response{}, errUnsure

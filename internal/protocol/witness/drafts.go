@@ -40,6 +40,9 @@ func (d *draft) Code(c *wire.Codec) {
 	}
 }
 
+// hasChanges is false only for a draft that has come back from the mirror: see [maxMirrored].
+func (d *draft) hasChanges() bool { return len(d.Changes) == d.statement.Changes.Size }
+
 // A draftsHeader is the first entry of a draftStore.
 type draftsHeader struct {
 	Inquired uint64 // the highest term of a leader of version 6 that has asked for the drafts
@@ -69,6 +72,7 @@ func mergeDrafts(own, mirrored [][]byte) [][]byte {
 		return own
 	}
 	all := append([][]byte{draftsHeader{max(a.Inquired, b.Inquired), max(a.Settled, b.Settled)}.entry()}, own[1:]...)
+	own = disk.Mirrored{Abridge: abridgeDraft}.Abridged(own)
 	for _, entry := range mirrored[1:] {
 		if !slices.ContainsFunc(own, func(o []byte) bool { return bytes.Equal(o, entry) }) {
 			all = append(all, entry)
@@ -90,6 +94,7 @@ type draftStore struct {
 
 // openDrafts keeps what it can read of a damaged store, and reports that some may be lost.
 func openDrafts(folder disk.Mirrored, published *ledger.Ledger, now time.Time) (_ *draftStore, lost bool, err error) {
+	folder.Abridge = abridgeDraft
 	log, entries, err := folder.OpenLog(draftsName, draftsSize)
 	if log == nil {
 		return nil, false, fmt.Errorf("lodged statements: %w", err)
@@ -189,7 +194,9 @@ func (s *draftStore) settle(number uint64) error {
 
 // holds reports whether d's statement is kept, under d's ballot or a higher one.
 func (s *draftStore) holds(d *wire.Draft) bool {
-	return slices.ContainsFunc(s.kept, func(o *draft) bool { return !d.Ballot.Above(o.Ballot) && bytes.Equal(o.Statement, d.Statement) })
+	return slices.ContainsFunc(s.kept, func(o *draft) bool {
+		return o.hasChanges() && !d.Ballot.Above(o.Ballot) && bytes.Equal(o.Statement, d.Statement)
+	})
 }
 
 // rivals reports whether another draft is kept under d's ballot, at that number. No leader makes two.
@@ -207,7 +214,7 @@ func (s *draftStore) names(batch cosign.Digest) bool {
 // changes returns the changes d, if a draft names them.
 func (s *draftStore) changes(d cosign.Digest) []byte {
 	for _, o := range s.kept {
-		if o.statement.Changes == d {
+		if o.statement.Changes == d && o.hasChanges() {
 			return o.Changes
 		}
 	}

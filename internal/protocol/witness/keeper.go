@@ -16,11 +16,12 @@ import (
 // This file keeps the three together. A witness has either all that it ever said that it keeps, or is forgetful.
 
 // keeperLogs are the keeper's files. The promise comes last, since it vouches for the others.
-var keeperLogs = [...]keeperLog{{draftsName, draftsSize}, {escrow.LogName, escrow.LogSize}, {promiseName, promiseSize}}
+var keeperLogs = [...]keeperLog{{draftsName, draftsSize, abridgeDraft}, {escrow.LogName, escrow.LogSize, nil}, {promiseName, promiseSize, nil}}
 
 type keeperLog struct {
-	name string
-	size int
+	name    string
+	size    int
+	abridge func([]byte) []byte // see [disk.Mirrored]
 }
 
 // keeperMayBeOld reports whether any of the keeper's logs may have been put back, or deleted. Each has a mark,
@@ -60,7 +61,9 @@ func (w *Witness) mendKeeper(ownMirror bool) (covered bool, err error) {
 	}
 	covered = true
 	for i, l := range keeperLogs {
-		sound, failure := w.keeperFolder().Mend(l.name, l.size, merges[i])
+		folder := w.keeperFolder()
+		folder.Abridge = l.abridge
+		sound, failure := folder.Mend(l.name, l.size, merges[i])
 		covered, err = covered && sound, errors.Join(err, failure)
 	}
 	return covered, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -54,6 +55,28 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 		w.noteWrite(mirrorError(err))
 	}
 	return nil
+}
+
+// maxMirrored bounds a vote or a draft in the mirror, so that no rush of changes can fill that. A larger one goes
+// there without its changes. After a restore it binds the witness all the same, which fetches them as it does a batch.
+const maxMirrored = 16 << 10
+
+func abridgeVote(entry []byte) []byte {
+	v := new(vote)
+	return abridge(entry, v, &v.Changes)
+}
+
+func abridgeDraft(entry []byte) []byte {
+	d := new(draft)
+	return abridge(entry, d, &d.Changes)
+}
+
+func abridge(entry []byte, as wire.Message, changes *[]byte) []byte {
+	if len(entry) <= maxMirrored || wire.Unmarshal(entry, as) != nil {
+		return entry
+	}
+	*changes = nil
+	return wire.Marshal(as)
 }
 
 func mirrorError(err error) error {

@@ -1,11 +1,14 @@
 package witness
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // mirrored returns a network of four witnesses that have mirrors.
@@ -177,4 +180,37 @@ func TestEvidenceThatTheDiskRefusesOutlastsTheProcess(t *testing.T) {
 	n.wantEvidence(cosign.TwoStamps, w)
 	n.restart(w, w.disk) // the disk has it now
 	n.wantEvidence(cosign.TwoStamps, w)
+}
+
+func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
+	n, w := mirrored(t)
+	backup, head := w.disk.Clone(), n.genesis
+	for range cosign.Window {
+		var rush []byte
+		for i := 0; len(rush) < 100<<10; i++ {
+			rush = append(rush, changes(fmt.Sprintf("a%d-%d", head.Number, i))...)
+		}
+		head = must(head.Next(nil, rush, nil))
+		n.check(w.drafts.keep(&draft{Draft: wire.Draft{Statement: head.Bytes, Changes: rush}, statement: head.Statement}))
+		n.wantPiece(w, n.propose(head, n.nodes...))
+	}
+	size := 0
+	for _, name := range testnet.Must(w.mirror.List()) {
+		size += len(testnet.Must(disk.ReadFile(w.mirror, name)))
+	}
+	if size > 512<<10 {
+		t.Errorf("the mirror takes %d bytes", size)
+	}
+
+	// It still binds the witness, which keeps and signs nothing until it has the changes again.
+	n.restore(w, backup)
+	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SignedAnother)
+	if d := (&wire.Draft{Statement: head.Bytes}); len(w.draftsAfter(0)) != cosign.Window || w.drafts.holds(d) {
+		t.Errorf("it tells of %d drafts, and holds the last: %v", len(w.draftsAfter(0)), w.drafts.holds(d))
+	}
+	n.wantPiece(w, n.propose(head, w))
+	n.isolate(w)
+	if n.restart(w, w.disk); w.pool.valid(head.Number, head.Root) == nil {
+		t.Error("it has signed what it does not have on disk")
+	}
 }

@@ -60,7 +60,7 @@ func (s *recordHeader) Code(c *wire.Codec) {
 type vote struct {
 	Stamp     cosign.Stamp  // the authority's, of Statement
 	Statement []byte        // its bytes
-	Changes   []byte        // all that the statement's changes line names
+	Changes   []byte        // all that the statement's changes line names; but see [maxMirrored]
 	Batch     cosign.Digest // which is in a file of its own: see [batches]
 }
 
@@ -260,7 +260,7 @@ func (r *record) save() (err error) {
 func (r *record) write(how func(*disk.Log, ...[]byte) error, entries [][]byte) error {
 	err := how(r.log, entries...)
 	if err == nil && r.mirror != nil {
-		err = mirrorError(how(r.mirror, entries...))
+		err = mirrorError(how(r.mirror, disk.Mirrored{Abridge: abridgeVote}.Abridged(entries)...))
 	}
 	r.unsaved = err != nil
 	return err

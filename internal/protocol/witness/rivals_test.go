@@ -19,11 +19,14 @@ func TestARivalInTheRecordOutlastsCatchingUp(t *testing.T) {
 	n.isolate(w)
 	n.wantPiece(w, n.propose(after(head, "b"), w))
 	n.Kill(w.name)
-	n.leftOut, n.lose = 1, nil
-	n.advance(head, 30, n.nodes[1:]...)
+	n.leftOut = 1
+	n.lose = func(_, _ core.Peer, m wire.Message) bool { _, gossip := m.(*wire.Gossip); return gossip }
+	head = n.advance(head, 30, n.nodes[1:]...)
 	n.restart(w, w.disk)
+	n.advance(head, 1, n.nodes...) // so its gossip has a newer stamp to show
+	n.lose = nil
 	n.Run(10 * time.Second)
-	if w.head.Number != 32 {
+	if w.head.Number != 33 {
 		t.Fatalf("it has not caught up: %+v", w.Status())
 	}
 	n.wantEvidence(cosign.StampAgainstCertificate, n.nodes...)

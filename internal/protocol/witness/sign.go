@@ -180,6 +180,8 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 		}
 		if !w.votedFor(c) {
 			votes = append(votes, &vote{c.Stamp, c.Statement, c.Changes, c.statement.Batch})
+		} else if v := w.record.voted[c.number()]; len(v.Changes) < len(c.Changes) { // the mirror had left them out
+			v.Changes, w.record.unsaved = c.Changes, true
 		}
 	}
 	before := w.env.Clock.Now()

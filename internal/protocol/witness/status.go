@@ -196,6 +196,7 @@ func (w *Witness) retryDisk(now time.Time) {
 	if w.record.unsaved || c.trouble != nil {
 		w.noteWrite(w.record.save())
 	}
+	w.complain(w.ledger.Flush())
 	if c.failure != nil && now.Sub(c.lastFailure) > 3*time.Second {
 		c.failure = nil
 		w.env.Log.Info("the disk takes writes again")

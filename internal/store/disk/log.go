@@ -20,7 +20,8 @@ import (
 //
 // A Log is not safe for concurrent use.
 type Log struct {
-	mirror *Log // takes each write that has worked here; or nil
+	mirror   *Log                    // takes each write that has worked here; or nil
+	abridged func([][]byte) [][]byte // what it takes of the records
 
 	fsys  FS
 	name  string
@@ -140,7 +141,7 @@ func (l *Log) Append(records ...[]byte) error {
 	if err := l.append(records); err != nil || l.mirror == nil {
 		return err
 	}
-	return l.mirror.Append(records...)
+	return l.mirror.Append(l.abridged(records)...)
 }
 
 func (l *Log) append(records [][]byte) error {
@@ -199,7 +200,7 @@ func (l *Log) Rewrite(records ...[]byte) error {
 	if err := l.rewrite(records); err != nil || l.mirror == nil {
 		return err
 	}
-	return l.mirror.Rewrite(records...)
+	return l.mirror.Rewrite(l.abridged(records)...)
 }
 
 func (l *Log) rewrite(records [][]byte) (err error) {

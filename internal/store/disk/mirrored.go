@@ -10,6 +10,20 @@ import (
 type Mirrored struct {
 	FS     FS
 	Mirror FS // or nil
+	// Abridge, if not nil, returns what the mirror keeps of a record.
+	Abridge func(record []byte) []byte
+}
+
+// Abridged returns what the mirror keeps of records.
+func (m Mirrored) Abridged(records [][]byte) [][]byte {
+	if m.Abridge == nil {
+		return records
+	}
+	kept := make([][]byte, len(records))
+	for i, r := range records {
+		kept[i] = m.Abridge(r)
+	}
+	return kept
 }
 
 // A Merge returns the records that hold all that two copies of a log do. Neither is empty, and they differ.
@@ -32,7 +46,7 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 	same := func(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) }
 	covered, all := mirror.epoch != 0, own
 	switch {
-	case merge == nil || cmp.Or(damage, mirrorDamage) != nil || len(mirrored) == 0 || same(own, mirrored):
+	case merge == nil || cmp.Or(damage, mirrorDamage) != nil || len(mirrored) == 0 || same(m.Abridged(own), mirrored):
 	case len(own) == 0:
 		all = mirrored
 	default:
@@ -43,7 +57,7 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 			return covered, err
 		}
 	}
-	if !same(all, mirrored) || !covered {
+	if all = m.Abridged(all); !same(all, mirrored) || !covered {
 		_ = mirror.Rewrite(all...) // so does the next write, and nothing rests on that until it has
 	}
 	return covered, nil
@@ -57,6 +71,7 @@ func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
 		return log, records, damage
 	}
 	var err error
+	log.abridged = m.Abridged
 	if log.mirror, _, err = OpenLog(m.Mirror, name, size); log.mirror == nil {
 		log.Close()
 		return nil, nil, err

@@ -42,8 +42,9 @@ type store struct {
 	bases     [indexedKinds]base
 	doubtBase atomic.Bool // a record could not be unpacked, and its base may be one of those
 
-	syncing    sync.Mutex
-	syncFailed atomic.Bool // the last one did
+	syncing     sync.Mutex
+	flushFailed atomic.Bool // the last one did
+	syncFailed  atomic.Bool // the last one did
 	// Counts of the names given in the archive. An earlier process may have left one.
 	links       atomic.Int64
 	syncedLinks int64 // under syncing
@@ -100,7 +101,8 @@ func (s *store) append(records ...record) error {
 }
 
 // flush writes what is unwritten.
-func (s *store) flush() error {
+func (s *store) flush() (err error) {
+	defer func() { s.flushFailed.Store(err != nil) }()
 	if len(s.unwritten) == 0 {
 		return nil
 	}
