@@ -20,7 +20,11 @@ import (
 func openMirror(c *config.Witness, first *cosign.Roster, name string, log *slog.Logger) (*disk.Folder, error) {
 	if dir := c.Mirror(); dir != "" {
 		own := partOf(dir, first, name)
-		folder, err := disk.OpenVolatile(own)
+		open := disk.OpenFolder // in memory its syncs cost nothing, and on a second disk they make it outlast a boot
+		if dir == config.MirrorBeside(c.Data) {
+			open = disk.OpenVolatile
+		}
+		folder, err := open(own)
 		if err == nil {
 			return folder, nil
 		}

@@ -80,3 +80,12 @@ func TestAMirrorThatIsLeftBehindVouchesForNothing(t *testing.T) {
 		}
 	}
 }
+
+// Only a sync that is really made fails on a folder that is closed.
+func TestAMirrorThatTheOperatorNamesIsSynced(t *testing.T) {
+	t.Setenv(config.MirrorVariable, t.TempDir())
+	folder := testnet.Must(openMirror(witnessIn(t), testnet.New(4, 3).Roster, "w0", slog.New(slog.DiscardHandler)))
+	if folder.Close(); folder.Sync() == nil {
+		t.Error("it would not outlast a power cut")
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"os"
 
 	"golang.org/x/net/netutil"
 
@@ -51,16 +49,10 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 		keys = append(keys, next.Transport)
 	}
 	if c.AuditLog != "" {
-		log, err := os.OpenFile(c.AuditLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-		if err != nil {
-			return fmt.Errorf("opening the audit log: %w", err)
-		}
-		defer log.Close()
-		// One write, so a line is whole even if the process is killed.
-		machine.Audit = func(r witness.AuditEntry) error {
-			_, err := log.WriteString(r.String() + "\n")
+		if err := appendAudit(c.AuditLog, ""); err != nil {
 			return err
 		}
+		machine.Audit = func(r witness.AuditEntry) error { return appendAudit(c.AuditLog, r.String()+"\n") }
 	}
 
 	n, err := open(&c.Node, transport.Config{Self: core.Peer(key.Name), Keys: keys}, hooks)
@@ -104,8 +96,8 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 	})))
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
-		Want: func(number uint64) { n.driver.post(func() { w.Want(number) }) },
-		Durable: w.Ledger().Durable, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
+		Want:    func(number uint64) { n.driver.post(func() { w.Want(number) }) },
+		Durable: true, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
 	})
 	err = n.run(ctx, mux, meter(netutil.LimitListener(n.listener, readapi.WitnessLimits.Requests), 8000))
 	return errors.Join(err, w.Close())

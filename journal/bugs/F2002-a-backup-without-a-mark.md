@@ -11,3 +11,5 @@
 **Cost.** A witness of version 5 or 6 sits out once at its upgrade if it has signed nothing since its files were made, or its file system keeps no times of birth.
 
 **Test.** `TestABackupFromBeforeTheUpgradeSitsOut`, and "an upgrade" in `TestWhatIsNoRestoreBeginsNoSitOut`.
+
+**Still open.** Files that were overwritten in place from a backup, before this release first ran, keep their times of birth and pass. `TestBugFilesThatWereRestoredInPlaceBeforeTheUpgradeSignTwice` shows it.

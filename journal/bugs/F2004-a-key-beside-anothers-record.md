@@ -6,8 +6,10 @@
 
 **Cause.** A record named its witness, and not its key.
 
-**Fix.** `record-owner` lists the keys: the one of `keygen`, and each that the witness has since been started with as its next. With any other it sits out. A record that an earlier release made is taken to be of the key with which this one first finds it.
+**Fix.** `record-owner` lists the keys: the one of `keygen`, and each that the witness has since been started with as its next. With any other it sits out.
 
 **Cost.** Next keys that replace the old before the witness has once been started with both cost a sit-out.
 
 **Test.** `TestAKeyBesideTheRecordOfAnotherSitsOut`.
+
+**Still open.** A first record that an earlier release made names no key. It counts as [an image](F2084-witnesses-from-images.md) does, and so passes if no peer in the sample knows of a certificate. `TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice` shows it.

@@ -8,8 +8,8 @@
 
 **Fix.** A genuine stamp or certificate that the head has passed is kept until it is shown to be of the published log, or has become evidence ([`rivals.go`](../../internal/protocol/witness/rivals.go)). A proven rival goes to disk before the record drops any vote. The witness asks for the certificate, and shows the rival to its peers, whose own vote makes evidence too. The same rule now covers rival certificates, hearsay, a peer's report, votes that the ledger had passed before a restart, and a vote that differs from the mirror's.
 
-If no certificate of that number was ever given out, and every peer has dropped its vote, the rival is kept and logged, but no kind of evidence fits it.
-
 **Cost.** A start reads the root of each number that the record has a vote at.
 
 **Test.** `TestARivalInTheRecordOutlastsCatchingUp`, `TestARivalIsKeptUntilItsCertificateComes`.
+
+**Still open.** If no certificate of that number was ever given out, and every peer has dropped its vote, the rival is kept and logged, but no kind of evidence fits it. That takes a new kind, with a proof of consistency. `TestBugARivalAtANumberWithoutACertificateMakesNoEvidence` shows it.

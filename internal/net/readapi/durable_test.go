@@ -1,8 +1,10 @@
 package readapi_test
 
 import (
+	"net/http/httptest"
 	"testing"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testlog"
@@ -13,11 +15,15 @@ func TestNoCrashTakesBackAHeadThatWasGiven(t *testing.T) {
 	log, folder := testlog.New(network), new(disk.Memory)
 	log.Ledger = testnet.Must(ledger.Open(folder, network.Roster, ledger.Config{}))
 	config := log.Config()
-	config.Durable = log.Ledger.Durable
+	config.Durable = true
 	h := testlog.Handler(config)
 	wantKept := func(number uint64) {
 		t.Helper()
-		status(t, h, "/checkpoint", 200)
+		given := httptest.NewRecorder()
+		h.ServeHTTP(given, httptest.NewRequest("GET", "/checkpoint", nil))
+		if c, err := cosign.PeekCheckpoint(given.Body.Bytes()); err != nil || c.Number != number {
+			t.Fatalf("the checkpoint is %q, want number %d", given.Body, number)
+		}
 		cut := folder.Clone()
 		cut.Crash(nil)
 		if head := testnet.Must(ledger.Open(cut, network.Roster, ledger.Config{})).Head().Number; head != number {
@@ -30,9 +36,8 @@ func TestNoCrashTakesBackAHeadThatWasGiven(t *testing.T) {
 	folder.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
 	log.Grow(5)
 	folder.OnWrite(nil)
-	for _, path := range []string{"/checkpoint", "/head"} {
-		status(t, h, path, 503)
-	}
+	wantKept(3)
+	status(t, h, "/head", 503)
 	status(t, h, "/certificate/5", 200)
 	testnet.Must(0, log.Ledger.Flush())
 	wantKept(5)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
@@ -83,6 +84,18 @@ func TestInAnOutageAReplicaDeniesOnTheLeadersNextWord(t *testing.T) {
 		cut := time.Now()
 		config.Untold = func() time.Duration { return time.Since(cut) }
 		config.Current = func() bool { return time.Since(cut) < time.Second }
+		status(t, testlog.Handler(config), "/certificate/13", 503)
+	})
+}
+
+func TestBugANodeWhoseClockIsBehindDeniesWhatIsDue(t *testing.T) {
+	if knownbug.Open(t, "F2025") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		_, config := ticking(time.Second)
+		config.Wall = func() time.Time { return time.Now().Add(-3 * time.Second) }
+		time.Sleep(2 * time.Second)
 		status(t, testlog.Handler(config), "/certificate/13", 503)
 	})
 }

@@ -43,9 +43,9 @@ type Config struct {
 	// Sure, which may be nil, reports false while the node cannot show that nothing is published
 	// past its head. It then gives all that it has, and denies no statement.
 	Sure func() bool
-	// Durable, which may be nil, returns nil once no crash can take back the ledger's head. Without
-	// that too, the node gives only the answers that hold for ever.
-	Durable func() error
+	// Durable says that nothing but its own disk keeps the node's head from going back. While a crash could take
+	// that back, it gives only the answers that hold for ever, and as its checkpoint the last one that is safe.
+	Durable bool
 	// Wall, which may be nil, is the node's clock. A number that is due by that is denied only after news.
 	Wall func() time.Time
 	// Untold, which may be nil, returns how long ago the leader last knew that nothing past the head was published.
@@ -176,8 +176,10 @@ func (a *api) whenServing(e endpoint) endpoint {
 		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
 		}
-		if err == nil && answer.cache != forEver && a.Durable != nil && a.Durable() != nil {
-			return response{}, errUnsaved
+		if err == nil && answer.cache != forEver && a.Durable && a.Ledger.Durable() != nil {
+			if answer.body = a.Ledger.DurableCertificate(); answer.body == nil || r.URL.Path != "/checkpoint" {
+				return response{}, errUnsaved
+			}
 		}
 		if errors.Is(err, ledger.ErrUnpublished) && !(sure && a.mayDeny()) {
 			return response{}, errUnsure

@@ -27,7 +27,7 @@ func (w *Witness) fileVotes() (lacked []*vote) {
 // fileVote stores a vote's statement if the ledger can tell that it is the published one.
 func (w *Witness) fileVote(v *vote) bool {
 	before, err := w.ledger.FrontierAt(v.Stamp.Number - 1)
-	if err != nil {
+	if s, _ := cosign.ParseStatement(v.Statement); err != nil || s == nil || len(v.Changes) != s.Changes.Size {
 		return false
 	}
 	after := cosign.Checkpoint{Origin: w.head.Origin, Number: v.Stamp.Number, Root: before.Append(cosign.LeafHash(v.Statement)).Root()}

@@ -88,3 +88,25 @@ func TestVotesInAHoleStayUntilTheyAreFiled(t *testing.T) {
 		t.Errorf("it has %d votes left, and its ledger says: %v", len(w.record.votes), err)
 	}
 }
+
+// The mirror has brought the votes back without their changes.
+func TestAVoteWithoutItsChangesIsNotFiled(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	w.config.Far = 20
+	signed := n.advance(n.genesis, 1, n.nodes...)
+	w.record.votes[0].Changes = nil
+	n.check(w.record.save())
+	n.Kill(w.name)
+	n.advance(signed, 40, n.nodes[1:]...)
+	n.lose = func(_, to core.Peer, m wire.Message) bool {
+		_, entries := m.(*wire.Entries)
+		return entries && to == w.name
+	}
+	n.restart(w, w.disk)
+	n.Run(10 * time.Second)
+	n.send(n.certificate(signed), w)
+	if len(w.fileVotes()) != 1 || !w.holdsCertificate(signed.Checkpoint) || !w.ledger.Lacks(ledger.Statements, 1) {
+		t.Error("it has filed a statement whose changes it lacks, or never got the certificate")
+	}
+}

@@ -124,6 +124,9 @@ func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
 	if err == nil && origin == disk.Unmarked && o == nil {
 		proven, err = bornBeforeItsContents(log, r, certified)
 	}
+	if err == nil && o == nil && neverUsed(r) {
+		proven = false // nothing says for which key it was made
+	}
 	if err != nil {
 		log.Close()
 		return nil, err

@@ -6,16 +6,18 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 )
 
-// silentAfter is how long the head may stand still, or no node be heard, before the witness says so.
-// After half of that without a word it asks: while the log stands still, nobody else need speak to it.
+// silentAfter is how long the head may stand still, or the witness be out of touch, before the witness says so.
+// After half of that it asks: while the log stands still, nobody else need speak to it.
 const silentAfter = 20 * time.Second
 
 // silence tells a witness that is cut off from one whose log has stopped. It is noted at each turn of the chores.
 type silence struct {
-	heard   bool                      // a message has come since the last turn
-	heardAt atomic.Pointer[time.Time] // the last turn at which one had
+	replica bool                      // one has spoken since heardAt
+	peers   map[core.Peer]bool        // those of the [Witness.circle] that have
+	heardAt atomic.Pointer[time.Time] // the last turn at which the witness was in touch
 	movedAt time.Time                 // the last turn at which the head had moved
 }
 
@@ -24,12 +26,39 @@ func (w *Witness) watchSilence(now time.Time) {
 	if w.head.Number > w.gossip.head {
 		s.movedAt = now
 	}
-	if s.heard {
-		s.heard = false
+	// Peers that are cut off with it speak too, so it takes most of them, itself included.
+	circle := w.circle()
+	if s.replica || s.movedAt.Equal(now) || len(s.peers) > 0 && 2*(len(s.peers)+1) > len(circle)+1 {
+		s.replica = false
+		clear(s.peers)
 		s.heardAt.Store(new(now))
 	}
-	if peers := w.gossip.peers; now.Sub(*s.heardAt.Load()) >= silentAfter/2 && len(peers) > 0 {
-		w.askPending(0, peers[w.gossip.turn%len(peers)])
+	if now.Sub(*s.heardAt.Load()) < silentAfter/2 {
+		return
+	}
+	for i, m := range circle {
+		if !s.peers[m.peer] && (i+w.gossip.turn)%4 == 0 && w.directory.Known(m.peer) {
+			w.askPending(0, m.peer)
+		}
+	}
+}
+
+// circle returns the peers that stand for the roster: the first of the sample.
+func (w *Witness) circle() []sampled {
+	if w.sample == nil {
+		return nil
+	}
+	return w.sample.members[:min(firstSample, len(w.sample.members))]
+}
+
+// hear notes that a node has spoken.
+func (w *Witness) hear(from core.Peer) {
+	if from.IsReplica() {
+		w.silence.replica = true
+	} else if w.sample != nil {
+		if i, drawn := w.sample.index[from]; drawn && i < firstSample {
+			w.silence.peers[from] = true
+		}
 	}
 }
 
@@ -38,8 +67,8 @@ func (w *Witness) cutOff() bool {
 	return w.env.Clock.Now().Sub(*w.silence.heardAt.Load()) >= silentAfter
 }
 
-// Ready reports whether the witness serves, and has heard some node in the last 20 s. One that has not goes on
-// serving, for it may be the last that is left, but others may know more. It is safe for concurrent use.
+// Ready reports whether the witness serves, and in the last 20 s has had a new statement, or heard a replica or most of its
+// circle. One that has not goes on serving, for it may be the last that is left, but others may know more. It is safe for concurrent use.
 func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff() }
 
 // newsLasts is how long a head that has just moved counts as the newest.

@@ -93,3 +93,18 @@ func TestAWitnessThatIsStuckIsNotReady(t *testing.T) {
 		t.Error("it is ready after 20 s without a step")
 	}
 }
+
+func TestWitnessesThatAreCutOffTogetherAreNotReady(t *testing.T) {
+	n := newNetwork(t, 7, 5)
+	apart := func(p core.Peer) bool { return p == n.nodes[0].name || p == n.nodes[1].name }
+	n.lose = func(from, to core.Peer, _ wire.Message) bool { return apart(from) != apart(to) || from.IsReplica() }
+	n.Run(2 * silentAfter)
+	for range 30 {
+		n.Run(time.Second)
+		for _, w := range n.nodes {
+			if w.Ready() == apart(w.name) {
+				t.Fatalf("%s is ready: %v", w.name, w.Ready())
+			}
+		}
+	}
+}

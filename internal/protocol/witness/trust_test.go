@@ -90,6 +90,17 @@ func TestAKeyBesideTheRecordOfAnotherSitsOut(t *testing.T) {
 	n.wantObstacle(w, SittingOut)
 }
 
+func TestAFirstRecordThatNamesNoKeySitsOutInALogThatHasBegun(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, fresh := n.nodes[0], new(disk.Memory)
+	n.leftOut = 1
+	n.advance(n.genesis, 1, n.nodes...)
+	n.check(Create(fresh, string(w.name)))
+	n.check(fresh.Remove(ownerName))
+	n.restore(w, fresh)
+	n.wantObstacle(w, SittingOut)
+}
+
 func TestTheRecordOfAnotherLogIsRefused(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, key := n.nodes[0], n.keys.Keys[0].PublicKey()

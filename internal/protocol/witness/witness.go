@@ -189,7 +189,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 		return nil, err
 	}
 	w.published, w.firstHead = w.head.Number, w.head.Number
-	w.silence.movedAt = w.started
+	w.silence.movedAt, w.silence.peers = w.started, map[core.Peer]bool{}
 	w.silence.heardAt.Store(new(w.started))
 	w.highest.Store(w.record.reach())
 	w.planSettling()
@@ -302,7 +302,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if !w.budget.Admit(from, m) {
 		return
 	}
-	w.silence.heard = true
+	w.hear(from)
 	if addresses, ok := m.(*wire.Addresses); ok && w.directory.Receive(from, m) {
 		w.receiveAddresses(addresses)
 		return

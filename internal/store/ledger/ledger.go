@@ -98,6 +98,7 @@ type Ledger struct {
 	mu          sync.RWMutex
 	head        *Tip
 	certificate []byte // of the head
+	written     []byte // that of the newest head of which the disk has refused nothing
 	time        int64  // in that
 	segments    segments
 	growth      growth
@@ -326,6 +327,7 @@ func (l *Ledger) AddCertificate(c *cosign.Certificate) error {
 
 // append adds records to history. If the store refuses them, a save may be what it waits for.
 func (l *Ledger) append(records ...record) error {
+	l.noteWritten()
 	l.noteHeld(records)
 	err := l.store.append(records...)
 	if err != nil {
