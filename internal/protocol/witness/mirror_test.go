@@ -185,6 +185,12 @@ func TestEvidenceThatTheDiskRefusesOutlastsTheProcess(t *testing.T) {
 func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
 	n, w := mirrored(t)
 	backup, head := w.disk.Clone(), n.genesis
+	propose := func(to ...*node) *wire.Proposal {
+		p := n.proposal(head, 0)
+		p.Changes = nil // they are too many to ride along
+		n.send(p, to...)
+		return p
+	}
 	for range cosign.Window {
 		var rush []byte
 		for i := 0; len(rush) < 100<<10; i++ {
@@ -192,7 +198,10 @@ func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
 		}
 		head = must(head.Next(nil, rush, nil))
 		n.check(w.drafts.keep(&draft{Draft: wire.Draft{Statement: head.Bytes, Changes: rush}, statement: head.Statement}))
-		n.wantPiece(w, n.propose(head, n.nodes...))
+		for _, o := range n.nodes {
+			o.fetcher.Put(rush)
+		}
+		n.wantPiece(w, propose(n.nodes...))
 	}
 	size := 0
 	for _, name := range testnet.Must(w.mirror.List()) {
@@ -208,7 +217,8 @@ func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
 	if d := (&wire.Draft{Statement: head.Bytes}); len(w.draftsAfter(0)) != cosign.Window || w.drafts.holds(d) {
 		t.Errorf("it tells of %d drafts, and holds the last: %v", len(w.draftsAfter(0)), w.drafts.holds(d))
 	}
-	n.wantPiece(w, n.propose(head, w))
+	n.Run(2 * time.Second)
+	n.wantPiece(w, propose(w))
 	n.isolate(w)
 	if n.restart(w, w.disk); w.pool.valid(head.Number, head.Root) == nil {
 		t.Error("it has signed what it does not have on disk")
