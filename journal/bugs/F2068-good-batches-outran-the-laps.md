@@ -7,8 +7,8 @@
 **Cause.** Spilled pages made no save due, so several zones gathered before a lap began. The lap then copied the whole zone, also the pages that the last batch had just written.
 
 **Fix.** A snapshot that has spilled is saved at once. A lap begins at one and a half times the zone, spares the files that the last save has brought, and moves as much as that has adopted.
-After a batch it therefore has little to copy, and ends in one save.
+After a batch it therefore has little to copy, and ends in one save. If the disk refuses a lap, the save goes on without it, and the lap rests for 16 statements.
 
 **Cost.** Laps come two to three times as often as when they began at twice the zone plus 64 MiB. That much is needed for the old files, a lap's copy and a trial to fit into four times the zone.
 
-**Test.** `TestBatchesInARowFitFourTimesTheZone`.
+**Tests.** `TestBatchesInARowFitFourTimesTheZone` and `TestALapWithoutRoomHoldsUpNoSave`.

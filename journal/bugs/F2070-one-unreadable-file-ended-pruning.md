@@ -10,7 +10,8 @@
 A replica keeps that one file and tries again at each sweep, since its hashes may be the only copy.
 
 The step before had the same fault: a file with hashes that must stay kept the floor from rising, with only a warning. To go on would lose them, so at the second failure the node exits and names the file.
+So it does for an unreadable page of the index, which failed every save.
 
 **Cost.** One call to the file system for each statement of the log, once in a process that meets such a file. A replica's status does not count the file that it keeps, of about 64 MiB at most.
 
-**Tests.** `TestAnUnreadablePrunedFileHoldsUpNoOther` and `TestAFileThatKeepsALedgerFromPruningIsReported`.
+**Tests.** `TestAnUnreadablePrunedFileHoldsUpNoOther`, `TestAFileThatKeepsALedgerFromPruningIsReported` and `TestAFileThatKeepsALedgerFromSavingIsReported`.

@@ -72,7 +72,7 @@ type Config struct {
 	Keeper Keeper
 	// Damaged hears that a page of the snapshot is lost, and should end the process. If it is nil or returns, whatever
 	// needed the page panics. The next Open checks all of the snapshot, and if need be does without, so that it is fetched again.
-	// It also hears of a file that cannot be read, if that has twice in a row kept the ledger from pruning.
+	// It also hears of a file that cannot be read, if that has twice in a row kept the ledger from pruning or saving.
 	Damaged func(error)
 	Log     *slog.Logger
 	Work    core.Work
@@ -123,6 +123,8 @@ type Ledger struct {
 	savedPlaces map[place]bool // of that state's rosters and kept records; under saving
 	trailed     uint64         // the floor at the last [Ledger.trailSkipped]; under saving
 	unarchived  uint64         // no number below it has a batch in the archive; under saving
+	unsavable   bool           // a read has failed the last save; under saving
+	unprunable  bool           // or the last pruning; for the writing goroutine
 	presync     *disk.Job      // see [Ledger.Presync]; for the writing goroutine
 	plan        savePlan       // under mu
 }

@@ -64,14 +64,12 @@ func (l *Ledger) tendSegments() {
 	cut := false
 	if limits != (Limits{}) && head >= g.retryAt {
 		failure := l.fsys.Watch()
-		if pruned, err := l.prune(g); err == nil {
+		pruned, err := l.prune(g)
+		if l.noteUnread(&l.unprunable, "history cannot be pruned", err, failure()); err == nil {
 			g = pruned
 			l.stopRecalling(g)
 			cut = l.cut(g)
 		} else {
-			if g.retryAt != 0 && failure() != nil && l.config.Damaged != nil {
-				l.config.Damaged(fmt.Errorf("history cannot be pruned, so the disk would fill up: %w; %s", err, ifItKeepsFailing))
-			}
 			l.config.Log.Warn("cannot prune history, and will try again", "error", err)
 			g.retryAt = head + uint64(l.config.SaveEvery)
 		}

@@ -170,7 +170,7 @@ func (l *Ledger) capture() *state {
 // save needs l.saving. A crash at any point leaves the old state, from which the
 // index is rebuilt, or the new one with all that it refers to.
 func (l *Ledger) save(s *state) error {
-	err := s.refused
+	failure, err := l.fsys.Watch(), s.refused
 	if err == nil {
 		err = l.store.sync()
 	}
@@ -189,6 +189,7 @@ func (l *Ledger) save(s *state) error {
 		l.noteSaved(s)
 		l.pages.Saved(s.paged)
 	}
+	l.noteUnread(&l.unsavable, "the ledger cannot be saved", err, failure())
 	var undeleted error
 	if s.floor > 0 && err == nil {
 		undeleted = l.sweep(s)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 
 	"halden.example/halden/internal/store/disk"
@@ -47,6 +48,16 @@ func (l *Ledger) deleteSegment(segment int, floor uint64) error {
 		return err
 	}
 	return l.fsys.Remove(segmentFile(segment))
+}
+
+// noteUnread takes the outcome of work without which the disk would fill up, and the last read that has failed meanwhile.
+// If such a read has ended the work twice in a row, [Config.Damaged] hears of it.
+func (l *Ledger) noteUnread(before *bool, what string, outcome, read error) {
+	unread := read != nil && errors.Is(outcome, read)
+	if unread && *before && l.config.Damaged != nil {
+		l.config.Damaged(fmt.Errorf("%s: %w; %s", what, outcome, ifItKeepsFailing))
+	}
+	*before = unread
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

@@ -69,3 +69,16 @@ func TestAFileThatKeepsALedgerFromPruningIsReported(t *testing.T) {
 		t.Errorf("the floor is at %d, and the node has heard %v", l.Floor(), reported)
 	}
 }
+
+// Each save must read the newest page of the index. Without saves, nothing is deleted, and in the end nothing more is published.
+func TestAFileThatKeepsALedgerFromSavingIsReported(t *testing.T) {
+	m := new(disk.Memory)
+	var reported error
+	l := testnet.Must(ledger.Open(m, long().Tips[0].Roster, ledger.Config{SaveEvery: 8, Damaged: func(err error) { reported = err }}))
+	check(t, long().Publish(l, 30))
+	m.OnRead(unreadable("ledger.index.0"))
+	check(t, long().Publish(l, 80))
+	if !errors.Is(reported, syscall.EIO) || !strings.Contains(reported.Error(), "ledger.index.0") {
+		t.Errorf("the node has heard %v", reported)
+	}
+}

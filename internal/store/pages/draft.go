@@ -39,7 +39,7 @@ type draft struct {
 	ends      []int64 // of first, and of those that are added, but for the last
 	end       int64   // of the tail, without the buffer
 	written   int     // bytes in all
-	moveUntil int     // it moves pages for the lap until it has written so much; 0 before the first
+	moveUntil int     // it moves pages for the lap until it has written so much; 0 before the first, and -1 if the lap rests
 	committed bool
 }
 
@@ -57,6 +57,9 @@ func (s *Store) begin(t *tail) *draft {
 	d := &draft{s: s, tail: t, uses: map[*shelf]*use{}}
 	if d.isSave() {
 		d.lap, d.moves = s.lap, s.config.Large/2+s.adopted
+	}
+	if s.rest > 0 {
+		d.moveUntil = -1
 	}
 	if t.file != nil && (s.closed || t.file.unfit.Load() || t.file.number < d.lap) {
 		t.file = nil

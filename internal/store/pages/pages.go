@@ -77,6 +77,7 @@ type Store struct {
 	strays  []stray // all the others that may take room
 	next    uint32  // the number of the next new file
 	lap     uint32  // a lap is under way while there are files below it
+	rest    int     // for so many more calls of Due, the lap moves nothing
 	closed  bool
 
 	written checkpoint // by the last save that has written its pages; it may not be durable
@@ -211,7 +212,14 @@ func (s *Store) Save(snap *snapshot.Snapshot) ([]byte, error) {
 	s.planLap()
 	s.mu.Unlock()
 	var d *draft
-	head, total, err := s.Pager.Save(func() snapshot.Draft { d = s.begin(&s.saves); return d }, snap)
+	begin := func() snapshot.Draft { d = s.begin(&s.saves); return d }
+	head, total, err := s.Pager.Save(begin, snap)
+	if err != nil && d.moveUntil > 0 { // there may be room for the new pages alone
+		s.mu.Lock()
+		s.rest = lapRest
+		s.mu.Unlock()
+		head, total, err = s.Pager.Save(begin, snap)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -91,13 +91,17 @@ func (s *Store) emptyUnused(snap *snapshot.Snapshot, files shelf) {
 	}
 }
 
+// lapRest is for about how many statements a lap pauses after the disk has refused it. Each try may fill the disk for a moment.
+const lapRest = 16
+
 // Due reports whether a large snapshot should be saved: to have a checkpoint at all, or to free memory or room on the disk.
 // Pages that it has spilled replace others, which only a save can free.
 func (s *Store) Due(snap *snapshot.Snapshot) bool {
 	snap = snap.Rebased()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.written.head == nil || snap.Spilled() || snap.Loose() > s.config.Large/2 || s.lapping() || s.wasteful()
+	s.rest = max(0, s.rest-1)
+	return s.written.head == nil || snap.Spilled() || snap.Loose() > s.config.Large/2 || s.rest == 0 && (s.lapping() || s.wasteful())
 }
 
 // lapping, wasteful and planLap need s.mu.

@@ -76,3 +76,25 @@ func TestAStartFreesAFullDiskOfDeadPages(t *testing.T) {
 	d.Crash(nil)
 	pair{p.plain, testnet.Must(open(d)).head}.compare(t)
 }
+
+// A lap is due, and the disk has room only for the changes. History cannot be pruned past the last save, so that must still succeed.
+func TestALapWithoutRoomHoldsUpNoSave(t *testing.T) {
+	r, d := rand.New(rand.NewPCG(8, 4)), &fullDisk{new(disk.Memory), 1 << 30}
+	n, p := saved(t, d, 600)
+	whole := used(d.Memory)
+	for !n.Due(p.paged) {
+		p = p.apply(changes(r, 1, 5, 30))
+		same(t, "a save", n.save(p.paged), nil)
+	}
+	d.room = used(d.Memory) + large/8 // for the checkpoint
+	if err := n.save(p.paged); err != nil {
+		t.Fatal(err)
+	}
+	d.room = 1 << 30
+	for range 200 {
+		n.settle(t, &p, 1)
+	}
+	if p.compare(t); used(d.Memory) > 3*whole/2 {
+		t.Errorf("with room again, a zone of %d bytes takes %d", whole, used(d.Memory))
+	}
+}
