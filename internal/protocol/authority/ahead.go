@@ -153,13 +153,17 @@ func (a *ahead) overdue(now time.Time) time.Duration {
 }
 
 // withoutRiders leaves out of a segment's changes the shortest new ones that fit in a proposal, if
-// no later one touches their names.
+// the later ones may overtake them.
 func (g *leader) withoutRiders(queue intake.Queue, changes []*intake.Change) []*intake.Change {
-	queue.Changes = slices.Clone(changes)
-	slices.Reverse(queue.Changes)
+	backwards := queue
+	queue.Changes, backwards.Changes = changes, slices.Clone(changes)
+	slices.Reverse(backwards.Changes)
 	stale := slices.DeleteFunc(slices.Clone(changes), func(c *intake.Change) bool { return c.Seq > g.seen })
-	riders := queue.Smallest(piggybackRoom, len(changes)-1, stale)
-	return intake.Queue{Changes: changes}.Without(riders).Changes
+	riders := backwards.Smallest(piggybackRoom, len(changes)-1, stale)
+	if rest := queue.Without(riders).Changes; len(riders) > 0 && queue.MayGoFirst(rest) {
+		return rest
+	}
+	return changes
 }
 
 // batchProgress says how far the batch that is being offered has got, if there is one.

@@ -118,6 +118,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 		if err := r.obstacleTo(c, false); err != nil {
 			r.tell(by, m.Sent, err)
 		} else if r.judgesAnew(c, by, m.Sent) && !r.backlogFull(&c.Change, r.backlog.Load) {
+			c.Tell = func(err error) { r.tell(by, m.Sent, err) }
 			d.gate.Offer(c)
 		}
 	}
@@ -181,6 +182,8 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 func (r gated) PutOff(c *intake.Change, reason error) {
 	if r.leading.desk.settled == 0 {
 		r.putOffHeirloom(reason)
+	} else if reason == gate.ErrNotAllowed {
+		c.Tell(fmt.Errorf("%w: %w", ErrUnavailable, reason))
 	}
 }
 

@@ -20,6 +20,8 @@ import (
 //   - It is told only once a later statement is published, and a threshold of witnesses keep it among the orders.
 //   - The orders cannot list every one. The rest are in annexes, which only the replicas keep. A leader
 //     that lacks one judges no copy which was sent before its own first statement.
+//   - So that none is forgotten for one token's sake, a named token gets no more than it leaves room for. Beyond that
+//     its bad changes get no final answer.
 //
 // All those times are counted in statements.
 const (
@@ -31,6 +33,8 @@ const (
 	// A leader remembers keptRefusals, and the orders list listedRefusals. Every witness fetches each that they list, and
 	// orders wait behind that. So one write adds only so many that listedCopies go out: 65 for 2,000 witnesses.
 	keptRefusals, listedRefusals, listedCopies = 1 << 16, 4096, 128 << 10
+	// Of those that it remembers, mainRefusals are kept for the main token, and for each other's first.
+	mainRefusals = keptRefusals / 4
 	// The annexes have room for about as many as a leader remembers.
 	maxAnnexes, annexBytes = 256, 24 * keptRefusals
 )
@@ -40,11 +44,13 @@ type refusals struct {
 	byAttempt map[wire.Attempt]*refusal // the newest of each
 	all       []*refusal                // oldest first
 	unwritten []*refusal                // those that the orders do not cover yet, likewise
+	byToken   map[string]int            // how many of all this leader has made for each
 	horizon   uint64                    // a copy that was sent before this statement may be bound by one that is forgotten
 }
 
 type refusal struct {
 	orders.Refusal
+	token     string    // "" if an earlier leader made it
 	reason    error     // nil if an earlier leader made it
 	toldUntil uint64    // it is told until this statement is published
 	toldAt    uint64    // the head when it last was, or 0
@@ -68,7 +74,7 @@ func (m *refusals) inherit(o *orders.Orders, file func(cosign.Digest) []byte, dr
 			unknown = max(unknown, a.Until)
 		}
 	}
-	m.byAttempt, m.horizon = map[wire.Attempt]*refusal{}, min(unknown, drafted+1)
+	m.byAttempt, m.byToken, m.horizon = map[wire.Attempt]*refusal{}, map[string]int{}, min(unknown, drafted+1)
 	for _, listed := range append(all, o.Refusals...) {
 		m.add(&refusal{Refusal: listed, toldAt: drafted})
 	}
@@ -79,6 +85,7 @@ func (m *refusals) add(e *refusal) {
 		e.Until, e.toldAt = max(e.Until, old.Until), max(e.toldAt, old.toldAt)
 	}
 	m.byAttempt[e.Attempt], m.all = e, append(m.all, e)
+	m.byToken[e.token]++
 }
 
 // binding returns the refusal that binds c, or nil.
@@ -102,7 +109,12 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 		reason = fmt.Errorf("%w: %s", ErrInvalid, reason)
 	}
 	r.forgetRefusals()
-	e := &refusal{Refusal: orders.Refusal{Attempt: c.Attempt, Until: head + r.statementsIn(bindsFor)}, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.strays)}
+	r.noteChange() // it has cost the gate as much as one that was taken
+	if c.Token != "" && m.byToken[c.Token] >= max(keptRefusals-mainRefusals-len(m.all), 1) {
+		c.Tell(fmt.Errorf("%w: the token has had too many changes refused in the last twelve minutes, so this is not final: %v", ErrUnavailable, reason))
+		return
+	}
+	e := &refusal{Refusal: orders.Refusal{Attempt: c.Attempt, Until: head + r.statementsIn(bindsFor)}, token: c.Token, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.strays)}
 	e.toldUntil = head + max(uint64(toldFor/r.config.Interval), 4)
 	if late := e.final - min(e.final, head+2); late > 0 {
 		e.toldUntil, e.Until = e.toldUntil+late, e.Until+late
@@ -111,7 +123,6 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 		r.noteOvertaken(c, e.final)
 	}
 	m.unwritten = append(m.unwritten, e)
-	r.noteChange() // it has cost the gate as much as one that was taken
 }
 
 // expired returns the statement before which no copy that can still come was sent.
@@ -128,6 +139,7 @@ func (r *Replica) forgetRefusals() {
 	}
 	for ; len(m.all) > 0 && (len(m.all) >= keptRefusals || isOld(m.all[0])); m.all = m.all[1:] {
 		e := m.all[0]
+		m.byToken[e.token]--
 		if e.toldUntil = 0; m.byAttempt[e.Attempt] != e {
 			continue
 		}

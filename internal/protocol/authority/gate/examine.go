@@ -30,6 +30,8 @@ type state struct {
 type examination struct {
 	policy    Policy             // off, if the change is forced
 	base      *snapshot.Snapshot // the zone before the change
+	data      []byte             // the change, as it is tried
+	setsSOA   bool               // it adds an SOA record
 	tried     *snapshot.Prepared // the change, applied to base
 	weight    int                // the bytes of the records that it touches
 	lost      losses             // by the zone
@@ -40,6 +42,10 @@ type examination struct {
 	aloof     bool               // it was quick though the zone is signed, since it alters nothing that is
 	validAt   time.Time          // its inception, if that is still to come
 	err       error              // the reason to refuse it, or nil
+
+	// These are as of the verdict.
+	excused         share   // what other tokens have taken away lately, which is not held against this one
+	average, lately float64 // as in [Policy.checkRemovals] and [Policy.checkSecured], without that
 }
 
 // quickWeight is the most that a change may take and touch to be examined while the
@@ -79,7 +85,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	case quick && weight > limit:
 		return errSlow
 	}
-	if err := checkWeight(weight, len(data)); err != nil {
+	if err := cmp.Or(checkWeight(weight, len(data)), checkAdvance(x.policy.token, x.base, data)); err != nil {
 		return err
 	}
 	if x.settled, err = settle(x.base, data); err != nil {
@@ -93,6 +99,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if x.tried, err = work.Prepare(x.base, data); err != nil {
 		return err
 	}
+	x.data, x.setsSOA = data, !x.policy.anySerial && snapshot.Adds(data, dns.TypeSOA)
 	x.addsEmpty = snapshot.AddsFunc(data, func(r snapshot.Record) bool { return len(r.Data) == 0 })
 	next := x.tried.Result()
 	if next.Size() > x.policy.limit.Size() { // before the minutes that its signatures would take
@@ -101,20 +108,13 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
 		return err
 	}
-	if err := cmp.Or(
-		forcible(zone.CheckRemovals(x.base, next, data)),
-		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
-		x.policy.checkFinalDots(x.base, x.lost),
-		x.policy.checkGlue(x.base, next, x.lost),
-		forcible(checkOwnServers(x.base, next)),
-		x.policy.checkForKnot(x.base, next),
-	); err != nil {
+	if err := cmp.Or(x.checkTogether(next, data), x.policy.checkForKnot(x.base, next)); err != nil {
 		return err
 	}
 	if x.isSealed(x.base, next) {
 		err = x.verify(work, s, quick)
 	}
-	return cmp.Or(err, x.policy.checkSerial(x.base, next, data))
+	return cmp.Or(err, x.policy.checkSerial(x.base, next, x.setsSOA))
 }
 
 // verify is the rest of the examination, for a zone that is signed before or after the change.
@@ -158,33 +158,72 @@ func settle(s *snapshot.Snapshot, data []byte) ([]byte, error) {
 	return settled, nil
 }
 
-// decide returns the state after the change, or why it is refused. s may have moved on
-// since the examination; the cost then follows how far, or the outcome is errStale.
+// lags reports whether the change has passed on another zone than s.
+func (x *examination) lags(s *snapshot.Snapshot) bool {
+	return x.err == nil && x.base.Root() != s.Root()
+}
+
+// moveTo puts the change after those that have passed its examination and made old, from any goroutine. It repeats
+// each rule that those can bear on, at a cost that follows how many they are, or else ends in errStale.
+func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
+	if !x.holdsFor(old) {
+		return errStale
+	}
+	moved := work.Rebase(x.tried, old)
+	next, apex, names := moved.Result(), zone.FindApex(old), map[snapshot.Name]bool{}
+	if err := x.policy.checkResult(next); err != nil {
+		return err
+	}
+	if !x.agreesWith(next) {
+		return errStale
+	}
+	for d := range snapshot.Differences(x.base, old) {
+		was := snapshot.Difference{Name: d.Name, Old: d.Old, New: x.tried.Result().Lookup(d.Name)}
+		x.lost.recount(was, snapshot.Difference{Name: d.Name, Old: d.New, New: next.Lookup(d.Name)}, apex)
+		names[d.Name] = true
+	}
+	if x.base, x.tried = old, moved; x.policy.Off {
+		return nil
+	}
+	x.lost.tied = true
+	return cmp.Or(
+		x.checkTogether(next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)})),
+		x.policy.checkSerial(old, next, x.setsSOA),
+	)
+}
+
+// checkTogether has the rules of the policy that need no look at each name that differs.
+func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte) error {
+	return cmp.Or(
+		forcible(zone.CheckRemovals(x.base, next, edits)),
+		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
+		x.policy.checkFinalDots(x.base, x.lost),
+		x.policy.checkGlue(x.base, next, x.lost),
+		forcible(checkOwnServers(x.base, next)),
+	)
+}
+
+// decide returns the state after the change, or why it is refused. s may have moved on since the examination.
 func (x *examination) decide(work core.Work, s state, now time.Time) (state, error) {
+	if x.lags(s.snapshot) {
+		x.err = x.moveTo(work, s.snapshot)
+	}
 	if x.err != nil {
 		return s, x.err // which was so at a moment when the submitter was waiting
 	}
 	old, next := s.snapshot, x.tried.Result()
-	if old.Root() != x.base.Root() {
-		if !x.holdsFor(old) {
-			return s, errStale
-		}
-		next = work.Rebase(x.tried, old).Result()
-	}
 	if err := x.policy.checkResult(next); err != nil {
 		return s, err
-	}
-	if old.Root() != x.base.Root() && !x.agreesWith(next) {
-		return s, errStale
 	}
 	if err := checkInception(x.validAt, now); err != nil {
 		return s, err
 	}
 	average := float64(next.Delegations()) // a forced change makes a new beginning
-	if !x.policy.Off {
-		average = averageAt(s.average, old.Delegations(), now)
-		lately := max(averageAt(s.taken.Unsecured, 0, now), averageAt(s.published.Unsecured, 0, now))
-		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, average), x.policy.checkSecured(old, x.lost, lately)); err != nil {
+	usual := averageAt(s.average, old.Delegations(), now)
+	lately := max(averageAt(s.taken.Unsecured, 0, now), averageAt(s.published.Unsecured, 0, now))
+	if x.average, x.lately = usual-x.excused.removed, max(0, lately-x.excused.unsecured); !x.policy.Off {
+		average = usual
+		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, x.average), x.policy.checkSecured(old, x.lost, x.lately)); err != nil {
 			return s, err
 		}
 		s.taken.lose(x.lost, now)

@@ -80,6 +80,9 @@ type Gate struct {
 	opened     time.Time                   // when the snapshot was last made from the log
 	good       snapshot.Hash               // the root of the last zone that it has found to verify
 	ceiling    int                         // no statement made of the changes in the log has a larger snapshot
+	slack      intake.Slack                // at least that of the changes in the log that are in no statement
+	shares     shares                      // of the tokens
+	places     map[string]int              // how many of offered each token has
 	waiting    []*waiter                   // not looked at yet, in order of arrival
 	slow       []*waiter                   // to be examined in the background, in turn
 	offered    map[[16]byte]*intake.Change // those, and the one in the background, by ID
@@ -100,12 +103,13 @@ type waiter struct {
 
 // New returns the gate of a leader. fs runs its work in the background.
 func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
-	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]*intake.Change{}}
+	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]*intake.Change{}, places: map[string]int{}}
 }
 
 // Offer asks for a change to be taken or refused. That may come to nothing, so the sender repeats it.
 func (g *Gate) Offer(c *intake.Change) {
-	if g.offered[c.ID] == nil && !g.log.Decided(c) && len(g.offered) < maxWaiting {
+	if g.offered[c.ID] == nil && !g.log.Decided(c) && g.hasRoomFor(c.Token) {
+		g.places[c.Token]++
 		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), c
 	}
 }
@@ -138,9 +142,9 @@ func (g *Gate) Examining() *intake.Change {
 // Wake decides what it can, and reports whether it should be called again at once.
 func (g *Gate) Wake() (again bool) {
 	if g.job != nil && g.job.Done() {
-		g.job, g.halting, g.current = nil, false, nil
-		g.finish()
-		g.finish = nil // or it would hold the pages of a trial
+		finish := g.finish
+		g.job, g.halting, g.current, g.finish = nil, false, nil, nil // or it would hold the pages of a trial
+		finish()
 	}
 	if g.snapshot != nil {
 		g.snapshot = g.snapshot.Rebased() // likewise, once the ledger has saved its own
@@ -160,8 +164,8 @@ func (g *Gate) Wake() (again bool) {
 	for ; len(g.waiting) > 0 && budget > 0 && !g.halting; g.waiting = g.waiting[1:] {
 		budget -= g.tryQuickly(g.waiting[0])
 	}
-	for ; len(g.slow) > 0 && g.job == nil && g.borrowVerified(g.slow[0]); g.slow = g.slow[1:] {
-		g.trySlowly(g.slow[0])
+	for len(g.slow) > 0 && g.job == nil && g.borrowVerified(g.slow[0]) {
+		g.trySlowly(g.nextSlow())
 	}
 	return budget <= 0 || g.job != nil && g.job.Done()
 }
@@ -206,12 +210,12 @@ func (g *Gate) open() {
 // brief returns what it takes to examine a change, or no data if there is no need any more.
 func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 	if data = g.log.Data(w.Change); data == nil || g.log.Decided(w.Change) {
-		delete(g.offered, w.ID)
+		g.dismiss(w)
 		return nil, policy
 	}
 	g.recall()
 	w.token, policy = g.log.Token(w.Token), g.policy.Within(g.log.Limit())
-	policy.Off, policy.wholeZone = policy.Off || w.Force, w.Base != snapshot.Hash{}
+	policy.Off, policy.wholeZone, policy.token = policy.Off || w.Force, g.isWholeZone(w.Change), w.token
 	policy.anySerial = policy.wholeZone && !w.RaisesSerial
 	return data, policy
 }
@@ -235,10 +239,15 @@ func (g *Gate) tryQuickly(w *waiter) int {
 	return perChange + len(w.Data) + x.weight
 }
 
+// isWholeZone reports whether c is a difference from a sender who may edit every name. Any sender can name a base.
+func (g *Gate) isWholeZone(c *intake.Change) bool {
+	return c.Base != snapshot.Hash{} && !isLimited(g.log.Token(c.Token))
+}
+
 // hasWholeZone reports whether a difference from a whole zone has no verdict yet. It would be refused if it were passed.
 func (g *Gate) hasWholeZone() bool {
 	for _, c := range g.offered {
-		if c.Base != (snapshot.Hash{}) {
+		if g.isWholeZone(c) {
 			return true
 		}
 	}
@@ -264,22 +273,33 @@ func (g *Gate) trySlowly(w *waiter) {
 	g.halting, g.current = w.stale, w
 	g.finish = func() {
 		w.Survey = cmp.Or(w.Survey, survey)
-		g.conclude(w, x)
+		g.catchUp(w, x, false)
 	}
+}
+
+// catchUp moves a large change past those that have passed it, in the background. The second time they are few, and none may pass.
+func (g *Gate) catchUp(w *waiter, x *examination, halting bool) {
+	if w.Size() <= quickBytes || !x.lags(g.snapshot) || !g.isBase(w.Change) {
+		g.conclude(w, x)
+		return
+	}
+	s := g.snapshot
+	g.job = g.fs.Background(func() { x.err = x.moveTo(g.env.Work, s) })
+	g.halting, g.current, g.finish = halting, w, func() { g.catchUp(w, x, true) }
 }
 
 // conclude gives the verdict, or has the change examined again.
 func (g *Gate) conclude(w *waiter, x *examination) {
-	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
-	if !g.isBase(w.Change) {
-		err = ErrStaleBase
+	if x.excused = g.shares.ofOthers(w.Token, g.env.Clock.Wall()); !g.isBase(w.Change) {
+		x.err = ErrStaleBase
 	}
+	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
 	allowed := w.Token == "" || w.allowed && w.token != nil
 	if err == errStale && allowed || w.token != g.log.Token(w.Token) {
 		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
 		return
 	}
-	switch delete(g.offered, w.ID); {
+	switch g.dismiss(w); {
 	case !allowed:
 		g.log.PutOff(w.Change, ErrNotAllowed) // a refusal would hold for the same change under another token
 	case err != nil:
@@ -329,8 +349,13 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 	if w.Aloof = x.aloof && !w.IsBatch(); w.IsBatch() && w.Survey == nil { // it was small enough to be examined at once
 		w.Survey = intake.SurveyOf(g.log.Data(w.Change))
 	}
+	w.Reach, w.Slack, w.Tell = g.reachOf(w.Change, x, next.snapshot), x.slackOf(g.snapshot, next.snapshot), nil
 	if !g.log.Take(w.Change, next.average) {
 		return
+	}
+	g.slack = g.slack.Plus(w.Slack)
+	if g.shares.add(w.Token, x.lost.own, g.env.Clock.Wall()); x.policy.Off {
+		g.shares = shares{} // a forced change makes a new beginning
 	}
 	g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 	if x.verified != nil || x.aloof {

@@ -18,6 +18,9 @@ type losses struct {
 	undotted  int // a record comes back with the zone's name appended to the name in its data
 
 	bare []snapshot.Name // they lose all their addresses
+
+	tied bool  // see [restsOnOthers]
+	own  share // see [Policy.shareOf]
 }
 
 func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
@@ -37,8 +40,16 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	}
 }
 
+// recount counts one difference in place of another.
+func (l *losses) recount(was, is snapshot.Difference, apex snapshot.Name) {
+	var old losses
+	old.count(was, apex)
+	l.add(losses{removed: -old.removed, unsecured: -old.unsecured, secured: -old.secured, undotted: -old.undotted})
+	l.count(is, apex)
+}
+
 func (l *losses) add(more losses) {
-	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...)}
+	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), l.tied || more.tied, l.own.plus(more.own, 1)}
 }
 
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
@@ -34,6 +35,7 @@ type Policy struct {
 
 	wholeZone bool           // the change at hand is the difference between two versions of the zone
 	anySerial bool           // and its sender has compared their serials
+	token     *orders.Token  // that of the change at hand, or nil
 	limit     snapshot.Limit // the log's, which no force lifts
 }
 
@@ -79,6 +81,7 @@ func checkWeight(weight, size int) error {
 // checkNames holds each name that differs to the rules for one name, and counts what the zone loses.
 func (p Policy) checkNames(old, next *snapshot.Snapshot) (lost losses, err error) {
 	apex, founds := zone.FindApex(old), false
+	atApex, shareOf := old.Lookup(apex), p.shareOf(apex)
 	type finding struct {
 		fault, unlessForced error
 		lost                losses
@@ -92,6 +95,7 @@ func (p Policy) checkNames(old, next *snapshot.Snapshot) (lost losses, err error
 			if !p.Off && f.unlessForced == nil {
 				f.unlessForced = zone.CheckForBIND(d)
 				f.lost.count(d, apex)
+				f.lost.tied, f.lost.own = f.lost.tied || restsOnOthers(d, apex, atApex), f.lost.own.plus(shareOf(d), 1)
 			}
 			f.founds = f.founds || apex == "" && has(d.New, dns.TypeSOA)
 		}
@@ -156,8 +160,8 @@ func (p Policy) checkForKnot(old, next *snapshot.Snapshot) error {
 
 // checkSerial refuses edits that set the SOA record and do not raise its serial, since no DNS server would fetch
 // the result.
-func (p Policy) checkSerial(old, next *snapshot.Snapshot, change []byte) error {
-	if p.anySerial || old.Root() == next.Root() || !snapshot.Adds(change, dns.TypeSOA) {
+func (p Policy) checkSerial(old, next *snapshot.Snapshot, setsSOA bool) error {
+	if p.anySerial || old.Root() == next.Root() || !setsSOA {
 		return nil
 	}
 	apex := zone.FindApex(old)

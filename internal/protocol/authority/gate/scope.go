@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"sync"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -18,10 +19,7 @@ func CheckScope(t *orders.Token, edits []snapshot.Edit, force bool) error {
 	if len(t.Scope) == 0 {
 		return nil
 	}
-	advanced, scope := false, make(map[snapshot.Name]bool, len(t.Scope))
-	for _, name := range t.Scope {
-		scope[name] = true
-	}
+	advanced, scope := false, scopeOf(t)
 	for _, e := range edits {
 		if e.Op == snapshot.Advance && !advanced {
 			advanced = true
@@ -35,6 +33,31 @@ func CheckScope(t *orders.Token, edits []snapshot.Edit, force bool) error {
 		}
 	}
 	return nil
+}
+
+// checkAdvance refuses the one advance that [CheckScope] lets by, unless it is of the apex. Another name's history would list it.
+func checkAdvance(t *orders.Token, s *snapshot.Snapshot, change []byte) (err error) {
+	if !isLimited(t) {
+		return nil
+	}
+	apex, scope := zone.FindApex(s), sync.OnceValue(func() map[snapshot.Name]bool { return scopeOf(t) })
+	snapshot.EditedNames(change, func(name []byte, op snapshot.Op) {
+		if op == snapshot.Advance && snapshot.Name(name) != apex && !within(snapshot.Name(name), scope()) {
+			err = fmt.Errorf("the token %s may not edit %v: advance the zone's own name, or leave that edit out", t.Name, snapshot.Name(name))
+		}
+	})
+	return err
+}
+
+// isLimited reports whether t, which may be nil, is for some names only.
+func isLimited(t *orders.Token) bool { return t != nil && len(t.Scope) > 0 }
+
+func scopeOf(t *orders.Token) map[snapshot.Name]bool {
+	scope := make(map[snapshot.Name]bool, len(t.Scope))
+	for _, name := range t.Scope {
+		scope[name] = true
+	}
+	return scope
 }
 
 func within(name snapshot.Name, scope map[snapshot.Name]bool) bool {

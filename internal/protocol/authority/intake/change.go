@@ -17,6 +17,12 @@ type Change struct {
 	RaisesSerial bool
 	// Aloof is the word of the gate that has taken it that it is small, and alters nothing signed.
 	Aloof bool
+	// Reach is that gate's word on which earlier changes its verdict may rest.
+	Reach Reach
+	// Slack is what it adds to the room that later changes have for their removals.
+	Slack Slack
+	// Tell answers the copy that has brought it, with an outcome that binds no other. It is nil if it is inherited, or taken.
+	Tell func(error)
 	// Survey is nil until it is needed, unless the gate has made it.
 	Survey *Survey
 
@@ -24,6 +30,22 @@ type Change struct {
 	gone   bool   // it is in no backlog any more
 	signs  *bool  // see [Queue.Signs]; nil until it is needed
 }
+
+// A Reach is a set of names. A change overtakes none that edits one within its reach.
+type Reach uint8
+
+// The reaches.
+const (
+	OwnNames   Reach = iota
+	NamesAbove       // also those above its own, as far as their NS and DNAME records go
+	AllNames
+)
+
+// A Slack counts delegations, and those with DS records.
+type Slack struct{ Delegated, Secured int }
+
+// Plus returns the sum.
+func (s Slack) Plus(o Slack) Slack { return Slack{s.Delegated + o.Delegated, s.Secured + o.Secured} }
 
 // Size returns the length of the encoded change.
 func (c *Change) Size() int { return len(c.Data) + c.Stored.Size }

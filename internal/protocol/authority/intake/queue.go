@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/miekg/dns"
-
 	"halden.example/halden/cosign"
-	"halden.example/halden/snapshot"
 )
 
 const (
@@ -24,6 +21,7 @@ const (
 // A change may overtake others, but never one that touches a name that it touches
 // too, unless both only advance its serial. Those edits commute, as do edits of
 // different names, so the result is always the same as if the changes had been made in order.
+// Each zone on the way must be one that the gate would pass, so neither may it overtake one within its [Reach], or one that has a base.
 type Queue struct {
 	Changes []*Change // in rising order of Seq
 	// Load returns a stored change, or nil if this replica does not have it yet.
@@ -37,8 +35,11 @@ type Queue struct {
 // Signs reports whether a change that is at hand adds keys, signatures or a digest of the zone.
 func (q Queue) Signs() bool {
 	return slices.ContainsFunc(q.Changes, func(c *Change) bool {
+		if c.Survey != nil { // as a batch has
+			return c.Survey.signs
+		}
 		if data := q.Data(c); c.signs == nil && data != nil {
-			c.signs = new(snapshot.Adds(data, dns.TypeDNSKEY, dns.TypeRRSIG, dns.TypeZONEMD))
+			c.signs = new(signs(data))
 		}
 		return c.signs != nil && *c.signs
 	})
@@ -144,7 +145,7 @@ func isSmall(c *Change) bool { return !c.IsBatch() }
 func (q Queue) choose(suits func(*Change) bool, want func(c *Change, taken int) bool) (chosen []*Change) {
 	var over passed
 	blocked := func(c *Change) bool {
-		return over.meets(q.survey(c)) || q.InOrder && (!c.Aloof || over.cutsAbove(c.Data))
+		return c.Reach == AllNames || q.InOrder && !c.Aloof || over.holdsBack(q.survey(c), q.InOrder || c.Reach == NamesAbove)
 	}
 	last := len(q.Changes) - 1 // that may overtake another
 	for q.InOrder && last > 0 && !q.Changes[last].Aloof {
@@ -158,7 +159,7 @@ func (q Queue) choose(suits func(*Change) bool, want func(c *Change, taken int) 
 			chosen = append(chosen, c)
 		case i >= last: // nothing can overtake it, and it may be a whole zone
 			return chosen
-		case q.InOrder && (c.Force || q.survey(c).digests):
+		case c.Base != cosign.Hash{}, q.InOrder && (c.Force || q.survey(c).digests):
 			return chosen
 		default:
 			over.add(q.survey(c), c.IsBatch())

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"hash/fnv"
 	"slices"
 
@@ -14,7 +15,7 @@ type touch uint64
 
 const (
 	advanced touch = 1 // its serial is. Most changes do that to the apex
-	atItsCut touch = 2 // it may gain or lose its NS records, which hide the names below it
+	atItsCut touch = 2 // it may gain or lose its NS or DNAME records, which hide the names below it
 
 	ways = advanced | atItsCut
 )
@@ -28,24 +29,48 @@ func touchOf(name []byte) touch {
 // A Survey is what a change touches.
 type Survey struct {
 	touches []touch // sorted
+	above   []touch // sorted: [atItsCut] for each name above those
+	signs   bool    // see [Queue.Signs]
 	digests bool    // it adds a ZONEMD record, which covers every name
 }
 
 // SurveyOf reads a well-formed change, on any goroutine.
 func SurveyOf(data []byte) *Survey {
-	s := &Survey{digests: snapshot.Adds(data, dns.TypeZONEMD)}
+	s := &Survey{digests: snapshot.Adds(data, dns.TypeZONEMD), signs: signs(data)}
+	var last []byte
 	snapshot.EditedTypes(data, func(name []byte, op snapshot.Op, rrtype uint16) {
 		t := touchOf(name)
 		if op == snapshot.Advance {
 			t |= advanced
-		} else if rrtype == 0 || rrtype == dns.TypeNS {
+		} else if rrtype == 0 || rrtype == dns.TypeNS || rrtype == dns.TypeDNAME {
 			t |= atItsCut
 		}
 		s.touches = append(s.touches, t)
+		for up := name; len(up) > 1; {
+			if up = up[1+up[0]:]; isAbove(up, last) {
+				break
+			}
+			s.above = append(s.above, touchOf(up)|atItsCut)
+		}
+		last = name
 	})
 	slices.Sort(s.touches)
-	s.touches = slices.Compact(s.touches)
+	slices.Sort(s.above)
+	s.touches, s.above = slices.Compact(s.touches), slices.Compact(s.above)
 	return s
+}
+
+func signs(data []byte) bool {
+	return snapshot.Adds(data, dns.TypeDNSKEY, dns.TypeRRSIG, dns.TypeZONEMD)
+}
+
+func isAbove(up, name []byte) bool {
+	for len(name) > len(up) {
+		if name = name[1+name[0]:]; bytes.Equal(name, up) {
+			return true
+		}
+	}
+	return false
 }
 
 // SurveysOf returns that of each change in some well-formed lists, by ID.
@@ -62,11 +87,7 @@ func SurveysOf(lists [][]byte) map[[16]byte]*Survey {
 
 // Meets reports whether the order of c and another change matters to some name. If c is a batch, it must have its survey.
 func (c *Change) Meets(other *Survey) bool {
-	own := Queue{}.survey(c)
-	if len(own.touches) > len(other.touches) {
-		own, other = other, own
-	}
-	return (&passed{batches: []*Survey{other}}).meets(own)
+	return Queue{}.survey(c).meets(other)
 }
 
 func (q Queue) survey(c *Change) *Survey {
@@ -95,28 +116,50 @@ func (p *passed) add(s *Survey, batch bool) {
 	}
 }
 
-func (p *passed) has(t touch) bool {
-	return p.small[t] || slices.ContainsFunc(p.batches, func(s *Survey) bool {
-		_, found := slices.BinarySearch(s.touches, t)
-		return found
-	})
-}
+// A batch has millions of touches, so each of these functions goes through the shorter of two lists.
 
-// meets reports whether the order of a change and those matters to some name.
-func (p *passed) meets(s *Survey) bool {
-	return slices.ContainsFunc(s.touches, func(t touch) bool {
-		name := t &^ ways
-		return p.has(name) || p.has(name|atItsCut) || t&ways != advanced && p.has(name|advanced)
-	})
-}
+func (s *Survey) has(t touch) bool { return contains(s.touches, t) }
 
-// cutsAbove reports whether they may hide or uncover a name that a change edits.
-func (p *passed) cutsAbove(data []byte) (found bool) {
-	snapshot.EditedNames(data, func(name []byte, _ snapshot.Op) {
-		for len(name) > 1 && !found {
-			name = name[1+name[0]:]
-			found = p.has(touchOf(name) | atItsCut)
-		}
-	})
+func contains(sorted []touch, t touch) bool {
+	_, found := slices.BinarySearch(sorted, t)
 	return found
+}
+
+// clashes reports whether the order of t and some other touches matters.
+func (t touch) clashes(has func(touch) bool) bool {
+	name := t &^ ways
+	return has(name) || has(name|atItsCut) || t&ways != advanced && has(name|advanced)
+}
+
+func (s *Survey) meets(other *Survey) bool {
+	if len(s.touches) > len(other.touches) {
+		s, other = other, s
+	}
+	return slices.ContainsFunc(s.touches, func(t touch) bool { return t.clashes(other.has) })
+}
+
+func (s *Survey) isBelow(other *Survey) bool {
+	a, b := s.above, other.touches
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return slices.ContainsFunc(a, func(t touch) bool { return contains(b, t) })
+}
+
+func (p *passed) hasSmall(t touch) bool { return p.small[t] }
+
+// holdsBack reports whether those edit a name of a change or, with above, may hide or uncover one.
+func (p *passed) holdsBack(s *Survey, above bool) bool {
+	if slices.ContainsFunc(p.batches, func(b *Survey) bool { return s.meets(b) || above && s.isBelow(b) }) {
+		return true
+	}
+	if len(s.touches) <= len(p.small) {
+		return slices.ContainsFunc(s.touches, func(t touch) bool { return t.clashes(p.hasSmall) }) || above && slices.ContainsFunc(s.above, p.hasSmall)
+	}
+	for t := range p.small {
+		if t.clashes(s.has) || above && contains(s.above, t) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,0 +1,110 @@
+package gate
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// This file keeps one token from using up what others need: the hour's losses, and the gate's places and time.
+
+// A share is what a token for some names has taken away below them, less what it has added. It can make any number of
+// delegations there, and remove them again, so that counts against the hour's limits for that token alone.
+// A new leader does not know whose it was, and counts it for all.
+type share struct{ removed, unsecured float64 }
+
+func (s share) plus(o share, times float64) share {
+	return share{s.removed + times*o.removed, s.unsecured + times*o.unsecured}
+}
+
+// shareOf returns a function, for any goroutine, that says what a difference adds to the share of the change's token.
+func (p Policy) shareOf(apex snapshot.Name) func(snapshot.Difference) share {
+	if !isLimited(p.token) {
+		return func(snapshot.Difference) share { return share{} }
+	}
+	scope := sync.OnceValue(func() map[snapshot.Name]bool { return scopeOf(p.token) })
+	return func(d snapshot.Difference) share {
+		var l losses
+		l.count(d, "")
+		s := share{float64(l.removed), float64(l.unsecured - l.secured)}
+		if has(d.New, dns.TypeNS) && !has(d.Old, dns.TypeNS) {
+			s.removed--
+		}
+		if s == (share{}) || scope()[d.Name] || within(apex, scope()) {
+			return share{}
+		}
+		return s
+	}
+}
+
+// shares has those of the last hour or so. They decay as the averages do.
+type shares struct {
+	byToken map[string]share
+	all     share
+	at      time.Time
+}
+
+// ofOthers returns the shares of all tokens but one.
+func (s *shares) ofOthers(token string, now time.Time) share {
+	if now.Sub(s.at).Abs() >= time.Second {
+		left := s.leftAt(now)
+		maps.DeleteFunc(s.byToken, func(_ string, own share) bool { return math.Abs(own.removed)+own.unsecured < 0.01 })
+		s.all, s.at = share{}, now
+		for t, own := range s.byToken {
+			s.byToken[t], s.all = share{}.plus(own, left), s.all.plus(own, left)
+		}
+	}
+	others := share{}.plus(s.all.plus(s.byToken[token], -1), s.leftAt(now))
+	return share{max(0, others.removed), max(0, others.unsecured)}
+}
+
+// leftAt returns by how much the shares have decayed since they were last brought up to date.
+func (s *shares) leftAt(now time.Time) float64 {
+	return math.Exp(-float64(max(now.Sub(s.at), 0)) / float64(averageOver))
+}
+
+// add is for after [shares.ofOthers].
+func (s *shares) add(token string, more share, now time.Time) {
+	if more == (share{}) {
+		return
+	}
+	if s.byToken == nil {
+		s.byToken = map[string]share{}
+	}
+	more = share{}.plus(more, 1/s.leftAt(now))
+	more.unsecured = max(more.unsecured, -s.byToken[token].unsecured) // as in [memory.lose]
+	s.byToken[token], s.all = s.byToken[token].plus(more, 1), s.all.plus(more, 1)
+}
+
+// hasRoomFor reports whether another of a token's changes may wait. A named token gets no more places than it leaves free.
+func (g *Gate) hasRoomFor(token string) bool {
+	free := maxWaiting - len(g.offered)
+	return free > 0 && (token == "" || g.places[token] < free)
+}
+
+// dismiss forgets a change that has waited.
+func (g *Gate) dismiss(w *waiter) {
+	delete(g.offered, w.ID)
+	if g.places[w.Token]--; g.places[w.Token] == 0 {
+		delete(g.places, w.Token)
+	}
+}
+
+// nextSlow takes the first change that waits for the background. Its token's others go to the back, so that tokens take turns.
+func (g *Gate) nextSlow() *waiter {
+	first, own := g.slow[0], []*waiter(nil)
+	g.slow = slices.DeleteFunc(g.slow[1:], func(w *waiter) bool {
+		if w.Token == first.Token {
+			own = append(own, w)
+		}
+		return w.Token == first.Token
+	})
+	g.slow = append(g.slow, own...)
+	return first
+}

@@ -1,0 +1,102 @@
+package gate
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testworld"
+	"halden.example/halden/internal/testkit/testzone"
+	"halden.example/halden/snapshot"
+)
+
+// benchWithTokens has one for d0.test., and one for d1.test.
+func benchWithTokens(published *snapshot.Snapshot) *bench {
+	b := newBench(published)
+	for _, name := range []string{"d0", "d1"} {
+		b.orders.Tokens = append(b.orders.Tokens, &orders.Token{Name: name, Scope: []snapshot.Name{testnet.Must(snapshot.ParseName(name + ".test."))}})
+	}
+	return b
+}
+
+func (b *bench) offerWith(token int, base snapshot.Hash, key string, lines ...string) {
+	id, data := snapshot.ChangeID(key), parse(lines...)
+	copy(data, id[:])
+	c := changeOf(data)
+	b.keys[id], c.Token, c.Base = key, b.orders.Tokens[token].ID(), base
+	b.Offer(c)
+	b.Wake()
+}
+
+// takes reports whether the gate takes a token's change.
+func (b *bench) takes(token int, lines ...string) bool {
+	key := fmt.Sprint(len(b.verdicts))
+	b.offerWith(token, snapshot.Hash{}, key, lines...)
+	b.finishAll()
+	return slices.Contains(b.verdicts, key)
+}
+
+// F2089
+func TestATokenForSomeNamesGainsNothingByNamingABase(t *testing.T) {
+	b := benchWithTokens(testzone.New(10))
+	b.offerWith(0, b.published.Root(), "dname", "add d0.test. 60 DNAME example.")
+	b.finishAll()
+	b.want(t, "no dname")
+}
+
+// F2094
+func TestATokenForSomeNamesAdvancesNoOtherButTheApex(t *testing.T) {
+	if b := benchWithTokens(testzone.New(10)); b.takes(0, "advance d1.test.") || !b.takes(0, "advance test.") {
+		t.Errorf("the verdicts are %q", b.verdicts)
+	}
+}
+
+const someDS = " 60 DS 1 13 2 0000000000000000000000000000000000000000000000000000000000000000"
+
+// useUpLosses has the first token make delegations below its name, and take away as much of them as it may.
+func (b *bench) useUpLosses(t *testing.T, removal string) {
+	b.takes(0, append(numbered(500, "add %d.d0.test. 60 NS a."), numbered(500, "add %d.d0.test."+someDS)...)...)
+	b.env.Clock.(*testworld.World).Run(5 * time.Hour)
+	if !slices.ContainsFunc(numbered(500, removal), func(line string) bool { return !b.takes(0, line) }) {
+		t.Fatal("the token has no limit")
+	}
+}
+
+// F2091
+func TestATokenUsesUpOnlyItsOwnShareOfTheHoursLosses(t *testing.T) {
+	for _, what := range []string{"", " DS"} {
+		b := benchWithTokens(testzone.Edit(testzone.New(100), "add d1.test."+someDS))
+		if b.useUpLosses(t, "remove %d.d0.test."+what); !b.takes(1, "remove d1.test."+what) {
+			t.Errorf("another token cannot remove d1.test.%s", what)
+		}
+	}
+}
+
+// F2092
+func TestTokensTakeTurnsAtTheGate(t *testing.T) {
+	b := benchWithTokens(testzone.New(10))
+	for i, line := range numbered(maxWaiting, "add %d.d0.test. 60 DNAME example.") {
+		b.offerWith(0, snapshot.Hash{}, fmt.Sprint(i), line)
+	}
+	b.offer("batch", parse(blob("a", 65280, 60000)))
+	for range 3 {
+		b.finishOne()
+	}
+	b.want(t, "0", "1", "batch")
+}
+
+func TestBugANewLeaderCountsATokensLossesForAll(t *testing.T) {
+	if knownbug.Open(t, "F2091") {
+		return
+	}
+	b := benchWithTokens(testzone.New(100))
+	b.useUpLosses(t, "remove %d.d0.test.")
+	b.Gate = New(b.env, b, b, Policy{})
+	if !b.takes(1, "remove d1.test.") {
+		t.Error("another token cannot remove its name")
+	}
+}
