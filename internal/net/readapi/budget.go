@@ -51,7 +51,7 @@ type budget struct {
 	requests atomic.Int64
 	time     *rate.Limiter
 	wants    *rate.Limiter
-	turns    chan struct{} // has an element for each run of statements that is being read
+	turns    chan struct{} // has an element for each request that has its turn
 }
 
 func newBudget(l Limits) *budget {
@@ -91,18 +91,17 @@ func (r *request) spend(cost int) error {
 	return nil
 }
 
-// takeTurn waits for one of the readers' cores. Work that takes longer than its estimate would otherwise
-// pile up, with signing queued behind it. A turn must not include a wait for the reader or for the budget.
-func (r *request) takeTurn() error {
+// inTurn does work on one of the readers' cores. Work that takes longer than its estimate would otherwise
+// pile up, with signing queued behind it. It must not wait for the reader or for the budget.
+func inTurn[T any](r *request, work func() (T, error)) (none T, _ error) {
 	select {
 	case r.budget.turns <- struct{}{}:
-		return nil
+		defer func() { <-r.budget.turns }()
+		return work()
 	case <-r.Context().Done():
-		return errBusy
+		return none, errBusy
 	}
 }
-
-func (r *request) endTurn() { <-r.budget.turns }
 
 // owe charges the budget without waiting, so later requests wait instead. It is for the costs
 // of a request that has waited once: a follower must not queue again when its statement is there.

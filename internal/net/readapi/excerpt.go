@@ -105,12 +105,10 @@ func (a *api) entries(r *request) (response, error) {
 		if err := r.spend(2 * readCost * int(last-first)); err != nil {
 			return response{}, err
 		}
-		if err := r.takeTurn(); err != nil {
-			return response{}, err
-		}
-		defer r.endTurn()
-		stream, size, err := a.excerpt(first, last)
-		return response{cache: cache, kind: binary, stream: stream, size: size}, err
+		return inTurn(r, func() (response, error) {
+			stream, size, err := a.excerpt(first, last)
+			return response{cache: cache, kind: binary, stream: stream, size: size}, err
+		})
 	})
 }
 

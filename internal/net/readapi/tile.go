@@ -40,15 +40,27 @@ func (a *api) tile(r *request) (response, error) {
 	}
 	answer := response{cache: forEver, kind: binary}
 	if r.PathValue("level") != "entries" {
-		answer.body, err = tlog.ReadTileData(tile, a.Ledger)
+		answer.body, err = inTurn(r, func() ([]byte, error) { return tlog.ReadTileData(tile, a.Ledger) })
 		return answer, err
 	}
-	for i := range uint64(tile.W) {
-		statement, err := fetch(a, r, uint64(tile.N)<<8+i+1, a.Ledger.Statement)
-		if err != nil {
+	next := uint64(tile.N)<<8 + 1
+	readOn := func() (response, error) {
+		for ; next <= last; next++ {
+			statement, err := a.Ledger.Statement(next)
+			if err != nil {
+				return response{}, err
+			}
+			answer.body = append(append(answer.body, byte(len(statement)>>8), byte(len(statement))), statement...)
+		}
+		return answer, nil
+	}
+	for {
+		whole, err := inTurn(r, readOn)
+		if err == nil || err == errBusy {
+			return whole, err
+		}
+		if _, err := fetch(a, r, next, a.Ledger.Statement); err != nil {
 			return response{}, err
 		}
-		answer.body = append(append(answer.body, byte(len(statement)>>8), byte(len(statement))), statement...)
 	}
-	return answer, nil
 }

@@ -66,3 +66,26 @@ func TestRunsAreReadInTurns(t *testing.T) {
 		})
 	}
 }
+
+func TestTilesAreReadInTurns(t *testing.T) {
+	for _, path := range []string{"/tile/entries/000.p/20", "/tile/0/000.p/20"} {
+		synctest.Test(t, func(t *testing.T) {
+			fsys := &stallingFS{FS: new(disk.Memory), resumed: make(chan struct{})}
+			log := testlog.New(network)
+			log.Ledger = must(ledger.Open(fsys, network.Roster, ledger.Config{}))
+			log.Grow(20)
+			h := testlog.Handler(log.Config())
+			fsys.stalled.Store(true)
+			var crowd sync.WaitGroup
+			for range 200 {
+				crowd.Go(func() { status(t, h, path, 200) })
+			}
+			time.Sleep(time.Minute)
+			if held := fsys.held.Load(); held != 2 {
+				t.Errorf("%s is read %d times at once", path, held)
+			}
+			close(fsys.resumed)
+			crowd.Wait()
+		})
+	}
+}
