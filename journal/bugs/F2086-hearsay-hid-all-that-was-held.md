@@ -6,8 +6,8 @@
 
 **Cause.** It took a later head from the few witnesses that ran. Too few could hold that, and a replica served either all of its ledger or none.
 
-**Fix.** A stranded replica serves by number up to the last statement that it knows to be held.
+**Fix.** A stranded replica serves by number up to the last statement that it knows to be held. It also has its head held while it does not claim, which the scripts of F2095 and F2097 needed.
 
-**Cost.** None. After a restart that is the head of its last plan, which may be one statement behind its ledger.
+**Cost.** None. After a restart, and without witnesses, it serves up to the head of its last plan, which may be one statement behind its ledger.
 
-**Tests.** `TestAReplicaThatWasBehindServesWhatItHeldInAnOutage`, `TestAStrandedReplicaServesNothingBeyondWhatIsHeld`.
+**Tests.** `TestAReplicaThatWasBehindServesWhatItHeldInAnOutage`, `TestAReplicaThatDoesNotClaimHasItsHeadHeld`, `TestAStrandedReplicaServesNothingBeyondWhatIsHeld`.

@@ -103,7 +103,7 @@ func (c *chain) headIsHearsay() bool { return c.safeHead() < c.head.Number }
 // tendHearsay has the hearsay held. That is the head, if need be, once the replica has nearly caught up.
 func (r *Replica) tendHearsay() {
 	h := &r.hearsay
-	if r.leading == nil && r.claim == nil {
+	if r.leading == nil && r.claim == nil && !r.seeks() {
 		*h = hearsay{}
 		return
 	}

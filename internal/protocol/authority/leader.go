@@ -104,6 +104,9 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
 	}
 	g := &leader{term: term, inherited: term.Adopted, given: term.Adopted}
 	g.tick, g.opensAt, g.leaving = r.lastTick(f), r.firstDraftAt(), map[core.Peer]time.Time{}
+	if last := r.pendingAt(r.top().Number); last != nil && last.Tick == 0 {
+		last.Tick = g.tick
+	}
 	if term.Ballot.Sub == 0 {
 		g.claimedAt = r.now
 	}
@@ -121,12 +124,19 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
 	return g
 }
 
-// lastTick returns that of the last statement. If no plan has it, the tick that is due is served anew, which costs one statement more at most.
+// lastTick returns that of the last statement. If no plan has it, that is the latest which it can be.
+// Nodes without news deny what lies beyond one statement a tick, so no tick may be served twice.
 func (r *Replica) lastTick(f *paxos.Findings) int64 {
-	if plan := &f.Newest.Plan; plan.Top() == r.top().Number {
+	if plan := &f.Newest.Plan; plan.Top() == r.top().Number && plan.Tick != 0 && (len(f.Chain) == 0 || f.Chain[len(f.Chain)-1].Planned != nil) {
 		return plan.Tick
 	}
-	return 0
+	age, known := r.ageOf(r.head.Number)
+	if !known {
+		return 0
+	}
+	wall, interval := r.env.Clock.Wall(), r.config.Interval
+	latest := wall.Add(min(time.Duration(len(r.pending))*interval-age, lead, interval/2)).UnixNano()
+	return latest - latest%int64(interval)
 }
 
 // stepDown ends the lead, if the replica has it. Safety never needs that.

@@ -132,3 +132,15 @@ func TestAReplicaThatWasBehindServesWhatItHeldInAnOutage(t *testing.T) {
 		t.Errorf("it held %d, and has %d on one witness's word; it serves up to %d: %t", had, r.head(), r.Held(), r.Stranded())
 	}
 }
+
+// A thief's ballots keep it from claiming. "halden roster approve --stopped" needs its last statement.
+func TestAReplicaThatDoesNotClaimHasItsHeadHeld(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.untilPhase(500 * time.Millisecond)
+	r, head := n.replicas[0], n.head()
+	n.kill(n.replicas[1])
+	n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
+	n.start(r)
+	n.await(10*time.Second, "it to serve its last statement", func() bool { return r.Stranded() && r.Held() == head })
+	n.Kill(core.Replica("thief"))
+}
