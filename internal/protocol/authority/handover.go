@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -38,11 +39,12 @@ func (m *margin) ready(now time.Time, have, threshold, comfortable int) bool {
 
 // rosters is what a replica knows of those before and after the present one.
 type rosters struct {
-	next      *cosign.Roster // the proposed one, once its file is here and checked
-	peeked    *cosign.Roster // the same, as soon as its file is here
-	vetter    ledger.Vetter  // checks the keys of the proposed one, a few at a time
-	rejected  cosign.Hash    // the id of the last proposed one that was invalid
-	nextReady margin         // whether enough of next's witnesses can sign
+	next      *cosign.Roster   // the proposed one, once its file is here and checked
+	peeked    *cosign.Roster   // the same, as soon as its file is here
+	vetter    ledger.Vetter    // checks the keys of the proposed one, a few at a time
+	rejected  cosign.Hash      // the id of the last proposed one that was invalid
+	nextReady margin           // whether enough of next's witnesses can sign
+	muster    directory.Muster // and whether they can at once
 
 	summed *orders.Orders // the last result of [Replica.sum]; or nil
 
@@ -236,15 +238,19 @@ func (r *Replica) tendRosters() {
 		r.retired = nil
 	}
 	if next != r.next || expired {
-		r.next, r.nextReady, r.guarding = next, margin{}, guarding{}
+		r.next, r.nextReady, r.muster, r.guarding = next, margin{}, directory.Muster{}, guarding{}
 		r.admit()
 	}
 	r.tendHeirsNeed()
 	if r.fileIsLost = p != nil && r.led() && r.isLost(p.File, prunedAfter); r.fileIsLost {
 		r.logProblem(lostFile)
 	}
-	if r.leading != nil && r.next != nil && r.approved() {
+	if r.leading == nil {
+		r.muster = directory.Muster{}
+	} else if r.next != nil && r.approved() {
 		r.nextIsReady()
+	} else if r.next != nil {
+		r.directory.RanTogether(&r.muster, r.next)
 	}
 }
 
@@ -291,7 +297,8 @@ func (r *Replica) approvedNext() *cosign.Roster {
 }
 
 func (r *Replica) nextIsReady() bool {
-	return r.nextReady.ready(r.now, r.directory.Ready(r.next), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
+	enough := r.nextReady.ready(r.now, r.directory.Ready(r.next), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
+	return r.directory.RanTogether(&r.muster, r.next) && enough
 }
 
 // readyHandover returns the handover and its batch if it can be issued without a

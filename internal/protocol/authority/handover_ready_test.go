@@ -168,3 +168,23 @@ func TestTheLastReplicaGetsPastAHandoverThatOnlyTheWitnessesHaveTaken(t *testing
 		}
 	}
 }
+
+// The next roster needs both newcomers, and the second starts just after the first has died.
+func TestNoHandoverGoesToWitnessesThatNeverRanTogether(t *testing.T) {
+	n := newNetwork(t, 1, withRealKeys)
+	next, r := n.successor(n.keys.Authority), n.leader()
+	next.Roster = testnet.Must(n.keys.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, next.Roster.Authority, 5, next.Roster.Listings())))
+	n.must(n.proposeAt(r, next.Roster))
+	for i := range 3 {
+		n.must(n.approve(r, i, i, next.Roster))
+	}
+	n.startWitness(next, 3)
+	n.await(20*time.Second, "the first newcomer", func() bool { h, _, _ := r.Handover(); return h.Ready == 4 })
+	n.Kill(core.Witness(next.Roster, 3))
+	n.startWitness(next, 4)
+	if n.publishes(20, 22*time.Second); r.Status().Generation != 1 {
+		t.Fatal("the roster has changed")
+	}
+	n.runWitness(next, 3, n.witnessDisks[len(n.witnessDisks)-2])
+	n.await(20*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+}
