@@ -94,10 +94,13 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 			return zone.FirstChanges(first), nil
 		}
 	}
+	var noZone error
+	machine.NoZone = func(err error) { noZone = err }
 	r, err := authority.New(n.env, machine)
 	if err != nil {
 		return err
 	}
+	ctx, unbegun := n.unlessUnbegun(ctx, r, noZone)
 	n.makeReserve()
 	go LimitGarbage(ctx, 256<<20)
 	// What has gathered must be in before the machine's next deadline is judged.
@@ -127,7 +130,7 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	writeapi.Register(mux, writes)
 	n.readers = newReaderLimiter(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)
 	err = n.run(ctx, mux, listeners...)
-	return errors.Join(err, r.Ledger().Close())
+	return errors.Join(err, unbegun(), r.Ledger().Close())
 }
 
 func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {

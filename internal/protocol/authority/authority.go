@@ -84,6 +84,8 @@ type Config struct {
 	// Zone, if not nil, returns the changes of the first statement. Reading a zone is
 	// slow, so it is called only if the ledger is empty.
 	Zone func() ([]byte, error)
+	// NoZone, if not nil, is told if the log cannot begin with that zone. The replica then starts all the same, since the log may have begun.
+	NoZone func(error)
 
 	// Rebuild is the operator's word that no replica runs but those in Replicas. If this one is the first to lead,
 	// they replace the list among the orders, and it goes on without any orders that it cannot open.
@@ -213,7 +215,10 @@ func New(env core.Env, c Config) (*Replica, error) {
 	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}
-	if err := r.loadZone(); err != nil {
+	if err := r.loadZone(); err != nil && c.NoZone != nil {
+		r.noZone = err
+		c.NoZone(err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := r.loadEvidence(); err != nil {

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -21,7 +22,7 @@ const (
 const (
 	headerRecord  = iota // the format
 	planRecord           // a [wire.Plan], after the payloads that it names
-	payloadRecord        // the small changes of a statement, or orders that have no file yet
+	payloadRecord        // what a plan needs: the small changes of a statement, orders that have no file yet, or a certificate
 	takenRecord          // a [wire.Taken]
 )
 
@@ -174,6 +175,9 @@ func (r *Replica) replay(kind byte, data []byte) (err error) {
 		}
 	case payloadRecord:
 		r.standby.payloads[cosign.DigestOf(data)] = &payloadBytes{data: data, saved: true, named: r.now}
+		if c, err := cosign.ParseCertificate(r.head.Roster, data); err == nil && len(r.pending) > 0 && r.pendingFor(c.Checkpoint) == r.pending[0] {
+			r.serve(c)
+		}
 	case takenRecord:
 		m := new(wire.Taken)
 		if err = wire.Unmarshal(data, m); err == nil {
@@ -204,6 +208,22 @@ func (r *Replica) planRecords(all bool) (records [][]byte) {
 	plan := *s.plan
 	plan.Struck = s.struck
 	return append(records, record(planRecord, wire.Marshal(&plan)))
+}
+
+// servedRecords returns the certificates of what has been published of the last plan, if a replay could not take them
+// from that: see [Replica.release]. The ledger may not have synced them, and no claim ends short of a plan's head.
+func (r *Replica) servedRecords(last *wire.Plan) (records [][]byte) {
+	p := r.standby.plan
+	served := last.Pending[:max(min(p.Head, r.head.Number, last.Top()), last.Head)-last.Head]
+	if p.Feed == last.Feed && !slices.ContainsFunc(served, func(l wire.Planned) bool { return l.Certificate == nil }) {
+		return nil
+	}
+	for i := range served {
+		if certificate, err := r.ledger.CertificateAt(last.Head + 1 + uint64(i)); err == nil {
+			records = append(records, record(payloadRecord, certificate))
+		}
+	}
+	return records
 }
 
 // journalRecords returns all that a journal must have. What is imported stays in the old files until a leader has taken it over.

@@ -171,3 +171,20 @@ func TestASoleReplicaIsNotRemovedForOneThatHearsNoWitness(t *testing.T) {
 	n.Run(time.Minute)
 	n.remove(old, old)
 }
+
+// The successor's first plan names a head that only the last leader's plan has, and no ledger has synced.
+func TestAStatementThatWasServedJustBeforeAFailOverOutlastsAPowerCut(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.LogSize, n.loss = 0, 0 })
+	n.untilPhase(400 * time.Millisecond)
+	head, old := n.head(), n.leader()
+	n.kill(old)
+	n.leader()
+	n.Run(50 * time.Millisecond)
+	n.silenceWitnesses()
+	for _, r := range n.running() {
+		r.disk.Crash(nil)
+		if n.start(r); r.head() != head {
+			t.Errorf("%s had served %d, and is back at %d", r.peer, head, r.head())
+		}
+	}
+}

@@ -290,7 +290,7 @@ func (r *Replica) payloadOf(s *cosign.Statement, from func() []core.Peer) (batch
 
 // takePlan takes a plan that is whole, in place of the last.
 func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
-	s := &r.standby
+	s, last := &r.standby, r.standby.plan
 	r.turnTo(p)
 	if s.orders, s.coming, s.followed, s.planAt = o, nil, true, cmp.Or(s.planAt, r.now); p.Safe {
 		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
@@ -298,7 +298,7 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 	r.candidacy.unlisted = false
 	r.endSiege()
 	r.noteOrders()
-	r.journal.append(r.bookmark(), r.planRecords(false)...)
+	r.journal.append(r.bookmark(), append(r.servedRecords(last), r.planRecords(false)...)...)
 }
 
 // turnTo brings the chain and the backlog into line with a plan.

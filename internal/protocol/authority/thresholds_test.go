@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -49,4 +50,28 @@ func TestALoneReplicaConfirmsOrdersUnderAHighThreshold(t *testing.T) {
 	n.kill(n.followers()...)
 	n.publishes(5, 15*time.Second)
 	n.must(n.addToken("alice"))
+}
+
+// Of 120 witnesses, 40 lie, where signing survives 47. With 27 others they are the 67 that lodge a draft.
+func TestBugAThirdOfTheWitnessesHideADraftFromAnEmptyReplica(t *testing.T) {
+	long(t)
+	if knownbug.Open(t, "F2260") {
+		return
+	}
+	n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(120, 84) })
+	n.untilPhase(500 * time.Millisecond)
+	r, stamped := n.replicas[0], len(n.stamped)
+	n.drop = func(_, to core.Peer, m wire.Message) bool { return n.seated(to, 67, 120) || isA[*wire.Proposal](m) }
+	r.Submit(parseChange("small", "add x.test. 60 TXT x"), func(error) {})
+	n.RunUntil(2*time.Second, func() bool { return len(n.stamped) > stamped })
+	n.wipe(r)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if p, ok := m.(*wire.Promise); ok && n.seated(from, 0, 40) {
+			p.Drafts, p.Stamped = nil, nil
+		}
+		return n.seated(from, 40, 67) || n.seated(to, 40, 67)
+	}
+	n.start(r)
+	n.Run(10 * time.Second) // the network fails the test at a second stamp
+	n.unaudited = true
 }
