@@ -9,6 +9,6 @@
 **Fix.** `wire.Append` fails wherever `Decode` would. The transport sends no such message, and the test world panics on one. A leader offers at most nine certificates at a time, and a petition goes in parts.
 A guard has room for the largest roster, and a roster that witnesses could not keep is refused when it is proposed.
 
-**Cost.** None.
+**Cost.** None. `wire.Marshal`, which is for files, still reports no error.
 
 **Tests.** `TestALeaderHasMoreThanAWindowOfCertificatesHeld`, `TestTheEncoderRefusesJustWhatTheDecoderWould`, `TestThePetitionsOfTheLargestRosterCanBeSent`.

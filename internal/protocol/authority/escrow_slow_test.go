@@ -94,10 +94,14 @@ func TestANewLeadersFirstEscrowKeepsThePagesThatTheWitnessesHave(t *testing.T) {
 			}
 			n.Run(3 * time.Second)
 
-			fetched := 0
-			n.drop = func(_, to core.Peer, m wire.Message) bool {
+			fetched, claimed, keepers := 0, wire.Ballot{}, map[core.Peer]bool{}
+			n.drop = func(from, to core.Peer, m wire.Message) bool {
 				if c, ok := m.(*wire.Chunk); ok && !to.IsReplica() {
 					fetched += len(c.Data)
+				} else if c, ok := m.(*wire.Claim); ok {
+					claimed = c.Ballot
+				} else if e, ok := m.(*wire.Escrowed); ok && e.Rank.Ballot == claimed {
+					keepers[from] = true
 				}
 				return false
 			}
@@ -108,9 +112,7 @@ func TestANewLeadersFirstEscrowKeepsThePagesThatTheWitnessesHave(t *testing.T) {
 				n.start(r)
 			}
 			n.recovers()
-			r = n.leader()
-			// To propose the roster again changes nothing, and waits for this leader's escrow.
-			n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))
+			n.await(10*time.Second, "the new leader's escrow", func() bool { return len(keepers) >= threshold })
 			if fetched > 0 {
 				t.Errorf("each witness has fetched %d bytes", fetched/witnesses)
 			}
