@@ -73,14 +73,28 @@ func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
 		return LeaveMirror(data)
 	}
 	path, err := filepath.Abs(mirror.Path())
-	if last, _ := disk.ReadFile(data, mirrorNote); err != nil || string(last) == path {
+	if err != nil {
 		return err
 	}
-	if err := LeaveMirror(data); err != nil {
-		return err
+	// The mirror has the note too. Without it, an export may not have found the mirror, as after an earlier release.
+	if own, _ := disk.ReadFile(mirror, mirrorNote); string(own) != path {
+		if err := disk.Unmark(mirror); err != nil {
+			return err
+		}
 	}
-	if err := disk.WriteFile(data, mirrorNote, []byte(path)); err != nil {
-		log.Warn("cannot note where the mirror is: make room on the disk, and restart", "error", err)
+	if last, _ := disk.ReadFile(data, mirrorNote); string(last) != path {
+		if err := LeaveMirror(data); err != nil {
+			return err
+		}
+	}
+	for _, folder := range []disk.FS{data, mirror} {
+		if last, _ := disk.ReadFile(folder, mirrorNote); string(last) == path {
+			continue
+		}
+		if err := disk.WriteFile(folder, mirrorNote, []byte(path)); err != nil {
+			log.Warn("cannot note where the mirror is: make room on the disk, and restart", "error", err)
+			return mirror.Remove(mirrorNote)
+		}
 	}
 	return nil
 }

@@ -89,3 +89,15 @@ func TestAMirrorThatTheOperatorNamesIsSynced(t *testing.T) {
 		t.Error("it would not outlast a power cut")
 	}
 }
+
+func TestAMirrorThatNoExportCouldHaveFoundVouchesForNothing(t *testing.T) {
+	mirror := testnet.Must(disk.OpenVolatile(t.TempDir()))
+	defer mirror.Close()
+	record, _, _, err := disk.OpenMarked(mirror, "record", 1<<10)
+	testnet.Must(0, errors.Join(err, record.Rewrite([]byte("a vote")), record.Close()))
+	testnet.Must(0, switchMirror(new(disk.Memory), mirror, slog.New(slog.DiscardHandler)))
+	record, _, origin, err := disk.OpenMarked(mirror, "record", 1<<10)
+	if testnet.Must(0, errors.Join(err, record.Close())); origin != disk.Restored {
+		t.Errorf("its origin is %v", origin)
+	}
+}

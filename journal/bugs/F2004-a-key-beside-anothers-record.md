@@ -12,4 +12,4 @@
 
 **Test.** `TestAKeyBesideTheRecordOfAnotherSitsOut`.
 
-**Still open.** A first record that an earlier release made names no key. It counts as [an image](F2084-witnesses-from-images.md) does, and so passes if no peer in the sample knows of a certificate. `TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice` shows it.
+**Still open.** A first record that an earlier release made names no key. It counts as [an image](F2084-witnesses-from-images.md) does, and so passes while the log has no certificate. `TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice` shows it.

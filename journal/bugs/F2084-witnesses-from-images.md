@@ -8,6 +8,6 @@
 
 **Fix.** A copy of a record that has never signed waits for its sample, and signs and keeps nothing until then. It sits out if anything is published under a roster that lists it, and otherwise goes on. See [the proof that files are the newest](../proof-that-files-are-the-newest.md).
 
-**Cost.** An image that is unpacked a second time passes for the first if no peer in its sample knows of a certificate. Nothing can tell that from a first start.
+**Cost.** See [F2320](F2320-a-founders-first-backup.md).
 
 **Test.** `TestAFirstRecordFromAnImageSignsTheFirstStatement`, and "from before its start" in `TestRestoredFilesSitOut`.

@@ -72,6 +72,7 @@ func (w *Witness) doChores(now time.Time) time.Time {
 	w.tendPeerCache()
 	w.retire(now)
 	w.recheckClocks()
+	w.askCircle()
 	w.soundAlarm(now)
 	w.retryDisk(now)
 	w.tendSuspects()

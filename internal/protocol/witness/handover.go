@@ -32,6 +32,7 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 	if w.signer, err = w.signerIn(roster); err != nil {
 		w.env.Log.Warn("not signing", "because", err)
 	}
+	w.reviewNextKey()
 	if _, listed := roster.Index(string(w.env.Self)); listed {
 		w.sample, w.nextRound = w.sample.redrawn(w.env, roster), time.Time{}
 		w.beginRollCall()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 )
 
 // A witness trusts its files only on proof that they are the newest of its key and its log. What counts
@@ -66,8 +67,13 @@ func (w *Witness) takeOwnership(keys []cosign.PublicKey) error {
 		return err
 	}
 	r.owner.Origin = w.config.Roster.Origin
-	for _, key := range keys {
-		if !slices.Contains(r.owner.Keys, key) {
+	legacy := len(r.owner.Keys) == 0
+	for i, key := range keys {
+		switch {
+		case slices.Contains(r.owner.Keys, key):
+		case i > 0 && neverUsed(r) && !legacy:
+			w.unownedKey = &key
+		default:
 			r.owner.Keys = append(r.owner.Keys, key)
 		}
 	}
@@ -75,6 +81,37 @@ func (w *Witness) takeOwnership(keys []cosign.PublicKey) error {
 		return err
 	}
 	return r.saveOwner()
+}
+
+// reviewNextKey is for a next key beside a first record, where it may have been put back from
+// a backup. The record speaks for it only if the witness catches up and finds it not yet in office.
+func (w *Witness) reviewNextKey() {
+	if w.unownedKey == nil {
+		return
+	}
+	if w.signer == core.Signer(w.config.NextSigner) && !w.record.SittingOut {
+		w.env.Log.Warn(sitsOut, "because", "the signing record is that of another key")
+		w.beginSitOut()
+	}
+	if r := w.record; !r.unsaved && (r.SittingOut || w.serving.Load()) {
+		r.owner.Keys, w.unownedKey = append(r.owner.Keys, *w.unownedKey), nil
+		w.noteWrite(r.save())
+	}
+}
+
+// askCircle goes on asking the silent of a sample that is complete, for as long as the record is in doubt.
+func (w *Witness) askCircle() {
+	if !w.record.isImage() || !w.sampled() {
+		return
+	}
+	for _, m := range w.circle() {
+		if m.answered {
+			continue
+		}
+		if w.directory.Locate(m.peer); w.directory.Known(m.peer) {
+			w.askPending(w.sample.nonce, m.peer)
+		}
+	}
 }
 
 // certifiedAt returns the time of the ledger's newest certificate, or the zero time.
@@ -103,7 +140,7 @@ func (w *Witness) reviewDoubt() {
 	case w.signer != nil && w.published >= r.owner.Unless:
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
 		w.beginSitOut()
-	case !w.serving.Load() || w.signer != nil && !w.sampled():
+	case !w.serving.Load() || w.signer != nil && (!w.sampled() || r.isImage() && !nearlyAll(w.circle())):
 		return
 	}
 	if !w.record.unsaved {

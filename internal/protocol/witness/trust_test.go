@@ -178,3 +178,31 @@ func TestAFirstRecordFromAnImageSignsTheFirstStatement(t *testing.T) {
 		t.Error("it keeps no drafts")
 	}
 }
+
+// The one peer that has seen the first statement published is away.
+func TestAFirstRecordThatIsPutBackWaitsForNearlyAllItsPeers(t *testing.T) {
+	t.Parallel()
+	m := newIdleMachine(t)
+	m.run()
+	m.isolate(m.nodes[1])
+	m.advance(m.genesis, 1, m.nodes[1])
+	m.wantPiece(m.w, m.propose(after(m.genesis, "a"), m.w))
+	m.stop()
+	m.shell("rm -r data; mv unused data")
+	m.boot()
+	m.wantRefusal(m.w, m.proposal(after(m.genesis, "b"), 0), Starting)
+	m.lose = nil
+	m.Run(5 * time.Second)
+	m.wantObstacle(m.w, SittingOut)
+}
+
+func TestANextKeyThatIsInOfficeBesideAFirstRecordSitsOut(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, fresh := n.nodes[0], new(disk.Memory)
+	n.wantPiece(w, n.propose(after(n.genesis, "a"), w))
+	made := testnet.Generation(2, 1, 1).Keys[0]
+	n.check(Create(fresh, string(w.name), made.PublicKey()))
+	w.config.Signer, w.config.NextSigner = made, n.keys.Keys[0]
+	n.restart(w, fresh)
+	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SittingOut)
+}

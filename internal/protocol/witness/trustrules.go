@@ -36,3 +36,14 @@ func vouchedUnless(r *record, idle time.Duration) uint64 {
 	}
 	return r.reach() + 2*cosign.Window
 }
+
+// To believe that nothing is published, it must hear from seven in eight of its circle. Two thirds could all have missed the log's start.
+func nearlyAll(circle []sampled) bool {
+	silent := 0
+	for _, m := range circle {
+		if !m.answered {
+			silent++
+		}
+	}
+	return 8*silent <= len(circle)
+}

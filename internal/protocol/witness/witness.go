@@ -153,12 +153,13 @@ type Witness struct {
 	settleAt    int                   // the size of the record at which its votes are dropped
 	settleAfter time.Time             // and not before this
 
-	started   time.Time     // by the steady clock
-	forgotBy  time.Duration // how long after that it found its disk to be old, or 0
-	firstHead uint64        // the head that was on disk
-	sample    *sample       // nil until a roster lists this witness
-	nextRound time.Time     // when the sample is next asked
-	reported  reports       // by the sample, at numbers past head
+	started    time.Time         // by the steady clock
+	forgotBy   time.Duration     // how long after that it found its disk to be old, or 0
+	unownedKey *cosign.PublicKey // see [Witness.reviewNextKey]; or nil
+	firstHead  uint64            // the head that was on disk
+	sample     *sample           // nil until a roster lists this witness
+	nextRound  time.Time         // when the sample is next asked
+	reported   reports           // by the sample, at numbers past head
 
 	rollCall     *rollCall // of roster; nil unless that lists this witness
 	nextRollCall *rollCall // of a roster that has been offered, or nil
@@ -384,6 +385,7 @@ func (w *Witness) Wake() time.Time {
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
 	w.updateServing()
 	w.reviewDoubt()
+	w.reviewNextKey()
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
 	next = core.Earliest(next, w.catchup.Wake(), w.stream.Wake(), w.fetcher.Wake(), w.member.Wake(), w.directory.Wake())
