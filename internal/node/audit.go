@@ -6,26 +6,54 @@ import (
 	"os"
 )
 
-// appendAudit adds text to a witness's audit log, at the start of a line. It opens the
-// file each time, since that may have been rotated. One write keeps a line whole through a kill.
-func appendAudit(path, text string) error {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return fmt.Errorf("opening the audit log: %w", err)
+// An auditLog is the file in which a witness has a line for each piece.
+type auditLog struct {
+	path string
+	file *os.File
+}
+
+// open makes file the one that has the path now, since it may have been rotated, and returns its size.
+func (a *auditLog) open() (size int64, err error) {
+	named, _ := os.Stat(a.path)
+	if open, err := a.file.Stat(); err == nil && os.SameFile(open, named) {
+		return open.Size(), nil
 	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil || text == "" {
+	a.close()
+	if a.file, err = os.OpenFile(a.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
+		return 0, fmt.Errorf("opening the audit log: %w", err)
+	}
+	if named != nil {
+		size = named.Size()
+	}
+	return size, nil
+}
+
+func (a *auditLog) close() { a.file.Close() }
+
+// add appends a line. One write keeps it whole through a kill.
+func (a *auditLog) add(line string) error {
+	size, err := a.open()
+	if err != nil {
 		return err
 	}
-	if last := []byte{0}; info.Size() > 0 { // a power cut may have torn the last line
-		if _, err := f.ReadAt(last, info.Size()-1); err == nil && last[0] != '\n' {
-			text = "\n" + text
-		}
+	if size > 0 && a.isTornAt(size) {
+		line = "\n" + line
 	}
-	written, err := f.WriteString(text)
+	written, err := a.file.WriteString(line)
 	if err != nil && written > 0 { // the disk is full
-		err = errors.Join(err, f.Truncate(info.Size()))
+		err = errors.Join(err, a.file.Truncate(size))
 	}
 	return err
+}
+
+// isTornAt reports whether the file ends within a line, as it may after a power cut.
+func (a *auditLog) isTornAt(size int64) bool {
+	f, err := os.Open(a.path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	last := []byte{0}
+	_, err = f.ReadAt(last, size-1)
+	return err == nil && last[0] != '\n'
 }

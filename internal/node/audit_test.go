@@ -10,9 +10,11 @@ import (
 
 func TestEachAuditLineBeginsALineOfTheFileThatHasTheName(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "audit")
+	log := &auditLog{path: path}
+	defer log.close()
 	add := func(line, want string) {
 		t.Helper()
-		testnet.Must(0, appendAudit(path, line))
+		testnet.Must(0, log.add(line))
 		if got := string(testnet.Must(os.ReadFile(path))); got != want {
 			t.Errorf("the log is %q, want %q", got, want)
 		}

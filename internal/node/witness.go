@@ -49,10 +49,12 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 		keys = append(keys, next.Transport)
 	}
 	if c.AuditLog != "" {
-		if err := appendAudit(c.AuditLog, ""); err != nil {
+		log := &auditLog{path: c.AuditLog}
+		if _, err := log.open(); err != nil {
 			return err
 		}
-		machine.Audit = func(r witness.AuditEntry) error { return appendAudit(c.AuditLog, r.String()+"\n") }
+		defer log.close()
+		machine.Audit = func(r witness.AuditEntry) error { return log.add(r.String() + "\n") }
 	}
 
 	n, err := open(&c.Node, transport.Config{Self: core.Peer(key.Name), Keys: keys}, hooks)

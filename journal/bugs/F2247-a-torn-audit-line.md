@@ -8,6 +8,6 @@
 
 **Fix.** Such a write is taken back, and a line that does not follow a newline gets one.
 
-**Cost.** Three more system calls for each piece, with an audit log.
+**Cost.** A few more system calls for each piece, with an audit log.
 
 **Test.** `TestEachAuditLineBeginsALineOfTheFileThatHasTheName`.

@@ -6,7 +6,7 @@
 
 **Cause.** The file was opened once.
 
-**Fix.** It is opened for each line.
+**Fix.** It is opened again when its path names another file.
 
 **Cost.** See [F2247](F2247-a-torn-audit-line.md).
 

@@ -72,9 +72,13 @@ func mergeDrafts(own, mirrored [][]byte) [][]byte {
 		return own
 	}
 	all := append([][]byte{draftsHeader{max(a.Inquired, b.Inquired), max(a.Settled, b.Settled)}.entry()}, own[1:]...)
-	own = disk.Mirrored{Abridge: abridgeDraft}.Abridged(own)
+	known := func(entry []byte) bool {
+		return slices.ContainsFunc(own, func(o []byte) bool {
+			return bytes.Equal(o, entry) || len(o) > len(entry) && bytes.Equal(abridgeDraft(o), entry)
+		})
+	}
 	for _, entry := range mirrored[1:] {
-		if !slices.ContainsFunc(own, func(o []byte) bool { return bytes.Equal(o, entry) }) {
+		if !known(entry) {
 			all = append(all, entry)
 		}
 	}

@@ -28,6 +28,7 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	}
 	r := w.record
 	r.mirror = log
+	log.Abridge(abridgeVote)
 	whole := err == nil && !mayBeOld(origin)
 	kept, err := parseRecord(entries)
 	own := err == nil && kept.Name == r.Name
@@ -57,9 +58,9 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	return nil
 }
 
-// maxMirrored bounds a vote or a draft in the mirror, so that no rush of changes can fill that. A larger one goes
+// maxMirrored bounds a vote or a draft in a mirror that is nearly full, so that no rush of changes can fill it. A larger one goes
 // there without its changes. After a restore it binds the witness all the same, which fetches them as it does a batch.
-const maxMirrored = 16 << 10
+const maxMirrored = 4 << 10
 
 func abridgeVote(entry []byte) []byte {
 	v := new(vote)

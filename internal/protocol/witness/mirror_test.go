@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -182,9 +183,22 @@ func TestEvidenceThatTheDiskRefusesOutlastsTheProcess(t *testing.T) {
 	n.wantEvidence(cosign.TwoStamps, w)
 }
 
-func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
-	n, w := mirrored(t)
-	backup, head := w.disk.Clone(), n.genesis
+// A smallDisk says how much of its size is left.
+type smallDisk struct {
+	*disk.Memory
+	size int64
+}
+
+func (d smallDisk) Free() (int64, error) {
+	for _, name := range testnet.Must(d.List()) {
+		d.size -= int64(len(testnet.Must(disk.ReadFile(d, name))))
+	}
+	return d.size, nil
+}
+
+// rush has w keep and sign a window of statements with 100 KiB of changes each, and returns the last, and a way to propose it again.
+func (n *network) rush(w *node) (*ledger.Tip, func(...*node) *wire.Proposal) {
+	head := n.genesis
 	propose := func(to ...*node) *wire.Proposal {
 		p := n.proposal(head, 0)
 		p.Changes = nil // they are too many to ride along
@@ -203,12 +217,31 @@ func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
 		}
 		n.wantPiece(w, propose(n.nodes...))
 	}
-	size := 0
-	for _, name := range testnet.Must(w.mirror.List()) {
-		size += len(testnet.Must(disk.ReadFile(w.mirror, name)))
+	return head, propose
+}
+
+func TestAMirrorWithRoomBringsBackAllChanges(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	w.config.Mirror = smallDisk{new(disk.Memory), 8 << 20}
+	n.restore(w, w.disk)
+	backup := w.disk.Clone()
+	head, _ := n.rush(w)
+	n.isolate(w)
+	if n.restore(w, backup); w.pool.valid(head.Number, head.Root) == nil || !w.drafts.holds(&wire.Draft{Statement: head.Bytes}) {
+		t.Error("some are lost")
 	}
-	if size > 512<<10 {
-		t.Errorf("the mirror takes %d bytes", size)
+}
+
+func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, mirror := n.nodes[0], smallDisk{new(disk.Memory), 1 << 20}
+	w.config.Mirror = mirror
+	n.restore(w, w.disk)
+	backup := w.disk.Clone()
+	head, propose := n.rush(w)
+	if free, _ := mirror.Free(); free < 512<<10 {
+		t.Errorf("the mirror has %d bytes left", free)
 	}
 
 	// It still binds the witness, which keeps and signs nothing until it has the changes again.

@@ -263,7 +263,7 @@ func (r *record) save() (err error) {
 func (r *record) write(how func(*disk.Log, ...[]byte) error, entries [][]byte) error {
 	err := how(r.log, entries...)
 	if err == nil && r.mirror != nil {
-		err = mirrorError(how(r.mirror, disk.Mirrored{Abridge: abridgeVote}.Abridged(entries)...))
+		err = mirrorError(how(r.mirror, entries...))
 	}
 	r.unsaved = err != nil
 	return err

@@ -113,6 +113,9 @@ func (d *Folder) hasAIO() bool {
 // Path returns where the folder is, as it was given.
 func (d *Folder) Path() string { return d.dir.Name() }
 
+// Free returns the room that is left on the folder's disk.
+func (d *Folder) Free() (int64, error) { return Free(d.Path()) }
+
 func (d *Folder) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
 // Open implements [FS].

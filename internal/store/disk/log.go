@@ -20,8 +20,8 @@ import (
 //
 // A Log is not safe for concurrent use.
 type Log struct {
-	mirror   *Log                    // takes each write that has worked here; or nil
-	abridged func([][]byte) [][]byte // what it takes of the records
+	mirror  *Log                // takes each write that has worked here; or nil
+	abridge func([]byte) []byte // see [Log.Abridge]; or nil
 
 	fsys  FS
 	name  string
@@ -141,7 +141,7 @@ func (l *Log) Append(records ...[]byte) error {
 	if err := l.append(records); err != nil || l.mirror == nil {
 		return err
 	}
-	return l.mirror.Append(l.abridged(records)...)
+	return l.mirror.Append(records...)
 }
 
 func (l *Log) append(records [][]byte) error {
@@ -157,6 +157,7 @@ func (l *Log) append(records [][]byte) error {
 		}
 		l.unsure = false
 	}
+	records = l.fit(l.epoch%2, l.end, records)
 	if err := l.makeRoom(l.epoch%2, l.end, records); err != nil {
 		return err
 	}
@@ -200,7 +201,7 @@ func (l *Log) Rewrite(records ...[]byte) error {
 	if err := l.rewrite(records); err != nil || l.mirror == nil {
 		return err
 	}
-	return l.mirror.Rewrite(l.abridged(records)...)
+	return l.mirror.Rewrite(records...)
 }
 
 func (l *Log) rewrite(records [][]byte) (err error) {
@@ -218,6 +219,7 @@ func (l *Log) rewrite(records [][]byte) (err error) {
 	if err := l.shrink(next); err != nil {
 		return err
 	}
+	records = l.fit(next, 0, records)
 	if err := l.makeRoom(next, 0, records); err != nil {
 		return err
 	}

@@ -10,21 +10,32 @@ import (
 type Mirrored struct {
 	FS     FS
 	Mirror FS // or nil
-	// Abridge, if not nil, returns what the mirror keeps of a record.
+	// Abridge, if not nil, is for the mirror: see [Log.Abridge].
 	Abridge func(record []byte) []byte
 }
 
-// Abridged returns what the mirror keeps of records.
-func (m Mirrored) Abridged(records [][]byte) [][]byte {
-	if m.Abridge == nil {
+// mirrorReserve is the room in a mirror that is kept for records which cannot be abridged, or have been.
+const mirrorReserve = 2 << 20
+
+// fit returns records as they are, unless they can be abridged and file i has too little room for them at that sector.
+func (l *Log) fit(i uint32, at int, records [][]byte) [][]byte {
+	folder, measured := l.fsys.(interface{ Free() (int64, error) })
+	growth := (int64(at-l.room[i]+2) + frameLength(records)/sectorBody) * sectorSize
+	if l.abridge == nil || !measured || growth <= 0 {
 		return records
 	}
-	kept := make([][]byte, len(records))
-	for i, r := range records {
-		kept[i] = m.Abridge(r)
+	if free, err := folder.Free(); err != nil || free >= growth+maxSpare+mirrorReserve {
+		return records
 	}
-	return kept
+	short := make([][]byte, len(records))
+	for j, r := range records {
+		short[j] = l.abridge(r)
+	}
+	return short
 }
+
+// Abridge has the log keep only what abridge returns of a record, while its disk is nearly full.
+func (l *Log) Abridge(abridge func(record []byte) []byte) { l.abridge = abridge }
 
 // A Merge returns the records that hold all that two copies of a log do. Neither is empty, and they differ.
 type Merge func(own, mirrored [][]byte) [][]byte
@@ -46,7 +57,7 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 	same := func(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) }
 	covered, all := mirror.epoch != 0, own
 	switch {
-	case merge == nil || cmp.Or(damage, mirrorDamage) != nil || len(mirrored) == 0 || same(m.Abridged(own), mirrored):
+	case merge == nil || cmp.Or(damage, mirrorDamage) != nil || len(mirrored) == 0 || same(own, mirrored):
 	case len(own) == 0:
 		all = mirrored
 	default:
@@ -57,7 +68,7 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 			return covered, err
 		}
 	}
-	if all = m.Abridged(all); !same(all, mirrored) || !covered {
+	if mirror.Abridge(m.Abridge); !same(all, mirrored) || !covered {
 		_ = mirror.Rewrite(all...) // so does the next write, and nothing rests on that until it has
 	}
 	return covered, nil
@@ -71,10 +82,10 @@ func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
 		return log, records, damage
 	}
 	var err error
-	log.abridged = m.Abridged
 	if log.mirror, _, err = OpenLog(m.Mirror, name, size); log.mirror == nil {
 		log.Close()
 		return nil, nil, err
 	}
+	log.mirror.Abridge(m.Abridge)
 	return log, records, damage
 }
