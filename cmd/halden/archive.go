@@ -24,7 +24,7 @@ key, needs nobody's consent, and is trusted by nobody. docs/archive.md is the gu
 	}
 	flags := cmd.Flags()
 	roster, address := flags.String("roster", "", "the `file` of the log's first roster (required)"), addArchiveAddress(cmd)
-	flags.StringSliceVar(&c.Servers, "server", nil, "the `URL` of a replica, archive, witness or cache (required; may be repeated, the preferred first)")
+	listVar(flags, &c.Servers, "server", "the `URL` of a replica, archive, witness or cache (required; may be repeated, the preferred first)")
 	flags.StringVar(&c.Data, "data", "", "the `folder` for the log (required)")
 	for _, name := range []string{"roster", "server", "data"} {
 		cmd.MarkFlagRequired(name)

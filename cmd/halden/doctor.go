@@ -19,7 +19,7 @@ status is 1 if any check fails.`,
 		Args:    cobra.NoArgs,
 	}
 	file := cmd.Flags().String("config", "witness.toml", "the configuration `file` of a witness or a replica")
-	servers := cmd.Flags().StringSlice("server", nil, "the `URL` of a replica (may be repeated)")
+	servers := listVar(cmd.Flags(), new([]string), "server", "the `URL` of a replica (may be repeated)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		failed := 0
 		doctor.Examine(cmd.Context(), *file, *servers, func(f doctor.Finding) {

@@ -38,7 +38,7 @@ func (p *placement) addFlags(cmd *cobra.Command) {
 func (p *placement) addAddressFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&p.http, "http", "127.0.0.1:7480", "the TCP `address` at which to serve clients")
-	flags.StringSliceVar(&p.authorities, "authorities", nil, "the UDP `addresses` of the authority's replicas, with commas between them")
+	listVar(flags, &p.authorities, "authorities", "the UDP `addresses` of the authority's replicas, with commas between them")
 }
 
 // node returns the configuration to write to file, unless that would replace one.

@@ -35,7 +35,7 @@ func (f *readingFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.roster, "roster", "", "the `file` of the roster to trust (required)")
 	f.policy.addTo(cmd)
-	flags.StringSliceVar(&f.servers, "server", nil, "the `URL` of a replica, witness or cache (required; may be repeated)")
+	listVar(flags, &f.servers, "server", "the `URL` of a replica, witness or cache (required; may be repeated)")
 	// Off by default: [client.Config.Store] says why, and when to give it.
 	flags.StringVar(&f.state, "state", "", "a `folder` in which to remember how far the log has come, so that no server can turn it back")
 	flags.DurationVar(&f.maxAge, "max-age", client.DefaultMaxAge, "the age at which a head is stale")

@@ -21,7 +21,7 @@ func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, r
 	var replicas writeapi.Client
 	var tokenFile string
 	flags := cmd.Flags()
-	flags.StringSliceVar(&replicas.Servers, "server", nil, "the `URL` of a replica (required; may be repeated)")
+	listVar(flags, &replicas.Servers, "server", "the `URL` of a replica (required; may be repeated)")
 	cmd.MarkFlagRequired("server")
 	if needsToken {
 		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the authority's main token")

@@ -53,14 +53,14 @@ docs/resolver.md is the operator's guide.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.roster, "roster", "", "the `file` of the roster to trust (required)")
 	f.policy.addTo(cmd)
-	flags.StringSliceVar(&f.Servers, "server", nil, "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
+	listVar(flags, &f.Servers, "server", "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
 	flags.StringVar(&f.Data, "data", "", "the `folder` for the snapshot and the place in the log (required)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers, or with --light for questions")
 	// With it a DNS server takes each change at once, and not at its next refresh: 0.57 to 0.68 s from the acknowledgement
 	// to Unbound's answer, on loopback. The time without it was not measured. It is off only because it needs that
 	// server's address, so give it wherever there is one. See journal/who-raises-the-serial.md and
 	// journal/a-serial-is-not-a-name.md.
-	flags.StringSliceVar(&f.notify, "notify", nil, "the `address` of a DNS server to tell of each new serial, and to watch (may be repeated; /readyz fails without one)")
+	listVar(flags, &f.notify, "notify", "the `address` of a DNS server to tell of each new serial, and to watch (may be repeated; /readyz fails without one)")
 	flags.DurationVar(&f.MaxAge, "max-age", resolver.DefaultMaxAge, "stop serving when the newest statement is this old; with --light, 1m unless given")
 	// With it a zone of any size takes under 48 MiB, where a million names take 413 MB. It is off because each question
 	// then waits for a server, which sees it, and because some wildcards cannot be proved. Give it where the zone does not

@@ -41,7 +41,7 @@ witness new keys, and an authority's line changes the authority's key.`,
 			return err
 		},
 	}
-	cmd.Flags().StringSliceVar(&a.Remove, "remove", nil, "the `names` of witnesses to leave out")
+	listVar(cmd.Flags(), &a.Remove, "remove", "the `names` of witnesses to leave out")
 	cmd.Flags().IntVar(&a.Threshold, "threshold", 0, "how many witnesses must sign (default the roundest share that gives the present one, such as 70%)")
 	return cmd
 }

@@ -31,7 +31,7 @@ Keys, and a roster that is trusted, are never replaced.`,
 
 func addTrustFlags(cmd *cobra.Command) *setup.Trust {
 	t, flags := new(setup.Trust), cmd.Flags()
-	flags.StringSliceVar(&t.Servers, "server", nil, "the `URL` of a replica, witness or cache (may be repeated, the preferred first)")
+	listVar(flags, &t.Servers, "server", "the `URL` of a replica, witness or cache (may be repeated, the preferred first)")
 	flags.StringVar(&t.ID, "roster-id", "", "the `id` of the roster to trust, which is fetched from a server")
 	flags.StringVar(&t.File, "roster", "", "the `file` of the roster to trust")
 	return t

@@ -74,7 +74,7 @@ refused changes nothing.`,
 		RunE: f.run,
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.client.Servers, "server", nil, "the `URL` of a replica (required; may be repeated)")
+	listVar(flags, &f.client.Servers, "server", "the `URL` of a replica (required; may be repeated)")
 	flags.StringVar(&f.tokenFile, "token-file", "", "the `file` of a token (required, except for a dry run)")
 	addPlainHTTP(cmd, &f.client)
 	flags.StringVar(&f.file, "file", "", "a `file` of edits")

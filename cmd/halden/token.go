@@ -45,7 +45,7 @@ has been revoked, the file may be that token's: it becomes NAME.token.old.`,
 	}
 	// It bounds what a stolen token can change; there is no figure for that. It is off because only the operator knows the
 	// names. Give it for anyone who looks after a part of the zone. See journal/a-key-that-the-replica-does-not-hold.md.
-	only := cmd.Flags().StringSlice("only", nil, "the `names` that it may edit, with all below them (default: the whole zone)")
+	only := listVar(cmd.Flags(), new([]string), "only", "the `names` that it may edit, with all below them (default: the whole zone)")
 	// It lets a submitter mend a zone without the main token; there is no figure for that. It is off because whoever can force can
 	// replace the zone's keys. Give it only for a token that is kept like the main one. See journal/bugs/F981-any-token-could-force.md.
 	mayForce := cmd.Flags().Bool("may-force", false, "let it override the gate's policy with --force")

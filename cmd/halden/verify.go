@@ -46,7 +46,7 @@ that the authority has cheated.`,
 	}
 	cmd.Flags().StringVar(&v.rosterFile, "roster", "", "the `file` of the roster to trust (required)")
 	v.policy.addTo(cmd)
-	cmd.Flags().StringSliceVar(&v.servers, "server", nil, "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
+	listVar(cmd.Flags(), &v.servers, "server", "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
 	cmd.Flags().DurationVar(&v.maxAge, "max-age", client.DefaultMaxAge, "refuse a certificate that is older than this; 0 takes one of any age")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
 	cmd.MarkFlagRequired("roster")

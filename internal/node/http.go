@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,8 +29,18 @@ func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *htt
 		WriteTimeout:      5 * time.Minute,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    8 << 10,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(ownErrors{log.Handler()}, slog.LevelWarn),
 	}
+}
+
+// ownErrors leaves out the failed handshakes, of which any stranger, or a balancer's check, can cause any number.
+type ownErrors struct{ slog.Handler }
+
+func (h ownErrors) Handle(ctx context.Context, record slog.Record) error {
+	if strings.HasPrefix(record.Message, "http: TLS handshake error") {
+		return nil
+	}
+	return h.Handler.Handle(ctx, record)
 }
 
 func plain(answer func(context.Context) ([]byte, error)) http.HandlerFunc {

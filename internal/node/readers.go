@@ -38,6 +38,8 @@ const tokenConnections = 4096
 const readerRequests = 20_000
 
 func newReaderLimiter(most, requestsPerSecond int, isSubmitter func(*http.Request) bool) *readerLimiter {
+	// Readers leave room for a token's connections and the node's files. Under a low limit each of the three gets a third.
+	most = min(most, max(descriptors()/3, descriptors()-tokenConnections-2048))
 	return &readerLimiter{
 		isSubmitter: isSubmitter, most: most,
 		readers: newConnections(), tokens: map[string]int{}, holders: map[net.Conn]string{},

@@ -138,7 +138,7 @@ func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := net.Listen("tcp", c.Listen)
+	l, err := (&net.ListenConfig{Control: limitUnsent}).Listen(context.Background(), "tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for clients with TLS: %w", err)
 	}

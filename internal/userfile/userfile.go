@@ -40,6 +40,9 @@ func Read(r io.Reader, limit int) ([]byte, error) {
 
 var plainLines = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "")
 
+// PlainLines returns UTF-8 text with line feeds for line ends, and without byte-order marks.
+func PlainLines(text []byte) string { return plainLines.Replace(string(text)) }
+
 // Text is [Bytes] for a file that people edit. It returns UTF-8 whose lines end in line feeds.
 func Text(path string, limit int) ([]byte, error) {
 	data, err := Bytes(path, limit)
@@ -49,7 +52,7 @@ func Text(path string, limit int) ([]byte, error) {
 	if data, err = io.ReadAll(Decode(bytes.NewReader(data))); bytes.IndexByte(data, 0) >= 0 {
 		err = ErrZeroByte
 	}
-	return []byte(plainLines.Replace(string(data))), about(path, err)
+	return []byte(PlainLines(data)), about(path, err)
 }
 
 // ErrCutShort is about text whose last line would mean something else if part of it were missing.

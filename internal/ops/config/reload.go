@@ -55,6 +55,15 @@ func WatchToken(path string, log *slog.Logger) func() (string, error) {
 	return func() (string, error) { r := present(); return r.token, r.err }
 }
 
+// CheckSecrets returns what a replica that started now would find wrong with its main token or its TLS files.
+func (c *Replica) CheckSecrets() error {
+	_, err := ReadToken(c.Token)
+	if err = unlessRevoked(err); err == nil && c.HTTPS.Listen != "" {
+		_, err = c.HTTPS.read()
+	}
+	return err
+}
+
 // unlessRevoked returns an error of [ReadToken], unless it shows that there is no token.
 func unlessRevoked(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNoToken) {

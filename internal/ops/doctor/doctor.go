@@ -49,6 +49,7 @@ const checkTimeout = 15 * time.Second
 type exam struct {
 	config    *config.Node
 	isReplica bool
+	replica   *config.Replica // nil for a witness
 	replicas  *writeapi.Client
 
 	witnessKeys   []*config.WitnessKey
@@ -65,11 +66,15 @@ type exam struct {
 // need a view from outside are skipped unless there is the URL of a replica.
 func Examine(ctx context.Context, file string, servers []string, report func(Finding)) {
 	c, isReplica, err := config.ReadNode(file)
+	var replica *config.Replica
+	if err == nil && isReplica {
+		replica, err = config.ReadReplica(file)
+	}
 	if err != nil {
 		report(Finding{"config", Bad, err.Error(), "correct that, or name another file with --config"})
 		return
 	}
-	e := &exam{config: c, isReplica: isReplica, replicas: &writeapi.Client{Servers: servers}}
+	e := &exam{config: c, isReplica: isReplica, replica: replica, replicas: &writeapi.Client{Servers: servers}}
 	for _, check := range []struct {
 		topic string
 		run   func(context.Context) Finding

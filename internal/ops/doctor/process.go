@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 )
 
@@ -59,12 +60,19 @@ func (e *exam) checkProcess(ctx context.Context) Finding {
 	if err := e.status(ctx, status); err != nil {
 		return found(Bad, "no node answers at %s", e.config.HTTP).fix("start it; if it stops, the last line of its log says why")
 	}
+	if e.isReplica && r.Name != core.Replica(e.config.Advertise) {
+		return e.anotherNode(string(r.Name))
+	}
 	return judge()
+}
+
+func (e *exam) anotherNode(name string) Finding {
+	return found(Bad, "another node, %q, serves at %s", name, e.config.HTTP).fix("give this one another address as http")
 }
 
 func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 	if s.Role != "witness" || e.name() != "" && s.Name != e.name() {
-		return found(Bad, "another node, %q, serves at %s", s.Name, e.config.HTTP).fix("give this one another address as http")
+		return e.anotherNode(s.Name)
 	}
 	e.running = true
 	switch {

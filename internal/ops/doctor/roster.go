@@ -32,6 +32,11 @@ func (e *exam) checkKeys(context.Context) Finding {
 			return found(Bad, "%s does not sign: %v", k.Verifier(), err).fix("start the agent, and give it the key with ssh-add")
 		}
 	}
+	if err == nil && e.replica != nil {
+		if err := e.replica.CheckSecrets(); err != nil {
+			return found(Bad, "%v", err)
+		}
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return found(Bad, "%v", err).fix("restore it from a backup; new keys need a new roster")

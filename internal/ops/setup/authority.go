@@ -28,13 +28,19 @@ const (
 	firstZone     = "first.zone"
 )
 
-// replicaFiles, namedFiles and the configuration are all that one replica passes to another.
-// Its data is not among them.
-var replicaFiles = []string{"authority.key", "authority.key.next", "token", "roster", "roster.now", firstZone}
+// namedFiles, companions and the configuration are all that one replica passes to another. Its data is not among them.
 
-// namedFiles returns the settings that name further files, by the names of those in an export.
+// namedFiles returns the settings that name files, by the names of those in an export.
 func namedFiles(c *config.Replica) map[string]*string {
-	return map[string]*string{"tsig.key": &c.Primary.Key, "primary.crt": &c.Primary.TLSRoots, "tls.crt": &c.HTTPS.Certificate, "tls.key": &c.HTTPS.Key}
+	return map[string]*string{
+		"authority.key": &c.Key, "token": &c.Token, "roster": &c.Roster, firstZone: &c.Zone,
+		"tsig.key": &c.Primary.Key, "primary.crt": &c.Primary.TLSRoots, "tls.crt": &c.HTTPS.Certificate, "tls.key": &c.HTTPS.Key,
+	}
+}
+
+// companions returns the paths of the files that may lie beside those, in the same way.
+func companions(c *config.Replica) map[string]string {
+	return map[string]string{"authority.key.next": c.NextKeyFile(), "roster.now": c.LaterRosterFile()}
 }
 
 // A Log is what the first replica begins with.
@@ -109,13 +115,13 @@ func (m Machine) Export(w io.Writer) error {
 			return err
 		}
 		archive := tar.NewWriter(w)
-		for _, name := range replicaFiles {
-			if err := addFile(archive, name, filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		for name, path := range companions(c) {
+			if err := addFile(archive, name, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
 		for name, path := range namedFiles(c) {
-			if *path == "" {
+			if *path == "" || (path == &c.Token || path == &c.Zone) && !exists(*path) { // a replica runs without those two
 				continue
 			}
 			if err := addFile(archive, name, *path); err != nil {
@@ -153,7 +159,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	files, named := map[string][]byte{}, namedFiles(&c)
 	for archive := tar.NewReader(export); files[replicaConfig] == nil; { // which comes last
 		header, err := archive.Next()
-		if err == nil && (slices.Contains(replicaFiles, header.Name) || named[header.Name] != nil || header.Name == replicaConfig) {
+		if err == nil && (companions(&c)[header.Name] != "" || named[header.Name] != nil || header.Name == replicaConfig) {
 			files[header.Name], err = userfile.Read(archive, maxZoneFile)
 		}
 		if err != nil {
@@ -169,7 +175,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	}
 	delete(files, replicaConfig)
 	for name, path := range named {
-		if filepath.IsAbs(*path) && exists(m.path(*path)) { // this machine has its own
+		if filepath.IsAbs(*path) && exists(m.path(*path)) && path != &c.Key && path != &c.Roster { // this machine has its own
 			delete(files, name)
 		} else if files[name] != nil {
 			*path = name

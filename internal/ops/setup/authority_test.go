@@ -37,3 +37,42 @@ func TestAFurtherReplicaDoesNotListenAtTheOriginalsAddresses(t *testing.T) {
 		}
 	}
 }
+
+// replicaMachine has a replica whose files have names of the operator's choice.
+func replicaMachine(t *testing.T) Machine {
+	m := Machine{Root: t.TempDir(), Log: io.Discard}
+	dir := m.Dir("authority")
+	testnet.Must(0, os.MkdirAll(dir, 0o700))
+	for _, name := range []string{"our.key", "our.key.next", "our.roster", "our.token", "token"} {
+		testnet.Must(0, os.WriteFile(filepath.Join(dir, name), []byte(name), 0o600))
+	}
+	testnet.Must(0, config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Token: "our.token",
+		Node: config.Node{Key: "our.key", Roster: "our.roster", Data: "data", Listen: ":7400", Advertise: "a.example:7400", HTTP: "127.0.0.1:7480", Authorities: []string{"a.example:7400"}},
+	}))
+	return m
+}
+
+// F2251
+func TestAnExportHasTheFilesThatTheConfigurationNames(t *testing.T) {
+	var export bytes.Buffer
+	second := Machine{Root: t.TempDir(), Log: io.Discard}
+	testnet.Must(0, replicaMachine(t).Export(&export))
+	testnet.Must(0, second.Replica(t.Context(), &export, "b.example:7400", ""))
+	c := testnet.Must(config.ReadReplica(filepath.Join(second.Dir("authority"), replicaConfig)))
+	for path, want := range map[string]string{c.Key: "our.key", c.NextKeyFile(): "our.key.next", c.Roster: "our.roster", c.Token: "our.token"} {
+		if got, err := os.ReadFile(path); string(got) != want {
+			t.Errorf("%s has %q, want %q: %v", path, got, want, err)
+		}
+	}
+}
+
+// F2252
+func TestAWitnessTakesNoPortOfAReplica(t *testing.T) {
+	m, n := replicaMachine(t), config.Node{Listen: ":7401", HTTP: "127.0.0.1:7480"}
+	if err := m.Beside(&n, true); err != nil || n.HTTP != "127.0.0.1:7482" {
+		t.Errorf("its HTTP address is %s: %v", n.HTTP, err)
+	}
+	if n.Listen = ":7400"; m.Beside(&n, true) == nil {
+		t.Error("it may have the replica's UDP port")
+	}
+}

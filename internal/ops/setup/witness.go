@@ -99,22 +99,27 @@ func (m Machine) Beside(n *config.Node, anyHTTP bool) error {
 	tcp := map[string]bool{}
 	for _, folder := range folders {
 		file := filepath.Join(m.Dir(folder.Name()), "witness.toml")
-		if !strings.HasPrefix(folder.Name(), "witness") || !exists(file) {
+		if folder.Name() == "authority" {
+			file = filepath.Join(m.Dir(folder.Name()), replicaConfig)
+		} else if !strings.HasPrefix(folder.Name(), "witness") {
 			continue
 		}
-		other, err := config.ReadWitness(file)
+		if !exists(file) {
+			continue
+		}
+		other, _, err := config.ReadNode(file)
 		if err != nil {
 			return err
 		}
 		if tcp[port(other.HTTP)] = true; port(other.Listen) == port(n.Listen) {
-			return fmt.Errorf("the witness of %s has the UDP port %s: give this one another in --address", file, port(n.Listen))
+			return fmt.Errorf("the node of %s has the UDP port %s: give this one another in --address", file, port(n.Listen))
 		}
 	}
 	for next := 7482; anyHTTP && tcp[port(n.HTTP)]; next++ {
 		n.HTTP = fmt.Sprint("127.0.0.1:", next)
 	}
 	if tcp[port(n.HTTP)] {
-		return fmt.Errorf("another witness here has the TCP port %s: give this one another in --http", port(n.HTTP))
+		return fmt.Errorf("another node here has the TCP port %s: give this one another in --http", port(n.HTTP))
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/succession"
+	"halden.example/halden/internal/userfile"
 )
 
 const (
@@ -129,10 +130,10 @@ func (c Checker) fetch(ctx context.Context, name string) (lines []string, err er
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("status %d", response.StatusCode)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxFile))
-	for line := range strings.Lines(string(body)) {
-		if strings.HasPrefix(line, "witness ") {
-			lines = append(lines, strings.TrimSpace(line))
+	body, err := io.ReadAll(userfile.Decode(io.LimitReader(response.Body, maxFile)))
+	for line := range strings.Lines(userfile.PlainLines(body)) {
+		if line = strings.Join(strings.Fields(line), " "); strings.HasPrefix(line, "witness ") {
+			lines = append(lines, line)
 		}
 	}
 	if len(lines) == 0 {

@@ -30,6 +30,10 @@ func TestCheck(t *testing.T) {
 			http.NotFound(w, r)
 		case label == "web", label == "untrusted":
 			fmt.Fprintf(w, "%v\r\n%v\r\n", line(r.Host, 1), line(r.Host, 0))
+		case label == "marked": // F2243
+			fmt.Fprintf(w, "\ufeff%v\n", line(r.Host, 1))
+		case label == "indented":
+			fmt.Fprintf(w, "# ours\r  %v\r", line(r.Host, 1))
 		case label == "other":
 			fmt.Fprintln(w, line(r.Host, 1))
 		case label == "moved" && r.URL.RawQuery == "":
@@ -67,6 +71,8 @@ func TestCheck(t *testing.T) {
 		"web.example.com":       "its domain vouches for it, by HTTPS",
 		"dns.example.com":       "its domain vouches for it, by DNS",
 		"other.example.com":     "ANOTHER LINE, by HTTPS", // whatever DNS says
+		"marked.example.com":    "ANOTHER LINE, by HTTPS",
+		"indented.example.com":  "ANOTHER LINE, by HTTPS",
 		"old.example.com":       "ANOTHER LINE, by DNS",
 		"moved.example.com":     `NOT vouched for: HTTPS: "status 302"`,
 		"silent.example.com":    `NOT vouched for: HTTPS: "the file has no roster line"; DNS: "no such record"`,

@@ -1,0 +1,13 @@
+# F2250: a list was cut after its first line
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** `roster next --remove "$(cat names)"` removed one witness. `--only "a.tld., b.tld."` read a space into a name.
+
+**Cause.** The flags' library reads one line of CSV.
+
+**Fix.** In every list, commas, spaces and line breaks part the items.
+
+**Cost.** An item can no longer be quoted as in CSV.
+
+**Test.** `TestAListHasEveryLine`.
