@@ -74,7 +74,7 @@ func BenchmarkSignedCosts(b *testing.B) {
 				for _, change := range all {
 					next, v, began := testnet.Must(old.Apply(change.Bytes())), verificationOf(change.Bytes()), used()
 					verified = testnet.Must(verified.Next(next))
-					if err := cmp.Or(zone.CheckForm(old, next), zone.CheckForKnot(old, next), zone.CheckEntryKept(old, next), zone.CheckSuccession(old, next, nil, epoch)); err != nil || !zone.Vouches(old, next) {
+					if err := cmp.Or(zone.CheckForm(old, next), zone.CheckForKnot(old, next), zone.CheckEntryKept(old, next), zone.CheckSuccession(old, next, zone.RecentKeys{}, epoch)); err != nil || !zone.Vouches(old, next) {
 						b.Fatal(change.Key, err)
 					}
 					took, old = took+used()-began, next

@@ -16,12 +16,15 @@ import (
 // A period is the time in which one signature is the earliest of an RRset's that have not expired. All are Unix seconds.
 type period struct{ inception, from, until uint32 }
 
-// periods returns those of an RRset, in order. Signatures that name no key in use count for nothing.
+// periods returns those of an RRset, in order. Signatures that no validator can use count for nothing.
 func (v view) periods(n node, rrtype uint16) (periods []period) {
 	byInception := func(a, b rrsig) int { return cmp.Compare(a.inception(), b.inception()) }
-	from := int64(0)
+	from, keys := int64(0), v.keys
+	if rrtype == dns.TypeDNSKEY && n.name == v.apex {
+		keys = v.anchors()
+	}
 	for _, s := range slices.SortedStableFunc(signaturesOf(n.records, rrtype), byInception) {
-		if int64(s.expiry()) >= from && slices.ContainsFunc(v.keys, func(k key) bool { return k.id == s.keyID() && !k.revoked() }) {
+		if int64(s.expiry()) >= from && slices.ContainsFunc(keys, func(k key) bool { return k.id == s.keyID() && !k.revoked() }) {
 			periods, from = append(periods, period{s.inception(), uint32(from), s.expiry()}), int64(s.expiry())+1
 		}
 	}
@@ -78,12 +81,20 @@ func Expiry(s *snapshot.Snapshot) (first time.Time) {
 	return first
 }
 
-// ExpiryOf is [Expiry] for some records of one name.
+// ExpiryOf is [Expiry] for some records of one name. They do not show which key is the key-signing key, so each signer of the keys counts.
 func ExpiryOf(records []snapshot.Record) (first time.Time) {
-	last := map[uint16]int64{}
+	type need struct {
+		rrtype uint16
+		signer keyID
+	}
+	last := map[need]int64{}
 	for _, r := range records {
 		if r.Type == dns.TypeRRSIG && r.Check() == nil {
-			last[r.Covers()] = max(last[r.Covers()], int64(be.Uint32(r.Data[8:])))
+			n := need{rrtype: r.Covers()}
+			if n.rrtype == dns.TypeDNSKEY {
+				n.signer = rrsig(r.Data).keyID()
+			}
+			last[n] = max(last[n], int64(rrsig(r.Data).expiry()))
 		}
 	}
 	seconds := int64(math.MaxInt64)

@@ -29,6 +29,8 @@ func (k key) checkable() bool { return k.verifies != nil }
 
 func (k key) revoked() bool { return k.Flags&dns.REVOKE != 0 }
 
+func (k key) isEntry() bool { return k.Flags&dns.SEP != 0 && !k.revoked() }
+
 func (k key) in(keys []key) bool {
 	return slices.ContainsFunc(keys, func(other key) bool { return dns.IsDuplicate(k.DNSKEY, other.DNSKEY) })
 }
@@ -66,7 +68,19 @@ func Uncheckable(s *snapshot.Snapshot) bool {
 // entryKeys returns the keys that a trust anchor may name: they have the SEP flag, and are not revoked.
 // A validator believes no other key until such a one has signed the DNSKEY records.
 func entryKeys(s *snapshot.Snapshot, apex snapshot.Name) []key {
-	return slices.DeleteFunc(keysOf(s, apex), func(k key) bool { return k.Flags&(dns.SEP|dns.REVOKE) != dns.SEP })
+	return slices.DeleteFunc(keysOf(s, apex), func(k key) bool { return !k.isEntry() })
+}
+
+// anchors returns the keys by which a validator can believe the DNSKEY records.
+// That is the entry keys alone, unless none of them signs: the flag is only a custom.
+func (v view) anchors() []key {
+	entry := slices.DeleteFunc(slices.Clone(v.keys), func(k key) bool { return !k.isEntry() })
+	for s := range signaturesOf(v.snapshot.Lookup(v.apex), dns.TypeDNSKEY) {
+		if slices.ContainsFunc(entry, func(k key) bool { return k.id == s.keyID() }) {
+			return entry
+		}
+	}
+	return v.keys
 }
 
 // signKeys reports whether one of the keys signs the DNSKEY records of s.

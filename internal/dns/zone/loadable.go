@@ -2,6 +2,7 @@ package zone
 
 import (
 	"encoding/base32"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,10 +13,10 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// This file is what makes a DNS server refuse a whole zone whose records are well-formed. NSD and Unbound refuse
-// nothing more than BIND does. Only what a change brings is judged, so a fault that a zone has holds up nothing else.
+// This file is what makes a DNS server refuse a whole zone whose records are well-formed. But for the SOA record's times, NSD and
+// Unbound refuse nothing more than BIND does. Only what a change brings is judged, so a fault that a zone has holds up nothing else.
 
-// CheckForBIND returns an error if BIND would refuse the zone for the records that a name gains.
+// CheckForBIND returns an error if BIND or Unbound would refuse the zone for the records that a name gains.
 func CheckForBIND(d snapshot.Difference) error {
 	for _, r := range d.Added() {
 		switch {
@@ -27,9 +28,18 @@ func CheckForBIND(d snapshot.Difference) error {
 			return fmt.Errorf("BIND loads no zone with an NSEC3 record at %v, whose first label is no hash", d.Name)
 		case r.Type == dns.TypeNSEC3PARAM && r.Data[0] != dns.SHA1 && has(d.New, dns.TypeSOA):
 			return fmt.Errorf("DNS servers load no zone whose NSEC3PARAM record names the unknown hash %d", r.Data[0])
+		case r.Type == dns.TypeRESINFO && len(node{records: d.New}.rrset(r.Type)) > 1:
+			return fmt.Errorf("BIND loads no zone with two RESINFO records at one name, such as %v", d.Name)
+		case r.Type == dns.TypeSOA && !keepsFresh(SOA(d.Name, d.New)) && keepsFresh(SOA(d.Name, d.Old)):
+			return errors.New("servers such as Unbound would drop the zone, or fetch it without pause: give the SOA record a refresh and a retry time above 0, and an expire time no shorter than its refresh time")
 		}
 	}
 	return nil
+}
+
+// keepsFresh reports whether a server that takes an SOA record's times as they are, if there is one, keeps the zone and rests between transfers.
+func keepsFresh(soa *dns.SOA) bool {
+	return soa == nil || soa.Refresh > 0 && soa.Retry > 0 && soa.Expire >= soa.Refresh
 }
 
 var hashDigits = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)

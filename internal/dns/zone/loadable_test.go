@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -21,4 +22,13 @@ func FuzzRecordData(f *testing.F) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestACERTRecordNamesItsAlgorithmByNumber(t *testing.T) {
+	for algorithm := range 256 {
+		r := snapshot.Record{Type: dns.TypeCERT, TTL: 60, Data: []byte{0, 1, 0, 2, byte(algorithm), 0, 0, 0}}
+		if got, want := Text("\x01a\x00", r), fmt.Sprintf("a. 60 IN CERT PKIX 2 %d AAAA", algorithm); got != want {
+			t.Errorf("%q, not %q", got, want)
+		}
+	}
 }

@@ -45,9 +45,13 @@ func plainDates(s *snapshot.Snapshot, now time.Time) (expiry, inception time.Tim
 	for _, n := range nodesOf(s, apex) {
 		for _, rrtype := range n.signed() {
 			var ends, begins time.Time
+			usable := keys
+			if n.name == apex && rrtype == dns.TypeDNSKEY && signKeys(entryKeys(s, apex), s, apex) {
+				usable = entryKeys(s, apex)
+			}
 			for _, r := range decode[*dns.RRSIG](n.name, n.records, dns.TypeRRSIG) {
 				made := func(k key) bool { return k.KeyTag() == r.KeyTag && k.Algorithm == r.Algorithm && !k.revoked() }
-				if r.TypeCovered != rrtype || !slices.ContainsFunc(keys, made) {
+				if r.TypeCovered != rrtype || !slices.ContainsFunc(usable, made) {
 					continue
 				}
 				end := time.Unix(int64(r.Expiration), 0)

@@ -90,6 +90,10 @@ func Text(name snapshot.Name, r snapshot.Record) string {
 // generic form if BIND would not read the library's spelling as the same bytes.
 func typeAndData(r snapshot.Record) string {
 	text := strings.SplitN(r.String(), " ", 3)[2]
+	if fields := strings.Fields(text); r.Type == dns.TypeCERT && len(fields) > 3 && fields[1] != `\#` && len(r.Data) > 4 {
+		fields[3] = fmt.Sprint(r.Data[4]) // DNS servers disagree on the algorithms' names
+		text = strings.Join(fields, " ")
+	}
 	if words, err := splitWords(text); err == nil && parseType(words[0]) == r.Type {
 		if data, err := new(parser).data(r.Type, words[1:]); err == nil && bytes.Equal(data, r.Data) {
 			return text

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -34,105 +35,125 @@ func (ring keyring) shared(other keyring) func(keyID) bool {
 	}
 }
 
-// RecentKeys holds, for public keys that were added lately, when all resolvers will have them. It is never modified.
-type RecentKeys map[string]time.Time
-
-// signersLead is how long before its publication a signer may have begun to count a key's age.
-const signersLead = time.Minute
-
-// After returns the recent keys once next has taken the place of old.
-func (recent RecentKeys) After(old, next *snapshot.Snapshot, now time.Time) RecentKeys {
-	after, had := RecentKeys{}, keyringOf(old)
-	var ttl time.Duration
-	for _, r := range old.Lookup(FindApex(old)) {
-		if r.Type == dns.TypeDNSKEY {
-			ttl = time.Duration(r.TTL) * time.Second
-		}
+// only returns the part of the ring that has the names of those keys.
+func (ring keyring) only(keys []key) keyring {
+	part := keyring{}
+	for _, k := range keys {
+		part[k.id] = ring[k.id]
 	}
-	for name, keys := range keyringOf(next) {
-		for _, key := range keys {
-			if after[key] = recent[key]; !slices.Contains(had[name], key) {
-				after[key] = now.Add(ttl - signersLead)
-			}
-		}
-	}
-	return after
+	return part
 }
 
-// cachedBy returns when all resolvers will have one of the ring's keys that have those names.
-func (recent RecentKeys) cachedBy(ring keyring, names []keyID) time.Time {
-	var times []time.Time
-	for _, name := range names {
-		for _, key := range ring[name] {
-			times = append(times, recent[key])
-		}
-	}
-	return slices.MinFunc(times, time.Time.Compare)
-}
+// MaxEarly is how far a signer's clock may be ahead. Unbound allows that much.
+const MaxEarly = time.Hour
 
 // A signing is what the zone's keys have done for one RRset.
 type signing struct {
-	by    []keyID   // the keys whose signatures have not expired
+	by    []keyID   // the keys whose signatures are valid now
 	until time.Time // when the last signature expires, or zero if there is none
 }
 
 func (ring keyring) signing(records []snapshot.Record, rrtype uint16, now time.Time) (s signing) {
-	for _, r := range records {
-		if r.Covers() != rrtype {
+	for signature := range signaturesOf(records, rrtype) {
+		if ring[signature.keyID()] == nil {
 			continue
 		}
-		name, expiry := rrsig(r.Data).keyID(), time.Unix(int64(rrsig(r.Data).expiry()), 0).UTC()
-		if ring[name] == nil {
-			continue
-		}
+		// Validators read a date over 68 years ahead as one in the past (RFC 4034, section 3.1.5).
+		expiry := time.Unix(now.Unix()+int64(int32(signature.expiry()-uint32(now.Unix()))), 0).UTC()
 		if expiry.After(s.until) {
 			s.until = expiry
 		}
-		if !expiry.Before(now) {
-			s.by = append(s.by, name)
+		if !expiry.Before(now) && int64(signature.inception()) <= now.Add(MaxEarly).Unix() {
+			s.by = append(s.by, signature.keyID())
 		}
 	}
 	return s
 }
 
+// lapsesAfter reports whether s has expired, and not merely because time has passed since was.
+func (s signing) lapsesAfter(was signing, now time.Time) bool {
+	return !s.until.IsZero() && s.until.Before(now) && (was.until.IsZero() || s.until.Before(was.until))
+}
+
+// keeps reports whether all the keys that did was have done s too, so that whoever could validate the one can validate the other.
+func (s signing) keeps(was signing) bool {
+	return was.by != nil && !slices.ContainsFunc(was.by, func(name keyID) bool { return !slices.Contains(s.by, name) })
+}
+
+// A succession is one version of a zone taking the place of another.
+type succession struct {
+	old, next keyring // the keys whose signatures a validator can use
+	inBoth    func(keyID) bool
+	recent    RecentKeys // as of the old version
+	relied    signing    // of the old SOA record: resolvers that lack those keys fail already
+	now       time.Time
+}
+
 // missedStep is the way out for a signer that did no wrong. Forcing its newest version would fail validators just the same.
 const missedStep = "; if the log has missed that step, first send the signer's version from that time"
 
-// CheckSuccession returns an error if resolvers that validate old would fail when next takes its place: its
-// signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1.1). Both must be well-formed.
-// If the SOA record of old has no current signature, resolvers cannot do worse, and anything may follow.
-func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.Time) error {
-	apex := FindApex(old)
-	oldKeys, newKeys := keyringOf(old), keyringOf(next)
-	signers := oldKeys.signing(old.Lookup(apex), dns.TypeSOA, now).by
-	if signers == nil {
-		return nil
-	} else if recent.cachedBy(oldKeys, signers).After(now) {
-		recent = nil // the zone relies on them already, as when it is first signed
+// fault says why resolvers would fail to validate one of a name's RRsets, or returns "".
+func (s succession) fault(d snapshot.Difference, rrtype uint16) string {
+	switch was, is := s.old.signing(d.Old, rrtype, s.now), s.next.signing(d.New, rrtype, s.now); {
+	case is.lapsesAfter(was, s.now):
+		return fmt.Sprintf("would have only signatures that expired by %s: check the signer's clock, and that this is its newest zone", is.until.Format(time.RFC3339))
+	case is.by == nil || rrtype == dns.TypeCDS || rrtype == dns.TypeCDNSKEY: // those two are for the parent
+	case !slices.ContainsFunc(is.by, s.inBoth) && len(s.old) > 0:
+		return fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone"+missedStep, is.by[0].tag())
+	case !is.keeps(was) && !is.keeps(s.relied) && s.recent.cachedBy(s.old, is.by).After(s.now):
+		return fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag(), s.recent.cachedBy(s.old, is.by).UTC().Format(time.RFC3339))
+	case was.by != nil && !slices.ContainsFunc(was.by, s.inBoth):
+		return fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone"+missedStep, was.by[0].tag())
 	}
-	after, inBoth := viewOf(next), oldKeys.shared(newKeys)
-	return snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
+	return ""
+}
+
+// checkEntry holds the DNSKEY records to the same rules, by the keys that a trust anchor may name.
+// The parent may name any one of those, so none may bring a signature that has expired.
+func (s succession) checkEntry(before, after view) error {
+	d := snapshot.Difference{Old: before.snapshot.Lookup(after.apex), New: after.snapshot.Lookup(after.apex)}
+	entry := after.anchors()
+	for i, k := range entry {
+		was, is := s.old.only(entry[i:i+1]).signing(d.Old, dns.TypeDNSKEY, s.now), s.next.only(entry[i:i+1]).signing(d.New, dns.TypeDNSKEY, s.now)
+		if is.lapsesAfter(was, s.now) {
+			return fmt.Errorf("the signature of the DNSKEY records by the key %d expired at %s: have that key sign them again", k.id.tag(), is.until.Format(time.RFC3339))
+		}
+	}
+	// A key that is revoked has another name, but stays and still signs (RFC 5011).
+	had, has := s.old, allKeys(after.snapshot, after.apex)
+	s.inBoth = func(name keyID) bool {
+		return slices.ContainsFunc(has, func(k key) bool { return slices.Contains(had[name], k.PublicKey) })
+	}
+	s.old, s.next, s.relied = had.only(before.anchors()), s.next.only(entry), signing{}
+	if fault := s.fault(d, dns.TypeDNSKEY); fault != "" {
+		return fmt.Errorf("the DNSKEY records of %v %s", after.apex, fault)
+	}
+	return nil
+}
+
+// CheckSuccession returns an error if validating resolvers that use old would fail when next takes its place: its
+// signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1). Both must be well-formed.
+// If old is signed and its SOA record has no current signature, resolvers cannot do worse, and anything may follow.
+func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.Time) error {
+	s := succession{next: keyringOf(next), recent: recent.With(old, now), now: now}
+	before, after := view{snapshot: old}, viewOf(next)
+	if SealsOf(old).DNSSEC {
+		before, s.old = viewOf(old), keyringOf(old)
+		if s.relied = s.old.signing(old.Lookup(before.apex), dns.TypeSOA, now); s.relied.by == nil {
+			return nil
+		}
+	}
+	s.inBoth = s.old.shared(s.next)
+	return cmp.Or(snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
 		for i, r := range d.New {
-			if i > 0 && r.Type == d.New[i-1].Type {
+			if i > 0 && r.Type == d.New[i-1].Type || r.Type == dns.TypeDNSKEY && d.Name == after.apex {
 				continue
 			}
-			var fault string
-			switch was, is := oldKeys.signing(d.Old, r.Type, now), newKeys.signing(d.New, r.Type, now); {
-			case is.until.IsZero():
-			case is.by == nil && (was.until.IsZero() || is.until.Before(was.until)):
-				fault = fmt.Sprintf("would have only signatures that expired by %s: check the signer's clock, and that this is its newest zone", is.until.Format(time.RFC3339))
-			case is.by == nil || r.Type == dns.TypeDNSKEY || r.Type == dns.TypeCDS || r.Type == dns.TypeCDNSKEY: // the last three go by [Vouches]
-			case !slices.ContainsFunc(is.by, inBoth):
-				fault = fmt.Sprintf("would be signed only by the new key %d, which resolvers have not cached: publish a key a DNSKEY TTL before it signs alone"+missedStep, is.by[0].tag())
-			case recent.cachedBy(newKeys, is.by).After(now):
-				fault = fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag(), recent.cachedBy(newKeys, is.by).UTC().Format(time.RFC3339))
-			case was.by != nil && !slices.ContainsFunc(was.by, inBoth):
-				fault = fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone"+missedStep, was.by[0].tag())
-			}
-			if fault != "" && slices.Contains(after.node(d.Name, d.New).signed(), r.Type) { // signers leave old signatures on what is hidden
+			// Signers leave old signatures on what is hidden.
+			if fault := s.fault(d, r.Type); fault != "" && slices.Contains(after.node(d.Name, d.New).signed(), r.Type) {
 				return fmt.Errorf("the %v records of %v %s", dns.Type(r.Type), d.Name, fault)
 			}
 		}
 		return nil
-	})
+	}), s.checkEntry(before, after))
 }

@@ -317,6 +317,10 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 		r.onPetition(from, m)
 	case *wire.Verdict:
 		r.onVerdict(m)
+	case *wire.AskRecent:
+		r.onAskRecent(from, m)
+	case *wire.Recent:
+		r.dnssec.watch.Past.Hear(m)
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:

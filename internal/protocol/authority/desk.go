@@ -197,7 +197,7 @@ type dnssec struct {
 func (r *Replica) watchDNSSEC() {
 	s := &r.dnssec
 	s.watch.Tend(r.config.FS, r.config.Policy, r.head.Snapshot, r.now)
-	s.watch.Past.Tend(r.config.FS, r.draftOf, r.top().Number, r.head.Number, r.head.Snapshot, r.config.Interval, r.env.Clock.Wall())
+	r.followRecent()
 	if s.warnedAt.IsZero() || r.now.Sub(s.warnedAt) >= time.Hour {
 		if warning := zone.ExpiryWarning(s.watch.Expiry(), r.env.Clock.Wall()); warning != "" {
 			s.warnedAt = r.now
@@ -206,7 +206,7 @@ func (r *Replica) watchDNSSEC() {
 	}
 }
 
-// draftOf is a [gate.Receipt].
+// draftOf is [gate.History.Receipt].
 func (r *Replica) draftOf(id [16]byte) (number uint64, known bool) {
 	if c := r.backlog.Find(id); c != nil {
 		return c.Number(), true

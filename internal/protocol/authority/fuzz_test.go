@@ -20,7 +20,7 @@ func FuzzReceive(f *testing.F) {
 		&wire.Forward{Changes: wire.Changes{{Data: []byte("no change"), AsOf: 3, First: 3}}},
 		&wire.Order{Body: orders.Encode(&orders.RemoveReplica{Peer: "@r1"})}, &wire.Order{Body: orders.Encode(new(orders.Approve))},
 		&wire.Summons{Ballot: wire.Ballot{Generation: 1, Count: 1, Sub: 1}},
-		new(wire.Standing), new(wire.Copied), new(wire.Verdict), new(wire.Store), new(wire.Published), new(wire.Challenge),
+		new(wire.Standing), new(wire.Copied), new(wire.Verdict), new(wire.AskRecent), new(wire.Recent), new(wire.Store), new(wire.Published), new(wire.Challenge),
 	) {
 		f.Add(wire.Encode(m))
 	}

@@ -108,7 +108,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
 		return err
 	}
-	if err := cmp.Or(x.checkTogether(next, data), x.policy.checkForKnot(x.base, next)); err != nil {
+	if err := cmp.Or(x.checkTogether(next, data, quick), x.policy.checkForKnot(x.base, next)); err != nil {
 		return err
 	}
 	if x.isSealed(x.base, next) {
@@ -135,7 +135,7 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 	}
 	work.Charge(core.Checking, verified.Read())
 	x.verified, x.validAt = verified, verified.Inception(s.now)
-	return checkSuccession(x.base, next, s.taken.keysWith(s.published), s.now)
+	return x.policy.checkSuccession(x.base, next, x.lost, s.published.RecentKeys, s.now)
 }
 
 // ErrOpenTTL refuses a large change in which an add leaves out a TTL that is not the default.
@@ -186,18 +186,21 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 		return nil
 	}
 	x.lost.tied = true
-	return cmp.Or(
-		x.checkTogether(next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)})),
-		x.policy.checkSerial(old, next, x.setsSOA),
-	)
+	err := x.checkTogether(next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)}), len(x.data) <= quickBytes)
+	if err == errSlow {
+		return errStale
+	}
+	return cmp.Or(err, x.policy.checkSerial(old, next, x.setsSOA))
 }
 
 // checkTogether has the rules of the policy that need no look at each name that differs.
-func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte) error {
+func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte, quick bool) error {
 	return cmp.Or(
 		forcible(zone.CheckRemovals(x.base, next, edits)),
 		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
 		x.policy.checkFinalDots(x.base, x.lost),
+		x.policy.checkHidden(x.base, next, x.lost, quick),
+		x.policy.checkServed(x.base, next, x.lost, quick),
 		x.policy.checkGlue(x.base, next, x.lost),
 		forcible(checkOwnServers(x.base, next)),
 	)
@@ -223,7 +226,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 	lately := max(averageAt(s.taken.Unsecured, 0, now), averageAt(s.published.Unsecured, 0, now))
 	if x.average, x.lately = usual-x.excused.removed, max(0, lately-x.excused.unsecured); !x.policy.Off {
 		average = usual
-		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, x.average), x.policy.checkSecured(old, x.lost, x.lately)); err != nil {
+		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, x.average), x.policy.checkSecured(old, x.lost, x.lately, averageAt(s.published.Unseen, 0, now))); err != nil {
 			return s, err
 		}
 		s.taken.lose(x.lost, now)
@@ -234,9 +237,8 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.verified = nil // the watch will verify what was forced
 	}
 	if x.policy.Off {
-		s.taken, s.published = memory{}, memory{}
-	} else if x.verified != nil {
-		s.taken.Keys = s.taken.Keys.After(old, next, now)
+		s.taken.forgetLosses()
+		s.published.forgetLosses()
 	}
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
 		s.average = wire.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
@@ -329,10 +331,10 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 		return errors.New(uncheckable + ", or turn the policy off")
 	}
 	verified, err := (*zone.Verified)(nil).Next(s)
-	if err != nil {
+	if err := cmp.Or(err, zone.CheckEntry(s)); err != nil {
 		return fmt.Errorf("it is signed, and does not verify: %w. Use the file as its signer made it, or turn the policy off", err)
 	}
-	if validAt := verified.Inception(now); validAt.Sub(now) > maxEarly {
+	if validAt := verified.Inception(now); validAt.Sub(now) > zone.MaxEarly {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the clocks right, or turn the policy off", validAt.Format(time.RFC3339))
 	}
 	return nil

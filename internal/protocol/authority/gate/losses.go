@@ -18,12 +18,26 @@ type losses struct {
 	undotted  int // a record comes back with the zone's name appended to the name in its data
 
 	bare []snapshot.Name // they lose all their addresses
+	cuts []snapshot.Name // they begin to hide the names below them
 
 	tied bool  // see [restsOnOthers]
 	own  share // see [Policy.shareOf]
 }
 
 func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
+	l.countDelegation(d, apex)
+	if hides(d.Name, d.New, apex) && !hides(d.Name, d.Old, apex) {
+		l.cuts = append(l.cuts, d.Name)
+	}
+	if len(apex) > 1 && lostADot(d, apex) {
+		l.undotted++
+	}
+	if hasAddress(d.Old) && !hasAddress(d.New) {
+		l.bare = append(l.bare, d.Name)
+	}
+}
+
+func (l *losses) countDelegation(d snapshot.Difference, apex snapshot.Name) {
 	switch {
 	case d.Name != apex && has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS):
 		l.removed++
@@ -31,12 +45,6 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 		l.unsecured++
 	case !has(d.Old, dns.TypeDS) && has(d.New, dns.TypeDS):
 		l.secured++
-	}
-	if len(apex) > 1 && lostADot(d, apex) {
-		l.undotted++
-	}
-	if hasAddress(d.Old) && !hasAddress(d.New) {
-		l.bare = append(l.bare, d.Name)
 	}
 }
 
@@ -49,7 +57,7 @@ func (l *losses) recount(was, is snapshot.Difference, apex snapshot.Name) {
 }
 
 func (l *losses) add(more losses) {
-	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), l.tied || more.tied, l.own.plus(more.own, 1)}
+	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), append(l.cuts, more.cuts...), l.tied || more.tied, l.own.plus(more.own, 1)}
 }
 
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.
@@ -64,21 +72,6 @@ func lostADot(d snapshot.Difference, apex snapshot.Name) bool {
 		end := len(r.Data) - len(apex) // an origin keeps its capitals
 		return end >= 0 && undotted[string(r.Data[:end])] && strings.EqualFold(string(r.Data[end:]), string(apex))
 	})
-}
-
-// stranded counts the delegations that still name servers below themselves, and lose the last address of those.
-func (l losses) stranded(next *snapshot.Snapshot, apex snapshot.Name) (count int) {
-	seen := map[snapshot.Name]bool{apex: true}
-	for _, name := range l.bare {
-		for ; len(name) > 1 && !seen[name]; name = name.Parent() {
-			seen[name] = true
-			below := slices.DeleteFunc(serversOf(next, name), func(server snapshot.Name) bool { return !server.Within(name) })
-			if len(below) > 0 && !slices.ContainsFunc(below, func(server snapshot.Name) bool { return hasAddress(next.Lookup(server)) }) {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 func hasAddress(records []snapshot.Record) bool {

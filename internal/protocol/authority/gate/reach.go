@@ -40,10 +40,22 @@ func (g *Gate) reachOf(c *intake.Change, x *examination, next *snapshot.Snapshot
 		return intake.AllNames
 	case x.policy.Off:
 		return intake.OwnNames
+	case x.lost.bare != nil && !g.needsNoGlueOf(c, x):
 	case x.passesWithout(g.slack, g.snapshot, next), g.slack != intake.Slack{} && x.passesWithout(g.countSlack(), g.snapshot, next):
 		return intake.NamesAbove
 	}
 	return intake.AllNames
+}
+
+// needsNoGlueOf reports whether the zone can do without the addresses that a change removes, even before the
+// changes that wait. One of those may move a hoster's customers to other servers: see [Policy.checkServed].
+func (g *Gate) needsNoGlueOf(c *intake.Change, x *examination) bool {
+	base, _ := g.log.Ahead()
+	if base == nil || c.IsBatch() {
+		return false
+	}
+	next, err := base.Apply(x.data)
+	return err == nil && x.policy.checkServed(base, next, x.lost, true) == nil
 }
 
 // countSlack takes off that of the changes which statements have taken.

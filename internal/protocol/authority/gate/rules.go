@@ -60,9 +60,6 @@ const (
 	weightPerByte = 256
 	baseWeight    = 4 * snapshot.MaxRecords
 
-	// maxEarly is how far a signer's clock may be ahead. Unbound allows that much.
-	maxEarly = time.Hour
-
 	orForce = "; if this is meant, send it with --force (in the API, ?force=1)"
 
 	uncheckable = "the zone's signatures cannot be checked, and most resolvers would ignore them: sign it with RSA, ECDSA or EdDSA"
@@ -191,15 +188,12 @@ func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
 	return nil
 }
 
-// checkGlue refuses a zone whose export has dropped the addresses of name servers: of many delegations, or of all the zone's own.
+// checkGlue refuses a zone whose export has dropped the addresses of all its own name servers. See also [Policy.checkServed].
 func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
 	if lost.bare == nil {
 		return nil
 	}
 	apex := zone.FindApex(old)
-	if count, limit := lost.stranded(next, apex), p.allowance(float64(old.Delegations())); count > limit {
-		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
-	}
 	if len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
 		return errors.New("none of the zone's own name servers would have an address: keep one, or name other servers" + orForce)
 	}
@@ -208,18 +202,24 @@ func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
 
 // checkSecured refuses to take DNSSEC from as many delegations as may not be removed, or from most that have it.
 // lately is how many have lost it in the last hour or so, less those that have gained it.
-func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately float64) error {
+// unseen is the share of that hour which this replica has missed, and whose allowance counts as spent.
+func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately, unseen float64) error {
 	had, gone := float64(old.Secured())+lately, lost.unsecured+int(math.Round(lately))
-	if limit := min(p.allowance(float64(old.Delegations())), max(p.allowance(had), int(had/2))); lost.unsecured > 0 && gone > limit {
+	limit := min(p.allowance(float64(old.Delegations())), max(p.allowance(had), int(had/2)))
+	if lost.unsecured > 0 && gone > limit {
 		return fmt.Errorf("within an hour, the DS records would go from %d of the %.0f delegations that had them, and the limit is %d: check that the export has them"+orForce, gone, had, limit)
+	}
+	if left := max(freeRemovals, limit-int(unseen*float64(limit))); lost.unsecured > 0 && gone > left {
+		return fmt.Errorf("the DS records would go from %d delegations, and only %d may for now, since no replica knows how many lost theirs in the last hour: check that the export has them, or wait"+orForce, gone, left)
 	}
 	return nil
 }
 
 // checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step or a wait,
-// unless the time is not known.
-func checkSuccession(old, next *snapshot.Snapshot, recent zone.RecentKeys, now time.Time) error {
-	if now.IsZero() {
+// unless the time is not known. A zone that takes the place of an unsigned placeholder may be an old one, as a log's first zone may.
+func (p Policy) checkSuccession(old, next *snapshot.Snapshot, lost losses, recent zone.RecentKeys, now time.Time) error {
+	displaced := lost.removed > p.allowance(float64(old.Delegations())) // see [Policy.checkRemovals]
+	if now.IsZero() || displaced && !zone.SealsOf(old).DNSSEC {
 		return nil
 	}
 	return forcible(zone.CheckSuccession(old, next, recent, now))
@@ -261,8 +261,8 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verifi
 		return nil, errors.New(uncheckable + orForce)
 	}
 	verified, err := good.Next(next)
-	if err == nil {
-		err = zone.CheckEntryKept(old, next)
+	if err == nil && zone.CheckEntry(old) == nil { // a fault that was forced holds up nothing else
+		err = zone.CheckEntry(next)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the zone is signed, and would not verify: %w. Make the change in the zone's signer, and send all that it signs"+orForce, err)
@@ -278,7 +278,7 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verifi
 
 // checkInception refuses signatures that are not valid yet, unless the time is not known.
 func checkInception(validAt, now time.Time) error {
-	if !now.IsZero() && validAt.Sub(now) > maxEarly {
+	if !now.IsZero() && validAt.Sub(now) > zone.MaxEarly {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the signer's clock, and sign the zone again"+orForce, validAt.Format(time.RFC3339))
 	}
 	return nil

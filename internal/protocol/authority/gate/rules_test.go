@@ -32,7 +32,9 @@ func parse(lines ...string) []byte {
 
 // take moves s on by a change, unless that is refused.
 func (s *state) take(p Policy, change []byte, now time.Time) (err error) {
+	keys := s.published.With(s.snapshot, now)
 	*s, err = s.examine(core.Work{}, p, change, false).decide(core.Work{}, *s, now)
+	s.published.RecentKeys = keys.With(s.snapshot, now) // it is published at once
 	return err
 }
 

@@ -1,0 +1,15 @@
+# F2108: a replica with an empty disk judged without the zone's past
+
+**Found by.** A model that played the suspects of earlier reviews.
+
+**How it showed.** The replica came to lead, and passed a zone that only a young key signed, or the loss of 9% of the DS records after 9%.
+
+**Cause.** It took what it had not seen for long past. A replica with an old disk did likewise, and any forced change wiped the keys' ages.
+
+**Fix.** What a replica has not seen, it takes to have happened just now, and it [asks the others](../judging-as-a-validator-would.md) for better. Force leaves the keys' ages alone.
+
+**Cost.** If no replica knows, as after the loss of all disks or at the upgrade, a key that does not sign yet waits one DNSKEY TTL. The allowance for lost DS records then begins at five, and grows back over the next hours. Two new messages, which older replicas drop.
+
+**Still open.** If every replica loses its disk just after the DNSKEY TTL was lowered, a new key waits only for the lower TTL.
+
+**Test.** `TestAReplicaThatWasAwayKnowsAKeysAge` and `TestAReplicaThatWasAwayKnowsOfLostDSRecords`, and `TestBugALoweredTTLIsForgottenWithAllDisks` for what is left.
