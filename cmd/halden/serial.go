@@ -30,7 +30,7 @@ A signed version must also be above the published serial. So first send it with
 			return fmt.Errorf("a serial is a number from 0 to 4294967295, not %q", args[0])
 		}
 		if err = replicas.SetHighestSerial(ctx, uint32(serial)); err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "the primary's versions above %d will be published\n", serial)
+			fmt.Fprintf(cmd.OutOrStdout(), "the primary's versions above %d will be published, but a signed one only if it is also above the published serial\n", serial)
 		}
 		return err
 	}))

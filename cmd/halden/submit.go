@@ -259,7 +259,7 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 		defer cancel()
 		return submit.ZoneName(ctx, &f.client)
 	}
-	loaded, err := zone.LoadFileOf(publishedName, f.zone, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
+	loaded, err := zone.LoadVersion(publishedName, f.zone, f.client.Force, func(progress string) { fmt.Fprintln(os.Stderr, progress) })
 	if err != nil {
 		return err
 	}
@@ -267,7 +267,7 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	} else if target != loaded && loaded.CheckWithin(snapshot.MaxLimit) != nil {
-		warn(cmd, "the zone has a CNAME record beside an NSEC3 record. It is set aside, so validators fail for that name")
+		warn(cmd, "the zone has a DS record with a digest of the wrong length, or a CNAME record beside an NSEC3 record. It is set aside, so validators fail for that name")
 	} else if target != loaded {
 		warn(cmd, "the zone has NSEC or NSEC3 records that are not in its chain. They are left out, since DNS servers would deny names by them")
 	}

@@ -217,7 +217,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 	_, badSerial := errors.AsType[serialError](err)
 	switch {
 	case errors.Is(err, errOvertaken) && wasBelow && zone.Newer(f.highest, serial):
-		f.health.failed(notAbove(serial, f.highest).Error())
+		f.health.failed(notAbove(serial, f.highest, isSigned(version)).Error())
 	case err == nil, errors.Is(err, errOvertaken):
 		if number != 0 {
 			f.highest, f.trails = serial, false

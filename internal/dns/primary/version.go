@@ -16,7 +16,11 @@ const publishLimit = 5 * time.Minute
 // A serialError refuses a version for its serial. It holds nothing that is secret.
 type serialError struct{ error }
 
-func notAbove(own, highest uint32) error {
+// notAbove refuses a version. One that is signed cannot be given the next free serial, so an order alone would not publish it.
+func notAbove(own, highest uint32, signed bool) error {
+	if signed {
+		return serialError{fmt.Errorf("the primary's serial %d is not above %d, the highest so far: raise the serial there to %d, and sign the zone again", own, highest, highest+1)}
+	}
 	return serialError{fmt.Errorf(`the primary's serial %d is not above %d, the highest so far: raise the serial there or, to publish this version over the present zone, run "halden serial %d"`, own, highest, own-1)}
 }
 
@@ -57,7 +61,7 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		case raised:
 			return nil, errOvertaken
 		default:
-			return nil, notAbove(own, t.highest)
+			return nil, notAbove(own, t.highest, isSigned(version))
 		}
 		return versionEdits(published, version, apex), nil
 	})

@@ -2,6 +2,8 @@ package zone
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -84,5 +86,25 @@ func TestUnboundDropsAZoneThatLacksARecordOrItsDigest(t *testing.T) {
 		must(0, unbound.Start())
 		t.Cleanup(func() { unbound.Process.Kill(); unbound.Wait() })
 		b.await("a refusal without "+left, func() bool { return b.command("grep -q 'ZONEMD verification failed' unbound.log").Run() == nil })
+	}
+}
+
+func TestASavedVersionLoadsWithItsUnfitRecord(t *testing.T) {
+	const plain = "test. 60 SOA a. b. 1 1 1 1 1\n"
+	const signed = plain + "test. 60 DNSKEY 257 3 15 AAAA\ntest. 60 RRSIG SOA 15 1 60 2 1 1 test. AAAA\n"
+	for _, unfit := range []string{shortDigest, fmt.Sprintf("bad.test. 60 NS a.\nbad.test. 60 DS 1 13 2 %040d\n", 1)} {
+		for _, c := range []struct {
+			apex          string
+			forced, loads bool
+		}{{signed, false, true}, {plain, true, true}, {plain, false, false}, {signed + fmt.Sprintf("test. 60 ZONEMD 1 1 1 %096d\n", 0), true, false}} {
+			path := filepath.Join(t.TempDir(), "zone")
+			must(0, os.WriteFile(path, []byte(c.apex+unfit), 0o600))
+			s, err := LoadVersion(nil, path, c.forced, func(string) {})
+			if line := fmt.Sprint("at line: ", strings.Count(c.apex, "\n")+2); (err == nil) != c.loads || err != nil && !strings.HasSuffix(err.Error(), line) {
+				t.Errorf("%+v: %v", c, err)
+			} else if c.loads && !has(must(Publishable(s, nil)).Lookup("\x03bad"+testApex), dns.TypeDS+asideBy) {
+				t.Errorf("%+v: the record is not set aside", c)
+			}
+		}
 	}
 }

@@ -25,18 +25,23 @@ func LoadFile(path string) (*snapshot.Snapshot, error) { return LoadFileSaying(p
 
 // LoadFileSaying is [LoadFile], and says every two seconds how far it has got.
 func LoadFileSaying(path string, say func(progress string)) (*snapshot.Snapshot, error) {
-	return LoadFileOf(nil, path, say)
+	return new(Builder).loadFile(nil, path, say)
 }
 
-// LoadFileOf is [LoadFileSaying] for a zone whose name can be asked, if the file needs it and does not give it.
-func LoadFileOf(zoneName func() (snapshot.Name, error), path string, say func(progress string)) (*snapshot.Snapshot, error) {
+// LoadVersion is [LoadFileSaying] for a later version of a zone, whose name can be asked if the file needs it and does not give it.
+// If that is signed or forced, it may have the records that [Publishable] sets aside, since those cannot be corrected in the file.
+func LoadVersion(zoneName func() (snapshot.Name, error), path string, forced bool, say func(progress string)) (*snapshot.Snapshot, error) {
+	b := Builder{setsAside: func(s Seals) bool { return (s.DNSSEC || forced) && !s.ZONEMD }}
+	return b.loadFile(zoneName, path, say)
+}
+
+func (b *Builder) loadFile(zoneName func() (snapshot.Name, error), path string, say func(progress string)) (*snapshot.Snapshot, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the zone: %w", err)
 	}
 	defer f.Close()
 	// Only the authority knows the log's limit. A file ends, and its records seldom take more than its text.
-	var b Builder
 	if info, err := f.Stat(); err == nil && info.Size() > snapshot.MaxSize/2 {
 		b.Limit = min(snapshot.Limit(2*info.Size()), snapshot.MaxLimit)
 	}
@@ -81,7 +86,10 @@ func (b *Builder) load(r io.Reader, file string, text func(io.Reader) io.Reader,
 		if line, err := b.addAll(bufio.NewReader(text(in)), zoneName); err != nil {
 			return nil, lineError(err, file, line, b.count)
 		}
-		s, err = b.Snapshot()
+		unfit, line, setsAside := b.unfit, b.unfitLine, b.setsAside
+		if s, err = b.Snapshot(); unfit != nil && (err != nil || !setsAside(SealsOf(s))) {
+			return nil, lineError(rejected{unfit}, file, line, 0)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("zone %s: %w", file, err)
@@ -109,6 +117,9 @@ func (b *Builder) addAll(in io.ByteReader, zoneName func() (snapshot.Name, error
 	entries, p, ttls := entryReader{in: in}, parser{zoneName: zoneName}, newTTLCheck()
 	p.add = func(name snapshot.Name, r snapshot.Record) error {
 		err := check(name, r)
+		if err != nil && b.setsAside != nil && r.Type == dns.TypeDS && mayBeSetAside(name, r, "") {
+			b.unfit, b.unfitLine, err = cmp.Or(b.unfit, err), cmp.Or(b.unfitLine, line), nil
+		}
 		if err == nil {
 			err = cmp.Or(ttls.check(name, r), b.add(name, r))
 		}
@@ -121,7 +132,7 @@ func (b *Builder) addAll(in io.ByteReader, zoneName func() (snapshot.Name, error
 		e, err := entries.next()
 		if err == io.EOF {
 			return 0, nil
-		} else if err == nil {
+		} else if line = e.line; err == nil {
 			err = p.parse(e)
 		}
 		if err != nil {
@@ -141,6 +152,10 @@ type Builder struct {
 	bytes   int // that they take
 	size    int // the least that the snapshot will take, if no record is repeated
 	scratch []byte
+
+	setsAside func(Seals) bool // whether a file with those seals may have records that are to be set aside; nil if none may
+	unfit     error            // what is wrong with the first of those
+	unfitLine int
 }
 
 // spillBytes of edits are applied at a time, with [Builder.Spill].

@@ -7,9 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node"
+	"halden.example/halden/internal/ops/status"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 )
@@ -122,6 +125,11 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 		return found(Bad, "the log is up to %d s behind the hidden primary, and %s", s.Primary.BehindMS/1000, s.Primary.Problem)
 	case isBeforeTheSwitch(s):
 		return found(Note, "it is at statement %d, and runs an earlier release", s.Head).fix("%s", adviseOnTheSwitch(s))
+	case !s.SignaturesExpire.IsZero() && s.SignaturesExpire.Before(time.Now()):
+		return found(Bad, "in the published zone, %s", zone.ExpiryWarning(s.SignaturesExpire, time.Now()))
+	}
+	if troubles := status.TroublesOf(*s); troubles != nil {
+		return found(Note, "it is at statement %d, and needs attention", s.Head).fix("%s", strings.Join(troubles, " "))
 	}
 	return found(Good, "it is at statement %d, and reaches %d witnesses, of which it needs %d", s.Head, s.Reachable, s.Threshold)
 }

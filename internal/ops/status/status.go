@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/protocol/catchup"
@@ -42,6 +43,13 @@ func Summarize(data []byte) (*Summary, error) {
 		return nil, errors.New("that is neither a witness nor a replica of this release")
 	}
 	return s, nil
+}
+
+// TroublesOf returns what needs attention on a replica.
+func TroublesOf(r node.ReplicaStatus) []string {
+	var s Summary
+	s.replica(r)
+	return s.Troubles
 }
 
 func (s *Summary) String() string {
@@ -193,6 +201,8 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.troubleIf(r.Leader == "", "There is no leader: it takes one replica that a threshold of witnesses answer.")
 	s.troubleIf(!r.Serving, "It serves no readers, for it has not caught up or is no member. If all replicas say so, the log has stopped: see their logs.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
+	expiry := zone.ExpiryWarning(r.SignaturesExpire, time.Now())
+	s.troubleIf(expiry != "", "In the published zone, %s.", expiry)
 	s.troubleIf(r.FullOverdue, "Full certificates are overdue, so clients with a policy stand still. If all replicas say so, "+checkDisks)
 	s.troubleIf(r.OrderOverdue, "An order is not yet safe, for too few witnesses keep it. If enough can sign, "+checkDisks)
 	s.troubleIf(margin < 0, "Too few witnesses can sign: the status page shows which are absent.")

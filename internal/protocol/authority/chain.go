@@ -232,7 +232,7 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 		return false
 	}
 	r.ledgerRetry, r.vouched = time.Time{}, max(r.vouched, l.Number)
-	r.counters.note(l, c, r.env.Clock.Wall())
+	r.counters.note(l, r.firstTickOf(l), c, r.env.Clock.Wall())
 	r.noteHead()
 	return true
 }

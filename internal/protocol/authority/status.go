@@ -107,20 +107,38 @@ func (w *Waits) add(ms float64) {
 // A Publication says how one statement fared.
 type Publication struct {
 	Number uint64  `json:"number"`
-	WaitMS float64 `json:"wait_ms"` // from its tick until this replica served it; 0 if unknown
+	WaitMS float64 `json:"wait_ms"` // from its first tick until this replica served it; 0 if unknown
 	// On the leader, how much of that wait had passed when it was stamped, and when signed.
 	CommittedMS float64 `json:"committed_ms,omitempty"`
 	SignedMS    float64 `json:"signed_ms,omitempty"`
 	Signers     int     `json:"signers"`
 	Changes     int     `json:"changes"`
+
+	tick int64 // its last, or 0
 }
 
 const recentPublications = 64
 
-func (c *Counters) note(l *pendingStatement, certificate *cosign.Certificate, wall time.Time) {
-	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.prints)}
+// firstTickOf returns the first tick that has waited for l: ticks that got no statement of their own are merged into the next that does.
+func (r *Replica) firstTickOf(l *pendingStatement) int64 {
+	interval := int64(r.config.Interval)
+	if recent := r.counters.Recent; len(recent) > 0 {
+		if last := recent[len(recent)-1]; last.Number == l.Number-1 && last.tick != 0 {
+			return min(l.Tick, last.tick+interval)
+		}
+	}
+	due := followed{r}.NextDue(l.Number - 1)
+	if due.IsZero() {
+		return l.Tick
+	}
+	// A stamp can come a little before its tick, so rounding up never blames a tick that had a statement.
+	return min(l.Tick, (due.UnixNano()+interval-1)/interval*interval)
+}
+
+func (c *Counters) note(l *pendingStatement, tick int64, certificate *cosign.Certificate, wall time.Time) {
+	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.prints), tick: l.Tick}
 	if l.Tick != 0 {
-		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, l.Tick)).Microseconds()) / 1000 }
+		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, tick)).Microseconds()) / 1000 }
 		if p.WaitMS = sinceTick(wall); !l.committed.IsZero() && !l.signed.IsZero() {
 			p.CommittedMS, p.SignedMS = sinceTick(l.committed), sinceTick(l.signed)
 		}

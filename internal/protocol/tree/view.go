@@ -53,8 +53,8 @@ func (r *Root) Counters() Counters { return r.counters }
 
 // A Census counts the witnesses.
 type Census struct {
-	// Able counts those that are likely to sign the next statement. A leader knows
-	// that from the last rounds, and a standby only from their rare hellos.
+	// Able counts those that are likely to keep the next draft and sign its statement, each of which takes a threshold.
+	// A leader knows that from the last rounds, and a standby only from their rare hellos.
 	Able int `json:"able"`
 	// States is empty on a standby, which runs no rounds.
 	States map[State]int `json:"states,omitempty"`
@@ -69,7 +69,7 @@ func (r *Root) Census() Census {
 	now := r.env.Clock.Now()
 	for _, w := range r.witnesses {
 		state, able := r.shown(w, now)
-		if able {
+		if able && !w.KeepsNoDrafts() {
 			c.Able++
 		}
 		if c.States != nil {

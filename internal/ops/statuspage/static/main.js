@@ -53,6 +53,8 @@ function showHealth({status, evidence, primary}) {
       (missing > 0 ? `It needs ${count(missing)} more of the witnesses.` : status.problem ?? ""));
   } else if (status.head === 0) {
     say("warn", "Starting", "The first statement is not published yet.");
+  } else if (Date.parse(status.signatures_expire) < Date.now()) {
+    say("bad", "Signatures expired", "Validating resolvers refuse some of the published zone: sign it again.");
   } else if (primary?.problem) {
     say("bad", "Behind the primary", `The hidden primary is not followed as it should be: ${primary.problem}.`);
   } else if (missing >= 0) {
