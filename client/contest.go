@@ -24,7 +24,7 @@ var errStandingBack = errors.New("another server is about as fast")
 
 // contend downloads from one server, at its turn.
 func contend[T any](c *contest, s server, download func(server) (T, error)) (none T, _ error) {
-	var own atomic.Int64
+	var own, pace atomic.Int64
 	counted := s
 	counted.heard = func(bytes int) {
 		own.Add(int64(bytes))
@@ -38,22 +38,40 @@ func contend[T any](c *contest, s server, download func(server) (T, error)) (non
 	onTrial.ctx = ctx
 	onTrial.heard = func(bytes int) {
 		if before := c.bytes.Load(); before > 0 && bytes > 0 && own.Load() == 0 {
-			time.AfterFunc(trial, func() {
-				mine := own.Load()
-				if others := c.bytes.Load() - before - mine; mine < int64(c.size/2) && others >= mine/2 {
+			go func() {
+				if mine, others := c.measure(ctx, &own, before); own.Load() < int64(c.size/2) && others >= mine/2 {
+					pace.Store(mine)
 					end(errStandingBack)
 				}
-			})
+			}()
 		}
 		counted.heard(bytes)
 	}
 	if data, err := download(onTrial); err == nil || context.Cause(ctx) != errStandingBack {
 		return data, err
 	}
-	if err := c.standBack(s, own.Load()); err != nil {
+	if err := c.standBack(s, pace.Load()); err != nil {
 		return none, err
 	}
 	return download(counted)
+}
+
+// measure returns the bytes of a latecomer and of the others in the first trial at whose end it is no longer speeding
+// up, as a new connection does for many round trips. before is what all had sent when it began.
+func (c *contest) measure(ctx context.Context, own *atomic.Int64, before int64) (mine, others int64) {
+	owns, alls := []int64{0}, []int64{before} // after each half of a trial
+	half := func(n int) int64 { return owns[n] - owns[n-1] }
+	for n := 1; ; n++ {
+		select {
+		case <-ctx.Done():
+			return 0, 0
+		case <-time.After(trial / 2):
+		}
+		if owns, alls = append(owns, own.Load()), append(alls, c.bytes.Load()); n >= 2 && half(n) <= half(max(n-2, 1))*3/2 {
+			mine = owns[n] - owns[n-2]
+			return mine, alls[n] - alls[n-2] - mine
+		}
+	}
 }
 
 // standBack waits while the others keep up with half of pace, which is in bytes a trial.

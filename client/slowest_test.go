@@ -179,3 +179,30 @@ func (m metered) Write(p []byte) (int, error) {
 	m.bytes.Add(int64(len(p)))
 	return len(p), nil
 }
+
+// The first server is slow. The second is twenty times as fast, once a new connection has doubled its pace for two seconds.
+func TestAFarServerIsNotJudgedByItsSlowStart(t *testing.T) {
+	skipIfShort(t)
+	inVirtualTime(t, func(t *testing.T) {
+		log := testlog.New(network)
+		log.PublishBatch(changeOfKilobytes(8000, 0), nil)
+		server := testlog.Handler(log.Config())
+		links := byHost{"slow": sharedLink{server, rate.NewLimiter(150_000, 8<<10)}, "far": slowStart{server}}
+		config := client.Config{Roster: network.Roster, MaxAge: time.Hour, Servers: []string{"http://slow", "http://far"}, HTTP: &http.Client{Transport: links}}
+		began := time.Now()
+		if _, _, err := must(client.New(config)).Snapshot(t.Context()); err != nil || time.Since(began) > 15*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+type slowStart struct{ http.Handler }
+
+func (s slowStart) RoundTrip(r *http.Request) (*http.Response, error) {
+	pace := rate.NewLimiter(25_000, 4<<10)
+	for trips := range 8 {
+		time.AfterFunc(time.Duration(trips+1)*300*time.Millisecond, func() { pace.SetLimit(rate.Limit(int(25_000) << trips)) })
+	}
+	time.Sleep(300 * time.Millisecond)
+	return sharedLink{s.Handler, pace}.RoundTrip(r)
+}

@@ -99,3 +99,20 @@ func TestTheLinesOfAHistoryHaveTheEffectOfItsEdits(t *testing.T) {
 		t.Errorf("%q make another zone", lines)
 	}
 }
+
+// The name is edited just before a handover, within the margin of a --from that is after it.
+func TestHistoryUnderALaterRosterDatesNothingFromBeforeIt(t *testing.T) {
+	log, next := testlog.New(network), testnet.Generation(2, 3, 2)
+	log.Publish("replace a. TXT before")
+	log.HandOver(next)
+	log.Publish()
+	time.Sleep(2 * time.Millisecond) // stamps are in milliseconds
+	from := time.Now().Truncate(time.Millisecond)
+	want := []uint64{log.Publish("replace a. TXT thief").Number}
+	var got []uint64
+	h := History{Name: "\x01a\x00", From: from, Replay: true, Report: func(e Event) error { got = append(got, e.Number); return nil }}
+	h.Client = testnet.Must(client.New(client.Config{Roster: next.Roster, Servers: []string{log.Serve(t)}}))
+	if _, _, err := h.List(t.Context()); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v: %v", got, want, err)
+	}
+}

@@ -56,6 +56,9 @@ func (h History) spans(ctx context.Context) (inner, outer span, err error) {
 		err = fmt.Errorf("%w: later changes may be hidden, so give a --to that is %v before that statement", stale, disorder)
 	}
 	outer = span{max(longBefore.number, cosign.Window+1) - cosign.Window, min(longAfter.number+1+cosign.Window, head.number)}
+	if h.Client.Rosters()[0].Generation > 1 { // the margin ends at the last statement that has no date
+		outer.first = lastBy(time.Time{}, dated{number: outer.first - 1}, longBefore).number + 1
+	}
 	return span{before.number + 1, end.number}, outer, err
 }
 

@@ -182,3 +182,15 @@ func TestBugALoweredSerialHoldsBackTheStandbysPresentVersion(t *testing.T) {
 		p.after(0, "101 second")
 	})
 }
+
+// F2360: the primary is stuck, and it is the standby that begins anew.
+func TestBeginningAnewBringsBackNoOldZoneOfThePrimarys(t *testing.T) {
+	live(t, "5 hijacked", func(_ *testing.T, p *livePrimary) {
+		standby := newStandby("600 mended")
+		p.start(true, standby)
+		p.after(time.Minute, "600 mended")
+		standby.load("7 next")
+		p.locked(func() { p.setHighest(0) })
+		p.after(time.Hour, "601 next")
+	})
+}

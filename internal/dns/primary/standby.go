@@ -76,9 +76,13 @@ func (f *Follower) move(other *probed, outcome error) bool {
 	return true
 }
 
-// leaveStandby is for when the operator has set the highest serial. That is for the primary's versions, if it answers.
-func (f *Follower) leaveStandby() {
-	if other := f.otherSerial.Load(); other != nil && other.from == 0 {
+// leaveStandby is for when the operator has set the highest serial. If that is the published one and the primary has it, the
+// serials have begun anew there. A primary with any other serial may be stuck at an old zone.
+func (f *Follower) leaveStandby(ctx context.Context, published uint32) {
+	if f.followed.Load() == 0 || published != f.highest {
+		return
+	}
+	if serial, err := f.servers[0].serial(ctx); err == nil && serial == published {
 		f.turnTo(0)
 	}
 }

@@ -76,7 +76,7 @@ func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, nu
 	f.judged, f.highest, f.trails = true, t.highest, f.trails && t.highest == f.highest && !reset
 	if f.health.counted(t.highest); reset {
 		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
-		f.leaveStandby()
+		f.leaveStandby(ctx, serialOf(published, f.Zone))
 	}
 	return t, raised, reset, nil
 }
