@@ -21,4 +21,7 @@ These were weighed by reading. Only the last was built.
 `intake.PrintOf` reduces any encoded change, sent or published, to its sum and an outline: the sum with all those TTLs open, and the TTLs apart. A published change is the request's if the outlines agree on every TTL that the request gives.
 It works on the encoding, so the order in which records were typed cannot matter. The `advance` needs no outline, since a request has only two forms, with it and without, and the replica is given both.
 
+Two more forms were found only by existing tests. Before version 7, an add without a TTL was published with its type and the default TTL, so that is a form too. And `halden submit` fills in
+the TTLs of a large change itself, so after a 409 it looks in the payload for what an earlier run made of it.
+
 The same function lets a new leader undo the filling in: the feed already names the attempt, which is a hash of the request.

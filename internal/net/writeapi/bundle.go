@@ -84,8 +84,8 @@ func (it *item) size() int { return len(it.Edits) + len(it.Binary) }
 
 // change reads an item that does not ask.
 func (it *item) change(by bearer, from string) (c *change, err error) {
-	c = &change{by: by, from: from, key: it.Key, force: it.Force, early: it.Async, keepSerial: it.Serial == "keep"}
-	if err = checkKey(it.Key); err == nil && it.Sent != nil {
+	c = &change{by: by, from: from, key: trimKey(it.Key), force: it.Force, early: it.Async, keepSerial: it.Serial == "keep"}
+	if err = checkKey(c.key); err == nil && it.Sent != nil {
 		c.sent, err = timeAt(*it.Sent, sentHeader)
 	}
 	if err == nil && it.FirstSent != nil {
@@ -156,7 +156,7 @@ func (b *bundle) serve(ctx context.Context, from string) {
 		}
 		select {
 		case t := <-verdicts:
-			b.finish(ctx, t)
+			b.finish(t)
 		case <-changed:
 			changed = b.Replica.Ledger().Changed()
 			b.review(ctx, true)
@@ -209,9 +209,10 @@ func (b *bundle) read(ctx context.Context, indexes []int, from string, o *outloo
 			err = b.advance(c, o)
 		}
 		if err != nil {
+			b.logRefusal(c, err)
 			b.answer(i, Receipt{}, err)
 		} else if t := (&taken{i, c, verdict{err: b.prepare(c)}}); t.err != nil {
-			b.finish(ctx, t)
+			b.finish(t)
 		} else {
 			changes = append(changes, t)
 		}
@@ -257,8 +258,8 @@ func (s Server) inTurn(ctx context.Context, f func()) error {
 	}
 }
 
-func (b *bundle) finish(ctx context.Context, t *taken) {
-	receipt, err := b.conclude(ctx, t.change, t.verdict)
+func (b *bundle) finish(t *taken) {
+	receipt, err := b.conclude(t.change, t.verdict)
 	receipt, err = b.explain(t.change, receipt, err)
 	b.answer(t.index, receipt, err)
 }

@@ -57,39 +57,45 @@ func (s Server) limit() snapshot.Limit {
 	return s.Limit()
 }
 
+// trimKey does to a key what HTTP does to a header, so that it is the same key in a bundle or a URL.
+func trimKey(key string) string { return strings.Trim(key, " ") }
+
 func (s Server) postChange(r *http.Request, by bearer) (any, error) {
-	key := r.Header.Get(keyHeader)
-	if err := checkKey(key); err != nil {
-		return nil, err
-	}
-	sent, err := sentAt(r)
-	if err != nil {
-		return nil, err
-	}
-	firstSent, err := timeIn(r, firstSentHeader)
-	if err != nil {
-		return nil, err
-	}
-	limit := s.limit()
-	body, err := readChanges(r, by.maxBody(limit))
-	if statusOf(err) == http.StatusRequestEntityTooLarge && !by.limited() {
-		return nil, fmt.Errorf("%w: send it in smaller changes, %s", err, zone.OrRaiseLimit)
-	} else if err != nil {
-		return nil, err
-	}
 	query := r.URL.Query()
 	c := &change{
-		by: by, from: r.RemoteAddr, key: key, sent: sent, firstSent: firstSent,
+		by: by, from: r.RemoteAddr, key: trimKey(r.Header.Get(keyHeader)),
 		force: query.Get("force") == "1", early: r.Header.Get("Prefer") == respondAsync, keepSerial: query.Get("serial") == "keep",
 	}
-	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body, limit); err != nil {
-		return nil, err
-	}
-	if err := s.advance(c, s.newOutlook(r.Context())); err != nil {
+	if err := s.readChange(r, c); err != nil {
+		s.logRefusal(c, err)
 		return nil, err
 	}
 	receipt, err := s.submit(r.Context(), c)
 	return s.explain(c, receipt, err)
+}
+
+// readChange fills in the times and the edits.
+func (s Server) readChange(r *http.Request, c *change) (err error) {
+	if err := checkKey(c.key); err != nil {
+		return err
+	}
+	if c.sent, err = sentAt(r); err != nil {
+		return err
+	}
+	if c.firstSent, err = timeIn(r, firstSentHeader); err != nil {
+		return err
+	}
+	limit := s.limit()
+	body, err := readChanges(r, c.by.maxBody(limit))
+	if statusOf(err) == http.StatusRequestEntityTooLarge && !c.by.limited() {
+		return fmt.Errorf("%w: send it in smaller changes, %s", err, zone.OrRaiseLimit)
+	} else if err != nil {
+		return err
+	}
+	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body, limit); err != nil {
+		return err
+	}
+	return s.advance(c, s.newOutlook(r.Context()))
 }
 
 // explain adds to an outcome what its sender should know.
@@ -148,7 +154,7 @@ func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
 			v.err = ctx.Err()
 		}
 	}
-	return s.conclude(ctx, c, v)
+	return s.conclude(c, v)
 }
 
 // prepare logs the change first, so that none is ever published without a line that says whose it was.
@@ -185,22 +191,31 @@ func (s Server) take(c *change, done func(verdict)) {
 }
 
 // conclude turns a verdict into the answer, and logs a refusal.
-func (s Server) conclude(ctx context.Context, c *change, v verdict) (Receipt, error) {
+func (s Server) conclude(c *change, v verdict) (Receipt, error) {
 	receipt, err := Receipt{Key: c.key}, v.err
 	if err == nil {
 		receipt.Number = v.number
 	}
-	switch status := statusOf(err); {
-	case c.early && errors.Is(err, authority.ErrPending):
+	if c.early && errors.Is(err, authority.ErrPending) {
 		sum := c.prepared.Sum()
 		receipt.Sum = hex.EncodeToString(sum[:])
 		return receipt, nil
-	case status == http.StatusPreconditionFailed, status == http.StatusConflict && strings.HasPrefix(c.key, ZoneKey):
-		s.log(slog.LevelInfo, c, "a change is refused", slog.Any("reason", err)) // this is how senders of whole zones take turns
-	case status/100 == 4 && status != http.StatusTooManyRequests:
-		s.log(slog.LevelWarn, c, "a change is refused", slog.Any("reason", err))
 	}
+	s.logRefusal(c, err)
 	return receipt, err
+}
+
+// logRefusal logs an outcome, if it is one.
+func (s Server) logRefusal(c *change, err error) {
+	level, status := slog.LevelWarn, statusOf(err)
+	if status/100 != 4 || status == http.StatusTooManyRequests {
+		return
+	}
+	if status == http.StatusPreconditionFailed || status == http.StatusConflict && strings.HasPrefix(c.key, ZoneKey) {
+		level = slog.LevelInfo // this is how senders of whole zones take turns
+	}
+	c.id, c.key = c.by.changeID(c.key), fmt.Sprintf("%.255s", c.key) // it may have been refused for its key
+	s.log(level, c, "a change is refused", slog.Any("reason", err))
 }
 
 func (c *change) submission() (*authority.Submission, error) {
@@ -219,10 +234,12 @@ func (c *change) submission() (*authority.Submission, error) {
 			s.MustRaiseSerial()
 		}
 	}
-	if c.otherwise != nil {
-		s.Or(snapshot.Change{ID: c.id, Edits: c.otherwise})
-		c.otherwise = nil
+	for _, edits := range [][]snapshot.Edit{c.otherwise, spelledOut(c.edits), spelledOut(c.otherwise)} {
+		if edits != nil && c.encoded == nil {
+			s.Or(snapshot.Change{ID: c.id, Edits: edits})
+		}
 	}
+	c.otherwise = nil
 	return s, nil
 }
 
@@ -314,7 +331,7 @@ func (b bearer) asks(of Receipt) (question, error) {
 	if err != nil || len(sum) != 0 && len(sum) != 16 {
 		return question{}, &Refusal{http.StatusBadRequest, "a sum is 32 hexadecimal digits, from the change's receipt"}
 	}
-	return question{b.changeID(of.Key), sum}, nil
+	return question{b.changeID(trimKey(of.Key)), sum}, nil
 }
 
 // A standing is what the replica knows of a change.

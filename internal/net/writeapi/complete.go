@@ -66,4 +66,18 @@ func (s Server) advance(c *change, o *outlook) error {
 	return nil
 }
 
+// spelledOut returns edits with the default for each open TTL, or nil if there is none. Before version 7 the same request was published so.
+func spelledOut(edits []snapshot.Edit) []snapshot.Edit {
+	if !slices.ContainsFunc(edits, zone.LeavesTTLOpen) {
+		return nil
+	}
+	edits = slices.Clone(edits)
+	for i, e := range edits {
+		if zone.LeavesTTLOpen(e) {
+			edits[i].Type, edits[i].Covers = e.Records[0].Type, e.Records[0].Covers()
+		}
+	}
+	return edits
+}
+
 func isAdvance(e snapshot.Edit) bool { return e.Op == snapshot.Advance }

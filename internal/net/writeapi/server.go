@@ -1,6 +1,7 @@
 package writeapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -30,7 +31,7 @@ type Server struct {
 	// Limit, if not nil, returns the log's.
 	Limit func() snapshot.Limit
 
-	room     *sync.Map // a *semaphore.Weighted for each bearer's label: see [Server.reserve]
+	room     *sync.Map // a *room for each bearer's label: see [Server.reserve]
 	doors    *sync.Map // a *door for each bearer's label
 	catchUps *catchUps
 	replays  *replays
@@ -142,19 +143,16 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 		if err != nil {
 			return nil, err
 		}
-		heavy := r.ContentLength < 0 || r.ContentLength > heavyBody
-		if heavy || by.limited() {
-			release, err := s.reserve(r, by)
-			if err != nil {
-				return nil, err
-			}
-			defer release()
+		r = r.WithContext(r.Context()) // a copy: the server still needs its own body
+		release, err := s.reserve(r, by)
+		if err != nil {
+			return nil, err
 		}
-		if heavy {
+		defer release()
+		if r.ContentLength > heavyBody {
 			procs.Expect(procs.Heavy)
 		}
 		if by == mainToken {
-			r = r.WithContext(r.Context()) // a copy: the server still needs its own body
 			r.Body = authorizedBody{r.Body, func() error { return s.stillMain(r) }}
 		}
 		return h(r, by)
@@ -180,13 +178,46 @@ func (b authorizedBody) Read(p []byte) (int, error) {
 // [cosign.MaxBatch], or r's is the only one. So one submitter can neither exhaust the replica's memory nor hold up another.
 // A limited token is charged for every body, and for all that it may grow to.
 func (s Server) reserve(r *http.Request, by bearer) (release func(), err error) {
-	size := int64(cosign.MaxBatch)
-	if r.ContentLength >= 0 {
-		size = min(size, min(size, r.ContentLength)*int64(cosign.MaxBatch/by.maxBody(0)))
+	v, found := s.room.Load(by.label)
+	if !found {
+		v, _ = s.room.LoadOrStore(by.label, &room{semaphore.NewWeighted(cosign.MaxBatch), semaphore.NewWeighted(1)})
 	}
-	v, _ := s.room.LoadOrStore(by.label, semaphore.NewWeighted(cosign.MaxBatch))
-	room := v.(*semaphore.Weighted)
-	return func() { room.Release(size) }, room.Acquire(r.Context(), size)
+	room := v.(*room)
+	if r.ContentLength < 0 {
+		err = measure(r, heavyBody)
+	}
+	if r.ContentLength < 0 && err == nil {
+		if err := room.measuring.Acquire(r.Context(), 1); err != nil {
+			return nil, err
+		}
+		defer room.measuring.Release(1)
+		if err = measure(r, measured); r.ContentLength < 0 {
+			r.ContentLength = cosign.MaxBatch
+		}
+	}
+	if err != nil || r.ContentLength <= heavyBody && !by.limited() {
+		return func() {}, err
+	}
+	size := min(cosign.MaxBatch, min(cosign.MaxBatch, r.ContentLength)*int64(cosign.MaxBatch/by.maxBody(0)))
+	return func() { room.bytes.Release(size) }, room.bytes.Acquire(r.Context(), size)
+}
+
+// A room is the memory for one token's bodies.
+type room struct {
+	bytes     *semaphore.Weighted
+	measuring *semaphore.Weighted // held for the one heavy body without a length that is in memory, and not counted yet
+}
+
+// measured is the most that is read of a body to learn its length. A longer one takes all of its token's room.
+const measured = 2 << 20
+
+// measure reads ahead in a body without a length, and gives it one unless it has over so many bytes.
+func measure(r *http.Request, most int) error {
+	start, err := io.ReadAll(io.LimitReader(r.Body, int64(most)+1))
+	if r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body)); len(start) <= most {
+		r.ContentLength = int64(len(start))
+	}
+	return err
 }
 
 // guarded lets in only the main token, and logs what it does.

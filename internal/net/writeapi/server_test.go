@@ -278,6 +278,9 @@ func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
 		Register(mux, Server{Token: func() (string, error) { return "secret", nil }, Log: slog.New(slog.DiscardHandler)})
 		for _, length := range []int64{cosign.MaxBatch / 2, cosign.MaxBatch / 2, cosign.MaxBatch, -1, heavyBody} {
 			r := httptest.NewRequest("POST", "/changes", watchedBody{read, end})
+			if length < 0 { // so much is read to learn its length
+				r.Body = io.NopCloser(io.MultiReader(strings.NewReader(strings.Repeat("\n", measured+1)), r.Body))
+			}
 			r.ContentLength, r.Header = length, http.Header{"Authorization": {"Bearer secret"}, keyHeader: {"k"}}
 			go mux.ServeHTTP(httptest.NewRecorder(), r)
 			synctest.Wait()

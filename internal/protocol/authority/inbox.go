@@ -180,7 +180,7 @@ func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 		return true, nil
 	case number != 0:
 		return true, fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
-	case known && holder.Answers(q.change.Sum) && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
+	case known && holder.Sum == q.change.Sum && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
 		return q.early, ErrPending
 	}
 	return false, errWaiting // another with its key may yet be lost, and this one be taken in its place

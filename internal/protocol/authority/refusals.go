@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -93,6 +94,9 @@ func (m *refusals) binding(c *intake.Change) *refusal {
 	if e := m.byAttempt[c.Attempt]; e != nil && c.AsOf < e.Until {
 		return e
 	}
+	if c.RaisesSerial {
+		return m.binding(&intake.Change{Change: wire.Change{Attempt: intake.Raising(c.Attempt), AsOf: c.AsOf}})
+	}
 	return nil
 }
 
@@ -102,6 +106,10 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 	if g.desk.settled == 0 {
 		r.dropHeirloom("the gate no longer passes it")
 		return
+	}
+	attempt := c.Attempt
+	if e := m.binding(c); c.RaisesSerial && errors.Is(reason, gate.ErrSerial) && (e == nil || e.Attempt != attempt) {
+		attempt = intake.Raising(attempt) // its sender may go on with ?serial=keep
 	}
 	if reason == gate.ErrStaleBase {
 		reason = ErrStaleBase
@@ -114,7 +122,7 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 		c.Tell(fmt.Errorf("%w: the token has had too many changes refused in the last twelve minutes, so this is not final: %v", ErrUnavailable, reason))
 		return
 	}
-	e := &refusal{Refusal: orders.Refusal{Attempt: c.Attempt, Until: head + r.statementsIn(bindsFor)}, token: c.Token, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.strays)}
+	e := &refusal{Refusal: orders.Refusal{Attempt: attempt, Until: head + r.statementsIn(bindsFor)}, token: c.Token, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.strays)}
 	e.toldUntil = head + max(uint64(toldFor/r.config.Interval), 4)
 	if late := e.final - min(e.final, head+2); late > 0 {
 		e.toldUntil, e.Until = e.toldUntil+late, e.Until+late

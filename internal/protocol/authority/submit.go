@@ -61,11 +61,7 @@ func (s *Submission) SentWith(t *orders.Token) { s.entry.Token = t.ID() }
 func (s *Submission) MadeFrom(base snapshot.Hash) { s.entry.Base = base }
 
 // MustRaiseSerial has the gate refuse a difference that sets the SOA record, and leaves no higher serial. It always does so with other changes.
-func (s *Submission) MustRaiseSerial() {
-	if !s.entry.Force {
-		s.raisesSerial, s.entry.Attempt = true, intake.RaisingAttemptOf(s.entry.Fingerprint)
-	}
-}
+func (s *Submission) MustRaiseSerial() { s.raisesSerial = true }
 
 // Or notes that another copy of the same request may have been submitted as c. If that is published, so is this.
 func (s *Submission) Or(c snapshot.Change) {

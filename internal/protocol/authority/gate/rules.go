@@ -155,6 +155,9 @@ func (p Policy) checkForKnot(old, next *snapshot.Snapshot) error {
 	return forcible(zone.CheckForKnot(old, next))
 }
 
+// ErrSerial is wrapped by the refusal of a change that does not raise the serial.
+var ErrSerial = errors.New("DNS servers would not fetch this change")
+
 // checkSerial refuses edits that set the SOA record and do not raise its serial, since no DNS server would fetch
 // the result.
 func (p Policy) checkSerial(old, next *snapshot.Snapshot, setsSOA bool) error {
@@ -163,7 +166,7 @@ func (p Policy) checkSerial(old, next *snapshot.Snapshot, setsSOA bool) error {
 	}
 	apex := zone.FindApex(old)
 	if was, is := zone.SOA(apex, old.Lookup(apex)), zone.SOA(apex, next.Lookup(apex)); was != nil && is != nil && !zone.Newer(is.Serial, was.Serial) {
-		return fmt.Errorf("DNS servers would not fetch this change, since its serial %d is not above %d: raise the serial"+orForce, is.Serial, was.Serial)
+		return fmt.Errorf("%w, since its serial %d is not above %d: raise the serial"+orForce, ErrSerial, is.Serial, was.Serial)
 	}
 	return nil
 }

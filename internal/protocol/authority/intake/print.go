@@ -3,7 +3,6 @@ package intake
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
@@ -115,17 +114,17 @@ func AsSent(c wire.Change) wire.Change {
 
 // AttemptOf names a change as it was sent. The same key with other edits, or forced, is another attempt.
 func AttemptOf(f wire.Fingerprint, force bool) wire.Attempt {
+	text := append(append(make([]byte, 0, 33), f.ID[:]...), f.Sum[:]...)
 	if force {
-		return attemptOf(f, 1)
+		text = append(text, 1)
 	}
-	return attemptOf(f)
+	sum := sha256.Sum256(text)
+	return wire.Attempt(sum[:])
 }
 
-// RaisingAttemptOf is [AttemptOf] for a difference that must raise the serial, which is never forced.
-func RaisingAttemptOf(f wire.Fingerprint) wire.Attempt { return attemptOf(f, 2) }
-
-func attemptOf(f wire.Fingerprint, manner ...byte) wire.Attempt {
-	sum := sha256.Sum256(slices.Concat(f.ID[:], f.Sum[:], manner))
+// Raising names those copies of an attempt that say [wire.Forward.RaisesSerial].
+func Raising(a wire.Attempt) wire.Attempt {
+	sum := sha256.Sum256(a[:])
 	return wire.Attempt(sum[:])
 }
 
