@@ -21,11 +21,13 @@ func newStandby(version string) *livePrimary {
 
 // F2057: the standby is a secondary, and keeps its old zone when the serials begin anew.
 func TestBeginningAnewBringsBackNoOldZoneOfTheStandbys(t *testing.T) {
-	for _, story := range []string{"stays up", "restarts", "follows the standby"} {
+	for _, story := range []string{"stays up", "restarts", "follows the standby", "follows it from a dead primary"} {
 		t.Run(story, func(t *testing.T) {
 			live(t, "499 old", func(t *testing.T, p *livePrimary) {
 				standby := newStandby("500 old")
-				if story != "follows the standby" {
+				if strings.HasSuffix(story, "dead primary") {
+					p.load("")
+				} else if story != "follows the standby" {
 					p.load("500 old")
 				}
 				f := p.start(true, standby)
@@ -33,7 +35,7 @@ func TestBeginningAnewBringsBackNoOldZoneOfTheStandbys(t *testing.T) {
 				p.load("1 new")
 				must(0, p.publish("1 new", false))
 				p.locked(func() { p.setHighest(1) })
-				if story == "restarts" {
+				if f.wake(); story == "restarts" {
 					f = p.start(true, standby)
 				}
 				if p.after(time.Hour, "1 new"); !strings.Contains(f.Status().Problem, "serial 500") {
@@ -192,5 +194,18 @@ func TestBeginningAnewBringsBackNoOldZoneOfThePrimarys(t *testing.T) {
 		standby.load("7 next")
 		p.locked(func() { p.setHighest(0) })
 		p.after(time.Hour, "601 next")
+	})
+}
+
+func TestBugAfterAnOldOrderARestartHoldsBackTheStandbysVersion(t *testing.T) {
+	if knownbug.Open(t, "F2366") {
+		return
+	}
+	live(t, "5 first", func(_ *testing.T, p *livePrimary) {
+		p.setHighest(5)
+		must(0, p.publish("6 first", true))
+		p.load("")
+		p.start(true, newStandby("7 second"))
+		p.after(time.Minute, "7 second")
 	})
 }

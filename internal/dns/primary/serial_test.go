@@ -33,7 +33,7 @@ type site struct {
 	offered *snapshot.Snapshot
 }
 
-func (s *site) replica() *Follower { return s.follower(Config{}, s) }
+func (s *site) replica() *Follower { return s.followerAsGiven(Config{}, s) }
 
 func (s *site) serial(context.Context) (uint32, error) { return serialOf(s.offered, root), nil }
 
@@ -198,7 +198,7 @@ func TestVersionsCostNoOrderUnlessTheSerialsDiffer(t *testing.T) {
 
 // The model is one number: the highest serial of a version or a whole zone that was published. A version that is offered
 // goes out if and only if it is above that, so none goes out twice, and no old one undoes a change by hand.
-// The exception is the rest of F2062: a replica that has restarted may refuse a version up to an advanced serial that was put back.
+// The exception is the rest of F2062: a replica that counts from an order may refuse a version up to an advanced serial that was put back.
 func TestRandomHistories(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		highest := rapid.SampledFrom([]uint32{7, 1<<31 - 3, 1<<32 - 3}).Draw(r, "first")
@@ -207,6 +207,7 @@ func TestRandomHistories(t *testing.T) {
 		which, names := rapid.IntRange(0, 2), rapid.SampledFrom([]string{" a", " b", " a x", " b x y"})
 		near := func(r *rapid.T) uint32 { return highest + uint32(rapid.IntRange(-3, 3).Draw(r, "step")) }
 		putBack := highest
+		var knows [3]bool // the replica has counted from before any such serial, and no order has replaced its count
 		raise := func(serial uint32) {
 			if zone.Newer(serial, highest) {
 				highest = serial
@@ -214,11 +215,13 @@ func TestRandomHistories(t *testing.T) {
 		}
 		offer := func(r *rapid.T) {
 			serial, was, statements := near(r), s.head(), len(s.history)
-			s.offer(replicas[which.Draw(r, "replica")], fmt.Sprint(serial, names.Draw(r, "names")))
+			i := which.Draw(r, "replica")
+			knows[i] = knows[i] || !zone.Newer(putBack, highest)
+			s.offer(replicas[i], fmt.Sprint(serial, names.Draw(r, "names")))
 			switch isNew, changed := zone.Newer(serial, highest), s.head().Root() != was.Root(); {
 			case !isNew && changed:
 				r.Fatalf("version %d was published after %d", serial, highest)
-			case isNew && len(s.history) == statements && !zone.Newer(serial, putBack):
+			case isNew && !knows[i] && len(s.history) == statements && !zone.Newer(serial, putBack):
 				return
 			case isNew && slices.ContainsFunc(snapshot.Diff(s.head(), s.offered), func(e snapshot.Edit) bool { return e.Name != root }):
 				r.Fatalf("version %d was not published after %d", serial, highest)
@@ -242,11 +245,20 @@ func TestRandomHistories(t *testing.T) {
 			"order": func(r *rapid.T) {
 				highest = near(r)
 				s.setHighest(highest)
-				putBack = highest
+				putBack, knows = highest, [3]bool{}
 			},
-			"restart": func(r *rapid.T) { replicas[which.Draw(r, "replica")] = s.replica() },
-			"note":    func(r *rapid.T) { must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context())) },
+			"restart": func(r *rapid.T) {
+				i := which.Draw(r, "replica")
+				replicas[i], knows[i] = s.replica(), false
+			},
+			"note": func(r *rapid.T) {
+				before := s.order
+				if must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context())); s.order != before {
+					knows = [3]bool{}
+				}
+			},
 			"prune": func(r *rapid.T) {
+				knows = [3]bool{}
 				s.idle(noteEvery)
 				must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context()))
 				s.pruned = uint64(len(s.history) - rapid.IntRange(0, 4).Draw(r, "kept"))
