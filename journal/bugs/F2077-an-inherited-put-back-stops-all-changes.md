@@ -6,7 +6,7 @@
 
 **Cause.** As in F2076. A put-back waits until the highest serial is safely in escrow, which a lone replica cannot show with so few witnesses. Nothing ended that wait.
 
-**Fix.** An inherited change that the gate puts off, for any reason, is dropped after six statements with nothing else to publish, or 6 s if that is more. Meanwhile the status gives the reason.
+**Fix.** An inherited change that the gate puts off, for any reason, is dropped once the log has gone on for 12 s and six statements with nothing else to publish. Meanwhile the status gives the reason.
 
 **Cost.** Other changes wait for that long, and the put-back must be sent again.
 

@@ -24,8 +24,8 @@ import (
 const (
 	// inheritFor is how long a new leader waits for what a replica that has fallen silent has of those changes.
 	inheritFor = 3 * time.Second
-	// putOffFor is how long the gate may let one wait, counted in statements that have nothing else to publish.
-	putOffFor = 6 * time.Second
+	// putOffFor is how long the gate may let one wait, while the log goes on and has nothing else to publish.
+	putOffFor = 12 * time.Second
 )
 
 // An inheritance is a leader's progress with that.
@@ -47,7 +47,7 @@ type inheritance struct {
 
 	heirloom []heirloom // what is left to judge again
 	offerAt  time.Time  // when the first is next offered
-	dropAt   uint64     // if the gate has let it wait, the statement at which that ends
+	putOff   putOff     // of the first, if the gate has let it wait
 }
 
 // An heirloom is a change that an earlier leader has taken.
@@ -229,7 +229,9 @@ func (r *Replica) judgeHeirloom() {
 	r.again()
 }
 
-func (d *desk) nextHeirloom() { d.heirloom, d.offerAt, d.dropAt = d.heirloom[1:], time.Time{}, 0 }
+func (d *desk) nextHeirloom() {
+	d.heirloom, d.offerAt, d.putOff = d.heirloom[1:], time.Time{}, putOff{}
+}
 
 func (r *Replica) dropHeirloom(because string) {
 	d := &r.leading.desk
@@ -237,17 +239,26 @@ func (r *Replica) dropHeirloom(because string) {
 	d.nextHeirloom()
 }
 
+// A putOff is how long a change has waited. Time alone would count an outage, and statements alone can come in a burst.
+type putOff struct {
+	head    uint64    // when it began
+	movedAt time.Time // when a later statement was first published; or zero
+}
+
 // putOffHeirloom bounds a wait that holds up all changes. The time does not count while earlier ones are on their way, which it may be waiting for.
 func (r *Replica) putOffHeirloom(reason error) {
-	d, head, patience := &r.leading.desk, r.head.Number, r.statementsIn(putOffFor)
+	p, head := &r.leading.desk.putOff, r.head.Number
 	switch {
 	case reason == gate.ErrNotAllowed:
 		r.dropHeirloom(reason.Error())
-	case d.dropAt == 0 || r.backlog.Count > 0:
-		d.dropAt = head + patience
-	case head >= d.dropAt:
+	case p.head == 0 || r.backlog.Count > 0:
+		*p = putOff{head: head}
+	case head == p.head:
+	case p.movedAt.IsZero():
+		p.movedAt = r.now
+	case head >= p.head+r.statementsIn(putOffFor) && r.now.Sub(p.movedAt) >= putOffFor:
 		r.dropHeirloom(reason.Error())
-	case head+patience > d.dropAt+1:
+	case head > p.head+1:
 		r.complain("new changes wait behind one that the last leader took, because " + reason.Error())
 	}
 }

@@ -133,3 +133,19 @@ func TestAnInheritedAddWithoutATTLTakesThePresentOne(t *testing.T) {
 	n.acked = append(n.acked, parseChange("add", "add a7.test. 86400 NS b.example."))
 	n.must(n.confirm(n.leader(), add))
 }
+
+// F2344: statements can come in a burst, so a few of them are not yet a long wait.
+func TestAnInheritedChangeIsNotDroppedAfterAFewSeconds(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack)
+	n.must(n.confirm(n.leader(), writesSerial(900)))
+	batch, putBack := n.holdBatch(), writesSerial(700)
+	putBack.Edits = append(putBack.Edits, n.change("a7").Edits...)
+	n.must(n.submit(n.leader(), putBack))
+	n.kill(n.replicas...)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
+	n.start(n.replicas...)
+	n.awaitPublished(batch, 20*time.Second)
+	n.publishes(7, 8*time.Second)
+	n.drop = nil
+	n.awaitPublished(putBack, 20*time.Second)
+}
