@@ -10,6 +10,6 @@
 
 To drop rule 10 would be simpler. But a revocation that two replicas of three call "in effect" would then be lost whenever the third has gone on alone.
 
-**Cost.** A repeat that changes nothing is now a write at every witness, and is "not yet safe" in an outage. A replacement that is only in effect can be lost whole, as an added token can.
+**Cost.** A repeat that changes nothing is now a write at every witness, and is "not yet safe" in an outage. A replacement that is only in effect can be lost whole, as an added token can. See also [F2343](F2343-a-repeat-outranks-a-later-revocation.md).
 
 **Tests.** Those of `orders_later_test.go` that begin with `TestAFailed`. The model finds the story as `failed-revocation-undoes-a-repeat`.

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -151,5 +152,20 @@ func TestOrdersThatLackTheSealOfAnEmptyAgentAreTakenOver(t *testing.T) {
 			n.Run(10 * time.Second)
 			n.hasTokens()
 		})
+	}
+}
+
+func TestBugARepeatBeyondACutUndoesALaterRevocationThatIsInEffect(t *testing.T) {
+	if knownbug.Open(t, "F2343") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.must(n.addToken("alice"))
+	old, _, _ := n.deposeTwo()
+	n.must(n.addToken("alice"))
+	if inEffect(n.call(old, func(done func(error)) { old.RevokeToken("alice", done) })) == nil {
+		n.drop = nil
+		n.Run(5 * time.Second)
+		n.hasTokens()
 	}
 }
