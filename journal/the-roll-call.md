@@ -39,6 +39,9 @@ In the simulator, with 2,000 witnesses and replicas of 100 Mbit/s, one run each.
 
 A handover that replaces most of 2,000 was not measured. With under 1,490 located, or only replicas that give no list and somebody missing, a witness asks for 75 addresses a second, and needs up to 30 s.
 
+The exact rule was tried later, by making the draw a whole threshold. With 475 of 500 witnesses restarting at once in the simulator, they signed after 4.6 s at the median, against 0.42 s, and two ticks had no statement.
+Most of that is the pace of 75 addresses a second. The run of 2,000 was given up after 400 s. The signed address book is still not built: the leader would have to run its round anew for each change of address.
+
 ## Wrong guesses
 
 That addresses were all that was lacking. The witness in common may have seen neither statement, and gossip forgot what it heard: [F1101](bugs/F1101-gossip-forgot-the-stamps-that-it-heard.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A mirror that was no copy spared the sit-out of a restore, though the key had signed without it since.
 
-**Fix.** The data folder notes where its mirror is. An export, and a start without that mirror, first take its mark away. A key can also sign on another machine after a sit-out, of which the old one hears nothing. So a mirror that has been idle for 15 s vouches only if the peers show that the log has moved by fewer than 16 statements. See [the proof that files are the newest](../proof-that-files-are-the-newest.md).
+**Fix.** The data folder notes where its mirror is. An export, and a start without that mirror, first take its mark away. A key can also sign on another machine after a sit-out, of which the old one hears nothing. So a mirror that has been idle for 15 s vouches only if seven in eight of the sampled peers show that the log has not gone on. See [the proof that files are the newest](../proof-that-files-are-the-newest.md).
 
 **Cost.** A restore within a boot that takes longer than that, in a log that moves, now costs a sit-out.
 

@@ -8,7 +8,7 @@
 
 **Fix.** They are trusted only if they were born before the newest stamp that they hold, which no copy is. The first start with this release makes the file `identity` anew, so that a backup which is later restored in place fails that test too. See [the proof that files are the newest](../proof-that-files-are-the-newest.md).
 
-**Cost.** A witness of version 5 or 6 sits out once at its upgrade if it has signed nothing since its files were made, or its file system keeps no times of birth.
+**Cost.** A witness of version 5 or 6 sits out once at its upgrade if it has signed nothing since its files were made.
 
 **Test.** `TestABackupFromBeforeTheUpgradeSitsOut`, and "an upgrade" in `TestWhatIsNoRestoreBeginsNoSitOut`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A mirror vouches only if it has the note too, which it gets after the data folder.
 
-**Cost.** A restore that comes with the upgrade costs a sit-out. So does the upgrade itself on a file system without times of birth.
+**Cost.** A restore that comes with the upgrade costs a sit-out.
 
 **Test.** `TestAMirrorThatNoExportCouldHaveFoundVouchesForNothing`.

@@ -32,7 +32,14 @@ to go on all the same, their operators must delete the mirrors and restore again
 `TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement` is still marked: it plays a snapshot.
 
 **Attack.** A second reader saw the tests fail with each of four rules taken out, and found [F501](F501-a-stale-mirror-overrules-a-vote.md) and [F502](F502-a-strangers-folder-named-mirror.md). The proof holds for a restore of the whole machine.
-It does not cover one of the data folder alone after a boot, which a mirror on a second disk would meet, at the price of a second sync for each vote. That was not built. `export` and version 5 do not read the mirror, as the guide now says.
+It does not cover one of the data folder alone after a boot, which a mirror on a second disk would meet, at the price of a second sync for each vote. That is now built: see below. `export` and version 5 do not read the mirror, as the guide now says.
 The wait of 15 s is the stricter test, and the three cases that left the model were about the margin of 7 s; `margin-of-14-s` covers the one that is left.
+
+**A further attempt.**
+
+- **A mirror on a second disk** is built. A mirror that `HALDEN_MIRROR` names is now synced, so there it outlasts a boot, and tells a snapshot of the data disk what it lacks. No default can choose such a disk, and a snapshot of the whole machine takes both.
+- **Asking a threshold, and not a sample,** was built in a copy: `firstSample` of 2,000, without the two thirds. Below 800 it finds every *certified* statement, but not a lone signature. In the simulator, 475 of 500 witnesses restarted at once. They signed after 905 ms at the median and 1,982 at worst, against 420 and 1,016, and their CPU over 30 s rose by 64%.
+  That work grows with the square of the roster, and the run of 2,000 was given up after 400 s. It was not kept. The marked test would still fail: one liar and one snapshot of four are at the bound of the proof.
+- **A first round** would not pass that test either, since the snapshot forgets its promise too. **A hardware counter** was not tried.
 
 **A limit.** What is left is L1 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

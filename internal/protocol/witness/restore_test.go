@@ -16,11 +16,12 @@ import (
 // A machine is a witness with real folders, data and mirror, among three that run in memory.
 type machine struct {
 	*network
-	w       *node
-	dir     string
-	folders []*disk.Folder
-	head    *ledger.Tip
-	born    map[string]time.Time // by the network's clock, when a file's identity was first asked for
+	w         *node
+	dir       string
+	folders   []*disk.Folder
+	head      *ledger.Tip
+	born      map[string]time.Time // by the network's clock, when a file's identity was first asked for
+	birthless bool                 // the file system keeps no such times
 }
 
 // newIdleMachine returns one that has never run.
@@ -61,6 +62,9 @@ func (f inStep) Identity(name string) (disk.Identity, error) {
 	id, err := f.Folder.Identity(name)
 	if err == nil && f.m.born[id.Word].IsZero() {
 		f.m.born[id.Word] = f.m.Wall()
+	}
+	if f.m.birthless {
+		return disk.Identity{Word: id.Word, Changed: f.m.born[id.Word]}, err
 	}
 	return disk.Identity{Word: id.Word, Born: f.m.born[id.Word]}, err
 }

@@ -101,7 +101,7 @@ func (w *Witness) reviewNextKey() {
 
 // askCircle goes on asking the silent of a sample that is complete, for as long as the record is in doubt.
 func (w *Witness) askCircle() {
-	if !w.record.isImage() || !w.sampled() {
+	if !w.record.inDoubt() || !w.sampled() {
 		return
 	}
 	for _, m := range w.circle() {
@@ -140,7 +140,7 @@ func (w *Witness) reviewDoubt() {
 	case w.signer != nil && w.published >= r.owner.Unless:
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
 		w.beginSitOut()
-	case !w.serving.Load() || w.signer != nil && (!w.sampled() || r.isImage() && !nearlyAll(w.circle())):
+	case !w.serving.Load() || w.signer != nil && (!w.sampled() || !nearlyAll(w.circle())):
 		return
 	}
 	if !w.record.unsaved {

@@ -63,7 +63,7 @@ func TestAMirrorVouchesOnlyIfTheKeyCannotHaveSignedElsewhere(t *testing.T) {
 		away       time.Duration
 		statements int
 		want       Refusal
-	}{{time.Minute, 2*cosign.Window + 1, SittingOut}, {time.Minute, cosign.Window, ""}, {0, 3 * cosign.Window, ""}} {
+	}{{time.Minute, 2, SittingOut}, {time.Minute, 1, ""}, {0, 3 * cosign.Window, ""}} {
 		m := newMachine(t)
 		m.leftOut = 1
 		m.Run(c.away)
@@ -205,4 +205,34 @@ func TestANextKeyThatIsInOfficeBesideAFirstRecordSitsOut(t *testing.T) {
 	w.config.Signer, w.config.NextSigner = made, n.keys.Keys[0]
 	n.restart(w, fresh)
 	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SittingOut)
+}
+
+// There the release before named only the inode in its mark.
+func TestAnUpgradeWithoutTimesOfBirthBeginsNoSitOutButARestoreDoes(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.birthless = true
+	for _, folder := range []string{"data", "backup"} {
+		m.shell("cd " + folder + "; mark=$(echo record-mark-*); rm *-mark* record-owner; touch record-mark record-mark-c-0-0-${mark##*-}")
+	}
+	m.boot()
+	m.wantObstacle(m.w, "")
+	m.stop()
+	m.shell("rsync -aI --inplace --delete backup/ data")
+	m.boot()
+	m.wantObstacle(m.w, SittingOut)
+}
+
+// The witness may have run while the mirror's disk was not mounted, and only the peer that is away would know.
+func TestAnIdleMirrorVouchesOnlyOnceNearlyAllPeersHaveAnswered(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.isolate(m.nodes[1])
+	m.Run(time.Minute)
+	m.shell("rm -r data; cp -a backup data")
+	m.run()
+	m.wantRefusal(m.w, m.proposal(after(m.head, "a"), 0), Starting)
+	m.lose = nil
+	m.Run(3 * time.Second)
+	m.wantObstacle(m.w, "")
 }

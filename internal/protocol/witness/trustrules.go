@@ -25,19 +25,16 @@ func neverUsed(r *record) bool {
 	return r.reach() == 0 && r.Barred == 0
 }
 
-// ...unless the key may have signed elsewhere meanwhile. That takes a log that has reached the number returned, or with 0 cannot
-// be. Another copy of a first record could sign from the first statement on. Any other folder would have had to sit out.
+// ...unless the key may have signed elsewhere meanwhile, which is so once the log has reached the number returned.
+// Only a mirror that has been idle for less than a sit-out takes, and so gets 0, needs no such word from the peers.
 func vouchedUnless(r *record, idle time.Duration) uint64 {
-	switch {
-	case neverUsed(r):
-		return 1
-	case idle < sitOutMargin:
+	if !neverUsed(r) && idle < sitOutMargin {
 		return 0
 	}
-	return r.reach() + 2*cosign.Window
+	return r.reach() + 1
 }
 
-// To believe that nothing is published, it must hear from seven in eight of its circle. Two thirds could all have missed the log's start.
+// To believe that the log has not, the witness must hear from seven in eight of its circle. Two thirds could all be behind.
 func nearlyAll(circle []sampled) bool {
 	silent := 0
 	for _, m := range circle {

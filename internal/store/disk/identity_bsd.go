@@ -19,5 +19,5 @@ func (d *Folder) Identity(name string) (Identity, error) {
 	if s.Btim.Sec <= 0 {
 		return Identity{}, nil
 	}
-	return Identity{fmt.Sprintf("%x-%x-%x", s.Ino, s.Btim.Sec, s.Btim.Nsec), time.Unix(s.Btim.Unix())}, nil
+	return Identity{Word: fmt.Sprintf("%x-%x-%x", s.Ino, s.Btim.Sec, s.Btim.Nsec), Born: time.Unix(s.Btim.Unix())}, nil
 }

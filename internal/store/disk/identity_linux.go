@@ -17,7 +17,7 @@ func (d *Folder) Identity(name string) (Identity, error) {
 		return Identity{}, &fs.PathError{Op: "statx", Path: d.path(name), Err: err}
 	}
 	if s.Mask&unix.STATX_BTIME != 0 && s.Btime.Sec > 0 {
-		return Identity{fmt.Sprintf("%x-%x-%x", s.Ino, s.Btime.Sec, s.Btime.Nsec), time.Unix(s.Btime.Sec, int64(s.Btime.Nsec))}, nil
+		return Identity{Word: fmt.Sprintf("%x-%x-%x", s.Ino, s.Btime.Sec, s.Btime.Nsec), Born: time.Unix(s.Btime.Sec, int64(s.Btime.Nsec))}, nil
 	}
 	switch handle, _, err := unix.NameToHandleAt(int(d.dir.Fd()), name, 0); {
 	case errors.Is(err, errors.ErrUnsupported) || err == unix.EPERM: // the second is a sandbox's answer
@@ -25,6 +25,6 @@ func (d *Folder) Identity(name string) (Identity, error) {
 	case err != nil:
 		return Identity{}, &fs.PathError{Op: "name_to_handle_at", Path: d.path(name), Err: err}
 	default:
-		return Identity{Word: fmt.Sprintf("%x-%08x", s.Ino, Checksum(handle.Bytes()))}, nil
+		return Identity{Word: fmt.Sprintf("%x-%08x", s.Ino, Checksum(handle.Bytes())), Changed: time.Unix(s.Ctime.Sec, int64(s.Ctime.Nsec))}, nil
 	}
 }

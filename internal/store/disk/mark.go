@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -82,6 +83,10 @@ func (l *Log) readMark() (Origin, error) {
 	if len(marks) == 0 && !expected {
 		return Unmarked, nil
 	}
+	// Without a time of birth, the release before made a mark that shows nothing but the position.
+	if _, position, bare := strings.Cut(strings.Join(marks, " "), "-0-0-"); bare && len(marks) == 1 && l.hasPassed(position) {
+		return Unmarked, nil
+	}
 	origin := Restored // a backup that is made during a rename can miss the mark
 	for _, name := range marks {
 		stem, err := m.stemOf(l.fsys, name)
@@ -113,7 +118,10 @@ func (l *Log) BornBefore(t time.Time) (bool, error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, err
 		}
-		if id.Born.IsZero() || !id.Born.Before(t) {
+		if name == identityFile && id.Born.IsZero() { // nothing writes to that file, so its last change will do
+			id.Born = cmp.Or(id.Changed, t)
+		}
+		if !id.Born.Before(t) {
 			return false, nil
 		}
 	}

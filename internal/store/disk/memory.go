@@ -293,7 +293,9 @@ func (m *Memory) List() ([]string, error) {
 }
 
 // Identity implements [FS]. A Memory is only ever copied whole, by [Memory.Clone], so one identity does for all files.
-func (m *Memory) Identity(string) (Identity, error) { return Identity{"0", time.Unix(0, 0)}, nil }
+func (m *Memory) Identity(string) (Identity, error) {
+	return Identity{Word: "0", Born: time.Unix(0, 0)}, nil
+}
 
 // Background implements [FS].
 func (m *Memory) Background(work func()) *Job {
