@@ -6,4 +6,5 @@
 
 **Fix.** A set of one has no hand-down. Such a replica claims from the witnesses, like any other.
 
-**Tests.** `TestADeposedSoleLeaderDoesNotSucceedItself` plays that seed, and does not end without the fix. A story that we wrote out passed without it too, and was not kept.
+**Tests.** `TestADeposedSoleLeaderDoesNotSucceedItself` has the story written out, and fails without the fix. The certificate must be beyond the replica's drafts, and come before any word of the higher ballot.
+The test first played that seed. A review of the design found that the seed had drifted, and passed without the fix.

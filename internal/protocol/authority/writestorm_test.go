@@ -25,9 +25,6 @@ func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
 		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used")
 }
 
-// F1795: in this storm a sole leader that was deposed succeeded itself, without end.
-func TestADeposedSoleLeaderDoesNotSucceedItself(t *testing.T) { playStorms(t, 754421, 1) }
-
 // playStorms demands that the storms bring about each situation, if two dozen or more are played.
 func playStorms(t *testing.T, first uint64, count int, want ...string) {
 	reached := &situations{times: map[string]int{}}
