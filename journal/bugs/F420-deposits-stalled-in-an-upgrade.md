@@ -11,3 +11,5 @@ With 30% at version 5 and a quarter dead, the panel would have had too few as we
 
 **Tests.** `TestFullCertificatesGoOnThroughAnUpgradeOfTheWitnesses` fails without the fix. With 40 processes, `lab/upgrade/rolling.json` held from 8b69e1c and from 8fbd0fd.
 In each, two full certificates missed the lab's 5 s, as those do that a leader leaves open.
+
+**Today.** Builds that keep no deposits are no longer served, since the oldest peer is a1858023. So the flag and its test are gone. `TestADepositOfVersion6ComesBack` holds deposits across the upgrade that is still supported.

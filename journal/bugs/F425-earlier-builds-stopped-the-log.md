@@ -12,3 +12,5 @@ With them, an upgraded leader published nothing while a replica was away, or aft
 **Tests.** `TestWitnessesOfAnEarlierBuildHoldNothingUp` and `TestAnOrderDoesNotWaitForTheEscrowOfALeaderOfAnEarlierBuild` fail without the fix.
 
 **Attack.** A second reader went through every use of the flag, and ran no test of it. It stands only for its own sender, once in each count, so it gives a liar nothing that a false receipt or silence would not.
+
+**Today.** Those builds are no longer served, so the flags and their tests are gone. A mix of releases is held by `TestTheFirstClaimWaitsForWitnessesThatCanAnswerIt`, and with real processes by `TestTheSwitchFromVersion6LosesNothingAndWaitsForTheWitnesses`.

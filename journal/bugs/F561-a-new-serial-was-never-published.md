@@ -10,3 +10,5 @@ Edits that merely happen to leave the same records count only in a log that has 
 **Cost.** None beyond that rule's.
 
 **Tests.** `TestAVersionWithTheRecordsOfTheOneBeforeUndoesAChangeByHand` and `TestEachVersionIsPublishedOnce` failed before and pass now.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F561`.

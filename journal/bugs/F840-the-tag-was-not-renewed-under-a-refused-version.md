@@ -10,3 +10,5 @@ A test then showed worse. With no tag left, a primary that went back and returne
 **Cost.** The change of two edits every 500 statements goes on in those cases too. Each look asks once more for the published zone.
 
 **Tests.** The three cases of `TestTheTagIsRenewedWhateverThePrimaryOffers` failed before and pass now.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F840`.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestAReplicaThatStaysUpThroughAnOutagePublishesTheNextVersion` and `TestAnOutageIsNotReplayed` failed before and pass now. The third case of the former holds the limit: a version that was sent by hand undoes no later change.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F841`.

@@ -10,3 +10,5 @@ And the log had no tag from then on, so once it was pruned, replicas that restar
 **Cost.** One change that alters nothing, and a reading of up to 3,600 statements, for each such version.
 
 **Tests.** Both cases of `TestAVersionThatWasSentByHandGetsATag` failed before and pass now. `TestAnOlderVersionGetsNoTag` holds the limit.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F842`.

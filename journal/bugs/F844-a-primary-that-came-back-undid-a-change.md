@@ -10,3 +10,5 @@
 
 **Tests.** Both cases of `TestAPrimaryThatGoesBackAndForthUndoesNothingInALogWithoutATag` failed before and pass now. `TestAPrunedLogIsReadOnceAndHoldsUpNoLaterVersion` demanded the unsafe answer.
 It is now `TestAPrunedLogIsReadOnceAndHoldsUpNoVersionAboveItsSerial`, and asks for the refusal, and that a version above that serial is raised.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F844`.

@@ -17,3 +17,5 @@ During that time each look replays the changes since the last, and a replica kee
 **Attack.** A tester put the published serial back, and an old refusal then held up a good version. Every look now ends such a refusal: `TestARefusalEndsWhenTheSerialIsPutBack` failed before.
 
 **Since then** a tag lists the zones that were sent by hand, and is renewed past them: see [F44](F44-the-primarys-serials.md). That has ended the cost above, and the like limits of F840, F842 and F851.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F850`.

@@ -10,3 +10,5 @@ Version 2 still gets no tag: what was sent may have been a version 3 with the sa
 **Cost.** That of F850. Replicas that have all restarted, with a pruned log, refuse the version as they did before: see [F44](F44-the-primarys-serials.md).
 
 **Tests.** `TestAVersionThatWasSentByHandUnderAHigherSerialHoldsUpNoLaterOne` failed before and passes now. `TestAVersionThatWasSentByHandUnderAHigherSerialGetsNoTagAfterAChange` holds the limit.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). A zone by hand now takes its serial, so that version is not published, and the next one is. `TestStoriesThatFailed` plays this story as `F851`. After a further edit the refusal is silent: [F2390](F2390-a-version-is-passed-over-in-silence.md).

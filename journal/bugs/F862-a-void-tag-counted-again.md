@@ -9,3 +9,5 @@
 **Cost.** None. Until then, a version that is above neither the old tag nor the published serial is still refused: the primary may only have gone back.
 
 **Tests.** `TestAVoidTagGivesWayThoughThePublishedSerialHasPassedIt` failed before and passes now.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). Lower serials now count only after `halden serial`. `TestStoriesThatFailed` plays this story as `F862`.

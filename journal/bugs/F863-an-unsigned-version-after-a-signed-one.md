@@ -9,3 +9,5 @@
 **Cost.** None. The gate still refuses a version that takes the signatures off, so that one is sent by hand, with `--force`. With the policy off, [F44](F44-the-primarys-serials.md) has what is left.
 
 **Tests.** The case "after an unsigned zone by hand" of `TestAnUnsignedVersionFollowsASignedOne` failed before and passes now.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestAnUnsignedVersionFollowsASignedOne` went with them, and has been written anew.

@@ -10,3 +10,5 @@
 
 **Tests.** `TestAVersionThatWasSentByHandUndoesNoZoneWithALowerSerial`, `TestSerialsDoNotBeginAnewByThemselves` and the random histories of `TestNoVersionUndoesAChangeByHandHoweverItWasSent` failed before and pass now.
 Those histories also showed that a first try counted some old versions twice towards the 32 that a tag keeps: `TestAnOldVersionIsCountedOnce`. `TestNewSerialsMayHaveTheRecordsOfAnOldVersion` limits the cost.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F865`.

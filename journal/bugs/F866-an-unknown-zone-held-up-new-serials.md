@@ -21,3 +21,5 @@ Both cases of `TestAnUnknownZoneStaysTakenBackThoughThePublishedSerialHasReached
 
 **Attack.** For a signed zone the new beginning was only in memory until the tag was next renewed, so replicas that restarted refused the new versions. A signed zone now gets its tag at once, like any other: one more change that alters nothing for each version that is sent by hand.
 `TestTheSerialsOfASignedZoneBeginAnewInTheLog` failed before. `TestASignedVersionIsGivenNoOtherSerial` is for a rule that had no test.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). Lower serials now count only after `halden serial`. `TestStoriesThatFailed` plays this story as `F866`.

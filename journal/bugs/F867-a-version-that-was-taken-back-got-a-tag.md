@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** Both cases of `TestAVersionThatWasTakenBackGetsNoTag` failed before and pass now.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). Lower serials now count only after `halden serial`. `TestStoriesThatFailed` plays this story as `F867`.

@@ -11,3 +11,5 @@
 **Tests.** Both cases of `TestAnotherZoneUnderARefusedSerialIsFetched` failed before and pass now.
 
 **Attack.** Another zone can be published under the tag's serial after all, by hand: [F930](F930-a-zone-repaired-under-the-tags-serial.md). And the tests' new primary hid some versions from `TestNoVersionUndoesAChangeByHandThoughSerialsArePutBack`, which now takes the whole zone at each look.
+
+**Today.** Those tests were deleted with the tags, though the rule stayed. `TestAnotherZoneUnderARefusedSerialIsFetched` has been written anew, and fails without it.

@@ -9,3 +9,5 @@
 **Cost.** A signed zone too gets a change that alters nothing every 500 statements. Since [F864](F864-the-gate-refused-a-tag.md) the gate does not verify the zone for it.
 
 **Tests.** `TestAReplicaThatStartsJustAfterASignedZoneWasPutBackUndoesNothing` failed before and passes now. `TestAnUnsignedVersionFollowsASignedOne` now expects those changes.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F869`.

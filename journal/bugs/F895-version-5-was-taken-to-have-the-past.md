@@ -9,3 +9,5 @@
 **Cost.** During an upgrade, a removal needs an upgraded replica that stays and has the history, or `--force`.
 
 **Tests.** `TestAReplicaOfVersion5IsNotTakenToHaveThePast` failed before and passes now. So does the tester's case. The stand-in for version 5 was kinder than the real thing, and now leaves the history out too.
+
+**Today.** A replica of version 5 no longer works beside this release, so that test is gone. `TestTheLastReplicaWithThePastWaitsForItsSuccessor` and `TestARemovalDoesNotGoByTheWordOfAReplicaThatHasJustStopped` hold the rule: only a replica that shows that it has the history counts as having it.

@@ -16,3 +16,5 @@ What is ordered between such a restore and the upgrade now competes with the esc
 And after a rebuild on new machines, the escrow that was found later threw those out. So such a log gets a marker that outranks nothing, and says when it was rebuilt (`settleMuted`; `TestAnUpgradeOfTheWitnessesKeepsTheReplicasOfARebuildAndBringsBackTheTokens`).
 The stand-in for a rebuild by version 5 takes that marker out again.
 Another tester found that with such a threshold, the witness of version 5 could then complete a claim that missed the escrow. A leader in doubt now waits for more answers than could all lack it, and the log with it (`TestARestoreWaitsForEnoughWitnessesThatKeepEscrows`). In that tester's case the log so stands still until one of the absent witnesses is back.
+
+**Today.** A witness of an earlier version no longer counts as having answered a claim, so the marker and its tests are gone. `TestTheFirstClaimWaitsForWitnessesThatCanAnswerIt` holds that, and `TestOnlyAnImportedFolderCanOverruleTheEscrow` that a restore undoes no revocation.

@@ -18,3 +18,5 @@ Such a newcomer catches up only after the approvals.
 
 **Second fix.** Guests are deleted, with their message. Replicas now keep every hash ([F125](F125-away-longer-than-anybody-keeps.md)), and a handover waits for one that has the whole history ([F911](F911-a-handover-does-not-wait-for-history.md)), so a newcomer needs nobody else.
 That also covers a witness in office with new keys, which could not be a guest. Both tests of catching up pass, in `newcomer_away_test.go`.
+
+**Today.** Those two are `TestANewcomerThatWasAwayLongerThanAnyReplicaKeepsCatchesUp` and `TestAWitnessWithNewKeysThatWasAwayLongerThanAnyReplicaKeepsCatchesUp`. `TestHistoryOutlastsAHandoverInWhichNobodyStays` holds the sibling.

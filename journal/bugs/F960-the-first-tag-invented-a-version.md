@@ -13,3 +13,5 @@ A replica that has been up for long takes the serial of such a tag for that of i
 
 **Tests.** `TestATagWithoutAVersionInventsNoOldOne`, `TestATagWithoutAVersionHoldsUpNoneBelowItsSerial`, `TestATagWithoutAVersionHidesNoOlderTag` and the random histories of `TestAPrimaryIsFollowedWhateverCameBeforeItsFirstVersion` failed before. Both cases pass with Knot now.
 `TestATagWithoutAVersionKeepsWhatWasTakenBack` fails without either half of the fix's last sentence.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). Lower serials now count only after `halden serial`. `TestStoriesThatFailed` plays this story as `F960`.

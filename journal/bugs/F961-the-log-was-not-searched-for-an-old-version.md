@@ -12,3 +12,5 @@ If it is there, it undoes no change by hand. If the log shows that it never was,
 
 **Tests.** `TestAVersionThatOnlyTheLogStillHasUndoesNoPutBack`, `TestAWholeLogHoldsUpNoNewVersion`, the whole log of `TestAVersionBehindAFullTagUndoesNothingOnceSerialsHaveBegunAnew` and the random histories of `TestAWholeLogTellsEveryOldVersionFromANewOne` failed before.
 `TestTheLogIsSearchedOnceForARefusedVersion` limits the cost. With Knot, 102 is now refused, and the new version is published.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). `TestStoriesThatFailed` plays this story as `F961`.

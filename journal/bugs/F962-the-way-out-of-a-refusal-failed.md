@@ -11,3 +11,5 @@ A replica remembers the version that it has held up, until the next is published
 **Cost.** None in time or format. If the primary moves on before a replica looks, and all that held up the version have restarted, the next is refused in the same way, with the same way out.
 
 **Tests.** `checkDoubt` now does what the message says, with the check of the serial. With that, `TestAForgottenVersionUndoesNoChangeThatThePrimaryHasNotHad` failed before. So did `TestAVersionThatWasSentAsToldIsFollowedThoughThePrimaryHasMovedOn` and `TestTheSerialThatARefusalNamesIsHighEnough`.
+
+**Today.** The tags and their tests have given way to [the highest serial](../the-highest-serial.md). The way out is now `halden serial`. `TestStoriesThatFailed` plays this story as `F962`. `TestTheAdviceForARestoredPrimaryPublishesItsZone` does what the message says.

@@ -61,9 +61,8 @@ func (a *authority) setHighest(serial uint32) {
 	a.order = writeapi.SerialOrder{Given: true, Highest: serial, AsOf: uint64(len(a.history)), Resets: a.order.Resets + 1}
 }
 
-// Each story is played by a replica that stays up, by one that starts anew for each step, and by one that also finds the log pruned.
 func TestSerials(t *testing.T) {
-	for name, story := range map[string]string{
+	playStories(t, map[string]string{
 		"an advance takes no serial":            "offer 8 b, hand x, offer 8 b, want 9 b x, offer 9 c, want 10 c, offer 10 d, want 11 d, offer 20 e, want 20 e",
 		"a version goes out once":               "hand x, offer 8 b, hand y, offer 8 b, refuse 7 a, offer 8 b, want 10 b y",
 		"a version may have the last's records": "hand x, hand y, offer 8 a, want 10 a",
@@ -79,7 +78,12 @@ func TestSerials(t *testing.T) {
 		"a signed version keeps its serial":     "hand x, refuse 8 b signed, offer 9 b signed, want 9 b signed",
 		"a signed put-back stands":              "offer 8 a signed, offer 9 bad signed, send 8 a signed, refuse 9 bad signed, offer 10 b signed, want 10 b signed",
 		"a refused version takes no serial":     "offer 8 a signed, refuse 9 b broken, offer 9 b signed, want 9 b signed",
-	} {
+	})
+}
+
+// playStories has each played by a replica that stays up, by one that starts anew for each step, and by one that also finds the log pruned.
+func playStories(t *testing.T, stories map[string]string) {
+	for name, story := range stories {
 		for _, how := range []string{"stays up", "restarts", "pruned"} {
 			t.Run(name+"/"+how, func(t *testing.T) {
 				s := &site{authority: newAuthority("7 a")}
@@ -87,10 +91,7 @@ func TestSerials(t *testing.T) {
 				for step := range strings.SplitSeq(story, ", ") {
 					s.play(t, f, step)
 					if how == "pruned" {
-						s.idle(noteEvery)
-						must(0, f.counter.note(t.Context()))
-						s.pruned = uint64(len(s.history))
-						s.idle(1)
+						s.prune(t, f)
 					}
 					if how != "stays up" {
 						f = s.replica()
@@ -99,6 +100,13 @@ func TestSerials(t *testing.T) {
 			})
 		}
 	}
+}
+
+func (s *site) prune(t *testing.T, f *Follower) {
+	s.idle(noteEvery)
+	must(0, f.counter.note(t.Context()))
+	s.pruned = uint64(len(s.history))
+	s.idle(1)
 }
 
 func (s *site) play(t *testing.T, f *Follower, steps ...string) {
