@@ -13,3 +13,6 @@ Only the last row was built; the others were judged on paper.
 
 Its price is that only a collection of the heap frees a file, as was already so for deleted files that are still open. So the store asks for one when work begins to spill, and a node every 5 s, while a file's worth may be free.
 Whoever holds a snapshot holds its room: a cache of trials must be short in time or in number.
+
+The first version did the same in the simulator, whose tiny pages spill all the time. `TestSeedsWithSnapshotsInPages` then spent over 30 minutes collecting the heap, and a seed's deletions depended on the collector.
+Simulated nodes now keep such files until they restart, so only the tests of `pages` and `authority` cover the freeing.

@@ -71,7 +71,7 @@ type pagesFS struct{ *disk.Watched }
 func (p pagesFS) Create(name string) (disk.File, error) { return p.FS.Create(name) }
 
 func (l *Ledger) openPages(names []string) {
-	l.pages = pages.Open(pagesFS{l.fsys}, names, pages.Config{Name: "ledger.pages", Large: l.config.Large, Damaged: func(err error) {
+	l.pages = pages.Open(pagesFS{l.fsys}, names, pages.Config{Name: "ledger.pages", Large: l.config.Large, Repeatable: l.config.Work.Meter != nil, Damaged: func(err error) {
 		if l.config.Damaged != nil && l.opened.Load() {
 			l.config.Damaged(err)
 		}

@@ -194,10 +194,10 @@ func (d *draft) Commit(oldest uint32) (snapshot.Shelf, error) {
 	}
 	s.mu.Lock()
 	if d.isSave() {
-		s.list(files)
+		s.list(files, d.added)
 	} else {
 		for _, f := range d.added {
-			s.strays = append(s.strays, strayOf(f, true))
+			s.addStray(f, true)
 		}
 	}
 	s.mu.Unlock()
@@ -207,18 +207,12 @@ func (d *draft) Commit(oldest uint32) (snapshot.Shelf, error) {
 	return &files, nil
 }
 
-// list notes the files of a new checkpoint. It needs s.mu.
-func (s *Store) list(files shelf) {
+// list notes the files of a new checkpoint, of which its save has itself made some. It needs s.mu.
+func (s *Store) list(files, own shelf) {
 	s.brought = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return s.files.find(f.number) != nil })
 	s.files = slices.SortedFunc(slices.Values(slices.Concat(s.files, s.brought)), byNumber)
-	s.adopted = 0
-	s.strays = slices.DeleteFunc(s.strays, func(f stray) bool {
-		adopted := files.find(f.number) != nil
-		if adopted {
-			s.adopted += int(f.size.Load())
-		}
-		return adopted
-	})
+	s.adopted = int(s.brought.size() - own.size())
+	s.strays = slices.DeleteFunc(s.strays, func(f stray) bool { return files.find(f.number) != nil })
 }
 
 // Close implements [snapshot.Draft]. On a full disk, it gives the room back.

@@ -46,6 +46,9 @@ type Config struct {
 	Large int
 	// Damaged, if not nil, hears of the first page that is lost after [Store.Load] has returned. It may end the process.
 	Damaged func(error)
+	// Repeatable is for a simulation, whose writes must not depend on when the heap is collected. The files of
+	// snapshots that have been let go then stay until the next start.
+	Repeatable bool
 }
 
 // Exit returns the [Config.Damaged] of a node that a service manager starts again.

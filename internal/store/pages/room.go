@@ -18,7 +18,12 @@ type stray struct {
 	named  bool
 }
 
-func strayOf(f *file, named bool) stray { return stray{weak.Make(f), f.number, f.size, named} }
+// addStray needs s.mu.
+func (s *Store) addStray(f *file, named bool) {
+	if !s.config.Repeatable {
+		s.strays = append(s.strays, stray{weak.Make(f), f.number, f.size, named})
+	}
+}
 
 // Collect gives back, in the background, the room of the snapshots that have been let go. It needs no room and no save.
 // All work that spills begins with it. It costs a collection of the heap if over a file's worth may be free, and otherwise nothing.
@@ -65,7 +70,7 @@ func (s *Store) remove(gone func(*file) bool) {
 	s.files = slices.DeleteFunc(slices.Clone(s.files), gone)
 	for _, f := range going {
 		f.unfit.Store(true)
-		s.strays = append(s.strays, strayOf(f, false))
+		s.addStray(f, false)
 	}
 	s.mu.Unlock()
 	// An earlier process may have put its state in place, and died before that was durable.
