@@ -49,10 +49,10 @@ func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
 	if n.sum() == base.sum() {
 		return done
 	}
-	if n, base, done = a.open(n), base.open(), a.open(done); n.isBranch() && base.isBranch() && done.isBranch() {
-		half := a.script.split(steps, depth)
-		left := a.reapply(n.child[0], base.child[0], done.child[0], depth+1, half[0])
-		right := a.reapply(n.child[1], base.child[1], done.child[1], depth+1, half[1])
+	if n, base, done = a.open(n), base.open(), a.open(done); done.isBranch() && (n.isBranch() && base.isBranch() || len(steps) > manySteps) {
+		half, now, was := a.script.split(steps, depth), halves(n, depth), halves(base, depth)
+		left := a.reapply(now[0], was[0], done.child[0], depth+1, half[0])
+		right := a.reapply(now[1], was[1], done.child[1], depth+1, half[1])
 		return a.join(left, right, depth)
 	}
 	// The counts so far are as if done stayed, and apply will count on from n.
@@ -62,4 +62,12 @@ func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
 		a.reapplied += int(s.size)
 	}
 	return a.apply(n, depth, steps)
+}
+
+// halves also splits a run or an empty subtree, of which a batch may have made a whole zone.
+func halves(n *node, depth int) [2]*node {
+	if n == nil {
+		return [2]*node{}
+	}
+	return n.children(depth)
 }

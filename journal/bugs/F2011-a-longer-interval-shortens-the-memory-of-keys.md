@@ -8,7 +8,7 @@
 
 **Fix.** A statement counts as old only on proof: its certificate, which is sent for, or the replica's own ten minutes of running. Until then it reads further back.
 
-One case is left. If the ledger's limits keep less than ten minutes at the *present* interval, it takes no such certificate, and the replica goes by that interval.
+A ledger whose limits keep less than ten minutes at the *present* interval takes no such certificate, and there the replica goes by that interval. Such limits are a bug of their own, F2244.
 
 **Cost.** After the loss of its disk a leader takes no change until that certificate has come.
 

@@ -25,6 +25,8 @@ const (
 	maxBacklogBytes   = capacity
 	maxBacklogChanges = wire.MaxChanges
 	maxBacklogBatches = 2 * cosign.MaxBatch // a larger one waits until it is alone
+	// However small a batch is, each replica fetches it, syncs a file for it, and looks after that for a while.
+	maxBatchFiles = 128
 
 	// A change is normally in the first or second statement after it. While one has waited for
 	// fallenBehind, the stream is slow, and is counted on for [leastAllowance] alone.
@@ -54,6 +56,9 @@ func (r *Replica) noteChange() {
 // busy reports whether the sender of a new change must be told to wait.
 func (r *Replica) busy(c *wire.Change) bool {
 	load, size := r.backlog.Load.Plus(r.inbox.Load), len(c.Data)+c.Stored.Size
+	if c.Stored.Size > 0 && r.hasItsBatches(c.Token, load) {
+		return true
+	}
 	if r.isFavoured(c) {
 		return r.backlogFull(c, load)
 	}
@@ -62,6 +67,13 @@ func (r *Replica) busy(c *wire.Change) bool {
 		room += maxBurst
 	}
 	return room <= 0 || r.backlogFull(c, load) || size > shortChange && size <= intake.Large && r.outrun(size)
+}
+
+// hasItsBatches reports whether a token's batches take as much room as is left for others, by their number or their bytes.
+func (r *Replica) hasItsBatches(token string, load intake.Load) bool {
+	own, _ := r.backlog.LoadOf(token)
+	own = own.Plus(r.inbox.byToken[token])
+	return own.Batches > 0 && (own.Batches >= maxBatchFiles-load.Batches || own.StoredBytes >= maxBacklogBatches-load.StoredBytes)
 }
 
 // isFavoured reports whether c is taken while others must wait. Those that wait for a whole zone's [turn] must not keep it out.

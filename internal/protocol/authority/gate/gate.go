@@ -227,7 +227,9 @@ func (g *Gate) tryQuickly(w *waiter) int {
 		return 0
 	}
 	x := &examination{err: ErrStaleBase}
-	if g.isBase(w.Change) {
+	if g.isBase(w.Change) && w.IsBatch() {
+		x.err = errSlow
+	} else if g.isBase(w.Change) {
 		x = g.examine(g.env.Work, policy, data, true)
 	}
 	if x.err == errSlow || x.aloof && (!g.isGood() || g.hasWholeZone()) {
@@ -346,9 +348,7 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 		w.Change = new(*w.Change)
 		w.Fingerprint, w.Data, w.Stored = intake.FingerprintOf(x.settled), x.settled, cosign.Digest{}
 	}
-	if w.Aloof = x.aloof && !w.IsBatch(); w.IsBatch() && w.Survey == nil { // it was small enough to be examined at once
-		w.Survey = intake.SurveyOf(g.log.Data(w.Change))
-	}
+	w.Aloof = x.aloof && !w.IsBatch()
 	w.Reach, w.Slack, w.Tell = g.reachOf(w.Change, x, next.snapshot), x.slackOf(g.snapshot, next.snapshot), nil
 	if !g.log.Take(w.Change, next.average) {
 		return

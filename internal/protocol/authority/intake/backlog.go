@@ -26,16 +26,17 @@ type Backlog struct {
 }
 
 // A Load is an amount of changes.
-type Load struct{ Count, Bytes, StoredBytes int }
+type Load struct{ Count, Bytes, StoredBytes, Batches int }
 
 // Add counts a change of that size, or with a sign of -1, takes it off.
 func (l *Load) Add(c *wire.Change, sign int) {
 	l.Count, l.Bytes, l.StoredBytes = l.Count+sign, l.Bytes+sign*len(c.Data), l.StoredBytes+sign*c.Stored.Size
+	l.Batches += sign * min(c.Stored.Size, 1)
 }
 
 // Plus returns the sum.
 func (l Load) Plus(o Load) Load {
-	return Load{l.Count + o.Count, l.Bytes + o.Bytes, l.StoredBytes + o.StoredBytes}
+	return Load{l.Count + o.Count, l.Bytes + o.Bytes, l.StoredBytes + o.StoredBytes, l.Batches + o.Batches}
 }
 
 // LoadOf returns the part of [Backlog.Load] that was sent with a token, and how many tokens have any.
