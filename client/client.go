@@ -83,6 +83,7 @@ type Client struct {
 	unmet      atomic.Pointer[error] // what the policy is waiting for, or nil
 	complaints sync.Map              // the keys of the warnings that were lately logged
 	large      sync.Map              // a mutex for each server's URL: see [server.takeTurnsIfLarge]
+	overtaken  sync.Map              // for each claim's channel, the stamp of its head: see [Client.claimTurn]
 
 	noLaterHead, noFullerCertificate excuses
 

@@ -39,7 +39,13 @@ func (s server) accept(entries ...*Entry) error {
 	if voucher.Checkpoint == last.Checkpoint {
 		last.Certificate = voucher
 	}
-	for done := false; !done; {
+	if err := s.giveWay(last); err != nil {
+		return err
+	}
+	for try, done := 1, false; !done; try++ {
+		if try == 2 {
+			defer s.claimTurn(last)()
+		}
 		mark := s.Mark()
 		if err := s.connect(mark, path, last.Certificate); err != nil {
 			return err
@@ -115,8 +121,8 @@ func (c *Client) remembered(number uint64) (cosign.Checkpoint, bool) {
 	return known, known.Number == number
 }
 
-// commit ends accept, unless the mark is no longer the one that was proved
-// against, here or in the store. What it stores is stored before any caller can act on it.
+// commit ends accept, unless the mark is no longer the one that was proved against, here or in the store.
+// But what lies behind one mark lies behind all later ones. What it stores is stored before any caller can act on it.
 func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last *Entry, next *cosign.Roster) (done bool, err error) {
 	writes := next != nil || mark == nil || last.Number > mark.Number
 	if writes {
@@ -135,7 +141,7 @@ func (c *Client) commit(mark *cosign.Certificate, path []cosign.Checkpoint, last
 			return false, fatal{err}
 		}
 	}
-	if c.mark != mark {
+	if c.mark != mark && (writes || c.mark.Number <= mark.Number) {
 		return false, nil
 	}
 	old := last.Certificate.Roster()
