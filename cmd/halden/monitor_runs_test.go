@@ -36,6 +36,23 @@ func TestAnArgumentIsOneName(t *testing.T) {
 	}
 }
 
+// The full-width marks become the ASCII ones only as the name is mapped.
+func TestPunctuationInANameNeedsAnEscape(t *testing.T) {
+	t.Parallel()
+	log := testlog.New(testnet.New(4, 3))
+	log.Publish()
+	for want, arguments := range map[string][]string{
+		"not one name": {"a.tld/", "a.tld/25", "me@a.tld", "[a.tld]", "<a.tld>", "a.tld*", "a.tld，b.tld", "a.tld＃ours", "bücher.tld／"},
+		"watching":     {"bücher.tld", "*.a.tld", "_dmarc.a.tld", `me\@a.tld`, "0/25.2.0.192.tld", "."},
+	} {
+		for _, argument := range arguments {
+			if out := monitorIn(t, log)(argument, log.Serve(t)); !strings.Contains(out, want) {
+				t.Errorf("%s: %s", argument, out)
+			}
+		}
+	}
+}
+
 // A second run begins and ends while the first waits for the statement with the change.
 func TestOverlappingMonitorsReportAChangeOnce(t *testing.T) {
 	t.Parallel()

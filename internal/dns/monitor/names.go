@@ -16,15 +16,22 @@ const maxNamesFile = 256 << 20
 // A name that is misread has no records, and so would never change. So what may be more than a name is refused.
 var (
 	beforeComment = regexp.MustCompile(`^(\\.|[^#;])*`)
-	plainName     = regexp.MustCompile(`^(\\.|[-\w.*[:^ascii:]])*$`)
-	oneArgument   = regexp.MustCompile(`^(\\.|[^\\ ,#:])*$`)
+	plainName     = regexp.MustCompile(`^(\\.|[-\w.]|(^|\.)\*(\.|$)|\d/\d)*$`) // a slash only as in RFC 2317
+	hasUnicode    = regexp.MustCompile(`[[:^ascii:]]`)
 )
 
-// ParseName reads a name to watch that is given as an argument.
+// ParseName reads a name to watch.
 func ParseName(text string) (snapshot.Name, error) {
 	name, err := zone.ParseName(text)
-	if err == nil && !oneArgument.MatchString(text) {
-		return "", fmt.Errorf(`%.80q is not one name: give each as an argument of its own, and put \ before a space, comma, colon or # in one`, text)
+	judged := text
+	if hasUnicode.MatchString(text) {
+		if err != nil {
+			return "", err
+		}
+		judged = strings.ReplaceAll(name.String(), `\`, " ") // the mapping may have made punctuation, and such a text has no escapes
+	}
+	if !plainName.MatchString(judged) {
+		return "", fmt.Errorf(`%.80q is not one name: give each an argument or a line to itself, and write a space or a punctuation mark in one as \DDD`, text)
 	}
 	return name, err
 }
@@ -42,10 +49,8 @@ func ReadNames(path string) ([]snapshot.Name, error) {
 		if number++; text == "" {
 			continue
 		}
-		name, err := zone.ParseName(text)
-		if !plainName.MatchString(text) {
-			err = fmt.Errorf(`%.80q is not one name: give each a line to itself, and write a space or a punctuation mark in one as \DDD`, text)
-		} else if !strings.HasSuffix(line, "\n") {
+		name, err := ParseName(text)
+		if err == nil && !strings.HasSuffix(line, "\n") {
 			err = fmt.Errorf("the file ends in mid-line, so %.80q may be cut short: end it with a newline", text)
 		}
 		if err != nil {
