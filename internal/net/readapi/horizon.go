@@ -1,6 +1,7 @@
 package readapi
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -27,14 +28,44 @@ func (a *api) datedHead() *dated {
 	if d := a.dated.Load(); d != nil && d.number == head.Number {
 		return d
 	}
-	d := &dated{number: head.Number}
-	if roster, err := a.Ledger.RosterAt(head.Number); err == nil {
-		if c, err := cosign.ParseCertificate(roster, certificate); err == nil {
-			d.stamped = time.UnixMilli(c.Time)
-		}
-	}
+	d := &dated{head.Number, a.stampOf(head.Number, certificate)}
 	a.dated.Store(d)
 	return d
+}
+
+// stampOf returns the time of a statement's certificate, or zero.
+func (a *api) stampOf(number uint64, certificate []byte) time.Time {
+	if roster, err := a.Ledger.RosterAt(number); err == nil {
+		if c, err := cosign.ParseCertificate(roster, certificate); err == nil {
+			return time.UnixMilli(c.Time)
+		}
+	}
+	return time.Time{}
+}
+
+// nextIsOverdue reports whether the statement after the head should have come. A witness is not told the interval, so
+// it takes the median of the last three gaps, which one outage does not move. That is a guess, and no ground for a denial.
+func (a *api) nextIsOverdue() bool {
+	const (
+		round   = 3 * time.Second
+		burst   = time.Second / 2 // a leader that makes up for ticks leaves shorter gaps, which say nothing
+		unknown = 6 * time.Second // such a gap, so that the head is given up before it lags for a client
+	)
+	head, gaps := a.datedHead(), []time.Duration{unknown, unknown, unknown}
+	for i, later := 0, head.stamped; i < len(gaps) && uint64(i)+1 < head.number; i++ {
+		number := head.number - 1 - uint64(i)
+		certificate, _ := a.Ledger.CertificateAt(number) // it may lack one
+		earlier := a.stampOf(number, certificate)
+		if earlier.IsZero() {
+			break
+		}
+		if gap := later.Sub(earlier); gap >= burst {
+			gaps[i] = gap
+		}
+		later = earlier
+	}
+	slices.Sort(gaps)
+	return a.Wall == nil || a.Wall().Sub(head.stamped) >= gaps[1]+round
 }
 
 // horizon returns the highest number that may have been published so long ago. A window
