@@ -135,6 +135,31 @@ func TestUnboundDeniesNoDSRecordFromAnotherNamesDenial(t *testing.T) {
 	}
 }
 
+// F2364: the same, while denials in another part of the zone keep the SOA record in the cache.
+func TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial(t *testing.T) {
+	need(t, "unbound", "dig", "ldns-keygen", "dnssec-signzone")
+	t.Parallel()
+	s := newLightSite(t, "tld.", "NSEC", "a TXT x\n")
+	s.kind = "unbound"
+	host, _ := s.otherServer()
+	s.startLight("--max-age", "1h")
+	s.serveLight(host, `root-hints: "HINTS"`, "")
+	awaitText(t, "serving", s.ready)
+	s.outcome("fresh A")
+	added := "a TXT x\n"
+	for i := range 5 {
+		added += fmt.Sprintf("fresh%d NS ns\nfresh%[1]d DS 1 13 2 %s\n", i, strings.Repeat("ab", 32))
+	}
+	s.publishSigned("NSEC", added)
+	time.Sleep(time.Second)
+	for i := range 5 { // so that some pair falls within one of Unbound's seconds
+		s.outcome(fmt.Sprintf("typo%d A", i))
+		if got := s.outcome(fmt.Sprintf("fresh%d DS", i)); got != "NOERROR ad 1" {
+			t.Error(got)
+		}
+	}
+}
+
 // F2054: the keys' signature is good, and all others have expired.
 func TestNotReadyOnceTheZonesSignaturesHaveExpired(t *testing.T) {
 	need(t, "dnssec-signzone")

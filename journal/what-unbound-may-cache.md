@@ -13,9 +13,10 @@ It also denies DS records from other names' denials ([F2053](bugs/F2053-a-ds-rec
 
 | for the denials | outcome |
 | --- | --- |
-| `neg-cache-size: 0` | The last reply's records still stay |
+| `neg-cache-size: 0` alone | The last reply's records still stay |
 | A TTL of 0 for NSEC records | Each question below an unsigned delegation would take a proof |
-| **A TTL of 0 for the SOA record of a denial** | Chosen. Unbound makes no answer without that record |
+| A TTL of 0 for the SOA record of a denial, alone | Unbound makes no answer without that record. But on a busy resolver it is always there (F2364) |
+| **That TTL, and `neg-cache-size: 0`** | Chosen. The SOA record is then there only with the denial that brought it |
 
 ## A whole copy
 
