@@ -14,7 +14,7 @@ func TestAWitnessKeepsFollowersUntilAStatementIsOverdue(t *testing.T) {
 		config := log.Config()
 		config.Full, config.Wall, config.Sure = nil, time.Now, func() bool { return false }
 		witness := testlog.Handler(config)
-		status(t, witness, "/entry/6", 204) // the first five came in a burst
+		status(t, witness, "/entry/6", 204)                                                // the first five came in a burst
 		for _, gap := range []time.Duration{4 * time.Second, 8 * time.Second, time.Hour} { // the last is an outage
 			time.Sleep(gap)
 			log.Publish()
