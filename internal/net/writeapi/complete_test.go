@@ -100,7 +100,7 @@ func TestInASignedZoneAChangeWithoutASerialIsRefused(t *testing.T) {
 	p := newPoster(t)
 	before := p.post(200, "", "before", "add a.test. NS x.")
 	// Without ZONEMD, no signature covers the NS records of a delegation.
-	signed := testzone.SignWithoutDigest(testzone.Edit(p.zone(), "advance test."), testzone.Expiry, []byte{1}, 1)
+	signed := testzone.SignWithoutDigest(testzone.Edit(p.zone(), "advance test."), 2*testzone.Expiry, []byte{1}, 1)
 	testnet.Must(p.Submit(t.Context(), "sign", snapshot.Diff(p.zone(), signed)))
 
 	p.post(422, "", "1", "replace a.test. NS y.")
