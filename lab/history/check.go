@@ -88,7 +88,7 @@ func CheckWith(h *History, roster *cosign.Roster, crypto core.Crypto) (*Findings
 	if h.Run.Interval <= 0 {
 		return nil, fmt.Errorf("the history's interval_ms must be positive")
 	}
-	c := &checker{History: h, crypto: crypto, reported: map[Promise]int{}}
+	c := &checker{History: h, crypto: crypto, reported: map[string]int{}}
 	c.index()
 	c.replay(roster)
 	c.checkCertificates()
@@ -107,7 +107,7 @@ type checker struct {
 	*History
 	crypto   core.Crypto
 	findings Findings
-	reported map[Promise]int
+	reported map[string]int // by format
 
 	documents   map[ID][]byte
 	faultsOf    map[Node][]*Fault
@@ -124,10 +124,10 @@ type checker struct {
 const maxReported = 20
 
 func (c *checker) violate(p Promise, format string, args ...any) {
-	switch c.reported[p]++; {
-	case c.reported[p] <= maxReported:
+	switch c.reported[format]++; {
+	case c.reported[format] <= maxReported:
 		c.findings.Violations = append(c.findings.Violations, Violation{p, fmt.Sprintf(format, args...)})
-	case c.reported[p] == maxReported+1:
+	case c.reported[format] == maxReported+1:
 		c.findings.Violations = append(c.findings.Violations, Violation{p, "and more of the same"})
 	}
 }

@@ -8,7 +8,7 @@ jq '.faults = [] | .authorities = 1 | .network.authority_sites |= .[:1] | .chang
 "$work/halden-lab" run "$work/first.json" --witnesses 4 --duration 5 --send-zone --force --data ../shared/data --out "$work/out" &
 while kill -0 $! 2>/dev/null; do
 	for pid in $(pgrep -f "witness.*$work/out/"); do
-		awk '$1 == "VmHWM:" && $2 > 160 * 1024 { print "a witness has taken", $2, "KiB"; over = 1 } END { exit !over }' "/proc/$pid/status" && kill $! && { wait; exit 1; }
+		over=$(awk '$1 == "VmHWM:" && $2 > 160 * 1024 { print "a witness has taken", $2, "KiB"; over = 1 } END { exit !over }' "/proc/$pid/status") && kill $! && { wait; echo "$over"; exit 1; }
 	done
 	sleep 0.5
 done
