@@ -8,6 +8,6 @@
 
 **Fix.** Most of the replicas that find themselves unlisted are besieged too, and take a petition. Once that is approved they claim again, pass over the thief's orders, and send guards.
 
-**Cost.** None. They need their disks: empty ones have no orders but the thief's, and need `--rebuild`.
+**Cost.** The commands fail, though they count. Replicas that are empty, or that the thief has removed by an order, still need `--rebuild`: see [F2345](F2345-removed-replicas-were-besieged.md).
 
 **Tests.** `TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging`.

@@ -41,6 +41,7 @@ type candidacy struct {
 	notBefore  time.Time // it does not claim before this
 	asideUntil time.Time // it has resigned, and stands last until then
 	unlisted   bool      // its claim has found that the orders do not list it
+	ousted     bool      // that may be a thief's doing: no order has removed it, and no claim with an approved petition has found the same
 }
 
 // sawBallot notes one that the authority's key has signed, or that a replica has promised.

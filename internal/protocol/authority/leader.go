@@ -50,7 +50,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	if !goesOn {
 		if r.stepDown("its claim has found another leader's work"); !slices.Contains(f.Orders.Replicas, r.env.Self) {
 			r.candidacy.unlisted = true
-			r.defeated()
+			r.candidacy.ousted = !slices.Contains(f.Orders.Removed, r.Address()) && !r.mayBreakSiege()
 			return
 		}
 	}

@@ -165,7 +165,10 @@ func (r *Replica) sendPetition() {
 func (r *Replica) tendSiege() {
 	s := &r.siege
 	// A minority may just be cut off from a leader, unless the log stands still.
-	keptOut := r.hasMajority() && (s.ballots >= siegeBallots || r.candidacy.unlisted) || min(s.ballots, r.poll.ballots) >= siegeBallots
+	keptOut := s.ballots >= siegeBallots && (r.hasMajority() || r.poll.ballots >= siegeBallots)
+	if r.candidacy.unlisted {
+		keptOut = r.candidacy.ousted && r.hasMajority()
+	}
 	besieged := keptOut && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter &&
 		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
 	if s.besieged.Store(besieged); besieged && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
@@ -183,7 +186,7 @@ func (r *Replica) tendSiege() {
 			have += rank(s.theirs[p] != nil && hasDone(s.theirs[p], w.order))
 		}
 		switch {
-		case paxos.IsMost(have, len(r.replicas())):
+		case paxos.IsMost(have, len(r.replicas())) && !r.candidacy.unlisted: // else the client must go on to those that are listed
 			w.done(ErrNotSafe)
 		case have > len(r.inTouch()):
 			w.done(errKeptByFew)

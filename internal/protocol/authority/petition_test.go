@@ -129,7 +129,9 @@ func TestARosterFromBeforeASiegeIsProposedAgainAndKeepsItsApprovals(t *testing.T
 func TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging(t *testing.T) {
 	prereq.Long(t)
 	n, next := besiege(t, &escrowThief{entries: (&orders.Orders{Replicas: []core.Peer{core.Replica("thief")}}).Entries()})
-	n.petition(n.replicas[0], next.Roster)
+	if err := n.proposeAt(n.replicas[0], next.Roster); inEffect(err) == nil {
+		t.Errorf("a replica that may have been replaced says: %v", err)
+	}
 	n.startWitness(next, 3)
 	n.startWitness(next, 4)
 	n.changeTheKeyAt(n.replicas[0], next)
@@ -158,4 +160,22 @@ func TestTheSurvivorOfTwoReplicasChangesTheKeyInASiege(t *testing.T) {
 	n.await(time.Minute, "the lead", r.Serving)
 	n.must(n.call(r, func(done func(error)) { r.ExpelReplica(stolen, done) }))
 	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+}
+
+func TestReplicasThatWereRemovedWhileTheyWereDownAreNotBesieged(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, removed := n.leader(), n.followers()
+	n.kill(removed...)
+	n.publishes(4, 10*time.Second)
+	for _, old := range removed {
+		n.must(n.call(r, func(done func(error)) { r.ExpelReplica(string(old.peer[1:]), done) }))
+	}
+	n.Run(30 * time.Second)
+	n.start(removed...)
+	n.Run(20 * time.Second)
+	for _, old := range removed {
+		if err := n.proposeAt(old, nil); old.Besieged() || inEffect(err) == nil {
+			t.Errorf("%s is besieged, and says of a withdrawal: %v", old.peer, err)
+		}
+	}
 }

@@ -295,7 +295,7 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 	if s.orders, s.coming, s.followed, s.planAt = o, nil, true, cmp.Or(s.planAt, r.now); p.Safe {
 		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
 	}
-	r.candidacy.unlisted = false
+	r.candidacy.unlisted, r.candidacy.ousted = false, false
 	r.endSiege()
 	r.noteOrders()
 	r.journal.append(r.bookmark(), append(r.servedRecords(last), r.planRecords(false)...)...)
