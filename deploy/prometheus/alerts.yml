@@ -156,6 +156,12 @@ groups:
         annotations:
           summary: DNSSEC signatures of the published zone expire within two days, or have expired.
           action: Have the zone's signer sign it again, and check that its versions get in.
+      - alert: HaldenZoneBroken
+        expr: halden_authority_zone_broken == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The published zone does not verify.
+          action: halden status says why. Send the signer's whole zone.
       - alert: HaldenWitnessLying
         expr: halden_authority_witnesses{state="lying"} > 0
         labels: {severity: warning}

@@ -77,6 +77,7 @@ tests:
       - {series: 'halden_authority_wait_seconds_bucket{instance="ill", le="3"}', values: 0+15x78 1184 1199}
       - {series: 'halden_authority_replicas{instance="ill"}', values: 3x80}
       - {series: 'halden_authority_replicas_in_touch{instance="ill"}', values: 2x80}
+      - {series: 'halden_authority_zone_broken{instance="ill"}', values: 1x80}
       - {series: 'halden_authority_signatures_expire_timestamp_seconds{instance="ill"}', values: 86400x80}
       - {series: 'halden_authority_primary_behind_seconds{instance="ill"}', values: 0+15x80}
       - {series: 'halden_authority_primary_problem{instance="ill"}', values: 1x80}
@@ -103,6 +104,7 @@ tests:
           - {labels: '{alertname="HaldenPrimaryProblem", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenPrimaryProblem", instance="misled"}', value: 1}
           - {labels: '{alertname="HaldenSignaturesExpire", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenZoneBroken", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenWitnessLying", instance="ill"}', value: 1}
 
   - name: a quarter of the witnesses are gone, which is no alarm; then the leader goes
@@ -117,6 +119,7 @@ tests:
       - {series: 'halden_authority_wait_seconds_bucket{instance="well", le="0.3"}', values: 0+5x80}
       - {series: 'halden_authority_replicas{instance="well"}', values: 3x80}
       - {series: 'halden_authority_replicas_in_touch{instance="well"}', values: 3x80}
+      - {series: 'halden_authority_zone_broken{instance="well"}', values: 0x80}
       - {series: 'halden_authority_signatures_expire_timestamp_seconds{instance="well"}', values: 604800x80}
       - {series: 'halden_authority_fit{instance="well"}', values: 1x80}
       - {series: 'halden_authority_witnesses{instance="well", state="lying"}', values: 0x80}

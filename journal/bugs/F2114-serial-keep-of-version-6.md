@@ -7,3 +7,5 @@
 **Cause.** That program sends no `?serial=keep`, and without it the specification has the authority advance the serial.
 
 **Still open.** The request is exactly one that the specification tells the authority to complete, so either reading breaks a documented client. The changelog now has the step: upgrade submitters' `halden` with the replicas.
+
+**Test.** `TestBugTheRequestByWhichVersion6KeepsTheSerialAdvancesIt`.

@@ -7,3 +7,5 @@
 **Cause.** The format has no end mark.
 
 **Still open.** The cut file is, byte for byte, a policy that the guide allows. A required end mark would stop every resolver that has a policy today, and an optional one protects no such file.
+
+**Test.** `TestBugAPolicyThatHasLostItsLastLineIsTaken`.

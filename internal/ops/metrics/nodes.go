@@ -70,6 +70,7 @@ func (m Sheet) Replica(s authority.Status) {
 		expiry = float64(s.SignaturesExpire.Unix())
 	}
 	gauge(m, "authority_signatures_expire_timestamp_seconds", "When the first DNSSEC signature of the published zone expires; +Inf if it is unsigned.", expiry)
+	flag(m, "authority_zone_broken", "1 while the published zone is signed and does not verify.", s.ZoneFault != "")
 	flag(m, "authority_leading", "1 on the leader.", s.Leading)
 	flag(m, "authority_fit", "1 while this replica's disk, clock, key and ledger would let it lead.", s.Problem == "")
 	gauge(m, "authority_replicas", "Replicas that there should be.", len(s.Replicas))

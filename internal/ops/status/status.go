@@ -203,6 +203,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
 	expiry := zone.ExpiryWarning(r.SignaturesExpire, time.Now())
 	s.troubleIf(expiry != "", "In the published zone, %s.", expiry)
+	s.troubleIf(r.ZoneFault != "", "The published zone does not verify: %s. Send the signer's whole zone.", r.ZoneFault)
 	s.troubleIf(r.FullOverdue, "Full certificates are overdue, so clients with a policy stand still. If all replicas say so, "+checkDisks)
 	s.troubleIf(r.OrderOverdue, "An order is not yet safe, for too few witnesses keep it. If enough can sign, "+checkDisks)
 	s.troubleIf(margin < 0, "Too few witnesses can sign: the status page shows which are absent.")

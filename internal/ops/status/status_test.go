@@ -32,6 +32,7 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","batch":{"waited_ms":301000}}`, "! A large change has waited 301 s"},
 	{`{"role":"authority","signatures_expire":"2020-01-02T00:00:00Z"}`, "! In the published zone, some DNSSEC signatures expired at 2020-01-02"},
 	{`{"role":"authority","leader":"@a","witnesses":{"able":1},"serving":true,"signatures_expire":"2100-01-02T00:00:00Z"}`, "All is well."},
+	{`{"role":"authority","zone_fault":"x"}`, "! The published zone does not verify: x."},
 	{`{"role":"authority","unjudged":2}`, "gate       2 changes are being checked"},
 	{`{"role":"authority","handover":{"waits_for":["approvals"]}}`, "handover   waits for approvals"},
 	{`{"role":"authority","handover":{"advice":"Add a replica."}}`, "! Add a replica."},

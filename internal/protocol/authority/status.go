@@ -43,6 +43,8 @@ type Status struct {
 	Handover Obstacles `json:"handover,omitzero"`
 	// SignaturesExpire is when the first DNSSEC signature of the published zone does.
 	SignaturesExpire time.Time `json:"signatures_expire,omitzero"`
+	// ZoneFault says why the published zone does not verify, if it is signed and does not.
+	ZoneFault string `json:"zone_fault,omitempty"`
 
 	// Version is that of the protocol which this replica speaks when it leads. The next
 	// is taken up once no more than MayLack witnesses lack it.
@@ -166,7 +168,7 @@ func (r *Replica) Status() Status {
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Unjudged: unjudged, Batch: r.batchProgress(),
-		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(),
+		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(), ZoneFault: r.dnssec.watch.Fault(),
 		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(), Handover: r.obstacles(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),

@@ -55,6 +55,8 @@ function showHealth({status, evidence, primary}) {
     say("warn", "Starting", "The first statement is not published yet.");
   } else if (Date.parse(status.signatures_expire) < Date.now()) {
     say("bad", "Signatures expired", "Validating resolvers refuse some of the published zone: sign it again.");
+  } else if (status.zone_fault) {
+    say("bad", "Zone broken", `The published zone does not verify: ${status.zone_fault}.`);
   } else if (primary?.problem) {
     say("bad", "Behind the primary", `The hidden primary is not followed as it should be: ${primary.problem}.`);
   } else if (missing >= 0) {

@@ -32,6 +32,7 @@ type reading struct {
 	zone   *snapshot.Snapshot // that of good
 	expiry time.Time          // of the zone that was read, even if it did not pass
 	whole  bool               // it has a ZONEMD record, or did not pass
+	fault  error              // why validators would refuse it, whatever the time; or nil
 }
 
 // Tend begins to read s, unless that has been done or must wait.
@@ -56,6 +57,9 @@ func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.T
 		if w.read(next, s, trusted); keeps && next.zone == s {
 			keepVerified(fs, s.Root())
 		}
+		if policy.Off {
+			next.fault = nil
+		}
 	})
 	w.collect()
 }
@@ -77,9 +81,9 @@ func (w *Watch) read(r *reading, s *snapshot.Snapshot, trusted bool) {
 		check = Check
 	}
 	if good, err := check(r.good, s, trusted); err == nil {
-		*r = reading{good, s, good.Expiry(), zone.SealsOf(s).ZONEMD}
+		*r = reading{good, s, good.Expiry(), zone.SealsOf(s).ZONEMD, zone.CheckEntry(s)}
 	} else {
-		r.expiry, r.whole = zone.Expiry(s), true
+		r.expiry, r.whole, r.fault = zone.Expiry(s), true, err
 	}
 }
 
@@ -91,6 +95,14 @@ func (w *Watch) collect() {
 
 // Expiry returns when the published zone's first signature expires, or the zero time if it is not signed.
 func (w *Watch) Expiry() time.Time { return w.last.expiry }
+
+// Fault says why the published zone does not verify, or returns "". It may lag by [rereadAfter].
+func (w *Watch) Fault() string {
+	if w.last.fault == nil {
+		return ""
+	}
+	return w.last.fault.Error()
+}
 
 // pass spares the watch the signatures of a zone that the gate has verified.
 func (w *Watch) pass(root snapshot.Hash) {
