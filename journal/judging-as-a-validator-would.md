@@ -17,6 +17,7 @@ One new cut, or one lost address, can cut off most delegations.
 Only the last was built. A snapshot yields names in the order of their hashes, so its first names are a fair sample.
 The reading stops when harm at the limit would have shown 16 more than four times what it has found. With no harm and a limit of a tenth, that is after 160 delegations.
 By the bound for a Poisson walk, harm at the limit is missed with a chance of about e^-15.7. A refusal always rests on an exact count.
+At first the sample had no bound, and under a low limit [each change read the whole zone](bugs/F2401-a-low-limit-has-each-change-read-the-zone.md). It now has one, so that chance holds only for harm to a 64th of the names or more.
 Somebody who grinds names into the sample can hide an operator's slip, or cause whole readings in the background, but cannot cause a refusal.
 
 ## The past

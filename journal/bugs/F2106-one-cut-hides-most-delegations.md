@@ -10,6 +10,6 @@
 
 **Cost.** A change that adds a delegation reads the names of about 160 others.
 
-**Still open.** Hidden delegations do not add up over the hour, so several changes may each hide up to a tenth. To add them up, what a removed cut uncovers must be counted too, or a registrant could spend everybody's allowance by toggling one record. Small counts are not known exactly, since only a sample is read.
+**Still open.** Hidden delegations do not add up over the hour, so several changes may each hide up to a tenth. To add them up, what a removed cut uncovers must be counted too, or a registrant could spend everybody's allowance by toggling one record. Small counts are not known exactly, since only a sample is read. So a limit below a 64th of the zone's names can be passed unnoticed, by hidden delegations or by a hoster's customers (`TestBugAStrictLimitMissesAFewHiddenDelegations`).
 
 **Test.** `TestACutCountsForTheDelegationsThatItHides`, and `TestBugHiddenDelegationsDoNotAddUpOverAnHour` for what is left.

@@ -8,7 +8,7 @@
 
 **Fix.** What a replica has not seen, it takes to have happened just now, and it [asks the others](../judging-as-a-validator-would.md) for better. Force leaves the keys' ages alone.
 
-**Cost.** If no replica knows, as after the loss of all disks or at the upgrade, a key that does not sign yet waits one DNSKEY TTL. The allowance for lost DS records then begins at five, and grows back over the next hours. Two new messages, which older replicas drop.
+**Cost.** If no replica knows, as after the loss of all disks or at the upgrade, a key waits one DNSKEY TTL before it begins to sign alone, even if it signs beside another already, since that may have begun a second ago. The allowance for lost DS records then begins at five, and grows back over the next hours. Two new messages, which older replicas drop.
 
 **Still open.** If every replica loses its disk just after the DNSKEY TTL was lowered, a new key waits only for the lower TTL.
 

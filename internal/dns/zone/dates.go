@@ -130,3 +130,13 @@ func Sooner(a, b time.Time) time.Time {
 	}
 	return a
 }
+
+// EntryExpiry returns when the first key-signing key loses its last signature of the DNSKEY records of s, or the zero time.
+// The zone may outlast that, but not for validators whose trust anchor is that key.
+func EntryExpiry(s *snapshot.Snapshot) time.Time {
+	apex := FindApex(s)
+	keys := entryKeys(s, apex)
+	return ExpiryOf(slices.DeleteFunc(slices.Clone(s.Lookup(apex)), func(r snapshot.Record) bool {
+		return r.Covers() != dns.TypeDNSKEY || r.Check() != nil || !slices.ContainsFunc(keys, func(k key) bool { return k.id == rrsig(r.Data).keyID() })
+	}))
+}

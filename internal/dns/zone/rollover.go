@@ -112,7 +112,7 @@ func (s succession) fault(d snapshot.Difference, rrtype uint16) string {
 // The parent may name any one of those, so none may bring a signature that has expired.
 func (s succession) checkEntry(before, after view) error {
 	d := snapshot.Difference{Old: before.snapshot.Lookup(after.apex), New: after.snapshot.Lookup(after.apex)}
-	entry := after.anchors()
+	entry := slices.Concat(before.anchors(), after.anchors()) // a zone may gain its first key with the flag
 	for i, k := range entry {
 		was, is := s.old.only(entry[i:i+1]).signing(d.Old, dns.TypeDNSKEY, s.now), s.next.only(entry[i:i+1]).signing(d.New, dns.TypeDNSKEY, s.now)
 		if is.lapsesAfter(was, s.now) {

@@ -88,8 +88,12 @@ func Examine(ctx context.Context, file string, servers []string, report func(Fin
 		{"mtu", e.checkWidth},
 		{"clock", e.checkClock},
 		{"process", e.checkProcess},
+		{"status", e.checkStatus},
 		{"outside", e.checkOutside},
 	} {
+		if check.topic == "status" && !isReplica {
+			continue
+		}
 		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		f := check.run(ctx)
 		cancel()

@@ -73,7 +73,7 @@ func TestAReplicaIsToldWhenItMaySwitch(t *testing.T) {
 		old + `,"versions":{"6":50,"7":1450}`:   "may switch",
 		early + `,"versions":{"6":600,"7":900}`: "must not switch to version 7 yet: 550 more",
 		early + `,"versions":{"7":2000}`:        "may switch",
-		early + `,"leader":"@a:1","term":1,"serving":true,"witnesses":{"able":2000},"replicas":[{"address":"a:1","release":{"version":7},"in_touch":true}]`: "",
+		early + `,"leader":"@a:1","term":1`:     "",
 	} {
 		var s node.ReplicaStatus
 		if err := json.Unmarshal([]byte(`{"head":9,"threshold":1400,"reachable":1500,"may_lack":50,`+fields+`}`), &s); err != nil {

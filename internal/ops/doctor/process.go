@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/status"
 	"halden.example/halden/internal/protocol/core"
@@ -125,11 +124,26 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 		return found(Bad, "the log is up to %d s behind the hidden primary, and %s", s.Primary.BehindMS/1000, s.Primary.Problem)
 	case isBeforeTheSwitch(s):
 		return found(Note, "it is at statement %d, and runs an earlier release", s.Head).fix("%s", adviseOnTheSwitch(s))
-	case !s.SignaturesExpire.IsZero() && s.SignaturesExpire.Before(time.Now()):
-		return found(Bad, "in the published zone, %s", zone.ExpiryWarning(s.SignaturesExpire, time.Now()))
-	}
-	if troubles := status.TroublesOf(*s); troubles != nil {
-		return found(Note, "it is at statement %d, and needs attention", s.Head).fix("%s", strings.Join(troubles, " "))
 	}
 	return found(Good, "it is at statement %d, and reaches %d witnesses, of which it needs %d", s.Head, s.Reachable, s.Threshold)
+}
+
+// checkStatus adds what "halden status" would say of a replica whose process is sound.
+func (e *exam) checkStatus(ctx context.Context) Finding {
+	var s node.ReplicaStatus
+	if e.status(ctx, &s) != nil || judgeReplica(&s).Verdict != Good {
+		return found(Skipped, "see to the process first")
+	}
+	return judgeStatus(&s)
+}
+
+func judgeStatus(s *node.ReplicaStatus) Finding {
+	troubles, verdict := status.TroublesOf(*s), Note
+	if troubles == nil {
+		return found(Good, "all is well")
+	}
+	if s.ZoneFault != "" || !s.SignaturesExpire.IsZero() && s.SignaturesExpire.Before(time.Now()) {
+		verdict = Bad
+	}
+	return found(verdict, "it needs attention").fix("%s", strings.Join(troubles, " "))
 }

@@ -20,7 +20,7 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost losses, quick boo
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	cuts := slices.Sorted(slices.Values(lost.cuts))
 	isNew := func(n snapshot.Name) bool { _, found := slices.BinarySearch(cuts, n); return found }
-	count, err := countIfMany(old, limit, quick, func(name snapshot.Name) bool {
+	count, err := countIfMany(old, limit, len(cuts), quick, func(name snapshot.Name) bool {
 		return isBelow(name, apex, isNew) && isDelegated(old, apex, name) && has(next.Lookup(name), dns.TypeNS)
 	})
 	if count > 0 && count+min(lost.removed, limit) > limit {
@@ -36,32 +36,51 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, quick boo
 	}
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
-	count, err := countIfMany(old, limit, quick, func(name snapshot.Name) bool {
+	harmed := func(name snapshot.Name) bool {
 		records := next.Lookup(name)
 		return has(records, dns.TypeNS) && !after.findsOne(records, maxDetours) && isDelegated(old, apex, name) && before.findsOne(old.Lookup(name), maxDetours)
-	})
-	if count > limit {
+	}
+	count, err := countIfMany(old, limit, len(lost.bare), quick, harmed)
+	if count = max(count, countAbove(lost.bare, harmed)); count > limit && err == nil {
 		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
 	}
 	return err
 }
 
-// quickNames is the most that may be read while the replica waits.
-const quickNames = 4000
+// countAbove counts the harmed among some names and their ancestors, such as the delegations that lose their own glue.
+func countAbove(names []snapshot.Name, harmed func(snapshot.Name) bool) (count int) {
+	seen := map[snapshot.Name]bool{}
+	for _, name := range names {
+		for ; len(name) > 1 && !seen[name]; name = name.Parent() {
+			if seen[name] = true; harmed(name) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+const (
+	// quickNames is the most that may be read while the replica waits.
+	quickNames = 4000
+	// However low the limit, a sample without harm ends after sampleNames, and namesPerCause for each name that could do harm.
+	sampleNames, namesPerCause = 1000, 16
+)
 
 // countIfMany counts the delegations of s that are harmed, or returns 0 if they are far fewer than limit. If it must be quick, it may end in errSlow.
 //
 // No index says which names rely on another, and no change can afford to read them all. But they come in the order of their hashes,
 // so the first are a fair sample. It stops once those should have shown 16 more than four times as many as they have:
-// after 160 delegations, if none is harmed and the limit is a tenth. A count at the limit is missed less than once in a million times.
-func countIfMany(s *snapshot.Snapshot, limit int, quick bool, harmed func(snapshot.Name) bool) (count int, err error) {
+// after 160 delegations, if none is harmed and the limit is a tenth. A count at the limit is missed less than once in a million times,
+// unless it is under a 64th of the names.
+func countIfMany(s *snapshot.Snapshot, limit, causes int, quick bool, harmed func(snapshot.Name) bool) (count int, err error) {
 	if s.Delegations() <= limit {
 		return 0, nil
 	}
 	read := 0
 	for name := range s.Names() {
 		switch {
-		case read*limit > (16+4*count)*s.Len():
+		case read*limit > (16+4*count)*s.Len(), count == 0 && read > sampleNames+namesPerCause*causes:
 			return 0, nil
 		case quick && read == quickNames:
 			return 0, errSlow

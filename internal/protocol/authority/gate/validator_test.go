@@ -233,3 +233,42 @@ func TestBugALoweredTTLIsForgottenWithAllDisks(t *testing.T) {
 	s.published.RecentKeys = zone.RecentKeys{}.AfterGap(s.snapshot, start)
 	wantError(t, s.become(Policy{}, apexWith(60, "Kab", "K", "b")), "some resolvers lack")
 }
+
+func TestAZoneWithOneKeyMayGainAKeySigningKey(t *testing.T) {
+	play(t, apexWith(3600, "a", "a", "a"),
+		version{0, apexWith(3600, "Ka", "K a:expired", "a"), "expired"},
+		version{0, apexWith(3600, "Ka", "K a", "a"), ""},
+		version{time.Hour, apexWith(3600, "Ka", "K", "a"), ""})
+}
+
+func TestASecondKeySigningKeySilencesNoWarning(t *testing.T) {
+	b := newBench(apexWith(3600, "KLa", "K:ending L", "a"))
+	b.watch.Tend(b, Policy{}, b.published, start)
+	b.finishOne()
+	if b.watch.Tend(b, Policy{}, b.published, start); !b.watch.Expiry().Equal(start.Add(time.Hour)) {
+		t.Errorf("the zone is said to last for %v, and not for an hour", b.watch.Expiry().Sub(start))
+	}
+}
+
+func TestAHarmlessChangeIsQuickHoweverLowTheLimit(t *testing.T) {
+	t.Parallel()
+	strict := Policy{RemovalPercent: 0.01}
+	on := testzone.Edit(testzone.New(3*quickNames), each(6, "add g%d.test. NS ns.g%[1]d.test.\nadd ns.g%[1]d.test. A 192.0.2.1\nadd host%[1]d.test. A 192.0.2.1")...)
+	for _, edits := range []string{"add new.test. NS x.", "remove host0.test."} {
+		if x := (state{snapshot: on}).examine(core.Work{}, strict, parse(edits), true); x.err != nil {
+			t.Errorf("%s: %v", edits, x.err)
+		}
+	}
+	wantForcible(t, strict, on, parse(each(6, "remove ns.g%d.test.")...), "6 delegations would lose")
+}
+
+func TestBugAStrictLimitMissesAFewHiddenDelegations(t *testing.T) {
+	if knownbug.Open(t, "F2106") {
+		return
+	}
+	large := testzone.New(20_000)
+	for _, label := range []string{"a", "b", "c", "d"} {
+		on := testzone.Edit(large, each(6, "add d%d."+label+".test. NS x.")...)
+		wantForcible(t, Policy{RemovalPercent: 0.01}, on, parse("add "+label+".test. NS parked."), "hide 6")
+	}
+}

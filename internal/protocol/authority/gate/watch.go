@@ -85,6 +85,7 @@ func (w *Watch) read(r *reading, s *snapshot.Snapshot, trusted bool) {
 	} else {
 		r.expiry, r.whole, r.fault = zone.Expiry(s), true, err
 	}
+	r.expiry = zone.Sooner(r.expiry, zone.EntryExpiry(s))
 }
 
 func (w *Watch) collect() {
