@@ -18,6 +18,7 @@ import (
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -289,6 +290,19 @@ func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 	n.meetAThiefWith(outsideKey{n.config.NextKey, agent}, "does not sign")
 	agent.signerDead = false
 	n.publishes(3, 15*time.Second)
+	if h, _, _ := n.leader().Handover(); h == nil {
+		t.Error("with the next key, the proposal is gone")
+	}
+}
+
+func TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart(t *testing.T) {
+	prereq.Long(t)
+	if knownbug.Open(t, "F2261") {
+		return
+	}
+	n, _ := proposeNewKey(t)
+	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
+	n.restartWithNextKey(n.config.NextKey)
 	if h, _, _ := n.leader().Handover(); h == nil {
 		t.Error("with the next key, the proposal is gone")
 	}
