@@ -31,7 +31,7 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost losses, quick boo
 
 // checkServed refuses to take the last address from the servers of many delegations, wherever in the zone those servers are.
 func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, quick bool) error {
-	if lost.bare == nil {
+	if !lost.mayStrand() {
 		return nil
 	}
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
@@ -40,7 +40,7 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, quick boo
 		records := next.Lookup(name)
 		return has(records, dns.TypeNS) && !after.findsOne(records, maxDetours) && isDelegated(old, apex, name) && before.findsOne(old.Lookup(name), maxDetours)
 	}
-	count, err := countIfMany(old, limit, len(lost.bare), quick, harmed)
+	count, err := countIfMany(old, limit, len(lost.bare)+lost.removed, quick, harmed)
 	if count = max(count, countAbove(lost.bare, harmed)); count > limit && err == nil {
 		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
 	}
@@ -153,3 +153,6 @@ func (f finder) finds(server snapshot.Name, detours int) bool {
 	}
 	return false
 }
+
+// mayStrand reports whether a server may have lost its address, or the delegation that gave it one.
+func (l losses) mayStrand() bool { return l.bare != nil || l.removed > 0 }

@@ -272,3 +272,9 @@ func TestBugAStrictLimitMissesAFewHiddenDelegations(t *testing.T) {
 		wantForcible(t, Policy{RemovalPercent: 0.01}, on, parse("add "+label+".test. NS parked."), "hide 6")
 	}
 }
+
+func TestCustomersCountWhenAHosterWithoutGlueIsRemoved(t *testing.T) {
+	on := testzone.Edit(testzone.New(100), append(each(100, "replace d%d.test. NS ns.hoster.test."), "add hoster.test. NS ns.example.")...)
+	wantForcible(t, Policy{}, on, parse("remove hoster.test."), "100 delegations would lose")
+	wantForcible(t, Policy{}, on, parse("remove d0.test."), "")
+}
