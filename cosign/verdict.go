@@ -29,13 +29,19 @@ func (r *Roster) CheckEvidenceAfter(previous *Roster, e *Evidence) error {
 	return nil
 }
 
+var errOtherKey = errors.New("this roster's authority did not sign")
+
 // Accused returns the latest in a line of successive rosters against whose authority e holds.
 func Accused(line []*Roster, e *Evidence) (*Roster, error) {
-	err := errParts
+	err, mayBeEarlier := errParts, len(line) > 0 && line[0].Generation > 1
 	for i, r := range slices.Backward(line) {
 		if err = r.CheckEvidenceAfter(line[max(i-1, 0)], e); err == nil {
 			return r, nil
 		}
+		mayBeEarlier = mayBeEarlier && errors.Is(err, errOtherKey)
+	}
+	if mayBeEarlier {
+		return nil, fmt.Errorf("the evidence about statement %d may need an earlier roster than %d: %w", e.Number, line[0].Generation, errors.Unwrap(err))
 	}
 	return nil, err
 }
@@ -80,7 +86,7 @@ func conflict(found bool) error {
 func (r *Roster) signedCheckpoints(previous *Roster, e *Evidence) (signed []Checkpoint, err error) {
 	for _, s := range e.Stamps {
 		if s.Origin != r.Origin || !ed25519.Verify(r.authority.key, s.Signed(), s.Signature[:]) {
-			return nil, errors.New("this roster's authority did not sign one of its stamps")
+			return nil, fmt.Errorf("%w one of its stamps", errOtherKey)
 		}
 		signed = append(signed, s.Checkpoint)
 	}
@@ -91,7 +97,7 @@ func (r *Roster) signedCheckpoints(previous *Roster, e *Evidence) (signed []Chec
 		}
 		own := c.Origin == r.Origin && ed25519.Verify(r.authority.key, c.appendText(nil), signature)
 		if !own && (e.Kind != Fork || !r.inherits(previous, data)) {
-			return nil, errors.New("this roster's authority did not sign one of its certificates")
+			return nil, fmt.Errorf("%w one of its certificates", errOtherKey)
 		}
 		signed = append(signed, c)
 	}
