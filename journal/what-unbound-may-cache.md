@@ -20,7 +20,21 @@ It also denies DS records from other names' denials ([F2053](bugs/F2053-a-ds-rec
 
 ## A whole copy
 
-Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias into glue (F2052, open). No setting changes either. Two ways are left to try.
+Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias into glue ([F2052](bugs/F2052-unbound-answers-wrongly-from-its-copy.md), open). The source of 1.26.4 has the same faults in `az_find_candidate_ce` and `follow_cname_chain`; it was read, and not run.
 
-- The transfer could give each empty non-terminal a record of a private type, for Unbound alone. That needs an index of those names, and does not mend the alias.
-- `halden resolver` could answer the questions itself, from its whole copy, with the light resolver's algorithm. That mends all three faults. But Unbound would then fail whenever halden is down, and the rule for NS records above would apply.
+Three ways were played with 1.17.1 and files made by hand, each on an unsigned zone and with NSEC, NSEC3 and opt-out. NSD stood in for halden.
+
+| | absent name below an empty non-terminal | wildcard above one | the empty non-terminal itself | alias to glue |
+| --- | --- | --- | --- | --- |
+| as shipped | SERVFAIL if signed | **applied** if unsigned, or else SERVFAIL | right | **glue** |
+| a record of a private type at each empty non-terminal | SERVFAIL with NSEC | SERVFAIL with NSEC | SERVFAIL with NSEC, also for DS. ANY gets **the made-up record**, or SERVFAIL | **glue** |
+| `fallback-enabled: yes`, with a stub zone on loopback | right | **applied** if unsigned | right | **glue** |
+| the stub zone alone | right, but for one SERVFAIL with opt-out | right | right | right |
+
+None was taken.
+
+- **The private record** makes NSEC zones worse, since nobody can sign an NSEC record for it. In other zones it would help. But the copy would no longer be the cosigned zone, and halden would have to tell Unbound's transfers from BIND's.
+- **The fallback** comes only after a failed validation, so it mends no wrong answer. By the source, it also brings back F2050: Unbound has the zone's NS records from its copy, and may turn to those servers.
+- **The stub zone** mends all three, and is the only way that can mend the alias: Unbound finds glue and an alias's target by the same lookup, so no copy can have one without the other. But Unbound would fail whenever halden is down or has stopped on evidence, where today it goes on for days.
+
+What is left is to mend those two functions in Unbound, or to hold the copy in a second process of halden's that outlives the first.

@@ -6,6 +6,6 @@
 
 **Cause.** Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias without looking for a cut.
 
-**Still open.** No setting helps. [Two ways](../what-unbound-may-cache.md#a-whole-copy) are left to try.
+**Still open.** [Three ways were played](../what-unbound-may-cache.md#a-whole-copy). The only one that mends all three faults leaves Unbound without a copy while halden is down.
 
 **Test.** `unbounds-copy-fails-below-an-empty-non-terminal`, `unbounds-copy-applies-a-wildcard-past-an-empty-non-terminal`, `unbounds-copy-answers-an-alias-from-glue`, in `review/findings`, are expected to fail.
