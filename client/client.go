@@ -84,6 +84,7 @@ type Client struct {
 	complaints sync.Map              // the keys of the warnings that were lately logged
 	large      sync.Map              // a mutex for each server's URL: see [server.takeTurnsIfLarge]
 	overtaken  sync.Map              // for each claim's channel, the stamp of its head: see [Client.claimTurn]
+	hedging    chan struct{}         // a value for each call of [Client.Prove] that may ask all servers: see maxHedges
 
 	noLaterHead, noFullerCertificate excuses
 
@@ -118,6 +119,7 @@ func New(config Config) (*Client, error) {
 		config.Now = time.Now
 	}
 	c := &Client{config: config, terms: []term{{roster: config.Roster}}}
+	c.hedging = make(chan struct{}, 1+maxHedges/len(config.Servers))
 	for _, server := range config.Servers {
 		if u, err := url.Parse(server); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("server %q must be a URL such as http://host:port", server)

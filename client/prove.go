@@ -15,6 +15,10 @@ import (
 // The excerpt at /answer/ has at most maxProved bytes, and for a referral to "com." about half of ordinaryProved.
 const maxProved, ordinaryProved = 256 << 10, 16 << 10
 
+// maxHedges is about how many requests for proofs are out only because another is overdue. Under a flood
+// all are overdue, and to repeat each at every server would multiply the memory that they take.
+const maxHedges = 8
+
 var errNotCanonical = errors.New("the name is not in canonical form: make it with snapshot.ParseName")
 
 // A Proof shows some names of a fresh head's snapshot.
@@ -37,8 +41,9 @@ func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*sna
 	if err != nil {
 		return nil, err
 	}
-	mark := floor.number
-	return race(ctx, c, c.forHead(), func(s server) (*Proof, error) {
+	mark, p := floor.number, c.forHead()
+	p.places = c.hedging
+	return race(ctx, c, p, func(s server) (*Proof, error) {
 		defer s.takeTurnsIfLarge()()
 		proof, consistency, err := s.proofFor(mark, name)
 		if err == nil {

@@ -36,6 +36,8 @@ type plan struct {
 	remind time.Duration
 	// The next is also asked if no byte has come for this long. Zero means never.
 	silence time.Duration
+	// A race needs one of these places, unless that is nil, to ask more servers only because one is overdue. But see [racing.followWinner].
+	places chan struct{}
 }
 
 // quick is the plan for a small answer that servers have at hand.
@@ -121,9 +123,13 @@ const hedgesToCompare = 4
 func race[T any](ctx context.Context, c *Client, p plan, try func(server) (T, error)) (T, error) {
 	requests, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	r := &racing[T]{
-		client: c, plan: p, try: try, began: time.Now(), requests: requests, first: int(c.preferred.Load()),
+		client: c, plan: p, try: try, began: time.Now(), requests: requests,
 		outcomes: make(chan outcome[T]), over: make(chan struct{}), progress: make(chan struct{}, 1),
 		runners: make([]runner, len(c.servers)),
+	}
+	first := int(c.preferred.Load())
+	for i := range c.servers {
+		r.order = append(r.order, (first+i)%len(c.servers))
 	}
 	for range p.parallel {
 		r.start()
@@ -158,12 +164,13 @@ type racing[T any] struct {
 	over, progress chan struct{}
 
 	// The rest is the judge's.
-	first, started, reminded int
-	runners                  []runner
-	best                     *outcome[T] // of the lagging results, or nil
-	lagged                   time.Time   // when the first of those came
-	decided                  bool        // no server can change the result any more
-	overtime                 bool        // the caller has gone
+	order             []int // in which the servers are brought in
+	started, reminded int
+	runners           []runner
+	best              *outcome[T] // of the lagging results, or nil
+	lagged            time.Time   // when the first of those came
+	decided           bool        // no server can change the result any more
+	overtime          bool        // the caller has gone
 }
 
 // An outcome is that of one try.
@@ -186,8 +193,16 @@ type runner struct {
 
 func (r *racing[T]) start() {
 	if r.started < len(r.runners) {
-		go r.run((r.first+r.started)%len(r.runners), false)
+		go r.run(r.order[r.started], false)
 		r.started++
+	}
+}
+
+// followWinner brings in, as the second, a server that has won another race since this one began.
+func (r *racing[T]) followWinner() {
+	if i := slices.Index(r.order, int(r.client.preferred.Load())); r.started == 1 && i > 0 {
+		r.order[1], r.order[i] = r.order[i], r.order[1]
+		r.start()
 	}
 }
 
@@ -241,6 +256,7 @@ func (r *racing[T]) judge(ctx context.Context) (none T, _ error) {
 	p := r.plan
 	overdue := time.NewTimer(p.due)
 	defer overdue.Stop()
+	var wanted chan<- struct{} // p.places, while it waits for one
 	for !r.laggingWins() {
 		var silent, compared <-chan time.Time
 		if p.silence > 0 {
@@ -256,12 +272,23 @@ func (r *racing[T]) judge(ctx context.Context) (none T, _ error) {
 			r.start()
 		case <-ctx.Done():
 			return none, errors.Join(ctx.Err(), r.failures())
+		case wanted <- struct{}{}:
+			defer func() { <-r.plan.places }()
+			wanted, p.places = nil, nil
+			for range 1 + (time.Since(r.began)-p.due)/p.hedge {
+				r.start()
+			}
+			overdue.Reset(p.hedge)
 		case <-overdue.C:
-			if r.started < len(r.runners) {
+			if r.started < len(r.runners) && p.places != nil {
+				wanted = p.places
+				r.followWinner()
+				overdue.Reset(p.hedge)
+			} else if r.started < len(r.runners) {
 				r.start()
 				overdue.Reset(p.hedge)
 			} else if p.remind > 0 && r.best == nil {
-				go r.run((r.first+r.reminded)%len(r.runners), true)
+				go r.run(r.order[r.reminded%len(r.order)], true)
 				r.reminded++
 				overdue.Reset(p.remind)
 			}

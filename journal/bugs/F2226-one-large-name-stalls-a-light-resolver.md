@@ -1,11 +1,13 @@
-# F2226: one large name stalls a light resolver over HTTP/2
+# F2226: one large name stalled a light resolver over HTTP/2
 
 **Found by** a model testing the clients and connectors.
 
-**How it shows.** With a server 100 ms away, 100 questions a second below one large name make about 40% of all others fail.
+**How it showed.** With a server 100 ms away, 100 questions a second below one large name made about 40% of all others fail.
 
-**Cause.** Large proofs are read one at a time, through a window of 64 KiB. Those that wait fill the 32 places.
+**Cause.** Large proofs are read one at a time. Through a window of 64 KiB each turn took round trips, and those that waited filled the 32 places.
 
-**Still open.** Not attempted. A larger window costs memory, which [F2230](F2230-a-light-resolver-passes-48-mib.md) lacks.
+**Fix.** A light resolver speaks only HTTP/1.1, with which a proof arrives in the kernel's buffer while it waits. A larger window would have put it in the heap. With no pings to show dead connections, it closes the idle ones when a question runs out of time.
 
-**Test.** `one-large-name-stalls-a-light-resolver-over-http2`, in `review/findings`, is expected to fail.
+**Cost.** Up to 32 connections to a server in place of one, each with its handshake.
+
+**Tests.** `TestALightResolverDeclinesHTTP2`, which fails with HTTP/2 allowed. In the tester's script, none of 240 questions fails.

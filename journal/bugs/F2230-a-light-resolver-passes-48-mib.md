@@ -1,11 +1,25 @@
-# F2230: a light resolver with four servers passes 48 MiB
+# F2230: a light resolver with many servers passes 48 MiB
 
 **Found by** a model testing the clients and connectors.
 
-**How it shows.** With four servers over TLS and a flood below a large name, it takes 53 to 56 MiB.
+**How it showed.** With four servers over TLS and a flood below a large name, it took 53 to 56 MiB.
 
-**Cause.** Probably that its bounds on connections and large proofs are for each server.
+**Cause.** Under a flood every request is overdue, so each was repeated at every server: 128 connections, with 40 KB of TLS buffer each. The collector then ran without pause, and Go's runtime drops its memory limit once that takes half of its time.
 
-**Still open.** Not attempted.
+**Fix.** Only a few calls at once may ask all servers for being overdue. The rest ask one more, once that has won another call. And over its memory limit, a light resolver waits for the collector after each answer.
 
-**Test.** `a-light-resolver-with-four-servers-passes-48-mib`, in `review/findings`, is expected to fail.
+| tried | four servers, MiB | eight |
+| --- | --- | --- |
+| one turn for large proofs, in place of one for each server | 53, 54 | |
+| 16 connections for each server, which halves the rate of proofs | 48, 50 | |
+| few calls ask all, alone | 40 to 52 | |
+| waiting for the collector, alone | 47 | 60 |
+| both of the last | 42, 42, 43 | 42 |
+
+At first the other calls only waited for their turn. With three servers hung, 23 of 32 then ran out of time.
+
+**Cost.** When a server hangs under load, most calls that are out take one round trip more.
+
+**Still open.** While the head is over 10 s old, every question goes to every server, so that an honest one is heard. A flood of large proofs then takes as much as in the fourth row.
+
+**Tests.** `TestAFloodOfProofsIsNotRepeatedAtEveryServer` and `TestOnlyOverTheMemoryLimitDoesAnAnswerWaitForTheCollector` fail without the fix. `TestBugInAStoppedLogAFloodGoesToEveryServer` is expected to fail.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"sync"
 	"time"
 
@@ -40,10 +39,7 @@ type Light struct {
 
 // OpenLight is like [Open]. A data folder may serve the two in turn.
 func OpenLight(config Config) (*Light, error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxProving, maxProving, 8<<10
-	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10, MaxReadFrameSize: 16 << 10, SendPingTimeout: proofTimeout, PingTimeout: proofTimeout}
-	config.http = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	config.http = lightHTTP()
 	config.store = client.Folder(config.Data)
 	base, err := open(config, func(r *Resolver) error { return r.mirror.clear() })
 	if err != nil {
@@ -198,6 +194,7 @@ func (l *Light) persevere(ctx context.Context) {
 			return
 		case <-l.timedOut:
 		}
+		l.base.config.http.CloseIdleConnections() // a firewall may have forgotten them all
 		if _, err := l.base.client.Head(ctx); isLie(err) {
 			l.stopFor(err)
 		}
