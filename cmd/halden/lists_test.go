@@ -15,6 +15,11 @@ func TestAListHasEveryLine(t *testing.T) {
 	if err := flags.Parse([]string{"--remove", "\ufeffa\r\nb\n", "--remove", "c, d"}); err != nil || !slices.Equal(*names, []string{"a", "b", "c", "d"}) {
 		t.Errorf("%q, %v", *names, err)
 	}
+	for _, comment := range []string{"a\n# b", "a\n#b,c", "a # b"} { // F2403
+		if flags.Set("remove", comment) == nil {
+			t.Errorf("%q is taken", comment)
+		}
+	}
 	var check func(*cobra.Command)
 	check = func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {

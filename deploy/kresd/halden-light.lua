@@ -101,9 +101,9 @@ if not package.loaded["kres_modules.halden"] then
 			end
 			local name = passed_over(query, packet)
 			if name and not refers_no_lower_than(name, packet) then
-				packet:clear_payload()
 				packet:rcode(kres.rcode.REFUSED)
 				ffi.C.kr_zonecut_set(query.zone_cut, name)
+				query.flags.AWAIT_IPV4, query.flags.AWAIT_IPV6 = false, false -- as a referral does, or the zone's keys are not taken
 			end
 			return state
 		end,

@@ -6,7 +6,7 @@
 
 **Cause.** A serial from before `halden serial` counted as ahead.
 
-**Fix.** Once that order has been given, the other server's serial counts only after it has been seen to change. The order also sends a replica back to the primary, if that has the serial which was set and published. The status names a standby that is passed over.
+**Fix.** Once that order has been given, the other server's serial counts only after it has been seen to change. The order also sends a replica back to the primary, by the rule of [F2406](F2406-beginning-anew-after-the-primary-moved-on.md). The status names a standby that is passed over.
 
 **Cost.** After such an order, if all replicas restart while the primary is dead and the standby is ahead, they wait for its next version, with an alarm.
 

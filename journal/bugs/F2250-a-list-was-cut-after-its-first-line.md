@@ -6,7 +6,7 @@
 
 **Cause.** The flags' library reads one line of CSV.
 
-**Fix.** In every list, commas, spaces and line breaks part the items.
+**Fix.** In every list, commas and line breaks part the items, and spaces around those count for nothing.
 
 **Cost.** An item can no longer be quoted as in CSV.
 

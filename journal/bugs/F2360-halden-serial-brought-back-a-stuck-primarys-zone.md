@@ -6,7 +6,7 @@
 
 **Cause.** The first fix of F2057 sent replicas back to any primary that answered.
 
-**Fix.** They go back only if the primary has the serial that was set and published.
+**Fix.** They go back only by the rule of [F2406](F2406-beginning-anew-after-the-primary-moved-on.md).
 
 **Cost.** None.
 

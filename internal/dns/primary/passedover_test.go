@@ -209,3 +209,22 @@ func TestBugAfterAnOldOrderARestartHoldsBackTheStandbysVersion(t *testing.T) {
 		p.after(time.Minute, "7 second")
 	})
 }
+
+// F2406: the replicas follow the standby, and something comes between the zone by hand and the order.
+func TestBeginningAnewLeavesTheStandbyWhateverComesBetween(t *testing.T) {
+	for want, between := range map[string]func(*livePrimary){
+		"2 next":  func(p *livePrimary) { p.load("2 next") },
+		"1 new":   func(p *livePrimary) { p.load("") },
+		"2 new x": func(p *livePrimary) { p.hand("x") },
+	} {
+		live(t, "499 old", func(_ *testing.T, p *livePrimary) {
+			p.start(true, newStandby("500 old"))
+			p.after(time.Minute, "500 old")
+			p.load("1 new")
+			must(0, p.publish("1 new", false))
+			between(p)
+			p.locked(func() { p.setHighest(1) })
+			p.after(time.Hour, want)
+		})
+	}
+}

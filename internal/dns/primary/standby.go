@@ -76,13 +76,20 @@ func (f *Follower) move(other *probed, outcome error) bool {
 	return true
 }
 
-// leaveStandby is for when the operator has set the highest serial. If that is the published one and the primary has it, the
-// serials have begun anew there. A primary with any other serial may be stuck at an old zone.
-func (f *Follower) leaveStandby(ctx context.Context, published uint32) {
-	if f.followed.Load() == 0 || published != f.highest {
+// leaveStandby is for when the operator has lowered the highest serial from old. If a zone by hand has put the published serial below
+// the standby's, the serials have begun anew at the server that is nearer to that. The other may still have the zone that was replaced.
+func (f *Follower) leaveStandby(ctx context.Context, published, old uint32) {
+	if f.followed.Load() == 0 {
 		return
 	}
-	if serial, err := f.servers[0].serial(ctx); err == nil && serial == published {
+	standby, err := f.servers[1].serial(ctx)
+	if err != nil {
+		standby = old
+	}
+	if !zone.Newer(standby, published) {
+		return
+	}
+	if primary, err := f.servers[0].serial(ctx); err == nil && primary-f.highest < standby-f.highest || err != nil && standby == old {
 		f.turnTo(0)
 	}
 }

@@ -72,11 +72,12 @@ func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, nu
 	if t, err = f.counter.count(ctx, published, number); err != nil {
 		return t, false, false, err
 	}
+	old := f.highest
 	raised, reset = !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets.Swap(t.order.Resets)
 	f.judged, f.highest, f.trails = true, t.highest, f.trails && t.highest == f.highest && !reset
 	if f.health.counted(t.highest); reset {
 		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
-		f.leaveStandby(ctx, serialOf(published, f.Zone))
+		f.leaveStandby(ctx, serialOf(published, f.Zone), old)
 	}
 	return t, raised, reset, nil
 }

@@ -26,6 +26,8 @@ import (
 const (
 	replicaConfig = "authority.toml"
 	firstZone     = "first.zone"
+	// bySetting is an empty file in an export. It says that each of the others is the one that its setting names.
+	bySetting = "by-setting"
 )
 
 // namedFiles, companions and the configuration are all that one replica passes to another. Its data is not among them.
@@ -115,6 +117,9 @@ func (m Machine) Export(w io.Writer) error {
 			return err
 		}
 		archive := tar.NewWriter(w)
+		if err := archive.WriteHeader(&tar.Header{Name: bySetting, Mode: 0o600}); err != nil {
+			return err
+		}
 		for name, path := range companions(c) {
 			if err := addFile(archive, name, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
@@ -159,7 +164,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	files, named := map[string][]byte{}, namedFiles(&c)
 	for archive := tar.NewReader(export); files[replicaConfig] == nil; { // which comes last
 		header, err := archive.Next()
-		if err == nil && (companions(&c)[header.Name] != "" || named[header.Name] != nil || header.Name == replicaConfig) {
+		if err == nil && (companions(&c)[header.Name] != "" || named[header.Name] != nil || header.Name == replicaConfig || header.Name == bySetting) {
 			files[header.Name], err = userfile.Read(archive, maxZoneFile)
 		}
 		if err != nil {
@@ -173,6 +178,10 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if _, err := toml.Decode(string(files[replicaConfig]), &c); err != nil {
 		return err
 	}
+	if _, sure := files[bySetting]; !sure && (c.Key != "authority.key" || c.Token != "token" || c.Roster != "roster") {
+		return errors.New("the export may lack the key, token or roster that its configuration names: make it again, with this release")
+	}
+	delete(files, bySetting)
 	delete(files, replicaConfig)
 	for name, path := range named {
 		if filepath.IsAbs(*path) && exists(m.path(*path)) && path != &c.Key && path != &c.Roster { // this machine has its own

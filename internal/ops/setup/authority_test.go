@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/BurntSushi/toml"
@@ -74,5 +75,15 @@ func TestAWitnessTakesNoPortOfAReplica(t *testing.T) {
 	}
 	if n.Listen = ":7400"; m.Beside(&n, true) == nil {
 		t.Error("it may have the replica's UDP port")
+	}
+}
+
+// F2404: an earlier release exported the file "token", whichever the configuration named.
+func TestAnExportWhoseTokenMayBeStaleIsRefused(t *testing.T) {
+	var export bytes.Buffer
+	testnet.Must(0, replicaMachine(t).Export(&export))
+	export.Next(512) // the first file, which is empty
+	if err := (Machine{Root: t.TempDir(), Log: io.Discard}).Replica(t.Context(), &export, "b.example:7400", ""); err == nil || !strings.Contains(err.Error(), "with this release") {
+		t.Error(err)
 	}
 }
