@@ -91,16 +91,16 @@ func TestKnotResolverTakesNothingOfTheZoneFromItsParentsServer(t *testing.T) {
 					if signing != "unsigned" {
 						root, rival, want = root+string(must(os.ReadFile(s.key+".ds"))), "zone.signed", "ra ad; "
 					}
-					rootKey := s.path(s.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "."))
-					root = s.run("ldns-signzone", "-f", "-", write(t, s.path("root"), root), rootKey) + "\n"
+					anchor := s.key
+					if trust != "an anchor" { // Knot Resolver stumbles over the signatures of a root for which it has no anchor
+						anchor = s.path(s.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "."))
+						root = s.run("ldns-signzone", "-f", "-", write(t, s.path("root"), root), anchor) + "\n"
+					}
 					s.serveZones(host, ".", root, apex, string(must(os.ReadFile(s.path(rival)))))
 					s.publishSigned(signing, "@ TXT cosigned\nwww TXT cosigned\n")
 					s.primary = own + ":53"
 					s.startLight("--max-age", "1h")
-					if trust == "an anchor" {
-						rootKey = s.key
-					}
-					s.startKresd(host, rootKey, fmt.Sprintf(`option("NO_MINIMIZE", %v) `, whole)+strings.Replace(string(LightKresd(apex)), `"127.0.0.153"`, `"`+own+`"`, 1))
+					s.startKresd(host, anchor, fmt.Sprintf(`option("NO_MINIMIZE", %v) `, whole)+strings.Replace(string(LightKresd(apex)), `"127.0.0.153"`, `"`+own+`"`, 1))
 					for _, name := range []string{apex, s.below("www")} {
 						if answer := dig(s.address, "+time=10", name, "TXT"); !strings.Contains(answer, "cosigned") || !strings.Contains(answer, want) {
 							t.Error(answer)

@@ -53,6 +53,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Evidence that cannot frame](evidence-that-cannot-frame.md) | Proof of cheating rests on the authority's own signatures alone |
 | [What a certificate costs to check](what-a-certificate-costs-to-check.md) | About 1 ms, by starting from the last certificate's signers |
 | [Two libraries for one curve](two-libraries-for-one-curve.md) | Pure Go everywhere, and blst where it can run |
+| [Proof that files are the newest](proof-that-files-are-the-newest.md) | When a witness may trust its record, its mirror and its drafts |
 
 ## A round
 
@@ -100,6 +101,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Spreading a batch](spreading-a-batch.md) â€  | Three designs: cells, relays, and every witness supplying the next |
 | [Previews](previews.md) â€  | Sending changes ahead of the tick paid, but still loaded the relays |
 | [A busy zone on a thin link](a-busy-zone-on-a-thin-link.md) â€  | A large proposal cannot be sent to everyone directly |
+| [One identity for a request](one-identity-for-a-request.md) | Only the leader's gate refuses, and a request keeps its identity up to its receipt |
+| [Judging as a validator would](judging-as-a-validator-would.md) | The gate goes by the keys that a cache could still hold |
 
 ## The authority's replicas
 
@@ -155,6 +158,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Rollovers by real signers](rollovers-by-real-signers.md) | New keys, algorithms and salts of Knot and BIND reach a validating Unbound with no failed answer |
 | [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement. Thousands who returned at once made ticks late, until runs were read in turns |
 | [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
+| [The slowest server is heard out](the-slowest-server-is-heard-out.md) | A second-best answer wins only once every server has had its say |
+| [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |
 
 ## The network
 
@@ -180,6 +185,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A sync that nobody waits for](a-sync-that-nobody-waits-for.md) | Syncs in the background were holding up those of the round |
 | [A ledger that opens in constant time](a-ledger-that-opens-in-constant-time.md) | One history file is the truth, and the rest can be rebuilt from it |
 | [Disks that do not fill](disks-that-do-not-fill.md) | An empty statement takes 453 bytes in place of 1,003, and history can be pruned |
+| [Room for trials](room-for-trials.md) | A refused or overtaken batch gives its pages back |
 
 ## Go's runtime
 
@@ -224,6 +230,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
 | [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |
 | [A review of previews and pacing](review-of-previews-and-pacing.md) â€  | No fault of safety, but a quarter of the witnesses could make rounds costly |
+| [Seen, but not yet shown by a test](seen-without-a-test.md) | Faults that are not among the known issues, for want of a test |
 
 ## Older words
 

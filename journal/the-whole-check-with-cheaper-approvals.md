@@ -13,7 +13,7 @@ Of [the six that were left untraced](the-check-with-summed-approvals.md#after-f1
 
 **A leader that loses four in five incoming packets often leads for over 3 s,** against D151. `deaf-leader` broke in two rounds of three, on cores that were 28% busy. The run counts whole seconds, and may give up after two. So twelve more rounds were timed, on two cores that were 86% busy.
 Nine took 1.3 to 2.8 s, and the others 3.6, 5.3 and 8.2 s. The fault is not new: on the same two cores 1b7081fa had ten rounds under 2.3 s, and two that reached the limit of about 30 s.
-Statements went on, and every confirmed change was published. [The known issues](../docs/known-issues.md#seen-but-not-yet-shown-by-a-test) say only "a few seconds". The cause was not traced.
+Statements went on, and every confirmed change was published. [The known issues](../README.md#known-issues) say only "a few seconds". The cause was not traced.
 
 **A run with handovers can hold without its DNS server.** BIND was not yet installed when the four runs `handovers-under-fire…` and `handovers-and-lost-disks…` began, and none of them complained. So they showed nothing about D12. `handovers` in `kinds.sh` should demand a zone from BIND.
 The two in one boot were played again with BIND. They held, with 79 and 87 of its zones checked.

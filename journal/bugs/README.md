@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the
-[known issues](../../docs/known-issues.md), and have a test that is expected to fail. So has each that is proved to be a limit, and is stated in [the threat model](../../docs/threat-model.md#what-is-not-promised).
+[known issues](../../README.md#known-issues), and have a test that is expected to fail. That includes the limits of [the threat model](../../docs/threat-model.md#what-is-not-promised).
 
 | | what went wrong | |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
 | [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
 | [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
-| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | fixed, but for the limit L1 |
+| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | **open**, L1 |
 | [F37](F37-a-retired-roster-makes-an-old-head-fresh.md) | a retired roster made an old head fresh | fixed |
 | [F38](F38-a-resolver-on-an-old-disk.md) | a resolver on an old folder handed out an old zone, or one that nobody cosigned | fixed |
 | [F39](F39-ready-without-a-dns-server.md) | the resolver's /readyz was green while the DNS server was dead, or had no zone | fixed |
@@ -82,7 +82,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | fixed |
 | [F76](F76-the-proposed-roster-was-not-paced.md) | strangers could take the protocol's thread at /handover/roster | fixed |
 | [F77](F77-systemd-gives-up-on-the-resolver.md) | systemd would give up on the resolver | fixed |
-| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | a limit, L2 |
+| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | **open**, L2 |
 | [F79](F79-liars-deposed-a-leader.md) | liars deposed a healthy leader with a false time | fixed |
 | [F80](F80-detours-took-the-leaders-link.md) | liars' detours took most of a replica's link | fixed |
 | [F81](F81-chunks-were-undercharged.md) | the pacer undercharged chunks, so one witness overfilled the link | fixed |
@@ -112,7 +112,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
 | [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
 | [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | **open** |
-| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | a limit, L2 |
+| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open**, L2 |
 | [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
 | [F161](F161-asking-what-is-pending-filled-a-link.md) | liars filled a witness's link by asking what was pending | fixed |
@@ -125,7 +125,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
 | [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served were lost with the replicas' disks | fixed |
 | [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
-| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | fixed, but for the limit L12 |
+| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | **open**, L12 |
 | [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
 | [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
 | [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
@@ -266,7 +266,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | fixed |
 | [F671](F671-after-a-crash-a-broken-zone-was-fed.md) | after a crash, the resolver fed a broken zone that it would have held back | fixed |
 | [F672](F672-after-a-crash-a-quiet-zone-seemed-old.md) | after a crash, the last good zone aged from its last change | fixed |
-| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | fixed, but for the limit L13 |
+| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | **open**, L13 |
 | [F674](F674-a-signer-denied-a-handover.md) | a signer of a handover said 404 of `/handover/G` and `/roster/G` | fixed |
 | [F675](F675-a-shared-mark-outran-the-cache.md) | with a shared `--state`, lookups through the shipped cache still failed | fixed |
 | [F676](F676-two-followers-shared-one-place.md) | two `halden follow` on one `--state` made each other skip statements | fixed |
@@ -422,7 +422,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
-| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | fixed, but for the limit L16 |
+| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | **open**, L16 |
 | [F1043](F1043-dates-counted-unused-signatures.md) | a zone's dates counted signatures that no validator uses | fixed |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
@@ -450,7 +450,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1162](F1162-two-ways-kept-the-serial.md) | two kinds of change still kept the serial by default | fixed |
 | [F1163](F1163-a-true-removal-was-called-unmatched.md) | a removal was said to have found nothing, though it had | fixed |
 | [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
-| [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passed answers that it may not keep to one reader at a time | fixed, but for the limit L17 |
+| [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passed answers that it may not keep to one reader at a time | **open**, L17 |
 | [F1180](F1180-an-old-replica-dropped-the-right-to-force.md) | a replica of version 6 dropped a token's right to force | fixed |
 | [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | fixed |
 | [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
@@ -462,12 +462,12 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1251](F1251-a-large-change-reset-a-ttl.md) | in a large change, an add without a TTL reset the RRset's | fixed |
 | [F1252](F1252-a-forwarders-failure-passed-for-unbounds.md) | a forwarder's SERVFAIL passed for Unbound's | fixed |
 | [F1253](F1253-a-crowd-queued-for-a-redirection.md) | a crowd queued at the cache for a redirection | fixed |
-| [F1254](F1254-a-forwarder-for-some-names-is-not-seen.md) | `/readyz` did not see a view's forwarder that answers only for some names | fixed, but for the limit L15 |
+| [F1254](F1254-a-forwarder-for-some-names-is-not-seen.md) | `/readyz` did not see a view's forwarder that answers only for some names | **open**, L15 |
 | [F1270](F1270-the-resolver-left-records-out.md) | a DNS server was given less than was cosigned | fixed |
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |
-| [F1273](F1273-a-false-ixfr-is-cosigned.md) | a false IXFR is cosigned until the next comparison | the limit L14 |
-| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | fixed, but for the limit L16 |
+| [F1273](F1273-a-false-ixfr-is-cosigned.md) | a false IXFR is cosigned until the next comparison | fixed |
+| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | **open**, L16 |
 | [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
 | [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
 | [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |
@@ -527,12 +527,200 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1799](F1799-a-returning-leader-deposed-its-successor.md) | a leader that had been cut off deposed its successor | fixed |
 | [F1830](F1830-a-short-change-was-turned-away.md) | a short change was turned away with the long ones | fixed |
 | [F1840](F1840-approvals-filled-the-leaders-link.md) | a roster's approvals filled the leader's link | fixed |
-| [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
 | [F1841](F1841-a-short-answer-halved-the-filling.md) | a short answer halved the pace of filling holes | fixed |
 | [F1842](F1842-silent-sources-kept-the-holder-from-being-asked.md) | silent sources kept the only holder from being asked | fixed |
-| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
 | [F1843](F1843-a-time-out-shortened-the-memory-of-keys.md) | a time-out shortened the memory of keys | fixed |
 | [F1844](F1844-a-leader-hashed-its-first-zone.md) | a leader hashed its first zone, and was taken for dead | fixed |
 | [F1845](F1845-a-claim-waited-for-its-own-statement.md) | a claim waited for its own statement, and the log stopped | fixed |
 | [F1846](F1846-a-draft-confirmed-an-approval.md) | a drafted handover confirmed an approval that was not yet safe | fixed |
 | [F1847](F1847-a-202-for-a-digest.md) | a batch got a 202 while most replicas had only its digest | fixed |
+| [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
+| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
+| [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
+| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | **open** |
+| [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
+| [F2004](F2004-a-key-beside-anothers-record.md) | a key beside the fresh record of another signed twice | **open** |
+| [F2005](F2005-a-record-of-another-log.md) | the record of another log could be imported | fixed |
+| [F2006](F2006-an-old-or-deleted-keeper.md) | a promise, drafts and orders that were deleted or put back went unnoticed | fixed |
+| [F2007](F2007-an-inherited-change-undoes-a-later-one.md) | an inherited change undoes a later, confirmed one | fixed |
+| [F2008](F2008-old-orders-took-confirmed-ones-for-a-thiefs.md) | a replica's old orders made confirmed ones look like a thief's | fixed |
+| [F2009](F2009-a-failed-order-undid-a-later-one.md) | an order that failed at a cut-off leader undid a later, confirmed one | fixed |
+| [F2010](F2010-a-held-up-withdrawal-undid-a-later-proposal.md) | a withdrawal that was held up undid a later proposal | fixed |
+| [F2011](F2011-a-longer-interval-shortens-the-memory-of-keys.md) | a repeat is published twice by an empty replica with a longer interval | fixed |
+| [F2012](F2012-an-import-dropped-an-acknowledged-change.md) | an upgrade from version 5 dropped an acknowledged change | fixed |
+| [F2013](F2013-an-import-dropped-orders-after-a-handover.md) | an upgrade from version 5 dropped all orders since a handover | fixed |
+| [F2014](F2014-an-old-folder-led-after-a-broken-claim.md) | after a crash in the first claim, an old folder of version 5 led alone | fixed |
+| [F2015](F2015-an-import-stamped-a-number-twice.md) | after an upgrade from version 5, an honest authority stamped numbers twice | fixed |
+| [F2016](F2016-a-published-change-gets-409.md) | a new change gets 409, and is published | fixed |
+| [F2017](F2017-a-refused-difference-is-published.md) | a difference gets 422, and is then published | fixed |
+| [F2018](F2018-a-removal-that-found-nothing-is-not-reported.md) | a takedown that removed nothing is confirmed without a word | fixed |
+| [F2019](F2019-a-change-in-a-handover-gets-no-receipt.md) | a change in a handover gets no receipt | fixed |
+| [F2020](F2020-an-add-without-a-ttl-is-refused-after-a-fail-over.md) | an add without a TTL is refused after a fail-over | fixed |
+| [F2021](F2021-submit-calls-a-replaced-zone-published.md) | `submit --zone` calls a replaced zone published already | fixed |
+| [F2022](F2022-a-removal-made-cut-off-replicas-current.md) | a removal that was not safe made cut-off replicas deny confirmed changes | fixed |
+| [F2023](F2023-a-stale-replica-denies-a-change-by-its-sum.md) | a cut-off replica denies a confirmed change by its sum | fixed |
+| [F2024](F2024-deposed-replicas-took-a-revoked-token.md) | deposed replicas gave 202 to a revoked token | fixed |
+| [F2025](F2025-a-denial-after-a-shorter-interval.md) | a cut-off witness denied statements after the interval was shortened | **open** |
+| [F2026](F2026-a-202-before-any-write.md) | a change got 202 before any standby had written it | fixed |
+| [F2027](F2027-a-plan-without-its-orders.md) | a plan was saved without its orders, and dropped with the waiting changes | fixed |
+| [F2028](F2028-a-202-for-a-batch-in-memory.md) | a batch that no disk took got 202 | fixed |
+| [F2029](F2029-a-witnesss-head-goes-back.md) | a witness's head went back after a kill on full disks | fixed |
+| [F2030](F2030-a-panel-without-a-margin.md) | under a bare majority, an honest authority stamped twice | fixed |
+| [F2031](F2031-a-rival-is-dropped-in-catching-up.md) | a witness dropped a rival stamp as it caught up | **open** |
+| [F2032](F2032-a-fork-behind-the-mark-goes-unseen.md) | a monitor missed a fork whose rival side was behind its mark | fixed |
+| [F2033](F2033-old-proof-kept-out-new.md) | proof against a retired key kept out proof against the new one | fixed |
+| [F2034](F2034-a-handover-leaves-the-evidence-behind.md) | a handover to new witnesses left the evidence behind | fixed |
+| [F2035](F2035-verify-needs-a-head.md) | `halden verify --server` refused valid evidence while the log was stopped | fixed |
+| [F2036](F2036-an-added-name-is-stored-without-its-records.md) | a light monitor missed a hijack after a name was added | fixed |
+| [F2037](F2037-a-damaged-place-passes-for-checked.md) | a monitor with a damaged place said that all was well | fixed |
+| [F2038](F2038-an-archive-trusts-a-damaged-index.md) | an archive answered from a damaged index, or died of it at every start | fixed |
+| [F2039](F2039-a-comment-becomes-part-of-a-name.md) | `shop.tld#ours` in a list of names watched another name | fixed |
+| [F2040](F2040-a-first-run-leaves-out-the-owners-glue.md) | a monitor's first run left out the owner's own glue | fixed |
+| [F2041](F2041-history-assumes-that-stamps-rise.md) | `history --replay` missed an edit where stamps go back | fixed |
+| [F2042](F2042-history-drops-a-lagging-archives-list.md) | `history` dropped the list of an honest archive that lagged | fixed |
+| [F2043](F2043-a-replaced-server-is-shown-as-kept.md) | `history` and `follow` showed a replaced server as kept | fixed |
+| [F2044](F2044-a-stale-server-wins-by-being-quick.md) | a resolver stayed with a server that was cut off | fixed |
+| [F2045](F2045-short-runs-hold-a-follower-back.md) | a server that cut runs short held a follower back | fixed |
+| [F2046](F2046-an-archive-keeps-first-certificates.md) | an archive kept first certificates for full ones | fixed |
+| [F2047](F2047-a-head-ages-while-another-server-hangs.md) | a paused server made a monitor call the sound one stale | fixed |
+| [F2048](F2048-a-slow-export-puts-an-older-zone-back.md) | the slower of two exports put an older zone back | fixed |
+| [F2049](F2049-a-short-cut-costs-the-whole-zone.md) | after a cut of 40 s a resolver fetched the whole zone | fixed |
+| [F2050](F2050-unbound-asked-the-zones-own-servers.md) | Unbound asked the zone's own servers when a child failed | fixed |
+| [F2051](F2051-knot-resolver-believed-the-parents-copy.md) | Knot Resolver believed the parent's copy of the zone | fixed |
+| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | **open** |
+| [F2053](F2053-a-ds-record-denied-from-the-cache.md) | Unbound denied a DS record from another name's denial | fixed |
+| [F2054](F2054-ready-with-expired-signatures.md) | ready while every name failed to validate | fixed |
+| [F2055](F2055-unbound-dropped-a-sound-copy.md) | Unbound dropped a sound copy | fixed |
+| [F2056](F2056-unbound-shunned-a-light-resolver.md) | Unbound shunned a light resolver that was back | fixed |
+| [F2057](F2057-beginning-anew-brought-back-the-standbys-zone.md) | beginning anew brought back the standby's old zone | fixed |
+| [F2058](F2058-a-version-was-skipped-after-lost-disks.md) | a version was skipped after lost disks | fixed |
+| [F2059](F2059-a-restored-primary-was-ignored-in-silence.md) | a restored primary was ignored in silence | fixed |
+| [F2060](F2060-a-restart-after-a-fail-over-alarmed.md) | a restart after a fail-over alarmed for good | fixed |
+| [F2061](F2061-lost-disks-undid-halden-serial.md) | lost disks undid `halden serial 0` | fixed |
+| [F2062](F2062-undoing-an-edit-skipped-a-version.md) | undoing an edit made the next version be skipped | **open** |
+| [F2063](F2063-a-hung-primary-delayed-the-move.md) | a hung primary delayed the move to the standby | fixed |
+| [F2064](F2064-a-part-that-no-message-holds.md) | five large names kept every node from catching up | fixed |
+| [F2065](F2065-only-the-decoder-knew-the-limits.md) | only the decoder knew the limits | fixed |
+| [F2066](F2066-a-peers-number-as-an-index.md) | a faulty replica's approval or plan made the others panic | fixed |
+| [F2067](F2067-refused-trials-kept-their-room.md) | refused batches and versions filled every disk | fixed |
+| [F2068](F2068-good-batches-outran-the-laps.md) | five good batches filled disks of the documented size | fixed |
+| [F2069](F2069-a-rush-fills-the-mirrors.md) | a rush of changes filled the mirrors, and the log stayed stopped | fixed |
+| [F2070](F2070-one-unreadable-file-ended-pruning.md) | one unreadable file ended all pruning, and all was "well" | fixed |
+| [F2071](F2071-a-resolver-kept-nine-zones.md) | a resolver kept nine whole zones | fixed |
+| [F2072](F2072-small-changes-keep-a-batch-out-of-a-small-zone.md) | small changes keep a large batch out of a small zone | fixed |
+| [F2073](F2073-a-batch-near-the-limit-deposes-every-leader.md) | a batch near the limit deposes every leader | fixed |
+| [F2074](F2074-a-large-batch-never-gets-into-a-busy-zone.md) | a large batch never gets into a busy zone | fixed |
+| [F2075](F2075-a-rush-of-small-batches-stalls-the-log.md) | one token's changes of 17 KB stall the log | fixed |
+| [F2076](F2076-a-narrowed-token-stops-all-changes.md) | a narrowed token stops all changes for good | fixed |
+| [F2077](F2077-an-inherited-put-back-stops-all-changes.md) | an inherited put-back of the serial stops all changes | fixed |
+| [F2078](F2078-a-claim-waited-for-a-lost-batch.md) | every claim waited for a batch that no replica had | fixed |
+| [F2079](F2079-a-removal-left-no-replica-that-could-lead.md) | a removal left no replica that could lead | fixed |
+| [F2080](F2080-a-high-threshold-needed-every-witness.md) | under a high threshold, a lone replica needed every witness for an order | fixed |
+| [F2081](F2081-an-old-first-zone-stopped-empty-replicas.md) | an old first zone kept empty replicas from starting | fixed |
+| [F2082](F2082-empty-replicas-after-all-keys-changed.md) | empty replicas never resume after every witness has changed its keys | **open** |
+| [F2083](F2083-a-missed-change-of-keys.md) | a witness that missed its own change of keys never returned | fixed |
+| [F2084](F2084-witnesses-from-images.md) | a log never began with witnesses from images | fixed |
+| [F2085](F2085-a-dead-newcomer-counted.md) | the log was handed to a roster of which a threshold never ran at once | fixed |
+| [F2086](F2086-hearsay-hid-all-that-was-held.md) | a replica that was behind served nothing in an outage | fixed |
+| [F2087](F2087-a-plan-named-a-head-that-no-disk-had.md) | a plan named a head that no disk could make good | fixed |
+| [F2089](F2089-a-limited-token-passes-the-gate-by-its-key.md) | a token for some names passes the gate by its key | fixed |
+| [F2090](F2090-one-tokens-refusals-shut-out-all-others.md) | one token's refused changes shut out all undated ones | fixed |
+| [F2091](F2091-a-limited-token-stops-all-takedowns.md) | a token for one name uses up the hour's removals | **open** |
+| [F2092](F2092-a-tokens-dnames-hold-up-every-batch.md) | one token's DNAME records hold up every batch | fixed |
+| [F2093](F2093-a-conflict-costs-a-whole-payload.md) | a token for one name takes a gigabyte of a replica's memory | fixed |
+| [F2094](F2094-a-token-puts-edits-in-another-names-history.md) | a token for one name puts edits in another name's history | fixed |
+| [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | fixed |
+| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | fixed |
+| [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | fixed |
+| [F2098](F2098-a-change-overtakes-the-batch-that-let-it-pass.md) | a small change overtakes the batch that let it pass | fixed |
+| [F2099](F2099-a-difference-is-applied-to-another-snapshot.md) | a difference is applied to another snapshot | fixed |
+| [F2100](F2100-a-batch-and-a-small-change-pass-together.md) | a batch and a small change pass the gate together | fixed |
+| [F2101](F2101-the-key-signing-keys-dates-are-ignored.md) | the key-signing key's signature could be expired | fixed |
+| [F2102](F2102-a-key-signing-key-is-swapped-in-seconds.md) | a key-signing key could be swapped within seconds | fixed |
+| [F2103](F2103-a-lowered-ttl-lets-a-key-sign-at-once.md) | a lowered TTL let a new key sign at once | fixed |
+| [F2104](F2104-the-first-signed-version-escapes-two-rules.md) | the first signed version escaped two rules | **open** |
+| [F2105](F2105-an-export-without-glue-passes.md) | an export without any glue passed | fixed |
+| [F2106](F2106-one-cut-hides-most-delegations.md) | one new cut hid 90% of the delegations | **open** |
+| [F2107](F2107-resinfo-and-soa-times.md) | two RESINFO records stopped BIND, and an expire time of 0 stopped Unbound | fixed |
+| [F2108](F2108-an-empty-replica-judges-without-the-past.md) | a replica with an empty disk judged without the zone's past | **open** |
+| [F2109](F2109-all-is-well-with-expired-signatures.md) | "All is well" once every signature had expired | fixed |
+| [F2110](F2110-a-stall-shows-in-no-wait.md) | a stall of 25 s showed in no wait | fixed |
+| [F2111](F2111-the-margin-counts-old-witnesses.md) | the margin counted witnesses of version 6 | fixed |
+| [F2112](F2112-a-set-aside-record-blocks-force.md) | one set-aside record made `submit --zone --force` fail | fixed |
+| [F2113](F2113-the-advice-for-a-restored-signer.md) | the advice for a restored signer published nothing | fixed |
+| [F2114](F2114-serial-keep-of-version-6.md) | version 6's `--serial keep` advances the serial | **open** |
+| [F2115](F2115-bind-cannot-load-a-cert-record.md) | BIND could not load an export with some CERT records | fixed |
+| [F2116](F2116-a-policy-cut-between-lines.md) | a policy that has lost its last line asks for less | **open** |
+| [F2200](F2200-a-tick-was-served-twice.md) | the log ran ahead of the clock, and a cut-off node denied a confirmed statement | fixed |
+| [F2201](F2201-a-cut-off-witness-says-keep-waiting.md) | a witness that was cut off told followers to keep waiting | fixed |
+| [F2202](F2202-cut-off-together.md) | two witnesses that were cut off together stayed ready | fixed |
+| [F2203](F2203-changes-without-a-length-wait-for-each-other.md) | small changes without a length go one a statement | fixed |
+| [F2204](F2204-a-liar-trickled-old-statements.md) | one liar kept a replica with an empty disk from taking changes | fixed |
+| [F2205](F2205-readers-of-tiles-stall-the-log.md) | thousands of readers of tiles stalled the log | fixed |
+| [F2206](F2206-followers-took-every-descriptor.md) | followers took every descriptor | fixed |
+| [F2220](F2220-a-false-ixfr-was-never-mended.md) | a false IXFR was never mended while the published serial ran ahead | fixed |
+| [F2221](F2221-a-policy-with-a-newcomer-takes-any-handover.md) | a policy that named a newcomer took an unapproved key | fixed |
+| [F2222](F2222-history-goes-below-its-mark.md) | `history` took a head below its mark | fixed |
+| [F2223](F2223-a-key-with-a-space-is-published-twice.md) | a key with a space at its end is published twice | fixed |
+| [F2224](F2224-a-dead-http2-connection-is-kept.md) | a client kept a dead connection of HTTP/2 | fixed |
+| [F2225](F2225-a-lowered-serial-never-moved-to-the-standby.md) | a lowered serial never moved the replicas to the standby | **open** |
+| [F2226](F2226-one-large-name-stalls-a-light-resolver.md) | one large name stalled a light resolver over HTTP/2 | fixed |
+| [F2227](F2227-a-damaged-mark-stops-an-archive.md) | a damaged mark kept an archive from starting | fixed |
+| [F2228](F2228-two-names-are-taken-for-one.md) | `halden monitor a.tld,b.tld` watched one odd name | fixed |
+| [F2229](F2229-overlapping-monitors-report-twice.md) | two runs of a monitor reported one change twice | fixed |
+| [F2230](F2230-a-light-resolver-passes-48-mib.md) | a light resolver with many servers passes 48 MiB | **open** |
+| [F2240](F2240-an-empty-agent-undid-confirmed-orders.md) | orders that were confirmed beside an empty ssh-agent were taken for a thief's | fixed |
+| [F2241](F2241-a-dead-next-key-stopped-the-log.md) | a proposed key that did not sign kept old disks from leading | fixed |
+| [F2242](F2242-a-slow-agent-kept-the-lead.md) | a leader whose agent could not keep up kept the lead | fixed |
+| [F2243](F2243-a-byte-order-mark-hid-an-impostor.md) | a byte-order mark hid an impostor | fixed |
+| [F2244](F2244-pruning-at-a-short-interval-stops-changes.md) | pruning at a short interval stops all changes | **open** |
+| [F2245](F2245-the-doctor-passed-an-open-tls-key.md) | the doctor passed a TLS key that stops the next start | fixed |
+| [F2246](F2246-a-stalled-tls-reader-held-megabytes.md) | a stalled reader over TLS held megabytes | fixed |
+| [F2247](F2247-a-torn-audit-line.md) | after a full disk, an audit line was glued to a torn one | fixed |
+| [F2248](F2248-a-rotated-audit-log.md) | lines were lost after the audit log was rotated | fixed |
+| [F2249](F2249-the-doctor-examined-another-replica.md) | the doctor examined another log's replica | fixed |
+| [F2250](F2250-a-list-was-cut-after-its-first-line.md) | a list was cut after its first line | fixed |
+| [F2251](F2251-an-export-left-out-a-renamed-key.md) | an export left out a renamed key | fixed |
+| [F2252](F2252-a-witness-got-the-replicas-port.md) | setup gave a witness the replica's port | fixed |
+| [F2253](F2253-unreadable-changes-are-not-logged.md) | changes that get 400 or 413 are not logged | fixed |
+| [F2254](F2254-each-bare-connection-was-a-warning.md) | each bare connection to the TLS port was a warning | fixed |
+| [F2260](F2260-over-500-liars-hide-a-draft.md) | over 500 liars hide a draft, and an honest authority stamps twice | **open** |
+| [F2261](F2261-a-thiefs-orders-across-a-restart.md) | after a restart, a thief's orders withdraw the change of the key | **open** |
+| [F2280](F2280-proof-against-one-key-displaces-anothers.md) | at a witness, proof against one key could displace that against another | fixed |
+| [F2290](F2290-a-repeat-shifted-the-imported-changes.md) | a repeat in an old log made the import lose a waiting change | fixed |
+| [F2300](F2300-a-monitor-shows-only-the-retired-keys-proof.md) | a monitor printed only the proof against a retired key | fixed |
+| [F2301](F2301-a-zone-is-fetched-from-all-servers-at-once.md) | a large zone was fetched from all servers at once | fixed |
+| [F2302](F2302-a-policy-hides-a-conflict.md) | `verify --policy` did not name the signers of two conflicting certificates | fixed |
+| [F2310](F2310-all-is-well-with-a-broken-zone.md) | "All is well" with a zone that was broken by force | fixed |
+| [F2320](F2320-a-founders-first-backup.md) | a founder's first backup signed twice | fixed |
+| [F2321](F2321-a-next-key-beside-a-first-record.md) | a next key beside a fresh record signed twice | fixed |
+| [F2322](F2322-an-export-after-an-upgrade.md) | an export right after an upgrade left the mirror alive | fixed |
+| [F2323](F2323-an-abridged-mirror-loses-changes.md) | a mirror with room to spare left out confirmed changes | fixed |
+| [F2324](F2324-an-audit-log-in-a-pipe.md) | an audit log in a pipe lost every line | fixed |
+| [F2325](F2325-an-upgrade-without-times-of-birth.md) | an upgrade on file systems without times of birth stopped the log | fixed |
+| [F2326](F2326-a-mirror-that-was-not-mounted.md) | a mirror that had missed a run vouched for a backup | fixed |
+| [F2340](F2340-four-tests-were-overwritten.md) | four fault tests were lost | fixed |
+| [F2341](F2341-a-refusal-binds-no-copy-at-the-last-release.md) | a refused difference is published through a replica of the last release | fixed |
+| [F2342](F2342-the-last-release-denies-a-new-sum.md) | a replica of the last release denies a change by the sum of its 202 | fixed |
+| [F2343](F2343-a-repeat-outranks-a-later-revocation.md) | a confirmed repeat outranks a later revocation that is only in effect | **open** |
+| [F2344](F2344-an-inherited-change-is-dropped-after-a-second.md) | a waiting change is dropped a second after a restart | fixed |
+| [F2345](F2345-removed-replicas-were-besieged.md) | replicas that had been removed called a withdrawal in effect | fixed |
+| [F2346](F2346-removed-replicas-besieged-the-leader.md) | replicas that had been removed shut the true leader out | fixed |
+| [F2360](F2360-halden-serial-brought-back-a-stuck-primarys-zone.md) | `halden serial` brought back a stuck primary's zone | fixed |
+| [F2361](F2361-a-far-server-was-judged-by-its-slow-start.md) | a far server was judged by its slow start | fixed |
+| [F2362](F2362-history-failed-at-a-handover-in-its-margin.md) | `history` failed at a handover in its margin | fixed |
+| [F2363](F2363-beginning-anew-just-after-a-fail-over.md) | beginning anew just after a fail-over brought back the old zone | fixed |
+| [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | fixed |
+| [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
+| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | **open** |
+| [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
+| [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
+| [F2381](F2381-old-evidence-is-called-false.md) | evidence from before the pinned roster was called false | fixed |
+| [F2390](F2390-a-version-is-passed-over-in-silence.md) | a version whose serial a zone by hand has taken is passed over in silence | **open** |
+| [F2400](F2400-a-first-key-signing-key-is-refused.md) | a zone with one key could not gain a key-signing key | fixed |
+| [F2401](F2401-a-low-limit-has-each-change-read-the-zone.md) | under a low limit, each change read the whole zone | fixed |
+| [F2402](F2402-a-second-key-silences-the-warning.md) | a second key-signing key silenced the warning of expiry | fixed |
+| [F2403](F2403-a-comment-in-a-list-was-granted.md) | a name that was commented out was given to a token | fixed |
+| [F2404](F2404-an-older-export-brought-back-a-token.md) | an older export brought back a replaced token | fixed |
+| [F2406](F2406-beginning-anew-after-the-primary-moved-on.md) | beginning anew failed if the primary had moved on | fixed |
+| [F2408](F2408-a-hoster-without-glue-is-removed.md) | the removal of a hoster without glue passed | fixed |

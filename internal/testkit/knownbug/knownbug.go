@@ -27,7 +27,7 @@ const show = "HALDEN_SHOW_BUGS"
 //	}
 //
 // It runs the test in a process of its own, and demands that it fails there, and not by a panic.
-// So a fix must take the mark off, and the bug out of docs/known-issues.md. To see the
+// So a fix must take the mark off, and the bug out of the README's known issues. To see the
 // failure itself, set HALDEN_SHOW_BUGS=1. With -short the test does not run.
 func Open(t *testing.T, id string) bool {
 	t.Helper()

@@ -22,9 +22,9 @@ func matches(t *testing.T, file, pattern string) [][]string {
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	pages, _ := fs.Glob(root, "journal/bugs/F*.md")
-	pages = slices.DeleteFunc(pages, func(page string) bool { return len(matches(t, page, `(?m)^\*\*Still open`)) == 0 })
+	pages = slices.DeleteFunc(pages, func(page string) bool { return len(matches(t, page, `(?m)^\*\*(Still open|A limit)`)) == 0 })
 	for file, pattern := range map[string]string{
-		"docs/known-issues.md":   `(?m)^- \[F\d+\]\(\.\./journal/bugs/([^)]+)\)`,
+		"README.md":              `(?m)^- \[F\d+\]\(journal/bugs/([^)]+)\)`,
 		"journal/bugs/README.md": `(?m)^\| \[F\d+\]\(([^)]+)\).*\*\*open\*\*`,
 	} {
 		missing := slices.Clone(pages)
