@@ -11,3 +11,5 @@
 **Cost.** With a file there, the command asks up to two more questions. A secret that was put there on purpose, for a name that was revoked, is set aside too.
 
 **Tests.** `TestTokenAddDoesNotReviveASecretThatWasRevokedElsewhere`.
+
+**Still open.** `POST /tokens` takes the hash of a revoked secret, which is then valid again: the orders keep only the names of revoked tokens. Make a new secret for each token. `TestBugTheAPIRevivesARevokedSecret` shows it.
