@@ -11,3 +11,5 @@
 **Cost.** The commands fail, though they count. Replicas that are empty, or that the thief has removed by an order, still need `--rebuild`: see [F2345](F2345-removed-replicas-were-besieged.md).
 
 **Tests.** `TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging`.
+
+**Still open.** Replicas that a thief has removed by an order, or whose disks are empty, take no proposal, so the key cannot be changed until they are started with `--rebuild`. `TestBugAThiefWhoRemovesTheReplicasKeepsTheKeyFromChanging` shows the first case.

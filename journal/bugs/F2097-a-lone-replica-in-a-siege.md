@@ -11,3 +11,5 @@
 **Cost.** The commands fail with that answer, though they count. A minority cannot tell a thief who publishes from the majority, and then needs `--rebuild`.
 
 **Tests.** `TestTheSurvivorOfTwoReplicasChangesTheKeyInASiege`.
+
+**Still open.** While the thief publishes, a minority of the replicas is not besieged and answers "catching up", so the key cannot be changed without `--rebuild`. `TestBugAThiefWhoPublishesKeepsALoneReplicaFromChangingTheKey` shows it.
