@@ -11,3 +11,5 @@
 **Fix.** The start-up rule `knowsAThreshold`: a witness signs only once it can have the signed addresses of a threshold. [The roll call](../the-roll-call.md) has the design, its error and its cost.
 
 **Tests.** `TestBugTheAuthorityAndAllWhoKnowKeepTwoViewsApart`, `TestBugTheAuthorityKeepsTwoViewsApart` and `TestARollCallOfTwoThousand`; the model's cases `split…`; the mutant "the addresses of a threshold".
+
+**Still open.** The roll call is a draw, so the authority can still keep a group of up to 110 signers from hearing the rest (L10 of [the threat model](../../docs/threat-model.md)). In `TestBugTheAuthorityKeepsTwoLoneSignersApart`, two honest witnesses of 2,000 sign rivals, and nobody gets evidence.
