@@ -132,6 +132,7 @@ machine is the first of --authorities. For the others, see "halden setup replica
 		if log.Node, err = place.node("", "authority.key"); err != nil {
 			return err
 		}
+		log.AnyHTTP = !cmd.Flags().Changed("http")
 		roster, err := m.Authority(cmd.Context(), log)
 		if roster != nil {
 			cmd.OutOrStdout().Write(roster.Bytes())

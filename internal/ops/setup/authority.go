@@ -52,6 +52,7 @@ type Log struct {
 	Witnesses []cosign.Listing
 	Threshold int // by default, [config.DefaultThreshold]
 	Node      config.Node
+	AnyHTTP   bool // the operator has not chosen the HTTP port, so it may give way to another node's
 	Key       config.KeySource
 }
 
@@ -80,6 +81,9 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	err = m.asService("authority", func(dir string) error {
 		if exists(filepath.Join(dir, replicaConfig)) {
 			return fmt.Errorf("%s has a replica already: start it with systemctl, and never begin a new log to end an outage", dir)
+		}
+		if err := m.Beside(&log.Node, log.AnyHTTP); err != nil {
+			return err
 		}
 		return allOrNone(dir, func() error {
 			verifier, err := config.CreateAuthority(dir, log.Origin, log.Key)
@@ -155,7 +159,7 @@ func addFile(archive *tar.Writer, name, path string) error {
 }
 
 // Replica makes a further replica of an export, at an address of its own, and starts it.
-// An empty http keeps that of the original.
+// An empty http keeps that of the original, unless another node here has it.
 func (m Machine) Replica(ctx context.Context, export io.Reader, address, http string) error {
 	if err := config.CheckAddress(address); err != nil {
 		return err
@@ -210,6 +214,9 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 		key, err := os.ReadFile(filepath.Join(dir, "authority.key"))
 		if exists(filepath.Join(dir, replicaConfig)) || !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(key, files["authority.key"]) {
 			return fmt.Errorf("%s has a replica already", dir)
+		}
+		if err := m.Beside(&c.Node, http == ""); err != nil {
+			return err
 		}
 		for name, data := range files {
 			if err := config.WritePrivate(filepath.Join(dir, name), data); err != nil {

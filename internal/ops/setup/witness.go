@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"halden.example/halden/cosign"
@@ -88,15 +89,15 @@ func (m Machine) Witness(ctx context.Context, instance string, trust Trust, crea
 	return m.start(ctx, role, "http://"+c.HTTP+"/healthz", "ok")
 }
 
-// Beside returns an error if a new witness would need a port that another on the machine has. With
-// anyHTTP it first moves the witness's HTTP port up to one that is free. The port after the usual one is an archive's.
+// Beside returns an error if a new witness or replica would need a port that another on the machine has. With
+// anyHTTP it first moves the node's HTTP port up to one that is free. The port after the usual one is an archive's.
 func (m Machine) Beside(n *config.Node, anyHTTP bool) error {
 	port := func(address string) string { _, port, _ := net.SplitHostPort(address); return port }
 	folders, err := os.ReadDir(m.Dir(""))
 	if err != nil {
 		return err
 	}
-	tcp := map[string]bool{}
+	var tcp []string
 	for _, folder := range folders {
 		file := filepath.Join(m.Dir(folder.Name()), "witness.toml")
 		if folder.Name() == "authority" {
@@ -111,17 +112,31 @@ func (m Machine) Beside(n *config.Node, anyHTTP bool) error {
 		if err != nil {
 			return err
 		}
-		if tcp[port(other.HTTP)] = true; port(other.Listen) == port(n.Listen) {
-			return fmt.Errorf("the node of %s has the UDP port %s: give this one another in --address", file, port(n.Listen))
+		if tcp = append(tcp, other.HTTP); clash(other.Listen, n.Listen) {
+			return fmt.Errorf("the node of %s has the UDP port %s: give this one an address with another port", file, port(n.Listen))
 		}
 	}
-	for next := 7482; anyHTTP && tcp[port(n.HTTP)]; next++ {
-		n.HTTP = fmt.Sprint("127.0.0.1:", next)
+	wanted := n.HTTP
+	taken := func() bool { return slices.ContainsFunc(tcp, func(other string) bool { return clash(other, n.HTTP) }) }
+	host, _, _ := net.SplitHostPort(wanted)
+	for next := 7482; anyHTTP && taken(); next++ {
+		n.HTTP = net.JoinHostPort(host, fmt.Sprint(next))
 	}
-	if tcp[port(n.HTTP)] {
+	if taken() {
 		return fmt.Errorf("another node here has the TCP port %s: give this one another in --http", port(n.HTTP))
 	}
+	if n.HTTP != wanted {
+		m.say("Another node here has the TCP port %s, so this one serves clients at %s.", port(wanted), n.HTTP)
+	}
 	return nil
+}
+
+// clash reports whether two nodes may be unable to listen at these addresses at once.
+func clash(a, b string) bool {
+	hostA, portA, _ := net.SplitHostPort(a)
+	hostB, portB, _ := net.SplitHostPort(b)
+	ipA, ipB := net.ParseIP(hostA), net.ParseIP(hostB)
+	return portA == portB && (ipA == nil || ipB == nil || ipA.IsUnspecified() || ipB.IsUnspecified() || ipA.Equal(ipB))
 }
 
 // lists reports whether there is a roster, and it has that line.
