@@ -10,7 +10,6 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -37,15 +36,8 @@ type submission struct {
 	first   time.Time // when it was first sent
 	errands []*errand
 	numbers []uint64 // that its confirmations gave
-	waited  bool     // see [storm.noteWaiting]
-	whole   bool     // it has waited with a 202, or most have had its batch too
-	excused bool     // from being published all the same
-	dropped bool     // no replica has it any more, so nothing that comes later is an excuse
 	banned  bool     // its token's revocation was confirmed before it was first sent
-
-	lastHeld uint64                 // the last statement that was drafted while a replica had it
-	places   map[wire.Ballot]uint64 // in each feed that had it until then
-	feed     wire.Ballot            // the last of those
+	waiting
 }
 
 type token struct {

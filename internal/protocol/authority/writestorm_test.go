@@ -72,13 +72,9 @@ type storm struct {
 	harmed  []*replica // have lost their disk or got an old one, and not caught up yet
 	cuts    []*cut
 	over    bool
-	// diskLost excuses the loss of a change that was only waiting.
-	diskLost bool
-	reached  *situations
+	reached *situations
 
-	minority     *replica // see [storm.minorityLedLast]
-	minorityTerm uint64
-
+	leaders
 	clients
 	wider
 	harsher

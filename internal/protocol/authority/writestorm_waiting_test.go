@@ -1,0 +1,173 @@
+package authority_test
+
+import (
+	"cmp"
+	"slices"
+
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+// A change is waiting if most of the replicas have it, or it was answered with 202. It must then be published, unless it has an excuse:
+//
+//   - It has none while the newest leader is one that has taken it. So an excuse ends when a later leader takes the change over.
+//   - Otherwise the excuses are that a minority has led, that its token is revoked, that it is risky, or that a disk was lost after it was sent.
+//   - It is also excused if it needs a change that was dropped with an excuse.
+type waiting struct {
+	waited    bool
+	whole     bool // it has had a 202, or most have had its batch too
+	diskLost  bool // since it was first sent
+	risky     bool // see [storm.signedChange]
+	dropped   bool // no replica has it any more, so nothing that comes later is an excuse
+	published bool
+	excuse    string
+	keeper    wire.Ballot // the feed of the last leader that had it while that was the newest
+
+	lastHeld uint64                 // the last statement that was drafted while a replica had it
+	places   map[wire.Ballot]uint64 // in each feed that had it until then
+	feed     wire.Ballot            // the last of those
+}
+
+// leaders is what a storm remembers of who has led.
+type leaders struct {
+	newestTerm   uint64
+	minority     *replica // see [storm.minorityLedLast]
+	minorityTerm uint64
+}
+
+func (s *storm) noteWaiting() {
+	running, newest := s.running(), s.newestLeader()
+	wasAlone := s.minority != nil
+	alone := s.minorityLedLast() || wasAlone
+	var top uint64
+	for _, r := range running {
+		top = max(top, r.head()+uint64(r.Status().Pending))
+	}
+	for _, c := range s.submissions {
+		if c.published {
+			continue
+		}
+		have := s.noteHolders(c)
+		if !c.waited || c.dropped || c.published {
+			continue
+		}
+		switch {
+		case newest != nil && (newest.Place(c.ID).Serial != 0 || newest.Feed() == c.keeper):
+			c.excuse, c.keeper = "", newest.Feed()
+		case c.excuse != "":
+		case alone:
+			c.excuse = "a minority"
+		case c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return r.Serving() && !r.knows(c.token) }):
+			c.excuse = "its token"
+		case c.risky:
+			c.excuse = "a key that may be too new"
+		case c.diskLost:
+			c.excuse = "a lost disk"
+		}
+		if c.dropped = have == 0 && len(running) == len(s.replicas); have > 0 {
+			c.lastHeld = top
+		}
+	}
+}
+
+// noteHolders returns how many running replicas know of c.
+func (s *storm) noteHolders(c *submission) (have int) {
+	whole := 0
+	for _, r := range s.running() {
+		if number, known := r.Receipt(c.ID); known {
+			if have++; !r.LacksBatchOf(c.ID) {
+				whole++
+			}
+			if number != 0 {
+				c.published, c.excuse = true, ""
+			}
+		}
+		if at := r.Place(c.ID); at.Serial != 0 && !c.dropped {
+			if c.places == nil {
+				c.places = map[wire.Ballot]uint64{}
+			}
+			if c.places[at.Ballot] = at.Serial; at.Ballot.Above(c.feed) {
+				c.feed = at.Ballot
+			}
+		}
+	}
+	c.waited, c.whole = c.waited || 2*have > len(s.replicas), c.whole || 2*whole > len(s.replicas)
+	return have
+}
+
+// countWaiting tells -v how much the check has demanded.
+func (s *storm) countWaiting(c *submission, published bool) {
+	switch {
+	case c.whole && published:
+		s.reach("a waiting change is published")
+	case c.whole && c.excuse != "":
+		s.reach("a waiting change is dropped because of " + c.excuse)
+	}
+}
+
+// newestLeader returns the running leader that nobody has succeeded, or nil.
+func (s *storm) newestLeader() (newest *replica) {
+	for _, r := range s.running() {
+		if status := r.Status(); status.Leading && status.Term >= s.newestTerm {
+			newest, s.newestTerm = r, status.Term
+		}
+	}
+	return newest
+}
+
+// excuseDependants takes the zone of each statement, and what is published so far. A change that was dropped while that was the last draft
+// is excused if it fits behind all that waited ahead of it, and not without those that were dropped with an excuse.
+func (s *storm) excuseDependants(r *replica, number uint64, zone *snapshot.Snapshot, published map[*submission][]uint64) {
+	for _, c := range s.byPlace(func(c *submission) wire.Ballot { return c.feed }) {
+		if c.excuse != "" || !c.dropped || c.lastHeld != number {
+			continue
+		}
+		with, without := zone, zone
+		for _, o := range s.byPlace(func(*submission) wire.Ballot { return c.feed }) {
+			if place := o.places[c.feed]; place == 0 || place >= c.places[c.feed] || published[o] != nil {
+				continue
+			}
+			change := snapshot.AppendChange(nil, o.Change)
+			if with = testnet.Must(with.Apply(change)); !o.dropped || o.excuse == "" {
+				without = testnet.Must(without.Apply(change))
+			}
+		}
+		fits := func(zone *snapshot.Snapshot) bool {
+			return r.Policy().CheckAt(s.Now(), zone, snapshot.AppendChange(nil, c.Change)) == nil
+		}
+		if fits(with) && !fits(without) {
+			c.excuse = "a change that it needed"
+		}
+	}
+}
+
+// byPlace sorts the submissions by their places in a feed.
+func (s *storm) byPlace(feed func(*submission) wire.Ballot) []*submission {
+	return slices.SortedStableFunc(slices.Values(s.submissions), func(a, b *submission) int { return cmp.Compare(a.places[feed(a)], b.places[feed(b)]) })
+}
+
+// minorityLedLast reports whether a minority leads, or has not been succeeded yet. What a deposed leader takes meanwhile, the log has gone on without.
+func (s *storm) minorityLedLast() bool {
+	for _, r := range s.running() {
+		if status := r.Status(); status.Leading && (r == s.minority || status.Term > s.minorityTerm) {
+			s.minority = nil
+		}
+	}
+	for _, r := range s.running() {
+		if s.leadsAMinority(r) && (s.minority == nil || r.Status().Term > s.minorityTerm) {
+			s.minority, s.minorityTerm = r, r.Status().Term
+		}
+	}
+	return s.minority != nil
+}
+
+// leadsAMinority reports whether r can publish without most of the listed replicas. Half of its set are enough for that.
+func (s *storm) leadsAMinority(r *replica) bool {
+	status := r.Status()
+	if !status.Leading {
+		return false
+	}
+	following := len(slices.DeleteFunc(s.running(), func(other *replica) bool { return other.Status().Leader != r.peer || other != r && !r.lists(other) }))
+	return 2*r.SetSize() <= len(status.Replicas) || 2*following <= len(status.Replicas) && 2*following >= r.SetSize()
+}
