@@ -46,6 +46,7 @@ func playStorms(t *testing.T, first uint64, count int, want ...string) {
 			s := newStorm(t, seed, reached)
 			s.reach("a storm is played")
 			for range 14 {
+				s.sendOnce()
 				s.strike()
 				s.play(s.upTo(3*time.Second), 3)
 			}

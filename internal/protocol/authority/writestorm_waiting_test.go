@@ -3,6 +3,7 @@ package authority_test
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
@@ -34,6 +35,14 @@ type leaders struct {
 	newestTerm   uint64
 	minority     *replica // see [storm.minorityLedLast]
 	minorityTerm uint64
+}
+
+// sendOnce has two changes wait when the next fault comes. Other submitters repeat theirs, which would hide a loss.
+func (s *storm) sendOnce() {
+	s.submit(s.small(), 0)
+	s.submit(anyOf(s, []func() *submission{s.small, s.small, s.large})(), 0)
+	s.play(100*time.Millisecond, 0)
+	s.noteWaiting()
 }
 
 func (s *storm) noteWaiting() {
