@@ -8,8 +8,8 @@
 
 **Fix.** A statement counts as old only on proof: its certificate, which is sent for, or the replica's own ten minutes of running. Until then it reads further back.
 
-A ledger whose limits keep less than ten minutes at the *present* interval takes no such certificate, and there the replica goes by that interval. Such limits are a bug of their own, F2244.
+A ledger whose limits keep less than ten minutes takes no such certificate. The first fix went by the interval there, and a test showed the repeat again. The replica now checks the certificates that come with the statements that it reads back.
 
 **Cost.** After the loss of its disk a leader takes no change until that certificate has come.
 
-**Test.** `TestAnEmptyDiskAndALongerIntervalShortenNoMemoryOfKeys`.
+**Test.** `TestAnEmptyDiskAndALongerIntervalShortenNoMemoryOfKeys` and `TestNorDoesALedgerThatKeepsLittleGoByItsPresentInterval`.

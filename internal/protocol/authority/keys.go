@@ -196,7 +196,11 @@ func (r *Replica) indexPrevious(s readStatement) {
 func (r *Replica) fetchPrevious() {
 	k := &r.receipts
 	for !r.remembers() {
-		entry, next := r.catchup.ReadBack(k.From, k.root, r.readsBackTo()+1)
+		lowest := r.readsBackTo() + 1
+		if k.ageing.sought < k.From { // a run then ends with that statement, and brings its certificate
+			lowest = max(lowest, k.ageing.sought+1)
+		}
+		entry, next := r.catchup.ReadBack(k.From, k.root, lowest)
 		if entry == nil {
 			k.readAt = core.Earliest(next, r.now.Add(summonEvery))
 			break
@@ -244,14 +248,13 @@ func (r *Replica) forgettable() uint64 {
 	}
 	for a.sought > a.aged {
 		age, known := r.ageOf(a.sought)
-		seen, _ := r.inbox.headAt(r.now.Add(-keptFor))
 		switch {
-		case known && age >= 0 && age < keptFor-5*time.Second: // the slack keeps a statement that was a little late from doubling the memory
+		case known && isRecent(age):
 			a.sought, a.soughtAt = a.sought-min(a.sought, kept), r.now
-		case known || a.sought <= seen || latest < r.ledger.Floor(): // with such limits, the ledger takes no certificate that could show it
+		case known:
 			a.aged = a.sought
 		default:
-			if r.now.Sub(a.askedAt) >= choresEvery {
+			if a.aged = max(a.aged, r.agedBelowTheFloor(a)); r.now.Sub(a.askedAt) >= choresEvery {
 				a.askedAt = r.now
 				r.catchup.Want(a.sought)
 			}
@@ -260,6 +263,21 @@ func (r *Replica) forgettable() uint64 {
 	}
 	a.sought = 0
 	return min(a.aged, latest)
+}
+
+// isRecent has some slack, which keeps a statement that was a little late from doubling the memory.
+func isRecent(age time.Duration) bool { return age >= 0 && age < keptFor-5*time.Second }
+
+// agedBelowTheFloor returns a statement that is old enough by other proof than the ledger's, whose limits may keep none; or 0.
+func (r *Replica) agedBelowTheFloor(a *ageing) uint64 {
+	seen, _ := r.inbox.headAt(r.now.Add(-keptFor))
+	if a.aged > r.receipts.From {
+		return seen
+	}
+	if c := r.catchup.ReadBackCertificate(); c != nil && !isRecent(r.env.Clock.Wall().Sub(time.UnixMilli(c.Time))) {
+		return max(seen, c.Number)
+	}
+	return seen
 }
 
 // ageOf returns how long ago a statement was certified, if the ledger has its certificate.

@@ -127,6 +127,7 @@ type Catchup struct {
 	trailer  trailer      // of the hashes below the floor
 
 	readBack *readBack // nil unless a run is being read back
+	dated    *readBack // the last such run that came with a certificate, without its payloads; or nil
 	canvass  canvass   // for a peer that has it
 }
 

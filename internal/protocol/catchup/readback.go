@@ -17,6 +17,7 @@ type readBack struct {
 	task
 	first, last uint64   // what is asked for; once a run has come, what it has
 	entries     *entries // verified; nil until then
+	certificate []byte   // came with those, and is not checked yet
 	below       []*guess // for the statements under first, from the top down, with no gap
 }
 
@@ -50,6 +51,9 @@ func (c *Catchup) ReadBack(number uint64, root cosign.Hash, lowest uint64) (entr
 		})
 		return nil, core.Earliest(next, c.seek(now, number, root))
 	}
+	if len(b.certificate) > 0 {
+		c.dated, b.certificate = &readBack{entries: &entries{last: e.last, checkpoint: e.checkpoint}, certificate: b.certificate}, nil
+	}
 	c.readAhead(now, b, lowest)
 	// A payload that nobody gives must not keep back the statements above it.
 	if e.large != nil && e.large.Number == number && !c.complete(now, e) {
@@ -62,6 +66,21 @@ func (c *Catchup) ReadBack(number uint64, root cosign.Hash, lowest uint64) (entr
 		c.readBack = nil
 	}
 	return &e.list[number-b.first], core.Never
+}
+
+// ReadBackCertificate returns a verified certificate of one of the last statements that [Catchup.ReadBack] has come to, or nil.
+func (c *Catchup) ReadBackCertificate() *cosign.Certificate {
+	b := c.dated
+	if b == nil {
+		return nil
+	}
+	if len(b.certificate) > 0 {
+		if roster, err := c.ledger.RosterAt(b.entries.checkpoint.Number); err == nil {
+			_ = c.certify(b.entries, roster, b.certificate) // it stays without one
+		}
+		b.certificate = nil
+	}
+	return b.entries.certificate
 }
 
 // next returns the fetching of the run that ends at number. b may be nil.
@@ -138,7 +157,7 @@ func (b *readBack) take(m *wire.Entries, root cosign.Hash) error {
 	}
 	err = checkFull(e, int(b.last+1-b.first))
 	if b.entries == nil {
-		b.first, b.entries = e.before.Size()+1, e
+		b.first, b.entries, b.certificate = e.before.Size()+1, e, m.Certificate
 	}
 	return err
 }
