@@ -170,7 +170,7 @@ func (f *Follower) fetch(ctx context.Context) error {
 // the follower merely goes on one statement at a time.
 func (f *Follower) askHead(ctx context.Context) {
 	p := f.client.forHead()
-	p.remind = 2 * time.Second
+	p.remind, p.unreminded = 2*time.Second, 2*time.Second
 	head, err := race(ctx, f.client, p, func(s server) (*Entry, error) {
 		head, _, err := s.head("/head")
 		if err != nil {

@@ -34,6 +34,8 @@ type plan struct {
 	// Once all have been asked, one of them is asked a second time every so often,
 	// while the first request still waits. Zero means never.
 	remind time.Duration
+	// No server is reminded for this long from the start.
+	unreminded time.Duration
 	// The next is also asked if no byte has come for this long. Zero means never.
 	silence time.Duration
 	// A race needs one of these places, unless that is nil, to ask more servers only because one is overdue. But see [racing.followWinner].
@@ -287,6 +289,8 @@ func (r *racing[T]) judge(ctx context.Context) (none T, _ error) {
 			} else if r.started < len(r.runners) {
 				r.start()
 				overdue.Reset(p.hedge)
+			} else if left := p.unreminded - time.Since(r.began); left > 0 {
+				overdue.Reset(left)
 			} else if p.remind > 0 && r.best == nil {
 				go r.run(r.order[r.reminded%len(r.order)], true)
 				r.reminded++

@@ -22,6 +22,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [What the fixes cost](what-the-fixes-cost.md) | Nothing in a steady log, and up to 200 ms in a fail-over |
 | [Why a busy zone is late on one machine](why-a-busy-zone-is-late.md) | Its longer tail was a fault, now mended. The cores and the disk run out together, and less garbage gained nothing |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
 | [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |

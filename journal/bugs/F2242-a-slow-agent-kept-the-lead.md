@@ -6,8 +6,8 @@
 
 **Cause.** An agent counted as sound up to 500 ms, and a statement takes three signatures.
 
-**Fix.** The bound is a third of the interval, between 333 and 500 ms.
+**Fix.** A replica whose signer takes over a third of the interval is cramped, and gives way to one that is not. The first fix called it unable, which stopped a log whose agents were all that slow (`TestBugTheLogResumesAfterARealAgentHasPaused`).
 
-**Cost.** The log is not handed over to a key in such an agent.
+**Cost.** None.
 
 **Tests.** `TestALeaderWhoseSignerCannotKeepUpGivesWay`.

@@ -51,7 +51,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | fixed |
 | [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
 | [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
-| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | fixed |
+| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | **open** |
 | [F48](F48-a-stale-server-chooses-the-roster.md) | one stale server made a retired roster pass for the one in office | fixed |
 | [F49](F49-status-said-all-is-well.md) | halden status said "All is well." of a replica that served nothing | fixed |
 | [F50](F50-half-a-snapshot-passed-for-whole.md) | a stopping node ended half a snapshot as a complete answer | fixed |
@@ -442,7 +442,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
 | [F1102](F1102-a-draft-went-before-its-certificate-was-synced.md) | a witness deleted a draft before its certificate was synced | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
-| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
+| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | **open** |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
 | [F1140](F1140-a-handover-outlasted-every-question.md) | a light resolver never got past a slow handover | fixed |
 | [F1160](F1160-an-export-without-glue.md) | the gate passed an export without its glue, and some without final dots | fixed |
@@ -629,9 +629,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2092](F2092-a-tokens-dnames-hold-up-every-batch.md) | one token's DNAME records hold up every batch | fixed |
 | [F2093](F2093-a-conflict-costs-a-whole-payload.md) | a token for one name takes a gigabyte of a replica's memory | fixed |
 | [F2094](F2094-a-token-puts-edits-in-another-names-history.md) | a token for one name puts edits in another name's history | fixed |
-| [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | fixed |
-| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | fixed |
-| [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | fixed |
+| [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | **open** |
+| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | **open** |
+| [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | **open** |
 | [F2098](F2098-a-change-overtakes-the-batch-that-let-it-pass.md) | a small change overtakes the batch that let it pass | fixed |
 | [F2099](F2099-a-difference-is-applied-to-another-snapshot.md) | a difference is applied to another snapshot | fixed |
 | [F2100](F2100-a-batch-and-a-small-change-pass-together.md) | a batch and a small change pass the gate together | fixed |
@@ -714,6 +714,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
 | [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | **open** |
 | [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
+| [F2368](F2368-a-follower-asked-for-the-head-twice.md) | a follower asked a slow server for its head twice | fixed |
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
 | [F2381](F2381-old-evidence-is-called-false.md) | evidence from before the pinned roster was called false | fixed |
 | [F2390](F2390-a-version-is-passed-over-in-silence.md) | a version whose serial a zone by hand has taken is passed over in silence | **open** |
@@ -722,5 +723,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2402](F2402-a-second-key-silences-the-warning.md) | a second key-signing key silenced the warning of expiry | fixed |
 | [F2403](F2403-a-comment-in-a-list-was-granted.md) | a name that was commented out was given to a token | fixed |
 | [F2404](F2404-an-older-export-brought-back-a-token.md) | an older export brought back a replaced token | fixed |
+| [F2405](F2405-a-replica-got-the-witnesss-port.md) | setup gave a replica the witness's port | fixed |
 | [F2406](F2406-beginning-anew-after-the-primary-moved-on.md) | beginning anew failed if the primary had moved on | fixed |
 | [F2408](F2408-a-hoster-without-glue-is-removed.md) | the removal of a hoster without glue passed | fixed |

@@ -5,6 +5,22 @@ import "cmp"
 // A replica is cramped if its disk takes the journal and the ledger, and refuses something else: a
 // large change, or any new file. It can keep time, so it counts as able, for one change that is too large
 // cramps them all. But a cramped leader gives way to a replica that is not.
+// So it is with a signer that works, but too slowly for every tick: late statements are better than none.
+
+func (r *Replica) cramped() bool { return r.refusedWrite != nil || r.signsSlowly() }
+
+func (r *Replica) signsSlowly() bool {
+	s := r.keyFor(r.head.Roster)
+	return s != nil && s.slow
+}
+
+// cramp says why a cramped replica is.
+func (r *Replica) cramp() string {
+	if r.refusedWrite != nil {
+		return refusesWrites
+	}
+	return "its signer is too slow for the ticks"
+}
 
 // noteRefusedWrites looks at every write beside those of the journal and the ledger. Each is tried
 // again for as long as it is needed, and its error stays until then.
@@ -25,8 +41,8 @@ func (r *Replica) problem() string {
 		return r.complaints.problem // it names the way out
 	case reason != "":
 		return reason
-	case r.refusedWrite != nil:
-		return refusesWrites
+	case r.cramped():
+		return r.cramp()
 	case r.fileIsLost:
 		return lostFile
 	case r.candidacy.unlisted:

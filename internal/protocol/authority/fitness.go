@@ -47,7 +47,7 @@ const (
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted(),
-		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
+		Cramped: r.cramped(), Lacking: r.lacksWaiting(), NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
 	}
 	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
 		f.Proposal = p.Nonce
@@ -159,7 +159,7 @@ func (r *Replica) considerResigning() {
 		g.ungreetedSince = r.now
 	}
 	roomy := slices.IndexFunc(able, func(n peers.Neighbour) bool { return !n.Cramped && r.couldKeepTheLead(n) })
-	if roomy < 0 || r.refusedWrite == nil || g.crampedSince.IsZero() {
+	if roomy < 0 || !r.cramped() || g.crampedSince.IsZero() {
 		g.crampedSince = r.now
 	}
 	if slices.Contains(r.replicas(), r.env.Self) || g.unlistedSince.IsZero() {
@@ -190,7 +190,7 @@ func (r *Replica) considerResigning() {
 	case r.now.Sub(g.ungreetedSince) > 3*time.Second:
 		reason, best = "it does not hear enough of the witnesses", able[greeted]
 	case r.now.Sub(g.crampedSince) > crampedFor:
-		reason, best = refusesWrites, able[roomy]
+		reason, best = r.cramp(), able[roomy]
 	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && !r.finishes() && r.couldKeepTheLead(best):
 		reason = "its disk or its network is slow"
 	case r.now.Sub(g.remoteSince) > slowFor+2*pollEvery*time.Duration(rank(len(able) > 1)) && best.AsOf.After(g.remoteSince) && r.couldKeepTheLead(best):
@@ -225,5 +225,5 @@ func (r *Replica) resign(reason string, heir core.Peer) {
 
 // couldKeepTheLead reports whether another replica would not have to pass the lead straight back.
 func (r *Replica) couldKeepTheLead(n peers.Neighbour) bool {
-	return (!n.Cramped || r.refusedWrite != nil) && (n.Greeted || !r.directory.Greeted())
+	return (!n.Cramped || r.cramped()) && (n.Greeted || !r.directory.Greeted())
 }

@@ -32,7 +32,7 @@ const (
 const ProbeMessage = "halden-probe/v1\n"
 
 var (
-	errSignerStalled = errors.New("it is too slow for the ticks")
+	errSignerStalled = errors.New("it takes over " + signerStall.String())
 	errSignerVaries  = errors.New("its signatures of one message differ, so no order could be read back from the witnesses: use a signer that follows RFC 8032")
 )
 
@@ -42,6 +42,7 @@ type signer struct {
 	requests []*signature // oldest first; only the last can be under way
 	endedAt  time.Time    // when one last ended; zero before the first
 	failure  error        // why the last one to end or stall was no good; nil after a good one
+	slow     bool         // the last one to end took too long for a statement each tick
 	seed     seed
 }
 
@@ -155,7 +156,7 @@ func (r *Replica) askSigner(s *signer, message []byte) {
 
 // tendSigners notes the requests that have ended or stalled, and tries idle signers.
 func (r *Replica) tendSigners() {
-	longest := min(signerStall, max(r.config.Interval, time.Second)/3) // a statement takes three signatures
+	share := max(r.config.Interval, time.Second) / 3 // a statement takes three signatures
 	for _, s := range r.keys {
 		if s.inProcess() {
 			continue
@@ -164,7 +165,8 @@ func (r *Replica) tendSigners() {
 		s.requests = slices.DeleteFunc(s.requests, func(q *signature) bool {
 			age := r.now.Sub(q.since)
 			if q.job != nil && q.job.Done() {
-				if q.job, s.failure = nil, q.err; q.err == nil && age > longest {
+				s.slow = age > share
+				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
 					s.failure = errSignerStalled
 				}
 				if q.err == nil && r.makesSeed(q.message) {
@@ -174,7 +176,7 @@ func (r *Replica) tendSigners() {
 					s.failure = errSignerVaries
 				}
 				q.since, s.endedAt, age = r.now, r.now, 0
-			} else if q.job != nil && age > longest {
+			} else if q.job != nil && age > signerStall {
 				s.failure = errSignerStalled
 			}
 			return q.job == nil && (age > signatureLife || q.err != nil && age > choresEvery)
