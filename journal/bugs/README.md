@@ -726,3 +726,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2405](F2405-a-replica-got-the-witnesss-port.md) | setup gave a replica the witness's port | fixed |
 | [F2406](F2406-beginning-anew-after-the-primary-moved-on.md) | beginning anew failed if the primary had moved on | fixed |
 | [F2408](F2408-a-hoster-without-glue-is-removed.md) | the removal of a hoster without glue passed | fixed |
+| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
+| [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | **open** |
+| [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | **open** |

@@ -1,0 +1,11 @@
+# F2442: slow signers keep a leader with a full disk
+
+**Found by** a model trying to break the last fixes.
+
+**How it shows.** Every agent takes 360 ms, and only the leader's disk refuses a batch. The batch is not published.
+
+**Cause.** The fix of [F2242](F2242-a-slow-agent-kept-the-lead.md) calls both troubles cramped, so the leader sees nobody better.
+
+**Still open.** Not attempted. The keepalive must tell the two apart.
+
+**Test.** `TestBugSlowSignersKeepALeaderWithAFullDisk` is expected to fail.
