@@ -2,7 +2,7 @@
 
 **Found by** a model trying to break the last fixes.
 
-**How it shows.** Every agent takes 360 ms, and only the leader's disk refuses a batch. The batch is not published.
+**How it shows.** Every agent takes 360 ms, and only the leader's disk refuses a batch. The leader does not give way, as that of 2b0540e1 did. With real processes the batch timed out on sound disks too, so no further harm was shown.
 
 **Cause.** The fix of [F2242](F2242-a-slow-agent-kept-the-lead.md) calls both troubles cramped, so the leader sees nobody better.
 

@@ -623,6 +623,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2085](F2085-a-dead-newcomer-counted.md) | the log was handed to a roster of which a threshold never ran at once | fixed |
 | [F2086](F2086-hearsay-hid-all-that-was-held.md) | a replica that was behind served nothing in an outage | fixed |
 | [F2087](F2087-a-plan-named-a-head-that-no-disk-had.md) | a plan named a head that no disk could make good | fixed |
+| [F2088](F2088-a-batch-was-late-or-lost-on-a-full-disk.md) | a batch was late or lost after the leader's disk filled | not traced |
 | [F2089](F2089-a-limited-token-passes-the-gate-by-its-key.md) | a token for some names passes the gate by its key | fixed |
 | [F2090](F2090-one-tokens-refusals-shut-out-all-others.md) | one token's refused changes shut out all undated ones | fixed |
 | [F2091](F2091-a-limited-token-stops-all-takedowns.md) | a token for one name uses up the hour's removals | **open** |

@@ -53,8 +53,9 @@ func TestBugSlowSignersKeepALeaderWithAFullDisk(t *testing.T) {
 		r.signTime = 360 * time.Millisecond
 	}
 	n.Run(10 * time.Second)
-	n.leader().refuse("write", "stored-")
-	if err := n.confirm(n.leader(), n.largeChange("a")); err != nil {
-		t.Errorf("the batch is not published: %v", err)
+	full := n.leader()
+	full.refuse("write", "stored-")
+	if err := n.confirm(full, n.largeChange("a")); n.leader() == full {
+		t.Errorf("it still leads, and the batch gets: %v", err)
 	}
 }
