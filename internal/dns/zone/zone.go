@@ -128,3 +128,12 @@ func labels(dst [][]byte, name snapshot.Name) [][]byte {
 	}
 	return dst
 }
+
+// SerialOf returns the serial of s, if that is a zone.
+func SerialOf(s *snapshot.Snapshot) (uint32, bool) {
+	apex := FindApex(s)
+	if soa := SOA(apex, s.Lookup(apex)); soa != nil {
+		return soa.Serial, true
+	}
+	return 0, false
+}

@@ -153,6 +153,8 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 	case *orders.AbandonHistory:
 		p := r.orders().Proposal // while another is proposed, the operator has mistaken the id
 		return e.Roster == present && (p == nil || p.Roster == present), nil
+	case *orders.ResetSerial:
+		e.Head = r.head.Snapshot
 	case *orders.AddReplica:
 		return false, r.admitsChangeOfList(!slices.Contains(r.replicas(), e.Peer))
 	case *orders.RemoveReplica:

@@ -42,7 +42,7 @@ func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
 	if !putsBack(old, next) {
 		return !r.now.Before(r.leading.desk.putBackUntil)
 	}
-	was, _ := serialOf(old)
+	was, _ := zone.SerialOf(old)
 	kept := r.orders().Serial
 	covered := kept.Given && !zone.Newer(was, kept.Highest)
 	if covered && r.leading.book.confirmed(r.leading.term) >= r.leading.book.urgent {
@@ -51,7 +51,7 @@ func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
 	}
 	if !covered {
 		o := r.orders().Clone()
-		o.Serial.Given, o.Serial.Highest, o.Revision = true, was, r.env.Rand.Uint64()
+		o.Serial, o.Revision = kept.Covering(was, r.head.Snapshot, r.head.Number), r.env.Rand.Uint64()
 		r.revise(o, true)
 	}
 	if !r.orderOverdue() && r.leading.term.Firm { // witnesses whose disks are full still sign, and the others need not wait for those
@@ -62,16 +62,7 @@ func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
 
 // putsBack reports whether next has another serial than old, and no higher one.
 func putsBack(old, next *snapshot.Snapshot) bool {
-	was, had := serialOf(old)
-	serial, _ := serialOf(next)
+	was, had := zone.SerialOf(old)
+	serial, _ := zone.SerialOf(next)
 	return had && serial != was && !zone.Newer(serial, was)
-}
-
-// serialOf returns the serial of s, if that is a zone.
-func serialOf(s *snapshot.Snapshot) (uint32, bool) {
-	apex := zone.FindApex(s)
-	if soa := zone.SOA(apex, s.Lookup(apex)); soa != nil {
-		return soa.Serial, true
-	}
-	return 0, false
 }

@@ -26,6 +26,10 @@ const (
 	summedEntry
 )
 
+// detailEntry is a [SerialDetail], just before the last entry. Earlier releases stop at a kind that they do not know.
+// This one they read as a [rest], which the last entry then replaces.
+const detailEntry = restEntry
+
 // Entries returns the encoding of o. The same orders give the same bytes.
 func (o *Orders) Entries() (entries [][]byte) {
 	add := func(kind byte, m wire.Message) { entries = append(entries, append([]byte{kind}, wire.Marshal(m)...)) }
@@ -50,6 +54,9 @@ func (o *Orders) Entries() (entries [][]byte) {
 	for _, a := range o.Annexes {
 		add(annexEntry, &a)
 	}
+	if o.Serial.SerialDetail != (SerialDetail{}) {
+		add(detailEntry, &o.Serial.SerialDetail)
+	}
 	add(restEntry, rest{o})
 	return entries
 }
@@ -57,7 +64,7 @@ func (o *Orders) Entries() (entries [][]byte) {
 // FromEntries is the inverse of [Orders.Entries].
 func FromEntries(entries [][]byte) (*Orders, error) {
 	o := new(Orders)
-	for _, entry := range entries {
+	for i, entry := range entries {
 		var m wire.Message
 		switch {
 		case len(entry) == 0:
@@ -82,6 +89,8 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 		case entry[0] == removedEntry:
 			o.Removed = append(o.Removed, "")
 			m = (*ended)(&o.Removed[len(o.Removed)-1])
+		case entry[0] == detailEntry && i < len(entries)-1:
+			m = &o.Serial.SerialDetail
 		case entry[0] == restEntry:
 			m, o.Replicas = rest{o}, nil
 		default:
@@ -197,18 +206,6 @@ func (r *Refusal) Code(c *wire.Codec) {
 func (a *Annex) Code(c *wire.Codec) {
 	c.Digest(&a.File)
 	wire.Number(c, &a.Until)
-}
-
-func (s *Serial) Code(c *wire.Codec) {
-	c.Bool(&s.Given)
-	wire.Number(c, &s.Highest)
-	wire.Number(c, &s.AsOf)
-	wire.Number(c, &s.Resets)
-}
-
-func (e *ResetSerial) Code(c *wire.Codec) {
-	wire.Number(c, &e.Highest)
-	wire.Number(c, &e.AsOf)
 }
 
 func (e *RemoveReplica) Code(c *wire.Codec) {

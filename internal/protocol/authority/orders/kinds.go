@@ -119,27 +119,6 @@ func (e *AbandonHistory) Apply(o *Orders, _ uint64) (bool, error) {
 	return !old.Abandoned, nil
 }
 
-// ResetSerial makes a serial count as the highest of the statements up to AsOf, whatever came before.
-type ResetSerial struct {
-	Highest uint32
-	AsOf    uint64
-}
-
-func (e *ResetSerial) Apply(o *Orders, _ uint64) (bool, error) {
-	old := o.Serial
-	o.Serial = Serial{Given: true, Highest: e.Highest, AsOf: e.AsOf, Resets: old.Resets + 1}
-	return !old.Given || old.Highest != e.Highest || old.AsOf != e.AsOf, nil
-}
-
-// NoteSerial replaces the serial with what the log has added to it.
-type NoteSerial struct{ Serial }
-
-func (e *NoteSerial) Apply(o *Orders, _ uint64) (bool, error) {
-	old := o.Serial
-	o.Serial = e.Serial
-	return old != e.Serial, nil
-}
-
 // AddReplica lets a replica join.
 type AddReplica struct{ Peer core.Peer }
 
