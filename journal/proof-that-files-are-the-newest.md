@@ -6,18 +6,18 @@ Now a witness asks for proof, and sits out without it. The proofs are in [`trust
 | question | chosen | not chosen |
 | --- | --- | --- |
 | Whose record is it? | A file beside it, with the keys and the log | A longer header: the release before takes that for damage, so a step back of 30% would stop the log |
-| Are files without a mark the originals? | They were born before the newest stamp in them | Always sit out: an upgrade from version 5 stops all nodes at once. Ask the mirror: version 5 has none. Compare ctime and mtime: `chown -R` looks the same |
+| Are files without a mark the originals? | They were born before the newest stamp in them, and no tool has touched them since | Always sit out: an upgrade from version 5 stops all nodes at once. Ask the mirror: version 5 has none. Birth alone: built, and it missed a restore in place |
 | What if there is no time of birth? | The handle for NFS | Always sit out: a power cut of all would stop such a log. The ctime of a second file: `rsync` leaves that file alone |
 | Is the mirror the newest? | Whoever leaves it takes its mark. Once a sit-out elsewhere can have ended, nearly all peers must also say that the log has not gone on | Never let it vouch: restores of 4 in 30 every 9 s then stop the log (F130). Go by time alone: a restore during an outage would make the outage last for good |
 | Has an image run before? | Ask nearly all of the sample | Two thirds of it: built, and [broken](bugs/F2320-a-founders-first-backup.md). Leave a first record unmarked: each later unpacking would sign at once |
-| Is a file merely ahead of its mark, as after a crash? | A new log begins at an epoch that is drawn from its file's identity, and may lead its mark by 2¹⁸ | Carry the epoch in the export: that misses an empty disk |
+| Is a file merely ahead of its mark, as after a crash? | A new log begins at an epoch that is drawn from its file's identity, and may lead its mark by 2¹⁸. A restored one [leaps](bugs/F2473-a-later-backup-passed-for-being-ahead.md) | Carry the epoch in the export: that misses an empty disk |
+| Is this the first import? | It is of the very file that the export wrote | Trust a file that is fresh: a time-out would decide safety |
 
 **What is left.**
 
-- A snapshot of the disk, and the original folder of a key that has since run elsewhere: [F36](bugs/F36-an-old-disk-signs-twice.md).
-- A copy of an exported file that is imported a second time, into an empty folder.
-- An export that cannot see the mirror's folder, as from another container, or a run while its disk is not mounted. The mirror then vouches for 15 s, and after that if no peer knows of a later certificate.
-- Files of version 5 or 6 that were restored in place before this release first ran.
-- A restore, and then the log's files of a *later* backup without their marks. They pass for being ahead.
+- A snapshot of the disk: [F36](bugs/F36-an-old-disk-signs-twice.md).
+- The original folder of a key that has since run elsewhere, if no certificate shows that: [F2470](bugs/F2470-a-key-that-has-run-elsewhere.md).
+- A second import, in a log that has not moved: [F2471](bugs/F2471-an-export-is-imported-twice.md).
+- An export that cannot see the mirror's folder, or a run while its disk is not mounted.
 
 The Spin model has one rule for all of this, `mayBeOld`, and does not check these proofs.

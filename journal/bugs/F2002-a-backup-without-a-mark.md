@@ -12,4 +12,5 @@
 
 **Test.** `TestABackupFromBeforeTheUpgradeSitsOut`, and "an upgrade" in `TestWhatIsNoRestoreBeginsNoSitOut`.
 
-**Still open.** Files that were overwritten in place from a backup, before this release first ran, keep their times of birth and pass. `TestBugFilesThatWereRestoredInPlaceBeforeTheUpgradeSignTwice` shows it.
+**Files that were restored in place before the upgrade** keep their times of birth, and passed at first. But a restore changes the inode, which no tool can undo. So `identity` must not have changed since the newest stamp, nor the record but by a write of its own.
+A `chown -R` between the last signature and the upgrade looks the same, and costs that witness one sit-out. `TestFilesThatWereRestoredInPlaceBeforeTheUpgradeSitOut` plays four ways to restore.

@@ -68,7 +68,10 @@ func (l *Layout) importRecord(node int, data, records string) error {
 		return err
 	}
 	defer folder.Close()
-	return witness.Import(folder, record)
+	if err := witness.Import(folder, record); err != nil {
+		return err
+	}
+	return witness.AcceptCopy(folder)
 }
 
 // configure copies a node's configuration, with this host's paths.

@@ -3,6 +3,7 @@ package witness
 import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
 // A signersReader is the witness's [core.Crypto]. Through it the witness reads the list of
@@ -16,6 +17,7 @@ func (s signersReader) CheckCertificate(roster *cosign.Roster, c *cosign.Certifi
 	err := s.Crypto.CheckCertificate(roster, c)
 	if err == nil {
 		s.w.checkMemory(c)
+		s.w.lastSigned.note(c)
 	}
 	return err
 }
@@ -41,4 +43,44 @@ func (w *Witness) beginSitOut() {
 	w.forget()
 	w.record.SittingOut, w.forgotBy = true, w.sinceStart()
 	w.noteWrite(w.record.save())
+}
+
+// lastSigned says, of the certificates that this process has verified, which is the newest to list each peer.
+type lastSigned struct {
+	roster  *cosign.Roster // the latest of theirs; nil before the first
+	numbers []uint64       // by index in it; 0 if none does
+}
+
+func (l *lastSigned) note(c *cosign.Certificate) {
+	roster := c.Roster()
+	if l.roster == nil || roster.Generation > l.roster.Generation {
+		*l = lastSigned{roster, make([]uint64, len(roster.Witnesses))}
+	} else if roster.ID() != l.roster.ID() {
+		return
+	}
+	for i, number := range l.numbers {
+		if c.Aggregate.Signers.Has(i) {
+			l.numbers[i] = max(number, c.Number)
+		}
+	}
+}
+
+// remind sends a starting peer the newest certificate that lists it, if that is between its head and this
+// witness's. Catching up would skip it, and it may be all that shows that the peer's key has run elsewhere.
+func (w *Witness) remind(peer core.Peer, head uint64) (cost int) {
+	l := &w.lastSigned
+	if l.roster == nil {
+		return 0
+	}
+	i, listed := l.roster.Index(string(peer))
+	if !listed || l.numbers[i] <= head || l.numbers[i] >= w.head.Number {
+		return 0
+	}
+	certificate, err := w.ledger.CertificateAt(l.numbers[i])
+	if err != nil {
+		return 0
+	}
+	m := &wire.Published{Certificate: certificate}
+	w.env.Net.Send(m, peer)
+	return wire.CostOf(m)
 }

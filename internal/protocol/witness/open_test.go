@@ -8,16 +8,6 @@ import (
 	"halden.example/halden/internal/testkit/knownbug"
 )
 
-func TestBugFilesThatWereRestoredInPlaceBeforeTheUpgradeSignTwice(t *testing.T) {
-	if knownbug.Open(t, "F2002") {
-		return
-	}
-	m := newMachine(t)
-	m.shell(asVersion6("backup") + ";" + asVersion6("data") + "; cp -a backup/. data")
-	m.boot()
-	m.wantRefusal(m.w, m.proposal(after(m.head, "b"), 0), SittingOut)
-}
-
 func TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice(t *testing.T) {
 	if knownbug.Open(t, "F2004") {
 		return

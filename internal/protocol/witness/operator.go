@@ -121,6 +121,8 @@ type export struct {
 	record entries
 	keeper *keeperFile // nil if it was damaged under an earlier release, or the witness of version 6
 	owner  owner       // zero if an earlier release wrote the file
+
+	identity string // of the file that it was written to, or ""
 }
 
 func (e *export) Code(c *wire.Codec) {
@@ -131,6 +133,9 @@ func (e *export) Code(c *wire.Codec) {
 		}
 		if c.More(true) {
 			e.owner.Code(c)
+		}
+		if c.More(e.identity != "") {
+			c.String(&e.identity, math.MaxInt)
 		}
 	}
 }
@@ -147,7 +152,10 @@ func (e *entries) Code(c *wire.Codec) {
 //
 // Export can be repeated, but nothing here shows whether the first file was lost or
 // was used. So the second is a backup, and whoever imports it sits out.
-func Export(fsys disk.FS) ([]byte, error) {
+func Export(fsys disk.FS) ([]byte, error) { return ExportTo(fsys, "") }
+
+// ExportTo is [Export] for a file of that [disk.Identity].
+func ExportTo(fsys disk.FS, identity string) ([]byte, error) {
 	r, err := openRecord(fsys, time.Time{})
 	if r != nil {
 		defer r.log.Close()
@@ -160,7 +168,7 @@ func Export(fsys disk.FS) ([]byte, error) {
 		return nil, err
 	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), r.owner}))
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), r.owner, identity}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -168,9 +176,13 @@ func Export(fsys disk.FS) ([]byte, error) {
 	return file, nil
 }
 
-// Import puts an exported signing record in a folder that has none. A file must
-// be imported only once: after that it is a backup, which needs [DeclareRestore].
-func Import(fsys disk.FS, file []byte) error {
+// Import puts an exported signing record in a folder that has none. Another copy may have been
+// imported before, so the witness sits out if the log has gone on since the export.
+func Import(fsys disk.FS, file []byte) error { return ImportFrom(fsys, file, "") }
+
+// ImportFrom is [Import] from a file of that [disk.Identity], which the caller must then
+// delete. The very file that was given to [ExportTo] needs no sit-out.
+func ImportFrom(fsys disk.FS, file []byte, identity string) error {
 	r, keeper, err := parseExport(file)
 	if err != nil {
 		return err
@@ -179,6 +191,9 @@ func Import(fsys disk.FS, file []byte) error {
 	if left, err := openRecord(fsys, time.Time{}); left != nil {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
+	}
+	if !isTheOnlyExport(r, identity) && !r.SittingOut && !r.inDoubt() {
+		r.owner.Unless, r.owner.Moved = r.reach()+1, true
 	}
 	return install(fsys, r, keeper)
 }
@@ -207,7 +222,7 @@ func parseExport(file []byte) (r *record, _ *keeperFile, _ error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("not a whole exported signing record: %w", err)
 	}
-	if r.owner = e.owner; r.origin() == "" && !neverUsed(r) {
+	if r.owner, r.exportedTo = e.owner, e.identity; r.origin() == "" && !neverUsed(r) {
 		r.sitOut() // it may be of any log
 	}
 	return r, cmp.Or(e.keeper, lostKeeper()), nil

@@ -265,8 +265,8 @@ func TestAnOperatorsWordOutranksTheMirror(t *testing.T) {
 
 func (n *network) move(w *node, change func(file []byte) []byte) {
 	n.Kill(w.name)
-	file, moved := testnet.Must(Export(w.disk)), new(disk.Memory)
-	n.check(Import(moved, change(file)))
+	file, moved := testnet.Must(ExportTo(w.disk, "the file")), new(disk.Memory)
+	n.check(ImportFrom(moved, change(file), "the file"))
 	n.restart(w, moved)
 }
 

@@ -77,6 +77,7 @@ type record struct {
 	recordHeader
 	owner      owner
 	savedOwner []byte // its encoding on disk; nil if the folder has never had one
+	exportedTo string // the identity of the file that the export wrote, if the record comes from one
 
 	fsys   disk.FS
 	log    *disk.Log // on disk: the header, and then the votes
@@ -103,6 +104,10 @@ var errNoRecord = errors.New("the data folder has no usable signing record")
 // returned is an unsaved one that sits out. One that was restored from a backup is unsaved too, and sits
 // out or is in doubt. certified is the time of the newest certificate in the folder, if the caller knows it.
 func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
+	placed, err := disk.PlacedAt(fsys, recordName)
+	if err != nil {
+		return nil, fmt.Errorf("signing record: %w", err)
+	}
 	log, entries, origin, damage := disk.OpenMarked(fsys, recordName, recordSize)
 	if log == nil {
 		return nil, fmt.Errorf("signing record: %w", damage)
@@ -122,7 +127,7 @@ func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
 	}
 	proven := !mayBeOld(origin)
 	if err == nil && origin == disk.Unmarked && o == nil {
-		proven, err = bornBeforeItsContents(log, r, certified)
+		proven = bornBeforeItsContents(placed, r, certified)
 	}
 	if err == nil && o == nil && neverUsed(r) {
 		proven = false // nothing says for which key it was made
@@ -133,7 +138,7 @@ func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
 	}
 	r.fsys, r.log = fsys, log
 	if o != nil {
-		r.owner, r.savedOwner = *o, wire.Marshal(o)
+		r.owner, r.savedOwner = *o, wire.Marshal(ownerFile{o})
 	}
 	if !proven && !r.SittingOut {
 		r.sitOut()
@@ -149,7 +154,7 @@ func (r *record) sitOut() { r.SittingOut, r.Excused, r.restored, r.unsaved = tru
 
 // spare takes back the sit-out of a record that is a copy, on the condition in unless: see [owner].
 func (r *record) spare(unless uint64) {
-	r.SittingOut, r.restored, r.owner.Unless = false, false, unless
+	r.SittingOut, r.restored, r.owner.Unless, r.owner.Moved = false, false, unless, false
 }
 
 // lastStamped returns the time of the newest vote, or since if that is later.

@@ -20,14 +20,14 @@ type machine struct {
 	dir       string
 	folders   []*disk.Folder
 	head      *ledger.Tip
-	born      map[string]time.Time // by the network's clock, when a file's identity was first asked for
+	seen      map[string]time.Time // by the network's clock, when each of a file's real times was first seen
 	birthless bool                 // the file system keeps no such times
 }
 
 // newIdleMachine returns one that has never run.
 func newIdleMachine(t *testing.T) *machine {
 	n := newNetwork(t, 4, 3)
-	m := &machine{network: n, w: n.nodes[0], dir: t.TempDir(), born: map[string]time.Time{}}
+	m := &machine{network: n, w: n.nodes[0], dir: t.TempDir(), seen: map[string]time.Time{}}
 	t.Cleanup(m.stop)
 	n.check(Create(m.open(disk.OpenFolder, "data"), string(m.w.name)))
 	m.stop()
@@ -60,13 +60,21 @@ type inStep struct {
 
 func (f inStep) Identity(name string) (disk.Identity, error) {
 	id, err := f.Folder.Identity(name)
-	if err == nil && f.m.born[id.Word].IsZero() {
-		f.m.born[id.Word] = f.m.Wall()
+	if err != nil {
+		return id, err
 	}
-	if f.m.birthless {
-		return disk.Identity{Word: id.Word, Changed: f.m.born[id.Word]}, err
+	setBack := id.Changed.Sub(id.Written)
+	for _, t := range []*time.Time{&id.Born, &id.Changed} {
+		event := id.Word + t.String()
+		if f.m.seen[event].IsZero() {
+			f.m.seen[event] = f.m.Wall()
+		}
+		*t = f.m.seen[event]
 	}
-	return disk.Identity{Word: id.Word, Born: f.m.born[id.Word]}, err
+	if id.Written = id.Changed.Add(-setBack); f.m.birthless {
+		id.Born = time.Time{}
+	}
+	return id, nil
 }
 
 func (inStep) Background(work func()) *disk.Job {

@@ -97,8 +97,12 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
 	}
+	reminder := 0
+	if m.Nonce != 0 {
+		reminder = w.remind(from, m.Published)
+	}
 	if w.env.Net.Send(answer, from); !from.IsReplica() {
-		bill.Pay(wire.CostOf(answer))
+		bill.Pay(reminder + wire.CostOf(answer))
 	}
 
 	// A peer that asks has just come up. If it is in the sample, do not keep it waiting.

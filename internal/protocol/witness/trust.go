@@ -140,7 +140,7 @@ func (w *Witness) reviewDoubt() {
 	case w.signer != nil && w.published >= r.owner.Unless:
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
 		w.beginSitOut()
-	case !w.serving.Load() || w.signer != nil && (!w.sampled() || !nearlyAll(w.circle())):
+	case !w.serving.Load() || w.signer != nil && (!w.sampled() || !heardEnough(&r.owner, w.circle())):
 		return
 	}
 	if !w.record.unsaved {

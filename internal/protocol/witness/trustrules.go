@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/store/disk"
 )
 
 // This file is the rules that say whose newest files a folder holds, where [mayBeOld] alone would not. They only look.
 
-// Files of a release that kept no mark are the originals if they are older than what they hold, as no copy is.
-func bornBeforeItsContents(files *disk.Log, r *record, certified time.Time) (bool, error) {
-	return files.BornBefore(r.lastStamped(certified))
+// Files of a release that kept no mark are the originals if they are older than what they hold, as no copy is, and have not been touched since.
+func bornBeforeItsContents(placed time.Time, r *record, certified time.Time) bool {
+	return !placed.IsZero() && placed.Before(r.lastStamped(certified))
 }
 
 // A record speaks only for the key that it was made for, and those that it has seen as the next ones.
@@ -34,13 +33,19 @@ func vouchedUnless(r *record, idle time.Duration) uint64 {
 	return r.reach() + 1
 }
 
-// To believe that the log has not, the witness must hear from seven in eight of its circle. Two thirds could all be behind.
-func nearlyAll(circle []sampled) bool {
+// An import deletes its file, so the one that the export wrote is imported only once. A copy may have been imported before.
+func isTheOnlyExport(r *record, identity string) bool {
+	return identity != "" && identity == r.exportedTo
+}
+
+// To believe that the log has not gone on, the witness must hear from seven in eight of its circle. Two thirds could all be behind.
+// One that has moved has lost nothing, and so must not keep a log that has a threshold waiting for more.
+func heardEnough(o *owner, circle []sampled) bool {
 	silent := 0
 	for _, m := range circle {
 		if !m.answered {
 			silent++
 		}
 	}
-	return 8*silent <= len(circle)
+	return o.Moved || 8*silent <= len(circle)
 }

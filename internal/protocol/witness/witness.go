@@ -165,11 +165,12 @@ type Witness struct {
 	nextRollCall *rollCall // of a roster that has been offered, or nil
 	peerCache    peerCache // whom to ask if no replica answers
 
-	gossip   gossip          // compares heads and evidence with other witnesses
-	hearsay  []*cosign.Stamp // genuine, of roster, past head, and shown only in gossip; one a number at most
-	silence  silence         // since when nothing has come
-	budget   *budget.Budget  // what each peer may still ask
-	counters counters        // for the status and the log
+	lastSigned lastSigned      // what it can remind a starting peer of
+	gossip     gossip          // compares heads and evidence with other witnesses
+	hearsay    []*cosign.Stamp // genuine, of roster, past head, and shown only in gossip; one a number at most
+	silence    silence         // since when nothing has come
+	budget     *budget.Budget  // what each peer may still ask
+	counters   counters        // for the status and the log
 
 	serving  atomic.Bool   // see [Witness.Serving]
 	stranded atomic.Bool   // see [Witness.Stranded]

@@ -58,8 +58,8 @@ type FS interface {
 type Identity struct {
 	Word string
 	Born time.Time
-	// Changed is set only if Born is not. It is when the inode last changed, which is no sooner, and does not last.
-	Changed time.Time
+	// These do not last. Changed is when the inode last changed. Written is when the contents did, unless a tool has set it.
+	Changed, Written time.Time
 }
 
 // A Job is some work in the background. Until it is done, all that the work writes

@@ -2,5 +2,7 @@
 
 package disk
 
-// Identity implements [FS], but cannot tell files apart.
-func (d *Folder) Identity(string) (Identity, error) { return Identity{}, nil }
+import "os"
+
+// identify cannot tell files apart.
+func identify(*os.File, string) (Identity, error) { return Identity{}, nil }

@@ -68,7 +68,9 @@ func OpenLog(fsys FS, name string, size int) (*Log, [][]byte, error) {
 	return l, records, err
 }
 
-func (l *Log) fileName(i int) string { return fmt.Sprintf("%s.%d", l.name, i) }
+func logFile(log string, i int) string { return fmt.Sprintf("%s.%d", log, i) }
+
+func (l *Log) fileName(i int) string { return logFile(l.name, i) }
 
 func (l *Log) recover() ([][]byte, error) {
 	var found [2]epoch
@@ -151,6 +153,9 @@ func (l *Log) append(records [][]byte) error {
 	if l.epoch == 0 {
 		return l.rewrite(records)
 	}
+	if l.isForeign() {
+		return l.adopt(records)
+	}
 	if l.unsure {
 		if err := l.invalidateSpare(); err != nil {
 			return err
@@ -204,15 +209,10 @@ func (l *Log) Rewrite(records ...[]byte) error {
 	return l.mirror.Rewrite(records...)
 }
 
-func (l *Log) rewrite(records [][]byte) (err error) {
-	epoch := l.epoch + 1
-	if l.epoch == 0 {
-		if err := l.create(); err != nil {
-			return err
-		}
-		if epoch, err = l.firstEpoch(); err != nil {
-			return err
-		}
+func (l *Log) rewrite(records [][]byte) error {
+	epoch, err := l.nextEpoch()
+	if err != nil {
+		return err
 	}
 	next := epoch % 2
 	records = append([][]byte{Seal(logFormat, nil)}, records...)
@@ -230,7 +230,9 @@ func (l *Log) rewrite(records [][]byte) (err error) {
 	}
 	l.epoch = epoch
 	l.base, l.end = len(frame)/sectorSize, len(frame)/sectorSize
-	l.unsure, l.damage = false, nil
+	if l.unsure, l.damage = false, nil; l.mark != nil {
+		l.mark.foreign = false
+	}
 	return l.moveMark()
 }
 

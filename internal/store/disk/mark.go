@@ -20,6 +20,8 @@ type mark struct {
 	prefix string // of the names of marks; the file of just this name says that there must be one
 	file   string // the mark's name, or "" if the next write must make a new mark
 	stem   string // file without the log's position
+	// foreign says that the log's epoch came with files that may be a copy. Later backups of those go on from it too.
+	foreign bool
 }
 
 // An Origin is what a log's mark shows of its files.
@@ -44,6 +46,39 @@ func (l *Log) firstEpoch() (uint32, error) {
 	return Checksum([]byte(id.Word))>>2 | 1<<24 | 1, err
 }
 
+// lastLeap is the highest epoch from which [Log.nextEpoch] can leap, and leave room for centuries of rewrites.
+const lastLeap = 3 << 30
+
+func (l *Log) isForeign() bool { return l.mark != nil && l.mark.foreign }
+
+// nextEpoch returns that of a rewrite. After a restore it leaps, by a distance of its own,
+// so that no other backup's files are merely ahead of the new mark.
+func (l *Log) nextEpoch() (uint32, error) {
+	if l.epoch == 0 || l.isForeign() && l.epoch > lastLeap {
+		l.epoch = 0
+		if err := l.create(); err != nil {
+			return 0, err
+		}
+		return l.firstEpoch()
+	}
+	if !l.isForeign() {
+		return l.epoch + 1, nil
+	}
+	stem, err := l.mark.begin(l.fsys)
+	l.mark.file = ""
+	return l.epoch + 2*maxLead + (Checksum([]byte(stem))>>4 | 1), err
+}
+
+// adopt is the first write to a foreign log that keeps its records.
+func (l *Log) adopt(more [][]byte) error {
+	data, err := readAll(l.files[l.epoch%2])
+	e := readEpoch(data)
+	if err = cmp.Or(err, e.err); err != nil {
+		return err
+	}
+	return l.rewrite(append(e.records, more...))
+}
+
 // OpenMarked is like [OpenLog], and says where the log's files come from. Each later write keeps the mark up
 // to date. So the next write makes them [Original], and should be one that records what the caller has learned.
 func OpenMarked(fsys FS, name string, size int) (*Log, [][]byte, Origin, error) {
@@ -56,6 +91,7 @@ func OpenMarked(fsys FS, name string, size int) (*Log, [][]byte, Origin, error) 
 		log.Close()
 		return nil, nil, 0, err
 	}
+	log.mark.foreign = origin != Original
 	return log, records, origin, damage
 }
 
@@ -105,27 +141,32 @@ func (l *Log) readMark() (Origin, error) {
 
 // Remark makes the log's files [Original] as they are, even if there are none.
 func (l *Log) Remark() error {
+	if l.isForeign() && l.epoch != 0 {
+		return l.adopt(nil)
+	}
 	if l.mark.file == l.mark.stem+l.position() {
 		return nil
 	}
 	return l.moveMark()
 }
 
-// BornBefore reports whether the log's files were made, and their folder claimed, before t.
-func (l *Log) BornBefore(t time.Time) (bool, error) {
-	for _, name := range []string{l.fileName(0), l.fileName(1), identityFile} {
-		id, err := l.fsys.Identity(name)
+// PlacedAt returns when a log's files and their folder's claim were last made, or overwritten by a tool. Nothing writes
+// to the claim, and the log's own writes set both of a file's times. To open the log is such a write, so this comes first.
+// The time is zero if the file system cannot tell.
+func PlacedAt(fsys FS, log string) (time.Time, error) {
+	var times []time.Time
+	for _, name := range []string{logFile(log, 0), logFile(log, 1), identityFile} {
+		id, err := fsys.Identity(name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return false, err
+			return time.Time{}, err
+		} else if id.Word == "" {
+			return time.Time{}, nil
 		}
-		if name == identityFile && id.Born.IsZero() { // nothing writes to that file, so its last change will do
-			id.Born = cmp.Or(id.Changed, t)
-		}
-		if !id.Born.Before(t) {
-			return false, nil
+		if times = append(times, id.Born); name == identityFile || !id.Changed.Equal(id.Written) {
+			times = append(times, id.Changed)
 		}
 	}
-	return true, nil
+	return slices.MaxFunc(times, time.Time.Compare), nil
 }
 
 // hasPassed reports whether the log can have got to where it is from that position.
@@ -176,20 +217,26 @@ func (m *mark) advance(fsys FS, position string) error {
 	return m.renew(fsys, position)
 }
 
+func (m *mark) unnamed() string { return m.prefix + "~" }
+
+// begin makes the file that will be the next mark, and returns its stem.
+func (m *mark) begin(fsys FS) (string, error) {
+	if err := touch(fsys, m.unnamed()); err != nil {
+		return "", err
+	}
+	return m.stemOf(fsys, m.unnamed())
+}
+
 // renew replaces all marks with a new one. At no step can a crash leave none where one is expected.
 func (m *mark) renew(fsys FS, position string) error {
 	names, err := fsys.List()
 	if err != nil {
 		return err
 	}
-	unnamed := m.prefix + "~"
-	if err := touch(fsys, unnamed); err != nil {
+	if m.stem, err = m.begin(fsys); err != nil {
 		return err
 	}
-	if m.stem, err = m.stemOf(fsys, unnamed); err != nil {
-		return err
-	}
-	if err := fsys.Rename(unnamed, m.stem+position); err != nil {
+	if err := fsys.Rename(m.unnamed(), m.stem+position); err != nil {
 		return err
 	}
 	if err := fsys.Sync(); err != nil {
