@@ -60,6 +60,24 @@ func NewStampAgainstCertificate(s *Stamp, certificate []byte) *Evidence {
 	return &Evidence{Kind: StampAgainstCertificate, Number: s.Number, Stamps: []Stamp{*s}, Certificates: [][]byte{certificate}}
 }
 
+// AgainstLater completes e, which has only a stamp or a certificate, where the published log has no certificate of that
+// number. log is the published one at that number, and proof shows that the later certificate's extends it.
+func (e *Evidence) AgainstLater(certificate []byte, log Frontier, proof []byte) *Evidence {
+	return &Evidence{
+		Kind: StampAgainstCertificate, Number: e.Number, Stamps: e.Stamps,
+		Certificates: append(slices.Clone(e.Certificates), certificate), Frontier: log, Proof: proof,
+	}
+}
+
+// IsAgainstLater reports whether e has the form that [Evidence.AgainstLater] makes.
+func (e *Evidence) IsAgainstLater() bool {
+	if e.Kind != StampAgainstCertificate || len(e.Certificates) == 0 || len(e.Stamps)+len(e.Certificates) != 2 {
+		return false
+	}
+	last, err := PeekCheckpoint(e.Certificates[len(e.Certificates)-1])
+	return err == nil && last.Number > e.Number
+}
+
 // NewFork shows that the statement which s proposes does not extend log. That the
 // authority had signed log, one number earlier, is shown by either its stamp or
 // its certificate; the other is nil, and both are for the empty log.

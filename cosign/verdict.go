@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -61,6 +62,9 @@ func (r *Roster) checkEvidence(previous *Roster, e *Evidence) error {
 	case e.Kind == TwoStamps && has(2, 0):
 		return conflict(signed[0].Number == signed[1].Number &&
 			(signed[0].Root != signed[1].Root || e.Stamps[0].Statement != e.Stamps[1].Statement))
+	case e.IsAgainstLater():
+		published := Checkpoint{r.Origin, e.Frontier.size, e.Frontier.Root()}
+		return cmp.Or(conflict(published.Number == e.Number && published.Root != signed[0].Root), CheckConsistency(published, signed[1], e.Proof))
 	case e.Kind == StampAgainstCertificate && has(1, 1):
 		return conflict(signed[0].Number == signed[1].Number && signed[0].Root != signed[1].Root)
 	case e.Kind == TwoCertificates && has(0, 2):

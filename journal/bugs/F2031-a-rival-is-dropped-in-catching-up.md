@@ -12,4 +12,6 @@
 
 **Test.** `TestARivalInTheRecordOutlastsCatchingUp`, `TestARivalIsKeptUntilItsCertificateComes`.
 
-**Still open.** If no certificate of that number was ever given out, and every peer has dropped its vote, the rival is kept and logged, but no kind of evidence fits it. That takes a new kind, with a proof of consistency. `TestBugARivalAtANumberWithoutACertificateMakesNoEvidence` shows it.
+**A number without a certificate.** If none was ever given out, and every peer had dropped its vote, no kind of evidence fitted the rival. After 5 s a later certificate now takes its place, with the log's frontier and a proof of consistency.
+That is a second form of `stamp-against-certificate`, since a replica of the release before would not start beside a file of an unknown kind. That release cannot check it, so it travels under a new tag, which such nodes drop.
+`TestARivalAtANumberWithoutACertificateMakesEvidence` plays it, and `TestALaterCertificateProvesOnlyARival` tries to frame an honest authority.

@@ -69,6 +69,9 @@ func (e *evidence) proves(roster *Roster, kind string) bool {
 	case "two-stamps":
 		return rivals && e.stamps == 2 && first != last
 	case "stamp-against-certificate":
+		if f := e.frontier; len(e.claims) == 2 && e.stamps < 2 && last.Number > first.Number {
+			return f.Size == first.Number && f.Root() != first.Root && Extends(f.Size, last.Number, f.Root(), last.Root, e.proof)
+		}
 		return rivals && e.stamps == 1 && first.Root != last.Root
 	case "two-certificates":
 		return rivals && e.stamps == 0 && first.Root != last.Root && roster.Verify(e.certificates[0]) == nil && roster.Verify(e.certificates[1]) == nil

@@ -19,3 +19,14 @@ func TestAForkJustAfterAChangeOfKey(t *testing.T) {
 		t.Error("the old key frames the new one without its witnesses")
 	}
 }
+
+// Each has a stamp of statement 3, and the certificate of statement 5.
+func TestARivalAgainstALaterCertificate(t *testing.T) {
+	read := func(name string) []byte { return must(os.ReadFile("testdata/later/" + name)) }
+	roster := must(ParseRoster(read("roster")))
+	for name, holds := range map[string]bool{"rival": true, "honest": false, "false-frontier": false} {
+		if _, err := roster.CheckEvidence(read(name), nil); (err == nil) != holds {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

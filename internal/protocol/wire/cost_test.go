@@ -9,6 +9,7 @@ func TestNothingRestsOnALongMessageThatWasNotInvited(t *testing.T) {
 	answers := map[string]Message{
 		"Pending": new(AskPending), "Entries": new(AskEntries), "Certificates": new(AskCertificates),
 		"Anchor": new(AskAnchor), "Part": new(AskPart), "Evidence": new(Gossip), "Deposits": new(AskDeposits), "Promise": new(Claim),
+		"EvidenceAgainstLater": new(Gossip),
 	}
 	for _, k := range Kinds() {
 		byLeader := k.Name == "Proposal" || k.Name == "Lodge" || k.Name == "Published"

@@ -5,6 +5,7 @@ import "halden.example/halden/cosign"
 func init() {
 	register(60, Datagram, new(Gossip), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 2, Each: 20, All: 500}, Detour: Follow})
 	register(61, Bulk, new(Evidence), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 0.02, Each: 5, All: 20}, Detour: Follow})
+	register(62, Bulk, new(EvidenceAgainstLater), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 0.02, Each: 5, All: 20}, Detour: Follow})
 }
 
 // Gossip is what one witness tells another of its view of the log, so that the
@@ -34,3 +35,7 @@ const MaxEvidence = MaxSize - 16
 type Evidence struct{ Text []byte }
 
 func (m *Evidence) Code(c *Codec) { c.Bytes(&m.Text, MaxEvidence) }
+
+// EvidenceAgainstLater is [Evidence] of the form that [cosign.Evidence.AgainstLater] makes.
+// It has a tag of its own, because the release before would fine its sender for a forgery.
+type EvidenceAgainstLater struct{ Evidence }

@@ -107,17 +107,19 @@ func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
 	if !w.evidence.wants(charge{accused.Authority, e.Kind}, e.Number) {
 		return true
 	}
-	if err := accused.CheckEvidenceAfter(w.rosterAt(e.Number-1), e); err != nil {
+	previous := w.rosterAt(e.Number - 1)
+	if err := accused.CheckEvidenceAfter(previous, e); err != nil {
 		// It may hold for a peer that has a later roster.
 		return errors.Is(err, cosign.ErrOtherRoster) || e.Number > w.head.Number && len(e.Stamps) > 0 && e.Stamps[0].Roster != w.roster.ID() && !stampedBy(accused, &e.Stamps[0])
 	}
-	text := e.Bytes()
-	if !w.evidence.add(&storedEvidence{Evidence: e, key: accused.Authority, text: text}) {
+	e = accused.TrimEvidence(previous, e)
+	x := &storedEvidence{Evidence: e, key: accused.Authority, text: e.Bytes()}
+	if !w.evidence.add(x) {
 		return true
 	}
 	w.env.Log.Error("the authority has cheated: fetch /evidence and check it with halden verify", "kind", e.Kind.String(), "number", e.Number, "evidence", e.String())
-	if len(text) <= wire.MaxEvidence {
-		w.env.Net.Send(&wire.Evidence{Text: text}, slices.Concat(w.gossip.peers, w.directory.Replicas())...)
+	if !x.large() {
+		w.env.Net.Send(x.message(), slices.Concat(w.gossip.peers, w.directory.Replicas())...)
 	}
 	return true
 }
@@ -152,14 +154,14 @@ func (w *Witness) bequeath() {
 // which keep comparing fingerprints end up with the same. It reports whether
 // there was any.
 func (w *Witness) shareEvidence(to core.Peer) bool {
-	texts := w.evidence.sendable()
-	if len(texts) == 0 {
+	all := w.evidence.sendable()
+	if len(all) == 0 {
 		return false
 	}
-	newest, other := len(texts)-1, w.env.Rand.IntN(len(texts))
-	w.env.Net.Send(&wire.Evidence{Text: texts[newest]}, to)
+	newest, other := len(all)-1, w.env.Rand.IntN(len(all))
+	w.env.Net.Send(all[newest], to)
 	if other != newest {
-		w.env.Net.Send(&wire.Evidence{Text: texts[other]}, to)
+		w.env.Net.Send(all[other], to)
 	}
 	return true
 }

@@ -59,6 +59,13 @@ func (x *storedEvidence) title() string {
 
 func (x *storedEvidence) large() bool { return len(x.text) > wire.MaxEvidence }
 
+func (x *storedEvidence) message() wire.Message {
+	if x.IsAgainstLater() {
+		return &wire.EvidenceAgainstLater{Evidence: wire.Evidence{Text: x.text}}
+	}
+	return &wire.Evidence{Text: x.text}
+}
+
 func openEvidenceStore(fsys, mirror disk.FS, files []string, accused func(*cosign.Evidence) *cosign.Roster, log *slog.Logger) *evidenceStore {
 	s := &evidenceStore{fsys: fsys, mirror: mirror}
 	s.public.Store(new([]*cosign.Evidence))
@@ -172,12 +179,12 @@ func (s *evidenceStore) save() (failure error) {
 
 func (s *evidenceStore) all() []*cosign.Evidence { return *s.public.Load() }
 
-// sendable returns the texts that fit in a message, by number.
-func (s *evidenceStore) sendable() (texts [][]byte) {
+// sendable returns those that fit in a message, by number.
+func (s *evidenceStore) sendable() (messages []wire.Message) {
 	for _, x := range s.kept {
 		if !x.large() {
-			texts = append(texts, x.text)
+			messages = append(messages, x.message())
 		}
 	}
-	return texts
+	return messages
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
@@ -11,12 +12,16 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// A stamp or a certificate that conflicts with the published log is evidence only beside the log's own certificate
+// A stamp or a certificate that conflicts with the published log is evidence beside the log's own certificate
 // of that number, and catching up leaves most of those for later. This file keeps the one until the other has come.
+// If it does not come, a later certificate takes its place.
 
 const (
 	rivalsName, rivalsFormat = "rivals", "halden-rivals/v1"
 	maxSuspects              = 2 * maxCandidates
+
+	// awaitCertificate is how long a rival waits for the plainer evidence, which the release before can check too.
+	awaitCertificate = 5 * time.Second
 )
 
 // A suspect is half of some evidence: one stamp, or one certificate, that the authority has signed, of a number
@@ -25,6 +30,7 @@ type suspect struct {
 	half  *cosign.Evidence
 	root  cosign.Hash // that it claims
 	rival bool        // the published log has another. A jump leaves that unknown for a while
+	since time.Time   // when that was found, or zero if before the start
 }
 
 type suspects struct {
@@ -77,13 +83,38 @@ func (w *Witness) judge(s *suspect) bool {
 		return true
 	}
 	if known && !s.rival {
-		s.rival, w.suspects.unsaved = true, true
+		s.rival, s.since, w.suspects.unsaved = true, w.env.Clock.Now(), true
 		w.env.Log.Warn("the authority has signed a rival of the published log: looking for the certificate that proves it", "number", number)
 	}
 	if known {
 		w.catchup.Want(number)
 	}
+	if s.rival && w.env.Clock.Now().Sub(s.since) >= awaitCertificate {
+		w.proveByLater(s.half)
+	}
 	return false
+}
+
+// proveByLater holds a rival against the last certificate of its number's roster: the head's, or a handover's.
+func (w *Witness) proveByLater(half *cosign.Evidence) {
+	roster, later := w.rosterAt(half.Number), w.head.Number
+	if !w.evidence.wants(charge{roster.Authority, cosign.StampAgainstCertificate}, half.Number) {
+		return
+	}
+	if handover, err := w.ledger.Handover(roster.Generation + 1); err == nil {
+		later = handover
+	}
+	certificate, noCertificate := w.ledger.CertificateAt(later)
+	log, noFrontier := w.ledger.FrontierAt(half.Number)
+	hashes, noProof := w.ledger.ProveTree(later, half.Number)
+	if errors.Join(noCertificate, noFrontier, noProof) != nil {
+		return // until catching up has brought them
+	}
+	var proof []byte
+	for _, h := range hashes {
+		proof = append(proof, h[:]...)
+	}
+	w.keepEvidence(half.AgainstLater(certificate, log, proof))
 }
 
 // tendSuspects judges them again, and saves the rivals.
@@ -127,10 +158,10 @@ func readRivals(fsys disk.FS) (rivals []*suspect, err error) {
 		switch half, err := cosign.ParseEvidence(file); {
 		case err != nil:
 		case len(half.Stamps) > 0:
-			rivals = append(rivals, &suspect{half, half.Stamps[0].Root, true})
+			rivals = append(rivals, &suspect{half: half, root: half.Stamps[0].Root, rival: true})
 		case len(half.Certificates) > 0:
 			c, _ := cosign.PeekCheckpoint(half.Certificates[0]) // it was valid when it was saved
-			rivals = append(rivals, &suspect{half, c.Root, true})
+			rivals = append(rivals, &suspect{half: half, root: c.Root, rival: true})
 		}
 	}
 	return rivals, nil

@@ -107,3 +107,51 @@ func TestNoProofAgainstOneKeyDisplacesThatAgainstAnother(t *testing.T) {
 		}
 	}
 }
+
+// F2031. No certificate of number 1 is ever given out, and every peer has dropped its vote.
+func TestARivalAtANumberWithoutACertificateMakesEvidence(t *testing.T) {
+	for _, then := range []string{"nothing", "its certificate", "a change of key"} {
+		n := newNetwork(t, 4, 3)
+		w, others, first, rival, keys := n.nodes[0], n.nodes[1:], after(n.genesis, "a"), after(n.genesis, "b"), n.keys
+		if n.isolate(w); then != "its certificate" {
+			n.wantPiece(w, n.propose(rival, w))
+		}
+		n.leftOut = 1
+		n.propose(first, others...)
+		head := n.advance(first, 1, others...)
+		for _, o := range others {
+			n.check(o.record.settle(2))
+		}
+		n.lose = nil
+		n.RunUntil(5*time.Second, func() bool { return w.head.Number == head.Number })
+		switch then {
+		case "its certificate":
+			n.send(n.certificate(rival), w)
+		case "a change of key":
+			next := &testnet.Network{Authority: testnet.Generation(2, 1, 1).Authority, Keys: keys.Keys}
+			next.Roster = testnet.Must(keys.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, next.Authority.Verifier(), 3, keys.Roster.Listings())))
+			n.advance(n.handOver(head, next), 1, n.nodes...)
+		}
+		n.Run(20 * time.Second)
+		n.keys = keys
+		if n.wantEvidence(cosign.StampAgainstCertificate, n.nodes...); len(received[*wire.Evidence](n, w)) > 0 {
+			t.Errorf("after %s, the release before would take it for a forgery", then)
+		}
+	}
+}
+
+// F2474. Every witness would keep the padding, and send it to its peers and to every replica.
+func TestPaddingIsTakenOffEvidence(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	plain := twoStamps(n).Text
+	padded := testnet.Must(cosign.ParseEvidence(plain))
+	padded.Payload = make([]byte, 180_000)
+	n.send(&wire.Evidence{Text: padded.Bytes()}, n.nodes[0])
+	n.Run(3 * time.Second)
+	n.wantEvidence(cosign.TwoStamps, n.nodes...)
+	for _, w := range n.nodes {
+		if size := len(w.Evidence()[0].Bytes()); size != len(plain) {
+			t.Errorf("%s keeps %d bytes, and %d would do", w.name, size, len(plain))
+		}
+	}
+}

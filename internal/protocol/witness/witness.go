@@ -360,6 +360,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveGossip(from, m)
 	case *wire.Evidence:
 		w.receiveEvidence(from, m)
+	case *wire.EvidenceAgainstLater:
+		w.receiveEvidence(from, &m.Evidence)
 	}
 	// A claim about an old number needs that number's roster before even its signature can be checked.
 	if w.ledger.RosterLoads() != loads {
