@@ -18,6 +18,6 @@ Now a witness asks for proof, and sits out without it. The proofs are in [`trust
 - A snapshot of the disk: [F36](bugs/F36-an-old-disk-signs-twice.md).
 - The original folder of a key that has since run elsewhere, if no certificate shows that: [F2470](bugs/F2470-a-key-that-has-run-elsewhere.md).
 - A second import, in a log that has not moved: [F2471](bugs/F2471-an-export-is-imported-twice.md).
-- An export that cannot see the mirror's folder, or a run while its disk is not mounted.
+- A run while the mirror's disk is unmounted, within one boot: [F2472](bugs/F2472-a-mirror-out-of-sight.md).
 
 The Spin model has one rule for all of this, `mayBeOld`, and does not check these proofs.

@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -36,28 +38,46 @@ func openMirror(c *config.Witness, first *cosign.Roster, name string, log *slog.
 	return nil, nil
 }
 
-// mirrorNote is the file in a witness's data folder that says where its mirror is. The unit tells only the running witness.
+// mirrorNote is the file in a witness's data folder that says where its mirror is, and after a
+// NUL in which boot. The unit tells only the running witness. The mirror has the note too.
 const mirrorNote = "mirror-path"
 
-// LeaveMirror is for one who is about to use a witness's record without the mirror that it last had.
-// That mirror will lack what the key signs next, so it must not vouch for a backup any more.
+// bootID is the same in all containers of a machine. It is "" where the system has none.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}
+
+// LeaveMirror is for an export. A mirror that is missing within its boot may only be out of sight, as from another
+// container. Then the witness sits out, and so signs nothing until the log has gone on too far for that mirror to vouch.
 func LeaveMirror(data disk.FS) error {
-	path, err := disk.ReadFile(data, mirrorNote)
+	missing, err := retireMirror(data)
+	if missing {
+		return witness.SitOut(data)
+	}
+	return err
+}
+
+// retireMirror is for one who is about to use a witness's record without the mirror that it last had.
+// That mirror will lack what the key signs next, so it must not vouch for a backup any more.
+func retireMirror(data disk.FS) (missingWithinItsBoot bool, err error) {
+	note, err := disk.ReadFile(data, mirrorNote)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
-	if err := unmarkMirror(string(path)); err != nil {
-		return fmt.Errorf("the last mirror of the signing record cannot be retired: %w: delete that folder, or if it is another witness's, the file %q in the data folder", err, mirrorNote)
+	path, boot, _ := strings.Cut(string(note), "\x00")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return boot != "" && boot == bootID(), nil
 	}
-	return nil
+	if err := unmarkMirror(path); err != nil {
+		return false, fmt.Errorf("the last mirror of the signing record cannot be retired: %w: delete that folder, or if it is another witness's, the file %q in the data folder", err, mirrorNote)
+	}
+	return false, nil
 }
 
 func unmarkMirror(path string) error {
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	mirror, err := disk.OpenFolder(path)
 	if errors.Is(err, disk.ErrInUse) {
 		return nil // by the original of a folder that was copied, which keeps it up to date
@@ -70,28 +90,34 @@ func unmarkMirror(path string) error {
 // switchMirror leaves the last mirror, unless it is this one, and notes this one. mirror may be nil.
 func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
 	if mirror == nil {
-		return LeaveMirror(data)
+		_, err := retireMirror(data)
+		return err
 	}
 	path, err := filepath.Abs(mirror.Path())
 	if err != nil {
 		return err
 	}
-	// The mirror has the note too. Without it, an export may not have found the mirror, as after an earlier release.
-	if own, _ := disk.ReadFile(mirror, mirrorNote); string(own) != path {
+	noteOf := func(folder disk.FS) string {
+		note, _ := disk.ReadFile(folder, mirrorNote)
+		return string(note)
+	}
+	// With another note, an export may not have found the mirror, or have taken it for lost in a boot.
+	note := path + "\x00" + bootID()
+	if noteOf(mirror) != note {
 		if err := disk.Unmark(mirror); err != nil {
 			return err
 		}
 	}
-	if last, _ := disk.ReadFile(data, mirrorNote); string(last) != path {
-		if err := LeaveMirror(data); err != nil {
+	if noteOf(data) != note {
+		if _, err := retireMirror(data); err != nil {
 			return err
 		}
 	}
 	for _, folder := range []disk.FS{data, mirror} {
-		if last, _ := disk.ReadFile(folder, mirrorNote); string(last) == path {
+		if noteOf(folder) == note {
 			continue
 		}
-		if err := disk.WriteFile(folder, mirrorNote, []byte(path)); err != nil {
+		if err := disk.WriteFile(folder, mirrorNote, []byte(note)); err != nil {
 			log.Warn("cannot note where the mirror is: make room on the disk, and restart", "error", err)
 			return mirror.Remove(mirrorNote)
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"os"
@@ -9,7 +10,10 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -99,5 +103,72 @@ func TestAMirrorThatNoExportCouldHaveFoundVouchesForNothing(t *testing.T) {
 	record, _, origin, err := disk.OpenMarked(mirror, "record", 1<<10)
 	if testnet.Must(0, errors.Join(err, record.Close())); origin != disk.Restored {
 		t.Errorf("its origin is %v", origin)
+	}
+}
+
+// F2472.
+func TestAnExportThatCannotSeeTheMirrorBeginsASitOut(t *testing.T) {
+	if bootID() == "" {
+		prereq.Missing(t, "the system does not name its boots")
+	}
+	log := slog.New(slog.DiscardHandler)
+	for story, want := range map[string]bool{"in sight": false, "out of sight": true, "moved along": false, "lost in a boot": false} {
+		data, dir := new(disk.Memory), filepath.Join(t.TempDir(), "mirror")
+		run := func(dir string) {
+			mirror := testnet.Must(disk.OpenVolatile(dir))
+			testnet.Must(0, errors.Join(switchMirror(data, mirror, log), mirror.Close()))
+		}
+		testnet.Must(0, witness.Create(data, "w0"))
+		if run(dir); story != "in sight" {
+			testnet.Must(0, os.Rename(dir, dir+"-elsewhere"))
+		}
+		switch story {
+		case "moved along":
+			run(dir + "-elsewhere")
+		case "lost in a boot":
+			testnet.Must(0, disk.WriteFile(data, mirrorNote, []byte(dir+"\x00another boot")))
+		}
+		testnet.Must(0, LeaveMirror(data))
+		if sitsOut := witness.EndSitOut(data) == nil; sitsOut != want {
+			t.Errorf("with its mirror %s, sitting out is %v", story, sitsOut)
+		}
+	}
+}
+
+// vouchesAfter reports whether a mirror passes for the original after that has happened between two runs with it.
+func vouchesAfter(t *testing.T, between func(dir string, run func() disk.Origin)) bool {
+	data, dir := new(disk.Memory), filepath.Join(t.TempDir(), "mirror")
+	testnet.Must(0, witness.Create(data, "w0"))
+	run := func() disk.Origin {
+		mirror := testnet.Must(disk.OpenVolatile(dir))
+		defer mirror.Close()
+		testnet.Must(0, switchMirror(data, mirror, slog.New(slog.DiscardHandler)))
+		record, _, origin, err := disk.OpenMarked(mirror, "record", 1<<10)
+		testnet.Must(0, errors.Join(err, record.Rewrite([]byte("a vote")), record.Close()))
+		return origin
+	}
+	run()
+	between(dir, run)
+	satOut := witness.EndSitOut(data) == nil
+	return run() == disk.Original && !satOut
+}
+
+// Its disk may not have been mounted for a while after the boot.
+func TestAMirrorOfAnEarlierBootVouchesForNothing(t *testing.T) {
+	if vouchesAfter(t, func(dir string, _ func() disk.Origin) {
+		note := testnet.Must(os.ReadFile(filepath.Join(dir, mirrorNote)))
+		testnet.Must(0, os.WriteFile(filepath.Join(dir, mirrorNote), bytes.Replace(note, []byte(bootID()), []byte("another boot"), 1), 0o600))
+	}) {
+		t.Error("it passes for the original")
+	}
+}
+
+func TestBugAMirrorThatWasUnmountedForARunStillVouches(t *testing.T) {
+	if !knownbug.Open(t, "F2472") && vouchesAfter(t, func(dir string, run func() disk.Origin) {
+		testnet.Must(0, os.Rename(dir, dir+"-unmounted"))
+		run()
+		testnet.Must(0, errors.Join(os.RemoveAll(dir), os.Rename(dir+"-unmounted", dir)))
+	}) {
+		t.Error("it passes for the original, and lacks what was signed in that run")
 	}
 }

@@ -76,6 +76,18 @@ func DeclareRestore(fsys disk.FS) error {
 	})
 }
 
+// SitOut has the witness sit out, here or wherever its record is exported to.
+func SitOut(fsys disk.FS) error {
+	err := amend(fsys, func(r *record) error {
+		r.sitOut()
+		return nil
+	})
+	if errors.Is(err, errNoRecord) {
+		return nil
+	}
+	return err
+}
+
 // AcceptCopy spares the folder the sit-out that it owes only for being a copy. It is for a
 // network on one machine that has been copied whole, and of which no other part remembers more.
 func AcceptCopy(fsys disk.FS) error {

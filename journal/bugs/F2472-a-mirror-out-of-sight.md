@@ -1,0 +1,16 @@
+# F2472: a mirror that was out of sight went on vouching
+
+**Found by** the author of [the proofs](../proof-that-files-are-the-newest.md), by reasoning.
+
+**How it showed.** In tests with real folders, a mirror kept its mark through an export that could not see it, as from another container, and through a boot. It could then spare a restored backup its sit-out, as in [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md).
+
+**Cause.** A mirror that could not be found was taken for one that a boot had erased.
+
+**Fix.** The note that says where the mirror is also names the boot. If an export misses the mirror within that boot, the witness sits out where it is imported. And a mirror of an earlier boot still gives back its votes, but vouches for nothing.
+
+**Cost.** With a mirror on a second disk, files that are restored across a boot now cost a sit-out. Only Linux names its boots, so elsewhere nothing has changed.
+
+**Tests.** `TestAnExportThatCannotSeeTheMirrorBeginsASitOut`, `TestAMirrorOfAnEarlierBootVouchesForNothing`.
+
+**Still open.** A witness may *run* while its mirror is unmounted, within one boot. Once the mirror is back, it vouches for a backup for 15 s, and later if no peer knows of a newer certificate. `TestBugAMirrorThatWasUnmountedForARunStillVouches` shows it.
+A sit-out at a start that misses its mirror was built, and taken out again. A mirror that was deleted looks the same, so to delete those of intact witnesses would have stopped the log for good.
