@@ -14,4 +14,20 @@
 
 The machine grew quieter from run to run, so the lower figures of `steady` show no gain. In two fail-overs of three, the worst tick and the slowest changes took about 200 ms longer. That was not traced.
 
-Not measured: the rate of changes, and a signed zone behind Knot, whose versions are now [transferred whole](bugs/F1273-a-false-ixfr-is-cosigned.md).
+## A signed zone behind Knot
+
+Versions are now [transferred whole](bugs/F1273-a-false-ixfr-is-cosigned.md), unless `believe_ixfr` is set. 2b0540e1 and fd7118d9 ran in turn, on the same kind of machine. Times are in seconds.
+The race sets `believe_ixfr`, so for the default that line of `lab/race/field.go` was changed.
+
+    go run ./cmd/halden-lab race --delegations 100000 --nsec3 --duration 20s --out out/race
+
+| build | first load | an update's p50 | its p99 | re-signing | a replica's CPU for the updates |
+| --- | --- | --- | --- | --- | --- |
+| before | 10.4, 9.6, 10.0 | 1.99, 1.92, 2.00 | 2.98, 2.98, 2.98 | 8.4, 9.2, 8.1 | 1.6, 1.7, 1.7 |
+| after, with `believe_ixfr` | 9.7, 9.4, 9.8 | 1.98, 2.01, 1.99 | 2.96, 3.00, 2.99 | 9.2, 8.1, 8.1 | 1.7, 1.6, 1.7 |
+| before | 10.9, 9.6, 10.3 | 2.01, 1.99, 2.00 | 3.00, 2.98, 3.00 | 9.1, 9.3, 9.3 | 1.6, 1.8, 1.6 |
+| after, by default | 11.1, 10.5, 10.0 | **3.22, 3.42, 3.38** | **4.90, 4.95, 4.94** | 9.3, 8.3, 9.0 | **14.3, 14.2, 13.7** |
+
+So at 440,000 records the default costs an update 1.4 s, and a replica eight times the CPU. Both sides served the same records in all twelve runs.
+
+Not measured: the rate of changes, and larger zones by default.
