@@ -163,7 +163,6 @@ func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
 	version := func(serial int, mark string) string { return exampleWith(serial, "mark. TXT "+mark) }
 	p := n.startPrimary("Knot", version(100, "first"))
 	highest, published, offered, want := 100, 100, 100, "first"
-	putBack := 0 // an advanced serial that was put back counts after a restart, which is the rest of F2062
 	n.awaitLook(0, offered)
 
 	steps := slices.Repeat([]string{"hand", "put back", "kill", "order", "new", "new"}, 2)
@@ -177,15 +176,14 @@ func TestARandomHistoryOfVersionsAndChangesByHand(t *testing.T) {
 			published, want = published+1, mark
 		case "put back":
 			n.submit("--serial", "keep", "--zone", write(t, filepath.Join(t.TempDir(), "zone"), version(published-9, mark)))
-			putBack, published, want = max(putBack, published), published-9, mark
+			published, want = published-9, mark
 		case "kill":
 			p.killReplicas()
-			highest = max(highest, putBack)
 		case "order":
 			if out, err := output("halden", "serial", fmt.Sprint(offered), "--token-file", filepath.Join(n.dir, "token"), "--server", strings.Join(n.urls("authority"), ",")); err != nil {
 				t.Fatal(out)
 			}
-			highest, putBack = offered, 0
+			highest = offered
 		case "new":
 			highest, published, offered, want = highest+1, max(highest, published)+1, highest+1, mark
 			p.restart(version(offered, mark))

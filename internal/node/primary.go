@@ -48,27 +48,30 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary
 		head := r.Ledger().Head()
 		return head.Snapshot, head.Number, nil
 	}
-	p.Changes = func(number uint64) ([]snapshot.Change, error) {
-		changes, err := changesAt(r.Ledger(), number, p.Zone)
+	p.Changes = func(number uint64) ([]snapshot.Change, snapshot.Hash, error) {
+		changes, root, err := changesAt(r.Ledger(), number, p.Zone)
 		if errors.Is(err, ledger.ErrMissing) {
 			err = primary.ErrNotYet
 		}
-		return changes, err
+		return changes, root, err
 	}
 	return primary.Open(p)
 }
 
-// changesAt returns the changes of a published statement, with only their edits of one name.
-func changesAt(l *ledger.Ledger, number uint64, name snapshot.Name) ([]snapshot.Change, error) {
+// changesAt returns the changes of a published statement, with only their edits of one name, and the root of its zone.
+func changesAt(l *ledger.Ledger, number uint64, name snapshot.Name) (changes []snapshot.Change, root snapshot.Hash, err error) {
 	statement, err := l.Parsed(number)
-	if err != nil || statement.PayloadSize() == 0 {
-		return nil, err
+	if err != nil {
+		return nil, root, err
+	}
+	if statement.PayloadSize() == 0 {
+		return nil, statement.Snapshot, nil
 	}
 	payload, err := l.Payload(number)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		changes, err = snapshot.ChangesAt(statement.ChangesIn(payload), name)
 	}
-	return snapshot.ChangesAt(statement.ChangesIn(payload), name)
+	return changes, statement.Snapshot, err
 }
 
 // follow runs a follower, unless that is nil, until stop.

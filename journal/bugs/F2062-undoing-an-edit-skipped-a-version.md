@@ -6,10 +6,8 @@
 
 **Cause.** The order that covers a put-back has the published serial, even an advanced one. Followers began their count anew from every order.
 
-**Fix.** A follower that has read the log itself keeps its count, unless the operator sets it. One that has seen the primary below the highest serial raises an alarm when it reaches that serial.
+**Fix.** [The order](../what-the-serial-order-states.md) keeps both numbers: the cover, and the count from before it. A follower goes by the cover only for statements that it cannot read. A first fix kept the count in the followers' memory, and failed when all restarted.
 
-**Still open.** If every replica restarts after the put-back, none knows that the serial was advanced. Versions up to it are refused, and the one with that very serial is passed over in silence if it was made before the restart. An exact fix needs the order to keep both numbers.
+**Cost.** One more order after each put-back. A leader of an earlier release drops the second number.
 
-**Cost.** None.
-
-**Test.** `TestASerialThatWasAdvancedAndPutBackIsNotTaken`. `TestBugAfterARestartASerialThatWasPutBackCountsAsTaken` is expected to fail.
+**Test.** `TestASerialThatWasAdvancedAndPutBackIsNotTaken`, `TestAfterARestartASerialThatWasPutBackIsStillNotTaken`, and `TestRandomHistories`, which has no exception any more.

@@ -6,8 +6,8 @@
 
 **Cause.** A look waited 10 s for an IXFR and 10 s for an AXFR, and the standby's serial was read only before a look.
 
-**Fix.** A time-out ends the look, and the next look asks for the whole zone. After a look without a transfer, the standby's newest serial counts.
+**Fix.** Once the other server has been ahead for 5 s, a silence of 2 s ends the look. That is never done twice in a row, so two slow servers still get a version through. A first fix only let one time-out end the look, and took 12 s.
 
-**Cost.** None.
+**Cost.** Each replica asks the other server for its serial twice a second, in place of every 5 s.
 
-**Test.** `TestOneTimeOutOfThePrimaryIsEnoughToMove`.
+**Test.** `TestOnlyAHungPrimaryIsLeftInTheMiddleOfATransfer` and `TestOneTimeOutOfThePrimaryIsEnoughToMove`.

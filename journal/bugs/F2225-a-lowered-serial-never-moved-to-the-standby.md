@@ -6,10 +6,10 @@
 
 **Cause.** Only a transfer that succeeded renewed the highest serial.
 
-**Fix.** Every look does.
+**Fix.** Every look does. And an order that lowers the highest serial to 6 names the version 7, which is taken from the other server if the followed one sends nothing. It names none if 7 was the highest, or if a zone by hand has put the serial back: that is how a bad version is withdrawn, and the standby may still have it.
 
-**Still open.** The standby's present version is held back, with an alarm, and only its next is published. A follower cannot tell it from an old zone, as in [F2057](F2057-beginning-anew-brought-back-the-standbys-zone.md). The order would have to name the server that it is for.
+**Still open.** If all replicas restart between the order and their next look, 30 s at most, only the standby's next version is published. The status says so. The order has the serial that it replaced, but that may be an advanced one, and to go by it would bring back a version that an edit has undone.
 
-**Cost.** None.
+**Cost.** A standby that is stuck at exactly the next serial is believed while the primary is down.
 
-**Test.** `TestALoweredSerialLetsTheStandbysNextVersionOut`. `TestBugALoweredSerialHoldsBackTheStandbysPresentVersion` is expected to fail.
+**Test.** `TestALoweredSerialLetsTheStandbysNextVersionOut`, `TestALoweredSerialReleasesTheStandbysPresentVersion` and `TestAnOrderReleasesNoVersionThatItWithdraws`. `TestBugARestartForgetsWhichVersionAnOrderHasNamed` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [F2057](F2057-beginning-anew-brought-back-the-standbys-zone.md) believes only a serial that it has seen change.
 
-**Still open.** The fix stays, since without it an old zone replaces a confirmed one. The order would have to keep the serial that it replaced.
+**Fix.** [The order](../what-the-serial-order-states.md) says when that doubt has ended: once the highest serial has reached the one that the operator replaced, or a replica has seen both servers without an old serial.
 
-**Test.** `TestBugAfterAnOldOrderARestartHoldsBackTheStandbysVersion` is expected to fail.
+**Cost.** One more order after each `halden serial`.
+
+**Test.** `TestAnOldOrderHoldsBackNoVersionOfTheStandbys` and `TestAStandbyThatHasBegunAnewIsBelievedAfterARestart`.

@@ -298,14 +298,14 @@ func TestTheOtherPrimaryIsFollowedOnlyOnceItHasBeenAheadForAWhile(t *testing.T) 
 		p.load("")
 		p.after(time.Hour, "30 first")
 		standby.load("31 second")
-		p.after(2*probeEvery, "31 second")
+		p.after(2*aheadFor, "31 second")
 		if pass(2 * time.Minute); !strings.Contains(f.Status().Problem, "none to fall back on") || f.Status().BehindMS != 0 {
 			t.Errorf("with one server: %+v", f.Status())
 		}
 		p.load("30 first") // it comes back stale
 		p.after(time.Hour, "31 second")
 		p.load("32 first") // and now the standby is stale, though it answers
-		p.after(2*probeEvery, "32 first")
+		p.after(2*aheadFor, "32 first")
 		if p.after(time.Hour, "32 first"); *f.Status() != (Status{Serial: 32}) {
 			t.Errorf("at the end: %+v", f.Status())
 		}
@@ -318,6 +318,6 @@ func TestAReplicaThatStartsWithoutItsPrimaryFollowsTheStandby(t *testing.T) {
 		standby.load("2 second")
 		p.load("")
 		p.start(true, standby)
-		p.after(probeEvery, "2 second")
+		p.after(aheadFor, "2 second")
 	})
 }

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"strings"
@@ -45,7 +46,7 @@ func TestBeginningAnewBringsBackNoOldZoneOfTheStandbys(t *testing.T) {
 				p.after(pollEvery, "2 next")
 				p.load("")
 				standby.load("3 mended")
-				p.after(2*probeEvery, "3 mended")
+				p.after(2*aheadFor, "3 mended")
 			})
 		})
 	}
@@ -58,7 +59,7 @@ func TestHistoryThatIsStillFetchedIsCountedOnceItHasCome(t *testing.T) {
 		s.play(t, s.replica(), story[:2]...)
 		s.idle(noteEvery)
 		f := s.replica()
-		f.counter.Changes = func(uint64) ([]snapshot.Change, error) { return nil, ErrNotYet }
+		f.counter.Changes = func(uint64) ([]snapshot.Change, snapshot.Hash, error) { return nil, snapshot.Hash{}, ErrNotYet }
 		look(f)
 		must(0, f.counter.note(t.Context()))
 		f.counter.Changes = s.read
@@ -79,13 +80,17 @@ func TestASerialThatWasAdvancedAndPutBackIsNotTaken(t *testing.T) {
 	}
 }
 
-func TestBugAfterARestartASerialThatWasPutBackCountsAsTaken(t *testing.T) {
-	if knownbug.Open(t, "F2062") {
-		return
-	}
-	s := &site{authority: newAuthority("4 a")}
-	s.play(t, s.replica(), "offer 5 a", "hand wrong", "send 5 a", "hand right")
-	s.play(t, s.replica(), "offer 6 b", "want 7 b")
+func TestAfterARestartASerialThatWasPutBackIsStillNotTaken(t *testing.T) {
+	playStories(t, map[string]string{
+		"once":                "offer 8 a, hand wrong, send 8 a, hand right, offer 9 b, want 10 b",
+		"twice":               "offer 8 a, hand x, send 8 a, hand y, hand z, send 8 a, offer 9 b, want 9 b",
+		"below a true serial": "offer 9 bad, hand x, send 7 a, refuse 8 b, refuse 9 bad, offer 10 c, want 10 c",
+	})
+	// The version is older than a replica reads, and no follower has run since the edit.
+	s := &site{authority: newAuthority("9 bad")}
+	s.idle(lookBack)
+	s.play(t, nil, "hand x", "send 7 a")
+	s.play(t, s.replica(), "refuse 9 bad", "offer 10 c", "want 10 c")
 }
 
 // F2059: after a fail-over the primary is restored from a backup, and makes versions below the highest serial.
@@ -159,29 +164,38 @@ func TestAFalseIXFRIsMendedThoughThePublishedSerialRunsAhead(t *testing.T) {
 }
 
 // F2225: the primary is dead, and the operator lowers the highest serial for a standby that counts in its own way.
-func lowerForTheStandby(p *livePrimary) *livePrimary {
+func lowerForTheStandby(p *livePrimary, to uint32) *livePrimary {
 	standby := newStandby("7 second")
 	p.start(true, standby)
 	p.load("")
-	p.locked(func() { p.setHighest(6) })
+	p.locked(func() { p.setHighest(to) })
 	pass(time.Minute)
 	return standby
 }
 
 func TestALoweredSerialLetsTheStandbysNextVersionOut(t *testing.T) {
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
-		lowerForTheStandby(p).load("8 next")
-		p.after(2*probeEvery, "101 next")
+		lowerForTheStandby(p, 5).load("8 next")
+		p.after(2*aheadFor, "101 next")
 	})
 }
 
-func TestBugALoweredSerialHoldsBackTheStandbysPresentVersion(t *testing.T) {
+func TestALoweredSerialReleasesTheStandbysPresentVersion(t *testing.T) {
+	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
+		lowerForTheStandby(p, 6)
+		p.after(0, "101 second")
+	})
+}
+
+func TestBugARestartForgetsWhichVersionAnOrderHasNamed(t *testing.T) {
 	if knownbug.Open(t, "F2225") {
 		return
 	}
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
-		lowerForTheStandby(p)
-		p.after(0, "101 second")
+		p.load("")
+		p.setHighest(6)
+		p.start(true, newStandby("7 second"))
+		p.after(time.Minute, "101 second")
 	})
 }
 
@@ -197,10 +211,7 @@ func TestBeginningAnewBringsBackNoOldZoneOfThePrimarys(t *testing.T) {
 	})
 }
 
-func TestBugAfterAnOldOrderARestartHoldsBackTheStandbysVersion(t *testing.T) {
-	if knownbug.Open(t, "F2366") {
-		return
-	}
+func TestAnOldOrderHoldsBackNoVersionOfTheStandbys(t *testing.T) {
 	live(t, "5 first", func(_ *testing.T, p *livePrimary) {
 		p.setHighest(5)
 		must(0, p.publish("6 first", true))
@@ -225,6 +236,93 @@ func TestBeginningAnewLeavesTheStandbyWhateverComesBetween(t *testing.T) {
 			between(p)
 			p.locked(func() { p.setHighest(1) })
 			p.after(time.Hour, want)
+		})
+	}
+}
+
+// F2366: the serials have begun anew at both servers. Later the primary dies, and the standby gets ahead while no replica runs.
+func TestAStandbyThatHasBegunAnewIsBelievedAfterARestart(t *testing.T) {
+	live(t, "500 old", func(t *testing.T, p *livePrimary) {
+		standby := newStandby("1 new")
+		p.load("1 new")
+		must(0, p.publish("1 new", false))
+		p.setHighest(1)
+		f := p.follower(Config{}, p)
+		f.servers = append(f.servers, standby)
+		ctx, stop := context.WithCancel(t.Context())
+		for _, job := range f.jobs() {
+			go job(ctx)
+		}
+		pass(time.Minute)
+		stop()
+		p.load("")
+		standby.load("2 next")
+		p.start(true, standby)
+		p.after(2*aheadFor, "2 next")
+	})
+}
+
+// The primary is down to be restored, and the standby still has the version that the operator has undone.
+func TestAnOrderReleasesNoVersionThatItWithdraws(t *testing.T) {
+	for want, undo := range map[string]func(*livePrimary){
+		"8 good":      func(p *livePrimary) { must(0, p.publish("8 good", false)) },
+		"10 bad mend": func(p *livePrimary) { p.hand("mend") },
+	} {
+		live(t, "9 bad", func(_ *testing.T, p *livePrimary) {
+			p.start(true, newStandby("9 bad"))
+			p.load("")
+			undo(p)
+			for range 2 {
+				p.locked(func() { p.setHighest(8) })
+				p.after(10*time.Minute, want)
+			}
+		})
+	}
+}
+
+// A halting server is silent for a pause, several times, in each transfer.
+type halting struct {
+	*livePrimary
+	pause time.Duration
+	times int
+}
+
+func (h halting) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+	for range h.times {
+		heard := attemptIn(ctx).await()
+		sleep(ctx, h.pause)
+		if heard(); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return h.livePrimary.transfer(ctx, base, until)
+}
+
+// F2063: the standby gets ahead after a second.
+func TestOnlyAHungPrimaryIsLeftInTheMiddleOfATransfer(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause, standbysPause time.Duration
+		times                int
+		within               time.Duration
+		want                 string
+	}{
+		"it hangs":         {silenceLimit, 0, 1, aheadFor + probeEvery, "2 second"},
+		"it keeps sending": {time.Second, 0, 60, time.Minute, "2 first"},
+		"both are slow":    {9 * time.Second, 9 * time.Second, 1, 15 * time.Second, "2 second"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			live(t, "1 first", func(t *testing.T, p *livePrimary) {
+				standby := newStandby("1 first")
+				f := p.follower(Config{}, halting{p, c.pause, c.times})
+				f.servers = append(f.servers, halting{standby, c.standbysPause, 1})
+				for _, job := range f.jobs() {
+					go job(t.Context())
+				}
+				pass(time.Second)
+				p.load("2 first")
+				standby.load("2 second")
+				p.after(c.within, c.want)
+			})
 		})
 	}
 }

@@ -9,7 +9,7 @@
 //
 //   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
 //   - version.go says whether to publish it, by the rule of serial.go, and publish.go submits it;
-//   - compare.go and unchecked.go find an IXFR that was false, standby.go chooses between two servers, and status.go says how far the log is behind.
+//   - compare.go and unchecked.go find an IXFR that was false, standby.go and hung.go choose between two servers, and status.go says how far the log is behind.
 package primary
 
 import (
@@ -56,9 +56,9 @@ type Config struct {
 	Folder    disk.FS // the replica's data
 	Authority Authority
 	Orders    Orders
-	Changes   func(number uint64) ([]snapshot.Change, error) // those of a published statement; only their edits of the apex count
-	Leads     func(context.Context) bool                     // whether this replica does
-	Limit     func() snapshot.Limit                          // the log's; nil if it states none
+	Changes   func(number uint64) ([]snapshot.Change, snapshot.Hash, error) // those of a published statement, and its zone's root; only their edits of the apex count
+	Leads     func(context.Context) bool                                    // whether this replica does
+	Limit     func() snapshot.Limit                                         // the log's; nil if it states none
 	Log       *slog.Logger
 }
 
@@ -72,10 +72,12 @@ func (c Config) limit() snapshot.Limit {
 // A Follower follows a primary.
 type Follower struct {
 	Config
-	servers     []server               // the primary, and its standby if it has one
-	followed    atomic.Int32           // an index in servers
-	otherSerial atomic.Pointer[probed] // see [Follower.probe]; nil while that server does not answer
-	resets      atomic.Uint64          // of the order, as read before the copy was transferred
+	servers     []server                // the primary, and its standby if it has one
+	followed    atomic.Int32            // an index in servers
+	otherSerial atomic.Pointer[probed]  // see [Follower.probe]; nil while that server does not answer
+	resets      atomic.Uint64           // of the order, as read before the copy was transferred
+	counted     atomic.Pointer[tally]   // at the last look; nil before the first
+	looking     atomic.Pointer[attempt] // the transfer that [Follower.probe] may cut short, or nil
 	port        *dnsserver.Port
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
@@ -92,8 +94,10 @@ type Follower struct {
 	judged    bool               // a version has been
 	settled   bool               // a look has found nothing wrong, or the other server has been tried
 	trails    bool               // the followed server has had a serial below the present highest, after that was reached
+	named     bool               // see [namesNext]
+	wasCut    bool               // the last transfer was cut short, so the next gets all its time
 	wasSilent bool               // the last IXFR has timed out
-	highest   uint32             // the highest serial taken, when a version was last judged
+	highest   uint32             // the highest serial taken, at the last look
 	refused   bool               // no look has succeeded since a version was refused
 	standsIn  bool               // it has published the last version itself
 	waitedAt  time.Time          // when it last left a version to the leader
@@ -142,6 +146,7 @@ func (f *Follower) follow(ctx context.Context) {
 		order, err = f.Orders.Serial(ctx)
 	}
 	f.resets.Store(order.Resets)
+	f.recountAlone(ctx)
 	for retry := firstRetry; ctx.Err() == nil; {
 		pause, other := pollEvery, f.otherSerial.Load()
 		err := f.refresh(ctx)
@@ -185,15 +190,13 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.loading.Store(true)
 		defer f.loading.Store(false)
 	}
-	version, err := f.fetch(ctx)
+	version, err := f.fetchUnlessHung(ctx)
 	if err == nil {
 		f.trimmed, err = f.trim(version)
 	}
 	if err != nil {
 		f.health.failed("no transfer from the primary succeeds: this replica's log says why")
-		if published, number, _ := f.Authority.Published(ctx); f.judged && number != 0 && hasSOA(published, f.Zone) {
-			f.recount(ctx, published, number) // for [Follower.move]; if it fails, the next look tries again
-		}
+		f.recountAlone(ctx)
 		return fmt.Errorf("%w; %w", err, errNoTransfer)
 	}
 	if f.stepped {
@@ -227,6 +230,9 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.believed, f.refused, f.standsIn = nil, false, number != 0 || f.standsIn && !isNews
 		if !f.stepped {
 			f.noteUnchecked(nil)
+		}
+		if err == nil {
+			f.counter.renewed[f.followed.Load()].Store(f.resets.Load())
 		}
 		f.health.caughtUp()
 		f.share(ctx)

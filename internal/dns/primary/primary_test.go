@@ -91,7 +91,7 @@ func (a *authority) issue(lists ...[]snapshot.Edit) {
 		was := serialOf(s, root)
 		s, changes = must(zone.Apply(s, edits)), append(changes, snapshot.Change{Edits: edits})
 		if zone.Newer(was, serialOf(s, root)) && (!a.order.Given || zone.Newer(was, a.order.Highest)) {
-			a.order = writeapi.SerialOrder{Given: true, Highest: was, AsOf: a.order.AsOf, Resets: a.order.Resets}
+			a.order = a.order.Covering(was, a.head(), uint64(len(a.history)))
 		}
 	}
 	a.history, a.changes = append(a.history, s), append(a.changes, changes)
@@ -139,13 +139,13 @@ func (a *authority) NoteSerial(_ context.Context, old, next writeapi.SerialOrder
 	return nil
 }
 
-func (a *authority) read(number uint64) ([]snapshot.Change, error) {
+func (a *authority) read(number uint64) ([]snapshot.Change, snapshot.Hash, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if number <= a.pruned {
-		return nil, errors.New("pruned")
+		return nil, snapshot.Hash{}, errors.New("pruned")
 	}
-	return a.changes[number-1], nil
+	return a.changes[number-1], a.history[number-1].Root(), nil
 }
 
 func (a *authority) api() Authority {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/miekg/dns"
 
@@ -22,6 +23,9 @@ import (
 //   - It is higher after a serial was put back. The leader escrows that order before it takes the change.
 //   - It is lower after an advance. The log shows that, and the followers renew an order of it for as long as it lasts.
 //     For one that cannot read the log back to that order, the advanced serials count as taken: that can hold a version up, and never publishes one twice.
+//
+// A version with the highest serial itself is either the one that took it, or is passed over and must raise an alarm.
+// So if a zone by hand took that serial, its root is kept with it.
 
 const (
 	// An order is made at most once in noteEvery statements, since each goes to every witness. A pruned log keeps 600.
@@ -46,10 +50,11 @@ type tally struct {
 	order   writeapi.SerialOrder // from which it was counted
 	number  uint64               // of the statement; 0 if nothing is counted yet
 	highest uint32
-	kept    uint32 // what an order must say: also the serials that were put back, or are about to be
-	last    author // of the last change
-	seen    bool   // a change was read that takes highest, so that is no advanced serial
-	pending bool   // highest may be too high, for want of statements that the replica is still fetching
+	kept    uint32        // what an order must say: also the serials that were put back, or are about to be
+	sent    snapshot.Hash // the root of the zone that has taken highest; zero if that was a primary's version, or is not known
+	last    author        // of the last change
+	seen    bool          // a change was read that takes highest, so that is no advanced serial
+	pending bool          // highest may be too high, for want of statements that the replica is still fetching
 }
 
 // An author is what a change's edits show of who made it.
@@ -65,8 +70,9 @@ const (
 // A counter keeps a tally up to date. It is safe for concurrent use.
 type counter struct {
 	Config
-	mu   sync.Mutex
-	last tally
+	renewed [2]atomic.Uint64 // for each server, the operator's last order after which it has been seen without an old serial
+	mu      sync.Mutex
+	last    tally
 }
 
 // count returns the tally up to statement number at least. published is that one's zone, and has an SOA record.
@@ -77,70 +83,108 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// Only the operator's order says what the log does not. Any other stands in for statements, and may count an advanced serial.
+	// Only the operator's order says what the log does not. Any other stands in for statements.
 	t := c.last
 	if t.number == 0 || t.order.Resets != order.Resets || t.number < order.AsOf {
-		t = tally{number: order.AsOf, highest: order.Highest}
+		t = tally{number: order.AsOf, highest: order.Uncovered().Highest, sent: order.Sent}
 	}
+	if t.number < order.Until {
+		t = c.readOn(t, order.Uncovered(), order.Published, order.Until)
+	}
+	if t = c.readOn(t, order, serialOf(published, c.Zone), number); !t.pending {
+		c.last = t
+	}
+	return t, nil
+}
+
+// readOn adds the statements up to a number, whose zone has that serial. The order stands in for any that cannot be read.
+func (c *counter) readOn(t tally, order writeapi.SerialOrder, serial uint32, number uint64) tally {
 	if t.order != order {
-		t.kept = order.AtLeast(t.highest)
+		t.order, t.kept = order, order.AtLeast(t.highest)
 	}
-	t.order = order
-	// Read back to there. Unless those statements take a serial, before is the one that was published ahead of them.
-	var taken []uint32
-	n, before, isLast := number, serialOf(published, c.Zone), true
+	type take struct {
+		serial uint32
+		sent   snapshot.Hash
+	}
+	// Read back to the tally. Unless those statements take a serial, before is what was published ahead of them.
+	var taken []take
+	n, before, isLast, fetching := number, take{serial: serial}, true, false
 	for ; n > t.number && number-n < lookBack; n-- {
-		changes, err := c.Changes(n)
+		changes, root, err := c.Changes(n)
 		if err != nil {
-			t.pending = errors.Is(err, ErrNotYet) && len(taken) == 0
+			fetching = errors.Is(err, ErrNotYet)
 			break // or else it is pruned
+		}
+		if len(taken) == 0 {
+			before.sent = root
 		}
 		for _, change := range slices.Backward(changes) {
 			serials, advances, by := serialsOf(change.Edits, c.Zone)
 			if isLast {
 				t.last, isLast = by, false
 			}
-			if taken = append(taken, serials...); len(taken) == 0 {
-				before -= advances
+			for _, serial := range serials {
+				if taken = append(taken, take{serial: serial}); by == sender {
+					taken[len(taken)-1].sent = root
+				}
+			}
+			if len(taken) > 0 {
+				before = taken[len(taken)-1]
+			} else if advances > 0 {
+				before = take{serial: before.serial - advances}
 			}
 		}
 	}
-	if n > t.number || t.number == 0 && !order.Given {
-		if len(taken) > 0 {
-			before = taken[len(taken)-1]
+	if n > t.number || t.number == 0 && !t.order.Given {
+		if highest := t.order.AtLeast(before.serial); highest != t.highest || t.number == 0 {
+			if t.highest, t.sent = highest, (snapshot.Hash{}); highest == before.serial {
+				t.sent = before.sent
+			}
 		}
-		if t.highest = order.AtLeast(before); isLast {
+		if t.kept, t.seen, t.pending = t.highest, false, fetching; isLast {
 			t.last = unknown
 		}
-		t.kept, t.seen = t.highest, false
 	}
-	for _, serial := range slices.Backward(taken) {
-		if serial == t.highest || zone.Newer(serial, t.highest) {
-			t.highest, t.seen = serial, true
+	for _, one := range slices.Backward(taken) {
+		if one.serial == t.highest || zone.Newer(one.serial, t.highest) {
+			t.highest, t.sent, t.seen, t.pending = one.serial, one.sent, true, false
 		}
-		if zone.Newer(serial, t.kept) {
-			t.kept = serial
+		if zone.Newer(one.serial, t.kept) {
+			t.kept = one.serial
 		}
 	}
-	if t.number = max(t.number, number); !t.pending {
-		c.last = t
-	}
-	return t, nil
+	t.number = max(t.number, number)
+	return t
 }
 
-// note makes an order of the tally, if the present order and the published serial would not give it.
+// note makes an order of the tally, if the present order and the published zone would not give it.
 func (c *counter) note(ctx context.Context) error {
 	published, number, err := c.Authority.Published(ctx)
 	if err != nil || number == 0 || !hasSOA(published, c.Zone) {
 		return err
 	}
-	serial := serialOf(published, c.Zone)
 	t, err := c.count(ctx, published, number)
-	if err != nil || t.pending || t.order.AtLeast(serial) == t.kept || t.order.AsOf != 0 && number < t.order.AsOf+noteEvery {
+	if err != nil || t.pending || t.number != number {
 		return err
 	}
-	c.Log.Info("noting the highest serial among the orders", "serial", t.kept, "published", serial)
-	return c.Orders.NoteSerial(ctx, t.order, writeapi.SerialOrder{Given: true, Highest: t.kept, AsOf: number, Resets: t.order.Resets})
+	old, serial := t.order, serialOf(published, c.Zone)
+	next := writeapi.SerialOrder{Given: true, Highest: t.highest, AsOf: number, Resets: old.Resets}
+	next.Sent, next.Replaced = t.sent, old.Replaced
+	next.Cleared = old.Cleared || old.Resets > 0 && c.renewed[0].Load() == old.Resets && c.renewed[1].Load() == old.Resets
+	if t.kept != t.highest {
+		next = next.Covering(t.kept, published, number)
+	}
+	shown := old.Until == 0 && old.AtLeast(serial) == t.highest && t.kept == t.highest && t.mayBeOf(old.Sent, published.Root())
+	if next.Cleared == old.Cleared && (shown || old.AsOf != 0 && number < old.AsOf+noteEvery) {
+		return nil
+	}
+	c.Log.Info("noting the highest serial among the orders", "serial", t.highest, "published", serial)
+	return c.Orders.NoteSerial(ctx, old, next)
+}
+
+// mayBeOf reports whether a zone with one of those roots may be the one that has taken the highest serial.
+func (t tally) mayBeOf(roots ...snapshot.Hash) bool {
+	return t.sent == snapshot.Hash{} || slices.Contains(roots, t.sent)
 }
 
 // serialsOf returns the serials that a change takes, how often it advances the serial, and who made it.

@@ -13,7 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/snapshot"
 )
 
@@ -58,7 +58,9 @@ func (a *authority) idle(statements int) {
 
 // setHighest is what halden serial does.
 func (a *authority) setHighest(serial uint32) {
-	a.order = writeapi.SerialOrder{Given: true, Highest: serial, AsOf: uint64(len(a.history)), Resets: a.order.Resets + 1}
+	o := orders.Orders{Serial: a.order}
+	must((&orders.ResetSerial{Highest: serial, AsOf: uint64(len(a.history)), Head: a.head()}).Apply(&o, 0))
+	a.order = o.Serial
 }
 
 func TestSerials(t *testing.T) {
@@ -206,7 +208,6 @@ func TestVersionsCostNoOrderUnlessTheSerialsDiffer(t *testing.T) {
 
 // The model is one number: the highest serial of a version or a whole zone that was published. A version that is offered
 // goes out if and only if it is above that, so none goes out twice, and no old one undoes a change by hand.
-// The exception is the rest of F2062: a replica that counts from an order may refuse a version up to an advanced serial that was put back.
 func TestRandomHistories(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		highest := rapid.SampledFrom([]uint32{7, 1<<31 - 3, 1<<32 - 3}).Draw(r, "first")
@@ -214,23 +215,18 @@ func TestRandomHistories(t *testing.T) {
 		replicas := []*Follower{s.replica(), s.replica(), s.replica()}
 		which, names := rapid.IntRange(0, 2), rapid.SampledFrom([]string{" a", " b", " a x", " b x y"})
 		near := func(r *rapid.T) uint32 { return highest + uint32(rapid.IntRange(-3, 3).Draw(r, "step")) }
-		putBack := highest
-		var knows [3]bool // the replica has counted from before any such serial, and no order has replaced its count
 		raise := func(serial uint32) {
 			if zone.Newer(serial, highest) {
 				highest = serial
 			}
 		}
 		offer := func(r *rapid.T) {
-			serial, was, statements := near(r), s.head(), len(s.history)
+			serial, was := near(r), s.head()
 			i := which.Draw(r, "replica")
-			knows[i] = knows[i] || !zone.Newer(putBack, highest)
 			s.offer(replicas[i], fmt.Sprint(serial, names.Draw(r, "names")))
 			switch isNew, changed := zone.Newer(serial, highest), s.head().Root() != was.Root(); {
 			case !isNew && changed:
 				r.Fatalf("version %d was published after %d", serial, highest)
-			case isNew && !knows[i] && len(s.history) == statements && !zone.Newer(serial, putBack):
-				return
 			case isNew && slices.ContainsFunc(snapshot.Diff(s.head(), s.offered), func(e snapshot.Edit) bool { return e.Name != root }):
 				r.Fatalf("version %d was not published after %d", serial, highest)
 			case changed && !zone.Newer(serialOf(s.head(), root), serialOf(was, root)):
@@ -242,31 +238,24 @@ func TestRandomHistories(t *testing.T) {
 			"offer": offer, "offer too": offer,
 			"by hand": func(r *rapid.T) { s.issue(byHand(rapid.SampledFrom([]string{"x", "y"}).Draw(r, "name"))) },
 			"zone by hand": func(r *rapid.T) {
-				serial, was := near(r), serialOf(s.head(), root)
+				serial := near(r)
 				target := zoneOf(fmt.Sprint(serial, names.Draw(r, "names")))
 				changes := [][]snapshot.Edit{append(snapshot.Diff(s.head(), target), soaEdit(target, root, serial)), byHand("y")}
 				s.issue(changes[:rapid.IntRange(1, 2).Draw(r, "in its statement")]...)
-				if raise(serial); zone.Newer(was, serial) && zone.Newer(was, putBack) {
-					putBack = was
-				}
+				raise(serial)
 			},
 			"order": func(r *rapid.T) {
 				highest = near(r)
 				s.setHighest(highest)
-				putBack, knows = highest, [3]bool{}
 			},
 			"restart": func(r *rapid.T) {
 				i := which.Draw(r, "replica")
-				replicas[i], knows[i] = s.replica(), false
+				replicas[i] = s.replica()
 			},
 			"note": func(r *rapid.T) {
-				before := s.order
-				if must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context())); s.order != before {
-					knows = [3]bool{}
-				}
+				must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context()))
 			},
 			"prune": func(r *rapid.T) {
-				knows = [3]bool{}
 				s.idle(noteEvery)
 				must(0, replicas[which.Draw(r, "replica")].counter.note(t.Context()))
 				s.pruned = uint64(len(s.history) - rapid.IntRange(0, 4).Draw(r, "kept"))

@@ -113,12 +113,14 @@ func (r remote) askWith(ctx context.Context, key Key, request *dns.Msg, take fun
 	if r.TLS != nil {
 		dial = (&tls.Dialer{NetDialer: plain, Config: r.TLS}).DialContext
 	}
+	watcher := attemptIn(ctx)
+	heard := watcher.await()
 	conn, err := dial(ctx, "tcp", r.address)
-	if err != nil {
+	if heard(); err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	a, err := send(conn, key, request)
+	a, err := send(watched{conn, watcher}, key, request)
 	if err == nil {
 		a.limit = r.limit()
 		err = take(a.next)

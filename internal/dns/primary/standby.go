@@ -8,10 +8,13 @@ import (
 	"halden.example/halden/internal/dns/zone"
 )
 
-// Of a primary and its standby, a replica follows one until the other has had a higher serial than any before for probeEvery.
+// Of a primary and its standby, a replica follows one until the other has had a higher serial than any before for aheadFor.
 // Two signers make other signatures under one serial, so each move takes a whole transfer, and a brief lead must cause none.
 
-const probeEvery = 5 * time.Second
+const (
+	aheadFor   = 5 * time.Second
+	probeEvery = 500 * time.Millisecond
+)
 
 // A heard is something that one of the servers has said.
 type heard[T any] struct {
@@ -23,34 +26,69 @@ type heard[T any] struct {
 type probed struct {
 	heard[uint32]
 	resets uint64 // of the order, before the server was asked
-	// mayBeOld says that the operator has set the highest serial, and this one has not been seen to change since. It may be from before
-	// the serials began anew, for a secondary takes no lower one.
+	// mayBeOld says that the operator has set the highest serial, and that this one may be from before,
+	// for a secondary takes no lower one.
 	mayBeOld bool
 }
 
-// probe asks the server that is not followed for its serial, and hands that on once it is probeEvery old.
+// A sighting is what one server has said since the operator's last order.
+type sighting struct {
+	resets  uint64 // of that order
+	serial  uint32 // its first answer
+	suspect bool   // that was above the highest serial, while the old ones were too
+}
+
+// mayBeOld takes in an answer, and reports whether its serial may be from before the operator's order.
+func (f *Follower) mayBeOld(s *sighting, answer heard[uint32], resets uint64) bool {
+	if s.resets != resets {
+		*s = sighting{resets: resets, serial: answer.value}
+	}
+	t, renewed := f.counted.Load(), &f.counter.renewed[answer.from]
+	current := t != nil && t.order.Resets == resets && !t.pending
+	if answer.value != s.serial || current && !zone.Newer(answer.value, t.highest) {
+		renewed.Store(resets)
+	}
+	if renewed.Load() == resets || t != nil && t.order.Resets == resets && t.order.Cleared {
+		return false
+	}
+	s.suspect = s.suspect || current && (t.order.Replaced == 0 || zone.Newer(t.order.Replaced, t.highest))
+	return s.suspect || !current
+}
+
+// namesNext reports whether an order that has lowered the highest serial from old asks for the version with the very next, as [notAbove] advises.
+// It does not if that version is the one which it withdraws, or if a zone by hand has put the serial back.
+func namesNext(t tally, old, published uint32) bool {
+	return t.highest == t.order.Highest && zone.Newer(old, t.highest+1) && !zone.Newer(old, published)
+}
+
+// probe asks the server that is not followed for its serial, and hands each answer on once it is aheadFor old.
 func (f *Follower) probe(ctx context.Context) {
+	type dated struct {
+		*probed
+		at time.Time
+	}
+	var recent []dated
 	var last [2]*probed // of each server
-	for ctx.Err() == nil && len(f.servers) > 1 {
+	var sightings [2]sighting
+	for len(f.servers) > 1 && ctx.Err() == nil {
 		other, resets := 1-f.followed.Load(), f.resets.Load()
 		serial, err := f.servers[other].serial(ctx)
 		if f.health.probed(err == nil) && ctx.Err() == nil {
 			f.Log.Warn("the standby primary does not answer", "reason", err)
 		}
 		var now *probed
-		if was := last[other]; err == nil {
-			now = &probed{heard[uint32]{other, serial}, resets, resets > 0}
-			if was != nil && was.resets == resets {
-				now.mayBeOld = was.mayBeOld && was.value == serial
-			}
+		if was, answer := last[other], (heard[uint32]{other, serial}); err == nil {
+			now = &probed{answer, resets, resets > 0 && f.mayBeOld(&sightings[other], answer, resets)}
 			last[other] = now
 			f.health.otherHas(serial, was != nil && was.value != serial, now.mayBeOld)
 		}
-		if sleep(ctx, probeEvery) {
-			if old := f.otherSerial.Swap(now); now != nil && (old == nil || *old != *now) {
+		for recent = append(recent, dated{now, time.Now()}); len(recent) > 0 && time.Since(recent[0].at) >= aheadFor; recent = recent[1:] {
+			if ripe, old := recent[0].probed, f.otherSerial.Swap(recent[0].probed); ripe != nil && (old == nil || *old != *ripe) {
 				f.wake()
 			}
 		}
+		f.cutShort(f.otherSerial.Load())
+		sleep(ctx, probeEvery)
 	}
 }
 
@@ -69,6 +107,8 @@ func (f *Follower) move(other *probed, outcome error) bool {
 		f.Log.Info("following the other primary, which has the published serial", "standby", other.from == 1, "serial", other.value)
 	case !other.mayBeOld && (!f.judged || zone.Newer(other.value, f.highest)):
 		f.Log.Warn("following the other primary, which is ahead", "standby", other.from == 1, "serial", other.value)
+	case f.named && other.value == f.highest+1 && errors.Is(outcome, errNoTransfer):
+		f.Log.Warn("following the other primary, whose version the operator has asked for", "standby", other.from == 1, "serial", other.value)
 	default:
 		return false
 	}

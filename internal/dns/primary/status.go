@@ -9,12 +9,8 @@ import (
 	"halden.example/halden/internal/dns/zone"
 )
 
-const (
-	// slowAfter is how long a version may take to be transferred and published before that is a problem.
-	slowAfter = time.Minute
-	// A standby is lost once it has missed the probes of as long.
-	lostAfter = int(slowAfter / probeEvery)
-)
+// slowAfter is how long a version may take to be transferred and published, or a standby to answer, before that is a problem.
+const slowAfter = time.Minute
 
 // Status says how far the log is behind the primary. Anyone may read it, so it has neither the primary's address
 // nor anything of a version but its serial.
@@ -49,7 +45,7 @@ func (f *Follower) Status() *Status {
 		s.Problem = "the primary's IXFR was false, and its whole zone was taken instead: see that it uses no serial twice, and keeps every change in its journal"
 	case h.wholesFailed > 1:
 		s.Problem = "the primary does not send its whole zone, so a false IXFR would stand: this replica's log says why"
-	case h.probesFailed >= lostAfter:
+	case h.lost:
 		s.Problem = "one of the two primaries does not answer, so there is none to fall back on: this replica's log says why"
 	case h.other.mayBeOld && h.highest != nil && zone.Newer(h.other.serial, *h.highest):
 		s.Problem = fmt.Sprintf(`the other primary has serial %d, which may be from before "halden serial", so it is not followed: give it the present zone, or a new version`, h.other.serial)
@@ -66,7 +62,8 @@ type health struct {
 	since        time.Time // when the first look began that has not found the log current; or zero
 	transferred  bool      // the present look has its version
 	wasFalse     bool      // the last comparison found a difference
-	probesFailed int       // in a row
+	failingSince time.Time // when the first of the probes failed, of which none has succeeded; or zero
+	lost         bool      // that was slowAfter ago
 	wholesFailed int       // in a row, while the looks succeeded
 	highest      *uint32   // the highest serial taken, once a version has been judged
 	other        struct {  // the server that is not followed
@@ -122,10 +119,12 @@ func (h *health) tookWhole(ok bool) {
 // probed reports whether the standby has just become lost.
 func (h *health) probed(ok bool) (lost bool) {
 	h.note(func() {
-		if h.probesFailed++; ok {
-			h.probesFailed = 0
+		if h.failingSince = cmp.Or(h.failingSince, time.Now()); ok {
+			h.failingSince = time.Time{}
 		}
-		lost = h.probesFailed == lostAfter
+		was := h.lost
+		h.lost = !ok && time.Since(h.failingSince) >= slowAfter
+		lost = h.lost && !was
 	})
 	return lost
 }

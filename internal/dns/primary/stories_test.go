@@ -3,8 +3,6 @@ package primary
 import (
 	"strings"
 	"testing"
-
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // Each story showed a bug while versions were told apart by tags in the log. Where the rule of the highest serial
@@ -60,11 +58,16 @@ func TestAnotherZoneUnderARefusedSerialIsFetched(t *testing.T) {
 	})
 }
 
-// A zone by hand takes the serial 8, and an edit follows. The primary, which has had 7 all along, then makes an 8 of its own.
-func TestBugAVersionWhoseSerialAZoneByHandTookIsPassedOverInSilence(t *testing.T) {
-	if knownbug.Open(t, "F2390") {
-		return
-	}
+// F2390: a zone by hand takes the serial 8, and an edit follows. The primary, which has had 7 all along, then makes an 8 of its own.
+func TestAVersionWhoseSerialAZoneByHandTookRaisesAnAlarm(t *testing.T) {
+	playStories(t, map[string]string{
+		"after an edit":    "offer 7 a, send 8 b, hand x, refuse 7 a, refuse 8 c, offer 8 b, want 9 b x",
+		"after a put-back": "send 9 b, send 8 a, hand x, hand y, refuse 9 c, offer 9 b, want 10 a x y",
+		"after an order":   "send 1 b, order 1, hand x, refuse 1 c, offer 1 b, want 2 b x",
+	})
+	// The zone is older than a replica reads.
 	s := &site{authority: newAuthority("7 a")}
-	s.play(t, s.replica(), "offer 7 a", "send 8 b", "hand x", "refuse 7 a", "refuse 8 c")
+	s.play(t, nil, "send 8 b")
+	s.idle(lookBack)
+	s.play(t, s.replica(), "hand x", "refuse 8 c", "offer 8 b", "want 9 b x")
 }

@@ -42,6 +42,9 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		if err != nil {
 			return nil, err
 		}
+		if f.judged = true; !reset {
+			f.named = false
+		}
 		// A version that the primary has made after the highest serial was reached cannot be the one that took it.
 		f.trails = f.trails || zone.Newer(t.highest, own) && !raised
 		switch was := serialOf(published, apex); {
@@ -56,7 +59,7 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 			return nil, nil
 		case own == t.highest && !zone.Newer(own, was) && t.last == follower && f.believed != nil && recordsOf(published, apex) == *f.believed:
 			// What went out as this version came of a false IXFR, and no change by hand has followed.
-		case own == t.highest && (t.seen || !t.pending && !f.trails) && (t.last == editor && !zone.Newer(own, was) || t.last == unknown && zone.Newer(was, own)):
+		case own == t.highest && t.mayBeOf(version.Root(), f.copy.Root()) && (t.seen || !t.pending && !f.trails) && (t.last == editor && !zone.Newer(own, was) || t.last == unknown && zone.Newer(was, own)):
 			return nil, nil // changes by hand have followed it
 		case raised:
 			return nil, errOvertaken
@@ -72,14 +75,27 @@ func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, nu
 	if t, err = f.counter.count(ctx, published, number); err != nil {
 		return t, false, false, err
 	}
-	old := f.highest
+	old, wasCounted := f.highest, f.counted.Load() != nil
 	raised, reset = !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets.Swap(t.order.Resets)
-	f.judged, f.highest, f.trails = true, t.highest, f.trails && t.highest == f.highest && !reset
+	f.counted.Store(&t)
+	f.named = f.named && t.highest == old
+	f.highest, f.trails = t.highest, f.trails && t.highest == f.highest && !reset
 	if f.health.counted(t.highest); reset {
 		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
+		f.named = wasCounted && namesNext(t, old, serialOf(published, f.Zone)) || f.named && t.order.Sent == snapshot.Hash{}
 		f.leaveStandby(ctx, serialOf(published, f.Zone), old)
 	}
 	return t, raised, reset, nil
+}
+
+// recountAlone is [Follower.recount] without a version, for the choice between two servers. If it fails, the next look tries again.
+func (f *Follower) recountAlone(ctx context.Context) {
+	if len(f.servers) == 1 && !f.judged {
+		return
+	}
+	if published, number, _ := f.Authority.Published(ctx); number != 0 && hasSOA(published, f.Zone) {
+		f.recount(ctx, published, number)
+	}
 }
 
 // versionEdits returns the change that publishes a version. It ends by writing the SOA record twice: with the version's serial, and with

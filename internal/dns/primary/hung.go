@@ -1,0 +1,79 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// A server that hangs must not hold up the move to the other, and one that is sending a large zone must not be left.
+// So once the other is ahead, a transfer is cut short by a silence of hungAfter. That is never done twice in a row,
+// or two slow servers would cut each other short for ever.
+
+const hungAfter = 2 * time.Second
+
+var errHung = errors.New("the primary is silent, and the other one is ahead")
+
+// An attempt is a transfer that is under way.
+type attempt struct {
+	cancel context.CancelCauseFunc
+	since  atomic.Pointer[time.Time] // it has waited for the server since then; nil while it does not wait
+}
+
+type attemptKey struct{}
+
+// attemptIn returns that of a context, or else one that nobody watches.
+func attemptIn(ctx context.Context) *attempt {
+	if a, ok := ctx.Value(attemptKey{}).(*attempt); ok {
+		return a
+	}
+	return new(attempt)
+}
+
+func (a *attempt) await() (heard func()) {
+	a.since.Store(new(time.Now()))
+	return func() { a.since.Store(nil) }
+}
+
+// A watched connection tells an attempt of its waits.
+type watched struct {
+	net.Conn
+	*attempt
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	defer w.await()()
+	return w.Conn.Read(p)
+}
+
+// fetchUnlessHung is [Follower.fetch], until [Follower.cutShort].
+func (f *Follower) fetchUnlessHung(ctx context.Context) (*snapshot.Snapshot, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	a := &attempt{cancel: cancel}
+	if !f.wasCut {
+		f.looking.Store(a)
+		defer f.looking.Store(nil)
+	}
+	version, err := f.fetch(context.WithValue(ctx, attemptKey{}, a))
+	if f.wasCut = err != nil && context.Cause(ctx) == errHung; f.wasCut {
+		return nil, errHung
+	}
+	return version, err
+}
+
+// cutShort ends a silent transfer if the other server, which may be nil, is to be followed.
+func (f *Follower) cutShort(other *probed) {
+	a, t := f.looking.Load(), f.counted.Load()
+	if a == nil || t == nil || other == nil || other.mayBeOld || other.from == f.followed.Load() || !zone.Newer(other.value, t.highest) {
+		return
+	}
+	if since := a.since.Load(); since != nil && time.Since(*since) >= hungAfter {
+		a.cancel(errHung)
+	}
+}
