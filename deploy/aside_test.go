@@ -20,10 +20,16 @@ func TestARegistrantsUnfitRecordCostsOnlyItsName(t *testing.T) {
 	prereq.Long(t)
 	need(t, "knotd", "knotc", "named", "unbound", "dig")
 	t.Parallel()
-	for chain, policy := range map[string]string{"NSEC": "nsec3: off", "NSEC3": "nsec3: on, nsec3-salt-length: 0, nsec3-opt-out: on"} {
+	for chain, policy := range map[string]string{"NSEC": "nsec3: off", "NSEC3": "nsec3: on, nsec3-salt-length: 0, nsec3-opt-out: on", "ZONEMD": "nsec3: off"} {
 		t.Run(chain, func(t *testing.T) {
 			t.Parallel()
-			r := startSigner(t, "Knot", t.TempDir(), testport.Free(), policy)
+			dir := t.TempDir()
+			settings := knotSigning(dir, policy)
+			if chain == "ZONEMD" {
+				settings[len(settings)-1] = "zonemd-generate: zonemd-sha384, " + settings[len(settings)-1]
+			}
+			r := newRollover(t, startUnsigned(t, dir).startPrimary("Knot", rolloverZone(2), settings...))
+			awaitText(t, chain, r.sidecar.axfr)
 			awaitText(t, "DNSKEY", r.sidecar.axfr)
 			key := regexp.MustCompile(`(?m)^.*\sDNSKEY\s+257 3 13 (.*)$`).FindStringSubmatch(r.sidecar.axfr())
 			startUnbound(t, r.validator, r.sidecar.address, fmt.Sprintf("trust-anchor: %q\nval-bogus-ttl: 1", ". DNSKEY 257 3 13 "+key[1]))

@@ -18,4 +18,4 @@ A record gets its type back only if it is unfit, so nobody can hide a sound DS r
 
 **Why only two kinds.** They are what a registrant can choose. Any other malformed record is the operator's own, and to leave it out of an unsigned zone could change an answer with no failure to show it.
 
-**Beside ZONEMD** we could turn Unbound's own check off, since `halden resolver` checks the digest. But every Unbound with the earlier file would drop the zone, and so would whoever checks an exported one.
+**Beside ZONEMD** `halden resolver` checks the digest with the type given back, and the shipped file turns Unbound's own check off. Whoever else checks the digest refuses the zone until the record is corrected.

@@ -6,6 +6,10 @@
 
 **Fix.** The record is [set aside](../setting-a-record-aside.md) under a private type, and the checks give it its own type back. Only its name fails to validate.
 
-**A limit.** That cannot be done in a zone with ZONEMD, which is L16 of [the threat model](../../docs/threat-model.md#what-is-not-promised). As it stands, BIND refuses that zone. With any record changed, or without its digest, Unbound drops it.
+The check of a ZONEMD digest gives the type back too.
 
-**Tests.** `TestARegistrantsUnfitRecordCostsOnlyItsName`, `TestOnlyWhatTheSignerSignedAndNoWitnessWouldIsSetAside` and `TestBugARegistrantsShortDigestStopsTheZone`. `TestBugAShortDigestStopsAZoneWithZONEMD` shows the limit, and is marked.
+Under ZONEMD, any record at a label that is an NSEC3 hash stopped the zone as well. Of seven guesses at the digest of Knot 3.2.6, one matched: it leaves that name's own records out. Such a digest now counts if the signed chain has the name. Otherwise the records are dropped, and the digest is true.
+
+**Cost.** While such a record is published, other programs find the digest false. `halden resolver` of 2b0540e1 holds the zone back, as the gate did. An Unbound that still has `zonemd-check: yes` behind a newer one drops the zone, so the upgrade must renew its file, as for [F2055](F2055-unbound-dropped-a-sound-copy.md).
+
+**Tests.** `TestARegistrantsUnfitRecordCostsOnlyItsName`, `TestOnlyWhatTheSignerSignedAndNoWitnessWouldIsSetAside`, `TestBugARegistrantsShortDigestStopsTheZone`, `TestAShortDigestStopsNoZoneWithZONEMD` and `TestALabelThatIsAHashStopsNoZoneWithZONEMD`.

@@ -17,13 +17,16 @@ import (
 // asideBy is added to the type of a record that is set aside. The sum is in the private range of RFC 6895.
 const asideBy = 0xff00
 
-// Publishable returns a signer's zone as it is published: [WithoutSpares], and with those records set aside. It returns s itself if
-// a ZONEMD record covers them. last is nil, or an earlier result whose chain was whole: the cost then follows their difference.
+// Publishable returns a signer's zone as it is published: [WithoutSpares], and with those records set aside.
+// last is nil, or an earlier result whose chain was whole: the cost then follows their difference.
 func Publishable(s, last *snapshot.Snapshot) (_ *snapshot.Snapshot, err error) {
-	if errors.Is(s.CheckWithin(snapshot.MaxLimit), snapshot.ErrMalformed) && !SealsOf(s).ZONEMD {
+	if errors.Is(s.CheckWithin(snapshot.MaxLimit), snapshot.ErrMalformed) {
 		if s, err = setAside(s, last); err != nil {
 			return nil, err
 		}
+	}
+	if s, err = withoutShadowed(s, last); err != nil {
+		return nil, err
 	}
 	return WithoutSpares(s, last)
 }

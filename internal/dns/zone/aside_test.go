@@ -10,15 +10,14 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testport"
 	"halden.example/halden/snapshot"
 )
 
 // knotSigns returns what Knot makes of a registry's zone with some more lines.
-func knotSigns(t *testing.T, settings, lines string) *snapshot.Snapshot {
+func knotSigns(t *testing.T, settings, lines string, policy ...string) *snapshot.Snapshot {
 	s := &signer{bench: newBench(t, "knotd"), registry: newRegistry(1, 0, false)}
-	s.write("policy", "policy:\n  - id: p\n")
+	s.write("policy", "policy:\n  - id: p\n"+strings.Join(policy, ""))
 	s.write("zone", s.file()+lines)
 	s.address, _ = s.serve("knotd", "", knotConfig+settings)
 	var b Builder
@@ -65,15 +64,39 @@ func TestOnlyWhatTheSignerSignedAndNoWitnessWouldIsSetAside(t *testing.T) {
 	}
 }
 
-func TestBugAShortDigestStopsAZoneWithZONEMD(t *testing.T) {
-	if !knownbug.Open(t, "F1274") {
-		if err := Verify(must(Publishable(knotSigns(t, "    zonemd-generate: zonemd-sha384\n", shortDigest), nil)), nil); err != nil {
-			t.Error(err)
+// F1274
+func TestAShortDigestStopsNoZoneWithZONEMD(t *testing.T) {
+	t.Parallel()
+	s := must(Publishable(knotSigns(t, "    zonemd-generate: zonemd-sha384\n", shortDigest), nil))
+	if err := Verify(s, nil); err != nil {
+		t.Fatal(err)
+	}
+	if err := Verify(must(Apply(s, must(ParseEdits(strings.NewReader("add bad.test. 60 NS evil."))))), nil); err == nil {
+		t.Error("the digest no longer covers that name")
+	}
+}
+
+// F1274
+func TestALabelThatIsAHashStopsNoZoneWithZONEMD(t *testing.T) {
+	t.Parallel()
+	hash := func(name string) string { return dns.HashName(name, dns.SHA1, 0, "") + ".test." }
+	for _, c := range []struct {
+		optOut, record string
+		stays          bool
+	}{{"off", "NS a.", true}, {"on", "NS a.", false}, {"on", "CNAME a.", false}} {
+		signed := knotSigns(t, "    zonemd-generate: zonemd-sha384\n", "good.test. 60 TXT a\n"+hash("good.test.")+" 60 "+c.record+"\n",
+			"    nsec3: on\n    nsec3-salt-length: 0\n    nsec3-iterations: 0\n    nsec3-opt-out: "+c.optOut+"\n")
+		s := must(Publishable(signed, nil))
+		if err := Verify(s, nil); err != nil || has(s.Lookup(must(ParseName(hash("good.test.")))), dns.TypeNS) != c.stays || must(Publishable(signed, s)).Root() != s.Root() {
+			t.Errorf("%+v: %v", c, err)
+		}
+		if Verify(must(Apply(s, must(ParseEdits(strings.NewReader("add "+hash("test.")+" 60 NS evil."))))), nil) == nil {
+			t.Errorf("%+v: a delegation can be added at another hash", c)
 		}
 	}
 }
 
-// That is why a zone with ZONEMD is published whole, or not at all.
+// That is why no record is dropped that a ZONEMD record covers.
 func TestUnboundDropsAZoneThatLacksARecordOrItsDigest(t *testing.T) {
 	t.Parallel()
 	signed := knotSigns(t, "    zonemd-generate: zonemd-sha384\n", "d.test. 60 NS a.\nd.test. 60 NS b.\n")
@@ -96,7 +119,7 @@ func TestASavedVersionLoadsWithItsUnfitRecord(t *testing.T) {
 		for _, c := range []struct {
 			apex          string
 			forced, loads bool
-		}{{signed, false, true}, {plain, true, true}, {plain, false, false}, {signed + fmt.Sprintf("test. 60 ZONEMD 1 1 1 %096d\n", 0), true, false}} {
+		}{{signed, false, true}, {plain, true, true}, {plain, false, false}, {signed + fmt.Sprintf("test. 60 ZONEMD 1 1 1 %096d\n", 0), true, true}} {
 			path := filepath.Join(t.TempDir(), "zone")
 			must(0, os.WriteFile(path, []byte(c.apex+unfit), 0o600))
 			s, err := LoadVersion(nil, path, c.forced, func(string) {})

@@ -31,7 +31,7 @@ func LoadFileSaying(path string, say func(progress string)) (*snapshot.Snapshot,
 // LoadVersion is [LoadFileSaying] for a later version of a zone, whose name can be asked if the file needs it and does not give it.
 // If that is signed or forced, it may have the records that [Publishable] sets aside, since those cannot be corrected in the file.
 func LoadVersion(zoneName func() (snapshot.Name, error), path string, forced bool, say func(progress string)) (*snapshot.Snapshot, error) {
-	b := Builder{setsAside: func(s Seals) bool { return (s.DNSSEC || forced) && !s.ZONEMD }}
+	b := Builder{setsAside: func(s Seals) bool { return s.Any() || forced }}
 	return b.loadFile(zoneName, path, say)
 }
 

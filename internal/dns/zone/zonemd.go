@@ -52,7 +52,8 @@ func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 		case z.Serial != soa.Serial:
 			err = fmt.Errorf("the ZONEMD record is for serial %d, but the zone's is %d", z.Serial, soa.Serial)
 		case len(known) == 0:
-		case z.Digest != hex.EncodeToString(Digest(s, apex, digestHashes[z.Hash]())):
+		case z.Digest != hex.EncodeToString(Digest(s, apex, digestHashes[z.Hash]())) &&
+			!(SealsOf(s).DNSSEC && z.Digest == hex.EncodeToString(digestOf(s, apex, digestHashes[z.Hash](), asKnotDigests))):
 			err = errors.New("the ZONEMD record does not match the zone")
 		default:
 			return nil
@@ -63,9 +64,13 @@ func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 
 // Digest returns what a ZONEMD record of the simple scheme should hold.
 func Digest(s *snapshot.Snapshot, apex snapshot.Name, h hash.Hash) []byte {
+	return digestOf(s, apex, h, (*snapshot.Snapshot).Lookup)
+}
+
+func digestOf(s *snapshot.Snapshot, apex snapshot.Name, h hash.Hash, lookup func(*snapshot.Snapshot, snapshot.Name) []snapshot.Record) []byte {
 	var wire []byte
 	for _, name := range sortedNames(s) {
-		records := s.Lookup(name)
+		records := asSigned(name, lookup(s, name), apex)
 		for i := range records {
 			records[i].Data = canonical(records[i])
 		}
