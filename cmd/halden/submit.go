@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -156,11 +157,21 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 	return edits, err
 }
 
-// lostQuotes reports whether a string of a TXT record is an argument that would be split, or be cut at a semicolon.
+// lostQuotes reports whether an argument would be cut at a semicolon, or be split where a record may have any number of strings.
 func lostQuotes(args []string) bool {
-	i := slices.IndexFunc(args, func(arg string) bool { return strings.EqualFold(arg, "TXT") })
-	return i > 1 && slices.ContainsFunc(args[i:], func(arg string) bool { return strings.ContainsAny(arg, " \t;") && arg[0] != '"' })
+	inStrings := false
+	for i, arg := range args {
+		if strings.ContainsAny(quotedOrEscaped.ReplaceAllString(arg, ""), ";") || inStrings && strings.ContainsAny(arg, " \t") && arg[0] != '"' {
+			return true
+		}
+		if i > 1 && slices.Contains([]string{"TXT", "SPF", "AVC", "NINFO", "RESINFO", "WALLET", "ISDN"}, strings.ToUpper(arg)) {
+			inStrings = true
+		}
+	}
+	return false
 }
+
+var quotedOrEscaped = regexp.MustCompile(`\\.|"(\\.|[^"\\])*"`)
 
 func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err error) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
