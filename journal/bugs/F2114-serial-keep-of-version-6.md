@@ -6,6 +6,8 @@
 
 **Cause.** That program sends no `?serial=keep`, and without it the specification has the authority advance the serial.
 
-**Still open.** The request is exactly one that the specification tells the authority to complete, so either reading breaks a documented client. The changelog now has the step: upgrade submitters' `halden` with the replicas.
+**Still open.** Its two requests were recorded beside those of a Go program that follows the specification of 2b0540e1 and expects an advance. They differ only in the time. So whatever a replica does, it does to both.
+
+A fix was built all the same: keep the serial of an unsigned zone if the request is binary, asks for an early answer and comes from Go's HTTP library. The test below then passed. The same request from a documented program was confirmed with serial 7 in place of 8, so no DNS server would have fetched it. A takedown that never arrives is worse than a serial that is one too high, and to refuse both would stop programs that are right. The changelog has the step: upgrade submitters' `halden` with the replicas.
 
 **Test.** `TestBugTheRequestByWhichVersion6KeepsTheSerialAdvancesIt`.
