@@ -8,7 +8,7 @@ A witness takes in a batch only within the limit of its certified head, so a rep
 - **Why 2.5.** A difference removes at most the old zone, in fewer bytes than that takes, and writes at most the new one, with two more bytes for a name of at least seven.
   That was false as long as each changed RRset had its own edit: 100 empty records under a name of 193 bytes took 34 times their entry. Now one edit for the name is used where that is shorter.
 - **The first zone may bring the line with it.** A log without a zone has no client to stop. Any other log waits for its operator, since clients of a1858023 refuse the line.
-- **It only rises,** so replicas whose settings differ do not make it flap, and a change that one leader's gate has taken fits the next leader's statements.
+- **Under one key it only rises,** so replicas whose settings differ do not make it flap, and a change that one leader's gate has taken fits the next leader's statements.
 - **Not in the statement after a handover,** which every leader must draft alike.
 
 ## Options
@@ -20,4 +20,4 @@ A witness takes in a batch only within the limit of its certified head, so a rep
 | Raise the constants | Not built. One offer under a replica's transport key could then ask any witness of any log for 160 GiB |
 | Split a large version into several statements | Not built. A half-signed zone would be cosigned |
 
-**What it costs.** A thief of the authority's key can raise the limit, and then offer a batch that no witness can hold. That thief can stop the log in any case.
+**What it costs.** A thief of the authority's key can raise the limit, and then offer a batch that no witness can hold. That thief can stop the log in any case. [A change of the key](bugs/F2493-a-thiefs-limit-outlasted-the-key.md) takes the limit back.

@@ -8,8 +8,8 @@
 
 **Fix.** What a token adds and removes below its names counts against that token alone. The names that it was given count for all, as before.
 
-**Still open.** Only the leader knows the shares. The next leader counts them for all, so other takedowns are slowed until the average has decayed. To keep them takes a new field in the plan, of up to 10,000 entries. To forget them would give each token a new allowance with each leader.
+The leader tells the other replicas the 64 largest shares of what is published, and each keeps them in a file. So the next leader neither counts them for all, nor gives the token a new allowance.
 
-**Cost.** Several tokens that each have a large subtree may each remove the hour's share of the zone.
+**Cost.** Several tokens that each have a large subtree may each remove the hour's share of the zone. Losses that no replica has on its disk, as those of a leader's last second, count for all until the average has decayed. Replicas of earlier releases drop the message.
 
-**Test.** `TestATokenUsesUpOnlyItsOwnShareOfTheHoursLosses`. `TestBugANewLeaderCountsATokensLossesForAll` shows what is left.
+**Test.** `TestATokenUsesUpOnlyItsOwnShareOfTheHoursLosses` and `TestANewLeaderKnowsWhoseTheLossesWere`.

@@ -8,6 +8,8 @@
 
 **Fix.** Both hold after an unsigned zone too, and the second also for the first zone's file.
 
-**Still open.** The first zone's file may have expired signatures, and so may a zone that displaces an unsigned placeholder such as the example. That is how old root zones are replayed, which must go on working, and the gate cannot tell a replay from a slip. The status and the doctor raise an alarm at once.
+A first zone whose SOA record has a current signature is no replay, and may have no expired one, such as that of an offline key.
 
-**Test.** `TestTheFirstSignedVersionIsJudgedLikeAnyOther`, and `TestBugALogMayBeginWithExpiredSignatures` for what is left.
+**Still open.** A first zone's file passes if the signature of its SOA record has expired too, and so does such a zone that displaces an unsigned placeholder. That is how old root zones are replayed, which the guides promise, and a slip has the very same bytes. The status and the doctor raise an alarm at once.
+
+**Test.** `TestTheFirstSignedVersionIsJudgedLikeAnyOther`, `TestOnlyAnOldFirstZoneMayHaveExpiredSignatures`, and `TestBugALogMayBeginWithExpiredSignatures` for what is left.

@@ -6,10 +6,10 @@
 
 **Cause.** Only names that lost their NS records counted as lost.
 
-**Fix.** Delegations that a new NS or DNAME record hides count with those that the change removes.
+**Fix.** Delegations that a new NS or DNAME record hides count with those that the change removes, and also with those that are hidden already. The zone itself shows the latter, so nothing is remembered, and a registrant gains nothing by toggling a record.
 
-**Cost.** A change that adds a delegation reads the names of about 160 others.
+**Cost.** A change that adds a delegation reads the names of about 160 others. If it hides one of those, it may read them all, and overtakes no other change.
 
-**Still open.** Hidden delegations do not add up over the hour, so several changes may each hide up to a tenth. To add them up, what a removed cut uncovers must be counted too, or a registrant could spend everybody's allowance by toggling one record. Small counts are not known exactly, since only a sample is read. So a limit below a 64th of the zone's names can be passed unnoticed, by hidden delegations or by a hoster's customers (`TestBugAStrictLimitMissesAFewHiddenDelegations`).
+**Still open.** Only a sample is read, so a cut that hides a 160th of the delegations goes unseen about one time in three, and a smaller one more often. Such cuts can add up, or pass a limit below a 64th of the zone's names. The same goes for a hoster's customers. An exact count needs an index by ancestor.
 
-**Test.** `TestACutCountsForTheDelegationsThatItHides`, and `TestBugHiddenDelegationsDoNotAddUpOverAnHour` for what is left.
+**Test.** `TestACutCountsForTheDelegationsThatItHides`, `TestHiddenDelegationsAddUp`, and `TestBugAStrictLimitMissesAFewHiddenDelegations` for what is left.

@@ -87,9 +87,6 @@ func (c *checker) replay() error {
 		if s.Roster != last.roster.ID {
 			c.violate(Consent, "statement %d names a roster that is not in office", number)
 		}
-		if p.limit = s.Limit; p.limit < last.limit {
-			c.violate(InOrder, "statement %d lowers the log's limit", number)
-		}
 		p.changes, err = s.ChangesIn(e.Payload)
 		if p.snapshot, _ = last.snapshot.Apply(p.changes); err != nil || p.snapshot.Root() != s.Snapshot {
 			c.violate(NothingHidden, "the changes of statement %d do not give its snapshot", number)
@@ -99,6 +96,9 @@ func (c *checker) replay() error {
 			if c.require("handovers", err == nil, Consent, "the handover in statement %d: %v", number, err) {
 				p.roster = next
 			}
+		}
+		if p.limit = s.Limit; p.limit < last.limit && p.roster.SameAuthority(last.roster) {
+			c.violate(InOrder, "statement %d lowers the log's limit", number)
 		}
 		c.log = append(c.log, p)
 	}

@@ -132,3 +132,6 @@ func (roster *Roster) Usurped(h *Handover, next *Roster) (names []string) {
 	}
 	return names
 }
+
+// SameAuthority reports whether both name the same key as the authority's.
+func (r *Roster) SameAuthority(other *Roster) bool { return r.authority.Equal(other.authority) }

@@ -157,3 +157,8 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 		return nil
 	}), s.checkEntry(before, after))
 }
+
+// HasLapsed reports whether a zone's SOA record has no current signature, as in an old version that is replayed.
+func HasLapsed(s *snapshot.Snapshot, now time.Time) bool {
+	return keyringOf(s).signing(s.Lookup(FindApex(s)), dns.TypeSOA, now).by == nil
+}

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -56,6 +57,9 @@ func (r *Replica) noteChange() {
 // busy reports whether the sender of a new change must be told to wait.
 func (r *Replica) busy(c *wire.Change) bool {
 	load, size := r.backlog.Load.Plus(r.inbox.Load), len(c.Data)+c.Stored.Size
+	if r.isWholeZone(c) && !slices.ContainsFunc(r.inbox.changes, func(q *request) bool { return q.done != nil && r.isWholeZone(&q.change) }) {
+		return r.backlogFull(c, r.backlog.Load) // the rest may be waiting for its [turn]
+	}
 	if c.Stored.Size > 0 && r.hasItsBatches(c.Token, load) {
 		return true
 	}

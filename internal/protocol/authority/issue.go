@@ -79,7 +79,9 @@ func (r *Replica) issue(tick int64) {
 	if !afterHandover { // every leader must draft the same there
 		gated{r}.StateLimit(r.config.Limit)
 		top = top.Raised(g.limit)
-		handover, batchData = r.readyHandover()
+		if handover, batchData = r.readyHandover(); handover != nil && r.next.Authority != r.head.Roster.Authority {
+			top = r.withOwnLimit(top)
+		}
 		p = r.choose(queue, handover)
 	}
 	if p.batch != nil {

@@ -1,8 +1,11 @@
 package authority
 
-import "halden.example/halden/snapshot"
+import (
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
+)
 
-// A log's limit is in its statements, so that every witness and client knows it. It only rises. Releases before
+// A log's limit is in its statements, so that every witness and client knows it. Under one key it only rises. Releases before
 // limitsVersion cannot read such a statement, so a log states none until its operator sets one or its first zone needs one.
 
 // limitsVersion is the first version of the protocol whose witnesses sign a statement with a limit.
@@ -18,4 +21,13 @@ func (r gated) StateLimit(limit snapshot.Limit) bool {
 	}
 	r.leading.limit = max(r.leading.limit, limit)
 	return true
+}
+
+// withOwnLimit is for the statement that retires a key, whose thief may have raised the limit. That falls to the
+// operator's setting, but leaves the zone room to double.
+func (r *Replica) withOwnLimit(top *ledger.Tip) *ledger.Tip {
+	lowered := *top
+	lowered.Limit = min(top.Limit, max(r.config.Limit, snapshot.MaxSize, 2*snapshot.Limit(top.Snapshot.Size())))
+	r.leading.limit = min(r.leading.limit, lowered.Limit)
+	return &lowered
 }

@@ -12,6 +12,11 @@ import (
 func (r *Replica) followRecent() {
 	past := &r.dnssec.watch.Past
 	past.Tend(r.config.FS, followed{r}, r.head.Number, r.head.Snapshot, r.env.Clock.Wall())
+	if m := past.News(r.env.Clock.Wall()); m != nil {
+		for _, to := range r.neighbours() {
+			r.env.Net.Send(m, to)
+		}
+	}
 	if m := past.Question(r.now); m != nil {
 		for _, to := range r.neighbours() {
 			r.env.Net.Send(m, to)

@@ -12,19 +12,36 @@ import (
 
 // This file is the delegations that a change cuts off without touching them.
 
-// checkHidden refuses new cuts that hide as many delegations as may not be removed.
-func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost losses, quick bool) error {
+// checkHidden refuses new cuts that hide as many delegations as may not be removed, alone or with those that are hidden already.
+// The zone itself says how many those are, so a cut that is removed gives its share back.
+func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, quick bool) error {
 	if lost.cuts == nil {
 		return nil
 	}
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	cuts := slices.Sorted(slices.Values(lost.cuts))
 	isNew := func(n snapshot.Name) bool { _, found := slices.BinarySearch(cuts, n); return found }
-	count, err := countIfMany(old, limit, len(cuts), quick, func(name snapshot.Name) bool {
-		return isBelow(name, apex, isNew) && isDelegated(old, apex, name) && has(next.Lookup(name), dns.TypeNS)
-	})
+	newly := 0
+	isNewlyHidden := func(name snapshot.Name) bool {
+		is := isBelow(name, apex, isNew) && isDelegated(old, apex, name) && has(next.Lookup(name), dns.TypeNS)
+		if is {
+			newly++
+		}
+		return is
+	}
+	count, err := countIfMany(old, limit, len(cuts), quick, isNewlyHidden)
 	if count > 0 && count+min(lost.removed, limit) > limit {
 		return fmt.Errorf("the change removes %d of the %d delegations, and new NS or DNAME records would hide %d below them, but the limit is %d: leave those records out"+orForce, lost.removed, old.Delegations(), count, limit)
+	}
+	if newly == 0 || err != nil {
+		return err
+	}
+	newly, lost.tied = 0, true
+	count, err = countIfMany(old, limit, len(cuts), quick, func(name snapshot.Name) bool {
+		return isNewlyHidden(name) || name != apex && has(next.Lookup(name), dns.TypeNS) && !isDelegated(next, apex, name)
+	})
+	if count > limit && newly > freeRemovals {
+		return fmt.Errorf("new NS or DNAME records would hide %d delegations below them, which makes %d hidden ones, and the limit is %d: leave those records out"+orForce, newly, count, limit)
 	}
 	return err
 }

@@ -199,7 +199,7 @@ func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte, quick
 		forcible(zone.CheckRemovals(x.base, next, edits)),
 		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
 		x.policy.checkFinalDots(x.base, x.lost),
-		x.policy.checkHidden(x.base, next, x.lost, quick),
+		x.policy.checkHidden(x.base, next, &x.lost, quick),
 		x.policy.checkServed(x.base, next, x.lost, quick),
 		x.policy.checkGlue(x.base, next, x.lost),
 		forcible(checkOwnServers(x.base, next)),
@@ -336,6 +336,9 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	}
 	if validAt := verified.Inception(now); validAt.Sub(now) > zone.MaxEarly {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the clocks right, or turn the policy off", validAt.Format(time.RFC3339))
+	}
+	if !now.IsZero() && zone.SealsOf(s).DNSSEC && !zone.HasLapsed(s, now) {
+		return zone.CheckSuccession(snapshot.Empty(), s, zone.RecentKeys{}, now)
 	}
 	return nil
 }

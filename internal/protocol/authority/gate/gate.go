@@ -184,7 +184,10 @@ func (g *Gate) open() {
 	if base == nil {
 		return
 	}
-	g.average = g.log.Average()
+	if g.average = g.log.Average(); g.opened.IsZero() {
+		a := &g.log.Watch().Past.accounts
+		g.shares, a.awaited = a.clone(), nil // it judges those again
+	}
 	var lists [][]byte
 	for _, c := range changes {
 		if lists = append(lists, g.log.Data(c)); lists[len(lists)-1] == nil {
@@ -296,6 +299,9 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		x.err = ErrStaleBase
 	}
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
+	if err == nil {
+		err = g.shares.checkRoom(g.chargeOf(w, x, next.snapshot), next.snapshot, x.policy.limit)
+	}
 	allowed := w.Token == "" || w.allowed && w.token != nil
 	if err == errStale && allowed || w.token != g.log.Token(w.Token) {
 		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
@@ -354,8 +360,13 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 		return
 	}
 	g.slack = g.slack.Plus(w.Slack)
-	if g.shares.add(w.Token, x.lost.own, g.env.Clock.Wall()); x.policy.Off {
-		g.shares = shares{} // a forced change makes a new beginning
+	if c := g.chargeOf(w, x, next.snapshot); c.lost != (share{}) || c.grown != 0 {
+		a := &g.log.Watch().Past.accounts
+		a.awaited = append(a.awaited, c)
+		g.shares.add(c, g.env.Clock.Wall())
+	}
+	if x.policy.Off {
+		g.shares.forgetLosses()
 	}
 	g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 	if x.verified != nil || x.aloof {

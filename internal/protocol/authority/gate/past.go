@@ -2,6 +2,7 @@ package gate
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type Past struct {
 	next    *keptMemory // belongs to the job
 	offered *keptMemory // another replica's, or nil
 	askAt   time.Time   // when the next question is due
+
+	accounts accounts
 }
 
 type keptMemory struct {
@@ -80,6 +83,7 @@ type History interface {
 func (p *Past) Taken(c *intake.Change) {
 	if c.Force {
 		p.forced = append(p.forced, c.ID)
+		p.accounts.forgetLosses()
 	}
 }
 
@@ -88,9 +92,11 @@ func (p *Past) Tend(fs disk.FS, log History, number uint64, s *snapshot.Snapshot
 	if p.job != nil && p.job.Done() {
 		p.kept, p.job, p.next = *p.next, nil, nil
 	}
+	p.accounts.save(fs, now)
 	switch {
 	case p.job != nil:
 	case p.head.zone == nil:
+		p.accounts.read(fs)
 		// The file may be lost, or older than the ledger.
 		p.kept, p.head = readMemory(fs), head{number, s, log.NextDue(number)}
 		if m := p.kept; m.AsOf == 0 || m.AsOf < number && !m.Equal(m.With(s, now)) {
@@ -102,6 +108,7 @@ func (p *Past) Tend(fs disk.FS, log History, number uint64, s *snapshot.Snapshot
 		}
 		p.offered = nil
 	case number != p.head.number:
+		p.accounts.settle(log, number, now)
 		last := p.head
 		if last.number == 0 && log.ZoneAt(1) != nil {
 			last = head{number: 1, zone: log.ZoneAt(1)}
@@ -181,9 +188,10 @@ func (p *Past) Answer(q *wire.AskRecent) *wire.Recent {
 
 // Hear takes another replica's answer.
 func (p *Past) Hear(a *wire.Recent) {
-	if m := new(keptMemory); json.Unmarshal(a.Memory, m) == nil {
+	if m := new(keptMemory); json.Unmarshal(a.Memory, m) == nil && m.Gap != math.MaxUint64 {
 		p.offered = m
 	}
+	p.accounts.adopt(a.Memory)
 }
 
 // forcedAfter reports whether a forced change comes after that statement, and forgets those that do not.

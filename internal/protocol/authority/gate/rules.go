@@ -222,7 +222,7 @@ func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately, unseen
 // unless the time is not known. A zone that takes the place of an unsigned placeholder may be an old one, as a log's first zone may.
 func (p Policy) checkSuccession(old, next *snapshot.Snapshot, lost losses, recent zone.RecentKeys, now time.Time) error {
 	displaced := lost.removed > p.allowance(float64(old.Delegations())) // see [Policy.checkRemovals]
-	if now.IsZero() || displaced && !zone.SealsOf(old).DNSSEC {
+	if now.IsZero() || displaced && !zone.SealsOf(old).DNSSEC && zone.HasLapsed(next, now) {
 		return nil
 	}
 	return forcible(zone.CheckSuccession(old, next, recent, now))

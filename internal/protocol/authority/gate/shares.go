@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -9,14 +10,14 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
-// This file keeps one token from using up what others need: the hour's losses, and the gate's places and time.
+// This file keeps one token from using up what others need: the hour's losses, the zone's room, and the gate's places and time.
 
 // A share is what a token for some names has taken away below them, less what it has added. It can make any number of
 // delegations there, and remove them again, so that counts against the hour's limits for that token alone.
-// A new leader does not know whose it was, and counts it for all.
 type share struct{ removed, unsecured float64 }
 
 func (s share) plus(o share, times float64) share {
@@ -48,10 +49,37 @@ type shares struct {
 	byToken map[string]share
 	all     share
 	at      time.Time
+	grown   map[string]int // the bytes that each has added to the zone, less those that it has removed; they do not decay
 }
 
-// ofOthers returns the shares of all tokens but one.
-func (s *shares) ofOthers(token string, now time.Time) share {
+func (s *shares) clone() shares {
+	return shares{maps.Clone(s.byToken), s.all, s.at, maps.Clone(s.grown)}
+}
+
+// forgetLosses is for a forced change, which makes a new beginning.
+func (s *shares) forgetLosses() { *s = shares{grown: s.grown} }
+
+// freeGrowth is what any token may add while the zone has room.
+const freeGrowth = 1 << 20
+
+// checkRoom refuses to let a token for some names add more to the zone than it leaves free. Others may have removed its records.
+func (s *shares) checkRoom(c charge, next *snapshot.Snapshot, limit snapshot.Limit) error {
+	if own, free := min(s.grown[c.token]+c.grown, next.Size()), limit.Size()-next.Size(); c.grown > 0 && own > max(free, freeGrowth) {
+		return fmt.Errorf("this token would have added %d bytes to the zone, and would leave only %d for all others: remove records first, %s", own, free, zone.OrRaiseLimit)
+	}
+	return nil
+}
+
+// chargeOf is for a change that has passed, and makes next.
+func (g *Gate) chargeOf(w *waiter, x *examination, next *snapshot.Snapshot) charge {
+	c := charge{id: w.ID, token: w.Token, lost: x.lost.own}
+	if isLimited(w.token) {
+		c.grown = next.Size() - g.snapshot.Size()
+	}
+	return c
+}
+
+func (s *shares) decay(now time.Time) {
 	if now.Sub(s.at).Abs() >= time.Second {
 		left := s.leftAt(now)
 		maps.DeleteFunc(s.byToken, func(_ string, own share) bool { return math.Abs(own.removed)+own.unsecured < 0.01 })
@@ -60,6 +88,11 @@ func (s *shares) ofOthers(token string, now time.Time) share {
 			s.byToken[t], s.all = share{}.plus(own, left), s.all.plus(own, left)
 		}
 	}
+}
+
+// ofOthers returns the shares of all tokens but one.
+func (s *shares) ofOthers(token string, now time.Time) share {
+	s.decay(now)
 	others := share{}.plus(s.all.plus(s.byToken[token], -1), s.leftAt(now))
 	return share{max(0, others.removed), max(0, others.unsecured)}
 }
@@ -69,9 +102,15 @@ func (s *shares) leftAt(now time.Time) float64 {
 	return math.Exp(-float64(max(now.Sub(s.at), 0)) / float64(averageOver))
 }
 
-// add is for after [shares.ofOthers].
-func (s *shares) add(token string, more share, now time.Time) {
-	if more == (share{}) {
+func (s *shares) add(c charge, now time.Time) {
+	token, more := c.token, c.lost
+	if s.grown == nil {
+		s.grown = map[string]int{}
+	}
+	if s.grown[token] += c.grown; s.grown[token] <= 0 {
+		delete(s.grown, token)
+	}
+	if s.decay(now); more == (share{}) {
 		return
 	}
 	if s.byToken == nil {

@@ -3,11 +3,11 @@ package gate
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/orders"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/internal/testkit/testzone"
@@ -89,14 +89,21 @@ func TestTokensTakeTurnsAtTheGate(t *testing.T) {
 	b.want(t, "0", "1", "batch")
 }
 
-func TestBugANewLeaderCountsATokensLossesForAll(t *testing.T) {
-	if knownbug.Open(t, "F2091") {
-		return
+// F2491
+func TestATokenForSomeNamesLeavesRoomInTheZone(t *testing.T) {
+	b := benchWithTokens(testzone.New(10))
+	b.limit = 4 << 20
+	txt := func(name string, count int) string {
+		return "add " + name + ".test. 60 TXT" + strings.Repeat(" "+strings.Repeat("x", 99), count)
 	}
-	b := benchWithTokens(testzone.New(100))
-	b.useUpLosses(t, "remove %d.d0.test.")
-	b.Gate = New(b.env, b, b, Policy{})
-	if !b.takes(1, "remove d1.test.") {
-		t.Error("another token cannot remove its name")
+	for _, size := range []int{150, 5, 1} {
+		for i := 0; b.takes(0, txt(fmt.Sprint(size, "-", i, ".d0"), size)); i++ {
+		}
+	}
+	if !b.takes(1, txt("d1", 2)) {
+		t.Error("another token has no room")
+	}
+	if !b.takes(0, "remove 150-0.d0.test.") || !b.takes(0, txt("again.d0", 100)) {
+		t.Error("a removal gives the token no room back")
 	}
 }

@@ -208,6 +208,13 @@ func TestAServersAddressDoesNotGoBeforeItsCustomersHaveMoved(t *testing.T) {
 	}
 }
 
+// F2104: the zone is signed today, but the signature of its offline key has expired.
+func TestOnlyAnOldFirstZoneMayHaveExpiredSignatures(t *testing.T) {
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a")), start), "expired")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K", "a")), start), "")
+	wantError(t, Policy{}.checkSuccession(testzone.New(20), apexWith(3600, "Ka", "K:expired", "a"), losses{removed: 20}, zone.RecentKeys{}, start), "expired")
+}
+
 func TestBugALogMayBeginWithExpiredSignatures(t *testing.T) {
 	if knownbug.Open(t, "F2104") {
 		return
@@ -215,13 +222,14 @@ func TestBugALogMayBeginWithExpiredSignatures(t *testing.T) {
 	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a:expired")), start), "expired")
 }
 
-func TestBugHiddenDelegationsDoNotAddUpOverAnHour(t *testing.T) {
-	if knownbug.Open(t, "F2106") {
-		return
-	}
+// F2106
+func TestHiddenDelegationsAddUp(t *testing.T) {
 	s := state{snapshot: testzone.Edit(testzone.New(820), each(90, "add d%d.co.test. NS x.\nadd d%[1]d.org.test. NS x.")...)}
 	wantError(t, s.take(Policy{}, parse("add co.test. NS parked."), start), "")
 	wantError(t, s.take(Policy{}, parse("add org.test. NS parked."), start), "--force")
+	wantError(t, s.take(Policy{}, parse("add new.test. NS parked."), start), "")
+	wantError(t, s.take(Policy{}, parse("remove co.test."), start), "")
+	wantError(t, s.take(Policy{}, parse("add org.test. NS parked."), start), "")
 }
 
 func TestBugALoweredTTLIsForgottenWithAllDisks(t *testing.T) {
