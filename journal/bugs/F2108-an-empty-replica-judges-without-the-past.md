@@ -6,10 +6,8 @@
 
 **Cause.** It took what it had not seen for long past. A replica with an old disk did likewise, and any forced change wiped the keys' ages.
 
-**Fix.** What a replica has not seen, it takes to have happened just now, and it [asks the others](../judging-as-a-validator-would.md) for better. Force leaves the keys' ages alone.
+**Fix.** What a replica has not seen, it takes to have happened just now, and it [asks the others](../judging-as-a-validator-would.md) for better. Force leaves the keys' ages alone. A lowered DNSKEY TTL cannot be guessed from the zone, so the leader notes among the orders how long the old records may be cached.
 
 **Cost.** If no replica knows, as after the loss of all disks or at the upgrade, a key waits one DNSKEY TTL before it begins to sign alone, even if it signs beside another already, since that may have begun a second ago. The allowance for lost DS records then begins at five, and grows back over the next hours. Two new messages, which older replicas drop.
 
-**Still open.** If every replica loses its disk just after the DNSKEY TTL was lowered, a new key waits only for the lower TTL.
-
-**Test.** `TestAReplicaThatWasAwayKnowsAKeysAge` and `TestAReplicaThatWasAwayKnowsOfLostDSRecords`, and `TestBugALoweredTTLIsForgottenWithAllDisks` for what is left.
+**Test.** `TestAReplicaThatWasAwayKnowsAKeysAge`, `TestAReplicaThatWasAwayKnowsOfLostDSRecords` and `TestAReplicaThatWasAwayKnowsOfALoweredTTL`.

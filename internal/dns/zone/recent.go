@@ -46,6 +46,21 @@ func (recent RecentKeys) AfterGap(s *snapshot.Snapshot, now time.Time) RecentKey
 	return recent.With(s, now)
 }
 
+// CachedUntil is for one who hears that earlier DNSKEY records may be cached until then. If that is news, those may lack any key.
+func (recent RecentKeys) CachedUntil(until time.Time) RecentKeys {
+	flushed := until.Add(-signersLead)
+	if !recent.Until.Before(flushed) {
+		return recent
+	}
+	next := RecentKeys{maps.Clone(recent.Keys), recent.TTL, until}
+	for key, cached := range next.Keys {
+		if cached.Before(flushed) {
+			next.Keys[key] = flushed
+		}
+	}
+	return next
+}
+
 // Equal reports whether both say the same.
 func (recent RecentKeys) Equal(other RecentKeys) bool {
 	return recent.TTL == other.TTL && recent.Until.Equal(other.Until) && maps.EqualFunc(recent.Keys, other.Keys, time.Time.Equal)

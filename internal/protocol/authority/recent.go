@@ -12,6 +12,11 @@ import (
 func (r *Replica) followRecent() {
 	past := &r.dnssec.watch.Past
 	past.Tend(r.config.FS, followed{r}, r.head.Number, r.head.Snapshot, r.env.Clock.Wall())
+	if until := past.OldKeysUntil(r.orders().OldKeysUntil); r.leading != nil && until > max(r.orders().OldKeysUntil, r.env.Clock.Wall().Unix()) {
+		o := r.orders().Clone()
+		o.OldKeysUntil = until
+		r.revise(o, true)
+	}
 	if m := past.News(r.env.Clock.Wall()); m != nil {
 		for _, to := range r.neighbours() {
 			r.env.Net.Send(m, to)

@@ -47,6 +47,7 @@ type Past struct {
 	offered *keptMemory // another replica's, or nil
 	askAt   time.Time   // when the next question is due
 
+	ordered  time.Time // see [Past.OldKeysUntil]
 	accounts accounts
 }
 
@@ -223,10 +224,19 @@ func writeMemory(fs disk.FS, m keptMemory) {
 	_ = disk.WriteFile(fs, pastFile, disk.Seal(pastFormat, data)) // the replica watches its folder for failures
 }
 
+// OldKeysUntil takes what the orders say of a lowered DNSKEY TTL, and returns what this replica has seen. The zone shows no trace of that.
+func (p *Past) OldKeysUntil(ordered int64) int64 {
+	p.ordered = time.Unix(ordered, 0)
+	return p.kept.Until.Unix()
+}
+
 // recall gives the gate's state the replica's past, less what a forced change is about to end.
 func (g *Gate) recall() {
 	past := &g.log.Watch().Past
 	if g.published = past.kept.memory; len(past.forced) > 0 {
 		g.published.forgetLosses()
+	}
+	if past.kept.Gap != 0 && past.ordered.After(g.env.Clock.Wall()) {
+		g.published.RecentKeys = g.published.CachedUntil(past.ordered)
 	}
 }

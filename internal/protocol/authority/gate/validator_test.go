@@ -232,16 +232,6 @@ func TestHiddenDelegationsAddUp(t *testing.T) {
 	wantError(t, s.take(Policy{}, parse("add org.test. NS parked."), start), "")
 }
 
-func TestBugALoweredTTLIsForgottenWithAllDisks(t *testing.T) {
-	if knownbug.Open(t, "F2108") {
-		return
-	}
-	// A minute ago the keys had a TTL of a day, and lacked b.
-	s := state{snapshot: apexWith(60, "Kab", "K", "a"), now: start.Add(time.Hour)}
-	s.published.RecentKeys = zone.RecentKeys{}.AfterGap(s.snapshot, start)
-	wantError(t, s.become(Policy{}, apexWith(60, "Kab", "K", "b")), "some resolvers lack")
-}
-
 func TestAZoneWithOneKeyMayGainAKeySigningKey(t *testing.T) {
 	play(t, apexWith(3600, "a", "a", "a"),
 		version{0, apexWith(3600, "Ka", "K a:expired", "a"), "expired"},

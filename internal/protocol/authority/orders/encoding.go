@@ -26,7 +26,7 @@ const (
 	summedEntry
 )
 
-// detailEntry is a [SerialDetail], just before the last entry. Earlier releases stop at a kind that they do not know.
+// detailEntry is a [detail], just before the last entry. Earlier releases stop at a kind that they do not know.
 // This one they read as a [rest], which the last entry then replaces.
 const detailEntry = restEntry
 
@@ -54,8 +54,8 @@ func (o *Orders) Entries() (entries [][]byte) {
 	for _, a := range o.Annexes {
 		add(annexEntry, &a)
 	}
-	if o.Serial.SerialDetail != (SerialDetail{}) {
-		add(detailEntry, &o.Serial.SerialDetail)
+	if (detail{o}).isNeeded() {
+		add(detailEntry, detail{o})
 	}
 	add(restEntry, rest{o})
 	return entries
@@ -90,7 +90,7 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 			o.Removed = append(o.Removed, "")
 			m = (*ended)(&o.Removed[len(o.Removed)-1])
 		case entry[0] == detailEntry && i < len(entries)-1:
-			m = &o.Serial.SerialDetail
+			m = detail{o}
 		case entry[0] == restEntry:
 			m, o.Replicas = rest{o}, nil
 		default:
@@ -154,6 +154,19 @@ func (o rest) Code(c *wire.Codec) {
 		}
 		o.Proposal.Code(c)
 	}
+}
+
+// detail is what earlier releases can do without.
+type detail struct{ *Orders }
+
+func (o detail) isNeeded() bool {
+	return o.Serial.SerialDetail != SerialDetail{} || o.OldKeysUntil != 0
+}
+
+func (o detail) Code(c *wire.Codec) {
+	o.Serial.SerialDetail.Code(c)
+	wire.Number(c, &o.OldKeysUntil)
+	c.Require(o.isNeeded())
 }
 
 func kinds() []Order {

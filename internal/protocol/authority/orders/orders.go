@@ -21,6 +21,8 @@ type Orders struct {
 	Tokens   []*Token    // oldest first
 	Replicas []core.Peer // an access list, and no quorum; empty only before the first leader
 	Serial   Serial      // the highest that a change has taken
+	// OldKeysUntil is the Unix time until which caches may have DNSKEY records whose TTL has since been lowered, or 0.
+	OldKeysUntil int64
 
 	// The last [MaxEnded] of each, oldest first. They tell a repeated order from one with a misspelt name.
 	Revoked []string // the names of tokens

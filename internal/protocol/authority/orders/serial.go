@@ -101,6 +101,7 @@ func (e *ResetSerial) Code(c *wire.Codec) {
 func (e *NoteSerial) Code(c *wire.Codec) {
 	if e.Serial.Code(c); c.More(e.SerialDetail != SerialDetail{}) {
 		e.SerialDetail.Code(c)
+		c.Require(e.SerialDetail != SerialDetail{})
 	}
 }
 
@@ -112,16 +113,21 @@ func (s *Serial) Code(c *wire.Codec) {
 	wire.Number(c, &s.Resets)
 }
 
-// Code has the layout of [rest]: see [detailEntry].
+// Code has the layout of [rest], up to its hash: see [detailEntry].
 func (d *SerialDetail) Code(c *wire.Codec) {
-	var replicas int
+	replicas, both := 0, uint64(d.Replaced)<<1
+	if d.Cleared {
+		both++
+	}
+	coded := both
 	wire.Number(c, &d.Until)
 	wire.Number(c, &replicas)
 	c.Bool(&d.Counted)
 	wire.Number(c, &d.Taken)
 	wire.Number(c, &d.Published)
-	wire.Number(c, &d.Replaced)
+	if wire.Number(c, &coded); coded != both {
+		d.Replaced, d.Cleared = uint32(coded>>1), coded&1 == 1
+	}
 	c.Hash(&d.Sent)
-	c.Bool(&d.Cleared)
-	c.Require(replicas == 0 && *d != SerialDetail{})
+	c.Require(replicas == 0 && coded>>33 == 0)
 }
