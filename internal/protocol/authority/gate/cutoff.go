@@ -48,16 +48,20 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, quick bo
 
 // checkServed refuses to take the last address from the servers of many delegations, wherever in the zone those servers are.
 func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, quick bool) error {
-	if !lost.mayStrand() {
+	if !lost.mayStrand(old, next, next) {
 		return nil
 	}
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
+	onlyMoves := lost.bare == nil && lost.removed == 0
 	harmed := func(name snapshot.Name) bool {
 		records := next.Lookup(name)
+		if onlyMoves && has(snapshot.Difference{Old: old.Lookup(name), New: records}.Removed(), dns.TypeNS) {
+			return false // it has chosen those servers
+		}
 		return has(records, dns.TypeNS) && !after.findsOne(records, maxDetours) && isDelegated(old, apex, name) && before.findsOne(old.Lookup(name), maxDetours)
 	}
-	count, err := countIfMany(old, limit, len(lost.bare)+lost.removed, quick, harmed)
+	count, err := countIfMany(old, limit, len(lost.bare)+len(lost.moved)+lost.removed, quick, harmed)
 	if count = max(count, countAbove(lost.bare, harmed)); count > limit && err == nil {
 		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
 	}
@@ -172,4 +176,14 @@ func (f finder) finds(server snapshot.Name, detours int) bool {
 }
 
 // mayStrand reports whether a server may have lost its address, or the delegation that gave it one.
-func (l losses) mayStrand() bool { return l.bare != nil || l.removed > 0 }
+// A delegation that has moved is as good as lost if old led to its servers, and s leads to none of those that it has in next.
+func (l losses) mayStrand(old, s, next *snapshot.Snapshot) bool {
+	if l.bare != nil || l.removed > 0 || l.moved == nil {
+		return l.bare != nil || l.removed > 0
+	}
+	apex := zone.FindApex(old)
+	before, after := finder{old, apex, map[lookup]bool{}}, finder{s, apex, map[lookup]bool{}}
+	return slices.ContainsFunc(l.moved, func(name snapshot.Name) bool {
+		return !after.findsOne(next.Lookup(name), maxDetours-1) && before.findsOne(old.Lookup(name), maxDetours-1)
+	})
+}

@@ -17,8 +17,9 @@ type losses struct {
 	secured   int // they gain their first DS records, which makes up for as many
 	undotted  int // a record comes back with the zone's name appended to the name in its data
 
-	bare []snapshot.Name // they lose all their addresses
-	cuts []snapshot.Name // they begin to hide the names below them
+	bare  []snapshot.Name // they lose all their addresses
+	moved []snapshot.Name // they stay delegated, and lose a name server
+	cuts  []snapshot.Name // they begin to hide the names below them
 
 	tied bool  // see [restsOnOthers]
 	own  share // see [Policy.shareOf]
@@ -28,6 +29,9 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	l.countDelegation(d, apex)
 	if hides(d.Name, d.New, apex) && !hides(d.Name, d.Old, apex) {
 		l.cuts = append(l.cuts, d.Name)
+	}
+	if d.Name != apex && has(d.New, dns.TypeNS) && has(d.Removed(), dns.TypeNS) {
+		l.moved = append(l.moved, d.Name)
 	}
 	if len(apex) > 1 && lostADot(d, apex) {
 		l.undotted++
@@ -57,7 +61,7 @@ func (l *losses) recount(was, is snapshot.Difference, apex snapshot.Name) {
 }
 
 func (l *losses) add(more losses) {
-	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), append(l.cuts, more.cuts...), l.tied || more.tied, l.own.plus(more.own, 1)}
+	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), append(l.moved, more.moved...), append(l.cuts, more.cuts...), l.tied || more.tied, l.own.plus(more.own, 1)}
 }
 
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.

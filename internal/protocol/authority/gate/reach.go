@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -35,12 +36,12 @@ func restsOnOthers(d snapshot.Difference, apex snapshot.Name, atApex []snapshot.
 
 // reachOf is for a change that has passed, and makes next.
 func (g *Gate) reachOf(c *intake.Change, x *examination, next *snapshot.Snapshot) intake.Reach {
-	switch {
+	switch published := cmp.Or(g.log.Watch().Past.head.zone, next); {
 	case c.Base != snapshot.Hash{}, x.lost.tied:
 		return intake.AllNames
 	case x.policy.Off:
 		return intake.OwnNames
-	case x.lost.mayStrand() && !g.needsNoGlueOf(c, x):
+	case x.lost.mayStrand(g.snapshot, published, next) && !g.needsNoGlueOf(c, x):
 	case x.passesWithout(g.slack, g.snapshot, next), g.slack != intake.Slack{} && x.passesWithout(g.countSlack(), g.snapshot, next):
 		return intake.NamesAbove
 	}

@@ -276,3 +276,10 @@ func TestCustomersCountWhenAHosterWithoutGlueIsRemoved(t *testing.T) {
 	wantForcible(t, Policy{}, on, parse("remove hoster.test."), "100 delegations would lose")
 	wantForcible(t, Policy{}, on, parse("remove d0.test."), "")
 }
+
+// F2495
+func TestAHosterCannotMoveToServersThatNobodyFinds(t *testing.T) {
+	s := testzone.Edit(testzone.New(50), append(each(1000, "add c%d.test. NS ns.hoster.test."), "add hoster.test. NS ns.example.")...)
+	wantForcible(t, Policy{}, s, parse("replace hoster.test. NS ns.hoster.test."), "glue")
+	wantError(t, Policy{}.Check(s, parse("replace hoster.test. NS ns.hoster.test.", "add ns.hoster.test. A 192.0.2.1")), "")
+}
