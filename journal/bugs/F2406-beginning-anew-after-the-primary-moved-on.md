@@ -6,7 +6,7 @@
 
 **Cause.** The first fix of F2360 wanted the primary to have exactly the serial that was set.
 
-**Fix.** If the published serial is below the standby's, a replica turns to the primary when that is nearer to the new serial, or is silent while the standby has the old one.
+**Fix.** A replica turns to the server that is nearer to the new serial, by the rule of [F2494](F2494-beginning-anew-brought-back-a-stuck-primarys-zone.md).
 
 **Cost.** None.
 

@@ -326,3 +326,27 @@ func TestOnlyAHungPrimaryIsLeftInTheMiddleOfATransfer(t *testing.T) {
 		})
 	}
 }
+
+// F2494: the primary is stuck, and the serials begin anew at the standby.
+func TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary(t *testing.T) {
+	for _, story := range []string{"the standby is down", "the replica restarts", "the standby is down, and the replica restarts"} {
+		t.Run(story, func(t *testing.T) {
+			live(t, "5 stuck", func(t *testing.T, p *livePrimary) {
+				standby := newStandby("105 old")
+				p.start(true, standby)
+				p.after(time.Minute, "105 old")
+				if standby.load("1 new"); strings.Contains(story, "down") {
+					standby.load("")
+				}
+				must(0, p.publish("1 new", false))
+				p.locked(func() { p.setHighest(1) })
+				if strings.Contains(story, "restarts") {
+					p.start(true, standby)
+				}
+				p.after(10*time.Minute, "1 new")
+				standby.load("2 next")
+				p.after(time.Minute, "2 next")
+			})
+		})
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,6 +85,8 @@ type Follower struct {
 	loading     atomic.Bool                    // the copy is being transferred whole, or is not published yet after that
 	counter     counter
 	health      health
+	sighted     sync.Mutex  // guards sightings
+	sightings   [2]sighting // of each server
 
 	// The rest belongs to [Follower.follow].
 	copy      *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
@@ -95,6 +98,7 @@ type Follower struct {
 	settled   bool               // a look has found nothing wrong, or the other server has been tried
 	trails    bool               // the followed server has had a serial below the present highest, after that was reached
 	named     bool               // see [namesNext]
+	meant     bool               // the operator's order came with no zone by hand, so it is for the followed server's version
 	wasCut    bool               // the last transfer was cut short, so the next gets all its time
 	wasSilent bool               // the last IXFR has timed out
 	highest   uint32             // the highest serial taken, at the last look

@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
@@ -39,8 +40,13 @@ type sighting struct {
 }
 
 // mayBeOld takes in an answer, and reports whether its serial may be from before the operator's order.
-func (f *Follower) mayBeOld(s *sighting, answer heard[uint32], resets uint64) bool {
-	if s.resets != resets {
+func (f *Follower) mayBeOld(answer heard[uint32], resets uint64) bool {
+	f.sighted.Lock()
+	defer f.sighted.Unlock()
+	s := &f.sightings[answer.from]
+	if resets != f.resets.Load() { // the answer may be from before a newer order
+		return true
+	} else if s.resets != resets {
 		*s = sighting{resets: resets, serial: answer.value}
 	}
 	t, renewed := f.counted.Load(), &f.counter.renewed[answer.from]
@@ -69,7 +75,6 @@ func (f *Follower) probe(ctx context.Context) {
 	}
 	var recent []dated
 	var last [2]*probed // of each server
-	var sightings [2]sighting
 	for len(f.servers) > 1 && ctx.Err() == nil {
 		other, resets := 1-f.followed.Load(), f.resets.Load()
 		serial, err := f.servers[other].serial(ctx)
@@ -78,7 +83,7 @@ func (f *Follower) probe(ctx context.Context) {
 		}
 		var now *probed
 		if was, answer := last[other], (heard[uint32]{other, serial}); err == nil {
-			now = &probed{answer, resets, resets > 0 && f.mayBeOld(&sightings[other], answer, resets)}
+			now = &probed{answer, resets, resets > 0 && f.mayBeOld(answer, resets)}
 			last[other] = now
 			f.health.otherHas(serial, was != nil && was.value != serial, now.mayBeOld)
 		}
@@ -107,6 +112,8 @@ func (f *Follower) move(other *probed, outcome error) bool {
 		f.Log.Info("following the other primary, which has the published serial", "standby", other.from == 1, "serial", other.value)
 	case !other.mayBeOld && (!f.judged || zone.Newer(other.value, f.highest)):
 		f.Log.Warn("following the other primary, which is ahead", "standby", other.from == 1, "serial", other.value)
+	case errors.Is(outcome, errMayBeOld) && other.value-f.highest < f.Status().Serial-f.highest:
+		f.Log.Warn("following the other primary, at which the serials have begun anew", "standby", other.from == 1, "serial", other.value)
 	case f.named && other.value == f.highest+1 && errors.Is(outcome, errNoTransfer):
 		f.Log.Warn("following the other primary, whose version the operator has asked for", "standby", other.from == 1, "serial", other.value)
 	default:
@@ -116,25 +123,22 @@ func (f *Follower) move(other *probed, outcome error) bool {
 	return true
 }
 
-// leaveStandby is for when the operator has lowered the highest serial from old. If a zone by hand has put the published serial below
-// the standby's, the serials have begun anew at the server that is nearer to that. The other may still have the zone that was replaced.
-func (f *Follower) leaveStandby(ctx context.Context, published, old uint32) {
-	if f.followed.Load() == 0 {
-		return
+var errMayBeOld = errors.New(`may be from before "halden serial", so it is not published: give that server the present zone, or a new version`)
+
+// checkFresh holds the followed server to the same doubt as the other, for either may have the zone that the operator has replaced.
+// Its serial, which is above the highest, passes if it is the very next, or if the other server answers and is no nearer.
+func (f *Follower) checkFresh(ctx context.Context, t tally, own uint32) error {
+	from := f.followed.Load()
+	if len(f.servers) == 1 || t.order.Resets == 0 || f.meant || !f.mayBeOld(heard[uint32]{from, own}, t.order.Resets) || own == t.highest+1 && own != t.order.Replaced {
+		return nil
 	}
-	standby, err := f.servers[1].serial(ctx)
-	if err != nil {
-		standby = old
+	if other, err := f.servers[1-from].serial(ctx); err == nil && own-t.highest <= other-t.highest {
+		return nil
 	}
-	if !zone.Newer(standby, published) {
-		return
-	}
-	if primary, err := f.servers[0].serial(ctx); err == nil && primary-f.highest < standby-f.highest || err != nil && standby == old {
-		f.turnTo(0)
-	}
+	return serialError{fmt.Errorf("the primary's serial %d %w", own, errMayBeOld)}
 }
 
 func (f *Follower) turnTo(server int32) {
 	f.followed.Store(server)
-	f.copy, f.believed, f.settled, f.trails = nil, nil, true, false
+	f.copy, f.believed, f.settled, f.trails, f.meant = nil, nil, true, false, false
 }

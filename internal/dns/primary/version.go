@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ const publishLimit = 5 * time.Minute
 
 // A serialError refuses a version for its serial. It holds nothing that is secret.
 type serialError struct{ error }
+
+func (e serialError) Unwrap() error { return e.error }
 
 // notAbove refuses a version. One that is signed cannot be given the next free serial, so an order alone would not publish it.
 func notAbove(own, highest uint32, signed bool) error {
@@ -51,6 +54,9 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		case reset:
 			return nil, errOvertaken
 		case zone.Newer(own, t.highest):
+			if err := f.checkFresh(ctx, t, own); err != nil {
+				return nil, err
+			}
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
 				return nil, serialError{err}
 			}
@@ -83,7 +89,7 @@ func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, nu
 	if f.health.counted(t.highest); reset {
 		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
 		f.named = wasCounted && namesNext(t, old, serialOf(published, f.Zone)) || f.named && t.order.Sent == snapshot.Hash{}
-		f.leaveStandby(ctx, serialOf(published, f.Zone), old)
+		f.meant = wasCounted && !zone.Newer(cmp.Or(t.order.Replaced, old), serialOf(published, f.Zone))
 	}
 	return t, raised, reset, nil
 }
