@@ -4,15 +4,11 @@ import (
 	"crypto/sha256"
 	"testing"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
 // A program that keeps the tokens in step with a list posts one again, after an operator has revoked it.
-func TestBugTheAPIRevivesARevokedSecret(t *testing.T) {
-	if knownbug.Open(t, "F2096") {
-		return
-	}
+func TestTheAPIRefusesARevokedSecret(t *testing.T) {
 	p := newPoster(t)
 	p.post(200, "", "first", "add a.test. 60 TXT a")
 	testnet.Must(0, p.AddToken(t.Context(), "alice", "leaked", nil))

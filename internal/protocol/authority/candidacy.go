@@ -41,7 +41,7 @@ type candidacy struct {
 	notBefore  time.Time // it does not claim before this
 	asideUntil time.Time // it has resigned, and stands last until then
 	unlisted   bool      // its claim has found that the orders do not list it
-	ousted     bool      // that may be a thief's doing: no order has removed it, and no claim with an approved petition has found the same
+	ousted     bool      // that may be a thief's doing: the next key has not sealed them
 }
 
 // sawBallot notes one that the authority's key has signed, or that a replica has promised.
@@ -101,7 +101,7 @@ func (r *Replica) considerStanding() {
 		return
 	}
 	listed := slices.Contains(r.replicas(), r.env.Self)
-	if c.unlisted && !r.mayBreakSiege() || !listed && s.followed {
+	if (c.unlisted || !listed && s.followed) && !r.mayBreakSiege() {
 		return
 	}
 	r.due(r.now.Add(beatEvery / 4))
@@ -119,7 +119,7 @@ func (r *Replica) considerStanding() {
 	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || !r.mayBegin() {
 		return
 	}
-	if listed && (r.hasMajority() || r.mayBreakSiege()) || r.standsStill(stillFor) {
+	if listed && r.hasMajority() || r.mayBreakSiege() || r.standsStill(stillFor) {
 		r.beginClaim()
 	}
 }

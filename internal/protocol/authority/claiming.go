@@ -38,6 +38,7 @@ type claiming struct {
 	summoned  int       // how often
 	resolveAt time.Time // when the answers are next looked at
 	doneAt    time.Time // since when only the replicas or the calm have been waited for; or zero
+	friendly  bool      // the next key has sealed the orders that it has found
 	labels    map[*wire.Label]*reading
 }
 
@@ -188,6 +189,7 @@ func (r *Replica) askWitnesses(c *claiming) {
 func (r *Replica) onPromise(from core.Peer, m *wire.Promise) {
 	c := r.claim
 	if c == nil || c.IsHandDown() {
+		r.hearWhoLeads(m)
 		return
 	}
 	// The witness leaves out all that its certificate covers, so its answer counts only if the replica knows that much to be published.
@@ -293,7 +295,8 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) 
 		r.catchup.Hint(l.Head, holders[r.env.Rand.IntN(len(holders))])
 		return nil, false
 	}
-	return w.orders, false
+	r.friendly, _ = r.seals.NextVouches(r.Roster.Origin, l)
+	return r.withOwnProposal(w.orders, f), false
 }
 
 func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {

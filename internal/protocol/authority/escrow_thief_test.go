@@ -257,45 +257,49 @@ func (n *network) restartWithNextKey(next cosign.AuthoritySigner) {
 	n.Run(15 * time.Second)
 }
 
-func (n *network) meetAThiefWith(nextKey cosign.AuthoritySigner, problem string) {
-	n.restartWithNextKey(nextKey)
+func meetAThiefWith(t *testing.T, problem string, nextKey func(cosign.AuthoritySigner) cosign.AuthoritySigner) {
+	n, _ := proposeNewKey(t)
+	key := n.config.NextKey
+	n.restartWithNextKey(nextKey(key))
 	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
 	n.Run(2 * time.Second)
 	n.addToken("unsafe")
 	if h, _, _ := n.leader().Handover(); h == nil {
-		n.t.Error("the proposal is gone")
+		t.Error("the proposal is gone")
 	}
 	n.standsStillBecause(problem)
-}
-
-// After the restart, the thief's orders might as well be confirmed ones that the disks lack.
-func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
-	prereq.Long(t)
-	n, next := proposeNewKey(t)
-	key := n.config.NextKey
-	n.meetAThiefWith(nil, "next key")
 	n.restartWithNextKey(key)
-	n.must(n.addToken("bob"))
-	n.must(n.proposeAt(n.leader(), next.Roster))
-	n.startEscrowThief(&escrowThief{every: time.Second, entries: new(orders.Orders).Entries()})
-	n.Run(4 * time.Second)
-	n.changeTheKey(next)
-	n.hasTokens("bob")
-}
-
-func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
-	prereq.Long(t)
-	n, _ := proposeNewKey(t)
-	agent := &replica{signerDead: true}
-	n.meetAThiefWith(outsideKey{n.config.NextKey, agent}, "does not sign")
-	agent.signerDead = false
-	n.publishes(3, 15*time.Second)
 	if h, _, _ := n.leader().Handover(); h == nil {
 		t.Error("with the next key, the proposal is gone")
 	}
 }
 
-func TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart(t *testing.T) {
+func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
+	prereq.Long(t)
+	meetAThiefWith(t, "next key", func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
+}
+
+func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
+	prereq.Long(t)
+	meetAThiefWith(t, "does not sign", func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
+		return outsideKey{key, &replica{signerDead: true}}
+	})
+}
+
+func TestAChangeOfTheKeyOutlastsAThiefsOrdersAndRestarts(t *testing.T) {
+	prereq.Long(t)
+	n, next := proposeNewKey(t)
+	h := &escrowThief{entries: new(orders.Orders).Entries()}
+	n.startEscrowThief(h)
+	for i := range 3 {
+		h.claim()
+		n.restartWithNextKey(n.config.NextKey)
+		n.must(n.approve(n.leader(), i, i, next.Roster))
+	}
+	n.await(70*time.Second, "the handover", func() bool { return n.leader().Status().Generation == 2 })
+}
+
+func TestBugAThiefRevokesTokensAcrossARestart(t *testing.T) {
 	prereq.Long(t)
 	if knownbug.Open(t, "F2261") {
 		return
@@ -303,7 +307,5 @@ func TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart(t *testing.T) {
 	n, _ := proposeNewKey(t)
 	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
 	n.restartWithNextKey(n.config.NextKey)
-	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("with the next key, the proposal is gone")
-	}
+	n.hasTokens("alice")
 }

@@ -47,7 +47,7 @@ const (
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted(),
-		Cramped: r.cramped(), Lacking: r.lacksWaiting(), NextKey: len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority,
+		Cramped: r.cramped(), Lacking: r.lacksWaiting(), NextKey: r.hasNextKey(),
 	}
 	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
 		f.Proposal = p.Nonce

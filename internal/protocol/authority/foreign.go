@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
@@ -12,7 +13,8 @@ import (
 
 // A claim may find higher orders at the witnesses than in any plan. They are a thief's, or those of a replica that is away
 // or has lost its disk, and then they may be confirmed. No disk can tell which, since any may be old. So they are passed over
-// only on the word of processes that run now, at every listed replica.
+// only on the word of processes that run now, at every listed replica. Otherwise they are taken over,
+// but they end a change of the key only if they show its pledge.
 
 // everyOther reports whether each other replica that the findings list is in touch, and something holds of it.
 func (r *Replica) everyOther(f *paxos.Findings, holds func(peers.Neighbour) bool) bool {
@@ -57,4 +59,38 @@ func (r source) isThiefs(l *wire.Label, f *paxos.Findings) (thiefs, sure bool) {
 	}
 	vouches, sure := r.seals.NextVouches(r.Roster.Origin, l)
 	return !vouches, vouches || sure && r.allHaveAnswered(f)
+}
+
+// pledge gives the proposal of another key its [orders.Orders.Pledge]. Every leader that has the key comes to the same.
+func (r *Replica) pledge() {
+	o, next := r.orders(), r.peeked
+	if o.Pledge != (orders.Secret{}) || o.Proposal == nil || next == nil || next.ID() != o.Proposal.Roster ||
+		next.Authority == r.head.Roster.Authority || r.handingOver() || !r.seals.Ready(next) {
+		return
+	}
+	for o = o.Clone(); o.Pledge == (orders.Secret{}) || o.IsSpent(o.Pledge); {
+		o.Pledge = r.seals.Pledge(next, o.Pledge)
+	}
+	r.revise(o, true)
+}
+
+// withOwnProposal returns the orders of a label as they are to be taken over, or nil until that is sure.
+func (r source) withOwnProposal(found *orders.Orders, f *paxos.Findings) *orders.Orders {
+	own := f.Orders
+	if own.Proposal == nil || own.Pledge == (orders.Secret{}) || found.IsSpent(own.Pledge) || own.Proposal.From != r.Roster.ID() {
+		return found
+	}
+	o := found.Clone()
+	if o.Pledge = own.Pledge; o.Proposal != nil && o.Proposal.Roster == own.Proposal.Roster {
+		return o
+	}
+	// A replica that has neither the pledge nor the key may have withdrawn the roster.
+	if r.friendly || !r.hasNextKey() || !r.everyOther(f, func(n peers.Neighbour) bool { return n.NextKey }) {
+		return found
+	}
+	if !r.allHaveAnswered(f) {
+		return nil
+	}
+	o.Proposal, o.ProposedTo, o.Approvals, o.Summed = own.Proposal, own.ProposedTo, own.Approvals, own.Summed
+	return o
 }

@@ -4,28 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 )
-
-// Nobody has stolen anything. Being besieged is what makes them take a petition, and then claim against the true leader.
-func TestBugReplicasThatARebuildReplacedAreBesieged(t *testing.T) {
-	if knownbug.Open(t, "F2440") {
-		return
-	}
-	n := newNetwork(t, 3)
-	old, head := n.running(), n.head()
-	n.kill(old...)
-	n.config.Rebuild = true
-	listed := n.config.Replicas
-	n.moveTo(1, new(disk.Memory))
-	n.await(3*time.Minute, "the rebuild", func() bool { return n.head() > head+3 })
-	n.config.Rebuild, n.config.Replicas = false, listed
-	n.start(old...)
-	if n.Run(time.Minute); old[0].Besieged() || old[1].Besieged() || old[2].Besieged() {
-		t.Error("the old replicas take the new one for a thief")
-	}
-}
 
 func TestBugALeaderWithAnUnevenSignerKeepsTheLead(t *testing.T) {
 	if knownbug.Open(t, "F2441") {

@@ -33,7 +33,7 @@ func (r *Replica) tendGuard() {
 		*g = guarding{}
 		return
 	}
-	if r.stuck() || r.now.Sub(r.candidacy.defeatAt) < guardFor || r.leading != nil && r.leading.book.waited(r.now) > 2*overdueAfter {
+	if r.stuck() || r.mayBreakSiege() || r.now.Sub(r.candidacy.defeatAt) < guardFor || r.leading != nil && r.leading.book.waited(r.now) > 2*overdueAfter {
 		g.alarmUntil = r.now.Add(alarmFor)
 	}
 	if r.now.After(g.alarmUntil) || r.leading == nil && r.claim == nil {

@@ -87,6 +87,7 @@ func TestAnInheritedChangeOfANarrowedTokenHoldsUpNoOther(t *testing.T) {
 	leader, wide := n.leader(), tokenOf("registrar")
 	wide.Scope = nil
 	narrow := wide
+	narrow.Hash = withSameID(wide.Hash)
 	narrow.Scope = []snapshot.Name{n.change("b").Edits[0].Name}
 	n.must(n.call(leader, func(done func(error)) { leader.AddToken(wide, done) }))
 	n.holdBatch()

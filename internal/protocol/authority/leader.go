@@ -43,14 +43,17 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		f.Orders, f.Firm = f.Orders.Clone(), f.Firm || rebuilds
 		f.Orders.Replicas = r.configured(f.Orders)
 	}
+	if r.mayBreakSiege() && !c.friendly && !slices.Contains(f.Orders.Replicas, r.env.Self) { // a thief has written that list
+		f.Orders = f.Orders.Clone()
+		f.Orders.Replicas, f.Orders.Revision = r.config.Replicas, r.siege.petition.revision
+	}
 	var lastTook time.Duration
 	if g != nil {
 		lastTook = g.term.Takes()
 	}
 	if !goesOn {
 		if r.stepDown("its claim has found another leader's work"); !slices.Contains(f.Orders.Replicas, r.env.Self) {
-			r.candidacy.unlisted = true
-			r.candidacy.ousted = !slices.Contains(f.Orders.Removed, r.Address()) && !r.mayBreakSiege()
+			r.candidacy.unlisted, r.candidacy.ousted = true, !c.friendly
 			return
 		}
 	}

@@ -49,7 +49,9 @@ func TestAnOrderAtAReplicaThatServesAndLagsIsNotJudgedByItsOldState(t *testing.T
 			if found, _ := n.leader().Bearer(token.Hash); err == nil && (found != nil) != add {
 				t.Error("it was confirmed, and is not in effect")
 			}
-			n.must(set(behind, add))
+			if err := set(behind, add); add && !errors.Is(err, authority.ErrConflict) || !add && err != nil {
+				t.Errorf("the repeat gets: %v", err)
+			}
 		})
 	}
 }

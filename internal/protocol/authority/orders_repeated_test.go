@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,7 @@ import (
 
 // checkRepeatedOrder asks a follower for what has been undone at the leader: once while it is in touch, which is the
 // control, and once when it has been cut off for a minute. If it says yes, that must hold when it is back.
-func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *network) (do, undo func(*replica, func(error)), holds func() bool)) {
+func checkRepeatedOrder(t *testing.T, control error, options []func(*network), play func(n *network) (do, undo func(*replica, func(error)), holds func() bool)) {
 	for name, cut := range map[string]bool{"control": false, "cut off": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, options...)
@@ -25,7 +26,7 @@ func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *net
 			n.Run(time.Minute)
 			err := n.call(away, func(done func(error)) { do(away, done) })
 			n.drop = nil
-			if n.Run(20 * time.Second); !cut && err != nil || inEffect(err) == nil && !holds() {
+			if n.Run(20 * time.Second); !cut && !errors.Is(err, control) || inEffect(err) == nil && !holds() {
 				t.Errorf("the answer was %v, and the request is in effect: %v", err, holds())
 			}
 		})
@@ -34,7 +35,7 @@ func checkRepeatedOrder(t *testing.T, options []func(*network), play func(n *net
 
 func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
 	t.Parallel()
-	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
+	checkRepeatedOrder(t, authority.ErrConflict, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		token := orders.Token{Name: "alice", Hash: [32]byte{1}}
 		return func(r *replica, done func(error)) { r.AddToken(token, done) },
 			func(r *replica, done func(error)) { r.RevokeToken(token.Name, done) },
@@ -44,7 +45,7 @@ func TestBugATokenThatIsAddedAtACutOffReplicaExists(t *testing.T) {
 
 func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
 	t.Parallel()
-	checkRepeatedOrder(t, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
+	checkRepeatedOrder(t, nil, nil, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		return func(r *replica, done func(error)) { r.AddReplica("fourth", done) },
 			func(r *replica, done func(error)) { r.RemoveReplica("fourth", done) },
 			func() bool {
@@ -56,7 +57,7 @@ func TestBugAReplicaThatIsAddedAtACutOffReplicaIsListed(t *testing.T) {
 func TestBugARosterThatIsProposedAtACutOffReplicaIsProposed(t *testing.T) {
 	t.Parallel()
 	long(t)
-	checkRepeatedOrder(t, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
+	checkRepeatedOrder(t, nil, []func(*network){withRealKeys}, func(n *network) (do, undo func(*replica, func(error)), holds func() bool) {
 		next := n.successor(n.keys.Authority).Roster
 		return func(r *replica, done func(error)) { r.ProposeRoster(next, done) },
 			func(r *replica, done func(error)) { r.ProposeRoster(nil, done) },

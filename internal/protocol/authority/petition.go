@@ -19,7 +19,9 @@ import (
 const (
 	// Replicas are besieged once they have seen siegeBallots, and had no leader for siegeAfter. An outage of the witnesses shows fewer.
 	siegeBallots, siegeAfter = 8, 2 * time.Second
-	petitionEvery            = time.Second
+	// strangerAfter is longer than a leader takes from its claim to its first orders.
+	strangerAfter = 5 * time.Second
+	petitionEvery = time.Second
 )
 
 // A petition is the orders of a plan, with what operators have since ordered about the roster.
@@ -36,6 +38,7 @@ func (p *petition) rank() wire.Rank {
 
 type siege struct {
 	ballots  int       // how many the replica has seen since it last had a leader
+	friendAt time.Time // when the orders of the highest ballot were last seen to have the next key's seal
 	petition *petition // or nil
 	sendAt   time.Time
 	theirs   map[core.Peer]*orders.Orders // what each other replica's petition had, when it was last heard
@@ -161,14 +164,42 @@ func (r *Replica) sendPetition() {
 	}
 }
 
+// askWhoLeads asks a witness for its orders. A claim of the very ballot that it has promised disturbs nobody.
+func (r *Replica) askWhoLeads(witness core.Peer, promised wire.Ballot) {
+	if !r.hasNextKey() || r.led() || r.claim != nil || promised != r.candidacy.highest || promised.Generation != r.head.Roster.Generation {
+		return
+	}
+	m := &wire.Claim{Ballot: promised, Nonce: r.poll.nonce, Published: r.poll.highest}
+	if copy(m.Signature[:], r.sign(r.head.Roster, new(m.Warrant()).Signed(r.head.Roster))) > 0 {
+		r.env.Net.Send(m, witness)
+	}
+}
+
+// hearWhoLeads takes the answer. A leader that has the next key is no thief, and changes the key itself.
+func (r *Replica) hearWhoLeads(m *wire.Promise) {
+	for _, l := range m.Orders {
+		if vouches, _ := r.seals.NextVouches(r.head.Roster.Origin, &l); vouches && !r.candidacy.highest.Claim().Above(l.Ballot) {
+			r.siege.friendAt = r.now
+		}
+	}
+}
+
+// strangerLeads reports whether the replica has a next key, and is kept from the lead by somebody who has not shown that.
+func (r *Replica) strangerLeads() bool {
+	c := &r.candidacy
+	return r.hasNextKey() && (c.ousted || !c.unlisted && (c.highest.Above(r.standby.Promised) || !slices.Contains(r.replicas(), r.env.Self))) &&
+		min(r.now.Sub(r.siege.friendAt), r.now.Sub(r.standby.ledUntil)) > strangerAfter
+}
+
 // tendSiege is one of the chores.
 func (r *Replica) tendSiege() {
 	s := &r.siege
-	// A minority may just be cut off from a leader, unless the log stands still.
-	keptOut := s.ballots >= siegeBallots && (r.hasMajority() || r.poll.ballots >= siegeBallots)
-	if r.candidacy.unlisted {
-		keptOut = r.candidacy.ousted && r.hasMajority()
+	if r.now.Sub(r.poll.answeredAt) > 2*pollEvery && !r.Besieged() {
+		s.friendAt = r.now // it cannot tell
 	}
+	// A minority may just be cut off from a leader, unless the log stands still.
+	outbid := s.ballots >= siegeBallots && (r.hasMajority() || r.poll.ballots >= siegeBallots) && !r.candidacy.unlisted
+	keptOut := outbid || r.strangerLeads() || r.mayBreakSiege() && r.claim != nil
 	besieged := keptOut && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter &&
 		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
 	if s.besieged.Store(besieged); besieged && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
@@ -186,7 +217,7 @@ func (r *Replica) tendSiege() {
 			have += rank(s.theirs[p] != nil && hasDone(s.theirs[p], w.order))
 		}
 		switch {
-		case paxos.IsMost(have, len(r.replicas())) && !r.candidacy.unlisted: // else the client must go on to those that are listed
+		case paxos.IsMost(have, len(r.replicas())) && !r.candidacy.unlisted && slices.Contains(r.replicas(), r.env.Self): // else the client must go on to those that are listed
 			w.done(ErrNotSafe)
 		case have > len(r.inTouch()):
 			w.done(errKeptByFew)

@@ -105,12 +105,17 @@ func (r *Replica) sign(roster *cosign.Roster, message []byte) []byte {
 	return nil
 }
 
-// signNext is the same with the next key, if the replica has one that is not in office yet.
+// signNext is the same with the next key.
 func (r *Replica) signNext(message []byte) []byte {
-	if len(r.keys) < 2 || r.keys[1].Verifier() == r.head.Roster.Authority {
+	if !r.hasNextKey() {
 		return nil
 	}
 	return r.signWith(r.keys[1], message)
+}
+
+// hasNextKey reports whether the replica has a key that is not in office yet.
+func (r *Replica) hasNextKey() bool {
+	return len(r.keys) > 1 && r.keys[1].Verifier() != r.head.Roster.Authority
 }
 
 func (r *Replica) signWith(s *signer, message []byte) []byte {

@@ -293,7 +293,7 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 	s, last := &r.standby, r.standby.plan
 	r.turnTo(p)
 	if s.orders, s.coming, s.followed, s.planAt = o, nil, true, cmp.Or(s.planAt, r.now); p.Safe {
-		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
+		s.struck = o.StruckBy(s.struck)
 	}
 	r.candidacy.unlisted, r.candidacy.ousted = false, false
 	r.endSiege()
@@ -368,7 +368,7 @@ func (r *Replica) tellLeader(asked bool) {
 	if s.told = m; r.leading != nil {
 		r.leading.term.HearCopied(r.env.Self, &m, r.now)
 	} else if news || asked {
-		m.Struck = slices.DeleteFunc(slices.Clone(s.struck), func(nonce uint64) bool { return !s.orders.Has(nonce) })
+		m.Struck = s.orders.StruckBy(s.struck)
 		for range r.peers.Copies(s.leader) {
 			r.env.Net.Send(&m, s.leader)
 		}

@@ -67,12 +67,18 @@ func TestAChangeThatMetARevocationCanBeSentAgainWithANewSecret(t *testing.T) {
 	n.must(n.expect(c, send(&fresh)))
 }
 
+// withSameID stands for a revoked secret that a leader of an earlier release has taken back.
+func withSameID(hash [32]byte) [32]byte {
+	hash[8]++
+	return hash
+}
+
 // The replica that receives the change checks it by the token as it was.
 func TestATokenThatWasNarrowedEditsOnlyItsNewNames(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, inside, outside := n.leader(), n.change("a"), n.change("b")
 	wide := orders.Token{Name: "alice", Hash: [32]byte{1}}
-	narrow := orders.Token{Name: wide.Name, Hash: wide.Hash, Scope: []snapshot.Name{inside.Edits[0].Name}}
+	narrow := orders.Token{Name: wide.Name, Hash: withSameID(wide.Hash), Scope: []snapshot.Name{inside.Edits[0].Name}}
 	send := func(c snapshot.Change, force bool) error {
 		s := testnet.Must(authority.NewSubmission(core.Work{}, c, force))
 		s.SentWith(&wide)

@@ -48,6 +48,8 @@ func (e *AddToken) Apply(o *Orders, nonce uint64) (bool, error) {
 		return false, fmt.Errorf("%w: there is another token called %s: revoke it first, or choose a new name", ErrConflict, t.Name)
 	case twin >= 0:
 		return false, fmt.Errorf("%w: that secret is %s's already", ErrConflict, o.Tokens[twin].Name)
+	case o.IsSpent(Secret(t.Hash[:])):
+		return false, fmt.Errorf("%w: that secret has been revoked: make a new one", ErrConflict)
 	case len(all) > MaxTokens || sizeOf(all) > MaxTokenBytes:
 		return false, fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, MaxTokens, MaxTokenBytes>>20)
 	}

@@ -129,7 +129,7 @@ func TestApprovalsAndAbandonedHistoryLapseWithTheirProposal(t *testing.T) {
 func TestAnOldRevocationStrikesNothingThatWasMadeAnew(t *testing.T) {
 	first := []orders.Order{add("alice", 1), propose(next)}
 	undone := append(slices.Clone(first), &orders.RevokeToken{Name: "alice"}, &orders.Withdraw{From: present})
-	old, anew := after(t, first...), after(t, append(slices.Clone(undone), first...)...)
+	old, anew := after(t, first...), after(t, append(slices.Clone(undone), add("alice", 2), propose(next))...)
 	lost, before := old.Lost(after(t, undone...)), anew.Bytes()
 	if slices.Sort(lost); !slices.Equal(lost, []uint64{1, 2}) {
 		t.Fatalf("the nonces %v were lost", lost)
@@ -139,7 +139,7 @@ func TestAnOldRevocationStrikesNothingThatWasMadeAnew(t *testing.T) {
 		t.Fatal("the token has no ID")
 	}
 	for _, nonce := range lost {
-		if !old.Has(nonce) || anew.Has(nonce) {
+		if old.StruckBy([]uint64{nonce}) == nil || anew.StruckBy([]uint64{nonce}) != nil {
 			t.Errorf("nonce %d is in the wrong orders", nonce)
 		}
 		old.Strike(nonce)
