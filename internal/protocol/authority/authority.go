@@ -280,6 +280,8 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Published:
 		r.onCertificate(from, m.Certificate)
+	case *wire.EvidenceAgainstLater:
+		r.onEvidence(from, m.Text)
 	case *wire.Evidence:
 		r.onEvidence(from, m.Text)
 	default:

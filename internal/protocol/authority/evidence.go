@@ -80,7 +80,9 @@ func (r *Replica) onEvidence(from core.Peer, text []byte) {
 		}) {
 			return
 		}
-		err = roster.CheckEvidenceAfter(previous, e)
+		if err = roster.CheckEvidenceAfter(previous, e); err == nil {
+			e = roster.TrimEvidence(previous, e)
+		}
 	}
 	if err != nil {
 		r.budget.Fine(from, budget.Forgery)
