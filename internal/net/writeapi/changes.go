@@ -126,6 +126,7 @@ type change struct {
 
 	openSerial bool            // the sender has left the serial to the authority
 	breaksSOA  bool            // and the edit that advances it is in a signed zone
+	advanced   bool            // edits, and not otherwise, is the form that advances the serial
 	otherwise  []snapshot.Edit // without that edit if edits has it, and else with it; or nil
 
 	id       [16]byte              // set by prepare
@@ -238,6 +239,9 @@ func (c *change) submission() (*authority.Submission, error) {
 		if edits != nil && c.encoded == nil {
 			s.Or(snapshot.Change{ID: c.id, Edits: edits})
 		}
+	}
+	if c.otherwise != nil && c.encoded == nil && !c.advanced {
+		s.RefusedAs(snapshot.Change{ID: c.id, Edits: c.otherwise})
 	}
 	c.otherwise = nil
 	return s, nil

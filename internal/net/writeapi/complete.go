@@ -61,7 +61,7 @@ func (s Server) advance(c *change, o *outlook) error {
 	// To advance any other name does nothing.
 	c.otherwise = append(slices.DeleteFunc(slices.Clone(c.edits), isAdvance), snapshot.Edit{Op: snapshot.Advance, Name: apex})
 	if !signed || !c.force && !s.Replica.Policy().Off {
-		c.edits, c.otherwise, c.breaksSOA = c.otherwise, c.edits, signed
+		c.edits, c.otherwise, c.advanced, c.breaksSOA = c.otherwise, c.edits, true, signed
 	}
 	return nil
 }

@@ -166,3 +166,11 @@ func TestAConflictCostsNoMoreThanItsOwnSize(t *testing.T) {
 		t.Errorf("each has taken %d bytes", (after.TotalAlloc-before.TotalAlloc)/copies)
 	}
 }
+
+func TestARefusalBindsAForcedCopyOnceTheZoneIsSigned(t *testing.T) {
+	p := newPoster(t)
+	p.post(200, "", "zone", "add a.test. 60 CNAME b.example.")
+	p.post(422, "?force=1", "k", "replace a.test. 60 TXT refused")
+	p.post(200, "?force=1", "seal", "remove a.test.\nadd test. 60 ZONEMD 2 1 1 "+strings.Repeat("ab", 48))
+	p.post(422, "?force=1", "k", "replace a.test. 60 TXT refused")
+}

@@ -112,6 +112,10 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 	d := &r.leading.desk
 	for _, sent := range m.Changes {
 		c, by := &intake.Change{Change: sent, RaisesSerial: m.RaisesSerial}, asker{from, sent.Seq}
+		if m.Conflicts && r.isOldKey(c.ID) {
+			r.refuseRival(c, by, m.Sent)
+			continue
+		}
 		if r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
 			continue
 		}

@@ -27,6 +27,7 @@ var (
 
 	errCatchingUp = fmt.Errorf("%w: this replica is catching up", ErrUnavailable)
 	errWaiting    = fmt.Errorf("%w: too few of the replicas or the witnesses answered in time", ErrUnavailable)
+	errKeyUsed    = fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
 	errTooOld     = fmt.Errorf("%w: this replica cannot tell what has happened since the request was sent: send it again", ErrUnavailable)
 )
 
@@ -87,6 +88,7 @@ type request struct {
 
 	forms        []intake.Print // see [Submission]
 	raisesSerial bool           // likewise
+	conflicts    bool           // see [wire.Forward]
 
 	deadline time.Time     // when an outcome that is not final becomes the answer
 	sendAt   time.Time     // when it is next sent
@@ -178,8 +180,10 @@ func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 	switch c := r.backlog.Find(q.change.ID); {
 	case number != 0 && slices.ContainsFunc(q.forms, holder.IsOf):
 		return true, nil
-	case number != 0:
-		return true, fmt.Errorf("%w: this idempotency key was used for a different change", ErrConflict)
+	case number != 0 && !r.isOldKey(q.change.ID):
+		return true, errKeyUsed
+	case number != 0: // the key may be forgotten before the last copy comes, so the leader must refuse them all
+		q.conflicts = true
 	case known && holder.Sum == q.change.Sum && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
 		return q.early, ErrPending
 	}
@@ -281,11 +285,12 @@ func (r *Replica) forward(changes []*request) {
 		if r.inbox.setTaken(q, c != nil && c.Seq != 0); q.taken || !r.isDue(q) {
 			continue
 		}
-		if size >= pieceBytes || size > 0 && q.raisesSerial != m.RaisesSerial {
+		if size >= pieceBytes || size > 0 && (q.raisesSerial != m.RaisesSerial || q.conflicts != m.Conflicts) {
 			r.sendToLeader(m)
 			m, size = &wire.Forward{Sent: m.Sent}, 0
 		}
-		m.Changes, m.RaisesSerial, size = append(m.Changes, q.change), q.raisesSerial, size+intake.WireSize(&q.change)
+		m.RaisesSerial, m.Conflicts = q.raisesSerial, q.conflicts
+		m.Changes, size = append(m.Changes, q.change), size+intake.WireSize(&q.change)
 	}
 	if len(m.Changes) > 0 {
 		r.sendToLeader(m)

@@ -92,6 +92,19 @@ func (r *Replica) remembers() bool {
 	return r.receipts.pruned || r.receipts.From <= r.readsBackTo()
 }
 
+// hasKeysOf reports whether the index still has all that was promised when a statement was the head.
+// For a copy that has come in good time, the leader's index decides: see [wire.Change.First].
+func (r *Replica) hasKeysOf(head uint64) bool {
+	late := r.safeHead() - min(head, r.safeHead())
+	return late <= r.statementsIn(lateBy) || r.receipts.From == 0 || r.receipts.From+late <= r.forgettable()
+}
+
+// isOldKey reports whether the index has an ID, and may forget it while a copy that is sent now is on its way.
+func (r *Replica) isOldKey(id [16]byte) bool {
+	_, number := r.receipts.Find(id)
+	return number != 0 && number+r.statementsIn(bindsFor) <= r.head.Number
+}
+
 // readsBackTo returns the last statement that the index need not have.
 func (r *Replica) readsBackTo() uint64 {
 	head := r.head.Number
@@ -119,7 +132,7 @@ func (r *Replica) tendReceipts() {
 		case k.From > r.readsBackTo() && (!k.pruned || !r.now.Before(k.retryAt)):
 			r.beginReading(k.From, r.readsBackTo()+1, false)
 		default:
-			k.Forget(r.forgettable(), keptChanges)
+			k.Forget(r.expired(), keptChanges)
 			return
 		}
 	}

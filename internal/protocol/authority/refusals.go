@@ -113,7 +113,7 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 	}
 	if reason == gate.ErrStaleBase {
 		reason = ErrStaleBase
-	} else {
+	} else if reason != errKeyUsed {
 		reason = fmt.Errorf("%w: %s", ErrInvalid, reason)
 	}
 	r.forgetRefusals()
@@ -131,6 +131,13 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 		r.noteOvertaken(c, e.final)
 	}
 	m.unwritten = append(m.unwritten, e)
+}
+
+// refuseRival refuses a change whose key is another's.
+func (r *Replica) refuseRival(c *intake.Change, by asker, echo time.Duration) {
+	if c.Tell = func(err error) { r.tell(by, echo, err) }; r.judgesAnew(c, by, echo) {
+		gated{r}.Refuse(c, errKeyUsed)
+	}
 }
 
 // expired returns the statement before which no copy that can still come was sent.

@@ -206,3 +206,17 @@ func TestTheLeaderOfTwoCanBeStoppedOnceItsRemovalIsConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatIsRemovedDoesNotRemoveTheLastReplica(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, last := n.leader(), n.followers()[0]
+	n.kill(n.followers()[1])
+	n.Run(5 * time.Second)
+	expel := func(r *replica) error {
+		return n.call(last, func(done func(error)) { last.ExpelReplica(r.Address(), done) })
+	}
+	if n.must(expel(leader)); expel(last) == nil {
+		t.Error("no listed replica runs any more")
+	}
+	n.insist(n.change("a"))
+}

@@ -134,10 +134,11 @@ func (r *Replica) admitsRemoval(e *orders.RemoveReplica, since time.Time) error 
 	if !e.Force && slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.AsOf.Before(since) }) {
 		return errWaiting
 	}
-	if e.Peer == r.env.Self && len(others) == 0 {
+	stays := e.Peer != r.env.Self && slices.Contains(r.replicas(), r.env.Self)
+	if !stays && !slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer }) {
 		return fmt.Errorf("%w: no other replica is in touch", ErrConflict)
 	}
-	staysGreeted := e.Peer != r.env.Self && r.directory.Greeted() || slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer && n.Greeted })
+	staysGreeted := stays && r.directory.Greeted() || slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer && n.Greeted })
 	if leaving, inTouch := r.peers.Last(e.Peer); !staysGreeted && (e.Peer == r.env.Self || inTouch && leaving.Greeted && !e.Force) {
 		return fmt.Errorf("%w: no other replica hears enough of the witnesses to go on without it: check their firewalls", ErrUnavailable)
 	}

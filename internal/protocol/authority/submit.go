@@ -68,6 +68,11 @@ func (s *Submission) Or(c snapshot.Change) {
 	s.forms = append(s.forms, intake.PrintOf(snapshot.AppendChange(nil, c)))
 }
 
+// RefusedAs notes the form by which a refusal binds every copy of the request, whichever form that takes.
+func (s *Submission) RefusedAs(c snapshot.Change) {
+	s.entry.Attempt = intake.AttemptOf(intake.PrintOf(snapshot.AppendChange(nil, c)).Fingerprint, s.entry.Force)
+}
+
 // Sum tells the change from others with its ID: see [Replica.Supplanted].
 func (s *Submission) Sum() [16]byte { return s.entry.Sum }
 
@@ -133,7 +138,7 @@ func (r *Replica) remembersKeys(age time.Duration) bool {
 func (r *Replica) submit(s *Submission, done func(error)) {
 	q := &request{change: s.entry, data: s.data, forms: s.forms, raisesSerial: s.raisesSerial, early: s.Early, done: done}
 	head, dated := r.inbox.headAt(r.now.Add(-s.Age))
-	if s.Age > 0 && !dated {
+	if s.Age > 0 && (!dated || !r.receipts.has(s.entry.ID) && s.entry.Base == (snapshot.Hash{}) && !r.hasKeysOf(head)) { // a difference fits only one zone
 		done(errTooOld)
 		return
 	}

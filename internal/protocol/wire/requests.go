@@ -75,13 +75,19 @@ type Forward struct {
 	Changes Changes
 	// RaisesSerial has the gate refuse them if they set the SOA record and leave no higher serial, even if they have a base.
 	RaisesSerial bool
+	// Conflicts is the sender's word that other changes were published with their IDs. The leader refuses them. It implies RaisesSerial.
+	Conflicts bool
 }
 
 func (m *Forward) Code(c *Codec) {
 	Number(c, &m.Sent)
-	if m.Changes.Code(c); c.More(m.RaisesSerial) {
-		if c.Bool(&m.RaisesSerial); !m.RaisesSerial {
-			c.fail(errNumber)
+	m.Changes.Code(c)
+	for _, flag := range []*bool{&m.RaisesSerial, &m.Conflicts} {
+		if set := true; c.More(*flag || m.Conflicts) {
+			c.Bool(&set)
+			if c.Require(set); c.decoding {
+				*flag = true
+			}
 		}
 	}
 }
