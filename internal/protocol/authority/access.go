@@ -92,6 +92,15 @@ func (r *Replica) hasKey(other core.Peer) bool {
 	return now.Sub(c.provenAt) < reasonLife
 }
 
+// isMeeting reports whether a listed replica has just spoken, and has yet to be heard. It may be the leader.
+func (r *Replica) isMeeting() bool {
+	return slices.ContainsFunc(r.others, func(p core.Peer) bool {
+		n, _ := r.peers.Last(p)
+		c := r.access.challenges[p]
+		return n.AsOf.IsZero() && c != nil && r.now.Sub(c.since) < turnFor
+	})
+}
+
 // onChallenge answers once the signature is ready. The challenge is repeated until then. Of two keys
 // it takes either, since it cannot tell on which side of a handover the other replica is.
 func (r *Replica) onChallenge(from core.Peer, nonce uint64) {

@@ -4,9 +4,9 @@
 // Package paxos has the rules by which one replica leads. A replica is in one of three states, and a leader may claim beside leading:
 //
 //	standby.go    it follows the leader's plans, and journal.go keeps them on disk
-//	candidacy.go  when it stands; poll.go, fitness.go and lossy.go help to judge that
+//	candidacy.go  when it stands; poll.go, fitness.go, lossy.go and patience.go help to judge that
 //	claiming.go   it finds out what earlier leaders have done; hearsay.go is for certificates that only a witness has shown
-//	leader.go     it leads, and followers.go keeps the standbys in step
+//	leader.go     it leads until resign.go says otherwise, and followers.go keeps the standbys in step
 //
 // The life of a change:
 //
@@ -141,6 +141,7 @@ type Replica struct {
 	claim       *claiming // nil unless it is claiming
 	leading     *leader   // nil unless it leads
 	resignation resignation
+	unrest      unrest
 	complaints  complaints
 
 	backlog  intake.Backlog // the changes that a leader has taken, and not published
@@ -187,6 +188,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	paced := pacer.New(env)
 	env.Net = paced.Net()
 	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env)}
+	r.resignation.onsets = make([]onset, len(merits))
 	r.dnssec.watch.Check = c.Check
 	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
 	var err error
@@ -430,6 +432,8 @@ func (r *Replica) chores() {
 	if r.leading != nil {
 		r.tendOffers()
 	}
+	r.peers.Alert = r.stuck()
+	r.tendUnrest()
 	r.considerResigning()
 	r.compactJournal()
 	r.again()

@@ -86,7 +86,7 @@ func (r *Replica) stand() {
 		r.claim = nil
 	case r.leading != nil && r.claim == nil:
 		r.considerRenewal()
-	case r.leading == nil && (r.claim == nil || r.claim.IsHandDown() && r.now.Sub(r.claim.Began) > handDownFor+2*r.quorumTrip()):
+	case r.leading == nil && (r.claim == nil || r.claim.IsHandDown() && r.now.Sub(r.claim.Began) > handDownFor+r.exchange()):
 		r.considerStanding()
 	}
 	if r.claim != nil {
@@ -107,16 +107,16 @@ func (r *Replica) considerStanding() {
 	r.due(r.now.Add(beatEvery / 4))
 	since := s.ledUntil
 	if c.promisedAt.After(since) {
-		since = c.promisedAt.Add(turnFor + 2*r.quorumTrip())
+		since = c.promisedAt.Add(turnFor + r.exchange())
 	}
-	if r.now.Before(since.Add(time.Duration(r.turn())*(turnFor+2*r.quorumTrip()))) || r.now.Before(c.notBefore) {
+	if r.now.Before(since.Add(time.Duration(r.turn())*(turnFor+r.exchange()))) || r.now.Before(c.notBefore) {
 		return
 	}
 	if r.claim == nil && listed && r.mayHandDown() {
 		r.beginHandDown()
 		return
 	}
-	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || !r.mayBegin() {
+	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || r.isMeeting() || !r.mayBegin() {
 		return
 	}
 	if listed && r.hasMajority() || r.mayBreakSiege() || r.standsStill(stillFor) {
@@ -207,7 +207,7 @@ func (r *Replica) standsStill(wait time.Duration) bool {
 	}
 	due := r.env.Clock.Wall().Add(-turnFor).UnixNano()
 	due -= due % int64(r.config.Interval)
-	return r.poll.stillFor(r.now) >= wait<<min(c.defeats, 3) && (r.poll.certified < due/1e6 || r.config.Interval <= stillFor)
+	return r.poll.stillFor(r.now) >= wait<<min(c.defeats, 3)+r.patience() && (r.poll.certified < due/1e6 || r.config.Interval <= stillFor)
 }
 
 // considerRenewal has the leader claim anew if its ballot cannot go on, or could do more.
@@ -258,7 +258,7 @@ func (r *Replica) mayHaveRival() bool {
 
 // setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip.
 func (r *Replica) setIsSilent(limit time.Duration) bool {
-	g, limit := r.leading, limit+r.quorumTrip()
+	g, limit := r.leading, limit+r.quorumTrip()+r.patience()
 	return !r.hasStalled() && r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) < limit })
 }
 
@@ -288,6 +288,9 @@ func (r *Replica) defeated() {
 
 func (r *Replica) quorumTrip() time.Duration { return r.peers.QuorumTrip(r.others) }
 
+// exchange returns the time for two round trips to a majority.
+func (r *Replica) exchange() time.Duration { return 2*r.quorumTrip() + r.patience()/2 }
+
 // keepalive returns what the replica tells the others, and who those are.
 func (r *Replica) keepalive() (wire.Keepalive, []core.Peer) {
 	var m wire.Keepalive
@@ -295,6 +298,7 @@ func (r *Replica) keepalive() (wire.Keepalive, []core.Peer) {
 		m = r.ownWord()
 	}
 	m.Promised, m.Claims, m.Led, m.Fitness = r.standby.Promised, r.claim != nil && r.claim.Ballot == r.standby.Promised, r.led(), r.fitness()
+	m.Signing = r.signingTakes()
 	audience := union(r.others, r.peers.Speaking())
 	if !m.Led {
 		audience = union(audience, r.config.Replicas)

@@ -259,6 +259,7 @@ func TestAFollowerThatWasLongAwayCatchesUp(t *testing.T) {
 		t.Error("it serves before it has caught up")
 	}
 	n.recovers()
+	n.await(time.Second, "it to answer for keys", func() bool { return away.KnowsAllKeys() == nil })
 	if number, _ := away.Receipt(early.ID); number != n.numberOf(early) {
 		t.Error("it does not know of a change that it missed")
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -21,33 +20,15 @@ const (
 	// must hear that the others have before it transfers its leadership.
 	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
 
-	// slowFor is one keepalive, in which the others' news can come. A round trip is the least
-	// of four, so it has been slow for a second already, and a statement is waiting. News from
-	// before that does not count: the others may have turned as slow, and then an election is slower still.
-	slowFor = 250 * time.Millisecond
-	// Up to a round trip of finishesAt, a slow leader first publishes the statement that it has stamped. A successor would have to stamp it again.
-	finishesAt = 1100 * time.Millisecond
-
-	// crampedFor lets the others try the same write, and say how that went.
-	crampedFor = time.Second
-
-	// longestCopy, and four round trips, is longer than any plan takes between replicas that are able.
-	longestCopy = 1500 * time.Millisecond
-	// tooManyLost more of 16 than another replica's is the loss at which a leader's ticks begin to be late.
-	tooManyLost = 5
-	// tooRemote, beyond twice another replica's round trip to the witnesses, is more than any two continents differ by.
-	tooRemote = 250 * time.Millisecond
-	// standAsideFor is long enough for the others to find a leader among themselves.
-	standAsideFor = 5 * time.Second
-
 	refusesWrites = "its disk refuses writes"
+	slowSigner    = "its signer is too slow for the ticks"
 )
 
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
 		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted(),
-		Cramped: r.cramped(), Lacking: r.lacksWaiting(), NextKey: r.hasNextKey(),
+		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: r.hasNextKey(),
 	}
 	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
 		f.Proposal = p.Nonce
@@ -106,124 +87,35 @@ func (r *Replica) clockIsWrong() bool {
 	})
 }
 
-// resignation is a replica's state for deciding to give up its lead, or its claim.
-type resignation struct {
-	resignTimers
-	unableUntil time.Time // it has resigned because its plans did not arrive
+// noteRefusedWrites looks at every write beside those of the journal and the ledger. Each is tried
+// again for as long as it is needed, and its error stays until then.
+func (r *Replica) noteRefusedWrites() {
+	err := cmp.Or(r.blobs.failure(), r.full.Failure(), r.evidence.failure)
+	if err != nil && r.refusedWrite == nil {
+		r.env.Log.Error("the disk refuses some writes: free some space, or replace it", "error", err)
+	} else if err == nil && r.refusedWrite != nil {
+		r.env.Log.Info("no write waits for the disk any more")
+	}
+	r.refusedWrite = err
 }
 
-type resignTimers struct {
-	slowHead                                    uint64    // the head at slowSince
-	slowSince, farSince, deafSince              time.Time // since when each reason has held without a break
-	ungreetedSince, crampedSince, unlistedSince time.Time // likewise
-	lossySince, remoteSince                     time.Time // likewise
-}
-
-// considerResigning passes the lead to the best other replica that is able. It does so at
-// once if this one is unable or being removed. It does after 1.2 s in which only the other
-// reaches the witnesses, or after 3 s if liars who answer only that one could explain it. And it does if its own round trip to a majority is 1.5 times the
-// other's slowest of late and 150 ms more for 250 ms, or 40 ms more for 3 s. It does too if its links lose
-// far more than the other's, or let its beats through and not its plans.
-//
-// Relays and couriers can hide a cut from all that, but batches and orders need a threshold of direct answers.
-// So it also does if for 3 s only the other has the hellos of that many, or for 1 s only the other has room: see cramped.go.
-func (r *Replica) considerResigning() {
-	others := r.others
-	if r.leading == nil && r.claim != nil {
-		others = union(others, r.claim.Ahead(r.standby.plan.Rank)) // an old disk may not list them
-	}
-	able := slices.DeleteFunc(r.peers.InTouch(others), func(n peers.Neighbour) bool { return !n.Able })
-	g := &r.resignation
-	if len(able) == 0 || r.leading == nil && (r.claim == nil || r.now.Sub(r.claim.Began) < pollEvery) {
-		g.resignTimers = resignTimers{}
-		return
-	}
-	enough := r.poll.enough
-	slices.SortStableFunc(able, func(a, b peers.Neighbour) int {
-		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
-	})
-	best := able[0]
-	if slow := r.quorumTrip() > best.Slowest*3/2+150*time.Millisecond; !slow || g.slowSince.IsZero() {
-		g.slowSince, g.slowHead = r.now, r.head.Number
-	}
-	if far := r.quorumTrip() > best.Slowest*3/2+40*time.Millisecond; !far || g.farSince.IsZero() {
-		g.farSince = r.now
-	}
-	// In an outage no replica does better, and a transfer would only make work.
-	own := r.poll.answers()
-	if deaf := r.stuck() && (r.leading == nil || r.now.Sub(r.leading.signed) > time.Second || r.lacksHolders()) && own < enough && best.Answers >= max(enough, own+2); !deaf || g.deafSince.IsZero() {
-		g.deafSince = r.now
-	}
-	greeted := slices.IndexFunc(able, func(n peers.Neighbour) bool { return n.Greeted })
-	if greeted < 0 || r.directory.Greeted() || g.ungreetedSince.IsZero() {
-		g.ungreetedSince = r.now
-	}
-	roomy := slices.IndexFunc(able, func(n peers.Neighbour) bool { return !n.Cramped && r.couldKeepTheLead(n) })
-	if roomy < 0 || !r.cramped() || g.crampedSince.IsZero() {
-		g.crampedSince = r.now
-	}
-	if slices.Contains(r.replicas(), r.env.Self) || g.unlistedSince.IsZero() {
-		g.unlistedSince = r.now
-	}
-	if max(r.peers.Loss(r.others), r.lostAnswers()-tooManyLost/2) < best.Loss+tooManyLost+tooManyLost*rank(best.Quorum > silenceFor) || g.lossySince.IsZero() {
-		g.lossySince = r.now
-	}
-	// Two replicas are as far from each other both ways. Only the witnesses can tell whose link is slow.
-	// Among more, the round trips to a majority tell that sooner, and the polls would only pass the lead round.
-	if remote := best.Reach > 0 && r.poll.reach > 2*best.Reach+tooRemote; !remote || g.remoteSince.IsZero() {
-		g.remoteSince = r.now
-	}
-	reason := r.inability()
-	if best.Proposal != r.fitness().Proposal { // it may lack the next key too, and would take the proposal only to resign as well
-		reason = r.inabilityFor(nil)
-	}
-	switch {
+// problem says why this replica should not lead, or what stops it as the leader, if there is a reason.
+func (r *Replica) problem() string {
+	switch reason := r.inability(); {
+	case r.claim != nil && r.now.Before(r.complaints.until):
+		return r.complaints.problem // it names the way out
 	case reason != "":
-	case !slices.Contains(r.replicas(), r.env.Self) && r.leading != nil && (r.leading.book.isSafe() && r.now.Sub(g.unlistedSince) > time.Second || r.now.Sub(g.unlistedSince) > EscrowTimeout):
-		reason = "it is being removed"
-	case r.leading != nil && r.now.Sub(r.leading.awaitedAt) > longestCopy+4*r.quorumTrip() && paxos.IsMost(len(able), len(r.replicas())):
-		reason, g.unableUntil = "its plans do not reach the other replicas", r.now.Add(standAsideFor)
-	case r.now.Sub(g.lossySince) > slowFor && r.couldKeepTheLead(best):
-		reason = "its links lose too many packets"
-	case r.now.Sub(g.deafSince) > pollEvery+2*choresEvery && own < enough/2, r.now.Sub(g.deafSince) > 3*time.Second:
-		reason = "it cannot reach the witnesses"
-	case r.now.Sub(g.ungreetedSince) > 3*time.Second:
-		reason, best = "it does not hear enough of the witnesses", able[greeted]
-	case r.now.Sub(g.crampedSince) > crampedFor:
-		reason, best = r.cramp(), able[roomy]
-	case r.now.Sub(g.slowSince) > slowFor && best.Answers >= own && best.AsOf.After(g.slowSince) && !r.finishes() && r.couldKeepTheLead(best):
-		reason = "its disk or its network is slow"
-	case r.now.Sub(g.remoteSince) > slowFor+2*pollEvery*time.Duration(rank(len(able) > 1)) && best.AsOf.After(g.remoteSince) && r.couldKeepTheLead(best):
-		reason = "another replica is much nearer to the witnesses"
-	case r.now.Sub(g.farSince) > 3*time.Second && len(r.pending) == 0 && r.couldKeepTheLead(best):
-		reason = "another replica is nearer to the rest"
+		return reason
+	case r.refusedWrite != nil:
+		return refusesWrites
+	case r.signsSlowly():
+		return slowSigner
+	case r.fileIsLost:
+		return lostFile
+	case r.candidacy.unlisted:
+		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild; if a thief has listed those, change the key`
+	case r.now.Before(r.complaints.until):
+		return r.complaints.problem
 	}
-	if reason != "" {
-		r.resign(reason, best.Peer)
-	}
-}
-
-// finishes reports whether the leader is about to publish the statement that was waiting when it turned slow. Over lossy links it is not.
-func (r *Replica) finishes() bool {
-	return r.leading != nil && r.head.Number == r.resignation.slowHead && len(r.pending) > 0 && !r.pending[0].restampAt.IsZero() &&
-		r.quorumTrip() < finishesAt && r.stalledFor() < restampEvery && r.lostAnswers() < tooManyMissed
-}
-
-// resign leaves the lead to heir. Over a bad link it may not hear of that, but it will notice the silence.
-func (r *Replica) resign(reason string, heir core.Peer) {
-	r.env.Log.Warn("this replica transfers its leadership, because "+reason, "to", heir)
-	if g := r.leading; g != nil {
-		r.sendPlan()
-		g.heir = heir
-		r.beat(true)
-	}
-	r.stepDown("it has resigned")
-	r.standby.ledUntil = r.now // its turn counts from now, even if it only claimed
-	r.claim, r.candidacy.asideUntil, r.resignation.resignTimers = nil, r.now.Add(standAsideFor), resignTimers{}
-	r.peers.Hurry()
-}
-
-// couldKeepTheLead reports whether another replica would not have to pass the lead straight back.
-func (r *Replica) couldKeepTheLead(n peers.Neighbour) bool {
-	return (!n.Cramped || r.cramped()) && (n.Greeted || !r.directory.Greeted())
+	return ""
 }

@@ -79,17 +79,22 @@ func (g *followers) countAnswer(from core.Peer, echo time.Duration) {
 	}
 }
 
-// lostAnswers returns how many round trips in 16 the leader's best link loses.
+// lostAnswers returns how many round trips in 16 the leader's best link loses. A standby that has long been silent shows nothing.
 func (r *Replica) lostAnswers() int {
 	g := r.leading
 	if g == nil {
 		return 0
 	}
-	least := 16
+	var lost []int
 	for _, p := range r.others {
-		least = min(least, bits.OnesCount16(g.answers[p].missed))
+		if a := g.answers[p]; a.number != 0 && a.number+16 > g.beats {
+			lost = append(lost, bits.OnesCount16(a.missed))
+		}
 	}
-	return least
+	if lost == nil {
+		return 0
+	}
+	return slices.Min(lost)
 }
 
 // noteSuccessor is for when another standby has given the leader up. Half the evidence is then enough, or each might wait for the other's luck.
@@ -108,7 +113,7 @@ func (r *Replica) shunIf(excess int) {
 		needed := n.Missed + excess + tooManyMissed*rank(n.Trip > silenceFor)
 		better += rank(n.Peer != w.watched && bits.OnesCount16(w.missed) >= needed)
 	}
-	if better > 1 && paxos.IsMost(better, len(r.replicas())) { // the list may have no other, while the leader is being removed
+	if r.patience() == 0 && better > 1 && paxos.IsMost(better, len(r.replicas())) { // the list may have no other, while the leader is being removed
 		w.shunUntil, r.standby.ledUntil = r.now.Add(shunFor), core.Earliest(r.standby.ledUntil, r.now)
 		r.again()
 	}

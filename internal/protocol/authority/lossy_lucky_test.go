@@ -6,15 +6,11 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // The leader's link loses 60%, but by luck none of the beats to one standby, or of its answers. The other two
-// replicas are sound, so every tick is covered. About one seed in four has a late one.
-func TestBugALossyLeaderWithLuckyBeatsIsLate(t *testing.T) {
-	if knownbug.Open(t, "F1790") {
-		return
-	}
+// replicas are sound, so every tick is covered.
+func TestALossyLeaderWithLuckyBeatsIsNotLate(t *testing.T) {
 	for seed := range uint64(100) {
 		n := newSeeded(t, seed, 3)
 		leader, lucky := n.leader().peer, n.followers()[0].peer

@@ -39,10 +39,10 @@ var (
 // A signer is one of the authority's keys, and the requests to it.
 type signer struct {
 	cosign.AuthoritySigner
-	requests []*signature // oldest first; only the last can be under way
-	endedAt  time.Time    // when one last ended; zero before the first
-	failure  error        // why the last one to end or stall was no good; nil after a good one
-	slow     bool         // the last one to end took too long for a statement each tick
+	requests []*signature  // oldest first; only the last can be under way
+	endedAt  time.Time     // when one last ended; zero before the first
+	failure  error         // why the last one to end or stall was no good; nil after a good one
+	takes    time.Duration // a moving mean of how long each has taken
 	seed     seed
 }
 
@@ -159,9 +159,21 @@ func (r *Replica) askSigner(s *signer, message []byte) {
 	}
 }
 
+// slowestSigning is what the ticks leave for each signature: a statement takes three.
+func (r *Replica) slowestSigning() time.Duration { return max(r.config.Interval, time.Second) / 3 }
+
+// signingTakes returns how long a signature of the key in office takes.
+func (r *Replica) signingTakes() time.Duration {
+	if s := r.keyFor(r.head.Roster); s != nil {
+		return s.takes
+	}
+	return 0
+}
+
+func (r *Replica) signsSlowly() bool { return r.signingTakes() > r.slowestSigning() }
+
 // tendSigners notes the requests that have ended or stalled, and tries idle signers.
 func (r *Replica) tendSigners() {
-	share := max(r.config.Interval, time.Second) / 3 // a statement takes three signatures
 	for _, s := range r.keys {
 		if s.inProcess() {
 			continue
@@ -170,7 +182,7 @@ func (r *Replica) tendSigners() {
 		s.requests = slices.DeleteFunc(s.requests, func(q *signature) bool {
 			age := r.now.Sub(q.since)
 			if q.job != nil && q.job.Done() {
-				s.slow = age > share
+				s.takes += (min(age, signerStall) - s.takes) / 4
 				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
 					s.failure = errSignerStalled
 				}

@@ -118,7 +118,7 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 	if r.claim != nil && r.claim.IsHandDown() && len(r.claim.Set()) <= 1 {
 		r.claim = nil // the leader lives, and nobody has given it up
 	}
-	if until := r.now.Add(silenceFor); from != s.leader || until.After(s.ledUntil) {
+	if until := r.now.Add(silenceFor + r.patience()); from != s.leader || until.After(s.ledUntil) {
 		s.leader, s.ledUntil = from, until
 	}
 	return true
@@ -137,7 +137,7 @@ func (r *Replica) onBeat(from core.Peer, m *wire.Beat) {
 	if m.Ballot == s.beat.Ballot && overtaken || !r.follow(from, m.Ballot) {
 		return
 	}
-	if s.beat, s.ledUntil = *m, r.now.Add(silenceFor+min(m.Busy, maxBusy)); m.Resigns {
+	if s.beat, s.ledUntil = *m, r.now.Add(silenceFor+r.patience()+min(m.Busy, maxBusy)); m.Resigns {
 		s.ledUntil = r.now
 	}
 	r.release(m.Head, m.Feed, from)
@@ -368,6 +368,9 @@ func (r *Replica) tellLeader(asked bool) {
 	if s.told = m; r.leading != nil {
 		r.leading.term.HearCopied(r.env.Self, &m, r.now)
 	} else if news || asked {
+		if !asked && m.Echo > 0 {
+			m.Echo-- // or it would hide the loss of that beat's own answer: see [answers]
+		}
 		m.Struck = s.orders.StruckBy(s.struck)
 		for range r.peers.Copies(s.leader) {
 			r.env.Net.Send(&m, s.leader)

@@ -35,6 +35,10 @@ type Keepalive struct {
 
 	Fitness
 	Release Release
+
+	// Earlier releases send neither of these.
+	Number  uint64        // counts the sender's keepalives
+	Signing time.Duration // how long its signer takes; 0 if its key is in the process
 }
 
 // Fitness is a replica's own view of how well it could lead.
@@ -86,6 +90,9 @@ func (m *Keepalive) Code(c *Codec) {
 	Number(c, &m.Checked)
 	m.Fitness.code(c)
 	m.Release.code(c)
+	if c.Optional(&m.Number); m.Number != 0 {
+		Number(c, &m.Signing)
+	}
 }
 
 func (f *Fitness) code(c *Codec) {

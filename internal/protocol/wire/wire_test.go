@@ -65,7 +65,7 @@ func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 	whole := map[string]Message{
 		"Pending": &Pending{Promised: Warrant{Ballot: b}}, "Lodge": &Lodge{Draft: Draft{Ballot: b}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
 		"Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
-		"Forward": &Forward{RaisesSerial: true, Conflicts: true},
+		"Forward": &Forward{RaisesSerial: true, Conflicts: true}, "Keepalive": &Keepalive{Number: 1},
 	}
 	for _, k := range Kinds() {
 		known := Encode(cmp.Or(whole[k.Name], k.New()))

@@ -28,10 +28,13 @@ const (
 // Peers is a deterministic part of a replica.
 type Peers struct {
 	Life uint64 // names this process
+	// Alert has keepalives go as fast as without a leader, so that a lossy link shows before the tick is late.
+	Alert bool
 
 	env    core.Env
 	epoch  time.Time // of the steady clock in messages; random, so that no echo fits another run
 	all    []*peer   // at most twice [wire.MaxReplicas], by name
+	sent   uint64    // how many keepalives
 	sendAt time.Time // when the next keepalive is due
 }
 
@@ -164,6 +167,8 @@ func (p *Peers) Wake(others []core.Peer, own func() (wire.Keepalive, []core.Peer
 	}
 	m, audience := own()
 	m.Life, m.Sent, m.Wall, m.Release = p.Life, p.Stamp(), max(0, p.env.Clock.Wall().UnixMilli()), wire.ReleaseCalled(p.env.Release)
+	p.sent++
+	m.Number = p.sent
 	// The latest, or a leader would give way to a replica that has just become as slow.
 	m.Fitness.Quorum, m.Fitness.Loss = quorumBy(p, others, func(o *peer) time.Duration { return o.trips[len(o.trips)-1] }), p.Loss(others)
 	for _, name := range audience {
@@ -174,7 +179,7 @@ func (p *Peers) Wake(others []core.Peer, own func() (wire.Keepalive, []core.Peer
 			p.env.Net.Send(new(m), name)
 		}
 	}
-	if p.sendAt = now.Add(keepaliveEvery); !m.Led {
+	if p.sendAt = now.Add(keepaliveEvery); !m.Led || p.Alert {
 		p.sendAt = now.Add(keepaliveLeaderless)
 	}
 	return p.sendAt
@@ -201,6 +206,7 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 		p.Hurry()
 	}
 	o.Slowest = max(m.Fitness.Quorum, o.Slowest-now.Sub(o.HeardAt)/20)
+	gap := m.Number - o.Number
 	o.Keepalive, o.HeardAt = *m, now
 	sent := p.When(m.Echo, maxTrip)
 	if sent.IsZero() {
@@ -211,8 +217,12 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	// lossy would pass for quick for seconds.
 	due := int(min(max(1, (min(now.Sub(o.confirmed), maxTrip)+keepaliveEvery/2)/keepaliveEvery), 4))
 	for range due {
-		o.trips, o.missed = append(o.trips[max(0, len(o.trips)-3):], now.Sub(sent)), o.missed<<1|1
+		o.trips = append(o.trips[max(0, len(o.trips)-3):], now.Sub(sent))
 	}
+	if m.Number != 0 {
+		due = int(min(max(gap, 1), 4))
+	}
+	o.missed = o.missed<<due | (1<<due - 1)
 	if o.missed &^= 1; o.confirmed.IsZero() {
 		o.missed = 0
 	}
