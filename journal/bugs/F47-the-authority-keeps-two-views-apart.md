@@ -12,4 +12,5 @@
 
 **Tests.** `TestBugTheAuthorityAndAllWhoKnowKeepTwoViewsApart`, `TestBugTheAuthorityKeepsTwoViewsApart` and `TestARollCallOfTwoThousand`; the model's cases `split…`; the mutant "the addresses of a threshold".
 
-**Still open.** The roll call is a draw, so the authority can still keep a group of up to 110 signers from hearing the rest (L10 of [the threat model](../../docs/threat-model.md)). In `TestBugTheAuthorityKeepsTwoLoneSignersApart`, two honest witnesses of 2,000 sign rivals, and nobody gets evidence.
+**Small groups.** That roll call only showed that a witness *could* have had the addresses, so up to 110 signers could still be kept from the rest. A witness now takes [a book of all of them](../the-roll-call.md#the-book), checks the signatures of a draw, and tells those in it of any statement that stays pending.
+`TestTheAuthorityCannotKeepTwoLoneSignersApart` plays 2,000 with a true book and a false one. `TestASignatureOfAnotherAddressProvesNoBook` and `TestALiarCannotMakeTheBookFalse` hold the rest.

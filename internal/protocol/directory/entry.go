@@ -30,6 +30,10 @@ type Entry struct {
 
 	contactKey ed25519.PublicKey // that has signed Contact; nil if no roster lists it
 
+	listed      wire.Contact      // what the book has: see [Server.list]
+	listedKey   ed25519.PublicKey // that has signed it, or nil if there is none
+	listedUntil time.Time         // its address stays until then
+
 	// The rest is from that hello, and may be false.
 	Contact      wire.Contact // its Address is "" until the first
 	boot, serial uint64       // order its hellos: which start, and which hello since

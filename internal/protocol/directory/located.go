@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A witness signs only once it can have the addresses of a threshold. It tests that by asking for some of those
+// A witness of the release before signs only once it can have the addresses of a threshold. It tests that by asking for some of those
 // whom a replica says it has located, and needs every one. So a replica names none whose contact is forged.
 
 // recountEvery bounds the work of going through the roster while witnesses keep saying hello.

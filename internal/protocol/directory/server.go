@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
@@ -27,6 +28,8 @@ type Server struct {
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
 	censuses     [2]census            // of roster and of next
+	editions     [2]edition           // likewise
+	books        *budget.Share        // the pages that witnesses may still have
 
 	recent   uint64      // a ledger that goes so far is caught up
 	replicas []core.Peer // the others
@@ -40,6 +43,7 @@ type Server struct {
 // NewServer returns a standby's server, which has heard from nobody.
 func NewServer(env core.Env, p *pacer.Pacer, roster *cosign.Roster) *Server {
 	s := &Server{env: env, pacer: p, rallied: map[core.Peer]time.Time{}}
+	s.books = budget.NewShare(bookRate, 3*time.Second)
 	s.introduced = map[core.Peer]time.Time{}
 	s.search = search{searchAt: env.Clock.Now().Add(firstSearchAfter), searchedFor: map[core.Peer]time.Time{}}
 	s.SetRoster(roster, nil)
@@ -158,7 +162,15 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 			s.onKeyless(e, m)
 		}
 	case *wire.Where:
-		s.onWhere(from, m)
+		if reply := s.contacts(m, func(e *Entry) *wire.Contact { return &e.Contact }); len(reply.Contacts) > 0 {
+			s.pacer.Send(reply, from)
+		}
+	case *wire.AskListed:
+		if reply := s.contacts(&m.Where, s.list); len(reply.Contacts) > 0 {
+			s.pacer.Send(&wire.Listed{Addresses: *reply}, from)
+		}
+	case *wire.AskBook:
+		s.onAskBook(from, m)
 	case *wire.AskLocated:
 		s.onAskLocated(from, m)
 	case *wire.Rally:
@@ -207,27 +219,29 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	}
 }
 
-// onWhere answers in single packets, which are never repeated and so hold no memory.
-// If the link has no room it does not answer, and the witness asks the next replica.
-func (s *Server) onWhere(from core.Peer, m *wire.Where) {
-	if !s.pacer.Ready(pacer.Change) {
-		return
-	}
+// contacts returns an answer of a single packet, which is never repeated and so holds no memory.
+// If the link has no room it is empty, and the witness asks the next replica.
+func (s *Server) contacts(m *wire.Where, contactOf func(*Entry) *wire.Contact) *wire.Addresses {
 	reply := new(wire.Addresses)
+	if !s.pacer.Ready(pacer.Change) {
+		return reply
+	}
 	size := len(wire.Encode(reply)) // the count takes one byte, since under 128 contacts fit
 	for _, name := range m.Names {
 		e := s.byPeer[core.Peer(name)]
-		if e == nil || e.Contact.Address == "" {
+		if e == nil {
 			continue
 		}
-		if size += len(wire.Marshal(&e.Contact)); size > wire.OnePacket {
+		contact := contactOf(e)
+		if contact.Name == "" {
+			continue
+		}
+		if size += len(wire.Marshal(contact)); size > wire.OnePacket {
 			break // the witness asks again for the rest
 		}
-		reply.Contacts = append(reply.Contacts, e.Contact)
+		reply.Contacts = append(reply.Contacts, *contact)
 	}
-	if len(reply.Contacts) > 0 {
-		s.pacer.Send(reply, from)
-	}
+	return reply
 }
 
 func (s *Server) onRally(lost core.Peer) {

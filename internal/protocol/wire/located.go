@@ -7,7 +7,7 @@ func init() {
 	register(141, Datagram, new(Located), Rule{From: Replicas, Size: 48 + MaxWitnesses/8, Work: Lookup})
 }
 
-// AskLocated asks a replica whose addresses it has.
+// AskLocated asks a replica whose addresses it has. Only witnesses of the release before do: see [AskBook].
 type AskLocated struct{ Roster cosign.Hash }
 
 func (m *AskLocated) Code(c *Codec) { c.Hash(&m.Roster) }

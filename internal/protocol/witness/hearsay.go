@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,19 +19,35 @@ const (
 	tourEvery = 10
 	// Once one has been pending for stuckAfter, there is a call at each turn.
 	stuckAfter = 3 * time.Second
+	// With bookCalls at each turn, two lone signers among 2,000 have told one honest witness within a minute, 999 times in 1,000.
+	bookCalls = 3
 )
 
-// tour shows the next peer of the roll call the head, and every vote past it.
+// tour calls on the next peer of the roll call. Each new peer costs a key, so it draws from the
+// whole book only while a statement has long been pending, as one of any two rivals will be.
 func (w *Witness) tour(now time.Time) {
 	g, r := &w.gossip, w.rollCall
-	if !r.complete() || len(r.located) == 0 || g.turn%tourEvery != 0 && w.pendingFor(now) < stuckAfter {
-		return
+	switch pending := w.pendingFor(now); {
+	case !r.complete() || len(r.located) == 0:
+	case pending >= alarmAfter && r.bookIsProved():
+		for calls := 0; calls < bookCalls; {
+			i := w.env.Rand.Int32N(int32(len(r.roster.Witnesses)))
+			if address := cmp.Or(r.addresses[i], r.book.address(i)); address != "" {
+				w.callOn(r.peer(i), address)
+				calls++
+			}
+		}
+	case pending >= stuckAfter || g.turn%tourEvery == 0:
+		g.toured++
+		i := r.located[g.toured%len(r.located)]
+		w.callOn(r.peer(i), r.addresses[i])
 	}
-	g.toured++
-	i := r.located[g.toured%len(r.located)]
-	peer := r.peer(i)
+}
+
+// callOn shows a peer the head, and every vote past it.
+func (w *Witness) callOn(peer core.Peer, address string) {
 	if !w.directory.Known(peer) {
-		w.env.Net.Locate(peer, r.addresses[i])
+		w.env.Net.Locate(peer, address)
 	}
 	w.env.Net.Send(w.view(), peer)
 	for _, c := range w.pool {

@@ -31,7 +31,7 @@ type network struct {
 	genesis  *ledger.Tip
 	env      core.Env // the authority's
 	contacts map[string]wire.Contact
-	located  *wire.Located // its answer to AskLocated, or nil for none
+	book     []*wire.BookPage // its answer to AskBook
 	pieces   map[wire.Round]map[core.Peer]cosign.Signature
 	inbox    []letter
 	// leftOut is how many witnesses, from w0 on, certificates do not list. A witness that is
@@ -170,16 +170,12 @@ func (n *network) Receive(from core.Peer, m wire.Message) {
 		n.contacts[m.Contact.Name] = m.Contact
 		n.env.Net.Send(&wire.Welcome{}, from)
 	case *wire.Where:
-		var found wire.Addresses
-		for _, name := range m.Names {
-			if c, ok := n.contacts[name]; ok {
-				found.Contacts = append(found.Contacts, c)
-			}
-		}
-		n.env.Net.Send(&found, from)
-	case *wire.AskLocated:
-		if n.located != nil {
-			n.env.Net.Send(n.located, from)
+		n.env.Net.Send(n.lookUp(m), from)
+	case *wire.AskListed:
+		n.env.Net.Send(&wire.Listed{Addresses: *n.lookUp(&m.Where)}, from)
+	case *wire.AskBook:
+		for _, page := range n.book {
+			n.env.Net.Send(page, from)
 		}
 	case *wire.Piece:
 		if n.pieces[m.Round] == nil {
@@ -189,6 +185,16 @@ func (n *network) Receive(from core.Peer, m wire.Message) {
 	default:
 		n.inbox = append(n.inbox, letter{from, m})
 	}
+}
+
+func (n *network) lookUp(m *wire.Where) *wire.Addresses {
+	found := new(wire.Addresses)
+	for _, name := range m.Names {
+		if c, ok := n.contacts[name]; ok {
+			found.Contacts = append(found.Contacts, c)
+		}
+	}
+	return found
 }
 
 func (*network) Wake() time.Time { return core.Never }

@@ -3,11 +3,13 @@ package witness
 import (
 	"crypto/ed25519"
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/prereq"
@@ -27,7 +29,7 @@ func TestARollCallOfTwoThousand(t *testing.T) {
 		within          time.Duration // or 0 for never
 		lookups         int           // at most, with those for the sample and for catching up
 	}{
-		"all are there":                 {2000, 2000, 100 * time.Millisecond, firstSample + wire.MaxWhere},
+		"all are there":                 {2000, 2000, 100 * time.Millisecond, 2*firstSample + wire.MaxWhere},
 		"500 never said hello":          {1500, 1500, 100 * time.Millisecond, 200},
 		"just a threshold":              {1400, 1400, 20 * time.Second, 2000},
 		"500 are away, with no list":    {1500, 0, 30 * time.Second, 2000},
@@ -38,20 +40,24 @@ func TestARollCallOfTwoThousand(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := &network{World: testworld.New(1), t: t, keys: keys, genesis: ledger.Genesis(keys.Roster), contacts: map[string]wire.Contact{}}
-			list := &wire.Located{Roster: keys.Roster.ID(), Witnesses: cosign.NewSet(2000)}
+			list := make([]string, 2000)
 			for i, w := range keys.Roster.Witnesses[:max(c.genuine, c.listed)] {
 				contact := wire.Contact{Name: w.Name, Address: w.Name + ":1"}
-				if list.Witnesses.Add(i); i < c.genuine {
+				if list[i] = contact.Address; i < c.genuine {
 					copy(contact.Signature[:], ed25519.Sign(keys.TransportKeys[i], contact.Message(keys.Roster.Origin)))
 				}
 				n.contacts[w.Name] = contact
 			}
 			if c.listed > 0 {
-				n.located = list
+				n.book = directory.Paginate(keys.Roster, list)
 			}
 			lookedUp := map[string]bool{}
 			n.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				if m, ok := m.(*wire.Where); ok {
+				question := m
+				if m, ok := m.(*wire.AskListed); ok {
+					question = &m.Where
+				}
+				if m, ok := question.(*wire.Where); ok {
 					for _, name := range m.Names {
 						lookedUp[name] = true
 					}
@@ -83,5 +89,45 @@ func TestADrawIsTheSmallestWithItsError(t *testing.T) {
 		if size := drawSize(&cosign.Roster{Threshold: c.threshold}, c.among, c.earlier); !rare(size) || rare(size-1) {
 			t.Errorf("%+v: it draws %d", c, size)
 		}
+	}
+}
+
+// The replica gives a false book, and then the true contact of whomever the witness has drawn.
+func TestASignatureOfAnotherAddressProvesNoBook(t *testing.T) {
+	t.Parallel()
+	for _, falseFrom := range []int{150, 100} {
+		n, w := newLoneWitness(t, falseFrom)
+		if done := n.RunUntil(time.Second, w.rollCall.complete); done != (falseFrom == 150) {
+			t.Errorf("with %d true addresses, complete = %v", falseFrom, done)
+		}
+	}
+}
+
+// newLoneWitness starts one of 150, of which 105 are a threshold. In the replica's book, addresses are false from that index on.
+func newLoneWitness(t *testing.T, falseFrom int) (*network, *node) {
+	keys := testnet.New(150, 105)
+	n := &network{World: testworld.New(1), t: t, keys: keys, genesis: ledger.Genesis(keys.Roster), contacts: map[string]wire.Contact{}}
+	addresses := slices.Repeat([]string{"192.0.2.1:1"}, 150)
+	for i, w := range keys.Roster.Witnesses {
+		contact := wire.Contact{Name: w.Name, Address: w.Name + ":1"}
+		copy(contact.Signature[:], ed25519.Sign(keys.TransportKeys[i], contact.Message(keys.Roster.Origin)))
+		if n.contacts[w.Name] = contact; i < falseFrom {
+			addresses[i] = contact.Address
+		}
+	}
+	n.book = directory.Paginate(keys.Roster, addresses)
+	n.startAuthority()
+	return n, n.add("w0", Config{Signer: keys.Keys[0], TransportKey: keys.TransportKeys[0]})
+}
+
+func TestAHandoverThatKeepsMostWitnessesNeedsNoNewBook(t *testing.T) {
+	t.Parallel()
+	n, w := newLoneWitness(t, 150)
+	n.RunUntil(time.Second, w.rollCall.complete)
+	n.book = nil
+	old := n.keys.Roster
+	w.expectRoster(testnet.Must(old.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, n.keys.Authority.Verifier(), 105, old.Listings()[:149]))))
+	if n.World.Wake(w.name); !n.RunUntil(100*time.Millisecond, w.nextRollCall.bookIsProved) {
+		t.Errorf("its roll call lacks %d signatures", w.nextRollCall.lacking())
 	}
 }

@@ -25,7 +25,7 @@ const (
 	sitOutMargin = 3 * cosign.Freshness
 
 	// firstDrawError is the chance that the first draw of a roll call is complete although fewer than a threshold
-	// of the addresses are to be had. Each later draw has half the chance of the last, so all have under 1 in 32,768.
+	// of the book's addresses are true. Each later draw has half the chance of the last, so all have under 1 in 32,768.
 	firstDrawError = 1.0 / (1 << 16)
 )
 
@@ -93,18 +93,18 @@ func noConflictingReports(r *request, m *startupFacts) Refusal {
 	return ""
 }
 
-// It can have the addresses of a threshold of the roster in office, itself included. Any two thresholds share
+// It has the addresses of a threshold of the roster in office, itself included. Any two thresholds share
 // an honest witness. So the authority cannot keep those who sign rivals apart by keeping back addresses.
 func knowsAThreshold(r *request, m *startupFacts) Refusal {
 	return when(m.called == nil || m.called.ID() != r.head.Roster.ID(), Starting)
 }
 
-// It believes that once it has so many, each signed by its owner, or all of a random draw...
-func rollCallSuffices(roster *cosign.Roster, known, missingOfDraw int) bool {
-	return known >= roster.Threshold-1 || missingOfDraw == 0
+// It believes that once it has so many, each signed by its owner, or a book of them and the signatures of a random draw...
+func rollCallSuffices(roster *cosign.Roster, known int, drawIsSigned bool) bool {
+	return known >= roster.Threshold-1 || drawIsSigned
 }
 
-// ...that is so large that, with even one address too few to be had, it would hardly be complete.
+// ...that is so large that, with even one true address too few in the book, it would hardly be complete.
 func drawSize(roster *cosign.Roster, among, earlierDraws int) (size int) {
 	tooFew := roster.Threshold - 2
 	for chance := 1.0; size <= tooFew && chance >= math.Ldexp(firstDrawError, -earlierDraws); size++ {

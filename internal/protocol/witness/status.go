@@ -139,7 +139,7 @@ func (w *Witness) Status() Status {
 		Catchup: w.catchup.Status(),
 	}
 	if r := w.rollCall; r != nil && !r.complete() {
-		s.MissingAddresses = len(r.missing)
+		s.MissingAddresses = r.lacking()
 	}
 	if c.counted != nil {
 		s.Counted, s.CountedAge = c.counted, w.env.Clock.Now().Sub(c.countedAt)

@@ -17,7 +17,7 @@
 //   - publish.go moves the head when a certificate comes;
 //   - handover.go goes from one roster to the next;
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
-//   - rollcall.go makes sure of a threshold's addresses, and hearsay.go uses them to bring two views together;
+//   - rollcall.go and book.go get a threshold's addresses, and hearsay.go uses them to bring two views together;
 //   - trust.go and owner.go find out whether its files are the newest of its key and its log;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
@@ -354,8 +354,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveOldEscrow(from, m)
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
-	case *wire.Located:
-		w.receiveLocated(from, m)
+	case *wire.BookPage:
+		w.receiveBookPage(from, m)
+	case *wire.Listed:
+		w.receiveListed(from, m)
 	case *wire.Gossip:
 		w.receiveGossip(from, m)
 	case *wire.Evidence:
