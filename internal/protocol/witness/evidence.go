@@ -2,6 +2,7 @@ package witness
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"slices"
 	"time"
@@ -118,6 +119,9 @@ func (w *Witness) keepEvidence(e *cosign.Evidence) bool {
 		return true
 	}
 	w.env.Log.Error("the authority has cheated: fetch /evidence and check it with halden verify", "kind", e.Kind.String(), "number", e.Number, "evidence", e.String())
+	if !x.saved && !x.reserved && !x.large() {
+		w.env.Log.Error("the disk refuses that evidence: keep this copy, which base64 -d turns into its file", "base64", base64.StdEncoding.EncodeToString(x.text))
+	}
 	if !x.large() {
 		w.env.Net.Send(x.message(), slices.Concat(w.gossip.peers, w.directory.Replicas())...)
 	}

@@ -147,6 +147,8 @@ func (w *Witness) keepOffered(d cosign.Digest, leader core.Peer) (held, kept boo
 	next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now())
 	if next != nil {
 		w.expectRoster(next)
+	} else if err != nil {
+		w.overtake()
 	}
 	if next != nil || err != nil {
 		w.prepare(d, data)

@@ -36,6 +36,7 @@ type preparation struct {
 	since  time.Time     // when it began
 	on     uint64        // the number of the tip to which the batch was applied
 	taken  bool          // its statement has come
+	until  time.Time     // when it is let go, unless a statement names it by then; or zero: see [Witness.overtake]
 
 	job   *disk.Job    // fills in batch
 	batch ledger.Batch // valid once job is done
@@ -129,9 +130,26 @@ func (w *Witness) takeBatch(d cosign.Digest, obtain func() []byte) (ledger.Batch
 	return batch, true
 }
 
+// overtake is for an offer of changes. A leader offers one batch of them at a time, so each earlier one is in a
+// statement that is on its way, or has come to nothing. In a large zone its trial holds pages on the disk.
+func (w *Witness) overtake() {
+	for _, p := range w.prepared {
+		if p.until.IsZero() {
+			p.until = w.env.Clock.Now().Add(cosign.Freshness)
+		}
+	}
+}
+
+// awaits reports whether a draft or a candidate names that batch.
+func (w *Witness) awaits(d cosign.Digest) bool {
+	return w.drafts.names(d) || slices.ContainsFunc(w.pool, func(c *candidate) bool { return c.statement.Batch == d })
+}
+
 // tendPrepared keeps the prepared batches close to the newest tip.
 func (w *Witness) tendPrepared(now time.Time) {
-	w.prepared = slices.DeleteFunc(w.prepared, func(p *preparation) bool { return p.taken || now.Sub(p.since) > preparedLife+lifeOf(p.digest) })
+	w.prepared = slices.DeleteFunc(w.prepared, func(p *preparation) bool {
+		return p.taken || now.Sub(p.since) > preparedLife+lifeOf(p.digest) || !p.until.IsZero() && now.After(p.until) && !w.awaits(p.digest)
+	})
 	for _, p := range w.prepared {
 		if tip := w.newestTip(); tip.Number >= p.on+staleAfter {
 			p.batch, p.on = p.batch.On(tip), tip.Number

@@ -107,3 +107,24 @@ func (w *node) keepBatch(d cosign.Digest, data []byte) error {
 	w.prepare(d, data)
 	return w.batches.keep(d, data, w.env.Clock.Now())
 }
+
+// F2475. In a large zone each trial holds its pages on the disk.
+func TestANewOfferEndsTheTrialOfABatchThatNothingNames(t *testing.T) {
+	for _, lodged := range []bool{false, true} {
+		n := newNetwork(t, 1, 1)
+		w, first, second := n.nodes[0], manyChanges(3000), manyChanges(3001)
+		n.send(&wire.Offer{Batch: w.fetcher.Put(first)}, w)
+		tip := must(n.genesis.Next(first, nil, nil))
+		if lodged && !n.lodges(w, tip, 1) {
+			t.Fatal("it keeps no draft")
+		}
+		w.slow = true
+		n.send(&wire.Offer{Batch: w.fetcher.Put(second)}, w)
+		n.Run(2 * cosign.Freshness)
+		if kept := len(w.prepared) > 0; kept != lodged || w.preparing == nil {
+			t.Errorf("lodged = %v, and the first trial's being kept = %v", lodged, kept)
+		}
+		n.finishWork(w)
+		n.wantPiece(w, n.propose(tip, w)) // it comes after all
+	}
+}

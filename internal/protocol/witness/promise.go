@@ -222,6 +222,10 @@ func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
 	}
 	answer := &wire.Promise{Nonce: m.Nonce, Stamped: enclosing(w.pendingAfter(m.Published, true), false)}
 	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews && !d.Ballot.IsOld() })
+	if len(answer.Drafts) > 2*wire.MaxDrafts { // so its head was once further on. To leave any out could hide one
+		w.catchup.Hint(w.head.Number+1, from)
+		return
+	}
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
 	}

@@ -347,3 +347,23 @@ func FuzzKeeper(f *testing.F) {
 		parseExport(disk.Seal(exportFormat, data))
 	})
 }
+
+// F2476. An export has the drafts that have not left the disk, and no ledger.
+func TestAWitnessWithMoreDraftsThanAPromiseHoldsCatchesUpFirst(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, tip := n.nodes[0], n.genesis
+	for count := uint64(1); len(w.drafts.kept) <= 2*wire.MaxDrafts; count++ {
+		if count > 200 || !n.lodges(w, after(tip, "a"), 1) {
+			t.Fatalf("it keeps %d drafts", len(w.drafts.kept))
+		}
+		tip = n.advance(tip, 1, n.nodes...)
+	}
+	n.isolate(w)
+	if n.move(w, bytes.Clone); n.claim(w, 2) != nil {
+		t.Error("it answers, and hides a draft")
+	}
+	n.lose = nil
+	if n.Run(5 * time.Second); n.claim(w, 2) == nil {
+		t.Error("it does not answer once it has caught up")
+	}
+}

@@ -83,6 +83,8 @@ type Store struct {
 	rest    int     // for so many more calls of Due, the lap moves nothing
 	closed  bool
 
+	compacted uint32 // the first file after the last copy by [Store.Compacted]
+
 	written checkpoint // by the last save that has written its pages; it may not be durable
 	marked  bool       // the folder said at the start that a page was lost
 }

@@ -1,6 +1,8 @@
 package pages
 
 import (
+	"bufio"
+	"io"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -94,6 +96,39 @@ func (s *Store) emptyUnused(snap *snapshot.Snapshot, files shelf) {
 			f.size.Store(0)
 		}
 	}
+}
+
+// Compacted is for a snapshot that keeps changing and is never saved, so that no lap frees the files in which
+// it still has a page. Once as much again as its size has been spilled, it returns a copy in new files.
+func (s *Store) Compacted(snap *snapshot.Snapshot) *snapshot.Snapshot {
+	var spilled int64
+	s.mu.Lock()
+	for _, f := range s.strays {
+		if f.named && f.number >= s.compacted {
+			spilled += f.size.Load()
+		}
+	}
+	s.mu.Unlock()
+	if spilled <= int64(snap.Size()+s.config.Large) {
+		return snap
+	}
+	if folder, measured := s.fsys.(interface{ Free() (int64, error) }); measured {
+		if free, err := folder.Free(); err == nil && free < 2*int64(snap.Size()) {
+			return snap // the copy would stay in memory
+		}
+	}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() {
+		w.CloseWithError(snapshot.CatchDamage(func() error { _, err := snap.WriteTo(w); return err }))
+	}()
+	if copied, err := s.Pager.Read(bufio.NewReader(r)); err == nil {
+		snap = copied
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.compacted = s.next
+	return snap
 }
 
 // lapRest is for about how many statements a lap pauses after the disk has refused it. Each try may fill the disk for a moment.
