@@ -1,7 +1,10 @@
 package wire
 
 import (
-	"net/netip"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
 
 	"halden.example/halden/cosign"
 )
@@ -39,22 +42,27 @@ func (m *BookPage) Code(c *Codec) {
 	List(c, &m.Addresses, OnePacket, func(address *[]byte) { c.Bytes(address, MaxName) })
 }
 
-// PackAddress returns an address as text or, after a zero, in binary.
+// PackAddress returns an address as text or, if it is IPv4, as a zero and six bytes.
 func PackAddress(address string) []byte {
-	if ip, err := netip.ParseAddrPort(address); err == nil && ip.String() == address && ip.Addr().Zone() == "" {
-		packed, _ := ip.AppendBinary([]byte{0})
-		return packed
+	host, port, _ := strings.Cut(address, ":")
+	packed := []byte{0}
+	for part := range strings.SplitSeq(host, ".") {
+		n, _ := strconv.Atoi(part)
+		packed = append(packed, byte(n))
 	}
-	return []byte(address)
+	n, _ := strconv.Atoi(port)
+	if packed = binary.BigEndian.AppendUint16(packed, uint16(n)); UnpackAddress(packed) != address {
+		return []byte(address)
+	}
+	return packed
 }
 
 // UnpackAddress is the inverse of [PackAddress], for any address that does not begin with a zero.
-func UnpackAddress(packed []byte) string {
-	var ip netip.AddrPort
-	if len(packed) > 0 && packed[0] == 0 && ip.UnmarshalBinary(packed[1:]) == nil {
-		return ip.String()
+func UnpackAddress(p []byte) string {
+	if len(p) == 7 && p[0] == 0 {
+		return fmt.Sprintf("%d.%d.%d.%d:%d", p[1], p[2], p[3], p[4], binary.BigEndian.Uint16(p[5:]))
 	}
-	return string(packed)
+	return string(p)
 }
 
 // AskListed is like [Where], but asks for the contacts that the replica's book has, which may be older.
