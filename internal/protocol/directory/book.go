@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -124,6 +125,9 @@ func (c *Client) Meet(contacts []wire.Contact) {
 		if !known && len(c.known) >= maxBook {
 			// The transport keeps the address. All that is lost is a lookup.
 			delete(c.known, slices.Min(slices.Collect(maps.Keys(c.known))))
+		}
+		if contact.Time > c.env.Clock.Wall().Add(cosign.Freshness).UnixMilli() {
+			contact.Time = 0 // its clock was ahead, and the next contact must win once that is mended
 		}
 		c.known[p] = contact
 		delete(c.wanted, p)
