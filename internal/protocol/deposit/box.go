@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"halden.example/halden/internal/protocol/core"
@@ -20,6 +21,9 @@ const (
 	// A minute takes 50 KB with 2,000 witnesses and a statement a second. Whatever the
 	// authority sends, a box holds at most 64 times fileSize, which is 32 MiB.
 	fileSize, perFile = 512 << 10, 1 << 10
+	// Most witnesses take a deposit each second, so it goes to a log, for one sync. The files are written when that is full.
+	// It has between logSize and twice that, so that they do not all write theirs together.
+	logName, logSize = "deposits-log", 32 << 10
 	// maxOwed bounds the answers that wait for the disk. The rest are asked for again.
 	maxOwed = 64
 	// answerSize bounds the certificates of one answer, and leaves room for their seals.
@@ -28,11 +32,14 @@ const (
 
 // A Box keeps the deposits of a witness. It does not look into them: the replica that takes one back checks it.
 type Box struct {
-	net    core.Net
-	fs     disk.FS
-	files  [fileCount]file // what each holds, once all is written
-	owed   []receipt       // for deposits that are not being written yet, oldest first
-	saving *saving         // nil unless a file is being written
+	net     core.Net
+	fs      disk.FS
+	files   [fileCount]file // what each holds, once all is written
+	log     *disk.Log       // has the deposits that the files lack; nil if it cannot be opened
+	stale   map[uint64]bool // the files that lack any
+	unsound bool            // the log must be begun anew
+	owed    []receipt       // for deposits that are not being written yet, oldest first
+	saving  *saving         // nil unless some are being written
 }
 
 // A file holds the deposits of one minute, in the order in which they came.
@@ -50,23 +57,24 @@ func (f *file) Code(c *wire.Codec) {
 
 func nameOf(file uint64) string { return fmt.Sprintf("deposits.%02d", file) }
 
-// A receipt is a [wire.Deposited] that is due once a file has been written.
+// A receipt is a [wire.Deposited] that is due once the deposit has been written.
 type receipt struct {
 	wire.Deposited
-	to   core.Peer
-	file uint64
+	to     core.Peer
+	record []byte // for the log
 }
 
 // saving is a write in the background.
 type saving struct {
 	job      *disk.Job
 	receipts []receipt
-	err      error // valid once the job is done
+	files    map[uint64]file // that take the log's place; nil if the log takes the deposits
+	err      error           // valid once the job is done
 }
 
 // Open returns a box with what the intact files hold. names lists the folder.
-func Open(net core.Net, fsys disk.FS, names []string) *Box {
-	b := &Box{net: net, fs: fsys}
+func Open(env core.Env, fsys disk.FS, names []string) *Box {
+	b := &Box{net: env.Net, fs: fsys, stale: map[uint64]bool{}}
 	for i := range uint64(fileCount) {
 		if !slices.Contains(names, nameOf(i)) {
 			continue
@@ -79,7 +87,21 @@ func Open(net core.Net, fsys disk.FS, names []string) *Box {
 			b.files[i] = nil
 		}
 	}
+	log, records, err := disk.OpenLog(fsys, logName, logSize+int(disk.Checksum([]byte(env.Self))%logSize))
+	b.log, b.unsound = log, err != nil
+	for _, record := range records {
+		// A release that has no log may have used the file again since.
+		var d wire.Deposit
+		if wire.Unmarshal(record, &d) == nil && (b.stale[d.Minute%fileCount] || !b.files[d.Minute%fileCount].outdates(d)) {
+			b.keep(d)
+		}
+	}
 	return b
+}
+
+// outdates reports whether f is of a later minute than d.
+func (f file) outdates(d wire.Deposit) bool {
+	return len(f) > 0 && f[0].Minute != d.Minute && f[0].Grade.Number > d.Grade.Number
 }
 
 // Receive handles m if it is for the box, and reports whether it was. Only replicas send those kinds.
@@ -107,19 +129,28 @@ func (b *Box) Receive(from core.Peer, m wire.Message) bool {
 }
 
 func (b *Box) take(from core.Peer, d wire.Deposit) {
-	r := receipt{wire.Deposited{Number: d.Grade.Number, Rank: d.Seal.Rank()}, from, d.Minute % fileCount}
-	if len(b.owed) == maxOwed {
-		return
+	r := receipt{wire.Deposited{Number: d.Grade.Number, Rank: d.Seal.Rank()}, from, wire.Marshal(&d)}
+	owed := slices.ContainsFunc(b.owed, func(o receipt) bool { return o.to == from && bytes.Equal(o.record, r.record) })
+	if !owed && len(b.owed) < maxOwed && b.keep(d) {
+		b.owed = append(b.owed, r)
 	}
+}
+
+// keep reports whether the box now has that certificate, in memory.
+func (b *Box) keep(d wire.Deposit) bool {
+	at := d.Minute % fileCount
+	f := b.files[at]
 	// No deposit gives way to one of a lower rank.
-	if i := slices.IndexFunc(b.files[r.file], func(o wire.Deposit) bool { return o.Grade.Number == r.Number && o.Seal.Rank().Above(r.Rank) }); i >= 0 {
-		if !bytes.Equal(b.files[r.file][i].Certificate, d.Certificate) {
-			return
+	if i := slices.IndexFunc(f, func(o wire.Deposit) bool {
+		return o.Grade.Number == d.Grade.Number && o.Seal.Rank().Above(d.Seal.Rank())
+	}); i >= 0 {
+		if !bytes.Equal(f[i].Certificate, d.Certificate) {
+			return false
 		}
-		d.Seal = b.files[r.file][i].Seal
+		d.Seal = f[i].Seal
 	}
 	d.Certificate = slices.Clone(d.Certificate)
-	f := append(slices.DeleteFunc(b.files[r.file], func(o wire.Deposit) bool { return o.Minute != d.Minute || o.Grade.Number == r.Number }), d)
+	f = append(slices.DeleteFunc(f, func(o wire.Deposit) bool { return o.Minute != d.Minute || o.Grade.Number == d.Grade.Number }), d)
 	size := 0
 	for _, o := range f {
 		size += len(o.Certificate)
@@ -127,9 +158,8 @@ func (b *Box) take(from core.Peer, d wire.Deposit) {
 	for ; size > fileSize || len(f) > perFile; f = slices.Delete(f, 0, 1) {
 		size -= len(f[0].Certificate)
 	}
-	if b.files[r.file] = f; !slices.Contains(b.owed, r) {
-		b.owed = append(b.owed, r)
-	}
+	b.files[at], b.stale[at] = f, true
+	return true
 }
 
 // answer has the best deposit of each statement, if that is above the asker's.
@@ -153,24 +183,42 @@ func (b *Box) answer(nonce uint64, above []wire.Merit) *wire.Deposits {
 	return answer
 }
 
-// Wake writes the files that have changed, one at a time and in the background, and confirms what is on the disk.
+// Wake writes the new deposits in the background, and confirms what is on the disk.
 // It returns the error of any write that has just failed.
 func (b *Box) Wake() error {
 	err := b.endSaving()
-	for b.saving == nil && len(b.owed) > 0 {
-		s, next := new(saving), b.owed[0].file
-		b.owed = slices.DeleteFunc(b.owed, func(r receipt) bool {
-			if r.file == next {
-				s.receipts = append(s.receipts, r)
-			}
-			return r.file == next
-		})
-		contents := slices.Clone(b.files[next])
-		b.saving = s
-		s.job = b.fs.Background(func() { s.err = disk.WriteFile(b.fs, nameOf(next), disk.Seal(fileFormat, wire.Marshal(&contents))) })
-		err = cmp.Or(b.endSaving(), err)
+	if b.saving != nil || len(b.owed) == 0 {
+		return err
 	}
-	return err
+	s := &saving{receipts: b.owed}
+	if b.saving, b.owed = s, nil; b.unsound || b.log == nil || b.log.Full() {
+		s.files = map[uint64]file{}
+		for i := range b.stale {
+			s.files[i] = slices.Clone(b.files[i])
+		}
+		clear(b.stale)
+	}
+	s.job = b.fs.Background(func() { s.err = s.write(b.fs, b.log) })
+	return cmp.Or(b.endSaving(), err)
+}
+
+func (s *saving) write(fsys disk.FS, log *disk.Log) error {
+	if s.files == nil {
+		var records [][]byte
+		for _, r := range s.receipts {
+			records = append(records, r.record)
+		}
+		return log.Append(records...)
+	}
+	for _, i := range slices.Sorted(maps.Keys(s.files)) {
+		if err := disk.WriteFile(fsys, nameOf(i), disk.Seal(fileFormat, wire.Marshal(new(s.files[i])))); err != nil {
+			return err
+		}
+	}
+	if log == nil {
+		return nil
+	}
+	return log.Rewrite()
 }
 
 // endSaving confirms a write that has ended, or returns its error. The replica then asks again.
@@ -183,6 +231,11 @@ func (b *Box) endSaving() error {
 		for _, r := range s.receipts {
 			b.net.Send(&r.Deposited, r.to)
 		}
+		b.unsound = false
+		return nil
+	}
+	for i := range s.files {
+		b.stale[i] = true
 	}
 	return s.err
 }

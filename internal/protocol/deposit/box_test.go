@@ -30,7 +30,7 @@ func give(b *deposit.Box, o *outbox, minute, number uint64, size int) bool {
 
 func TestWhatIsConfirmedOutlastsAPowerCutAndAnHour(t *testing.T) {
 	o, fs := new(outbox), new(disk.Memory)
-	b := deposit.Open(o, fs, nil)
+	b := deposit.Open(core.Env{Net: o}, fs, nil)
 	hour := uint64(time.Hour / time.Second)
 	for n := uint64(59); n <= 59+hour; n++ {
 		if !give(b, o, n/60, n, 1) {
@@ -43,7 +43,7 @@ func TestWhatIsConfirmedOutlastsAPowerCutAndAnHour(t *testing.T) {
 	}
 	fs.OnWrite(nil)
 	fs.Crash(nil)
-	b, o.sent = deposit.Open(o, fs, testnet.Must(fs.List())), nil
+	b, o.sent = deposit.Open(core.Env{Net: o}, fs, testnet.Must(fs.List())), nil
 	b.Receive("@r", &wire.AskDeposits{Above: []wire.Grade{{Number: 59, Signers: 4}, {Number: 60, Signers: 5}, {Number: 59 + hour, Signers: 4}}})
 	if got := bytes.Join(o.sent[0].(*wire.Deposits).Certificates, nil); !bytes.Equal(got, []byte{59, byte(59 + hour)}) {
 		t.Errorf("it gave %v", got)
@@ -52,11 +52,41 @@ func TestWhatIsConfirmedOutlastsAPowerCutAndAnHour(t *testing.T) {
 
 func TestTheAuthorityCannotFillTheDisk(t *testing.T) {
 	o, fs := new(outbox), new(disk.Memory)
-	b := deposit.Open(o, fs, nil)
+	b := deposit.Open(core.Env{Net: o}, fs, nil)
 	for n := range uint64(200) {
 		give(b, o, n/100*64, n, 16000)
 	}
-	if names := testnet.Must(fs.List()); len(names) != 1 || len(testnet.Must(disk.ReadFile(fs, names[0]))) > 513<<10 {
-		t.Errorf("it keeps too much, in %v", names)
+	for _, name := range testnet.Must(fs.List()) {
+		most := map[string]int{"deposits.00": 513 << 10, "deposits-log.0": 128 << 10, "deposits-log.1": 128 << 10}[name]
+		if size := len(testnet.Must(disk.ReadFile(fs, name))); size > most {
+			t.Errorf("it keeps %d bytes in %s", size, name)
+		}
+	}
+}
+
+// The deposits fill the log several times over, and each write in turn is the last before a power cut, or fails alone.
+func TestNoFaultOfAWriteLosesWhatIsConfirmed(t *testing.T) {
+	for at := range 2 * 100 {
+		o, fs, writes := new(outbox), new(disk.Memory), 0
+		b := deposit.Open(core.Env{Net: o}, fs, nil)
+		fs.OnWrite(func(disk.Op) disk.Fault {
+			if writes++; writes == at/2 || writes > at/2 && at%2 == 0 {
+				return disk.Lost
+			}
+			return disk.Works
+		})
+		ask := new(wire.AskDeposits)
+		for n := range uint64(40) {
+			if give(b, o, n/15, n, 3000) {
+				ask.Above = append(ask.Above, wire.Grade{Number: n})
+			}
+		}
+		fs.OnWrite(nil)
+		fs.Crash(nil)
+		b, o.sent = deposit.Open(core.Env{Net: o}, fs, testnet.Must(fs.List())), nil
+		b.Receive("@r", ask)
+		if got := len(o.sent[0].(*wire.Deposits).Certificates); got != len(ask.Above) || at%2 == 1 && got < 39 {
+			t.Fatalf("fault %d: it has %d of the %d that it confirmed", at, got, len(ask.Above))
+		}
 	}
 }

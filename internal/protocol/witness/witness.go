@@ -274,7 +274,7 @@ func (w *Witness) open() (err error) {
 	if w.suspects.all, err = readRivals(fsys); err != nil {
 		return err
 	}
-	w.deposits = deposit.Open(w.env.Net, watched, files)
+	w.deposits = deposit.Open(w.env, watched, files)
 	return failure()
 }
 

@@ -30,9 +30,12 @@ type coming struct {
 	saved     bool // it is on this disk
 	shared    bool // another replica has sent these bytes, which it does only from its disk
 
-	deposit      *wire.Deposit      // as it is sealed; nil before the first ask
-	depositaries map[core.Peer]bool // the witnesses that have said that they keep that
-	askAgain     time.Time          // when to ask the rest; at first zero, unless it is to wait its turn
+	deposit  *wire.Deposit // as it is sealed; nil before the first ask
+	keepers  cosign.Set    // the witnesses that have said that they keep that; nil before the first ask
+	asked    int           // how often they have been asked
+	patience time.Duration // how long an ask is given
+	askedAt  time.Time     // when they were last asked
+	askAgain time.Time     // when to ask the rest; at first zero, unless it is to wait its turn
 }
 
 func (c *coming) savable() bool { return c.deposited && !c.saved }

@@ -12,35 +12,24 @@ import (
 
 const (
 	// Witnesses that have not answered are asked again after the longest ordinary round trip and a sync,
-	// and then for the oldest few certificates only.
+	// at the soonest, and then for the oldest few certificates only.
 	repeatAfter    = 400 * time.Millisecond
 	repeatedAtOnce = 4
-	// A panel that has completed no deposit in redrawAfter is replaced. The next gets twice as long,
-	// up to maxDoublings times, since every panel may be as slow.
-	redrawAfter, maxDoublings = 2 * time.Second, 5
 )
 
 // depositor is a leader's state for keeping full certificates with the witnesses.
 type depositor struct {
-	panel    panel     // of the roster in office, as of the last use
-	redrawAt time.Time // zero unless a deposit waits
-	redraws  int       // since a deposit was last completed
+	panel    *panel    // of the roster in office, as of the last use
 	repeatAt time.Time // no deposit is repeated before this
 	moved    uint64    // from this number up, those of earlier rosters have been given to the panel; 0 for none
 }
 
 func (k *Keeper) followRoster() {
-	if k.ledger.Head().Roster.ID() != k.panel.Roster {
-		k.drawPanel()
-		k.moved, k.forgers = 0, map[core.Peer]bool{}
-	}
-}
-
-// drawPanel forgets what the last panel has said, or the liars of several could add up to enough.
-func (k *Keeper) drawPanel() {
-	k.panel, k.redrawAt = draw(k.ledger.Head().Roster, k.env.Rand), time.Time{}
-	for _, c := range k.coming {
-		clear(c.depositaries)
+	if r := k.ledger.Head().Roster; k.panel == nil || r.ID() != k.panel.roster.ID() {
+		k.panel, k.moved, k.forgers = newPanel(r, k.env.Rand), 0, map[core.Peer]bool{}
+		for _, c := range k.coming {
+			c.keepers = nil
+		}
 	}
 }
 
@@ -53,45 +42,35 @@ func (k *Keeper) deposit(now time.Time) time.Time {
 		waits = waits || c.proposed && !c.deposited
 	}
 	if !waits || !k.hasWrit() {
-		k.redrawAt = time.Time{}
 		return core.Never
 	}
-	if k.followRoster(); !k.redrawAt.IsZero() && !now.Before(k.redrawAt) && len(k.panel.Members) < len(k.ledger.Head().Roster.Witnesses) {
-		k.drawPanel()
-		k.redraws++
-	}
-	if k.redrawAt.IsZero() {
-		k.redrawAt = now.Add(redrawAfter << min(k.redraws, maxDoublings))
-	}
+	k.followRoster()
 	next, repeats := core.Never, 0
 	if !now.Before(k.repeatAt) {
 		repeats = repeatedAtOnce
 	}
 	for _, c := range k.coming {
-		first := c.deposit == nil
+		first := c.keepers == nil
 		if c.deposited || !c.proposed {
 			continue
 		} else if first && now.Before(c.askAgain) {
 			next = core.Earliest(next, c.askAgain)
 			continue
 		}
-		c.deposited = len(c.depositaries) >= k.panel.Needed
+		c.deposited = k.panel.keeps(c)
 		if first || !c.deposited && repeats > 0 && !now.Before(c.askAgain) {
 			if !k.out.hasRoom(c.priority()) {
 				next = core.Earliest(next, k.out.roomAt(c.priority()))
 				continue
 			}
 			if first {
-				c.deposit, c.depositaries = k.seal(c.held, false), map[core.Peer]bool{}
+				c.deposit = k.seal(c.held, false)
 			} else {
 				repeats, k.repeatAt = repeats-1, now.Add(repeatAfter)
 			}
-			c.askAgain = now.Add(repeatAfter)
-			k.out.send(c.deposit, k.panel.lacking(c))
+			k.out.send(c.deposit, k.panel.ask(c, now), c.priority())
 		}
-		if c.deposited {
-			k.redrawAt, k.redraws = time.Time{}, 0
-		} else {
+		if !c.deposited {
 			next = core.Earliest(next, slices.MaxFunc([]time.Time{c.askAgain, k.repeatAt}, time.Time.Compare))
 		}
 	}
@@ -114,23 +93,8 @@ func (k *Keeper) seal(h *held, chosen bool) *wire.Deposit {
 	return d
 }
 
-// lacking returns the members who have yet to confirm c.
-func (p *panel) lacking(c *coming) []core.Peer {
-	return slices.DeleteFunc(slices.Clone(p.Members), func(w core.Peer) bool { return c.depositaries[w] })
-}
-
-// hear takes a witness's word for one of some deposits.
-func (p *panel) hear(from core.Peer, m *wire.Deposited, of []*coming) {
-	i := slices.IndexFunc(of, func(c *coming) bool {
-		return c.number == m.Number && c.deposit != nil && c.deposit.Seal.Rank() == m.Rank
-	})
-	if i >= 0 && slices.Contains(p.Members, from) {
-		of[i].depositaries[from] = true
-	}
-}
-
-// moveDeposits gives the next certificate of an earlier roster to those of the panel who have joined since,
-// the newest first. They make up for the keepers that have left. At ten a second, an hour's take six minutes.
+// moveDeposits gives the next certificate of an earlier roster to the witnesses who have joined since, the
+// newest first. They make up for the keepers that have left. At ten a second, an hour's take at least six minutes.
 func (k *Keeper) moveDeposits() {
 	if k.ballot.IsOld() {
 		return
@@ -141,7 +105,7 @@ func (k *Keeper) moveDeposits() {
 		all = all[:len(all)-len(k.since(k.moved))]
 	}
 	for _, h := range slices.Backward(all) {
-		if h.roster == k.panel.Roster {
+		if h.roster == k.panel.roster.ID() {
 			continue
 		}
 		if !k.out.hasRoom(pacer.Batch) || !k.hasWrit() {
@@ -149,11 +113,13 @@ func (k *Keeper) moveDeposits() {
 		}
 		k.moved = h.number
 		if roster, err := k.ledger.RosterAt(h.number); err == nil {
-			joined := slices.DeleteFunc(slices.Clone(k.panel.Members), func(p core.Peer) bool {
-				_, listed := roster.Index(string(p))
-				return listed
-			})
-			k.out.send(k.seal(h, true), joined)
+			var joined []core.Peer
+			for _, w := range k.panel.roster.Witnesses {
+				if _, listed := roster.Index(w.Name); !listed {
+					joined = append(joined, core.Peer(w.Name))
+				}
+			}
+			k.out.send(k.seal(h, true), joined, pacer.Batch)
 		}
 		return
 	}

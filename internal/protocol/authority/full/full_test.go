@@ -62,7 +62,7 @@ func newPair() *pair {
 	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}, nil, 0}
 	for i := range network.Roster.Witnesses {
 		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine {
-			p.witnesses = append(p.witnesses, &witness{box: deposit.Open(env.Net, new(disk.Memory), nil)})
+			p.witnesses = append(p.witnesses, &witness{box: deposit.Open(env, new(disk.Memory), nil)})
 			return p.witnesses[i]
 		})
 	}

@@ -11,6 +11,7 @@
 //	keeper.go  the leader makes them, and the replicas pass them on
 //	coming.go  what must happen before one is served
 //	deposits.go the leader has witnesses keep each
+//	panel.go   whom it asks
 //	successors.go and the next roster too, before most of the present one leave
 //	search.go  it takes back from them those that no replica has
 //	outbox.go  paces what those three send
@@ -96,7 +97,7 @@ type arrival struct {
 
 // Open returns a keeper with what fsys still has of the last hour.
 func Open(env core.Env, p *pacer.Pacer, fsys disk.FS, l *ledger.Ledger, interval time.Duration) *Keeper {
-	k := &Keeper{Store: NewStore(), env: env, out: outbox{pacer: p, clock: env.Clock}, ledger: l, interval: interval, files: files{fs: fsys}}
+	k := &Keeper{Store: NewStore(), env: env, out: outbox{pacer: p, clock: env.Clock, perOld: min(interval, time.Second) / oldPerTick}, ledger: l, interval: interval, files: files{fs: fsys}}
 	k.gained, k.fewest = env.Clock.Now(), int(keptFor/interval)
 	k.lag = max(uint64(overdue/interval), 1)
 	k.filling.Store(true)
@@ -124,8 +125,11 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 			k.answer(from, m)
 		}
 	case *wire.Deposited:
-		if k.panel.hear(from, m, k.coming); k.giving != nil {
-			k.giving.panel.hear(from, m, k.giving.unconfirmed)
+		if k.panel != nil {
+			k.panel.hear(from, m, k.coming, k.env.Clock.Now())
+		}
+		if k.giving != nil {
+			k.giving.panel.hear(from, m, k.giving.unconfirmed, k.env.Clock.Now())
 		}
 	case *wire.Deposits:
 		k.onDeposits(from, m)

@@ -12,6 +12,9 @@ import (
 // to sliceSize witnesses at a time, and behind all else. After yieldsFor it goes before batches, which could keep it waiting for minutes.
 const sliceSize, yieldsFor = 32, 100 * time.Millisecond
 
+// oldPerTick bounds the deposits of old certificates, which go as batches. Each costs a witness a sync. With 2,000 witnesses, that is four certificates.
+const oldPerTick = 5000
+
 // An outbox holds the one message that is on its way to many witnesses.
 type outbox struct {
 	pacer   *pacer.Pacer
@@ -19,15 +22,22 @@ type outbox struct {
 	since   time.Time
 	message wire.Message
 	rest    []core.Peer
+
+	perOld time.Duration // what one such deposit takes of that
+	oldAt  time.Time     // when those so far are paid for
 }
 
 // hasRoom reports whether [outbox.send] may be called, for something of that priority.
-func (o *outbox) hasRoom(p pacer.Priority) bool { return len(o.rest) == 0 && o.pacer.Ready(p) }
+func (o *outbox) hasRoom(p pacer.Priority) bool {
+	return len(o.rest) == 0 && o.pacer.Ready(p) && (p != pacer.Batch || !o.clock.Now().Before(o.oldAt))
+}
 
 // roomAt returns when to ask again, if there is no room.
 func (o *outbox) roomAt(p pacer.Priority) time.Time {
 	if len(o.rest) > 0 {
 		p = o.priority()
+	} else if p == pacer.Batch && o.clock.Now().Before(o.oldAt) {
+		return o.oldAt
 	}
 	return o.pacer.ReadyAt(p).Add(time.Millisecond)
 }
@@ -39,7 +49,13 @@ func (o *outbox) priority() pacer.Priority {
 	return pacer.Change
 }
 
-func (o *outbox) send(m wire.Message, to []core.Peer) {
+func (o *outbox) send(m wire.Message, to []core.Peer, p pacer.Priority) {
+	if p == pacer.Batch {
+		if saved := o.clock.Now().Add(-2 * yieldsFor); o.oldAt.Before(saved) {
+			o.oldAt = saved
+		}
+		o.oldAt = o.oldAt.Add(time.Duration(len(to)) * o.perOld)
+	}
 	o.message, o.rest, o.since = m, to, o.clock.Now()
 	o.flush()
 }

@@ -8,24 +8,28 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// L18 of the threat model. A deposit reaches 55 witnesses of 101, and the replicas lose their disks.
-// In the search 30 of those keepers are silent, which leaves a threshold, and 25 deny it, which is under a quarter.
-func TestBugASearchInALargeRosterMissesTheCertificateThatWasServed(t *testing.T) {
-	if knownbug.Open(t, "F1121") {
-		return
+// F1121: a deposit reaches only some witnesses, and the replicas lose their disks. In the search 30% are silent,
+// which leaves a threshold, and a quarter deny it. All of those are among its keepers.
+func TestASearchInALargeRosterFindsTheCertificateThatWasServed(t *testing.T) {
+	for _, witnesses := range []int{101, 400} {
+		hideKeepers(t, witnesses, 0)
+		hideKeepers(t, witnesses, 1)
 	}
-	const witnesses, silent, liars = 101, 30, 25
+}
+
+// hideKeepers plays that with so many keepers besides.
+func hideKeepers(t *testing.T, witnesses, besides int) {
+	silent, liars := witnesses*3/10, witnesses/4
 	defer func(usual *testnet.Network) { network = usual }(network)
 	network = testnet.New(witnesses, witnesses-silent)
 	p := newPair()
 	var keepers []core.Peer
 	p.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
 		if _, deposit := m.(*wire.Deposit); deposit && !slices.Contains(keepers, to) {
-			if len(keepers) == silent+liars {
+			if len(keepers) == silent+liars+besides {
 				return nil, 0
 			}
 			keepers = append(keepers, to)
@@ -35,9 +39,11 @@ func TestBugASearchInALargeRosterMissesTheCertificateThatWasServed(t *testing.T)
 	tip := testnet.Must(p.log.Ledger.Head().Next(nil, nil, nil))
 	testnet.Must(0, p.log.Ledger.Publish([]*ledger.Tip{tip}, network.CertifyBy(tip.Checkpoint, p.Wall().UnixMilli(), 0, witnesses-silent)))
 	p.close(tip.Checkpoint, witnesses)
-	p.Run(time.Second)
+	if p.Run(time.Second); besides > 0 {
+		p.holds(t, leader, 1, 1)
+	}
 	p.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if d, answer := m.(*wire.Deposits); answer && slices.Contains(keepers, from) {
+		if d, answer := m.(*wire.Deposits); answer && slices.Contains(keepers[:min(len(keepers), silent+liars)], from) {
 			if slices.Index(keepers, from) < silent {
 				return nil, 0
 			}

@@ -3,12 +3,10 @@ package full
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -16,34 +14,14 @@ import (
 //
 //  1. A leader proposes at most one certificate for a statement under its ballot. It seals that, so no witness can alter it.
 //  2. Witnesses keep no deposit of a ballot below their promise. To keep one, or to answer a search, raises the promise.
-//  3. A certificate is chosen once a [panel] keeps it under one ballot. Only then does it go to a replica's disk, from which it is served.
+//  3. A certificate is chosen once [keepersNeeded] witnesses keep it under one ballot. Only then does it go to a replica's disk, from which it is served.
 //  4. A leader proposes only after a search that a threshold have answered, and then the deposit of the highest ballot, if there is any.
 //  5. It needs no search for a statement that [Keeper.isFresh].
 
-// In a roster of up to smallRoster, any threshold has an honest keeper of each deposit. A larger one has a panel, of which a quarter
-// of the roster are a majority in one draw of 200,000. Otherwise they can neither hide a deposit, nor keep the rest from taking it.
-// Those that are silent in a search count towards that quarter: see L18 of the threat model.
-const smallRoster, panelSize, majority = 100, 64, 33
-
-// A panel is the witnesses to which a leader gives its deposits.
-type panel struct {
-	Roster  cosign.Hash // the id of the one from which they were drawn
-	Members []core.Peer
-	Needed  int // so many must have a deposit
-}
-
-// draw draws a panel. If it followed from anything public, an enemy could choose its members.
-func draw(r *cosign.Roster, random *rand.Rand) panel {
+// keepersNeeded is more than a search may miss, and a quarter that lie: 1,101 of 2,000.
+func keepersNeeded(r *cosign.Roster) int {
 	all := len(r.Witnesses)
-	size, needed := all, min(all-r.Threshold+all/4+1, r.Threshold)
-	if all > smallRoster {
-		size, needed = panelSize, majority
-	}
-	p := panel{Roster: r.ID(), Needed: needed}
-	for _, i := range random.Perm(all)[:size] {
-		p.Members = append(p.Members, core.Witness(r, i))
-	}
-	return p
+	return min(all-r.Threshold+all/4+1, r.Threshold)
 }
 
 // A proposer is a leader's state for one ballot.
@@ -75,7 +53,7 @@ func (k *Keeper) Lead(b wire.Ballot, adopted uint64) {
 	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && !c.closed })
 	for _, c := range k.coming {
 		if !c.deposited {
-			c.proposed, c.deposit, c.depositaries = false, nil, nil
+			c.proposed, c.deposit, c.keepers = false, nil, nil
 		}
 	}
 }

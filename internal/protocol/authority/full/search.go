@@ -108,7 +108,7 @@ func (k *Keeper) seek(now time.Time) {
 func (k *Keeper) begin(s *search) {
 	k.followRoster()
 	k.search, s.nonce, s.roster, s.found = s, k.env.Rand.Uint64(), k.ledger.Head().Roster, map[int]wire.Merit{}
-	perKeeper := (len(s.roster.Witnesses) + len(k.panel.Members) - 1) / len(k.panel.Members)
+	perKeeper := len(s.roster.Witnesses) / keepersNeeded(s.roster)
 	if s.width = perKeeper * wire.MaxDeposits / len(s.best); s.own {
 		s.width = len(s.roster.Witnesses)
 	}
@@ -288,6 +288,6 @@ func (k *Keeper) askWitnesses(now time.Time, s *search) {
 	if len(s.found) > len(s.best)/2 || s.width >= len(s.silent) {
 		s.width, s.allAsked = len(s.silent), true
 	}
-	k.out.send(ask, slices.Clone(s.silent[:s.width]))
+	k.out.send(ask, slices.Clone(s.silent[:s.width]), pacer.Change)
 	s.width *= 8
 }

@@ -14,7 +14,7 @@ import (
 // certificate. So it waits until the leader has deposited the last hour's with the next roster.
 
 const (
-	// givenPerTurn, for each statement a second, makes it three minutes for an hour's.
+	// givenPerTurn, for each statement a second, makes it three minutes for an hour's, where [oldPerTick] allows.
 	givenPerTurn = 2
 	// maxUnconfirmed is half of the answers that a witness may owe.
 	maxUnconfirmed = 32
@@ -23,12 +23,10 @@ const (
 // A giving is a replica's state for that. A leader begins it, and goes on when it no longer
 // leads, or short terms would hold the handover up for good.
 type giving struct {
-	panel       panel           // of the next roster
+	panel       *panel          // of the next roster
 	sent        map[uint64]bool // the numbers that have been, of the last hour
 	unconfirmed []*coming       // those of them that too few have said they have
 	least       uint64          // the head when it began
-	redrawAt    time.Time       // when the panel is replaced; zero while nothing waits for it
-	redraws     int             // since one was last confirmed
 	repeatAt    time.Time       // none is repeated before this
 }
 
@@ -77,7 +75,7 @@ func (k *Keeper) hasGiven(number uint64) bool {
 // from before the approval, and all since but those of the last 4 s.
 func (k *Keeper) SafeWith(next *cosign.Roster) bool {
 	g, head := k.giving, k.ledger.Head().Number
-	return g != nil && g.panel.Roster == next.ID() && k.hasGiven(max(g.least, head-min(head, k.lag))) || !k.keepersLeave(next)
+	return g != nil && g.panel.roster.ID() == next.ID() && k.hasGiven(max(g.least, head-min(head, k.lag))) || !k.keepersLeave(next)
 }
 
 // GiveTo makes that so. It should be called about ten times a second: with the roster that
@@ -87,19 +85,16 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
 		k.giving = nil
 		return
 	}
-	if k.giving == nil || k.giving.panel.Roster != next.ID() {
+	if k.giving == nil || k.giving.panel.roster.ID() != next.ID() {
 		if k.giving = nil; !k.hasWrit() {
 			return
 		}
-		k.giving = &giving{panel: draw(next, k.env.Rand), sent: map[uint64]bool{}, least: k.head}
+		k.giving = &giving{panel: newPanel(next, k.env.Rand), sent: map[uint64]bool{}, least: k.head}
 		k.env.Log.Info("most witnesses are to leave, so the handover waits until the next have the last hour's full certificates")
 	}
 	g := k.giving
-	k.reviewGiving(now, next)
-	give := func(c *coming) {
-		c.askAgain = now.Add(repeatAfter)
-		k.out.send(c.deposit, g.panel.lacking(c))
-	}
+	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, g.panel.keeps)
+	give := func(c *coming) { k.out.send(c.deposit, g.panel.ask(c, now), pacer.Batch) }
 	if !now.Before(g.repeatAt) {
 		due := slices.DeleteFunc(slices.Clone(g.unconfirmed), func(c *coming) bool { return now.Before(c.askAgain) })
 		for _, c := range due[:min(len(due), repeatedAtOnce)] {
@@ -115,26 +110,8 @@ func (k *Keeper) GiveTo(now time.Time, next *cosign.Roster) {
 		if !k.out.hasRoom(pacer.Batch) || !k.canSeal() && !k.hasWrit() {
 			return
 		}
-		c := &coming{held: h, deposit: k.seal(h, true), depositaries: map[core.Peer]bool{}}
+		c := &coming{held: h, deposit: k.seal(h, true)}
 		g.sent[h.number], g.unconfirmed = true, append(g.unconfirmed, c)
 		give(c)
-	}
-}
-
-// reviewGiving drops those that are confirmed, and replaces a panel that stalls, as [Keeper.deposit] does.
-func (k *Keeper) reviewGiving(now time.Time, next *cosign.Roster) {
-	g := k.giving
-	before := len(g.unconfirmed)
-	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(c *coming) bool { return len(c.depositaries) >= g.panel.Needed })
-	switch {
-	case before == 0 || len(g.unconfirmed) < before:
-		g.redrawAt, g.redraws = time.Time{}, 0
-	case g.redrawAt.IsZero():
-		g.redrawAt = now.Add(redrawAfter << min(g.redraws, maxDoublings))
-	case !now.Before(g.redrawAt) && len(g.panel.Members) < len(next.Witnesses):
-		g.panel, g.redrawAt, g.redraws = draw(next, k.env.Rand), time.Time{}, g.redraws+1
-		for _, c := range g.unconfirmed {
-			clear(c.depositaries)
-		}
 	}
 }
