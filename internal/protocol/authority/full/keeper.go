@@ -80,7 +80,8 @@ type Keeper struct {
 	movedAt   time.Time   // when that last changed
 	checkAt   time.Time   // no signature is checked before this
 	askAt     time.Time   // no gap is asked for before this
-	gained    time.Time   // when it last filled a gap, or its ledger was behind
+	filledAt  time.Time   // when it last filled a gap
+	gained    time.Time   // the same, or when its ledger was last behind
 	asked     int         // counts the questions, so that the other replicas take turns
 	tellAt    time.Time   // when the next witness is told
 	told      int         // counts those told, so that the witnesses take turns
@@ -132,7 +133,8 @@ func (k *Keeper) Receive(from core.Peer, m wire.Message) bool {
 			k.giving.panel.hear(from, m, k.giving.unconfirmed, k.env.Clock.Now())
 		}
 	case *wire.Deposits:
-		k.onDeposits(from, m)
+		k.onDeposits(k.own, from, m)
+		k.onDeposits(k.search, from, m)
 	default:
 		return false
 	}
@@ -165,7 +167,7 @@ func (k *Keeper) enqueue(a arrival) {
 // must be called whenever the ledger has grown, and at the time that it returns.
 func (k *Keeper) Wake(now time.Time) time.Time {
 	k.out.flush()
-	return core.Earliest(k.check(now), k.pursue(now), k.deposit(now), k.release(now), k.out.flush())
+	return core.Earliest(k.check(now), k.pursue(now, &k.own), k.pursue(now, &k.search), k.deposit(now), k.release(now), k.out.flush())
 }
 
 // checkGap is [checkEvery], or less if the checks would fall behind the ticks.
@@ -188,14 +190,14 @@ func (k *Keeper) check(now time.Time) time.Time {
 		}
 		// One that only this replica has gives way to another's, which is chosen.
 		own := k.comingAt(a.Number)
-		if k.waiting = slices.Delete(k.waiting, i, i+1); k.has(a.Number) && (own == nil || own.shared || a.certificate == nil) {
+		if k.waiting = slices.Delete(k.waiting, i, i+1); !k.lacks(a.Number) && (own == nil || own.shared || a.certificate == nil) {
 			continue
 		}
 		if c, err := k.open(a); err == nil {
 			k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return c == own })
 			k.coming = append(k.coming, &coming{held: heldOf(c), closed: a.certificate == nil, deposited: a.certificate != nil, shared: a.certificate != nil})
 			if a.certificate != nil && a.Number+uint64(overdue/k.interval) <= k.ledger.Head().Number {
-				k.gained = now
+				k.gained, k.filledAt = now, now
 			}
 		} else if !errors.Is(err, ledger.ErrMissing) && err != errOtherStamp {
 			k.env.Log.Warn("a full certificate was refused", "number", a.Number, "because", err)

@@ -48,9 +48,19 @@ func (k *Keeper) Lead(b wire.Ballot, adopted uint64) {
 	if !b.IsOld() && !k.led {
 		k.inherited = k.ledger.Head().Number
 	}
-	k.ballot, k.adopted, k.search, k.searchAt, k.led = b, adopted, nil, time.Time{}, k.led || !b.IsOld()
-	// What a search has found is found again.
-	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool { return !c.deposited && !c.closed })
+	k.ballot, k.adopted, k.own, k.searchAt, k.led = b, adopted, nil, time.Time{}, k.led || !b.IsOld()
+	if k.search != nil {
+		k.renew(k.search)
+	}
+	// The first that searches have found need only a threshold's word again. The rest are found anew.
+	found := 0
+	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool {
+		if c.deposited || c.closed {
+			return false
+		}
+		found++
+		return found > maxOwn
+	})
 	for _, c := range k.coming {
 		if !c.deposited {
 			c.proposed, c.deposit, c.keepers = false, nil, nil
