@@ -59,7 +59,7 @@ func (a *api) entry(r *request) (response, error) {
 		}
 	}
 	body, err := await(a, r, number, followerAskAfter, followerWait, a.single)
-	if witness := a.Full == nil; witness && errors.Is(err, ledger.ErrUnpublished) && !a.mayDeny() && a.nextIsOverdue() {
+	if witness := a.Full == nil; witness && errors.Is(err, ledger.ErrUnpublished) && !a.hasNews() && a.nextIsOverdue() {
 		return response{}, errUnsure // the log may go on without it
 	} else if errors.Is(err, ledger.ErrUnpublished) {
 		// If this could not be cached, an outage would send every follower that the

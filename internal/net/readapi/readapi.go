@@ -40,15 +40,16 @@ type Config struct {
 	// then gives only the answers that hold for ever.
 	Current  func() bool
 	Evidence func() []*cosign.Evidence
-	// Sure, which may be nil, reports false while the node cannot show that nothing is published
-	// past its head. It then gives all that it has, and denies no statement.
+	// Sure is for a node that has no leader's word, and so denies no statement: whatever it hears may have been long on
+	// its way. It reports false while the node has no news, so that followers had better go elsewhere.
 	Sure func() bool
 	// Durable says that nothing but its own disk keeps the node's head from going back. While a crash could take
 	// that back, it gives only the answers that hold for ever, and as its checkpoint the last one that is safe.
 	Durable bool
-	// Wall, which may be nil, is the node's clock. A number that is due by that is denied only after news.
+	// Wall, which may be nil, is the node's clock. It shows when those followers have waited enough.
 	Wall func() time.Time
 	// Untold, which may be nil, returns how long ago the leader last knew that nothing past the head was published.
+	// A number is denied only if that was after the request for it.
 	Untold func() time.Duration
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
@@ -160,6 +161,7 @@ var (
 	// Nobody's silence shows that a statement has no certificate.
 	errUnconfirmed = failure{http.StatusServiceUnavailable, "this witness has signed that statement, and cannot learn whether it was published: ask another"}
 	errUnsure      = failure{http.StatusServiceUnavailable, "this node has no news of the log, and cannot learn whether that was published: ask another"}
+	errNotHere     = failure{http.StatusServiceUnavailable, "that has not reached this node, and only a replica can tell whether it is published: ask one, or again"}
 	errUnsaved     = failure{http.StatusServiceUnavailable, "this node cannot store the newest statements: ask another"}
 	errBusy        = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
 )
@@ -182,13 +184,29 @@ func (a *api) whenServing(e endpoint) endpoint {
 			}
 		}
 		if errors.Is(err, ledger.ErrUnpublished) && !(sure && a.mayDeny()) {
-			return response{}, errUnsure
+			return response{}, a.noDenial()
 		}
 		return answer, err
 	}
 }
 
-func (a *api) mayDeny() bool { return (a.Sure == nil || a.Sure()) && (a.Current == nil || a.Current()) }
+func (a *api) hasNews() bool { return (a.Sure == nil || a.Sure()) && (a.Current == nil || a.Current()) }
+
+func (a *api) mayDeny() bool { return a.Sure == nil && a.hasNews() }
+
+// noDenial returns what is said in place of one.
+func (a *api) noDenial() error {
+	if a.Sure != nil && a.Sure() {
+		return errNotHere
+	}
+	return errUnsure
+}
+
+// toldSince reports whether the ledger has all that was published by then.
+func (a *api) toldSince(t time.Time) bool {
+	waited := time.Since(t)
+	return a.mayDeny() && (a.Untold == nil || a.Untold() < waited)
+}
 
 // holdsStranded reports whether the node is stranded, and r names a number, a tile or a generation that it has reached.
 func (a *api) holdsStranded(r *request) bool {

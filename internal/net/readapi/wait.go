@@ -2,10 +2,9 @@ package readapi
 
 import (
 	"errors"
-	"math"
-	"sort"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -38,36 +37,29 @@ func (a *api) reach(r *request, number uint64) error {
 	return err
 }
 
-// reachGeneration returns nil if the ledger can tell whether there is such a generation. Any statement past
-// the head may be the handover to it. So the ledger must first [api.reach] all that the node may have
-// signed, or knows to be published, and all that is due.
+// reachGeneration is [api.reach] for a generation. Any statement past the head may be the handover to it.
 func (a *api) reachGeneration(r *request, generation uint64) error {
-	head := a.Ledger.Head()
-	if generation <= head.Roster.Generation {
-		return nil
-	}
-	last := head.Number
-	if a.MayHaveSigned != nil {
-		last += uint64(sort.Search(math.MaxInt32, func(i int) bool { return !a.MayHaveSigned(head.Number + 1 + uint64(i)) }))
-	}
-	if a.Published != nil {
-		last = max(last, a.Published())
-	}
-	if a.mayDeny() {
-		last = max(last, a.horizon(0))
-	}
-	if err := a.reach(r, last); generation > a.Ledger.Head().Roster.Generation {
-		return err
-	}
-	return nil
+	next := func() uint64 { return a.Ledger.Head().Number + 1 }
+	_, err := awaitAt(a, r, next, 0, askingWait, func(uint64) (none struct{}, err error) {
+		if generation > a.Ledger.Head().Roster.Generation {
+			err = ledger.ErrUnpublished
+		}
+		return none, err
+	})
+	return err
 }
 
 // await calls read whenever the ledger changes, until it finds the number or the
 // time is up. If askAfter is positive, it also waits for a number that is yet to be published.
 func await[T any](a *api, r *request, number uint64, askAfter, limit time.Duration, read func(uint64) (T, error)) (T, error) {
-	start, mayDeny := time.Now(), a.mayDeny() // a node that denies nothing anyway need not wait for news
+	return awaitAt(a, r, func() uint64 { return number }, askAfter, limit, read)
+}
+
+// awaitAt is [await] for a number that may move.
+func awaitAt[T any](a *api, r *request, at func() uint64, askAfter, limit time.Duration, read func(uint64) (T, error)) (T, error) {
+	start, hasNews, mayDeny := time.Now(), a.hasNews(), a.mayDeny()
 	for {
-		changed := a.Ledger.Changed()
+		changed, told, number := a.Ledger.Changed(), a.toldSince(start), at() // all before the read
 		value, err := read(number)
 		if errors.Is(err, ledger.ErrUnpublished) && a.Published != nil && 0 < number && number <= a.Published() {
 			err = ledger.ErrMissing
@@ -78,9 +70,10 @@ func await[T any](a *api, r *request, number uint64, askAfter, limit time.Durati
 		if waited >= limit && signed && askAfter == 0 {
 			return value, errUnconfirmed
 		}
-		due := unpublished && askAfter == 0 && mayDeny && number <= a.horizon(waited)
+		// The leader's word is due, or the statement itself may be.
+		due := unpublished && askAfter == 0 && !told && (mayDeny || hasNews && number <= a.Ledger.Head().Number+cosign.Window)
 		if waited >= limit && due {
-			return value, errUnsure
+			return value, a.noDenial()
 		}
 		if waited >= limit || !missing && !signed && !due && !(unpublished && askAfter > 0) {
 			return value, err

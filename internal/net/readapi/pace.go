@@ -7,16 +7,6 @@ import (
 	"halden.example/halden/cosign"
 )
 
-// A node that has just been cut off feels well for two seconds, and the log goes on without it. So before a
-// node denies a number, it asks its clock whether that statement could have been stamped. If so, it waits for news.
-
-const (
-	// shortestInterval is the least that an authority can be set to. The last stamps are no guide, for the setting may just have changed.
-	shortestInterval = 10 * time.Millisecond
-	// clockSlack is how far a clock may be behind the leader's, on top of the time that a round takes.
-	clockSlack = 100 * time.Millisecond
-)
-
 // A dated head is a number with the time of its certificate.
 type dated struct {
 	number  uint64
@@ -66,18 +56,4 @@ func (a *api) nextIsOverdue() bool {
 	}
 	slices.Sort(gaps)
 	return a.Wall == nil || a.Wall().Sub(head.stamped) >= gaps[1]+round
-}
-
-// horizon returns the highest number that may have been published so long ago. A window
-// of statements may have been pending behind the head, as after an outage.
-func (a *api) horizon(ago time.Duration) uint64 {
-	if a.Wall == nil {
-		return 0
-	}
-	told := a.Untold != nil && a.Untold() < ago
-	head, then := a.datedHead(), a.Wall().Add(clockSlack-ago)
-	if told || head.stamped.After(then) {
-		return head.number
-	}
-	return head.number + cosign.Window + uint64(then.Sub(head.stamped)/shortestInterval)
 }

@@ -1,0 +1,108 @@
+package readapi_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/testkit/testlog"
+)
+
+// noFulls is a replica's store of full certificates, which the tests never reach.
+type noFulls struct{ readapi.Full }
+
+// ticking returns a replica whose twelfth statement has just come, with the last word that it will have of its leader.
+func ticking(interval time.Duration) (*testlog.Log, readapi.Config) {
+	log := testlog.New(network)
+	for range 12 {
+		time.Sleep(interval)
+		log.Publish()
+	}
+	config := log.Config()
+	config.Wall, config.Full = time.Now, noFulls{}
+	told := time.Now()
+	config.Untold = func() time.Duration { return time.Since(told) }
+	return log, config
+}
+
+// F1100, F2025: neither the pace so far nor a clock shows what a node that is cut off has missed.
+func TestNoNumberIsDeniedWithoutNews(t *testing.T) {
+	t.Parallel()
+	for _, path := range strings.Fields(`/statement/13 /certificate/13 /full/certificate/13 /payload/13 /roster/2 /handover/2
+		/entries/13/14 /consistency/1/13 /snapshot/13 /snapshot/13/proven /tile/0/000.p/13 /entry/130 /certificate/999999`) {
+		for _, behind := range []time.Duration{0, 3 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				_, config := ticking(time.Second)
+				config.Wall = func() time.Time { return time.Now().Add(-behind) }
+				status(t, testlog.Handler(config), path, 503)
+				config.Untold, config.Sure = nil, func() bool { return true } // as a witness
+				status(t, testlog.Handler(config), path, 503)
+			})
+		}
+	}
+}
+
+// F2025: a statement that comes after the request may have been on its way for long.
+func TestAWitnessTakesNoStatementForProofThatItIsTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, config := ticking(time.Second)
+		config.Untold, config.Sure = nil, func() bool { return true }
+		for path, want := range map[string]int{"/certificate/13": 200, "/certificate/15": 503} {
+			time.AfterFunc(time.Second, func() { log.Publish() })
+			status(t, testlog.Handler(config), path, want)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+// The replica catches up with the leader's word just as the request looks at it.
+func TestAWordDoesNotVouchForAnEarlierLookAtTheLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, config := ticking(time.Second)
+		asked, publish := time.Now(), sync.OnceFunc(func() { log.Publish() })
+		config.Untold = func() time.Duration {
+			if time.Since(asked) > 0 {
+				publish()
+			}
+			return 0
+		}
+		status(t, testlog.Handler(config), "/certificate/13", 200)
+	})
+}
+
+// The statements that were pending in an outage are stamped again, and published together.
+func TestALateHeadMayHaveSuccessorsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, config := ticking(time.Second)
+		time.Sleep(time.Minute)
+		log.Publish()
+		status(t, testlog.Handler(config), "/certificate/14", 503)
+		config.Untold = func() time.Duration { return 1100 * time.Millisecond }
+		for path, want := range map[string]int{"/certificate/14": 200, "/certificate/30": 404} {
+			var publisher sync.WaitGroup
+			publisher.Go(func() {
+				time.Sleep(time.Second)
+				log.Publish()
+			})
+			status(t, testlog.Handler(config), path, want)
+			publisher.Wait()
+		}
+	})
+}
+
+func TestInAnOutageAReplicaDeniesOnTheLeadersNextWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, config := ticking(time.Second)
+		time.Sleep(time.Minute)
+		config.Untold = func() time.Duration { return 250 * time.Millisecond }
+		status(t, testlog.Handler(config), "/certificate/13", 404)
+
+		cut := time.Now()
+		config.Untold = func() time.Duration { return time.Since(cut) }
+		config.Current = func() bool { return time.Since(cut) < time.Second }
+		status(t, testlog.Handler(config), "/certificate/13", 503)
+	})
+}
