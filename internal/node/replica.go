@@ -145,10 +145,14 @@ func listenTLS(c config.HTTPS, log *slog.Logger) (net.Listener, error) {
 	return tls.NewListener(l, settings), nil
 }
 
+// keysLast is how long a repeated change gets its first receipt. After a start, a leader
+// takes no change until it has read back the statements of that time.
+const keysLast = 10 * time.Minute
+
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
-	m.Limit = c.Limit()
+	m.Limit, m.Ledger.LeastAge = c.Limit(), keysLast
 	m.Orders = authority.OrderSource(c.Orders)
 	keys, err := config.ReadKeys(&c.Node, config.ReadAuthoritySigner)
 	if err != nil {

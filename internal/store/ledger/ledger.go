@@ -37,6 +37,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
@@ -56,6 +57,8 @@ type Config struct {
 	// Rand chooses when to save, so that nodes do not all pause together.
 	Rand   *rand.Rand
 	Limits Limits
+	// LeastAge is how long each statement is kept whatever those say, by the times in certificates.
+	LeastAge time.Duration
 	// Recall is how many statements a ledger with limits fetches behind a jump, as far as
 	// [Limits.Bytes] leaves room. It fetches SaveEvery whatever this says.
 	Recall uint64

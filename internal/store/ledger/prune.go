@@ -18,8 +18,8 @@ var ErrPruned = errors.New("older than this node keeps")
 
 // Limits say how much history a ledger keeps. A zero is no limit.
 //
-// Whatever they say, it keeps the last [Config.SaveEvery] statements, every roster and
-// handover, and the hashes that prove those to be of one log. So a new node can always
+// Whatever they say, it keeps the last [Config.SaveEvery] statements, those of [Config.LeastAge],
+// every roster and handover, and the hashes that prove those to be of one log. So a new node can always
 // get from the first roster to the head.
 type Limits struct {
 	Age   time.Duration // by the times in certificates
@@ -91,7 +91,7 @@ func (l *Ledger) prune(g segments) (segments, error) {
 				return g, err
 			}
 		}
-		if g.secondAt <= g.oldest || g.second.head+uint64(l.config.SaveEvery) > l.head.Number ||
+		if g.secondAt <= g.oldest || g.second.head+uint64(l.config.SaveEvery) > l.head.Number || l.isRecent(l.time-g.second.time) ||
 			!l.config.Limits.exceeded(l.size(g, floor), l.time-g.second.time) {
 			break
 		}
@@ -101,6 +101,11 @@ func (l *Ledger) prune(g segments) (segments, error) {
 		return g, nil
 	}
 	return g, l.raiseFloor(floor, placeOf(g.oldest, 0))
+}
+
+// isRecent reports whether a statement of that age must stay.
+func (l *Ledger) isRecent(ageMS int64) bool {
+	return max(ageMS, -ageMS) < l.config.LeastAge.Milliseconds()
 }
 
 func (m Limits) exceeded(bytes, ageMS int64) bool {
@@ -118,7 +123,7 @@ func (l *Ledger) size(g segments, floor uint64) int64 {
 // the last [Config.Recall] statements.
 func (l *Ledger) skip(from *Tip, fromTime int64, to *cosign.Certificate) {
 	limits, least := l.config.Limits, max(uint64(l.config.SaveEvery), l.config.Recall)
-	if limits == (Limits{}) || to.Number <= from.Number+least || from.Number > 0 && !limits.exceeded(0, to.Time-fromTime) {
+	if limits == (Limits{}) || to.Number <= from.Number+least || from.Number > 0 && (!limits.exceeded(0, to.Time-fromTime) || l.isRecent(to.Time-fromTime)) {
 		return
 	}
 	floor := to.Number - least + 1
@@ -144,9 +149,23 @@ func (l *Ledger) stopRecalling(g segments) {
 	hole, found := l.holes[Statements].highest(l.head.Number - least)
 	l.mu.RUnlock()
 	// Holes are filled from the top, and the floor must not cut through a run that is on its way.
-	if found && hole.last < l.head.Number-least && hole.last >= l.store.floor {
+	if found && hole.last < l.head.Number-least && hole.last >= l.store.floor && !l.holdsRecent(hole.first-1) {
 		l.raiseFloor(hole.last+1, 0) // if that fails, the next write tries again
 	}
+}
+
+// holdsRecent reports whether the ledger has the certificate of a statement that must stay.
+func (l *Ledger) holdsRecent(n uint64) bool {
+	if l.config.LeastAge == 0 || n < l.Floor() {
+		return false
+	}
+	roster, rosterErr := l.RosterAt(n)
+	data, err := l.CertificateAt(n)
+	if rosterErr != nil || err != nil {
+		return false
+	}
+	c, err := cosign.ParseCertificate(roster, data)
+	return err == nil && l.isRecent(l.time-c.Time)
 }
 
 // raiseFloor gives up the numbers below floor, and the places before start. What must stay

@@ -46,3 +46,25 @@ func TestRecallingStopsAtTheLimitOfBytes(t *testing.T) {
 		check(t, errors.Join(payloadErr, proofErr))
 	}
 }
+
+// F2244: the limits allow for far less than the last 50 ms. The ledger misses 20 statements, or none.
+func TestNoLimitPrunesWhatIsRecent(t *testing.T) {
+	g := long()
+	for _, limits := range []ledger.Limits{{Bytes: 1}, {Age: time.Millisecond}} {
+		for _, missed := range []uint64{0, 20} {
+			m := new(disk.Memory)
+			l := testnet.Must(ledger.Open(m, g.Tips[0].Roster, ledger.Config{SaveEvery: 8, Recall: 10, Limits: limits, LeastAge: 50 * time.Millisecond}))
+			for n := uint64(1); n <= 150; n++ {
+				if n != 115 || missed == 0 {
+					publishWithFiles(t, m, l, n)
+					continue
+				}
+				n += missed
+				check(t, l.Jump(g.Tips[n-1].Frontier, g.Tips[n].Bytes, g.Tips[n].Snapshot, g.Certificates[n]))
+			}
+			if l.Floor() > 100 || l.Floor() < 90 {
+				t.Errorf("%+v, %d missed: it keeps the statements from %d to 150", limits, missed, l.Floor())
+			}
+		}
+	}
+}

@@ -125,7 +125,7 @@ front() {
 	WAIT=60 expect D132 "and a new replica" once "/replicas/$newcomer" -X PUT
 }
 
-# rebuild-with-little-room sends a change again after a rebuild. The witnesses keep all, and the replicas only 600 statements.
+# rebuild-with-little-room sends a change again after a rebuild. The witnesses keep all, and the replicas as little as they may.
 rebuild-with-little-room() {
 	network --interval 30ms
 	local node times

@@ -63,7 +63,7 @@ long-away() {
 	crash "${all[@]}" && start "${all[@]}" && moves r0 && must 60 past w9 100
 	local n
 	n=$(tip w9) && crash w9 r2
-	for node in r0 r1 w{0..8}; do must 300 is 307 ask "$node" "/statement/$((n + 300))"; done
+	for node in r0 r1 w{0..8}; do must 900 is 307 ask "$node" "/statement/$((n + 300))"; done
 	start w9 r2 && n=$(tip r0)
 	expect "B23 D95" "the witness catches up by itself" within 60 past w9 "$n"
 	expect "B23 D95" "and so does the replica" within 60 past r2 "$n"

@@ -115,7 +115,7 @@ last_with_history() {
 	local node n sum pruning=(r1 r2 w{0..9})
 	for node in "${pruning[@]}"; do keep_little "$node"; done
 	crash "${pruning[@]}" && start "${pruning[@]}"
-	for node in "${pruning[@]}"; do must 200 is 307 ask "$node" /statement/200; done
+	for node in "${pruning[@]}"; do must 900 is 307 ask "$node" /statement/200; done
 	n=$(tip r0) && sum=$(log_of r0 "$n")
 	lists r{0..3} && admit r1 r3 && start r3 && settled r{0..3} && $1
 	may_destroy() {

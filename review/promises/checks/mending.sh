@@ -142,7 +142,7 @@ unread-damage() {
 	local node n sum pruning=(r2 w{0..9})
 	for node in "${pruning[@]}"; do keep_little "$node"; done
 	crash "${pruning[@]}" && start "${pruning[@]}"
-	for node in "${pruning[@]}"; do must 200 is 307 ask "$node" /statement/200; done
+	for node in "${pruning[@]}"; do must 900 is 307 ask "$node" /statement/200; done
 	n=$(tip r0) && sum=$(log_of r0 "$n") && crash r1
 	dd if=/dev/zero of="$(home r1)/data/ledger.history.0" bs=4096 seek=8 count=1 conv=notrunc status=none && start r1
 	may_destroy() { "$halden" replica remove "$(address r0)" "${writing[@]}" $(servers r2) 2>&1 | grep -q 'destroy its data folder'; }
@@ -186,7 +186,7 @@ far-keeper() {
 	local node port pruning=(r1 r2 w{0..15})
 	for node in "${pruning[@]}"; do keep_little "$node"; done
 	crash "${pruning[@]}" && start "${pruning[@]}"
-	for node in "${pruning[@]}"; do must 300 is 307 ask "$node" /statement/200; done
+	for node in "${pruning[@]}"; do must 900 is 307 ask "$node" /statement/200; done
 	crash "${replicas[@]}" && sed -i 's/^interval = .*/interval = "1s"/' "$net"/authority-*/authority.toml && start "${replicas[@]}" && must 30 all_vote
 	recruit r3 && port=$(address r0 | cut -d: -f2)
 	"$here/detour" 19500 19003 "$port" "${FAR:-200}" 2>detour.log &

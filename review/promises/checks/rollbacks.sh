@@ -180,7 +180,7 @@ end-sit-out() {
 	expect D49 "it does after end-sit-out" moves r0
 }
 
-# pruned-rebuild rebuilds an authority whose replicas, like all the witnesses, keep only their last 600 statements.
+# pruned-rebuild rebuilds an authority whose witnesses all keep only their last 600 statements.
 pruned-rebuild() {
 	network --interval 30ms
 	local node n all=(r0 r1 r2 w{0..9})
