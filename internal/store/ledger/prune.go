@@ -92,7 +92,8 @@ func (l *Ledger) prune(g segments) (segments, error) {
 			}
 		}
 		if g.secondAt <= g.oldest || g.second.head+uint64(l.config.SaveEvery) > l.head.Number || l.isRecent(l.time-g.second.time) ||
-			!l.config.Limits.exceeded(l.size(g, floor), l.time-g.second.time) {
+			!l.config.Limits.exceeded(l.size(g, floor), l.time-g.second.time) ||
+			l.holdsRecent(g.second.head+1) { // the oldest that stays must show that none of the pruned was recent
 			break
 		}
 		g.oldest, g.oldestWeight, floor = g.secondAt, g.second.weight, max(floor, g.second.head+1)
