@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
@@ -55,6 +56,16 @@ func (r watchedReplica) Receive(from core.Peer, m wire.Message) {
 
 // RunReplica runs a replica of the authority until ctx ends.
 func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
+	for {
+		running, stop := context.WithCancelCause(ctx)
+		err := runReplica(running, stop, c, hooks)
+		if stop(nil); context.Cause(running) != errLaterRoster {
+			return err
+		}
+	}
+}
+
+func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Replica, hooks Hooks) error {
 	machine, err := replicaConfig(c)
 	if err != nil {
 		return err
@@ -103,6 +114,11 @@ func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
 	ctx, unbegun := n.unlessUnbegun(ctx, r, noZone)
 	n.makeReserve()
 	go LimitGarbage(ctx, 256<<20)
+	go func() {
+		if err := n.seekRoster(ctx, r.Ledger(), r.Serving); err != nil {
+			stop(err)
+		}
+	}()
 	// What has gathered must be in before the machine's next deadline is judged.
 	do := func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) }
 	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do, Limit: r.Limit}

@@ -83,6 +83,7 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 	}
 	n.makeReserve()
 	n.attach(w)
+	n.transport.GiveHandovers(giveHandovers(w.Ledger()))
 	go keepHeapSmall(ctx, w.Ledger())
 
 	status := func() WitnessStatus {

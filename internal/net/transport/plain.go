@@ -18,6 +18,8 @@ const (
 	refusalByte = 0x03 // then the refuser's version byte, and as much of its name as fits
 	askByte     = 0x04 // introduce.go
 	introByte   = 0x05 //
+	askPageByte = 0x06 // pages.go
+	pageByte    = 0x07 //
 
 	probeSize = 1 + 16
 )
@@ -41,6 +43,10 @@ func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) {
 		in.receiveAsk(packet, from, t.credential.Load())
 	case kind == introByte && len(packet) > len(askNonce{}):
 		t.receiveIntro(in, packet, from)
+	case kind == askPageByte && len(packet) == pageAt+pageSize:
+		t.receiveAskPage(in, packet, from)
+	case kind == pageByte && pageAt < len(packet) && len(packet) <= pageAt+pageSize:
+		t.receivePage(packet)
 	}
 }
 

@@ -131,6 +131,7 @@ func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort
 	switch {
 	case frame != nil:
 	case !ok || !s.sender.isReplica() || name == t.self:
+		t.noteStranger(from)
 		t.refuse(in, len(packet), from)
 		return
 	case name == "":

@@ -26,9 +26,11 @@ func forgeries(t testing.TB) (*testNode, map[string][]byte) {
 	madeUp := credential{name: "@x", endorsements: make([]endorsement, maxEndorsements)}
 	return n, map[string][]byte{
 		"nobody": claim("nobody"), "a witness": claim("w1"), "a made-up replica": claim("@x"), "a replica": claim(other.self),
-		"a credential": slices.Concat([]byte{introByte}, make([]byte, len(askNonce{})), wire.Marshal(&madeUp)),
-		"a refusal":    append([]byte{refusalByte, versionByte}, other.self...),
-		"an ask":       askPacket(askNonce{}),
+		"a credential":      slices.Concat([]byte{introByte}, make([]byte, len(askNonce{})), wire.Marshal(&madeUp)),
+		"a refusal":         append([]byte{refusalByte, versionByte}, other.self...),
+		"an ask":            askPacket(askNonce{}),
+		"a page":            append([]byte{pageByte}, make([]byte, pageAt)...),
+		"an ask for a page": append([]byte{askPageByte}, make([]byte, pageAt+pageSize-1)...),
 	}
 }
 

@@ -70,6 +70,7 @@ type Transport struct {
 	refusals     atomic.Uint64              // of that credential, as the asks for it say
 	refusal      []byte                     // the packet
 	socket       *socket
+	pages        pages
 	inbox        chan Delivery
 	urgent       chan Delivery
 	admitted     chan struct{} // closed once sockets may be read
@@ -146,6 +147,7 @@ func Listen(c Config) (*Transport, error) {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
 	if c.Self.IsReplica() {
+		t.pages.arrived = make(chan []byte, 2*pagesAtOnce)
 		c.Keys = []ed25519.PrivateKey{t.takeIdentity(c.Authority)}
 	}
 	t.keyring = newKeyring(c.Self, c.Keys)

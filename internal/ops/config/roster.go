@@ -42,7 +42,7 @@ func ReadRoster(path string) (*cosign.Roster, error) {
 // every handover. The later one only says who is to be found on the network today.
 func (n *Node) LaterRosterFile() string { return n.Roster + ".now" }
 
-// OwnRosterFile returns where a witness keeps the same by itself. Its unit lets it write only in its data folder.
+// OwnRosterFile returns where a node keeps the same by itself. Its unit lets it write only in its data folder.
 func (n *Node) OwnRosterFile() string { return filepath.Join(n.Data, "roster.now") }
 
 // ReadLaterRoster returns the later of those two, or nil if there is neither. A damaged one of the node's own is passed over.
