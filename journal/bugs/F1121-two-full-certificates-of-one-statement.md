@@ -19,6 +19,7 @@ The first fix still failed 1 storm of 500: a replica that led again closed a rou
 
 **The rest.** That left the bytes to time-outs and to the count of signers. If every replica that had the served one was lost, a search could find one that had reached only silent witnesses, or one to which a liar had added its signature.
 They are now [chosen under the ballot](../one-full-certificate.md). `TestASearchFindsNoCertificateThatWasNeverServed` failed before, and `TestALiarCannotAddItsSignatureToADeposit` fails without the seal.
-In a roster of over 100, a deposit that no keeper shows is still missed. That is L18 of the threat model.
 
-**Still open.** In a roster of over 100, liars and silent witnesses together can be all the keepers of a deposit. If the replicas have lost it too, they then serve another valid certificate. `TestBugASearchInALargeRosterMissesTheCertificateThatWasServed` shows it.
+**Large rosters.** A panel of 64 could still lie wholly among liars and silent witnesses. Every roster now has the exact rule: 1,101 of 2,000 keep each deposit, and there is no panel to draw.
+`TestASearchInALargeRosterFindsTheCertificateThatWasServed` fails without that. [The journal](../one-full-certificate.md#the-exact-rule) says what it took, and what it costs.
+Beyond a quarter of the roster that lie or have lost the deposit, [no rule helps](../one-full-certificate.md#what-no-rule-can-give). That is L18.

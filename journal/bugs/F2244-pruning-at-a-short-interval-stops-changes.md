@@ -2,10 +2,15 @@
 
 **Found by** a model testing the operator's tools.
 
-**How it shows.** With `[keep]` on every node and an interval of 20 ms, no change is taken after a restart, until the pruned keys are ten minutes old.
+**How it showed.** With `[keep]` on every node and an interval of 20 ms, no change was taken after a restart, until the pruned keys were ten minutes old.
 
-**Cause.** Pruning keeps 600 statements, and a leader needs the keys of ten minutes.
+**Cause.** Pruning kept 600 statements, and a leader needs the keys of ten minutes.
 
-**Still open.** Not attempted. Replicas should keep ten minutes, by the certificates' times.
+**Fix.** A replica keeps ten minutes by the certificates' times, and one older statement, whose certificate shows that nothing recent is gone. Neither a jump nor a hole makes it give those up.
 
-**Test.** `pruning-at-a-short-interval-stops-all-changes`, in `review/findings`, is expected to fail.
+**Cost.** Ten minutes of the log may pass a replica's `[keep]`.
+
+**Tests.** `TestNoLimitPrunesWhatIsRecent` and the script `pruning-at-a-short-interval` fail without the fix.
+
+**Still open.** Witnesses keep only 600 statements. If all of them prune within ten minutes, and all replicas lose their disks, changes wait for up to ten minutes. `TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned` shows it.
+The same rule would mend that, but every test in which a real witness prunes would then take over ten minutes.
