@@ -178,7 +178,7 @@ func TestASlowLeaderGivesWayThoughAllAreCramped(t *testing.T) {
 	n.insist(large)
 }
 
-// The witnesses go on signing, since a vote takes no new file. Their disks refuse the orders too.
+// The witnesses go on signing, since a vote takes no new file. Their disks refuse the orders and the deposits too.
 func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader := n.leader()
@@ -188,7 +188,7 @@ func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
 	}
 	for _, fs := range n.witnessDisks {
 		fs.OnWrite(func(op disk.Op) disk.Fault {
-			if op.Kind == "create" || op.Kind == "write" && strings.HasPrefix(op.Name, "escrow") {
+			if op.Kind == "create" || op.Kind == "write" && (strings.HasPrefix(op.Name, "escrow") || strings.HasPrefix(op.Name, "deposits")) {
 				return disk.Lost
 			}
 			return disk.Works
