@@ -25,10 +25,16 @@ type hold struct {
 }
 
 func (w *Witness) receivePublished(from core.Peer, m *wire.Published) {
-	if from.IsReplica() {
-		for _, earlier := range m.Earlier {
+	// A certificate that is yet to be held may be on no disk. If a later one outlived it, nobody would sign its
+	// number again. So a witness that cannot save one takes the next only once others hold that.
+	takes := func() bool { return !m.Hold || !from.IsReplica() || !w.ledger.Failing() }
+	for _, earlier := range m.Earlier {
+		if from.IsReplica() && takes() {
 			w.takeCertificate(from, earlier)
 		}
+	}
+	if !takes() {
+		return
 	}
 	checkpoint, ok := w.takeCertificate(from, m.Certificate)
 	if h := (hold{from, checkpoint}); ok && m.Hold && from.IsReplica() && !slices.Contains(w.holds, h) {

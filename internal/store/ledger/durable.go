@@ -36,3 +36,8 @@ func (l *Ledger) DurableCertificate() []byte {
 	}
 	return certificate
 }
+
+// Failing reports whether the disk has refused the last write or sync, and refuses again. It is for the writing goroutine.
+func (l *Ledger) Failing() bool {
+	return (l.store.flushFailed.Load() || l.store.syncFailed.Load()) && l.Sync() != nil
+}
