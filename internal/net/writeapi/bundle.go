@@ -211,7 +211,7 @@ func (b *bundle) read(ctx context.Context, indexes []int, from string, o *outloo
 		if err != nil {
 			b.logRefusal(c, err)
 			b.answer(i, Receipt{}, err)
-		} else if t := (&taken{i, c, verdict{err: b.prepare(c)}}); t.err != nil {
+		} else if t := (&taken{i, c, verdict{err: b.confirmRights(b.by, o, b.prepare(c))}}); t.err != nil {
 			b.finish(t)
 		} else {
 			changes = append(changes, t)

@@ -140,6 +140,22 @@ func (s Server) catchUp(ctx context.Context) error {
 	}
 }
 
+var errTokenChanged = fmt.Errorf("%w: this replica had missed a change to the token: send the request again", authority.ErrUnavailable)
+
+// confirmRights returns err, unless that refuses a named token by rights which may be out of date.
+func (s Server) confirmRights(by bearer, o *outlook, err error) error {
+	if err == nil || by.token == nil || statusOf(err) != http.StatusForbidden {
+		return err
+	}
+	if err := o.catchUp(); err != nil {
+		return err
+	}
+	if t, _ := s.Replica.Bearer(by.token.Hash); !by.token.Equal(t) {
+		return errTokenChanged
+	}
+	return err
+}
+
 var errUndatedOrder = &Refusal{http.StatusPreconditionRequired, "an order must say when it was sent, or a late copy could undo a later order: " +
 	"take Halden-Time from GET /time, and send it as " + sentHeader}
 

@@ -30,11 +30,30 @@ func (s Server) putHandover(r *http.Request) (any, error) {
 	if !s.Replica.Serving() && !s.Replica.Besieged() {
 		return nil, fmt.Errorf("%w: this replica is catching up", authority.ErrUnavailable)
 	}
-	next, err := s.Replica.Ledger().Head().Roster.ParseSuccessor(file)
-	if err != nil {
-		return nil, &Refusal{http.StatusUnprocessableEntity, err.Error()}
+	return s.byRoster(r.Context(), func(present *cosign.Roster) (any, error) {
+		next, err := present.ParseSuccessor(file)
+		if err != nil {
+			return nil, &Refusal{http.StatusUnprocessableEntity, err.Error()}
+		}
+		return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(next, done) })
+	})
+}
+
+// byRoster tries a request by the roster in office, and again if the replica that has refused it had missed a handover.
+func (s Server) byRoster(ctx context.Context, try func(present *cosign.Roster) (any, error)) (any, error) {
+	for {
+		present := s.Replica.Ledger().Head().Roster
+		answer, err := try(present)
+		if status := statusOf(err); status != http.StatusConflict && status != http.StatusUnprocessableEntity {
+			return answer, err
+		}
+		if err := s.catchUpOnRoster(ctx); err != nil {
+			return nil, err
+		}
+		if s.Replica.Ledger().Head().Roster.ID() == present.ID() {
+			return nil, err
+		}
 	}
-	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(next, done) })
 }
 
 // WithdrawRoster drops the proposal, and its approvals.
@@ -43,7 +62,9 @@ func (c *Client) WithdrawRoster(ctx context.Context) error {
 }
 
 func (s Server) deleteHandover(r *http.Request) (any, error) {
-	return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
+	return s.byRoster(r.Context(), func(*cosign.Roster) (any, error) {
+		return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(nil, done) })
+	})
 }
 
 // AbandonHistory lets the proposed roster, which has that id, take office though no replica has the log's whole history.

@@ -155,7 +155,8 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 		if by == mainToken {
 			r.Body = authorizedBody{r.Body, func() error { return s.stillMain(r) }}
 		}
-		return h(r, by)
+		answer, err := h(r, by)
+		return answer, s.confirmRights(by, s.newOutlook(r.Context()), err)
 	}
 }
 
