@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
+
+	"golang.org/x/net/idna"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/userfile"
@@ -20,6 +23,11 @@ var (
 	hasUnicode    = regexp.MustCompile(`[[:^ascii:]]`)
 )
 
+// isTypographic reports whether r is a mark outside ASCII, and none of the five that RFC 5892 allows in a name.
+func isTypographic(r rune) bool {
+	return r > unicode.MaxASCII && unicode.In(r, unicode.P, unicode.Sm) && !strings.ContainsRune("\u00b7\u05f3\u05f4\u0f0b\u30fb", r)
+}
+
 // ParseName reads a name to watch.
 func ParseName(text string) (snapshot.Name, error) {
 	name, err := zone.ParseName(text)
@@ -29,6 +37,9 @@ func ParseName(text string) (snapshot.Name, error) {
 			return "", err
 		}
 		judged = strings.ReplaceAll(name.String(), `\`, " ") // the mapping may have made punctuation, and such a text has no escapes
+		if mapped, _ := idna.ToUnicode(judged); strings.ContainsFunc(mapped, isTypographic) {
+			judged = mapped // which Punycode would hide
+		}
 	}
 	if !plainName.MatchString(judged) {
 		return "", fmt.Errorf(`%.80q is not one name: give each an argument or a line to itself, and write a space or a punctuation mark in one as \DDD`, text)
