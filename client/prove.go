@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -15,8 +16,8 @@ import (
 // The excerpt at /answer/ has at most maxProved bytes, and for a referral to "com." about half of ordinaryProved.
 const maxProved, ordinaryProved = 256 << 10, 16 << 10
 
-// maxHedges is about how many requests for proofs are out only because another is overdue. Under a flood
-// all are overdue, and to repeat each at every server would multiply the memory that they take.
+// maxHedges is about how many requests for proofs are out only because another is overdue, or lags. Under a flood
+// all are overdue, in a stopped log all lag, and to repeat each at every server would multiply the memory that they take.
 const maxHedges = 8
 
 var errNotCanonical = errors.New("the name is not in canonical form: make it with snapshot.ParseName")
@@ -46,6 +47,9 @@ func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*sna
 	return race(ctx, c, p, func(s server) (*Proof, error) {
 		defer s.takeTurnsIfLarge()()
 		proof, consistency, err := s.proofFor(mark, name)
+		if hasStatus(err, http.StatusNotFound) { // the proof is too large, or the server makes none
+			return nil, final{err}
+		}
 		if err == nil {
 			err = enough(proof.Partial)
 		}

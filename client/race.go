@@ -38,7 +38,7 @@ type plan struct {
 	unreminded time.Duration
 	// The next is also asked if no byte has come for this long. Zero means never.
 	silence time.Duration
-	// A race needs one of these places, unless that is nil, to ask more servers only because one is overdue. But see [racing.followWinner].
+	// A race needs one of these places, unless that is nil, to ask more servers only because one is overdue, or lags. But see [racing.followWinner].
 	places chan struct{}
 }
 
@@ -260,6 +260,13 @@ func (r *racing[T]) judge(ctx context.Context) (none T, _ error) {
 	defer overdue.Stop()
 	var wanted chan<- struct{} // p.places, while it waits for one
 	for !r.laggingWins() {
+		if r.best != nil && r.started < len(r.runners) {
+			if wanted = p.places; wanted == nil {
+				for range r.runners {
+					r.start()
+				}
+			}
+		}
 		var silent, compared <-chan time.Time
 		if p.silence > 0 {
 			silent = time.After(p.silence)
@@ -337,9 +344,6 @@ func (r *racing[T]) note(o outcome[T]) {
 		r.best, s.better = &o, s.err != nil || r.compared()
 	}
 	s.err = nil
-	for range r.runners {
-		r.start()
-	}
 }
 
 func (r *racing[T]) compared() bool {
@@ -354,7 +358,7 @@ func (r *racing[T]) laggingWins() bool {
 	for i, s := range r.runners {
 		excused, failed := r.plan.excuses.of(i)
 		if !s.heard && (r.overtime || !excused || !r.compared() && !(failed && s.err != nil)) {
-			return !r.overtime && r.plan.suffices != nil && r.compared() && r.plan.suffices(r.best.reach())
+			return !r.overtime && r.started == len(r.runners) && r.plan.suffices != nil && r.compared() && r.plan.suffices(r.best.reach())
 		}
 	}
 	return true

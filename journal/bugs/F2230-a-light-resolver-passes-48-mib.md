@@ -18,8 +18,9 @@
 
 At first the other calls only waited for their turn. With three servers hung, 23 of 32 then ran out of time.
 
-**Cost.** When a server hangs under load, most calls that are out take one round trip more.
+In a stopped log every head lags, and each call then asked every server too. Those calls now take the same few places. The others wait for one, or for every server to have been heard in another call.
 
-**Still open.** While the head is over 10 s old, every question goes to every server, so that an honest one is heard. A flood of large proofs then takes as much as in the fourth row.
+**Cost.** When a server hangs or lags under load, most calls that are out take one round trip more.
 
-**Tests.** `TestAFloodOfProofsIsNotRepeatedAtEveryServer` and `TestOnlyOverTheMemoryLimitDoesAnAnswerWaitForTheCollector` fail without the fix. `TestBugInAStoppedLogAFloodGoesToEveryServer` is expected to fail.
+**Tests.** `TestAFloodOfProofsIsNotRepeatedAtEveryServer`, `TestInAStoppedLogAFloodDoesNotGoToEveryServer` and `TestOnlyOverTheMemoryLimitDoesAnAnswerWaitForTheCollector` fail without the fix. The second counts requests; the memory in a stopped log was not measured.
+`TestInAFloodEveryCallHearsTheOneHonestServer` holds the limit.
