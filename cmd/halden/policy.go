@@ -2,10 +2,14 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/userfile"
 )
@@ -14,6 +18,7 @@ import (
 type policyFlag struct {
 	*cosign.Policy
 	path string
+	text []byte
 }
 
 func (f *policyFlag) addTo(cmd *cobra.Command) {
@@ -30,11 +35,32 @@ func (f *policyFlag) Set(path string) error {
 	}
 	data, err := userfile.Text(path, cosign.MaxPolicy)
 	if err == nil {
-		f.path = path
+		f.path, f.text = path, data
 		f.Policy, err = cosign.ParsePolicy(data)
 	}
 	if err == nil && !bytes.HasSuffix(data, []byte("\n")) {
 		return userfile.ErrCutShort // "signers 180" asks for less than "signers 1800"
 	}
 	return err
+}
+
+// checkNotCut refuses a file that has lost its last rules since it was read with this store, which may be nil.
+func (f *policyFlag) checkNotCut(store client.Store) error {
+	if f.Policy == nil || store == nil {
+		return nil
+	}
+	path, err := filepath.Abs(f.path)
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprintf("policy-%.8x", sha256.Sum256([]byte(path)))
+	last, _ := store.Load(name) // without it, this is a first reading
+	if bytes.Equal(last, f.text) {
+		return nil
+	}
+	if whole, err := cosign.ParsePolicy(last); err == nil && whole.ID() != f.ID() && bytes.HasPrefix(last, f.text) {
+		return fmt.Errorf("%s has lost its last lines since it was last read: restore them, or if you meant that, end the file with a comment", f.path)
+	}
+	_ = store.Save(name, f.text) // a full disk must not keep a reader from starting
+	return nil
 }

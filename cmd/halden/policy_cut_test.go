@@ -2,10 +2,14 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 func TestBugAPolicyThatHasLostItsLastLineIsTaken(t *testing.T) {
@@ -18,5 +22,28 @@ func TestBugAPolicyThatHasLostItsLastLineIsTaken(t *testing.T) {
 	}
 	if new(policyFlag).Set(path) == nil {
 		t.Error("the policy is taken without its quorum")
+	}
+}
+
+// F2116: a reader with a folder has read the policy whole, and is then given it without its last line.
+func TestAReaderRefusesTheBeginningOfThePolicyThatItLastRead(t *testing.T) {
+	log, dir := testlog.New(testnet.New(4, 3)), t.TempDir()
+	roster, path := filepath.Join(dir, "roster"), filepath.Join(dir, "policy")
+	testnet.Must(0, os.WriteFile(roster, log.Network.Roster.Bytes(), 0o600))
+	// Each has a bad --server, and so ends once it has judged the policy.
+	for _, command := range [][]string{{"lookup", "a.", "--state", t.TempDir()}, {"resolver", "--data", t.TempDir()}} {
+		for _, step := range []struct {
+			text    string
+			refused bool
+		}{
+			{"signers 3\n", false}, {"signers 3\nquorum w3\n", false}, {"signers 3\n", true}, {"signers 3\n", true},
+			{"signers 3\nquorum w3\n# ours\n", false}, {"signers 3\nquorum w3\n", false}, {"signers 3\n# quorum w3\n", false}, {"signers 3\n", false},
+		} {
+			testnet.Must(0, os.WriteFile(path, []byte(step.text), 0o600))
+			out, _ := exec.CommandContext(t.Context(), "halden", append(command, "--roster", roster, "--policy", path, "--server", "ftp://")...).CombinedOutput()
+			if strings.Contains(string(out), "has lost its last lines") != step.refused || !step.refused && !strings.Contains(string(out), "ftp://") {
+				t.Errorf("%s with %q: %s", command[0], step.text, out)
+			}
+		}
 	}
 }

@@ -85,6 +85,9 @@ func (f *readingFlags) client(log *slog.Logger) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := f.policy.checkNotCut(f.store()); err != nil {
+		return nil, err
+	}
 	return client.New(client.Config{Roster: roster, Policy: f.policy.Policy, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
 }
 
