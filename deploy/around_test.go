@@ -206,3 +206,23 @@ func TestUnboundAsksALightResolverThatIsBack(t *testing.T) {
 	s.startLight("--max-age", "1h")
 	awaitText(t, "serving", func() string { s.log.Publish(); return s.ready() })
 }
+
+// F2513: the parent's server has a copy of the zone, and follows an alias of its own into that.
+func TestKnotResolverFollowsNoParentsAliasIntoTheZone(t *testing.T) {
+	need(t, "kresd", "nsd", "dig", "ldns-keygen", "ldns-signzone")
+	t.Parallel()
+	s := newLightSite(t, "tld.", "unsigned", "@ TXT unwitnessed\n")
+	host, _ := s.otherServer()
+	own := strings.Replace(host, "127.54.", "127.55.", 1)
+	s.serveZones(host, ".", ". 60 SOA r. h. 1 60 60 60 60\n. 60 NS r.\nr. 60 A "+host+"\ntld. 60 NS r.\nalias. 60 CNAME tld.\n", s.apex, string(must(os.ReadFile(s.path("zone")))))
+	s.publishSigned("unsigned", "@ TXT cosigned\n@ MX 1 cosigned.\n")
+	s.primary = own + ":53"
+	s.startLight("--max-age", "1h")
+	unrelated := s.path(s.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "elsewhere."))
+	s.startKresd(host, unrelated, strings.Replace(string(LightKresd(s.apex)), `"127.0.0.153"`, `"`+own+`"`, 1))
+	for _, question := range []string{"alias. TXT", "tld. TXT", "alias. TXT", "alias. MX", "tld. MX", "alias. MX"} {
+		if answer := dig(s.address, strings.Fields("+time=10 "+question)...); !strings.Contains(answer, "cosigned") || strings.Contains(answer, "unwitnessed") {
+			t.Error(answer)
+		}
+	}
+}

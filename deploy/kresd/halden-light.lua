@@ -69,10 +69,10 @@ if not package.loaded["kres_modules.halden"] then
 	package.loaded["kres_modules.halden"] = M
 	modules.load("halden < cache")
 
-	-- passed_over returns the highest apex that lies below the present cut, and has the answer to a packet's question.
-	local function passed_over(query, packet)
-		local name, cut, found = packet:qname():lower(), kres.dname2wire(query.zone_cut.name), nil
-		local parents = packet:qtype() == kres.type.DS -- a name's DS records are in the zone above it
+	-- passed_over returns the highest apex that lies below the present cut, and has a name's records of a type.
+	local function passed_over(query, owner, rrtype)
+		local name, cut, found = owner:lower(), kres.dname2wire(query.zone_cut.name), nil
+		local parents = rrtype == kres.type.DS -- a name's DS records are in the zone above it
 		while #name > #cut do
 			found = not parents and M.addresses[name] and name or found
 			name, parents = name:sub(name:byte(1) + 2), false
@@ -99,7 +99,13 @@ if not package.loaded["kres_modules.halden"] then
 			if query == nil or query.flags.CACHED or query.flags.FORWARD or query.flags.STUB or packet:qdcount() == 0 then
 				return state
 			end
-			local name = passed_over(query, packet)
+			-- It may also follow an alias into the zone. Records of another class are ignored, so the target is asked for anew.
+			for _, rrset in ipairs(packet:rrsets(kres.section.ANSWER)) do
+				if passed_over(query, rrset:owner(), rrset:type_covered() or rrset.type) then
+					rrset.rclass = kres.class.NONE
+				end
+			end
+			local name = passed_over(query, packet:qname(), packet:qtype())
 			if name and not refers_no_lower_than(name, packet) then
 				packet:rcode(kres.rcode.REFUSED)
 				ffi.C.kr_zonecut_set(query.zone_cut, name)
