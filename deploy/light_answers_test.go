@@ -156,6 +156,13 @@ func TestLightAnswersAreThoseOfNSDOrKnot(t *testing.T) {
 	prereq.Long(t)
 	need(t, "nsd", "knotd", "named", "ldns-keygen", "dnssec-signzone")
 	t.Parallel()
+	onDrawnZones(t, func(s *site, names []string) { s.compare(names, comparedTypes...) })
+}
+
+var comparedTypes = []uint16{dns.TypeA, dns.TypeTXT, dns.TypeMX, dns.TypeNS, dns.TypeDS, dns.TypeCNAME, dns.TypeDNAME, dns.TypeSOA, dns.TypeDNSKEY, dns.TypeNSEC}
+
+// onDrawnZones runs a test on zones of each kind, with the names to ask about.
+func onDrawnZones(t *testing.T, test func(s *site, names []string)) {
 	for signing := range signings {
 		for seed := range *lightSeeds {
 			t.Run(fmt.Sprint(signing, " ", seed), func(t *testing.T) {
@@ -172,7 +179,7 @@ func TestLightAnswersAreThoseOfNSDOrKnot(t *testing.T) {
 						names = append(names, name.String(), "a."+name.String())
 					}
 				}
-				s.compare(names, dns.TypeA, dns.TypeTXT, dns.TypeMX, dns.TypeNS, dns.TypeDS, dns.TypeCNAME, dns.TypeDNAME, dns.TypeSOA, dns.TypeDNSKEY, dns.TypeNSEC)
+				test(s, names)
 			})
 		}
 	}
@@ -241,6 +248,12 @@ func TestLightAnswersOfTheRootZone(t *testing.T) {
 // compare puts questions to a light resolver and to stock servers, with and without DNSSEC. BIND is there because NSD and
 // Knot both give a false proof below an empty non-terminal that opt-out has left out.
 func (s *site) compare(names []string, types ...uint16) {
+	s.startLight("--max-age", "1h")
+	s.compareWithin(limitFor, names, types)
+}
+
+// compareWithin is [site.compare] for whatever runs at halden's address, with the limits that it is allowed.
+func (s *site) compareWithin(limitFor func(*snapshot.Snapshot, gist, gist, string) string, names []string, types []uint16) {
 	z, outcomes := s.log.Ledger.Head().Snapshot, map[string]int{}
 	peers, servers := []string{"NSD", "Knot", "BIND"}, map[string]secondary{}
 	for _, peer := range peers {
@@ -248,7 +261,6 @@ func (s *site) compare(names []string, types ...uint16) {
 		stock.start = strings.NewReplacer("ip-address:", "rrl-ratelimit: 0 ip-address:", "notify no;", "notify no; zero-no-soa-ttl no;").Replace(stock.start)
 		servers[peer] = stock.follow(s.t, []*snapshot.Snapshot{z})
 	}
-	s.startLight("--max-age", "1h")
 	for _, server := range servers {
 		awaitText(s.t, "true", func() string { return fmt.Sprint(server.serves(z)) })
 	}

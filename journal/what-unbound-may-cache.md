@@ -20,7 +20,7 @@ It also denies DS records from other names' denials ([F2053](bugs/F2053-a-ds-rec
 
 ## A whole copy
 
-Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias into glue ([F2052](bugs/F2052-unbound-answers-wrongly-from-its-copy.md), open). The source of 1.26.4 has the same faults in `az_find_candidate_ce` and `follow_cname_chain`; it was read, and not run.
+Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias into glue ([F2052](bugs/F2052-unbound-answers-wrongly-from-its-copy.md)). The source of 1.26.4 has the same faults in `az_find_candidate_ce` and `follow_cname_chain`; it was read, and not run.
 
 Three ways were played with 1.17.1 and files made by hand, each on an unsigned zone and with NSEC, NSEC3 and opt-out. NSD stood in for halden.
 
@@ -31,10 +31,14 @@ Three ways were played with 1.17.1 and files made by hand, each on an unsigned z
 | `fallback-enabled: yes`, with a stub zone on loopback | right | **applied** if unsigned | right | **glue** |
 | the stub zone alone | right, but for one SERVFAIL with opt-out | right | right | right |
 
-None was taken.
-
 - **The private record** makes NSEC zones worse, since nobody can sign an NSEC record for it. In other zones it would help. But the copy would no longer be the cosigned zone, and halden would have to tell Unbound's transfers from BIND's.
 - **The fallback** comes only after a failed validation, so it mends no wrong answer. By the source, it also brings back F2050: Unbound has the zone's NS records from its copy, and may turn to those servers.
 - **The stub zone** mends all three, and is the only way that can mend the alias: Unbound finds glue and an alias's target by the same lookup, so no copy can have one without the other. But Unbound would fail whenever halden is down or has stopped on evidence, where today it goes on for days.
 
-What is left is to mend those two functions in Unbound, or to hold the copy in a second process of halden's that outlives the first.
+A stub zone also lets [a dishonest parent](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md) in, and for the root, any `root-hints` line goes round it. So **the copy stays for zones that Unbound reads right,** such as the real root, and `setup` gives the others a stub zone.
+Halden answers that with the light resolver's algorithm, and an index of the names that have others below them. On eight drawn zones, all 31,600 answers were those of stock servers. It goes on for as long in an outage of the log as a copy would.
+
+The same index tells the two kinds of zone apart. Of 600 small drawn zones, unsigned, it passed 214, and Unbound answered none of those wrongly. Of the other 386, thirty questions found a wrong answer in 259.
+
+**To hold back** a version that would mislead an Unbound with a copy was built too. No wrong answer was then left. But five of our tests stopped: in four, a wildcard was added to the example zone, and in one, a registrant's alias led to a delegation.
+One record would freeze the whole zone, takedowns too, which is worse than a few wrong names. So that case only fails `/readyz`.

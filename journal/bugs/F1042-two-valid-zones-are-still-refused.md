@@ -4,7 +4,7 @@
 
 **With a ZONEMD record,** spare records ([F1041](F1041-spare-denial-records.md)) cannot be dropped, because Unbound checks the digest. Knot 3.2 leaves an NSEC record below a domain that is put on hold and released.
 That used to stop the zone, takedowns too. It has no signature, so it can deny nothing falsely, and it is now published. Unbound then answers SERVFAIL in place of NXDOMAIN for the absent names between that domain and the next.
-Spare NSEC3 records do the same until they are gone. Part of an NSEC chain beside NSEC3 is still refused. [The guide](../../docs/zones.md#spare-records) has the way out.
+Spare NSEC3 records do the same until they are gone. `/readyz` then fails, and `setup` gives Unbound [a stub zone](F2052-unbound-answers-wrongly-from-its-copy.md), through which the denials are right. Part of an NSEC chain beside NSEC3 is still refused. [The guide](../../docs/zones.md#spare-records) has the way out.
 
 **A label that is an NSEC3 hash** makes the digest of Knot 3.2.6 false: `ldns-verify-zone -Z` refuses the same three versions as the gate. It meets only a zone with both NSEC3 and ZONEMD.
 

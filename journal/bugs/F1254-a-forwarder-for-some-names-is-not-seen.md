@@ -19,6 +19,9 @@ BIND now logs at each start that it has seen no forwarders.
 **Not chosen.** With the line inside the root's zone statement, BIND does not start if the options have forwarders, which is the common case. BIND's configuration on disk need not be what it runs, and the unit cannot read it.
 BIND should stop minimising a question once it has tried a forwarder. We did not try to see that, since it would take zone files for the canary, and overrule the operator's `qname-minimization`.
 
+**Tried,** by hand: to ask the DNS server for a delegation's DS and NS records, and compare them with the copy. With the line deleted, BIND failed for the DS record. But an Unbound with a forward zone gave both rightly, and forwarded the rest.
+At one question a second, a million names would also take 12 days.
+
 **A limit.** The last row is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised). It is the same as a forward zone for those names.
 
 **Tests.** Those in `deploy/forwarders_test.go`. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` shows the limit, and is marked.

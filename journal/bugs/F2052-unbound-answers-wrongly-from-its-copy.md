@@ -2,10 +2,15 @@
 
 **Found by** a model testing Halden against the programs that it relies on.
 
-**How it shows.** An absent name below an empty non-terminal gets SERVFAIL, or a wildcard's records. An alias to a name below a delegation is answered from glue. BIND and a light resolver are right.
+**How it showed.** An absent name below an empty non-terminal got SERVFAIL, or a wildcard's records. An alias to a name below a delegation was answered from glue. BIND and a light resolver were right.
 
 **Cause.** Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias without looking for a cut.
 
-**Still open.** [Three ways were played](../what-unbound-may-cache.md#a-whole-copy). The only one that mends all three faults leaves Unbound without a copy while halden is down.
+**Fix.** `halden resolver` knows which zones Unbound would misread. For those, `setup` gives Unbound a stub zone, and halden answers it from its own copy. `/readyz` fails while Unbound has a copy of such a zone. [The options](../what-unbound-may-cache.md#a-whole-copy).
 
-**Test.** `unbounds-copy-fails-below-an-empty-non-terminal`, `unbounds-copy-applies-a-wildcard-past-an-empty-non-terminal`, `unbounds-copy-answers-an-alias-from-glue`, in `review/findings`, are expected to fail.
+**Cost,** for such zones only. Unbound fails while halden is down or has stopped on evidence. It has what a light resolver's Unbound has: SERVFAIL for the NS records of an apex other than the root, and [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md). For the root it may have no `root-hints`.
+For every zone, a start reads all names once more.
+
+**Still open.** A zone that takes such a shape after `setup` is misread until the operator heeds `/readyz`, and runs `setup` again. To hold such a version back from Unbound was built, and undone: one registrant's alias then stopped every change, takedowns too.
+
+**Tests.** `TestUnboundAnswersRightForZonesThatItWouldMisread` and `TestNotReadyUntilSetupTakesAMisreadCopyFromUnbound` fail without the fix, as did the three scripts `unbounds-copy-…`. `TestBugUnboundMisreadsAZoneThatChangedAfterSetup` is expected to fail.

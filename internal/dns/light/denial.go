@@ -20,6 +20,9 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 	for holder != r.apex && !zone.Exists(r.lookup(holder)) {
 		holder = holder.Parent()
 	}
+	if r.shape != nil {
+		return r.resolveByShape(name, holder)
+	}
 	if r.denier == nil {
 		r.denyRecords(name, holder)
 		return ""
@@ -36,7 +39,7 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 		return ""
 	}
 	r.addProof(span.From)
-	wildcard := wildcardAt(encloser)
+	wildcard := zone.WildcardAt(encloser)
 	if records := r.lookup(wildcard); zone.Exists(records) {
 		if r.answeringType(records) == dns.TypeNone {
 			r.proveEncloser(encloser)
@@ -52,12 +55,10 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 	return ""
 }
 
-func wildcardAt(name snapshot.Name) snapshot.Name { return "\x01*" + name }
-
 // denyRecords answers for a name that may or may not exist, as may each name between it and holder.
 func (r *reply) denyRecords(name, holder snapshot.Name) {
 	for _, above := range descent(holder, name.Parent()) {
-		if r.answeringType(r.lookup(wildcardAt(above))) != dns.TypeNone {
+		if r.answeringType(r.lookup(zone.WildcardAt(above))) != dns.TypeNone {
 			r.fail(ErrWildcard)
 		}
 	}

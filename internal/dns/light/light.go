@@ -44,7 +44,10 @@ func Check(proof *snapshot.Partial, name snapshot.Name) error {
 
 // Answer returns the code, the AA flag and the three sections of the answer to a question.
 func Answer(proof *snapshot.Partial, name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
-	z := viewFor(proven{proof}, name)
+	return viewFor(proven{proof}, name).message(name, rrtype, dnssec)
+}
+
+func (z *view) message(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
 	r := z.answer(name, rrtype)
 	if z.err != nil {
 		return nil, z.err

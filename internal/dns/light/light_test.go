@@ -11,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -157,6 +158,18 @@ func TestAProofIsBounded(t *testing.T) {
 		s = testzone.Edit(s, fmt.Sprintf("add big.test. NS n%d.test.", i), fmt.Sprintf(`add n%d.test. TYPE65280 \# 60000 %0120000d`, i, 0))
 		if _, err := new(Prover).Prove(s, nameOf("big.test."), free); errors.Is(err, ErrTooLarge) != (i == 3) {
 			t.Errorf("with %d large names: %v", i+1, err)
+		}
+	}
+}
+
+func TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards(t *testing.T) {
+	if knownbug.Open(t, "F2517") {
+		return
+	}
+	s := testzone.Edit(testzone.New(1000), "add *.w.test. TXT wild")
+	for text, want := range map[string]int{"free.test.": dns.RcodeNameError, "x.w.test.": dns.RcodeSuccess} {
+		if m, err := Answer(new(Prover).shown(s, nameOf(text)), nameOf(text), dns.TypeTXT, false); err != nil || m.Rcode != want {
+			t.Error(text, m, err)
 		}
 	}
 }

@@ -15,6 +15,7 @@ type view struct {
 	source source
 	apex   snapshot.Name // empty if the question is outside the zone
 	denier *zone.Denier  // nil if the zone is unsigned
+	shape  *zone.Shape   // nil unless the source is the whole zone
 	err    error         // the first ErrIncomplete, or else the first error
 }
 

@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	"github.com/miekg/dns"
@@ -45,28 +44,60 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (seri
 		return 0, false
 	}
 	if serial, ok := serialIn(reply.Answer); ok && reply.Authoritative {
+		r.noteAsks(server, false)
 		return serial, true
 	}
-	if !r.served.state().Known {
-		return 0, false // it may still send the next question to the root servers
+	known := r.served.state().Known
+	if !known && !server.asks.Load() {
+		if is, _ := server.isUnbound(ctx); !is {
+			return 0, false
+		}
 	}
 	if server.validates.Load() && v.hasLapsed(time.Now()) {
 		return v.soa.Serial, true // it would keep an expired denial that it is asked for in its time of grace
 	}
-	// Unbound does not answer for its copy. But it needs that to resolve a name that is
-	// in no cache. The type is one for which no alias is followed.
-	request.SetQuestion(v.below("halden-"+rand.Text()+"."), dns.TypeCNAME)
-	request.CheckingDisabled = true
-	reply, err = dns.ExchangeContext(ctx, request, server.address.String())
+	// Unbound does not answer for its copy. But it needs that, or its stub zone, to resolve a name
+	// that is in no cache. The type is one for which no alias is followed.
+	arrived := r.canaries.release(v, func(name string) {
+		request.SetQuestion(name, dns.TypeCNAME)
+		request.CheckingDisabled = true
+		reply, err = dns.ExchangeContext(ctx, request, server.address.String())
+	}) != nil
+	if arrived || err == nil {
+		r.noteAsks(server, arrived)
+	}
+	if !known && !arrived {
+		return 0, false // the answer may have come from the zone's own servers
+	}
 	if err != nil || reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {
 		return 0, false
 	}
 	// The SOA record of a denial may come from a cache, so only a higher serial says anything.
-	if serial, ok := serialIn(reply.Ns); ok && zone.Newer(serial, v.soa.Serial) {
+	if serial, ok := serialIn(reply.Ns); ok && !arrived && zone.Newer(serial, v.soa.Serial) {
 		return serial, true
 	}
 	return v.soa.Serial, true
 }
+
+// noteAsks records whether a DNS server asks here for each name. No transfer to such a one is waited for.
+func (r *Resolver) noteAsks(server *dnsServer, asks bool) {
+	if server.asks.Swap(asks) != asks {
+		r.served.expect(r.secondaries)
+	}
+}
+
+// secondaries counts the DNS servers that take transfers, as far as is known.
+func (r *Resolver) secondaries() (n int) {
+	for _, server := range r.servers {
+		if !server.asks.Load() {
+			n++
+		}
+	}
+	return n
+}
+
+// allAsk reports whether there are DNS servers, and none holds a copy of its own.
+func (r *Resolver) allAsk() bool { return len(r.servers) > 0 && r.secondaries() == 0 }
 
 func serialIn(section []dns.RR) (serial uint32, ok bool) {
 	for _, rr := range section {

@@ -3,6 +3,7 @@ package resolver
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	flaw := v.flawIn(keys)
 	// Both files put an empty zone beside the copy. Unbound fails for a name in that, and BIND denies it with
 	// that zone's SOA record. Any other answer has come from elsewhere.
-	if flaw == none && (keys.RecursionAvailable || !copyShown.Authoritative) {
+	if flaw == none && !s.asks.Load() && (keys.RecursionAvailable || !copyShown.Authoritative) {
 		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"._halden."), dns.TypeCNAME)
 		canary.CheckingDisabled = true
 		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
@@ -42,6 +43,8 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 		failsAsUnbound := reply.Rcode == dns.RcodeServerFailure && !copyShown.Authoritative
 		if !failsAsUnbound && !slices.ContainsFunc(reply.Ns, ofEmptyZone) {
 			flaw = forwards
+		} else if failsAsUnbound && v.misreading() != nil {
+			flaw = trouble(fmt.Sprintf("%s (%v)", misread, v.misreading()))
 		}
 	}
 	s.flaw.Store(&flaw)

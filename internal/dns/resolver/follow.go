@@ -43,7 +43,8 @@ type follower struct {
 	regained  position      // how far regain has come from there
 	firstHead uint64        // the first head that this process was shown; 0 until then
 	polled    *client.Entry // the head of the last poll, or nil
-	stuck     bool          // following has lately failed at a statement that is published, or has been too slow
+	missed    bool          // the last try at the next statement has failed, though that is published
+	stuck     bool          // so has the try before, or following has been too slow
 	savedRoot snapshot.Hash // of the snapshot on disk
 	unsaved   bool          // the last try has failed
 	savedAt   time.Time     // when that was last tried
@@ -97,7 +98,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 			f.show()
 		}
 		if err != nil {
-			f.stuck = false // it was cut off, which says nothing of what the servers lack
+			f.missed, f.stuck = false, false // it was cut off, which says nothing of what the servers lack
 			return err
 		}
 		switch f.firstHead = cmp.Or(f.firstHead, head.Number); {
@@ -116,7 +117,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 	if done(); err != nil {
 		return err
 	}
-	f.firstHead = cmp.Or(f.firstHead, head.Number)
+	f.missed, f.firstHead = false, cmp.Or(f.firstHead, head.Number)
 	if f.config.Every > 0 {
 		f.polled = head
 	}
@@ -141,9 +142,14 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 // advance takes the next statement. To have waited for one that may not exist is no reason to fetch a whole snapshot.
+// Nor is one failure, which may be the link's. The second try comes after a head has been had, and so takes a refusal at its word.
 func (f *follower) advance(ctx context.Context, statements *client.Follower) error {
+	if statements.Patience = 0; f.missed {
+		statements.Patience = time.Second
+	}
 	at, err := step(ctx, statements, f.at)
-	if f.stuck = err != nil && f.client.Mark().Number > f.at.Number; err == nil {
+	missed := err != nil && f.client.Mark().Number > f.at.Number
+	if f.missed, f.stuck = missed, missed && f.missed; err == nil {
 		f.reach(at)
 	}
 	return err
@@ -257,6 +263,7 @@ func (f *follower) admit(at position, old *version) *version {
 		f.refused = &refusal{at.stated(), err}
 		return nil
 	}
+	v.survey(old)
 	unspent, err := f.served.offer(old, v)
 	if err != nil {
 		f.config.Log.Error("cannot record a new serial, and so cannot offer it; still trying", "reason", err)

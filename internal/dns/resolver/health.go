@@ -88,7 +88,7 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	case time.Since(v.time) >= r.freshFor():
 		return ageing
 	}
-	if _, isStuck := r.served.judge(v); isStuck {
+	if r.isStuck(v) {
 		return stuck
 	}
 	if old := r.copyAge(v) >= r.freshFor(); old && r.sending.Load() > 0 {
@@ -96,7 +96,7 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	} else if old {
 		return untaken
 	}
-	if len(r.servers) > 0 && !r.served.state().Known {
+	if r.secondaries() > 0 && !r.served.state().Known {
 		return unasked
 	}
 	for _, server := range r.servers {
@@ -110,10 +110,16 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	return none
 }
 
+// isStuck reports whether a DNS server may hold a serial that keeps it from taking v.
+func (r *Resolver) isStuck(v *version) bool {
+	_, stuck := r.served.judge(v)
+	return stuck && !r.allAsk()
+}
+
 // copyAge returns how long ago the copy of every DNS server was last the newest.
-// While none has been named or has asked, that is the age of v.
+// While none has been named or has asked, or none holds a copy, that is the age of v.
 func (r *Resolver) copyAge(v *version) time.Duration {
-	if len(r.servers) == 0 && !r.served.state().Known {
+	if r.allAsk() || len(r.servers) == 0 && !r.served.state().Known {
 		return time.Since(v.time)
 	}
 	current, _ := r.served.judge(v)
@@ -165,10 +171,12 @@ type gauges struct {
 	of *Resolver
 }
 
+const metricPrefix = "halden_resolver_"
+
 var asNumber = map[bool]float64{true: 1}
 
 func (g gauges) add(name, help string, value func() float64) {
-	g.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "halden_resolver_" + name, Help: help}, value))
+	g.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value))
 }
 
 // addOfVersion adds a gauge of the current version, which has the value without while there is none.
@@ -195,10 +203,8 @@ func (r *Resolver) commonGauges() gauges {
 // Handler serves /metrics, and /readyz, which fails while there is any trouble, or no DNS server to ask.
 func (r *Resolver) Handler() http.Handler {
 	g := r.commonGauges()
-	g.addOfVersion("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 {
-		_, stuck := r.served.judge(v)
-		return asNumber[stuck]
-	})
+	g.addOfVersion("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 { return asNumber[r.isStuck(v)] })
+	g.addOfVersion(needsStubGauge, "1 while the zone is one that Unbound should ask for, and hold no copy of.", 0, func(v *version) float64 { return asNumber[v.needsStub()] })
 	g.addOfVersion("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
 	g.add("zone_broken", "1 while the newest cosigned zone is broken, and is held back.", func() float64 { return asNumber[r.broken.Load() != nil] })
 

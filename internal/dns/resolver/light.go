@@ -3,8 +3,6 @@ package resolver
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -27,14 +25,12 @@ var errTooManyQuestions = errors.New("too many questions are waiting for proofs"
 
 // A Light answers a DNS server's questions as the zone's authoritative server, each from a proof.
 type Light struct {
-	base   *Resolver    // never run; its current version has only the apex, and is what the last probe found
-	log    *slog.Logger // for what may fail with every question
+	base   *Resolver // never run; its current version has only the apex, and is what the last probe found
 	recent recentProofs
 
 	questions, proving chan struct{} // a value for each that is counted
 	lie                chan error    // takes the first
 	timedOut           chan struct{} // holds a value once a question has, until [Light.persevere] takes it
-	canaries           sync.Map      // the names that a DNS server has been asked, each with nil until its request arrives here
 }
 
 // OpenLight is like [Open]. A data folder may serve the two in turn.
@@ -46,7 +42,7 @@ func OpenLight(config Config) (*Light, error) {
 		return nil, err
 	}
 	return &Light{
-		base: base, log: slog.New(&quiet{Handler: base.config.Log.Handler()}),
+		base:      base,
 		questions: make(chan struct{}, maxQuestions), proving: make(chan struct{}, maxProving),
 		lie: make(chan error, 1), timedOut: make(chan struct{}, 1),
 	}, nil
@@ -64,7 +60,7 @@ func (l *Light) Run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error {
 		defer stopServing()
-		return l.base.port.Serve(serving, dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) { l.serve(serving, w, request) }), nil)
+		return l.base.port.Serve(serving, l.desk(serving), nil)
 	})
 	group.Go(func() error { l.persevere(serving); return nil })
 	var cheated error
@@ -80,62 +76,15 @@ func (l *Light) Run(ctx context.Context) error {
 	return errors.Join(cheated, group.Wait())
 }
 
-func (l *Light) serve(ctx context.Context, w dns.ResponseWriter, request *dns.Msg) {
-	reply, size := l.answer(ctx, request), dns.MinMsgSize
-	reply.SetRcode(request, reply.Rcode)
-	if edns := request.IsEdns0(); edns != nil {
-		reply.SetEdns0(dns.DefaultMsgSize, edns.Do())
-		size = min(int(edns.UDPSize()), dns.DefaultMsgSize)
-	}
-	if w.RemoteAddr().Network() == "tcp" {
-		size = dns.MaxMsgSize
-	}
-	reply.Truncate(size)
-	w.WriteMsg(reply)
-}
-
-func (l *Light) answer(ctx context.Context, request *dns.Msg) *dns.Msg {
-	if rcode := refusalOf(request); rcode != dns.RcodeSuccess {
-		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: rcode}}
-	}
-	reply, err := l.resolve(ctx, request)
-	if err != nil {
-		l.log.Warn("answering SERVFAIL", "name", request.Question[0].Name, "reason", err)
-		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
-	}
-	return reply
-}
-
-// refusalOf returns the code for a request that is no ordinary question, or else 0.
-func refusalOf(request *dns.Msg) (rcode int) {
-	if edns := request.IsEdns0(); edns != nil && edns.Version() != 0 {
-		return dns.RcodeBadVers
-	}
-	if request.Opcode != dns.OpcodeQuery || len(request.Question) != 1 {
-		return dns.RcodeRefused
-	}
-	if q := request.Question[0]; q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR {
-		return dns.RcodeRefused
-	}
-	return dns.RcodeSuccess
-}
-
-func (l *Light) resolve(ctx context.Context, request *dns.Msg) (*dns.Msg, error) {
-	q, edns := request.Question[0], request.IsEdns0()
-	name, err := snapshot.ParseName(q.Name)
-	if err != nil {
-		return nil, err
-	}
-	l.canaries.CompareAndSwap(name, nil, request)
-	proof, err := l.prove(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := light.Answer(proof.Partial, name, q.Qtype, edns != nil && edns.Do())
-	if err == nil && fromUnbound(request) {
-		reply = forUnbound(reply)
-	}
-	return reply, err
+// desk returns one that answers from proofs, until ctx ends.
+func (l *Light) desk(ctx context.Context) desk {
+	return l.base.newDesk(func(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
+		proof, err := l.prove(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return light.Answer(proof.Partial, name, rrtype, dnssec)
+	})
 }
 
 // prove returns a fresh proof that decides every question about a name.

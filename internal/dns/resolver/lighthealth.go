@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
 	"time"
@@ -74,20 +73,19 @@ func (l *Light) trouble(ctx context.Context, v *version, err error) trouble {
 
 // inspect asks a DNS server about a name that is in no cache, and sees whether the question arrives here.
 func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version) trouble {
-	canary, err := snapshot.ParseName(v.below("halden-" + rand.Text() + "."))
-	if err != nil {
-		return trouble(err.Error())
-	}
-	l.canaries.Store(canary, nil)
-	_, err = dns.ExchangeContext(ctx, new(dns.Msg).SetQuestion(canary.String(), dns.TypeCNAME), server.address.String())
-	seen, _ := l.canaries.LoadAndDelete(canary)
-	switch request, arrived := seen.(*dns.Msg); {
+	var err error
+	request := l.base.canaries.release(v, func(name string) {
+		_, err = dns.ExchangeContext(ctx, new(dns.Msg).SetQuestion(name, dns.TypeCNAME), server.address.String())
+	})
+	switch arrived := request != nil; {
 	case !arrived && err != nil:
 		return silent
 	case !arrived:
 		return bypassed
-	case v.apex != "\x00" && !fromUnbound(request) && server.isUnbound(ctx):
-		return unmarked
+	case v.apex != "\x00" && !fromUnbound(request):
+		if is, _ := server.isUnbound(ctx); is {
+			return unmarked
+		}
 	}
 	keys, err := server.askForKeys(ctx, v.apex.String())
 	if err != nil {

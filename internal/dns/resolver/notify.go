@@ -27,6 +27,8 @@ type dnsServer struct {
 	flaw atomic.Pointer[trouble]
 	// validates is whether it called the zone's keys valid in those answers.
 	validates atomic.Bool
+	// asks is whether it was last seen to be an Unbound that asks here for each name, and so takes no transfers.
+	asks atomic.Bool
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.
@@ -57,6 +59,10 @@ func (r *Resolver) notify(ctx context.Context, server *dnsServer) {
 		retry = nil
 		v := r.serving()
 		if v == nil {
+			continue
+		}
+		if server.asks.Load() {
+			retry = time.After(r.remindEvery())
 			continue
 		}
 		request := new(dns.Msg).SetNotify(v.apex.String())

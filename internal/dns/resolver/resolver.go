@@ -7,7 +7,7 @@
 // record is ever made up, altered or left out here, not even the serial: a snapshot
 // that could not go out as it is does not go out at all (version.go). What the DNS
 // servers hold is in served.go and audit.go, whether they use it in flaws.go, and what that
-// means for /readyz in health.go.
+// means for /readyz in health.go. An Unbound that would misread its copy asks for each name (misread.go).
 //
 // A [Light] holds no zone, and answers the resolver's questions from proofs (light.go).
 package resolver
@@ -29,6 +29,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
 )
@@ -77,6 +78,10 @@ type Resolver struct {
 	sending atomic.Int32            // the transfers that are on their way
 	served  *served
 	servers []*dnsServer // one for each of config.Notify
+
+	desk     desk // for an Unbound that holds no copy
+	prover   light.Prover
+	canaries canaries
 }
 
 // CheckEvery returns an error unless [Config.Every] may have that value.
@@ -96,7 +101,7 @@ func Open(config Config) (*Resolver, error) {
 	mark := client.Hold(client.Folder(config.Data))
 	config.store = mark
 	return open(config, func(r *Resolver) error {
-		r.mark = mark
+		r.mark, r.desk = mark, r.newDesk(r.resolve)
 		return r.readServed()
 	})
 }
@@ -134,7 +139,7 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 		config.pages.Damaged = pages.Exit(config.Log)
 	}
 	r.pages = pages.Open(r.folder, names, config.pages)
-	if r.client, err = client.New(client.Config{
+	if r.client, err = r.openClient(client.Config{
 		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: config.store, MaxAge: config.MaxAge,
 		Log: slog.New(&quiet{Handler: config.Log.Handler()}), HTTP: config.http, Pager: r.pages.Pager,
 	}); err != nil {

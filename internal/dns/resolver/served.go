@@ -29,11 +29,11 @@ const (
 // An old disk lacks the latest serials. So after every start, transfers are whole until
 // each server has had one in place of the difference that it asked for, unless the mirror vouches for the disk: see resume.go.
 type served struct {
-	folder  disk.FS
-	log     *slog.Logger
-	servers uint32 // how many DNS servers there are; at least 1
+	folder disk.FS
+	log    *slog.Logger
 
-	mu sync.Mutex
+	mu      sync.Mutex
+	servers uint32 // how many DNS servers take transfers; at least 1
 	servedState
 	renewing snapshot.Hash // the last snapshot that this process sent whole in answer to IXFR
 	renewed  uint32        // how often it did so; it stays once it is as many as the servers
@@ -86,6 +86,17 @@ func openServed(folder disk.FS, servers int, mark uint64, log *slog.Logger) *ser
 		s.servedState = servedState{Offered: stated{Number: mark}}
 	}
 	return s
+}
+
+// expect has the servers counted anew.
+func (s *served) expect(count func() int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.servers = uint32(max(count(), 1))
+	s.renewed = min(s.renewed, s.servers)
+	next := s.servedState
+	next.Known = next.Known || next.Transfers >= s.servers
+	s.record(next)
 }
 
 func (s *served) write(state servedState) error {

@@ -8,9 +8,9 @@ import (
 )
 
 // Unbound uses two things in its cache in place of asking a stub zone's server, and no setting stops
-// that. So a light resolver keeps them out of that cache. See journal/what-unbound-may-cache.md.
+// that. So they are kept out of that cache. See journal/what-unbound-may-cache.md.
 
-// unboundsMark is the edns-client-string of halden-light.conf.
+// unboundsMark is the edns-client-string of halden-light.conf and halden-stub.conf.
 const unboundsMark = "halden-unbound"
 
 func fromUnbound(request *dns.Msg) bool {
@@ -22,11 +22,11 @@ func fromUnbound(request *dns.Msg) bool {
 }
 
 // isUnbound reports whether a server answers a question that only Unbound knows.
-func (s *dnsServer) isUnbound(ctx context.Context) bool {
+func (s *dnsServer) isUnbound(ctx context.Context) (bool, error) {
 	request := new(dns.Msg).SetQuestion("trustanchor.unbound.", dns.TypeTXT)
 	request.Question[0].Qclass = dns.ClassCHAOS
 	reply, err := dns.ExchangeContext(ctx, request, s.address.String())
-	return err == nil && reply.Rcode == dns.RcodeSuccess
+	return err == nil && reply.Rcode == dns.RcodeSuccess, err
 }
 
 // forUnbound returns what Unbound may be told of a reply.

@@ -31,6 +31,9 @@ type version struct {
 
 	// verified lets the next version be checked by its difference. It is nil until v is checked or recalled.
 	verified *zone.Verified
+	// These are set by [version.survey]. The function says why Unbound would misread a copy, or nil.
+	shape      *zone.Shape
+	misreading func() error
 
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,6 +37,9 @@ var (
 	WholeCopy = &ResolverKind{"resolver", deploy.Unbound, deploy.BIND, apexOfSnapshot}
 	Light     = &ResolverKind{"light", deploy.LightUnbound, deploy.LightBIND, resolver.ProveApex}
 )
+
+// wholeWithStub is what [WholeCopy] becomes for a zone that Unbound would misread. It stays so, since such zones come back.
+var wholeWithStub = &ResolverKind{"resolver", deploy.StubUnbound, deploy.BIND, apexOfSnapshot}
 
 // Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
 // from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
@@ -79,12 +85,27 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	if s.instance != "" {
 		m.say("This machine now has %d zones. Watch this one at %s.", len(all), ready)
 	}
-	if err := m.start(ctx, role, ready, "serving", "the zone is verified"); err != nil || !unbound {
+	if err := m.start(ctx, role, ready, "serving", "the zone is verified"); err != nil {
 		return err
 	}
+	if s.kind == WholeCopy && m.needsStub(ctx, c, s) {
+		s.kind = wholeWithStub
+		m.say("Unbound would misread a copy of this zone, so its file has it ask halden-%s for each name.", role)
+		if err := m.writeResolver(s, all, trust.Servers, every); err != nil {
+			return err
+		}
+	}
+	if !unbound {
+		return nil
+	}
 
+	if s.kind == wholeWithStub && apex == apex.Parent() && m.Root == "" {
+		if hints, _ := exec.CommandContext(ctx, "unbound-checkconf", "-o", "root-hints").Output(); strings.TrimSpace(string(hints)) != "" {
+			return errors.New("remove the line root-hints from Unbound's configuration, and run this again: with it, Unbound would ask the root servers")
+		}
+	}
 	included := filepath.Join(unboundDir, s.named("halden", "-")+".conf")
-	if err := config.WritePublic(included, s.file(kind.unbound)); err != nil || m.Root != "" {
+	if err := config.WritePublic(included, s.file(s.kind.unbound)); err != nil || m.Root != "" {
 		return err
 	}
 	if apex == apex.Parent() {
@@ -96,6 +117,22 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	}
 	m.say("Unbound now takes the zone %q from halden-%s, and from nowhere else. To undo that, remove %s.", apex.String(), role, included)
 	return m.await(ctx, ready, "serving")
+}
+
+// needsStub asks the seat's resolver for [resolver.NeedsStub], or if none was started, fetches the zone.
+// It is false if the zone cannot be had. If that was wrong, /readyz says so.
+func (m Machine) needsStub(ctx context.Context, c *client.Client, s seat) bool {
+	if m.Root != "" {
+		z, _, err := c.Snapshot(ctx)
+		return err == nil && resolver.NeedsStub(z)
+	}
+	response, err := (&http.Client{Timeout: timeout}).Get("http://" + s.http() + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	return strings.Contains(string(metrics), "\n"+resolver.NeedsStubMetric+" 1\n")
 }
 
 // checkFindable wants a server that can be found without any of the machine's zones, or two zones could wait for each other.

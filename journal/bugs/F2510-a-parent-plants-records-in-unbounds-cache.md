@@ -1,0 +1,19 @@
+# F2510: a dishonest parent plants records in Unbound's cache
+
+**Found by** a model fixing the clients, from a lead about [F2050](F2050-unbound-asked-the-zones-own-servers.md).
+
+**How it shows.** Unbound has a stub zone for `tld.`, whole or light. An unsigned `shop.tld.` is then answered by a server that no witness saw, if the parent's server does one of these:
+
+- It answers a client's `tld. DS` with a referral to `tld.`, and the child's servers later fail.
+- It refers another name to `ns.shop.tld.`, with an address of its choice.
+
+**Cause.** Unbound caches whatever a parent says of names below it, and halden's glue ranks no higher. A copy's glue does, and neither way misled a copy. The root has no parent. BIND and Knot Resolver were not tried.
+
+| tried, with Unbound 1.17.1 | the referral | the address |
+| --- | --- | --- |
+| `stub-no-cache`, with which 100 questions for one name reach the child 200 times, and not twice | harmless | **taken** |
+| `harden-referral-path` | harmless | **taken** |
+
+**Still open.** Halden sees neither answer. It helps to take the parent's zone from a Halden log too.
+
+**Tests.** `TestBugALyingParentPlantsTheZonesServers` and `TestBugALyingParentPlantsAChildsAddress` are expected to fail. `TestALyingParentDoesNotMisleadUnboundsCopy` is their control.
