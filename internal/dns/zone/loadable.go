@@ -28,6 +28,10 @@ func CheckForBIND(d snapshot.Difference) error {
 			return fmt.Errorf("BIND loads no zone with an NSEC3 record at %v, whose first label is no hash", d.Name)
 		case r.Type == dns.TypeNSEC3PARAM && r.Data[0] != dns.SHA1 && has(d.New, dns.TypeSOA):
 			return fmt.Errorf("DNS servers load no zone whose NSEC3PARAM record names the unknown hash %d", r.Data[0])
+		case r.Type == dns.TypeDS && has(d.New, dns.TypeSOA):
+			return fmt.Errorf("BIND loads no zone with its own DS record: give that to the parent of %v", d.Name)
+		case (r.Type == dns.TypeCDS || r.Type == dns.TypeCDNSKEY) && has(d.New, dns.TypeSOA) && !fitsKeys(d.New, r.Type):
+			return fmt.Errorf("BIND loads no zone whose %v records name an algorithm that none of its keys has, or both name a key and ask for none", dns.Type(r.Type))
 		case r.Type == dns.TypeRESINFO && len(node{records: d.New}.rrset(r.Type)) > 1:
 			return fmt.Errorf("BIND loads no zone with two RESINFO records at one name, such as %v", d.Name)
 		case r.Type == dns.TypeSOA && !keepsFresh(SOA(d.Name, d.New)) && keepsFresh(SOA(d.Name, d.Old)):
@@ -35,6 +39,24 @@ func CheckForBIND(d snapshot.Difference) error {
 		}
 	}
 	return nil
+}
+
+// fitsKeys reports whether an apex's CDS or CDNSKEY records are one of algorithm 0, or each have that of a DNSKEY record.
+func fitsKeys(records []snapshot.Record, rrtype uint16) bool {
+	algorithms := func(of uint16) (all []byte) {
+		at := 3
+		if of == dns.TypeCDS {
+			at = 2
+		}
+		for _, r := range records {
+			if r.Type == of && len(r.Data) > at {
+				all = append(all, r.Data[at])
+			}
+		}
+		return all
+	}
+	named, keys := algorithms(rrtype), algorithms(dns.TypeDNSKEY)
+	return string(named) == "\x00" || !slices.ContainsFunc(named, func(a byte) bool { return !slices.Contains(keys, a) })
 }
 
 // keepsFresh reports whether a server that takes an SOA record's times as they are, if there is one, keeps the zone and rests between transfers.
@@ -50,7 +72,7 @@ func beginsWithHash(name snapshot.Name) bool {
 	return err == nil && label != "" && hashDigits.EncodeToString(hash) == label
 }
 
-// CheckForKnot returns an error if next has a new fault for which Knot refuses a zone, though other servers load it.
+// CheckForKnot returns an error if next has a new fault for which Knot refuses a zone, though other servers load it, or BIND only its file.
 // Its work follows the difference, unless a name gains a DNAME record: only a look at all names shows those below it.
 func CheckForKnot(old, next *snapshot.Snapshot) error {
 	var mu sync.Mutex
@@ -60,6 +82,9 @@ func CheckForKnot(old, next *snapshot.Snapshot) error {
 	err := snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
 		if fault := mixture(d.New); fault != "" && fault != mixture(d.Old) {
 			return fmt.Errorf("%v would have %s, and Knot loads no such zone", d.Name, fault)
+		}
+		if (has(d.New, dns.TypeMD) || has(d.New, dns.TypeMF)) && (has(d.Added(), dns.TypeMD) || has(d.Added(), dns.TypeMF)) {
+			return fmt.Errorf("%v would have an MD or MF record, and BIND loads no such zone from a file: use MX", d.Name)
 		}
 		if has(d.New, dns.TypeDNAME) && !has(d.Old, dns.TypeDNAME) {
 			mu.Lock()

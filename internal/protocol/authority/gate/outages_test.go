@@ -198,3 +198,19 @@ func TestWhichSignedZoneMayFollowWhich(t *testing.T) {
 	left := slices.DeleteFunc(stale.Lookup(glue), func(r snapshot.Record) bool { return r.Type == dns.TypeNSEC })
 	wantForcible(t, Policy{}, old, encode([]snapshot.Edit{{Op: snapshot.Add, Name: glue, Records: left}}), "")
 }
+
+// F2496
+func TestWhatBINDWouldNotLoadFromAnExportIsRefused(t *testing.T) {
+	s := testzone.Edit(testzone.New(3), "add test. DNSKEY 257 3 13 AAAB")
+	for line, refusal := range map[string]string{
+		"add test." + someDS:                                   "BIND",
+		"add a.test. MD b.":                                    "BIND",
+		"add test. CDNSKEY 257 3 15 AAAA":                      "BIND",
+		"add test. CDS 1 15 2 " + strings.Repeat("00", 32):     "BIND",
+		"add test. CDS 1 13 2 " + strings.Repeat("00", 32):     "",
+		"add a.test. CDS 1 15 2 " + strings.Repeat("00", 32):   "",
+		"add test. CDS 0 0 0 00\nadd test. CDNSKEY 0 3 0 AA==": "",
+	} {
+		wantError(t, Policy{}.CheckAt(start, s, parse(line)), refusal)
+	}
+}
