@@ -51,7 +51,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | fixed |
 | [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
 | [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
-| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | **open** |
+| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | fixed |
 | [F48](F48-a-stale-server-chooses-the-roster.md) | one stale server made a retired roster pass for the one in office | fixed |
 | [F49](F49-status-said-all-is-well.md) | halden status said "All is well." of a replica that served nothing | fixed |
 | [F50](F50-half-a-snapshot-passed-for-whole.md) | a stopping node ended half a snapshot as a complete answer | fixed |
@@ -442,7 +442,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
 | [F1102](F1102-a-draft-went-before-its-certificate-was-synced.md) | a witness deleted a draft before its certificate was synced | fixed |
 | [F1120](F1120-witnesses-never-scrubbed.md) | damage that nobody read stayed on a witness for good | fixed |
-| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | **open** |
+| [F1121](F1121-two-full-certificates-of-one-statement.md) | replicas served two full certificates of one statement | fixed |
 | [F1122](F1122-the-hashes-left-with-a-replica.md) | the hashes of pruned statements could leave with a replica | fixed |
 | [F1140](F1140-a-handover-outlasted-every-question.md) | a light resolver never got past a slow handover | fixed |
 | [F1160](F1160-an-export-without-glue.md) | the gate passed an export without its glue, and some without final dots | fixed |
@@ -467,7 +467,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |
 | [F1273](F1273-a-false-ixfr-is-cosigned.md) | a false IXFR is cosigned until the next comparison | fixed |
-| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | **open**, L16 |
+| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | fixed |
 | [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
 | [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
 | [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |
@@ -537,7 +537,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
 | [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
 | [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
-| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | **open** |
+| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | fixed |
 | [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
 | [F2004](F2004-a-key-beside-anothers-record.md) | a key beside the fresh record of another signed twice | **open** |
 | [F2005](F2005-a-record-of-another-log.md) | the record of another log could be imported | fixed |
@@ -560,13 +560,13 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2022](F2022-a-removal-made-cut-off-replicas-current.md) | a removal that was not safe made cut-off replicas deny confirmed changes | fixed |
 | [F2023](F2023-a-stale-replica-denies-a-change-by-its-sum.md) | a cut-off replica denies a confirmed change by its sum | fixed |
 | [F2024](F2024-deposed-replicas-took-a-revoked-token.md) | deposed replicas gave 202 to a revoked token | fixed |
-| [F2025](F2025-a-denial-after-a-shorter-interval.md) | a cut-off witness denied statements after the interval was shortened | **open** |
+| [F2025](F2025-a-denial-after-a-shorter-interval.md) | a cut-off witness denied statements after the interval was shortened | fixed |
 | [F2026](F2026-a-202-before-any-write.md) | a change got 202 before any standby had written it | fixed |
 | [F2027](F2027-a-plan-without-its-orders.md) | a plan was saved without its orders, and dropped with the waiting changes | fixed |
 | [F2028](F2028-a-202-for-a-batch-in-memory.md) | a batch that no disk took got 202 | fixed |
 | [F2029](F2029-a-witnesss-head-goes-back.md) | a witness's head went back after a kill on full disks | fixed |
 | [F2030](F2030-a-panel-without-a-margin.md) | under a bare majority, an honest authority stamped twice | fixed |
-| [F2031](F2031-a-rival-is-dropped-in-catching-up.md) | a witness dropped a rival stamp as it caught up | **open** |
+| [F2031](F2031-a-rival-is-dropped-in-catching-up.md) | a witness dropped a rival stamp as it caught up | fixed |
 | [F2032](F2032-a-fork-behind-the-mark-goes-unseen.md) | a monitor missed a fork whose rival side was behind its mark | fixed |
 | [F2033](F2033-old-proof-kept-out-new.md) | proof against a retired key kept out proof against the new one | fixed |
 | [F2034](F2034-a-handover-leaves-the-evidence-behind.md) | a handover to new witnesses left the evidence behind | fixed |
@@ -597,7 +597,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2059](F2059-a-restored-primary-was-ignored-in-silence.md) | a restored primary was ignored in silence | fixed |
 | [F2060](F2060-a-restart-after-a-fail-over-alarmed.md) | a restart after a fail-over alarmed for good | fixed |
 | [F2061](F2061-lost-disks-undid-halden-serial.md) | lost disks undid `halden serial 0` | fixed |
-| [F2062](F2062-undoing-an-edit-skipped-a-version.md) | undoing an edit made the next version be skipped | **open** |
+| [F2062](F2062-undoing-an-edit-skipped-a-version.md) | undoing an edit made the next version be skipped | fixed |
 | [F2063](F2063-a-hung-primary-delayed-the-move.md) | a hung primary delayed the move to the standby | fixed |
 | [F2064](F2064-a-part-that-no-message-holds.md) | five large names kept every node from catching up | fixed |
 | [F2065](F2065-only-the-decoder-knew-the-limits.md) | only the decoder knew the limits | fixed |
@@ -617,7 +617,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2079](F2079-a-removal-left-no-replica-that-could-lead.md) | a removal left no replica that could lead | fixed |
 | [F2080](F2080-a-high-threshold-needed-every-witness.md) | under a high threshold, a lone replica needed every witness for an order | fixed |
 | [F2081](F2081-an-old-first-zone-stopped-empty-replicas.md) | an old first zone kept empty replicas from starting | fixed |
-| [F2082](F2082-empty-replicas-after-all-keys-changed.md) | empty replicas never resume after every witness has changed its keys | **open** |
+| [F2082](F2082-empty-replicas-after-all-keys-changed.md) | empty replicas never resume after every witness has changed its keys | fixed |
 | [F2083](F2083-a-missed-change-of-keys.md) | a witness that missed its own change of keys never returned | fixed |
 | [F2084](F2084-witnesses-from-images.md) | a log never began with witnesses from images | fixed |
 | [F2085](F2085-a-dead-newcomer-counted.md) | the log was handed to a roster of which a threshold never ran at once | fixed |
@@ -626,7 +626,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2088](F2088-a-batch-was-late-or-lost-on-a-full-disk.md) | a batch was late or lost after the leader's disk filled | not traced |
 | [F2089](F2089-a-limited-token-passes-the-gate-by-its-key.md) | a token for some names passes the gate by its key | fixed |
 | [F2090](F2090-one-tokens-refusals-shut-out-all-others.md) | one token's refused changes shut out all undated ones | fixed |
-| [F2091](F2091-a-limited-token-stops-all-takedowns.md) | a token for one name uses up the hour's removals | **open** |
+| [F2091](F2091-a-limited-token-stops-all-takedowns.md) | a token for one name uses up the hour's removals | fixed |
 | [F2092](F2092-a-tokens-dnames-hold-up-every-batch.md) | one token's DNAME records hold up every batch | fixed |
 | [F2093](F2093-a-conflict-costs-a-whole-payload.md) | a token for one name takes a gigabyte of a replica's memory | fixed |
 | [F2094](F2094-a-token-puts-edits-in-another-names-history.md) | a token for one name puts edits in another name's history | fixed |
@@ -643,7 +643,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2105](F2105-an-export-without-glue-passes.md) | an export without any glue passed | fixed |
 | [F2106](F2106-one-cut-hides-most-delegations.md) | one new cut hid 90% of the delegations | **open** |
 | [F2107](F2107-resinfo-and-soa-times.md) | two RESINFO records stopped BIND, and an expire time of 0 stopped Unbound | fixed |
-| [F2108](F2108-an-empty-replica-judges-without-the-past.md) | a replica with an empty disk judged without the zone's past | **open** |
+| [F2108](F2108-an-empty-replica-judges-without-the-past.md) | a replica with an empty disk judged without the zone's past | fixed |
 | [F2109](F2109-all-is-well-with-expired-signatures.md) | "All is well" once every signature had expired | fixed |
 | [F2110](F2110-a-stall-shows-in-no-wait.md) | a stall of 25 s showed in no wait | fixed |
 | [F2111](F2111-the-margin-counts-old-witnesses.md) | the margin counted witnesses of version 6 | fixed |
@@ -669,7 +669,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2227](F2227-a-damaged-mark-stops-an-archive.md) | a damaged mark kept an archive from starting | fixed |
 | [F2228](F2228-two-names-are-taken-for-one.md) | `halden monitor a.tld,b.tld` watched one odd name | fixed |
 | [F2229](F2229-overlapping-monitors-report-twice.md) | two runs of a monitor reported one change twice | fixed |
-| [F2230](F2230-a-light-resolver-passes-48-mib.md) | a light resolver with many servers passes 48 MiB | **open** |
+| [F2230](F2230-a-light-resolver-passes-48-mib.md) | a light resolver with many servers passes 48 MiB | fixed |
 | [F2240](F2240-an-empty-agent-undid-confirmed-orders.md) | orders that were confirmed beside an empty ssh-agent were taken for a thief's | fixed |
 | [F2241](F2241-a-dead-next-key-stopped-the-log.md) | a proposed key that did not sign kept old disks from leading | fixed |
 | [F2242](F2242-a-slow-agent-kept-the-lead.md) | a leader whose agent could not keep up kept the lead | fixed |
@@ -713,12 +713,12 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2363](F2363-beginning-anew-just-after-a-fail-over.md) | beginning anew just after a fail-over brought back the old zone | fixed |
 | [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | fixed |
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
-| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | **open** |
+| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | fixed |
 | [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
 | [F2368](F2368-a-follower-asked-for-the-head-twice.md) | a follower asked a slow server for its head twice | fixed |
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
 | [F2381](F2381-old-evidence-is-called-false.md) | evidence from before the pinned roster was called false | fixed |
-| [F2390](F2390-a-version-is-passed-over-in-silence.md) | a version whose serial a zone by hand has taken is passed over in silence | **open** |
+| [F2390](F2390-a-version-is-passed-over-in-silence.md) | a version whose serial a zone by hand has taken is passed over in silence | fixed |
 | [F2400](F2400-a-first-key-signing-key-is-refused.md) | a zone with one key could not gain a key-signing key | fixed |
 | [F2401](F2401-a-low-limit-has-each-change-read-the-zone.md) | under a low limit, each change read the whole zone | fixed |
 | [F2402](F2402-a-second-key-silences-the-warning.md) | a second key-signing key silenced the warning of expiry | fixed |
@@ -730,3 +730,29 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
 | [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | **open** |
 | [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | **open** |
+| [F2470](F2470-a-key-that-has-run-elsewhere.md) | a witness went back to its first folder, and signed twice | **open** |
+| [F2471](F2471-an-export-is-imported-twice.md) | a copy of an export was imported a second time | **open** |
+| [F2472](F2472-a-mirror-out-of-sight.md) | a mirror that was out of sight went on vouching | **open** |
+| [F2473](F2473-a-later-backup-passed-for-being-ahead.md) | after a restore, a later backup's files passed for being ahead | fixed |
+| [F2474](F2474-padded-evidence.md) | a liar could pad evidence, and everyone kept the padding | fixed |
+| [F2475](F2475-a-witness-held-overtaken-trials.md) | a witness held the trials of batches that were overtaken | fixed |
+| [F2476](F2476-more-drafts-than-a-promise-holds.md) | a witness had more drafts than a promise holds | fixed |
+| [F2478](F2478-a-contact-from-a-clock-that-was-ahead.md) | peers kept the address from a start with a clock ahead | fixed |
+| [F2490](F2490-submit-cut-a-record-at-its-semicolon.md) | `halden submit` cut a record at its semicolon | fixed |
+| [F2491](F2491-a-limited-token-filled-the-zone.md) | a token for one name filled the zone | fixed |
+| [F2492](F2492-a-whole-zone-got-429-in-its-own-turn.md) | a whole zone got 429 in its own turn | fixed |
+| [F2493](F2493-a-thiefs-limit-outlasted-the-key.md) | a thief's limit outlasted the stolen key | fixed |
+| [F2494](F2494-beginning-anew-brought-back-a-stuck-primarys-zone.md) | beginning anew at the standby brought back a stuck primary's zone | fixed |
+| [F2495](F2495-a-hoster-moved-to-a-server-without-glue.md) | a hoster's move to a server without glue passed the gate | fixed |
+| [F2496](F2496-the-gate-passed-the-zones-own-ds-record.md) | the gate passed the zone's own DS record | fixed |
+| [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
+| [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
+| [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
+| [F2513](F2513-knot-resolver-followed-the-parents-alias.md) | Knot Resolver followed the parent's alias into the zone | fixed |
+| [F2514](F2514-a-cut-within-a-statement-cost-the-zone.md) | a cut within a statement cost the whole zone | fixed |
+| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | **open** |
+| [F2516](F2516-a-monitor-watched-typographic-marks.md) | a monitor watched a name with typographic marks | fixed |
+| [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
+| [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
+| [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
+| [F2551](F2551-a-stale-replica-refuses-a-good-roster.md) | a replica that is just cut off refuses a good roster | fixed |
