@@ -5,7 +5,7 @@
 //
 //	standby.go    it follows the leader's plans, and journal.go keeps them on disk
 //	candidacy.go  when it stands; poll.go, fitness.go, lossy.go and patience.go help to judge that
-//	claiming.go   it finds out what earlier leaders have done; hearsay.go is for certificates that only a witness has shown
+//	claiming.go   it finds out what earlier leaders have done, if need be by couriers.go; hearsay.go is for certificates that only a witness has shown
 //	leader.go     it leads until resign.go says otherwise, and followers.go keeps the standbys in step
 //
 // The life of a change:
@@ -342,6 +342,8 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 		r.onPolled(from, m)
 	case *wire.Promise:
 		r.onPromise(from, m)
+	case *wire.Pledged:
+		r.onPledged(from, m)
 	case *wire.Outbid:
 		r.onOutbid(from, m.Warrant)
 	}

@@ -40,6 +40,7 @@ type claiming struct {
 	doneAt    time.Time // since when only the replicas or the calm have been waited for; or zero
 	friendly  bool      // the next key has sealed the orders that it has found
 	labels    map[*wire.Label]*reading
+	carrying
 }
 
 // A reading is the fetching of the orders that one label names.
@@ -97,6 +98,7 @@ func (r *Replica) tendClaim() {
 		}
 		r.promise(r.standby.Claimed(c.Ballot, c.Renews))
 		r.askWitnesses(c)
+		r.sendCouriers(c)
 	}
 	r.summon(c)
 	if r.now.Before(c.resolveAt) {

@@ -6,7 +6,6 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 )
 
@@ -62,14 +61,35 @@ func TestACourierCannotMakeUpAnAnswer(t *testing.T) {
 	}
 }
 
-func TestBugReplicasRestartWhileOnlyCouriersReachAThreshold(t *testing.T) {
-	if knownbug.Open(t, "F1501") {
-		return
+func TestReplicasRestartWhileOnlyCouriersReachAThreshold(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*network, ...*replica){"with their disks": (*network).kill, "without, so that they are outbid": (*network).wipe} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, knownTwenty)
+			n.cutFromNine()
+			n.publishes(3, 6*time.Second)
+			stop(n, n.replicas...)
+			n.start(n.replicas...)
+			n.publishes(12, 30*time.Second)
+		})
 	}
-	n := newNetwork(t, 3, knownTwenty)
+}
+
+// The answers then leave out every draft.
+func TestACourierThatAltersAClaimBringsNoAnswerThatCounts(t *testing.T) {
+	n := newNetwork(t, 1, knownTwenty)
 	n.cutFromNine()
-	n.publishes(3, 6*time.Second)
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if p, ok := m.(*wire.PassClaim); ok && !from.IsReplica() {
+			p = new(*p)
+			p.Published += 100
+			m = p
+		}
+		return n.path(from, to, m)
+	}
 	n.kill(n.replicas...)
 	n.start(n.replicas...)
-	n.publishes(3, 30*time.Second)
+	if n.Run(15 * time.Second); n.replicas[0].Status().Leading {
+		t.Error("the claim has ended")
+	}
 }

@@ -211,14 +211,21 @@ func (w *Witness) undertake(next ballot.Promise, warrant wire.Warrant) bool {
 }
 
 func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
+	if answer := w.promiseTo(from, m); answer != nil {
+		w.env.Net.Send(answer, from)
+	}
+}
+
+// promiseTo returns the answer to a claim once that is on disk, or nil.
+func (w *Witness) promiseTo(from core.Peer, m *wire.Claim) *wire.Promise {
 	warrant := m.Warrant()
 	if w.promise.forgetful || m.Ballot.IsOld() || !w.admits(from, m.Ballot) || warrant != w.promise.warrant && !warrant.SignedBy(w.roster) ||
 		!w.undertake(w.promise.Claimed(m.Ballot, m.Renews), warrant) {
-		return
+		return nil
 	}
 	if !w.showsAllSince(m.Published) {
 		w.catchup.Hint(w.drafts.Settled, from)
-		return
+		return nil
 	}
 	answer := &wire.Promise{Nonce: m.Nonce, Stamped: enclosing(w.pendingAfter(m.Published, true), false)}
 	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews && !d.Ballot.IsOld() })
@@ -232,7 +239,7 @@ func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
 	if l := w.escrow.Held(); l != nil && l.Standing().Above(m.Orders) {
 		answer.Orders = []wire.Label{*l}
 	}
-	w.env.Net.Send(answer, from)
+	return answer
 }
 
 func (w *Witness) receiveAskAdmits(from core.Peer, m *wire.AskAdmits) {

@@ -325,7 +325,11 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	case *wire.PassOn:
 		w.receivePassOn(from, m)
 	case *wire.Kept:
-		w.receiveKept(from, m)
+		w.passBack(from, m, m.Keeper, m.Tag)
+	case *wire.PassClaim:
+		w.receivePassClaim(from, m)
+	case *wire.Pledged:
+		w.passBack(from, m, m.Witness, m.Nonce)
 	case *wire.Published:
 		w.receivePublished(from, m)
 	case *wire.AskPending:
