@@ -78,7 +78,7 @@ func (r *Replica) tendDesk() {
 	if len(d.adopted) > 0 && r.receipts.To >= g.inherited {
 		clear(d.adopted)
 	}
-	if d.settled == 0 && r.gatherHeirloom() && r.isOpen() {
+	if d.settled == 0 && r.gatherHeirloom() {
 		r.judgeHeirloom()
 	}
 	if d.settled != 0 && d.ancestor != r.backlog.Feed && g.term.Stored()+1 >= d.settled {

@@ -18,6 +18,7 @@ import (
 // A new leader judges again the changes that waited for the last, before it takes any other. None of them is confirmed, so:
 //
 //   - A change is dropped if it might follow, and so undo, one that was taken after it.
+//   - One that a leader has passed over is gone for its successors too.
 //   - Each is soon taken or dropped. None is refused: its sender finds that it is gone, and sends it again.
 //
 // Only those that version 5 acknowledged are taken as they are: see imported.go.
@@ -42,7 +43,8 @@ type inheritance struct {
 	ancestor        wire.Ballot // see [wire.Plan.Since]
 	lodged          uint64      // the last statement that the claim has shown to be stamped
 
-	// unplanned has the changes of adopted drafts that neither that plan nor any backlog has, by ID. It belongs to [desk.reading] at first.
+	// unplanned has the changes of adopted drafts that this plan lacks, by ID, each until its turn among the inherited ones.
+	// It belongs to [desk.reading] at first.
 	unplanned map[[16]byte]*intake.Survey
 
 	heirloom []heirloom // what is left to judge again
@@ -62,6 +64,9 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 	for _, c := range m.Changes {
 		if complete && (d.feed.Above(m.Feed) || m.Feed == d.feed && c.Seq == 0) {
 			continue
+		}
+		if c.Seq > m.Last {
+			continue // it has come after a gap, and another backlog may have what belongs there
 		}
 		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
 			continue // the log has gone on without the imported folder
@@ -110,7 +115,7 @@ func unplannedChanges(f *paxos.Findings) (lists [][]byte) {
 	return lists
 }
 
-// mayUndo reports whether an inherited change edits a name that a rival's adopted draft does.
+// mayUndo reports whether an inherited change edits a name that a later one does, in an adopted draft.
 func (d *desk) mayUndo(c *intake.Change) bool {
 	for _, s := range d.unplanned {
 		if c.Meets(s) {
@@ -123,6 +128,9 @@ func (d *desk) mayUndo(c *intake.Change) bool {
 // hasAllInherited reports whether all that the last leader inherited is published, or in a backlog of its own feed.
 // Whatever else the older feeds have, that leader has gone on without.
 func (d *desk) hasAllInherited() bool {
+	if d.ancestor == d.feed && !d.feed.IsOld() {
+		return true
+	}
 	found := d.oldest >= d.newFrom
 	for _, m := range d.gathered {
 		found = found || m.Feed == d.feed && m.Last+1 >= d.newFrom
@@ -148,22 +156,47 @@ func (r *Replica) onLateStanding(s paxos.Standing) {
 // gatherHeirloom reports whether the other replicas' backlogs have come, or had their time. One that has more of the feed goes first.
 func (r *Replica) gatherHeirloom() bool {
 	d := &r.leading.desk
-	if r.awaitsBacklogs() || d.adopted == nil {
+	if r.awaitsBacklogs() || !r.isOpen() {
 		return false
 	}
 	slices.SortStableFunc(d.backlogs, func(a, b paxos.Standing) int {
 		return cmp.Or(rank(a.Feed.Ballot == d.feed)-rank(b.Feed.Ballot == d.feed), a.Feed.Compare(b.Feed))
 	})
-	for _, s := range d.backlogs {
+	for _, s := range slices.Backward(d.backlogs) {
 		if m := d.gathered[s.Peer]; m != nil {
-			d.heirloom = append(d.heirloomsOf(m), d.heirloom...)
-			for _, c := range m.Changes {
-				delete(d.unplanned, c.ID)
+			waiting := slices.DeleteFunc(d.heirloomsOf(m), func(h heirloom) bool { return r.hasTaken(h.ID) && d.unplanned[h.ID] == nil })
+			if !d.extendHeirloom(waiting, m.Feed.Above(d.feed)) {
+				r.disown()
 			}
 		}
 	}
 	d.backlogs, d.gathered = nil, nil
 	return true
+}
+
+// extendHeirloom adds those changes of a backlog that are known to follow all so far, and reports whether it has them all now.
+// That takes the last so far among them, or a later feed.
+func (d *desk) extendHeirloom(backlog []heirloom, later bool) (whole bool) {
+	listed, from := map[[16]byte]bool{}, 0
+	for _, h := range d.heirloom {
+		listed[h.ID] = true
+	}
+	if n := len(d.heirloom); n > 0 {
+		if from = 1 + slices.IndexFunc(backlog, func(h heirloom) bool { return h.ID == d.heirloom[n-1].ID }); from == 0 && !later {
+			from = len(backlog)
+		}
+	}
+	whole = !slices.ContainsFunc(backlog[:from], func(h heirloom) bool { return !listed[h.ID] })
+	d.heirloom = append(d.heirloom, slices.DeleteFunc(backlog[from:], func(h heirloom) bool { return listed[h.ID] })...)
+	return whole
+}
+
+// disown leaves the leader's successors only its own feed. Once a later change is published, nothing
+// in the older feeds shows that one was passed over. What version 5 acknowledged must stay to be found.
+func (r *Replica) disown() {
+	if g := r.leading; !g.desk.imports {
+		g.desk.ancestor, g.dirty = r.backlog.Feed, true
+	}
 }
 
 // awaitsBacklogs fetches them. A change that was said to be waiting is at most of the replicas. So once
@@ -205,7 +238,11 @@ func (r *Replica) judgeHeirloom() {
 		switch {
 		case d.gate.Has(c.ID):
 			return
+		case r.hasTaken(c.ID):
+			delete(d.unplanned, c.ID)
+			d.nextHeirloom()
 		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
+			r.disown()
 			d.nextHeirloom()
 		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
 			if !r.isLost(c.Stored, inheritFor) {
@@ -236,6 +273,7 @@ func (d *desk) nextHeirloom() {
 func (r *Replica) dropHeirloom(because string) {
 	d := &r.leading.desk
 	r.env.Log.Error("a waiting change is dropped, because "+because+": submit it again", "id", hex.EncodeToString(d.heirloom[0].ID[:]))
+	r.disown()
 	d.nextHeirloom()
 }
 

@@ -64,7 +64,12 @@ func (b *Backlog) count(c *Change, sign int) {
 func (b *Backlog) Position() wire.Rank { return wire.Rank{Ballot: b.Feed, Serial: b.Fed} }
 
 // Begin turns to a later feed. The changes so far stay known, with no Seq, until [Backlog.Settle].
+// Those after a gap do not, since nothing would show their place.
 func (b *Backlog) Begin(feed wire.Ballot) {
+	gap, _ := b.search(b.Fed + 1)
+	for _, c := range b.changes[gap:] {
+		b.remove(c)
+	}
 	if len(b.changes) > 0 {
 		b.Former = b.Feed
 	}
@@ -78,9 +83,15 @@ func (b *Backlog) Begin(feed wire.Ballot) {
 func (b *Backlog) IsSettled() bool { return len(b.former) == 0 }
 
 // Settle forgets the changes of earlier feeds.
-func (b *Backlog) Settle() {
-	for _, c := range b.former {
-		b.remove(c)
+func (b *Backlog) Settle() { b.passOver(nil) }
+
+// passOver forgets the changes of earlier feeds up to one, or all if that is not among them.
+func (b *Backlog) passOver(last *Change) {
+	for i, c := range b.former {
+		if b.remove(c); c == last {
+			b.former = b.former[i+1:]
+			return
+		}
 	}
 	b.former = nil
 }
@@ -99,13 +110,15 @@ func (b *Backlog) insert(c *Change) {
 	if b.byToken == nil {
 		b.byToken = map[string]*Load{}
 	}
-	if old := b.byID[c.ID]; old != nil {
+	old := b.byID[c.ID]
+	if old != nil {
 		b.remove(old)
 	}
 	if b.byID[c.ID] = c; c.Seq == 0 {
 		b.former = append(b.former, c)
 		return
 	}
+	b.passOver(old) // a leader takes them again in their order, so it has gone on without those
 	i, _ := b.search(c.Seq)
 	b.changes = slices.Insert(b.changes, i, c)
 	b.count(c, 1)
