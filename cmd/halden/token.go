@@ -78,7 +78,7 @@ has been revoked, the file may be that token's: it becomes NAME.token.old.`,
 	})
 }
 
-// setRevokedAside renames a file whose secret may have been revoked, perhaps on another machine. The orders keep only the names of such tokens.
+// setRevokedAside renames a file whose secret may have been revoked, perhaps on another machine. The API lists only the names of such tokens.
 func setRevokedAside(ctx context.Context, cmd *cobra.Command, replicas *writeapi.Client, name, file string) error {
 	secret, err := config.ReadToken(file)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && secret == replicas.Token {

@@ -5,8 +5,9 @@ It also stood still without a restart, on starved cores: a successor renews its 
 
 **Cause.** A claim needs the answers of a threshold of witnesses, and asks them only directly.
 
-**Weighed.** A promise that a courier brings would need its witness's signature, and the drafts and orders that it names would have to come the same way. That is not built.
+**Fix.** After 3 s, witnesses that have answered carry the claim to those that have not: [`couriers.go`](../../internal/protocol/authority/couriers.go). Each promise or refusal comes back signed, with the whole question,
+since a courier could otherwise have drafts left out.
 
-**Tests.** `TestBugReplicasRestartWhileOnlyCouriersReachAThreshold` is expected to fail, and so is `couriers-and-a-restart` in the check of the promises.
+**Cost.** Such a claim takes 3 s more. Orders and batches still need a threshold of direct answers. Earlier releases neither carry a claim nor answer one that is carried.
 
-**Still open.** All of it. The log goes on as soon as one replica reaches a threshold.
+**Tests.** `TestReplicasRestartWhileOnlyCouriersReachAThreshold` and `TestACourierThatAltersAClaimBringsNoAnswerThatCounts`.

@@ -21,6 +21,7 @@
 
 Such small counts hardly tell the rows apart. The last was kept because it ends both traced cases, and fails no seed of the tests.
 
-**Tests.** `a-lossy-leader-is-late` fails without either rule. `a-lossy-leader-has-luck`, which is seed 2039, has come to pass through other changes, with 93 ms to spare. `a-lossy-leader-has-more-luck`, which is seed 4124, has come to pass too, as seed 5300 did when [F1844](F1844-a-leader-hashed-its-first-zone.md) moved its timing. So `TestBugALossyLeaderWithLuckyBeatsIsLate` writes the luck out, and is expected to fail: 5 of 20 seeds then have a gap of over 4 s, and none has without the luck.
+**Tests.** `a-lossy-leader-is-late` fails without either rule. `a-lossy-leader-has-luck`, which is seed 2039, has come to pass through other changes, with 93 ms to spare. `a-lossy-leader-has-more-luck`, which is seed 4124, has come to pass too, as seed 5300 did when [F1844](F1844-a-leader-hashed-its-first-zone.md) moved its timing. So `TestALossyLeaderWithLuckyBeatsIsNotLate` writes the luck out.
 
-**Still open.** A leader whose answers have been lucky still steps down without a word. About one seed in a thousand has a late tick, of up to 3.4 s. As many have a gap of up to 5 s when all replicas are busy, which is what is left of [F380](F380-busy-replicas-pass-the-lead-round.md).
+**The rest.** With lucky beats, only keepalives show the loss. They came four times a second, and were counted by the gaps between them, so a standby that had given the leader up hid the loss by sending more.
+They are now numbered, and go every 60 ms while a statement is overdue. That test had a gap of over 4 s in 20 of its 100 seeds, and now has none. The simulator's case, of one seed in a thousand, was played with only 45 seeds.

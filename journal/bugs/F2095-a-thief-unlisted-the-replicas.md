@@ -6,10 +6,9 @@
 
 **Cause.** A replica whose claim finds that it is not listed stands by for good. Only repeated outbidding counted as a siege.
 
-**Fix.** Most of the replicas that find themselves unlisted are besieged too, and take a petition. Once that is approved they claim again, pass over the thief's orders, and send guards.
+**Fix.** Replicas that find themselves unlisted or removed are besieged too, by [F2440](F2440-replaced-replicas-besiege-the-true-one.md)'s rule, and take a petition. Once that is approved they claim again, and send guards.
+They pass over the thief's orders if they can, and otherwise replace its list by that of their configuration.
 
-**Cost.** The commands fail, though they count. Replicas that are empty, or that the thief has removed by an order, still need `--rebuild`: see [F2345](F2345-removed-replicas-were-besieged.md).
+**Cost.** The commands fail, though they count.
 
-**Tests.** `TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging`.
-
-**Still open.** Replicas that a thief has removed by an order, or whose disks are empty, take no proposal, so the key cannot be changed until they are started with `--rebuild`. `TestBugAThiefWhoRemovesTheReplicasKeepsTheKeyFromChanging` shows the first case.
+**Tests.** `TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging`, and those of `petition_strangers_test.go`.

@@ -6,10 +6,10 @@
 
 **Cause.** The command took any `NAME.token` that it found, and `token revoke` deletes that only where it runs.
 
-**Fix.** If the name is among the revoked, or that list is full, and the file is no valid token's, the file is renamed and a new secret made. A caller of the API who posts a hash still gets that hash.
+**Fix.** If the name is among the revoked, or that list is full, and the file is no valid token's, the file is renamed and a new secret made.
+The orders keep half of the hash of each of the last 100,000 revoked secrets, and the API refuses those with 409.
 
 **Cost.** With a file there, the command asks up to two more questions. A secret that was put there on purpose, for a name that was revoked, is set aside too.
+To change a token's rights now takes a new secret. Secrets that an earlier release revoked are not known.
 
-**Tests.** `TestTokenAddDoesNotReviveASecretThatWasRevokedElsewhere`.
-
-**Still open.** `POST /tokens` takes the hash of a revoked secret, which is then valid again: the orders keep only the names of revoked tokens. Make a new secret for each token. `TestBugTheAPIRevivesARevokedSecret` shows it.
+**Tests.** `TestTokenAddDoesNotReviveASecretThatWasRevokedElsewhere` and `TestTheAPIRefusesARevokedSecret`.

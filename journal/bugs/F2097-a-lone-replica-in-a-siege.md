@@ -8,8 +8,8 @@
 
 **Fix.** A minority is besieged once it has seen eight ballots and no new certificate. It keeps a petition, answers that too few replicas have it, and claims once it is approved.
 
-**Cost.** The commands fail with that answer, though they count. A minority cannot tell a thief who publishes from the majority, and then needs `--rebuild`.
+While the thief publishes, [F2440](F2440-replaced-replicas-besiege-the-true-one.md)'s rule tells it from the other replicas.
 
-**Tests.** `TestTheSurvivorOfTwoReplicasChangesTheKeyInASiege`.
+**Cost.** The commands fail with that answer, though they count.
 
-**Still open.** While the thief publishes, a minority of the replicas is not besieged and answers "catching up", so the key cannot be changed without `--rebuild`. `TestBugAThiefWhoPublishesKeepsALoneReplicaFromChangingTheKey` shows it.
+**Tests.** `TestTheSurvivorOfTwoReplicasChangesTheKeyInASiege` and `TestAThiefWhoPublishesCannotKeepALoneReplicaFromChangingTheKey`.

@@ -6,8 +6,6 @@
 
 **Cause.** Any majority of an old list that found itself unlisted counted as besieged.
 
-**Fix.** One that the orders name as removed does not. And no replica that is unlisted says "in effect", so the client goes on to the next.
-
-**Cost.** Against a thief who removes the true replicas by orders, they need `--rebuild`.
+**Fix.** It does only by [F2440](F2440-replaced-replicas-besiege-the-true-one.md)'s rule. And no replica that is unlisted says "in effect", so the client goes on to the next.
 
 **Tests.** `TestReplicasThatWereRemovedWhileTheyWereDownAreNotBesieged`.

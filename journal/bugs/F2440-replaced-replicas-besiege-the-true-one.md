@@ -6,6 +6,9 @@
 
 **Cause.** To the old replicas, this looks just like the thief of [F2095](F2095-a-thief-unlisted-the-replicas.md), whose fix brought it in.
 
-**Still open.** That fix stays, since without it a thief keeps the key from being changed for good. Stop the replicas that were replaced. They could hand their petition to the listed leader, and claim only if it does not act.
+**Fix.** Only the next key tells a thief. A replica that has that key and no leader asks the witnesses for their orders, with a claim of the ballot that they have promised already.
+It takes a petition only if for 5 s the orders of the highest ballot have lacked that key's seal. Whether it is listed, removed, empty or in a minority no longer matters.
 
-**Test.** `TestBugReplicasThatARebuildReplacedAreBesieged` is expected to fail.
+**Cost.** Replaced replicas that have the next key still take a leader that lacks it for a thief.
+
+**Test.** `TestReplicasDoNotBesiegeALeaderThatHasTheNextKey`.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [F2242](F2242-a-slow-agent-kept-the-lead.md) goes by the last signature alone.
 
-**Still open.** Not attempted. It should go by the mean of several.
+**Fix.** It goes by a moving mean, in which each signature counts a quarter.
 
-**Test.** `TestBugALeaderWithAnUnevenSignerKeepsTheLead` is expected to fail.
+**Cost.** A signer that turns slow is noticed a few signatures later.
+
+**Test.** `TestALeaderWithAnUnevenSignerGivesWay`.

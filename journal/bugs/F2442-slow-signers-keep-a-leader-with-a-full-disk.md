@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [F2242](F2242-a-slow-agent-kept-the-lead.md) calls both troubles cramped, so the leader sees nobody better.
 
-**Still open.** Not attempted. The keepalive must tell the two apart.
+**Fix.** The keepalive has the signer's time, and room on the disk comes before it among [the merits](../../internal/protocol/authority/resign.go).
 
-**Test.** `TestBugSlowSignersKeepALeaderWithAFullDisk` is expected to fail.
+**Test.** `TestALeaderWithAFullDiskGivesWayThoughAllSignersAreSlow`.

@@ -6,7 +6,7 @@ Both times the leader logged nothing, had no `problem`, and `halden status` said
 **Cause.** Only the writes of the replicated log and of the ledger counted for a replica's fitness. Those of a large change, of the full certificates, of evidence and of the list of removed replicas were tried again, and their errors thrown away.
 So were those of the ledger's sync, where a leader adopts or releases statements. A witness did the same with a batch that it was offered, with deposits and with evidence.
 
-**Fix.** Every write that a node needs, and that fails, is logged and shown in its status. A replica that cannot sync its ledger is unable. One that fails at the other writes is *cramped* ([`cramped.go`](../../internal/protocol/authority/cramped.go)): it has a `problem`,
+**Fix.** Every write that a node needs, and that fails, is logged and shown in its status. A replica that cannot sync its ledger is unable. One that fails at the other writes is *cramped* ([`fitness.go`](../../internal/protocol/authority/fitness.go)): it has a `problem`,
 and as the leader it gives way after a second to a replica that is not cramped, and that hears the witnesses as well. No leader passes the lead to a nearer replica that would pass it straight back. A cramped replica still counts as able. So a change that is too large for every disk causes no lasting turnover, and leaves a leader that is really unable somebody to give way to.
 The write of a large change is repeated less often the larger it is, since each try fills the disk for a moment. A witness shows any refused write as its `trouble`, and goes on signing what it can store.
 

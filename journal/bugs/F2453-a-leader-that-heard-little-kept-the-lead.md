@@ -1,0 +1,11 @@
+# F2453: a leader that heard little kept the lead
+
+**Found by** the check of the promises, in `deaf-leader`, and by a model reviewing the design.
+
+**How it showed.** Four in five packets to the leader were lost. It often led for over 3 s, and twice for 30.
+
+**Cause.** A beat counted as answered if any message echoed it, and in a busy zone a standby sends many for each beat. A dead standby kept its clean count, and so stood for the leader's best link.
+
+**Fix.** Only a beat's own answer counts, and only standbys that have answered one of the last 16.
+
+**Test.** `TestALeaderThatHearsLittleGivesWay`. Its slowest of 40 runs took 3.6 s, and now takes 2.2.
