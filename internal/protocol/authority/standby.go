@@ -40,6 +40,7 @@ type standby struct {
 
 	leader   core.Peer     // whom it last followed, or ""
 	beat     wire.Beat     // that leader's last
+	echo     time.Duration // of that beat
 	ledUntil time.Time     // when the leader counts as silent
 	wasLed   bool          // as of the last step
 	followed bool          // it has taken a plan since its start
@@ -141,7 +142,9 @@ func (r *Replica) onBeat(from core.Peer, m *wire.Beat) {
 		s.ledUntil = r.now
 	}
 	r.release(m.Head, m.Feed, from)
+	s.echo = m.Sent
 	r.tellLeader(true)
+	s.echo = max(m.Sent-1, 0) // or later messages would hide the loss of that answer: see [answers]
 }
 
 func (r *Replica) onPlan(from core.Peer, m *wire.Plan) {
@@ -329,7 +332,7 @@ func (r *Replica) turnTo(p *wire.Plan) {
 // tellLeader says how far the replica follows, if that has changed or is asked for.
 func (r *Replica) tellLeader(asked bool) {
 	s, j := &r.standby, r.journal
-	m := wire.Copied{Ballot: s.beat.Ballot, Life: r.peers.Life, Promised: s.Promised, Echo: s.beat.Sent}
+	m := wire.Copied{Ballot: s.beat.Ballot, Life: r.peers.Life, Promised: s.Promised, Echo: min(s.echo, s.beat.Sent)}
 	feed := s.beat.Feed
 	if g := r.leading; g != nil {
 		m.Ballot, feed = g.term.Ballot, r.backlog.Feed
@@ -368,9 +371,6 @@ func (r *Replica) tellLeader(asked bool) {
 	if s.told = m; r.leading != nil {
 		r.leading.term.HearCopied(r.env.Self, &m, r.now)
 	} else if news || asked {
-		if !asked && m.Echo > 0 {
-			m.Echo-- // or it would hide the loss of that beat's own answer: see [answers]
-		}
 		m.Struck = s.orders.StruckBy(s.struck)
 		for range r.peers.Copies(s.leader) {
 			r.env.Net.Send(&m, s.leader)

@@ -231,7 +231,7 @@ func (w *Witness) promiseTo(from core.Peer, m *wire.Claim) *wire.Promise {
 	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews && !d.Ballot.IsOld() })
 	if len(answer.Drafts) > 2*wire.MaxDrafts { // so its head was once further on. To leave any out could hide one
 		w.catchup.Hint(w.head.Number+1, from)
-		return
+		return nil
 	}
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
