@@ -5,7 +5,8 @@
 **How it showed.** Four in five packets to the leader were lost. It often led for over 3 s, and twice for 30.
 
 **Cause.** A beat counted as answered if any message echoed it, and in a busy zone a standby sends many for each beat. A dead standby kept its clean count, and so stood for the leader's best link.
+And with four keepalives lost in a row, the leader knew of nobody to give way to. Only real processes showed that: without its fix, 3 rounds of 9 still took too long.
 
-**Fix.** Only a beat's own answer counts, and only standbys that have answered one of the last 16.
+**Fix.** Only a beat's own answer counts, and only standbys that have answered one of the last 16. A standby that answers beats is a successor.
 
 **Test.** `TestALeaderThatHearsLittleGivesWay`. Its slowest of 40 runs took 3.6 s, and now takes 2.2.

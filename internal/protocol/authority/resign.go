@@ -194,7 +194,17 @@ func (r *Replica) successors() []peers.Neighbour {
 	if r.leading == nil && r.claim != nil {
 		others = union(others, r.claim.Ahead(r.standby.plan.Rank)) // an old disk may not list them
 	}
-	able := slices.DeleteFunc(r.peers.InTouch(others), func(n peers.Neighbour) bool { return !n.Able })
+	var able []peers.Neighbour
+	for _, p := range others {
+		n, inTouch := r.peers.Last(p)
+		if r.leading != nil && !inTouch { // a bad link lets more answers through than keepalives
+			c := r.leading.term.Copy(p)
+			inTouch = c != nil && c.Life == n.Life && r.now.Sub(c.HeardAt) < time.Second
+		}
+		if inTouch && n.Able {
+			able = append(able, n)
+		}
+	}
 	slices.SortStableFunc(able, func(a, b peers.Neighbour) int {
 		return cmp.Or(cmp.Compare(min(b.Answers, enough), min(a.Answers, enough)), cmp.Compare(a.Quorum, b.Quorum))
 	})
