@@ -7,6 +7,7 @@
 **Cause.** Pruning kept 600 statements, and a leader needs the keys of ten minutes.
 
 **Fix.** A replica keeps ten minutes by the certificates' times, and one older statement, whose certificate shows that nothing recent is gone. Neither a jump nor a hole makes it give those up.
+A leader goes by that certificate, also where its present interval would call for more statements: `TestTenMinutesOfTheLogAreEnoughAtAnyInterval`.
 
 **Cost.** Ten minutes of the log may pass a replica's `[keep]`.
 

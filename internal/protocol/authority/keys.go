@@ -237,10 +237,18 @@ func (r *Replica) fetchPrevious() {
 		k.fetched, k.waited = fetched, 0
 	}
 	if k.waited > withheldAfter || k.waited > prunedAfter && !awaited {
-		if k.pruned = k.From <= r.forgettable(); !k.pruned {
+		if k.pruned = k.From <= r.forgettable() || r.prunedAsOld(k.From); !k.pruned {
 			r.complain("no node gives this replica a recent statement, so as leader it takes no change until that comes, or its changes are too old to be repeated", "number", k.From)
 		}
 	}
+}
+
+// prunedAsOld reports whether the oldest statement in the ledger is later than that one, and too old to be repeated.
+// The count of statements since then may be less than the present interval would give.
+func (r *Replica) prunedAsOld(number uint64) bool {
+	floor := r.ledger.Floor()
+	age, known := r.ageOf(floor)
+	return number < floor && number+keptStatements <= r.head.Number && known && age >= 0 && !isRecent(age)
 }
 
 // statementsIn returns how many statements fill a time at the present interval, and at least six.
