@@ -10,6 +10,6 @@
 
 Two weaker rules were weighed. The answers of all replicas are not enough, since every disk may be old: the model's `disks-name-the-thief` shows that. A release that the next key signs at the withdrawal fails when the key is withdrawn because it is lost.
 
-**Cost.** If a replica restarts or is away during a change of the key, and a thief writes orders just then, those are taken over, as they are before the proposal. See [F2261](F2261-a-thiefs-orders-across-a-restart.md).
+**Cost.** If a replica restarts or is away during a change of the key, and a thief writes orders just then, those are taken over, as they are before the proposal. They may withdraw the roster, which must then be proposed and approved again.
 
 **Tests.** `TestAReplicaThatMissedTheWithdrawalOfAKeyTakesOverTheLaterOrders` and `TestBackupsFromBeforeTheWithdrawalOfAKeyUndoNoOrder`. The model finds the story as `one-replica-names-the-thief`.

@@ -23,6 +23,19 @@ On an ordinary day it sends 3,460 in place of 1,975, and every witness syncs eac
 Two ways were only reasoned about. A claim that waits for 1,699 answers is exact, but stops the log while 1,500 are reachable. A threshold only while the paths are quick gains nothing, since the fault needs a split, which looks slow.
 None of this proves that no way exists. Lodging down the tree, with signed answers that are added up, has not been built.
 
+**Tried again,** for replicas that keep their disks. If a claim without most replicas waits for 1,500 answers, a draft that every replica has needs no more than today. Any other needs 302 of 400, or 1,300 of all.
+That costs little on an ordinary day, but the same scenario is still late:
+
+| all 2,000 are asked | head start | median, worst | late ticks of 12 |
+| --- | --: | --: | --: |
+| every 240 ms | 400 | 2,842, 3,252 | 6 |
+| twice within 60 ms, and again after 900 | 400 | 2,966, 3,042 | 6 |
+| the same | 500 | 3,714, over 3,900 | 8 |
+| the same | 650 | 3,585, over 3,700 | 8 |
+
+The second row misses by 42 ms, so a quicker round would pay for it. [The patch](../lodging-on-1300.patch) has the first row's lodging, and not the claim's side.
+A claimant cannot do better alone: a draft that 799 liars hide looks just like no draft, 500 dead witnesses and two dead replicas.
+
 **Tests.** `TestBugAThirdOfTheWitnessesHideADraftFromAnEmptyReplica` is expected to fail.
 
 **Still open.** If over a quarter of a roster of more than 100 lie, and a new leader hears no replica that has the last draft, it can stamp a second statement at that number. No second certificate comes of it, but there is evidence, and the log may stop.

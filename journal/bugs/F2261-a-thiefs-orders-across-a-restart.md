@@ -4,12 +4,12 @@
 
 **Cause.** Replicas that have restarted cannot tell a thief's orders from confirmed ones that their disks lack, so they take them over.
 
-**Fix.** The proposal of a key has a *pledge*: a secret from that key, which replicas keep and witnesses never get. A withdrawal shows it, even if the key is lost.
-If every replica has answered the claim and has the next key, orders that lack the pledge and that key's seal are taken over, but the proposal stays with its approvals.
+**Fixed in part.** A leader that has met the thief's orders before the restart notes that no replica wrote them. So the two tests that end in `TakesNoOrdersOfAThief` again demand the proposal afterwards.
 
-**Cost.** A replica that has lost both its disk and the next key cannot show the pledge. Its withdrawal is undone if all replicas are then restored from backups, with that key. The model has this as `withdrawal-without-disk-or-key`.
-To pass over the whole of such orders would stop the thief, but would lose that replica's revocations too.
+**Tried, and taken out** (0ccc5c14 has it). Only replicas kept a secret from the next key, which a withdrawal showed. Without it, the proposal stayed. That passed this bug's test.
+But a replica that has neither the plan nor the next key is exactly what the thief is. A tester had one confirm a withdrawal and lose its disk, and the withdrawn roster took office.
+To refuse that replica's withdrawal would leave no way out once the key and the disks are lost.
 
-**Tests.** `TestAChangeOfTheKeyOutlastsAThiefsOrdersAndRestarts`. The two tests that end in `TakesNoOrdersOfAThief` again demand the proposal after a restart. `TestBugAThiefRevokesTokensAcrossARestart` is expected to fail.
+**Tests.** `TestAWithdrawalOutlastsTheDiskOfAReplicaThatLackedTheNextKey` holds that story. `TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart` is expected to fail.
 
-**Still open.** If a replica restarts while the key is being changed, a thief of the old key can give other orders, as before the proposal. While a replica is away, the thief can withdraw the roster too.
+**Still open.** If a replica restarts or is away while the authority's key is being changed, a thief of the old key can write orders, and withdraw the roster. Propose and approve it again, and check the tokens.

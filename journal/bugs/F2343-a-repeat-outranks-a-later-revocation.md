@@ -7,12 +7,13 @@
 **Cause.** The repeat gave the token a new nonce, and the revocation struck the old one.
 
 **Weighed.** Give the two orders the other way round, and it is F2009. No message crosses the cut, so only clocks can tell the stories apart, and without them one order must win in both.
-To confirm a repeat only with most of the replicas would need no clock, but a lone replica could then take no approval.
+The confirmed one does, since the other's operator is told to repeat the command until it succeeds. To go by clocks needs a time in each token, which changes the format of the orders, and a wrong clock would then undo a confirmed order.
 To say "in effect" only if every replica follows would withhold that answer in any outage with one replica down.
 
-**Fix.** Of two orders about one thing, the later wins: [`strikes.go`](../../internal/protocol/authority/orders/strikes.go). A nonce is now the date of the last order that affirmed it.
-A revocation also strikes any older token of that name, and a withdrawal any older proposal. It is dated only if most replicas follow its leader and agree with its clock, since a paused leader may judge an order long after it was sent. No format changes.
+**Tried, and taken out** (0ccc5c14 has it). Nonces became dates, which needs no new format, and a revocation also struck any older token of its name. That passed this bug's test.
+Within half an hour a tester had lost confirmed tokens to it in two ways: a late copy of a revocation was dated by its arrival, and two replicas shared a fast clock. That is worse than this bug.
+To confirm a repeat only with most of the replicas needs no clock, but a lone replica could then take no approval.
 
-**Cost.** The order of two such commands is right only if they are further apart than the clocks on the two sides of the cut. Of a term's approvals, only the first outranks a withdrawal that is in effect.
+**Tests.** `TestALateCopyOfARevocationDoesNotHitTheNextToken` holds the first of those. `TestBugARepeatBeyondACutUndoesALaterRevocationThatIsInEffect` is expected to fail.
 
-**Tests.** `TestOfTwoOrdersOnEitherSideOfACutTheLaterWins` and `TestAClockThatIsAheadDoesNotPutARevocationAfterARepeat`. The model, whose clocks are right, has `repeat-undoes-a-later-revocation`.
+**Still open.** A revocation or withdrawal that is "in effect, but not yet safe" is lost if a replica beyond a cut has meanwhile confirmed that token or proposal again, or an approval of it. Repeat the command until it succeeds.

@@ -8,6 +8,6 @@
 
 **Fix.** A 409 for a key of over a minute is the leader's refusal, and binds every copy as a 422 does. Keys are kept a minute longer. A copy that is over 6 s late gets 503 unless the index has the ten minutes before it was sent.
 
-**Cost.** Such a 409 takes a statement or two. It is a 503 in an outage, or while an earlier release leads. Where over 65,536 changes come in eleven minutes, edits whose upload takes over a minute get 503. Whole zones do not.
+**Cost.** Such a 409 takes a statement or two. It is a 503 in an outage. While an earlier release leads, it comes at once and binds nothing, as before. Where over 65,536 changes come in eleven minutes, edits whose upload takes over a minute get 503. Whole zones do not.
 
 **Test.** `TestACopyThatComesAfterItsKeyIsForgottenIsNotPublished`.

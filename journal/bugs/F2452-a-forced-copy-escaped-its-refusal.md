@@ -6,7 +6,7 @@
 
 **Cause.** A forced change advances the serial only in an unsigned zone, and a refusal bound only the form that it had met.
 
-**Fix.** A refusal goes by the form that advances the serial, whichever is submitted.
+**Fix.** A refusal goes by the form that advances the serial, whichever is submitted. That begins once no replica runs an earlier release, whose refusals would otherwise miss copies.
 
 **Cost.** A forced change to a signed zone is hashed once more.
 

@@ -171,17 +171,7 @@ var firstDesign = []mutant{
 			return best
 		}
 	}},
-	{"failed-revocation-undoes-a-repeat", "repeat", undoneOrder, func(w *world) { w.merges = func(_ *run, own, shown entries) entries { return own | shown } }},
-	{"repeat-undoes-a-later-revocation", "repeat-first", undoneOrder, func(w *world) {
-		w.merges = func(_ *run, own, shown entries) entries { return merges(&run{world: new(world)}, own, shown) }
-	}},
-	{"replicas-keep-their-proposal", "withdrawal-of-a-key", lostOrder, func(w *world) {
-		w.honours = func(r *run, l uint8, found orders) entries {
-			found.entries &^= pledge
-			return honours(r, l, found) | pledge
-		}
-	}},
-	{"withdrawal-shows-no-pledge", "withdrawal-of-a-key", lostOrder, func(w *world) { w.shows = func(*run, *leader) bool { return false } }},
+	{"failed-revocation-undoes-a-repeat", "repeat", undoneOrder, func(w *world) { w.merges = func(own, shown entries) entries { return own | shown } }},
 	{"held-up-revocation-undoes-a-repeat", "repeat", undoneOrder, func(w *world) { w.keepsOut = func(*leader, entries) bool { return false } }},
 	{"one-replica-names-the-thief", "change-of-key", lostOrder, func(w *world) {
 		w.maxRestarts = 0
@@ -207,7 +197,6 @@ var limits = []mutant{
 	{"many-liars-cost-a-second-stamp", "many-liars", twoStamps, func(*world) {}},
 	{"resumed-replica-costs-a-second-stamp", "hand-down", twoStamps, func(w *world) { w.resumed = true }},
 	{"many-liars-stop-the-log", "many-liars", deadEnd, func(*world) {}},
-	{"withdrawal-without-disk-or-key", "withdrawal-of-a-key", lostOrder, func(w *world) { w.keyMayBeLost = true }},
 	{"unnoticed-loss-beside-a-liar", "loss", twoStamps, func(w *world) { w.unnoticed = true }},
 }
 

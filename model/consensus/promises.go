@@ -36,7 +36,7 @@ func (r *run) broken(of breach) breach {
 				r.breach(missedStamp, g.lodged > g.base && !later.chain.extends(stamps)) // up to its base, the stamps are not g's
 				r.breach(lostOrder, g.confirmed&^later.entries != 0 && (!r.resumed || later.ballot.sub() == 0))
 			}
-			if later.phase >= leading && later.ballot >= g.ballot && !r.repeatFirst {
+			if later.phase >= leading && later.ballot >= g.ballot {
 				r.breach(undoneOrder, g.confirmed&repeat != 0 && later.entries&revocation != 0)
 			}
 		}

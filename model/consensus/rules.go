@@ -28,11 +28,9 @@ type rules struct {
 	mayTell     func(g *leader) entries
 	mayHandOver func(g *leader) bool
 	spreads     func(e entries) entries
-	merges      func(r *run, own, shown entries) entries
+	merges      func(own, shown entries) entries
 	keepsOut    func(g *leader, e entries) bool
 	passesOver  func(r *run, l uint8) bool
-	honours     func(r *run, l uint8, found orders) entries
-	shows       func(r *run, g *leader) bool
 
 	startsTooLate func(g *leader) bool
 	isOfSet       func(s standing) bool
@@ -54,7 +52,7 @@ type rules struct {
 var design = rules{
 	admits, admits, mayClaim, countsAnswer, claimIsDone, findings, ownPlan, newer, startsFrom, hides, leavesOut, adopts, stillStand,
 	mayDraft, keepers, isLodged, mayStamp, syncs,
-	mayWrite, areSafe, mayTell, mayHandOver, spreads, merges, keepsOut, passesOver, honours, shows,
+	mayWrite, areSafe, mayTell, mayHandOver, spreads, merges, keepsOut, passesOver,
 	startsTooLate, isOfSet, isCopied, maySendOrders, handsDown, hasSucceeded,
 	remembers, remembers, recallsBehind, readmits, askedInTime,
 	panelSuffices, isFirm,
@@ -168,11 +166,11 @@ func mayHandOver(g *leader) bool { return g.writes > 0 && g.inherited == g.write
 func hasEnded(g *leader) bool { return g.ballot.roster() == first && g.chain.has(handover) }
 
 // Rule 10: revocations and withdrawals go to the replicas at once, and are merged by union...
-func spreads(e entries) entries { return e & (revocation | withdrawal | pledge) }
+func spreads(e entries) entries { return e & (revocation | withdrawal) }
 
-// ...but none hits what an order has affirmed since. The orders' dates tell which came first.
-func merges(r *run, own, shown entries) entries {
-	if own&repeat != 0 && !r.repeatFirst {
+// ...but none hits what an order has affirmed since.
+func merges(own, shown entries) entries {
+	if own&repeat != 0 {
 		shown &^= revocation
 	}
 	return own | shown
@@ -191,17 +189,6 @@ func passesOver(r *run, l uint8) bool {
 	}
 	return false
 }
-
-// Other orders are taken over. If all the replicas have answered, their withdrawal counts only if it shows the pledge.
-func honours(r *run, l uint8, found orders) entries {
-	if r.setSize(l) == r.standbys && found.entries&pledge == 0 && found.compare(r.leaders[l].newest.orders.rank) > 0 && r.leaders[l].newest.ballot != 0 {
-		return found.entries &^ withdrawal
-	}
-	return found.entries
-}
-
-// Every leader that has a plan or the next key can show it.
-func shows(r *run, g *leader) bool { return !r.keyMayBeLost || g.hasPledge }
 
 // Rule 11: a claim's set is the processes that ran when it began...
 func startsTooLate(g *leader) bool { return g.phase == claiming }

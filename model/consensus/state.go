@@ -76,14 +76,13 @@ type leader struct {
 	newest plan    // of the replicas' answers
 	knew   rank    // the last recall that it can have known of when it asked
 
-	base      uint8             // the chain was stamped up to here when it began. It lodges all above
-	adopted   uint8             // the chain reached this number when it began, or before its last recall; at least base
-	atLoss    uint8             // and this one when a witness last forgot
-	firm      bool              // its claim has stopped every lower ballot, even beyond the liars that a panel allows for
-	hasPledge bool              // it is the first leader, or has found a plan
-	entries   entries           // what it judges changes by, and will write next
-	written   [maxWrites]orders // by serial
-	writes    uint8             // how many of those there are
+	base    uint8             // the chain was stamped up to here when it began. It lodges all above
+	adopted uint8             // the chain reached this number when it began, or before its last recall; at least base
+	atLoss  uint8             // and this one when a witness last forgot
+	firm    bool              // its claim has stopped every lower ballot, even beyond the liars that a panel allows for
+	entries entries           // what it judges changes by, and will write next
+	written [maxWrites]orders // by serial
+	writes  uint8             // how many of those there are
 
 	enough    word    // what enough of its roster have kept
 	inherited uint8   // the highest serial that a threshold of the next roster have kept

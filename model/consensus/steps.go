@@ -88,11 +88,7 @@ func (r *run) lead(l uint8, lie holding) {
 	r.adopt(g, found)
 	r.see(revocationFromReplica, g.entries&^found.orders.entries&revocation != 0)
 	r.see(ordersCrossHandover, found.orders.entries != 0 && found.orders.ballot.roster() != g.ballot.roster())
-	if r.changingKey {
-		found.orders.entries, g.hasPledge = r.honours(r, l, found.orders), r.keyMayBeLost && (l == 0 || g.newest.ballot != 0)
-	}
-	all := r.merges(r, found.orders.entries, g.entries)
-	r.breach(undoneOrder, r.repeatFirst && g.entries&^all != 0)
+	all := r.merges(found.orders.entries, g.entries)
 	r.see(voidRevocation, g.entries&^all != 0)
 	g.orders, g.entries = found.orders, r.stillStand(all, g.chain)
 	r.see(overtakenOrder, g.entries != all)
@@ -214,10 +210,7 @@ func (r *run) learn(w *witness, n uint8) {
 
 // take has a leader judge by an order or a refusal from now on.
 func (r *run) take(l uint8, e entries) {
-	if g := &r.leaders[l]; r.repeatFirst || !r.keepsOut(g, e) {
-		if e == withdrawal && r.changingKey && r.shows(r, g) {
-			e |= pledge
-		}
+	if g := &r.leaders[l]; !r.keepsOut(g, e) {
 		g.entries |= stillStand(e, g.chain)
 	}
 }

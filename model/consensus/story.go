@@ -129,7 +129,7 @@ func (o orders) String() string {
 }
 
 func (e entries) String() string {
-	return names(e, "the revocation", "the refusal", "the withdrawal", "the repeat", "the pledge")
+	return names(e, "the revocation", "the refusal", "the withdrawal", "the repeat")
 }
 func (l loss) String() string { return names(l, "its promise", "its statements", "its orders") }
 
@@ -142,7 +142,7 @@ func (b breach) String() string {
 		"a later leader lacks a stamped statement",
 		"a leader adopts a draft that does not follow its chain",
 		"a sole replica cannot go on",
-		"an order undoes a later one")
+		"an order that was not confirmed undoes a later one that was")
 }
 
 func (s sight) String() string {

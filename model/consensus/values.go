@@ -90,8 +90,7 @@ const (
 	revocation entries = 1 << iota // of the token
 	refusal                        // of the change
 	withdrawal                     // of the next roster
-	repeat                         // of the order that added the token. It is sent after the revocation, whether or not that has arrived, unless the world has it first
-	pledge                         // of the next key, which a withdrawal spends
+	repeat                         // of the order that added the token. It is sent after the revocation, whether or not that has arrived
 )
 
 // A rank names one version of the orders.

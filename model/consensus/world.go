@@ -36,8 +36,6 @@ type world struct {
 	unnoticed     bool // a witness does not know of its loss
 	soundReplicas bool // every claim hears most replicas, and none of their disks is lost or old
 	resumed       bool // a replica comes back from a snapshot of its memory, as the same process
-	repeatFirst   bool // the repeat is confirmed before the revocation is sent
-	keyMayBeLost  bool // a leader may lack the next key, and get it later
 	changingKey   bool // any orders may lack the next key's seal. Every leader is one of the standbys
 }
 
@@ -245,9 +243,6 @@ func (m *menu) addDecisions(r *run, l uint8) {
 	}
 	for _, e := range []entries{0, revocation, refusal, withdrawal, repeat} {
 		if e&r.orders&^g.entries != e || e == repeat && g.entries&revocation != 0 { // that would be another token
-			continue
-		}
-		if confirmed := r.barred&repeat != 0; r.repeatFirst && (e == revocation && !confirmed || e == repeat && confirmed) {
 			continue
 		}
 		if r.written < r.maxWritten && g.writes < maxWrites {

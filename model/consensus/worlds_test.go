@@ -60,11 +60,9 @@ var scenes = map[string]scene{
 	"union-and-strays":        {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 2, orders: revocation}, revocationFromReplica | strayBehindBar},
 	"union-and-claims":        {vast, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 3, orders: revocation}, revocationFromReplica | strayBehindBar},
 
-	"repeat":              {quick, world{roster: four, standbys: 1, maxClaims: 3, maxWritten: 1, orders: revocation | repeat}, voidRevocation},
-	"repeat-and-union":    {vast, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 3, maxWritten: 2, orders: revocation | repeat}, voidRevocation | revocationFromReplica},
-	"repeat-first":        {quick, world{roster: four, standbys: 1, repeatFirst: true, maxClaims: 3, maxWritten: 1, orders: revocation | repeat}, revocationFromReplica},
-	"withdrawal-of-a-key": {quick, world{roster: four, standbys: 1, changingKey: true, maxClaims: 3, maxWritten: 1, maxRestarts: 1, orders: withdrawal}, passedOver},
-	"change-of-key":       {vast, world{roster: four, standbys: 2, changingKey: true, maxClaims: 3, maxWritten: 2, maxRestarts: 2, orders: refusal}, passedOver},
+	"repeat":           {quick, world{roster: four, standbys: 1, maxClaims: 3, maxWritten: 1, orders: revocation | repeat}, voidRevocation},
+	"repeat-and-union": {vast, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 3, maxWritten: 2, orders: revocation | repeat}, voidRevocation | revocationFromReplica},
+	"change-of-key":    {vast, world{roster: four, standbys: 2, changingKey: true, maxClaims: 3, maxWritten: 2, maxRestarts: 2, orders: refusal}, passedOver},
 
 	"handover":                  {quick, world{roster: four, replaced: 1, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation | withdrawal}, adoptedHandover | ordersCrossHandover},
 	"handover-to-strangers":     {slow, world{roster: four, replaced: 3, numbers: 1, maxClaims: 2, maxWritten: 1, orders: revocation | withdrawal}, adoptedHandover | ordersCrossHandover},

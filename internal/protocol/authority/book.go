@@ -31,7 +31,6 @@ type book struct {
 	version uint64         // of current; it counts from 1 for each leader
 	urgent  uint64         // the last version that is written without a rest
 	struck  []struck       // what the versions that are not safe have revoked
-	dated   uint64         // the last nonce that the leader has drawn
 	// mayLead has the replicas of every version since the last that is safe, since a rival may find any of those. It is nil until one is known to be safe.
 	mayLead []core.Peer
 
@@ -167,7 +166,6 @@ func (r *Replica) tendBook() {
 		o.Revision = r.env.Rand.Uint64()
 		r.revise(o, true)
 	}
-	r.pledge()
 	if b.spreading == nil && b.planned.version < b.version && (b.planned.version <= r.inEffect() || g.term.Copied(b.planned.serial)) {
 		b.spreading = r.fileOrders()
 	}

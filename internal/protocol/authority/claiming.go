@@ -298,7 +298,7 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) 
 		return nil, false
 	}
 	r.friendly, _ = r.seals.NextVouches(r.Roster.Origin, l)
-	return r.withOwnProposal(w.orders, f), false
+	return w.orders, false
 }
 
 func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {

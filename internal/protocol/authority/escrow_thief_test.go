@@ -257,49 +257,55 @@ func (n *network) restartWithNextKey(next cosign.AuthoritySigner) {
 	n.Run(15 * time.Second)
 }
 
-func meetAThiefWith(t *testing.T, problem string, nextKey func(cosign.AuthoritySigner) cosign.AuthoritySigner) {
-	n, _ := proposeNewKey(t)
-	key := n.config.NextKey
-	n.restartWithNextKey(nextKey(key))
+func (n *network) meetAThiefWith(nextKey cosign.AuthoritySigner, problem string) {
+	n.restartWithNextKey(nextKey)
 	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
 	n.Run(2 * time.Second)
 	n.addToken("unsafe")
 	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("the proposal is gone")
+		n.t.Error("the proposal is gone")
 	}
 	n.standsStillBecause(problem)
-	n.restartWithNextKey(key)
-	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("with the next key, the proposal is gone")
-	}
 }
 
 func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
 	prereq.Long(t)
-	meetAThiefWith(t, "next key", func(cosign.AuthoritySigner) cosign.AuthoritySigner { return nil })
+	n, next := proposeNewKey(t)
+	key := n.config.NextKey
+	n.meetAThiefWith(nil, "next key")
+	n.restartWithNextKey(key)
+	if h, _, _ := n.leader().Handover(); h == nil {
+		t.Error("with the next key, the proposal is gone")
+	}
+	n.must(n.revoke("unsafe"))
+	n.must(n.addToken("bob"))
+	n.must(n.proposeAt(n.leader(), next.Roster))
+	n.startEscrowThief(&escrowThief{every: time.Second, entries: new(orders.Orders).Entries()})
+	n.Run(4 * time.Second)
+	n.changeTheKey(next)
+	n.hasTokens("alice", "bob")
 }
 
 func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 	prereq.Long(t)
-	meetAThiefWith(t, "does not sign", func(key cosign.AuthoritySigner) cosign.AuthoritySigner {
-		return outsideKey{key, &replica{signerDead: true}}
-	})
-}
-
-func TestAChangeOfTheKeyOutlastsAThiefsOrdersAndRestarts(t *testing.T) {
-	prereq.Long(t)
-	n, next := proposeNewKey(t)
-	h := &escrowThief{entries: new(orders.Orders).Entries()}
-	n.startEscrowThief(h)
-	for i := range 3 {
-		h.claim()
-		n.restartWithNextKey(n.config.NextKey)
-		n.must(n.approve(n.leader(), i, i, next.Roster))
+	t.Parallel()
+	for name, restarts := range map[string]bool{"it recovers": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := proposeNewKey(t)
+			agent, key := &replica{signerDead: true}, n.config.NextKey
+			n.meetAThiefWith(outsideKey{key, agent}, "does not sign")
+			if agent.signerDead = restarts; restarts {
+				n.restartWithNextKey(key)
+			}
+			n.publishes(3, 15*time.Second)
+			if h, _, _ := n.leader().Handover(); h == nil {
+				t.Error("with the next key, the proposal is gone")
+			}
+		})
 	}
-	n.await(70*time.Second, "the handover", func() bool { return n.leader().Status().Generation == 2 })
 }
 
-func TestBugAThiefRevokesTokensAcrossARestart(t *testing.T) {
+func TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart(t *testing.T) {
 	prereq.Long(t)
 	if knownbug.Open(t, "F2261") {
 		return
@@ -307,5 +313,7 @@ func TestBugAThiefRevokesTokensAcrossARestart(t *testing.T) {
 	n, _ := proposeNewKey(t)
 	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
 	n.restartWithNextKey(n.config.NextKey)
-	n.hasTokens("alice")
+	if h, _, _ := n.leader().Handover(); h == nil {
+		t.Error("with the next key, the proposal is gone")
+	}
 }

@@ -13,8 +13,7 @@ import (
 
 // A claim may find higher orders at the witnesses than in any plan. They are a thief's, or those of a replica that is away
 // or has lost its disk, and then they may be confirmed. No disk can tell which, since any may be old. So they are passed over
-// only on the word of processes that run now, at every listed replica. Otherwise they are taken over,
-// but they end a change of the key only if they show its pledge.
+// only on the word of processes that run now, at every listed replica.
 
 // everyOther reports whether each other replica that the findings list is in touch, and something holds of it.
 func (r *Replica) everyOther(f *paxos.Findings, holds func(peers.Neighbour) bool) bool {
@@ -49,7 +48,7 @@ func (r source) isThiefs(l *wire.Label, f *paxos.Findings) (thiefs, sure bool) {
 	// A petition is the operator's word that there is a thief. It must rest on a plan, or the last orders are at the witnesses alone.
 	petitioned := r.siege.petition != nil && (planned || r.approvedNext() != nil && !f.Newest.Plan.Ballot.IsOld())
 	switch {
-	case !petitioned && !(planned && r.setIsWhole(f)):
+	case !petitioned && !(planned && r.isForeign(l, f)):
 		return false, true
 	case r.keyFor(next) == nil:
 		r.complain("somebody else has written orders, and only the authority's next key can tell whether that was a thief: give this replica that key, and then propose the roster again")
@@ -61,36 +60,17 @@ func (r source) isThiefs(l *wire.Label, f *paxos.Findings) (thiefs, sure bool) {
 	return !vouches, vouches || sure && r.allHaveAnswered(f)
 }
 
-// pledge gives the proposal of another key its [orders.Orders.Pledge]. Every leader that has the key comes to the same.
-func (r *Replica) pledge() {
-	o, next := r.orders(), r.peeked
-	if o.Pledge != (orders.Secret{}) || o.Proposal == nil || next == nil || next.ID() != o.Proposal.Roster ||
-		next.Authority == r.head.Roster.Authority || r.handingOver() || !r.seals.Ready(next) {
-		return
+// isForeign reports whether no listed replica has written a label. The leader notes that, since it may take a restart to bring the next key.
+func (r source) isForeign(l *wire.Label, f *paxos.Findings) bool {
+	subject := l.Warrant().Subject
+	id := orders.Secret(subject[:])
+	if !r.setIsWhole(f) {
+		return f.Orders.IsSpent(id)
 	}
-	for o = o.Clone(); o.Pledge == (orders.Secret{}) || o.IsSpent(o.Pledge); {
-		o.Pledge = r.seals.Pledge(next, o.Pledge)
+	if r.leading != nil && r.allHaveAnswered(f) && !r.orders().IsSpent(id) {
+		o := r.orders().Clone()
+		o.Spend(id)
+		r.revise(o, false)
 	}
-	r.revise(o, true)
-}
-
-// withOwnProposal returns the orders of a label as they are to be taken over, or nil until that is sure.
-func (r source) withOwnProposal(found *orders.Orders, f *paxos.Findings) *orders.Orders {
-	own := f.Orders
-	if own.Proposal == nil || own.Pledge == (orders.Secret{}) || found.IsSpent(own.Pledge) || own.Proposal.From != r.Roster.ID() {
-		return found
-	}
-	o := found.Clone()
-	if o.Pledge = own.Pledge; o.Proposal != nil && o.Proposal.Roster == own.Proposal.Roster {
-		return o
-	}
-	// A replica that has neither the pledge nor the key may have withdrawn the roster.
-	if r.friendly || !r.hasNextKey() || !r.everyOther(f, func(n peers.Neighbour) bool { return n.NextKey }) {
-		return found
-	}
-	if !r.allHaveAnswered(f) {
-		return nil
-	}
-	o.Proposal, o.ProposedTo, o.Approvals, o.Summed = own.Proposal, own.ProposedTo, own.Approvals, own.Summed
-	return o
+	return true
 }

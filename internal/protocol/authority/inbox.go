@@ -180,7 +180,7 @@ func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 	switch c := r.backlog.Find(q.change.ID); {
 	case number != 0 && slices.ContainsFunc(q.forms, holder.IsOf):
 		return true, nil
-	case number != 0 && !r.isOldKey(q.change.ID):
+	case number != 0 && (!r.isOldKey(q.change.ID) || r.runsOldRelease(r.leader())):
 		return true, errKeyUsed
 	case number != 0: // the key may be forgotten before the last copy comes, so the leader must refuse them all
 		q.conflicts = true

@@ -122,9 +122,7 @@ func (r *Replica) carryOut(order orders.Order, revision uint64, d *debt) error {
 	}
 	if renewed := r.affirm(next, order); !approves {
 		next.Revision = r.env.Rand.Uint64() // a repeat too keeps out the earlier orders that are still on their way
-		if r.revise(next, true); r.mayDate() {
-			r.noteStruck(orders.StrikesAt(order, r.date()))
-		}
+		r.revise(next, true)
 	} else if changed || renewed {
 		r.revise(next, false)
 	}

@@ -1,7 +1,6 @@
 package authority_test
 
 import (
-	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -156,61 +156,48 @@ func TestOrdersThatLackTheSealOfAnEmptyAgentAreTakenOver(t *testing.T) {
 	}
 }
 
-// One order is confirmed by a replica that leads alone. The other is in effect at the two that it has deposed.
-func TestOfTwoOrdersOnEitherSideOfACutTheLaterWins(t *testing.T) {
-	t.Parallel()
-	type story struct {
-		affirm, strike func(n *network, r *replica) error
-		stands         func(r *replica) bool
+func TestBugARepeatBeyondACutUndoesALaterRevocationThatIsInEffect(t *testing.T) {
+	if knownbug.Open(t, "F2343") {
+		return
 	}
-	add := func(n *network, _ *replica) error { return n.addToken("alice") }
-	revoke := func(n *network, r *replica) error {
-		return n.call(r, func(done func(error)) { r.RevokeToken("alice", done) })
-	}
-	hasToken := func(r *replica) bool { return len(testnet.Must(r.Tokens())) > 0 }
-	for name, s := range map[string]story{
-		"a token is repeated": {add, revoke, hasToken},
-		"a token is replaced": {func(n *network, r *replica) error {
-			n.must(revoke(n, r))
-			return n.call(r, func(done func(error)) {
-				r.AddToken(orders.Token{Name: "alice", Hash: sha256.Sum256([]byte(n.Now().String()))}, done)
-			})
-		}, revoke, hasToken},
-		"a proposal is repeated": {
-			func(n *network, r *replica) error { return n.proposeAt(r, n.successor(n.keys.Authority).Roster) },
-			func(n *network, r *replica) error { return n.proposeAt(r, nil) },
-			func(r *replica) bool { h, _, _ := r.Handover(); return h != nil },
-		},
-	} {
-		for end, affirmsLast := range map[string]bool{" before": false, " before and after": true} {
-			t.Run(name+end, func(t *testing.T) {
-				n := newNetwork(t, 3, withRealKeys)
-				n.must(s.affirm(n, n.leader()))
-				old, second, far := n.deposeTwo()
-				n.must(s.affirm(n, far))
-				if n.must(inEffect(s.strike(n, old))); affirmsLast {
-					n.must(s.affirm(n, far))
-				}
-				n.kill(old, second)
-				n.drop = nil
-				n.start(second)
-				if n.Run(5 * time.Second); s.stands(n.leader()) != affirmsLast {
-					t.Error("the earlier order has won")
-				}
-			})
-		}
-	}
-}
-
-func TestAClockThatIsAheadDoesNotPutARevocationAfterARepeat(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	old, _, _ := n.deposeTwo()
-	old.skew = time.Minute
-	n.Run(300 * time.Millisecond)
-	n.must(inEffect(n.call(old, func(done func(error)) { old.RevokeToken("alice", done) })))
 	n.must(n.addToken("alice"))
+	if inEffect(n.call(old, func(done func(error)) { old.RevokeToken("alice", done) })) == nil {
+		n.drop = nil
+		n.Run(5 * time.Second)
+		n.hasTokens()
+	}
+}
+
+func TestALateCopyOfARevocationDoesNotHitTheNextToken(t *testing.T) {
+	n := newNetwork(t, 3)
+	r := n.leader()
+	n.must(n.call(r, func(done func(error)) { r.AddToken(orders.Token{Name: "alice"}, done) }))
+	old, _, _ := n.deposeTwo()
+	n.must(n.revoke("alice"))
+	n.must(n.addToken("alice"))
+	n.call(old, func(done func(error)) { old.RevokeToken("alice", done) })
 	n.drop = nil
 	n.Run(5 * time.Second)
 	n.hasTokens("alice")
+}
+
+func TestAWithdrawalOutlastsTheDiskOfAReplicaThatLackedTheNextKey(t *testing.T) {
+	n, _ := proposeNewKey(t)
+	lone, key := n.replicas[0], n.config.NextKey
+	n.kill(n.replicas[1:]...)
+	n.wipe(lone)
+	n.config.NextKey = nil
+	n.start(lone)
+	n.await(20*time.Second, "it to serve", lone.Serving)
+	n.must(n.proposeAt(lone, nil))
+	n.wipe(lone)
+	n.config.NextKey = key
+	n.start(n.replicas...)
+	n.Run(15 * time.Second)
+	if h, _, err := n.leader().Handover(); h != nil || err != nil {
+		t.Errorf("the roster is proposed again: %+v, %v", h, err)
+	}
 }

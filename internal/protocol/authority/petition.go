@@ -202,7 +202,7 @@ func (r *Replica) tendSiege() {
 	keptOut := outbid || r.strangerLeads() || r.mayBreakSiege() && r.claim != nil
 	besieged := keptOut && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter &&
 		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
-	if s.besieged.Store(besieged); besieged && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
+	if s.besieged.Store(besieged); besieged && outbid && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
 		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key, so change it`)
 	}
 	if s.petition != nil && !r.now.Before(s.sendAt) {

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,7 +122,9 @@ func TestReplicasDoNotBesiegeALeaderThatHasTheNextKey(t *testing.T) {
 			key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
 			n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
 			out := keepOut(n)
-			n.Run(time.Minute)
+			if n.Run(time.Minute); slices.ContainsFunc(out, func(r *replica) bool { return r.Besieged() }) {
+				t.Error("the leader is taken for a thief")
+			}
 			next, leader := n.successor(key), n.leader()
 			term := leader.Status().Term
 			for _, r := range append(out, leader) {

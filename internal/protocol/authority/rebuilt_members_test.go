@@ -362,7 +362,7 @@ func TestARestoreWaitsForAThresholdOfAnswersToItsClaim(t *testing.T) {
 	silent := func(first, end int) {
 		n.drop = func(_, to core.Peer, m wire.Message) bool {
 			switch m.(type) {
-			case *wire.Escrow, *wire.Claim:
+			case *wire.Escrow, *wire.Claim, *wire.PassClaim:
 				return n.seated(to, first, end)
 			}
 			return false

@@ -296,7 +296,7 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 	s, last := &r.standby, r.standby.plan
 	r.turnTo(p)
 	if s.orders, s.coming, s.followed, s.planAt = o, nil, true, cmp.Or(s.planAt, r.now); p.Safe {
-		s.struck = o.StruckBy(s.struck)
+		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
 	}
 	r.candidacy.unlisted, r.candidacy.ousted = false, false
 	r.endSiege()
@@ -371,7 +371,7 @@ func (r *Replica) tellLeader(asked bool) {
 	if s.told = m; r.leading != nil {
 		r.leading.term.HearCopied(r.env.Self, &m, r.now)
 	} else if news || asked {
-		m.Struck = s.orders.StruckBy(s.struck)
+		m.Struck = slices.DeleteFunc(slices.Clone(s.struck), func(nonce uint64) bool { return !s.orders.Has(nonce) })
 		for range r.peers.Copies(s.leader) {
 			r.env.Net.Send(&m, s.leader)
 		}

@@ -164,8 +164,3 @@ func (k *Keys) NextVouches(origin string, l *wire.Label) (vouches, sure bool) {
 	next := k.next(origin)
 	return next != nil && next.vouchesFor(l), next != nil
 }
-
-// Pledge returns the secret that follows last, and that only the key of a roster gives. That must be [Keys.Ready].
-func (k *Keys) Pledge(roster *cosign.Roster, last [16]byte) [16]byte {
-	return [16]byte(k.of(roster).derive("pledge\n", last[:]))
-}

@@ -32,19 +32,19 @@ const (
 // This one they read as a [rest], which the last entry then replaces.
 const detailEntry = restEntry
 
-// A [Secret] is among the names of revoked tokens, where earlier releases keep it too. No name begins with these.
-const spentMark, pledgeMark = "#", "?"
+// A [Secret] is among the names of revoked tokens, where earlier releases keep it too. No name begins so.
+const spentMark = "#"
 
-// read reports whether a name is a secret with that mark, and then sets s.
-func (s *Secret) read(name, mark string) bool {
-	digits, marked := strings.CutPrefix(name, mark)
+// read reports whether a name is a secret, and then sets s.
+func (s *Secret) read(name string) bool {
+	digits, marked := strings.CutPrefix(name, spentMark)
 	data, err := hex.DecodeString(digits)
 	return marked && err == nil && len(data) == len(s) && copy(s[:], data) > 0
 }
 
-// Entries returns the encoding of o, without its pledge. The same orders give the same bytes.
+// Entries returns the encoding of o. The same orders give the same bytes.
 func (o *Orders) Entries() (entries [][]byte) {
-	add := func(kind byte, m wire.Message) { entries = append(entries, entryOf(kind, m)) }
+	add := func(kind byte, m wire.Message) { entries = append(entries, append([]byte{kind}, wire.Marshal(m)...)) }
 	for _, t := range o.Tokens {
 		add(tokenEntry, t)
 	}
@@ -118,9 +118,9 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 	names := o.Revoked
 	o.Revoked = nil
 	for _, name := range names {
-		if s := (Secret{}); s.read(name, spentMark) {
+		if s := (Secret{}); s.read(name) {
 			o.Spent = append(o.Spent, s)
-		} else if !o.Pledge.read(name, pledgeMark) {
+		} else {
 			o.Revoked = append(o.Revoked, name)
 		}
 	}
@@ -141,16 +141,8 @@ func (l *list) Code(c *wire.Codec) {
 	wire.List(c, (*[][]byte)(l), math.MaxInt32, func(entry *[]byte) { c.Bytes(entry, wire.MaxSize) })
 }
 
-// Bytes returns the entries and the pledge as one file, for the replicas.
-func (o *Orders) Bytes() []byte {
-	entries := list(o.Entries())
-	if o.Pledge != (Secret{}) {
-		entries = slices.Insert(entries, 0, entryOf(revokedEntry, new(ended(pledgeMark+hex.EncodeToString(o.Pledge[:])))))
-	}
-	return wire.Marshal(&entries)
-}
-
-func entryOf(kind byte, m wire.Message) []byte { return append([]byte{kind}, wire.Marshal(m)...) }
+// Bytes returns the entries as one file, for the replicas.
+func (o *Orders) Bytes() []byte { return wire.Marshal(new(list(o.Entries()))) }
 
 // Petitions returns the proposal and its approvals, in files that each fit a message. Sums would be smaller, but two of them cannot be merged.
 func (o *Orders) Petitions() (files [][]byte) {

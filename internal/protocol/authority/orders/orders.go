@@ -1,8 +1,8 @@
 // Package orders is all that the authority must remember beside its log: tokens, the proposed roster, the
 // highest serial, the list of replicas, and what it has refused.
 //
-// [Orders] is a value that never changes once it is shared. kinds.go has what an operator can order,
-// strikes.go what holds without the witnesses, and encoding.go the entries in which witnesses and replicas keep the result.
+// [Orders] is a value that never changes once it is shared. kinds.go has what an operator can order, and
+// encoding.go the entries in which witnesses and replicas keep the result.
 package orders
 
 import (
@@ -28,11 +28,8 @@ type Orders struct {
 	Revoked []string // the names of tokens
 	Removed []string // the addresses of replicas
 
-	// Spent has the last [MaxSpent] secrets of revoked tokens and pledges of ended proposals, oldest first.
+	// Spent has the last [MaxSpent] secrets of revoked tokens, and labels that no listed replica has written, oldest first.
 	Spent []Secret
-	// Pledge, unless it is zero, belongs to a proposal of another key. Only replicas have it until that ends, and it is spent.
-	// So a thief, who can read the witnesses' orders, cannot show that the proposal has ended.
-	Pledge Secret
 
 	Proposal   *Proposal   // of the next roster; or nil
 	ProposedTo cosign.Hash // the roster in office at the last proposal or withdrawal
@@ -56,14 +53,15 @@ func withEnded(list []string, name string) []string {
 	return list[max(0, len(list)-MaxEnded):]
 }
 
-// A Secret is a pledge, or the beginning of a token's hash.
+// A Secret is the beginning of a hash.
 type Secret [16]byte
 
 // MaxSpent is every token ten times over, and takes 3.4 MiB.
 const MaxSpent = 10 * MaxTokens
 
-func (o *Orders) spend(s Secret) {
-	if s != (Secret{}) && !o.IsSpent(s) {
+// Spend adds s to [Orders.Spent].
+func (o *Orders) Spend(s Secret) {
+	if !o.IsSpent(s) {
 		o.Spent = append(slices.Clip(o.Spent[max(0, len(o.Spent)+1-MaxSpent):]), s)
 	}
 }
@@ -101,6 +99,52 @@ func (o *Orders) Clone() *Orders {
 
 // Propose replaces the proposal, with its approvals. With nil there is none.
 func (o *Orders) Propose(p *Proposal) {
-	o.spend(o.Pledge)
-	o.Proposal, o.Approvals, o.Summed, o.Pledge = p, nil, cosign.Handover{}, Secret{}
+	o.Proposal, o.Approvals, o.Summed = p, nil, cosign.Handover{}
+}
+
+// Has reports whether a token or the proposal has that nonce.
+func (o *Orders) Has(nonce uint64) bool {
+	return o.Proposal != nil && o.Proposal.Nonce == nonce || slices.ContainsFunc(o.Tokens, func(t *Token) bool { return t.Nonce == nonce })
+}
+
+// Strike takes out the token or the proposal that has a nonce.
+func (o *Orders) Strike(nonce uint64) {
+	if o.Proposal != nil && o.Proposal.Nonce == nonce {
+		o.Propose(nil)
+	}
+	for _, t := range o.Tokens {
+		if t.Nonce == nonce {
+			o.Revoked = withEnded(o.Revoked, t.Name)
+			o.Spend(Secret(t.Hash[:]))
+		}
+	}
+	o.Tokens, o.byID = slices.DeleteFunc(slices.Clone(o.Tokens), func(t *Token) bool { return t.Nonce == nonce }), nil
+}
+
+// Renew gives the token or the proposal that has a nonce another.
+func (o *Orders) Renew(nonce, fresh uint64) {
+	if p := o.Proposal; p != nil && p.Nonce == nonce {
+		o.Proposal = new(*p)
+		o.Proposal.Nonce = fresh
+	}
+	if i := slices.IndexFunc(o.Tokens, func(t *Token) bool { return t.Nonce == nonce }); i >= 0 {
+		o.Tokens, o.byID = slices.Clone(o.Tokens), nil
+		o.Tokens[i] = new(*o.Tokens[i])
+		o.Tokens[i].Nonce = fresh
+	}
+}
+
+// Lost returns the nonces of what next has revoked or withdrawn. A proposal that another replaces is not withdrawn.
+func (o *Orders) Lost(next *Orders) (nonces []uint64) {
+	if p := o.Proposal; p != nil && next.Proposal == nil {
+		nonces = append(nonces, p.Nonce)
+	}
+	if len(next.Tokens) < len(o.Tokens) {
+		for _, t := range o.Tokens {
+			if next.TokenByID(t.ID()) == nil {
+				nonces = append(nonces, t.Nonce)
+			}
+		}
+	}
+	return nonces
 }

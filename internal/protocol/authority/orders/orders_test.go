@@ -139,7 +139,7 @@ func TestAnOldRevocationStrikesNothingThatWasMadeAnew(t *testing.T) {
 		t.Fatal("the token has no ID")
 	}
 	for _, nonce := range lost {
-		if old.StruckBy([]uint64{nonce}) == nil || anew.StruckBy([]uint64{nonce}) != nil {
+		if !old.Has(nonce) || anew.Has(nonce) {
 			t.Errorf("nonce %d is in the wrong orders", nonce)
 		}
 		old.Strike(nonce)
