@@ -212,6 +212,9 @@ func (f *follower) reach(at position) {
 	}
 	f.publish()
 	f.remember()
+	if f.refused != nil {
+		f.at.snapshot = f.pages.Compacted(at.snapshot)
+	}
 }
 
 // publish shows the other half what the follower has found, once it has caught up.
