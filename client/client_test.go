@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +31,18 @@ func TestLookup(t *testing.T) {
 		if err != nil || len(answer.Records) != records || answer.Head.Number != 4 {
 			t.Errorf("%s: got %+v, %v", text, answer, err)
 		}
+	}
+}
+
+func TestAWitnessOfAnotherLogShowsAWrongRosterToo(t *testing.T) {
+	other := testlog.New(testnet.New(5, 3))
+	other.Publish()
+	config := other.Config()
+	config.Sure = func() bool { return false }
+	witness := httptest.NewServer(testlog.Handler(config))
+	defer witness.Close()
+	if _, err := newClient(nil, witness.URL).Head(t.Context()); err == nil || !strings.Contains(err.Error(), "check that the roster") {
+		t.Error(err)
 	}
 }
 

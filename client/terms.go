@@ -105,12 +105,23 @@ func (s server) openCertificate(data []byte) (*cosign.Certificate, error) {
 		}
 		why := s.followHandover(known)
 		// Another log has either no such handover, or one that its own roster signed.
-		if hasStatus(why, http.StatusNotFound) || errors.Is(why, cosign.ErrOtherRoster) {
+		if hasStatus(why, http.StatusNotFound) || errors.Is(why, cosign.ErrOtherRoster) || hasStatus(why, http.StatusServiceUnavailable) && s.isOfAnotherLog() {
 			return nil, wrongRoster{s.Roster()}
 		} else if why != nil {
 			return nil, fmt.Errorf("%w, and no handover leads on from generation %d: %w", err, known, why)
 		}
 	}
+}
+
+// isOfAnotherLog goes by the roster in office, since a witness or an archive denies no handover.
+func (s server) isOfAnotherLog() bool {
+	data, err := s.get("/roster", cosign.MaxRoster)
+	if err != nil {
+		return false
+	}
+	known := s.Roster()
+	r, err := cosign.PeekRoster(data)
+	return err == nil && (r.Origin != known.Origin || r.Generation == known.Generation && r.ID() != known.ID())
 }
 
 // followHandover fetches and accepts the handover from a generation.
