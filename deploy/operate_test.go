@@ -22,6 +22,8 @@ func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
 	finish, old := n.load(), n.hosts["ann"]
+	n.stop("dan") // so the log waits for ann
+	n.awaitSigning("ann", "bob", "cat")
 	n.refused("stop the witness first", "witness", "export", "ann.record", n.as("ann"))
 	n.stop("ann")
 	n.halden("witness", "export", "ann.record", n.as("ann"))
@@ -39,6 +41,8 @@ func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 	if strings.Contains(moved.log(), "sitting out") {
 		t.Error("it sat out, although it had its record")
 	}
+	n.start("dan")
+	n.awaitSigning("dan")
 	n.await("the replica reaches this witness at "+moved.address, "doctor", n.as("ann"), n.server())
 	n.halden("doctor", n.as("ann"), n.server())
 

@@ -11,12 +11,13 @@ Now a witness asks for proof, and sits out without it. The proofs are in [`trust
 | Is the mirror the newest? | Whoever leaves it takes its mark. Once a sit-out elsewhere can have ended, nearly all peers must also say that the log has not gone on | Never let it vouch: restores of 4 in 30 every 9 s then stop the log (F130). Go by time alone: a restore during an outage would make the outage last for good |
 | Has an image run before? | Ask nearly all of the sample | Two thirds of it: built, and [broken](bugs/F2320-a-founders-first-backup.md). Leave a first record unmarked: each later unpacking would sign at once |
 | Is a file merely ahead of its mark, as after a crash? | A new log begins at an epoch that is drawn from its file's identity, and may lead its mark by 2¹⁸. A restored one [leaps](bugs/F2473-a-later-backup-passed-for-being-ahead.md) | Carry the epoch in the export: that misses an empty disk |
-| Is this the first import? | It is of the very file that the export wrote | Trust a file that is fresh: a time-out would decide safety |
+| Is this the first import? | Nothing proves it. Sit out if the log has gone on | Trust the very file that the export wrote: built, but its copy may have come first. Trust a file that is fresh: a time-out would decide safety |
 
 **What is left.**
 
 - A snapshot of the disk: [F36](bugs/F36-an-old-disk-signs-twice.md).
 - The original folder of a key that has since run elsewhere, if no certificate shows that: [F2470](bugs/F2470-a-key-that-has-run-elsewhere.md).
+- A record of version 5 or 6 that was overwritten without its times before the upgrade, in a log that has not moved: [F2002](bugs/F2002-a-backup-without-a-mark.md).
 - A second import, in a log that has not moved: [F2471](bugs/F2471-an-export-is-imported-twice.md).
 - A run while the mirror's disk is unmounted, within one boot: [F2472](bugs/F2472-a-mirror-out-of-sight.md).
 

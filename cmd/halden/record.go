@@ -66,7 +66,7 @@ imports it sits out, as after a restore.`,
 			if err != nil {
 				return err
 			}
-			record, err := witness.ExportTo(folder, disk.IdentityOf(args[0]).Word)
+			record, err := witness.Export(folder)
 			if err == nil {
 				_, err = f.Write(record)
 			}
@@ -116,8 +116,8 @@ func witnessImport() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Put an exported signing record in an empty data folder",
 		Long: `Let a witness that has moved sign again, also if the log waits for it. It needs
-its keys, the first roster and a fresh roster.now. If the file has been copied,
-and the log has gone on since the export, it first sits out for about 35 s.
+its keys, the first roster and a fresh roster.now. If the log has gone on
+since the export, it first sits out for about 35 s.
 
 The file is deleted, for it is out of date from the next signature on. Never
 import it a second time: start with an empty data folder instead.`,
@@ -132,7 +132,7 @@ import it a second time: start with an empty data folder instead.`,
 			if err := checkExport(record); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			if err := witness.ImportFrom(folder, record, disk.IdentityOf(args[0]).Word); err != nil {
+			if err := witness.Import(folder, record); err != nil {
 				return err
 			}
 			if err := os.Remove(args[0]); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
-	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -49,11 +48,11 @@ func bootID() string {
 }
 
 // LeaveMirror is for an export. A mirror that is missing within its boot may only be out of sight, as from another
-// container. Then the witness sits out, and so signs nothing until the log has gone on too far for that mirror to vouch.
+// container.
 func LeaveMirror(data disk.FS) error {
 	missing, err := retireMirror(data)
 	if missing {
-		return witness.SitOut(data)
+		return fmt.Errorf("the mirror of the signing record is out of sight: run this where the witness ran, with the same mounts, or if that mirror is deleted, delete the file %q in the data folder too", mirrorNote)
 	}
 	return err
 }

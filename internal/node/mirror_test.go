@@ -107,7 +107,7 @@ func TestAMirrorThatNoExportCouldHaveFoundVouchesForNothing(t *testing.T) {
 }
 
 // F2472.
-func TestAnExportThatCannotSeeTheMirrorBeginsASitOut(t *testing.T) {
+func TestAnExportThatCannotSeeTheMirrorIsRefused(t *testing.T) {
 	if bootID() == "" {
 		prereq.Missing(t, "the system does not name its boots")
 	}
@@ -128,9 +128,8 @@ func TestAnExportThatCannotSeeTheMirrorBeginsASitOut(t *testing.T) {
 		case "lost in a boot":
 			testnet.Must(0, disk.WriteFile(data, mirrorNote, []byte(dir+"\x00another boot")))
 		}
-		testnet.Must(0, LeaveMirror(data))
-		if sitsOut := witness.EndSitOut(data) == nil; sitsOut != want {
-			t.Errorf("with its mirror %s, sitting out is %v", story, sitsOut)
+		if err := LeaveMirror(data); (err != nil) != want || witness.EndSitOut(data) == nil {
+			t.Errorf("with its mirror %s it sits out, or gets %v", story, err)
 		}
 	}
 }

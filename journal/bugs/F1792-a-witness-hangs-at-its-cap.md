@@ -4,7 +4,7 @@
 
 **Cause.** A witness held a batch whole, with its symbols and what applying it makes. That was three to five times its size.
 
-**Weighed.** [Collecting sooner](../six-million-names.md#what-each-change-gained) saves 5%.
+**Weighed.** [Collecting sooner](../six-million-names.md#what-each-change-gained) saves 5%. Lower bounds for files and for loose pages, 8 MiB each, were built in a copy. With 250,000 signed names, in one run each, the peak fell from 269 MiB to 239, and without mapped files from 178 to 148. The test asks for 160, so they were not kept.
 
 **Partly fixed.** A batch of over 64 MiB and its symbols are [in files](../a-zone-in-files.md). A witness on a machine of 512 MiB took 570 MB, and one without a cap took 6 million names in 350 MiB of its own.
 

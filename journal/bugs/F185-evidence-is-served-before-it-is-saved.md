@@ -26,4 +26,7 @@ In the honest run they must serve no evidence, so they serve none in the other. 
 
 A full disk that takes no write into the reserve is such a disk. On btrfs a snapshot holds on to the reserve's blocks, so to delete it would free none. On ZFS without snapshots, a file of random bytes that is deleted in need might make room; that could not be shown. On zfs-fuse 0.7, a full dataset took 700 bytes and 200 KB into the reserve without it. OpenZFS, which may refuse them, was not tried.
 
+**A further attempt.** Holding evidence back until a disk has it was built in a copy. The marked test then passes, and `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` fails: a witness that knows of a lie says that it knows of none. It was not kept.
+A witness now also writes such evidence whole into its log, which may be on another disk or machine (`TestOnlyEvidenceThatTheDiskRefusesGoesIntoTheLog`).
+
 **A limit.** What is left is L12 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

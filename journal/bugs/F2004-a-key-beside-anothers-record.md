@@ -13,3 +13,4 @@
 **Test.** `TestAKeyBesideTheRecordOfAnotherSitsOut`.
 
 **Still open.** A first record that an earlier release made names no key. It counts as [an image](F2084-witnesses-from-images.md) does, and so passes while the log has no certificate. `TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice` shows it.
+A sit-out for every such record was built in a copy, and passes that test. But only a certificate ends a sit-out, so a log whose founders made their keys with an earlier release could never begin. It was not kept.

@@ -6,10 +6,11 @@
 
 **Cause.** Only a certificate that lists the key shows that the folder is old. Catching up skips most certificates, and the newest did not list it.
 
-**Fix.** Each witness notes the newest certificate that lists each peer, and sends it with its answer to that peer's sample ([`olddisk.go`](../../internal/protocol/witness/olddisk.go)). A liar cannot forge that. It narrows [F36](F36-an-old-disk-signs-twice.md) too.
+**Fix.** Each witness notes the newest certificate that lists each peer, and sends it with its answer to that peer's sample ([`olddisk.go`](../../internal/protocol/witness/olddisk.go)). A liar cannot forge that. After its own restart it reads up to 3,600 certificates back, since a model testing the fix showed that it forgot them. It narrows [F36](F36-an-old-disk-signs-twice.md) too.
 
 **Cost.** 8 bytes of memory for each peer. A start may get one more packet from each peer of its sample, and checks one more pairing.
 
 **Test.** `TestPeersShowAWitnessThatItsKeyHasSignedElsewhere`.
 
-**Still open.** If no sampled peer has seen a certificate that lists the key since it left the folder, the witness cannot tell this from having been down. `TestBugAKeyThatNoCertificateShowsToHaveRunElsewhereSignsTwice` shows it.
+**Still open.** If no sampled peer knows of a certificate that lists the key since it left the folder, the witness cannot tell this from having been down. `TestBugAKeyThatNoCertificateShowsToHaveRunElsewhereSignsTwice` shows it.
+A sit-out after every absence of over 16 statements was built in a copy, and passes that test. But in `two-hundred-back-on-slow-paths`, where no disk is lost, the log then stopped for good. It was not kept.

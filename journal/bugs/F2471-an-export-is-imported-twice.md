@@ -6,11 +6,13 @@
 
 **Cause.** Every import was taken for the first.
 
-**Fix.** An export names the identity of the file that it is written to, and an import deletes that file. So that very file is proof. Any copy puts the record in doubt: the witness sits out if its sample shows that the log has gone on since the export.
-Those who signed the newest certificate never sit out for this, so moves alone cannot stop the log.
+**Fix.** An import puts the record in doubt: the witness sits out if its sample shows that the log has gone on since the export. Those who signed the newest certificate never sit out for this, so moves alone cannot stop the log.
 
-**Cost.** A move to another machine, in a log that goes on meanwhile, now costs a sit-out of about 35 s. Two empty machines that are given the same bytes cannot tell which is first, so only a request from the new machine, before the export, could spare that.
+**A wrong guess.** At first the very file that the export wrote was exempt, since an import deletes it. A model testing the fix imported a copy first, and then that file, and got a rival certificate.
 
-**Tests.** `TestACopyOfAnExportSitsOutInALogThatHasGoneOn`, `TestACopyOfAnExportSignsAtOnceIfTheLogWaitsForIt`.
+**Cost.** A move in a log that goes on meanwhile now costs a sit-out of about 35 s, and for that long counts as a lost disk does for [F78](F78-sit-outs-stop-the-log.md). Among four witnesses, a move and one lost disk together stop the log until an operator acts.
+Two empty machines that are given the same bytes cannot tell which is first, so only a request from the new machine, before the export, could spare that.
 
-**Still open.** If the log has not moved since the export, both imports sign. To sit out then too would stop for good any log that needs the witness which moves. `TestBugASecondImportSignsTwiceInALogThatStandsStill` shows it.
+**Tests.** `TestAnImportSitsOutInALogThatHasGoneOn`, `TestAnImportSignsAtOnceIfTheLogWaitsForIt`.
+
+**Still open.** If no sampled peer knows that the log has moved since the export, both imports sign. To sit out then too would stop for good any log that needs the witness which moves. `TestBugASecondImportSignsTwiceInALogThatStandsStill` shows it.

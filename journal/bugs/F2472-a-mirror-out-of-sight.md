@@ -6,11 +6,11 @@
 
 **Cause.** A mirror that could not be found was taken for one that a boot had erased.
 
-**Fix.** The note that says where the mirror is also names the boot. If an export misses the mirror within that boot, the witness sits out where it is imported. And a mirror of an earlier boot still gives back its votes, but vouches for nothing.
+**Fix.** The note that says where the mirror is also names the boot. An export that misses the mirror within that boot is refused. (At first it began a sit-out, and a model testing the fix stopped a log with that.) And a mirror of an earlier boot still gives back its votes, but vouches for nothing.
 
 **Cost.** With a mirror on a second disk, files that are restored across a boot now cost a sit-out. Only Linux names its boots, so elsewhere nothing has changed.
 
-**Tests.** `TestAnExportThatCannotSeeTheMirrorBeginsASitOut`, `TestAMirrorOfAnEarlierBootVouchesForNothing`.
+**Tests.** `TestAnExportThatCannotSeeTheMirrorIsRefused`, `TestAMirrorOfAnEarlierBootVouchesForNothing`.
 
 **Still open.** A witness may *run* while its mirror is unmounted, within one boot. Once the mirror is back, it vouches for a backup for 15 s, and later if no peer knows of a newer certificate. `TestBugAMirrorThatWasUnmountedForARunStillVouches` shows it.
 A sit-out at a start that misses its mirror was built, and taken out again. A mirror that was deleted looks the same, so to delete those of intact witnesses would have stopped the log for good.

@@ -40,6 +40,10 @@ The wait of 15 s is the stricter test, and the three cases that left the model w
 - **A mirror on a second disk** is built. A mirror that `HALDEN_MIRROR` names is now synced, so there it outlasts a boot, and tells a snapshot of the data disk what it lacks. No default can choose such a disk, and a snapshot of the whole machine takes both.
 - **Asking a threshold, and not a sample,** was built in a copy: `firstSample` of 2,000, without the two thirds. Below 800 it finds every *certified* statement, but not a lone signature. In the simulator, 475 of 500 witnesses restarted at once. They signed after 905 ms at the median and 1,982 at worst, against 420 and 1,016, and their CPU over 30 s rose by 64%.
   That work grows with the square of the roster, and the run of 2,000 was given up after 400 s. It was not kept. The marked test would still fail: one liar and one snapshot of four are at the bound of the proof.
-- **A first round** would not pass that test either, since the snapshot forgets its promise too. **A hardware counter** was not tried.
+- **A first round** was built in a copy: a witness shows each stamp to 32 peers, and signs once enough have answered. With two thirds it passes the marked test, but only because a witness that hears no peer signs nothing; and with a quarter of 200 dead, nothing was published.
+  With a third, which liars alone can be, `steady` waited 486 ms in place of 302, and a witness's CPU rose by 89%. In `all-degraded-quarter-dead`, 13 ticks of 30 were late, against none. That copy repeated no lost packet. It was not kept.
+- **A doubt at every start** was built in a copy: the witness sits out if the log has gone on without it. The marked test still fails, and `two-hundred-back-on-slow-paths` stopped for good.
+- **Peers now show a starting witness the newest certificate that lists it** ([F2470](F2470-a-key-that-has-run-elsewhere.md)).
+- **A hardware counter** was not tried.
 
 **A limit.** What is left is L1 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

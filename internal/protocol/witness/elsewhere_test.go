@@ -25,6 +25,28 @@ func TestFilesThatWereRestoredInPlaceBeforeTheUpgradeSitOut(t *testing.T) {
 	}
 }
 
+// restoreWithoutTimes leaves no trace but a late write. Meanwhile the log goes on by that many statements.
+func restoreWithoutTimes(t *testing.T, statements int) {
+	m := newMachine(t)
+	m.leftOut = 1
+	head := m.advance(m.head, statements, m.nodes[1:]...)
+	m.Run(2 * cosign.Freshness)
+	m.shell(asVersion6("backup") + ";" + asVersion6("data") + "; cp backup/record.? data")
+	m.boot()
+	m.wantRefusal(m.w, m.proposal(after(head, "b"), 0), SittingOut)
+}
+
+func TestARestoreWithoutTimesBeforeTheUpgradeSitsOutInALogThatHasGoneOn(t *testing.T) {
+	t.Parallel()
+	restoreWithoutTimes(t, 1)
+}
+
+func TestBugARestoreWithoutTimesBeforeTheUpgradeSignsTwiceInALogThatStandsStill(t *testing.T) {
+	if !knownbug.Open(t, "F2002") {
+		restoreWithoutTimes(t, 0)
+	}
+}
+
 // F2473. The first backup is restored whole. Then only the files of one log come from a later one.
 func TestTheFilesOfALaterBackupAreNotMerelyAheadAfterARestore(t *testing.T) {
 	t.Parallel()
@@ -50,20 +72,19 @@ func importTwice(t *testing.T, statements int) {
 	n := newNetwork(t, 4, 3)
 	w, first, second := n.nodes[0], new(disk.Memory), new(disk.Memory)
 	head := n.advance(n.genesis, 2, n.nodes...)
-	file := testnet.Must(ExportTo(w.disk, "the file"))
-	n.check(ImportFrom(first, file, "the file"))
-	n.Kill(w.name)
-	n.leftOut = 1
-	head = n.advance(head, statements, n.nodes[1:]...)
+	file := testnet.Must(Export(w.disk))
+	n.check(Import(first, file))
 	n.restart(w, first)
+	n.leftOut = 1
+	head = n.advance(head, statements, n.nodes...)
 	n.wantPiece(w, n.propose(after(head, "a"), w))
-	n.check(ImportFrom(second, file, "a copy"))
+	n.check(Import(second, file))
 	n.restart(w, second)
 	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
 }
 
 // F2471.
-func TestACopyOfAnExportSitsOutInALogThatHasGoneOn(t *testing.T) { importTwice(t, 1) }
+func TestAnImportSitsOutInALogThatHasGoneOn(t *testing.T) { importTwice(t, 1) }
 
 func TestBugASecondImportSignsTwiceInALogThatStandsStill(t *testing.T) {
 	if !knownbug.Open(t, "F2471") {
@@ -71,12 +92,14 @@ func TestBugASecondImportSignsTwiceInALogThatStandsStill(t *testing.T) {
 	}
 }
 
-func TestACopyOfAnExportSignsAtOnceIfTheLogWaitsForIt(t *testing.T) {
+func TestAnImportSignsAtOnceIfTheLogWaitsForIt(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, moved := n.nodes[0], new(disk.Memory)
 	n.Kill(n.nodes[3].name)
 	head := n.advance(n.genesis, 2, n.nodes[:3]...)
-	n.check(Import(moved, testnet.Must(Export(w.disk))))
+	between := new(disk.Memory) // where it never starts
+	n.check(Import(between, testnet.Must(Export(w.disk))))
+	n.check(Import(moved, testnet.Must(Export(between))))
 	n.restart(w, moved)
 	if n.wantPiece(w, n.propose(after(head, "a"), w)); w.promise.forgetful {
 		t.Error("it is forgetful")
@@ -85,7 +108,7 @@ func TestACopyOfAnExportSignsAtOnceIfTheLogWaitsForIt(t *testing.T) {
 
 // runElsewhere has w0's key sit out on an empty disk, and then sign there. That many certificates list it, and the
 // later ones do not. Its last signature no peer sees. Then it goes back to its first folder, which is intact.
-func runElsewhere(t *testing.T, listed int) {
+func runElsewhere(t *testing.T, listed int, peersRestart bool) {
 	n := newNetwork(t, 4, 3)
 	w := n.nodes[0]
 	head := n.advance(n.genesis, 2, n.nodes...)
@@ -97,6 +120,13 @@ func runElsewhere(t *testing.T, listed int) {
 	head = advance(listed, 0)
 	head = advance(10*cosign.Window, 1)
 	n.wantPiece(w, n.propose(after(head, "a"), w))
+	n.Kill(w.name)
+	for _, peer := range n.nodes[1:] {
+		if peersRestart {
+			n.check(peer.ledger.Sync())
+			n.restart(peer, peer.disk)
+		}
+	}
 	w.disk = home
 	n.start(w)
 	n.RunUntil(time.Second, func() bool { return w.obstacle() == "" })
@@ -106,11 +136,12 @@ func runElsewhere(t *testing.T, listed int) {
 // F2470.
 func TestPeersShowAWitnessThatItsKeyHasSignedElsewhere(t *testing.T) {
 	t.Parallel()
-	runElsewhere(t, 1)
+	runElsewhere(t, 1, false)
+	runElsewhere(t, 1, true)
 }
 
 func TestBugAKeyThatNoCertificateShowsToHaveRunElsewhereSignsTwice(t *testing.T) {
 	if !knownbug.Open(t, "F2470") {
-		runElsewhere(t, 0)
+		runElsewhere(t, 0, false)
 	}
 }

@@ -45,16 +45,17 @@ func (w *Witness) beginSitOut() {
 	w.noteWrite(w.record.save())
 }
 
-// lastSigned says, of the certificates that this process has verified, which is the newest to list each peer.
+// lastSigned says, of the certificates that this process has verified or read, which is the newest to list each peer.
 type lastSigned struct {
 	roster  *cosign.Roster // the latest of theirs; nil before the first
 	numbers []uint64       // by index in it; 0 if none does
+	read    uint64         // how many it has read from the ledger, back from the head at the start
 }
 
 func (l *lastSigned) note(c *cosign.Certificate) {
 	roster := c.Roster()
 	if l.roster == nil || roster.Generation > l.roster.Generation {
-		*l = lastSigned{roster, make([]uint64, len(roster.Witnesses))}
+		l.roster, l.numbers = roster, make([]uint64, len(roster.Witnesses))
 	} else if roster.ID() != l.roster.ID() {
 		return
 	}
@@ -65,10 +66,20 @@ func (l *lastSigned) note(c *cosign.Certificate) {
 	}
 }
 
+// maxReadBack bounds the certificates that [Witness.remind] reads back, in all, after each start.
+const maxReadBack = 3600
+
 // remind sends a starting peer the newest certificate that lists it, if that is between its head and this
 // witness's. Catching up would skip it, and it may be all that shows that the peer's key has run elsewhere.
 func (w *Witness) remind(peer core.Peer, head uint64) (cost int) {
 	l := &w.lastSigned
+	for ; l.read < maxReadBack && w.firstHead-l.read > head; l.read++ {
+		if data, err := w.ledger.CertificateAt(w.firstHead - l.read); err == nil {
+			if c, err := cosign.ParseCertificate(w.roster, data); err == nil {
+				l.note(c)
+			}
+		}
+	}
 	if l.roster == nil {
 		return 0
 	}

@@ -76,18 +76,6 @@ func DeclareRestore(fsys disk.FS) error {
 	})
 }
 
-// SitOut has the witness sit out, here or wherever its record is exported to.
-func SitOut(fsys disk.FS) error {
-	err := amend(fsys, func(r *record) error {
-		r.sitOut()
-		return nil
-	})
-	if errors.Is(err, errNoRecord) {
-		return nil
-	}
-	return err
-}
-
 // AcceptCopy spares the folder the sit-out that it owes only for being a copy. It is for a
 // network on one machine that has been copied whole, and of which no other part remembers more.
 func AcceptCopy(fsys disk.FS) error {
@@ -133,8 +121,6 @@ type export struct {
 	record entries
 	keeper *keeperFile // nil if it was damaged under an earlier release, or the witness of version 6
 	owner  owner       // zero if an earlier release wrote the file
-
-	identity string // of the file that it was written to, or ""
 }
 
 func (e *export) Code(c *wire.Codec) {
@@ -145,9 +131,6 @@ func (e *export) Code(c *wire.Codec) {
 		}
 		if c.More(true) {
 			e.owner.Code(c)
-		}
-		if c.More(e.identity != "") {
-			c.String(&e.identity, math.MaxInt)
 		}
 	}
 }
@@ -164,10 +147,7 @@ func (e *entries) Code(c *wire.Codec) {
 //
 // Export can be repeated, but nothing here shows whether the first file was lost or
 // was used. So the second is a backup, and whoever imports it sits out.
-func Export(fsys disk.FS) ([]byte, error) { return ExportTo(fsys, "") }
-
-// ExportTo is [Export] for a file of that [disk.Identity].
-func ExportTo(fsys disk.FS, identity string) ([]byte, error) {
+func Export(fsys disk.FS) ([]byte, error) {
 	r, err := openRecord(fsys, time.Time{})
 	if r != nil {
 		defer r.log.Close()
@@ -180,7 +160,7 @@ func ExportTo(fsys disk.FS, identity string) ([]byte, error) {
 		return nil, err
 	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), r.owner, identity}))
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), r.owner}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -188,13 +168,9 @@ func ExportTo(fsys disk.FS, identity string) ([]byte, error) {
 	return file, nil
 }
 
-// Import puts an exported signing record in a folder that has none. Another copy may have been
-// imported before, so the witness sits out if the log has gone on since the export.
-func Import(fsys disk.FS, file []byte) error { return ImportFrom(fsys, file, "") }
-
-// ImportFrom is [Import] from a file of that [disk.Identity], which the caller must then
-// delete. The very file that was given to [ExportTo] needs no sit-out.
-func ImportFrom(fsys disk.FS, file []byte, identity string) error {
+// Import puts an exported signing record in a folder that has none. The file or a copy may have
+// been imported before, so the witness sits out if the log has gone on since the export.
+func Import(fsys disk.FS, file []byte) error {
 	r, keeper, err := parseExport(file)
 	if err != nil {
 		return err
@@ -204,9 +180,7 @@ func ImportFrom(fsys disk.FS, file []byte, identity string) error {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
-	if !isTheOnlyExport(r, identity) && !r.SittingOut && !r.inDoubt() {
-		r.owner.Unless, r.owner.Moved = r.reach()+1, true
-	}
+	r.doubtMildly()
 	return install(fsys, r, keeper)
 }
 
@@ -234,7 +208,7 @@ func parseExport(file []byte) (r *record, _ *keeperFile, _ error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("not a whole exported signing record: %w", err)
 	}
-	if r.owner, r.exportedTo = e.owner, e.identity; r.origin() == "" && !neverUsed(r) {
+	if r.owner = e.owner; r.origin() == "" && !neverUsed(r) {
 		r.sitOut() // it may be of any log
 	}
 	return r, cmp.Or(e.keeper, lostKeeper()), nil

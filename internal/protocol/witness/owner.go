@@ -23,22 +23,15 @@ type owner struct {
 	Origin string
 	// Unless, if not 0, says that the record is the newest unless the log has reached that number: see [vouchedUnless].
 	Unless uint64
-	// Moved says that the doubt is about a copy of an exported file.
-	Moved bool
+	// Mild says that the files are most likely the newest, as after an import or an upgrade: see [heardEnough].
+	Mild bool
 }
 
 func (o *owner) Code(c *wire.Codec) {
 	wire.List(c, &o.Keys, math.MaxInt, func(key *cosign.PublicKey) { c.Fixed(key[:]) })
 	c.String(&o.Origin, math.MaxInt)
-	wire.Number(c, &o.Unless)
-}
-
-// An ownerFile is an owner as its own file has it. An export leaves out the last field.
-type ownerFile struct{ *owner }
-
-func (o ownerFile) Code(c *wire.Codec) {
-	if o.owner.Code(c); c.More(o.Moved && o.Unless != 0) {
-		c.Bool(&o.Moved)
+	if wire.Number(c, &o.Unless); c.More(o.Mild && o.Unless != 0) {
+		c.Bool(&o.Mild)
 	}
 }
 
@@ -52,14 +45,14 @@ func readOwner(fsys disk.FS) (*owner, error) {
 	}
 	data, err := disk.Unseal(ownerFormat, sealed)
 	if o := new(owner); err == nil {
-		return o, wire.Unmarshal(data, ownerFile{o})
+		return o, wire.Unmarshal(data, o)
 	}
 	return nil, fmt.Errorf("%s: %w", ownerName, err)
 }
 
 // saveOwner returns nil only if the record's owner is on disk.
 func (r *record) saveOwner() error {
-	data := wire.Marshal(ownerFile{&r.owner})
+	data := wire.Marshal(&r.owner)
 	if slices.Equal(data, r.savedOwner) {
 		return nil
 	}

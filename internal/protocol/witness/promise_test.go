@@ -265,8 +265,9 @@ func TestAnOperatorsWordOutranksTheMirror(t *testing.T) {
 
 func (n *network) move(w *node, change func(file []byte) []byte) {
 	n.Kill(w.name)
-	file, moved := testnet.Must(ExportTo(w.disk, "the file")), new(disk.Memory)
-	n.check(ImportFrom(moved, change(file), "the file"))
+	file, moved := testnet.Must(Export(w.disk)), new(disk.Memory)
+	n.check(Import(moved, change(file)))
+	n.check(amend(moved, func(r *record) error { r.owner.Unless = 0; return nil })) // as if its sample had answered
 	n.restart(w, moved)
 }
 

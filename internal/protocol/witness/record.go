@@ -77,7 +77,6 @@ type record struct {
 	recordHeader
 	owner      owner
 	savedOwner []byte // its encoding on disk; nil if the folder has never had one
-	exportedTo string // the identity of the file that the export wrote, if the record comes from one
 
 	fsys   disk.FS
 	log    *disk.Log // on disk: the header, and then the votes
@@ -104,7 +103,7 @@ var errNoRecord = errors.New("the data folder has no usable signing record")
 // returned is an unsaved one that sits out. One that was restored from a backup is unsaved too, and sits
 // out or is in doubt. certified is the time of the newest certificate in the folder, if the caller knows it.
 func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
-	placed, err := disk.PlacedAt(fsys, recordName)
+	placed, written, err := disk.PlacedAt(fsys, recordName)
 	if err != nil {
 		return nil, fmt.Errorf("signing record: %w", err)
 	}
@@ -138,7 +137,7 @@ func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
 	}
 	r.fsys, r.log = fsys, log
 	if o != nil {
-		r.owner, r.savedOwner = *o, wire.Marshal(ownerFile{o})
+		r.owner, r.savedOwner = *o, wire.Marshal(o)
 	}
 	if !proven && !r.SittingOut {
 		r.sitOut()
@@ -146,7 +145,17 @@ func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
 			r.spare(vouchedUnless(r, 0))
 		}
 	}
+	if origin == disk.Unmarked && o == nil && !writtenWithItsContents(written, r, certified) {
+		r.doubtMildly()
+	}
 	return r, damage
+}
+
+// doubtMildly has the witness sit out if its sample shows that the log has gone on without it.
+func (r *record) doubtMildly() {
+	if !r.SittingOut && !r.inDoubt() {
+		r.owner.Unless, r.owner.Mild, r.unsaved = r.reach()+1, true, true
+	}
 }
 
 // sitOut begins a sit-out that nothing spares.
@@ -154,7 +163,7 @@ func (r *record) sitOut() { r.SittingOut, r.Excused, r.restored, r.unsaved = tru
 
 // spare takes back the sit-out of a record that is a copy, on the condition in unless: see [owner].
 func (r *record) spare(unless uint64) {
-	r.SittingOut, r.restored, r.owner.Unless, r.owner.Moved = false, false, unless, false
+	r.SittingOut, r.restored, r.owner.Unless, r.owner.Mild = false, false, unless, false
 }
 
 // lastStamped returns the time of the newest vote, or since if that is later.

@@ -14,6 +14,11 @@ func bornBeforeItsContents(placed time.Time, r *record, certified time.Time) boo
 	return !placed.IsZero() && placed.Before(r.lastStamped(certified))
 }
 
+// A write long after their newest stamp may be that of a restart, or of a restore that kept no times.
+func writtenWithItsContents(written time.Time, r *record, certified time.Time) bool {
+	return written.Sub(r.lastStamped(certified)) <= cosign.Freshness
+}
+
 // A record speaks only for the key that it was made for, and those that it has seen as the next ones.
 func ofAnotherKey(o *owner, key cosign.PublicKey) bool {
 	return len(o.Keys) > 0 && !slices.Contains(o.Keys, key)
@@ -33,13 +38,8 @@ func vouchedUnless(r *record, idle time.Duration) uint64 {
 	return r.reach() + 1
 }
 
-// An import deletes its file, so the one that the export wrote is imported only once. A copy may have been imported before.
-func isTheOnlyExport(r *record, identity string) bool {
-	return identity != "" && identity == r.exportedTo
-}
-
 // To believe that the log has not gone on, the witness must hear from seven in eight of its circle. Two thirds could all be behind.
-// One that has moved has lost nothing, and so must not keep a log that has a threshold waiting for more.
+// A mild doubt must not keep a log that has a threshold waiting for more.
 func heardEnough(o *owner, circle []sampled) bool {
 	silent := 0
 	for _, m := range circle {
@@ -47,5 +47,5 @@ func heardEnough(o *owner, circle []sampled) bool {
 			silent++
 		}
 	}
-	return o.Moved || 8*silent <= len(circle)
+	return o.Mild || 8*silent <= len(circle)
 }

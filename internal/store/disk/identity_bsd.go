@@ -5,18 +5,16 @@ package disk
 import (
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// identify looks at a file in dir. An inode's number is soon used again, so its time of birth goes with it.
-func identify(dir *os.File, name string) (Identity, error) {
+// Identity implements [FS]. An inode's number is soon used again, so its time of birth goes with it.
+func (d *Folder) Identity(name string) (Identity, error) {
 	var s unix.Stat_t
-	if err := unix.Stat(filepath.Join(dir.Name(), name), &s); err != nil {
-		return Identity{}, &fs.PathError{Op: "stat", Path: filepath.Join(dir.Name(), name), Err: err}
+	if err := unix.Stat(d.path(name), &s); err != nil {
+		return Identity{}, &fs.PathError{Op: "stat", Path: d.path(name), Err: err}
 	}
 	if s.Btim.Sec <= 0 {
 		return Identity{}, nil

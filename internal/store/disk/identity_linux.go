@@ -4,30 +4,28 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// identify looks at a file in dir. An inode's number is soon used again, so its time of birth goes with it. A file
+// Identity implements [FS]. An inode's number is soon used again, so its time of birth goes with it. A file
 // system that keeps no such time may have handles for NFS, which tell the uses of one number apart too.
-func identify(dir *os.File, name string) (Identity, error) {
+func (d *Folder) Identity(name string) (Identity, error) {
 	var s unix.Statx_t
-	if err := unix.Statx(int(dir.Fd()), name, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s); err != nil {
-		return Identity{}, &fs.PathError{Op: "statx", Path: filepath.Join(dir.Name(), name), Err: err}
+	if err := unix.Statx(int(d.dir.Fd()), name, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s); err != nil {
+		return Identity{}, &fs.PathError{Op: "statx", Path: d.path(name), Err: err}
 	}
 	id := Identity{Changed: time.Unix(s.Ctime.Sec, int64(s.Ctime.Nsec)), Written: time.Unix(s.Mtime.Sec, int64(s.Mtime.Nsec))}
 	if s.Mask&unix.STATX_BTIME != 0 && s.Btime.Sec > 0 {
 		id.Word, id.Born = fmt.Sprintf("%x-%x-%x", s.Ino, s.Btime.Sec, s.Btime.Nsec), time.Unix(s.Btime.Sec, int64(s.Btime.Nsec))
 		return id, nil
 	}
-	switch handle, _, err := unix.NameToHandleAt(int(dir.Fd()), name, 0); {
+	switch handle, _, err := unix.NameToHandleAt(int(d.dir.Fd()), name, 0); {
 	case errors.Is(err, errors.ErrUnsupported) || err == unix.EPERM: // the second is a sandbox's answer
 		return Identity{}, nil
 	case err != nil:
-		return Identity{}, &fs.PathError{Op: "name_to_handle_at", Path: filepath.Join(dir.Name(), name), Err: err}
+		return Identity{}, &fs.PathError{Op: "name_to_handle_at", Path: d.path(name), Err: err}
 	default:
 		id.Word = fmt.Sprintf("%x-%08x", s.Ino, Checksum(handle.Bytes()))
 		return id, nil

@@ -2,7 +2,5 @@
 
 package disk
 
-import "os"
-
-// identify cannot tell files apart.
-func identify(*os.File, string) (Identity, error) { return Identity{}, nil }
+// Identity implements [FS], but cannot tell files apart.
+func (d *Folder) Identity(string) (Identity, error) { return Identity{}, nil }

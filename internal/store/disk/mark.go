@@ -152,21 +152,23 @@ func (l *Log) Remark() error {
 
 // PlacedAt returns when a log's files and their folder's claim were last made, or overwritten by a tool. Nothing writes
 // to the claim, and the log's own writes set both of a file's times. To open the log is such a write, so this comes first.
-// The time is zero if the file system cannot tell.
-func PlacedAt(fsys FS, log string) (time.Time, error) {
+// written is the time of the last such write, which a plain copy may have made too. Both are zero if the file system cannot tell.
+func PlacedAt(fsys FS, log string) (placed, written time.Time, err error) {
 	var times []time.Time
 	for _, name := range []string{logFile(log, 0), logFile(log, 1), identityFile} {
 		id, err := fsys.Identity(name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return time.Time{}, err
+			return placed, written, err
 		} else if id.Word == "" {
-			return time.Time{}, nil
+			return placed, written, nil
 		}
 		if times = append(times, id.Born); name == identityFile || !id.Changed.Equal(id.Written) {
 			times = append(times, id.Changed)
+		} else if id.Written.After(written) {
+			written = id.Written
 		}
 	}
-	return slices.MaxFunc(times, time.Time.Compare), nil
+	return slices.MaxFunc(times, time.Time.Compare), written, nil
 }
 
 // hasPassed reports whether the log can have got to where it is from that position.
