@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -87,6 +88,11 @@ func newNetwork(t testing.TB, witnesses, threshold int) *network {
 		return m, 10 * time.Millisecond
 	}
 	n.startAuthority()
+	var addresses []string
+	for _, w := range n.keys.Roster.Witnesses {
+		addresses = append(addresses, w.Name+":1")
+	}
+	n.book = directory.Paginate(n.keys.Roster, addresses)
 	for i := range witnesses {
 		n.add(core.Witness(n.keys.Roster, i), Config{Signer: n.keys.Keys[i], TransportKey: n.keys.TransportKeys[i]})
 	}
