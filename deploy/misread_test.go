@@ -61,6 +61,7 @@ func TestUnboundAnswersRightForZonesThatItWouldMisread(t *testing.T) {
 		{"unsigned", "* A 192.0.2.80\nshop.co NS ns\n", "", "free.co A", "NXDOMAIN 0"},
 		{"unsigned", "a.*.w TXT x\n", "", "free.w A", "NOERROR 0"},
 		{"NSEC", "alias CNAME host.kid\nhost.kid A 192.0.2.66\n", "", "alias A", "NOERROR 3"},
+		{"NSEC", "twin DNAME kid\nhost.kid A 192.0.2.66\n", "", "host.twin A", "NOERROR 4"},
 		{"NSEC", "", "ns.kid", "kid0 A", "NXDOMAIN ad 0"},
 	} {
 		for _, apex := range []string{".", "tld."} {

@@ -15,6 +15,7 @@ type Shape struct {
 	empties   *tally // those of them that have no records themselves
 	wildcards *tally // the names P: the names with records at or below *.P
 	targets   *tally // the names at or below the apex: the CNAME records that lead to each
+	redirects *tally // the same, for DNAME records
 }
 
 // Next returns the shape of s, whose records must be well-formed and lie under one SOA record. The cost follows the difference.
@@ -23,10 +24,11 @@ func (old *Shape) Next(s *snapshot.Snapshot) *Shape {
 	if old == nil || old.apex != z.apex {
 		old = &Shape{view: view{snapshot: snapshot.Empty()}}
 	}
-	parents, wildcards, targets := adder{sum: old.parents}, adder{sum: old.wildcards}, adder{sum: old.targets}
+	parents, wildcards, targets, redirects := adder{sum: old.parents}, adder{sum: old.wildcards}, adder{sum: old.targets}, adder{sum: old.redirects}
 	var touched adder // the names that may have become empty non-terminals, or ceased to be
 	for d := range snapshot.Differences(old.snapshot, s) {
-		targets.add(append(z.targetsIn(d.Old, -1), z.targetsIn(d.New, 1)...))
+		targets.add(z.targetsIn(d, dns.TypeCNAME))
+		redirects.add(z.targetsIn(d, dns.TypeDNAME))
 		sign := oneIf(Exists(d.New)) - oneIf(Exists(d.Old))
 		for name := d.Name; sign != 0 && len(name) > len(z.apex); name = name.Parent() {
 			if name != d.Name {
@@ -40,7 +42,7 @@ func (old *Shape) Next(s *snapshot.Snapshot) *Shape {
 			}
 		}
 	}
-	z.parents, z.wildcards, z.targets = parents.result(), wildcards.result(), targets.result()
+	z.parents, z.wildcards, z.targets, z.redirects = parents.result(), wildcards.result(), targets.result(), redirects.result()
 	empties := adder{sum: old.empties}
 	for key := range touched.result().from("") {
 		empty := z.parents.count(key) > 0 && !Exists(s.Lookup(nameAt(key)))
@@ -59,15 +61,23 @@ func oneIf(b bool) int {
 	return 0
 }
 
-func (z *Shape) targetsIn(records []snapshot.Record, sign int) []counted {
-	for _, r := range records {
-		if r.Type == dns.TypeCNAME {
-			if target := snapshot.Name(canonical(r)); target.Within(z.apex) {
-				return []counted{{nameKey(target), sign}}
+// targetsIn returns the terms of a name's aliases of one type. A DNAME record that leads above the zone leads into it.
+func (z *Shape) targetsIn(d snapshot.Difference, rrtype uint16) (terms []counted) {
+	for i, records := range [2][]snapshot.Record{d.Old, d.New} {
+		for _, r := range records {
+			if r.Type != rrtype {
+				continue
+			}
+			target := snapshot.Name(canonical(r))
+			if rrtype == dns.TypeDNAME && z.apex.Within(target) {
+				target = z.apex
+			}
+			if target.Within(z.apex) {
+				terms = append(terms, counted{nameKey(target), 2*i - 1})
 			}
 		}
 	}
-	return nil
+	return terms
 }
 
 // WildcardAt returns the wildcard that stands for the absent names below a name.
@@ -85,6 +95,11 @@ func (z *Shape) MisleadsUnbound() error {
 		name := nameAt(key)
 		if n := z.lookup(name); len(n.records) > 0 && (n.hidden || name != z.apex && has(n.records, dns.TypeNS)) {
 			return fmt.Errorf("an alias leads to %v, for which the zone does not answer", name)
+		}
+	}
+	for key := range z.redirects.from("") {
+		if name := nameAt(key); name == z.apex || z.HasBelow(name) {
+			return fmt.Errorf("a DNAME record leads to the names below %v, which may be glue", name)
 		}
 	}
 	if z.wildcards == nil {
