@@ -139,8 +139,8 @@ func TestTheGateTakesTheRecordsThatBINDTakes(t *testing.T) {
 	}
 	said, _ := output("named-checkzone", "-k", "ignore", "-i", "none", "z0.", write(t, filepath.Join(t.TempDir(), "zone"), file.String()))
 	refusals := map[int]string{}
-	for _, m := range regexp.MustCompile(`dns_rdata_fromtext: \S+/zone:(\d+):(.*)`).FindAllStringSubmatch(said, -1) {
-		refusals[must(strconv.Atoi(m[1]))-1] = m[2]
+	for _, m := range regexp.MustCompile(`dns_rdata_fromtext: \S+/zone:(\d+):(.*)|/zone:(\d+):(.*obsolete.*)`).FindAllStringSubmatch(said, -1) {
+		refusals[must(strconv.Atoi(m[1]+m[3]))-1] = m[2] + m[4]
 	}
 	for i, e := range edits {
 		if err := gateRefusal(bare, e); err == nil && refusals[i] != "" {
@@ -180,9 +180,23 @@ func drawShapes() (zones []*snapshot.Snapshot) {
 	return zones
 }
 
+// exportRefusal returns what BIND says against a zone's file, or nothing if it loads that.
+func exportRefusal(t *testing.T, z *snapshot.Snapshot) string {
+	var file strings.Builder
+	must(0, zone.Write(&file, z))
+	said, err := output("named-checkzone", "-k", "ignore", "-i", "none", zone.FindApex(z).String(), write(t, filepath.Join(t.TempDir(), "zone"), file.String()))
+	if err == nil {
+		return ""
+	} else if !strings.Contains(said, "not loaded due to errors") {
+		t.Fatalf("named-checkzone: %v: %s", err, said)
+	}
+	return said
+}
+
 // Every server loads each zone that the gate takes, and some server refuses each of the others.
+// BIND gets each shape twice: by transfer, and as a file.
 func TestTheGateTakesTheZonesThatAllServersTake(t *testing.T) {
-	need(t, "named", "knotd", "nsd", "unbound")
+	need(t, "named", "named-checkzone", "knotd", "nsd", "unbound")
 	t.Parallel()
 	zones, bare := drawShapes(), bareZone(0)
 	records := slices.DeleteFunc(drawRecords(*recordSeed, *recordsOfEach/4), func(e snapshot.Edit) bool { return gateRefusal(bare, e) != nil })
@@ -193,6 +207,14 @@ func TestTheGateTakesTheZonesThatAllServersTake(t *testing.T) {
 	}
 	for i, z := range zones {
 		refusal := gateRefusal(bareZone(i), snapshot.Diff(bareZone(i), z)...)
+		if i > 0 {
+			if said := exportRefusal(t, z); said != "" {
+				if refusal == nil {
+					t.Errorf("the gate takes z%d, and BIND says of its file: %s", i, said)
+				}
+				continue
+			}
+		}
 		eventually(t, func() error {
 			for name, server := range running {
 				logged := strings.ReplaceAll(stockServers[name].refusal, "ZONE", fmt.Sprint("z", i))
