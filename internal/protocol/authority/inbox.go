@@ -184,7 +184,7 @@ func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 		return true, errKeyUsed
 	case number != 0: // the key may be forgotten before the last copy comes, so the leader must refuse them all
 		q.conflicts = true
-	case known && holder.Sum == q.change.Sum && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
+	case known && holder.Sum == q.change.Sum && holder.KeepsItsSum() && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
 		return q.early, ErrPending
 	}
 	return false, errWaiting // another with its key may yet be lost, and this one be taken in its place

@@ -91,6 +91,16 @@ func open(data []byte) (opened []byte, ttls string) {
 // Answers reports whether p is of the change that was sent with that sum, as far as a sum can show it.
 func (p Print) Answers(sum [16]byte) bool { return sum == p.Sum || p.ttls != "" && sum == p.open }
 
+// KeepsItsSum reports whether whatever a gate makes of p [Print.Answers] its sum. That is not so if it gives some TTLs, and leaves others open.
+func (p Print) KeepsItsSum() bool {
+	for i := 0; i < len(p.ttls); i += ttlSize {
+		if p.ttls[i] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // IsOf reports whether p is the change that was sent, or that with its open TTLs filled in.
 func (p Print) IsOf(sent Print) bool {
 	if sent.ttls == "" || sent.open != p.open {
