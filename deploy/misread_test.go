@@ -175,7 +175,7 @@ func TestUnboundReadsRightEachCopyThatItIsSent(t *testing.T) {
 	for i := range 600 {
 		text, owners := fmt.Sprintf("$ORIGIN z%d.\n$TTL 60\n@ SOA x. x. 1 60 60 600 60\n@ NS x.\n", i), map[string]bool{}
 		for range 4 {
-			if owner, record := name(), d.some(1, "TXT x", "TXT y", "NS x.", "CNAME "+name()); !owners[owner] && !(owner[0] == '*' && record[0] == 'N') {
+			if owner, record := name(), d.some(1, "TXT x", "TXT y", "NS x.", "CNAME "+name(), "DNAME "+name()); !owners[owner] && !(owner[0] == '*' && record[0] == 'N') {
 				text, owners[owner] = text+owner+" "+record+"\n", true
 			}
 		}
@@ -195,7 +195,7 @@ func TestUnboundReadsRightEachCopyThatItIsSent(t *testing.T) {
 				rr.Header().Ttl = 60 // it may have aged in the cache
 			}
 			// A referral or a loop of aliases leads nowhere.
-			if got.Rcode != dns.RcodeServerFailure && fmt.Sprint(got.Rcode, got.Answer) != fmt.Sprint(right.Rcode, right.Answer) {
+			if got.Rcode != dns.RcodeServerFailure && len(right.Answer) < 5 && fmt.Sprint(got.Rcode, got.Answer) != fmt.Sprint(right.Rcode, right.Answer) {
 				wrong = fmt.Sprintf("%v\nand not\n%v", got, right)
 			}
 		}

@@ -38,7 +38,7 @@ Three ways were played with 1.17.1 and files made by hand, each on an unsigned z
 A stub zone also lets [a dishonest parent](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md) in, and for the root, any `root-hints` line goes round it. So **the copy stays for zones that Unbound reads right,** such as the real root, and `setup` gives the others a stub zone.
 Halden answers that with the light resolver's algorithm, and an index of the names that have others below them. On eight drawn zones, all 31,600 answers were those of stock servers. It goes on for as long in an outage of the log as a copy would.
 
-The same index tells the two kinds of zone apart. Of 600 small drawn zones, unsigned, it passed 214, and Unbound answered none of those wrongly. Of the other 386, thirty questions found a wrong answer in 259.
+The same index tells the two kinds of zone apart. Of 600 small drawn zones, unsigned and without DNAME records, its first version passed 214, and Unbound answered none of those wrongly. Of the other 386, thirty questions found a wrong answer in 259.
 
 **To hold back** a version that would mislead an Unbound with a copy was built too. No wrong answer was then left. But five of our tests stopped: in four, a wildcard was added to the example zone, and in one, a registrant's alias led to a delegation.
 One record would freeze the whole zone, takedowns too, which is worse than a few wrong names. So that case only fails `/readyz`.

@@ -8,7 +8,7 @@
 
 **Fix.** `halden resolver` knows which zones Unbound would misread. For those, `setup` gives Unbound a stub zone, and halden answers it from its own copy. `/readyz` fails while Unbound has a copy of such a zone. [The options](../what-unbound-may-cache.md#a-whole-copy).
 
-The first fix counted only CNAME records as aliases. A model testing it found that a DNAME record leads into glue too.
+The first fix counted only CNAME records as aliases. A model testing it found that a DNAME record leads into glue too. Drawn zones then showed that of two cuts or DNAME records above a name, Unbound goes by the lower.
 
 **Cost,** for such zones only. Unbound fails while halden is down or has stopped on evidence. It has what a light resolver's Unbound has: SERVFAIL for the NS records of an apex other than the root, and [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md). For the root it may have no `root-hints`.
 For every zone, a start reads all names once more.

@@ -16,6 +16,7 @@ type Shape struct {
 	wildcards *tally // the names P: the names with records at or below *.P
 	targets   *tally // the names at or below the apex: the CNAME records that lead to each
 	redirects *tally // the same, for DNAME records
+	overCuts  *tally // the names below the apex: the names below each that have NS or DNAME records
 }
 
 // Next returns the shape of s, whose records must be well-formed and lie under one SOA record. The cost follows the difference.
@@ -25,10 +26,16 @@ func (old *Shape) Next(s *snapshot.Snapshot) *Shape {
 		old = &Shape{view: view{snapshot: snapshot.Empty()}}
 	}
 	parents, wildcards, targets, redirects := adder{sum: old.parents}, adder{sum: old.wildcards}, adder{sum: old.targets}, adder{sum: old.redirects}
+	overCuts := adder{sum: old.overCuts}
 	var touched adder // the names that may have become empty non-terminals, or ceased to be
 	for d := range snapshot.Differences(old.snapshot, s) {
 		targets.add(z.targetsIn(d, dns.TypeCNAME))
 		redirects.add(z.targetsIn(d, dns.TypeDNAME))
+		if change := oneIf(hidesBelow(d.New)) - oneIf(hidesBelow(d.Old)); change != 0 {
+			for above := range z.above(d.Name) {
+				overCuts.add([]counted{{nameKey(above), change}})
+			}
+		}
 		sign := oneIf(Exists(d.New)) - oneIf(Exists(d.Old))
 		for name := d.Name; sign != 0 && len(name) > len(z.apex); name = name.Parent() {
 			if name != d.Name {
@@ -50,7 +57,7 @@ func (old *Shape) Next(s *snapshot.Snapshot) *Shape {
 			empties.add([]counted{{key, change}})
 		}
 	}
-	z.empties = empties.result()
+	z.empties, z.overCuts = empties.result(), overCuts.result()
 	return z
 }
 
@@ -100,6 +107,11 @@ func (z *Shape) MisleadsUnbound() error {
 	for key := range z.redirects.from("") {
 		if name := nameAt(key); name == z.apex || z.HasBelow(name) {
 			return fmt.Errorf("a DNAME record leads to the names below %v, which may be glue", name)
+		}
+	}
+	for key := range z.overCuts.from("") {
+		if name := nameAt(key); hidesBelow(z.snapshot.Lookup(name)) { // Unbound goes by the lowest
+			return fmt.Errorf("%v hides another delegation or DNAME record", name)
 		}
 	}
 	if z.wildcards == nil {
