@@ -67,7 +67,7 @@ func (r source) isForeign(l *wire.Label, f *paxos.Findings) bool {
 	if !r.setIsWhole(f) {
 		return f.Orders.IsSpent(id)
 	}
-	if r.leading != nil && r.allHaveAnswered(f) && !r.orders().IsSpent(id) {
+	if r.leading != nil && r.allHaveAnswered(f) && !r.orders().IsSpent(id) && l.SignedBy(r.Roster) {
 		o := r.orders().Clone()
 		o.Spend(id)
 		r.revise(o, false)
