@@ -24,4 +24,4 @@ Such small counts hardly tell the rows apart. The last was kept because it ends 
 **Tests.** `a-lossy-leader-is-late` fails without either rule. `a-lossy-leader-has-luck`, which is seed 2039, has come to pass through other changes, with 93 ms to spare. `a-lossy-leader-has-more-luck`, which is seed 4124, has come to pass too, as seed 5300 did when [F1844](F1844-a-leader-hashed-its-first-zone.md) moved its timing. So `TestALossyLeaderWithLuckyBeatsIsNotLate` writes the luck out.
 
 **The rest.** With lucky beats, only keepalives show the loss. They came four times a second, and were counted by the gaps between them, so a standby that had given the leader up hid the loss by sending more.
-They are now numbered, and go every 60 ms while a statement is overdue. That test had a gap of over 4 s in 20 of its 100 seeds, and now has none. The simulator's case, of one seed in a thousand, was played with only 45 seeds.
+They are now numbered, and go every 60 ms while a statement is overdue. That test had a gap of over 4 s in 20 of its 100 seeds, and now has none. The simulator's case, of one seed in a thousand, was played with only 205 seeds, of which none was late.
