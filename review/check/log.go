@@ -11,6 +11,9 @@ import (
 	"halden.example/review/format"
 )
 
+// A change of the authority's key may lower the log's limit, but not below this, or twice the zone before it.
+const leastLimit = 1 << 29
+
 // A published statement has been replayed.
 type published struct {
 	limit    uint64 // 0 unless the statement has one
@@ -97,7 +100,7 @@ func (c *checker) replay() error {
 				p.roster = next
 			}
 		}
-		if p.limit = s.Limit; p.limit < last.limit && p.roster.SameAuthority(last.roster) {
+		if p.limit = s.Limit; p.limit < last.limit && (p.roster.SameAuthority(last.roster) || p.limit < max(leastLimit, 2*last.snapshot.Size())) {
 			c.violate(InOrder, "statement %d lowers the log's limit", number)
 		}
 		c.log = append(c.log, p)

@@ -26,6 +26,17 @@ func (t *Trie) Root() Hash {
 	return t.hash
 }
 
+// Size returns the bytes of the entries that are not hidden.
+func (t *Trie) Size() uint64 {
+	switch {
+	case t == nil:
+		return 0
+	case t.name != "":
+		return uint64(len(sized([]byte(t.name), appendRecords(nil, t.records))))
+	}
+	return t.sides[0].Size() + t.sides[1].Size()
+}
+
 func turn(name string, depth int) int {
 	path := Sum([]byte(name))
 	return int(path[depth/8] >> (7 - depth%8) & 1)
