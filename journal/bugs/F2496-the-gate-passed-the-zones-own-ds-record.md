@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestWhatBINDWouldNotLoadFromAnExportIsRefused`.
+**Test.** `TestWhatBINDWouldNotLoadFromAnExportIsRefused`. The two tests that hold the gate against stock servers failed after this fix: one missed BIND's message for an obsolete type, and the other gave BIND no file. Both verdicts now count, for the gate and against it.

@@ -25,7 +25,7 @@ func Publishable(s, last *snapshot.Snapshot) (_ *snapshot.Snapshot, err error) {
 			return nil, err
 		}
 	}
-	if s, err = withoutShadowed(s, last); err != nil {
+	if s, err = withoutShadowed(s); err != nil {
 		return nil, err
 	}
 	return WithoutSpares(s, last)

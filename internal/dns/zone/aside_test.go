@@ -83,7 +83,11 @@ func TestALabelThatIsAHashStopsNoZoneWithZONEMD(t *testing.T) {
 	for _, c := range []struct {
 		optOut, record string
 		stays          bool
-	}{{"off", "NS a.", true}, {"on", "NS a.", false}, {"on", "CNAME a.", false}} {
+	}{
+		{"off", "NS a.", true}, {"on", "NS a.", false}, {"on", "CNAME a.", false},
+		{"on", "NS ns." + hash("good.test.") + "\nns." + hash("good.test.") + " 60 A 192.0.2.1", true},
+		{"on", "NS a.\na.b." + hash("good.test.") + " 60 A 192.0.2.1", true},
+	} {
 		signed := knotSigns(t, "    zonemd-generate: zonemd-sha384\n", "good.test. 60 TXT a\n"+hash("good.test.")+" 60 "+c.record+"\n",
 			"    nsec3: on\n    nsec3-salt-length: 0\n    nsec3-iterations: 0\n    nsec3-opt-out: "+c.optOut+"\n")
 		s := must(Publishable(signed, nil))

@@ -53,7 +53,7 @@ func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 			err = fmt.Errorf("the ZONEMD record is for serial %d, but the zone's is %d", z.Serial, soa.Serial)
 		case len(known) == 0:
 		case z.Digest != hex.EncodeToString(Digest(s, apex, digestHashes[z.Hash]())) &&
-			!(SealsOf(s).DNSSEC && z.Digest == hex.EncodeToString(digestOf(s, apex, digestHashes[z.Hash](), asKnotDigests))):
+			!(SealsOf(s).DNSSEC && z.Digest == hex.EncodeToString(digestOf(s, apex, digestHashes[z.Hash](), shadowsOf(s).asKnotDigests))):
 			err = errors.New("the ZONEMD record does not match the zone")
 		default:
 			return nil
