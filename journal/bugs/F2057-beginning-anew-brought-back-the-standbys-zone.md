@@ -11,3 +11,5 @@
 **Cost.** After such an order, if all replicas restart while the primary is dead and the standby is ahead, they wait for its next version, with an alarm.
 
 **Test.** `TestBeginningAnewBringsBackNoOldZoneOfTheStandbys`.
+
+The rule of [F2497](F2497-an-old-zone-came-back-after-an-order.md) has since replaced this fix's way to tell which server is old.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestBeginningAnewLeavesTheStandbyWhateverComesBetween`.
+
+The rule of [F2497](F2497-an-old-zone-came-back-after-an-order.md) has since replaced this fix's way to tell which server is old.

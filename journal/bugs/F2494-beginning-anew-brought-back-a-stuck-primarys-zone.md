@@ -11,3 +11,5 @@
 **Cost.** If one server has been silent ever since `halden serial`, and the other gets two versions ahead while no replica runs, its next version is awaited, with an alarm.
 
 **Test.** `TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary`.
+
+The rule of [F2497](F2497-an-old-zone-came-back-after-an-order.md) has since replaced this fix's way to tell which server is old.

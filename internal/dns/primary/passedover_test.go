@@ -44,6 +44,8 @@ func TestBeginningAnewBringsBackNoOldZoneOfTheStandbys(t *testing.T) {
 				}
 				p.load("2 next")
 				p.after(pollEvery, "2 next")
+				standby.load("2 next")
+				pass(pollEvery)
 				p.load("")
 				standby.load("3 mended")
 				p.after(2*aheadFor, "3 mended")
@@ -164,18 +166,21 @@ func TestAFalseIXFRIsMendedThoughThePublishedSerialRunsAhead(t *testing.T) {
 }
 
 // F2225: the primary is dead, and the operator lowers the highest serial for a standby that counts in its own way.
-func lowerForTheStandby(p *livePrimary, to uint32) *livePrimary {
+func lowerForTheStandby(p *livePrimary, to uint32) (*Follower, *livePrimary) {
 	standby := newStandby("7 second")
-	p.start(true, standby)
+	f := p.start(true, standby)
 	p.load("")
 	p.locked(func() { p.setHighest(to) })
 	pass(time.Minute)
-	return standby
+	return f, standby
 }
 
 func TestALoweredSerialLetsTheStandbysNextVersionOut(t *testing.T) {
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
-		lowerForTheStandby(p, 5).load("8 next")
+		f, standby := lowerForTheStandby(p, 5)
+		p.heed(f, 7)
+		p.after(time.Minute, "100 first")
+		standby.load("8 next")
 		p.after(2*aheadFor, "101 next")
 	})
 }
@@ -203,10 +208,13 @@ func TestBugARestartForgetsWhichVersionAnOrderHasNamed(t *testing.T) {
 func TestBeginningAnewBringsBackNoOldZoneOfThePrimarys(t *testing.T) {
 	live(t, "5 hijacked", func(_ *testing.T, p *livePrimary) {
 		standby := newStandby("600 mended")
-		p.start(true, standby)
+		f := p.start(true, standby)
 		p.after(time.Minute, "600 mended")
 		standby.load("7 next")
 		p.locked(func() { p.setHighest(0) })
+		p.after(time.Hour, "600 mended")
+		p.heed(f, 7)
+		standby.load("8 next")
 		p.after(time.Hour, "601 next")
 	})
 }
@@ -224,17 +232,22 @@ func TestAnOldOrderHoldsBackNoVersionOfTheStandbys(t *testing.T) {
 // F2406: the replicas follow the standby, and something comes between the zone by hand and the order.
 func TestBeginningAnewLeavesTheStandbyWhateverComesBetween(t *testing.T) {
 	for want, between := range map[string]func(*livePrimary){
-		"2 next":  func(p *livePrimary) { p.load("2 next") },
+		"3 next":  func(p *livePrimary) { p.load("2 next") },
 		"1 new":   func(p *livePrimary) { p.load("") },
 		"2 new x": func(p *livePrimary) { p.hand("x") },
 	} {
 		live(t, "499 old", func(_ *testing.T, p *livePrimary) {
-			p.start(true, newStandby("500 old"))
+			f := p.start(true, newStandby("500 old"))
 			p.after(time.Minute, "500 old")
 			p.load("1 new")
 			must(0, p.publish("1 new", false))
 			between(p)
 			p.locked(func() { p.setHighest(1) })
+			if want == "3 next" { // the primary was never seen at 1
+				p.after(time.Hour, "1 new")
+				p.heed(f, 2)
+				p.load(want)
+			}
 			p.after(time.Hour, want)
 		})
 	}
@@ -333,7 +346,7 @@ func TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary(t *testing.T) 
 		t.Run(story, func(t *testing.T) {
 			live(t, "5 stuck", func(t *testing.T, p *livePrimary) {
 				standby := newStandby("105 old")
-				p.start(true, standby)
+				f := p.start(true, standby)
 				p.after(time.Minute, "105 old")
 				if standby.load("1 new"); strings.Contains(story, "down") {
 					standby.load("")
@@ -344,8 +357,14 @@ func TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary(t *testing.T) 
 					p.start(true, standby)
 				}
 				p.after(10*time.Minute, "1 new")
-				standby.load("2 next")
-				p.after(time.Minute, "2 next")
+				if standby.load("2 next"); !strings.Contains(story, "down") {
+					p.after(time.Minute, "2 next")
+					return
+				}
+				p.after(time.Minute, "1 new") // it was never seen at 1
+				p.heed(f, 2)
+				standby.load("3 next")
+				p.after(time.Minute, "3 next")
 			})
 		})
 	}

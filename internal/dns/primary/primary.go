@@ -9,7 +9,7 @@
 //
 //   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
 //   - version.go says whether to publish it, by the rule of serial.go, and publish.go submits it;
-//   - compare.go and unchecked.go find an IXFR that was false, standby.go and hung.go choose between two servers, and status.go says how far the log is behind.
+//   - compare.go and unchecked.go find an IXFR that was false, standby.go, doubt.go and hung.go choose between two servers, and status.go says how far the log is behind.
 package primary
 
 import (
@@ -98,7 +98,6 @@ type Follower struct {
 	settled   bool               // a look has found nothing wrong, or the other server has been tried
 	trails    bool               // the followed server has had a serial below the present highest, after that was reached
 	named     bool               // see [namesNext]
-	meant     bool               // the operator's order came with no zone by hand, so it is for the followed server's version
 	wasCut    bool               // the last transfer was cut short, so the next gets all its time
 	wasSilent bool               // the last IXFR has timed out
 	highest   uint32             // the highest serial taken, at the last look
@@ -227,7 +226,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.health.failed(notAbove(serial, f.highest, isSigned(version)).Error())
 	case err == nil, errors.Is(err, errOvertaken):
 		if number != 0 {
-			f.highest, f.trails = serial, false
+			f.highest, f.trails, f.named = serial, false, false
 			f.health.counted(serial)
 			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
 		}

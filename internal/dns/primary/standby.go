@@ -3,7 +3,6 @@ package primary
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
@@ -32,41 +31,6 @@ type probed struct {
 	mayBeOld bool
 }
 
-// A sighting is what one server has said since the operator's last order.
-type sighting struct {
-	resets  uint64 // of that order
-	serial  uint32 // its first answer
-	suspect bool   // that was above the highest serial, while the old ones were too
-}
-
-// mayBeOld takes in an answer, and reports whether its serial may be from before the operator's order.
-func (f *Follower) mayBeOld(answer heard[uint32], resets uint64) bool {
-	f.sighted.Lock()
-	defer f.sighted.Unlock()
-	s := &f.sightings[answer.from]
-	if resets != f.resets.Load() { // the answer may be from before a newer order
-		return true
-	} else if s.resets != resets {
-		*s = sighting{resets: resets, serial: answer.value}
-	}
-	t, renewed := f.counted.Load(), &f.counter.renewed[answer.from]
-	current := t != nil && t.order.Resets == resets && !t.pending
-	if answer.value != s.serial || current && !zone.Newer(answer.value, t.highest) {
-		renewed.Store(resets)
-	}
-	if renewed.Load() == resets || t != nil && t.order.Resets == resets && t.order.Cleared {
-		return false
-	}
-	s.suspect = s.suspect || current && (t.order.Replaced == 0 || zone.Newer(t.order.Replaced, t.highest))
-	return s.suspect || !current
-}
-
-// namesNext reports whether an order that has lowered the highest serial from old asks for the version with the very next, as [notAbove] advises.
-// It does not if that version is the one which it withdraws, or if a zone by hand has put the serial back.
-func namesNext(t tally, old, published uint32) bool {
-	return t.highest == t.order.Highest && zone.Newer(old, t.highest+1) && !zone.Newer(old, published)
-}
-
 // probe asks the server that is not followed for its serial, and hands each answer on once it is aheadFor old.
 func (f *Follower) probe(ctx context.Context) {
 	type dated struct {
@@ -82,8 +46,10 @@ func (f *Follower) probe(ctx context.Context) {
 			f.Log.Warn("the standby primary does not answer", "reason", err)
 		}
 		var now *probed
-		if was, answer := last[other], (heard[uint32]{other, serial}); err == nil {
-			now = &probed{answer, resets, resets > 0 && f.mayBeOld(answer, resets)}
+		if was, answer := last[other], (heard[uint32]{other, serial}); err == nil && was != nil && was.value != serial && f.hasOrderAfter(ctx, resets) {
+			f.wake() // the answer counts once a look has read that order
+		} else if err == nil {
+			now = &probed{answer, resets, f.mayBeOld(answer, resets)}
 			last[other] = now
 			f.health.otherHas(serial, was != nil && was.value != serial, now.mayBeOld)
 		}
@@ -112,9 +78,9 @@ func (f *Follower) move(other *probed, outcome error) bool {
 		f.Log.Info("following the other primary, which has the published serial", "standby", other.from == 1, "serial", other.value)
 	case !other.mayBeOld && (!f.judged || zone.Newer(other.value, f.highest)):
 		f.Log.Warn("following the other primary, which is ahead", "standby", other.from == 1, "serial", other.value)
-	case errors.Is(outcome, errMayBeOld) && other.value-f.highest < f.Status().Serial-f.highest:
+	case errors.Is(outcome, errMayBeOld) && !other.mayBeOld:
 		f.Log.Warn("following the other primary, at which the serials have begun anew", "standby", other.from == 1, "serial", other.value)
-	case f.named && other.value == f.highest+1 && errors.Is(outcome, errNoTransfer):
+	case f.named && other.value == f.highest+1 && (errors.Is(outcome, errNoTransfer) || badSerial && f.Status().Serial != other.value):
 		f.Log.Warn("following the other primary, whose version the operator has asked for", "standby", other.from == 1, "serial", other.value)
 	default:
 		return false
@@ -123,22 +89,7 @@ func (f *Follower) move(other *probed, outcome error) bool {
 	return true
 }
 
-var errMayBeOld = errors.New(`may be from before "halden serial", so it is not published: give that server the present zone, or a new version`)
-
-// checkFresh holds the followed server to the same doubt as the other, for either may have the zone that the operator has replaced.
-// Its serial, which is above the highest, passes if it is the very next, or if the other server answers and is no nearer.
-func (f *Follower) checkFresh(ctx context.Context, t tally, own uint32) error {
-	from := f.followed.Load()
-	if len(f.servers) == 1 || t.order.Resets == 0 || f.meant || !f.mayBeOld(heard[uint32]{from, own}, t.order.Resets) || own == t.highest+1 && own != t.order.Replaced {
-		return nil
-	}
-	if other, err := f.servers[1-from].serial(ctx); err == nil && own-t.highest <= other-t.highest {
-		return nil
-	}
-	return serialError{fmt.Errorf("the primary's serial %d %w", own, errMayBeOld)}
-}
-
 func (f *Follower) turnTo(server int32) {
 	f.followed.Store(server)
-	f.copy, f.believed, f.settled, f.trails, f.meant = nil, nil, true, false, false
+	f.copy, f.believed, f.settled, f.trails = nil, nil, true, false
 }

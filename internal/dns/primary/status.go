@@ -35,7 +35,13 @@ func (f *Follower) Status() *Status {
 	if !h.since.IsZero() {
 		s.BehindMS = time.Since(h.since).Milliseconds()
 	}
+	var doubt string
+	if h.other.mayBeOld && h.highest != nil && zone.Newer(h.other.serial, *h.highest) {
+		doubt = fmt.Sprintf("the other primary has serial %d, which %v, so it is not followed: %s", h.other.serial, errMayBeOld, wayOut(h.other.serial))
+	}
 	switch {
+	case s.Problem != "" && doubt != "":
+		s.Problem += "; " + doubt
 	case s.Problem != "":
 	case s.BehindMS > slowAfter.Milliseconds() && !h.transferred:
 		s.Problem = "a version of the primary's has been on its way for over a minute, and is still being transferred"
@@ -47,8 +53,8 @@ func (f *Follower) Status() *Status {
 		s.Problem = "the primary does not send its whole zone, so a false IXFR would stand: this replica's log says why"
 	case h.lost:
 		s.Problem = "one of the two primaries does not answer, so there is none to fall back on: this replica's log says why"
-	case h.other.mayBeOld && h.highest != nil && zone.Newer(h.other.serial, *h.highest):
-		s.Problem = fmt.Sprintf(`the other primary has serial %d, which may be from before "halden serial", so it is not followed: give it the present zone, or a new version`, h.other.serial)
+	case doubt != "":
+		s.Problem = doubt
 	case !h.other.lowSince.IsZero() && time.Since(h.other.lowSince) > slowAfter:
 		s.Problem = fmt.Sprintf("the other primary has a new version that is not published, since its serial %d is below %d: raise the serial there", h.other.serial, h.other.owed)
 	}

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,17 +44,16 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		if err != nil {
 			return nil, err
 		}
-		if f.judged = true; !reset {
-			f.named = false
-		}
+		f.judged = true
+		doubted := !reset && f.mayBeOld(heard[uint32]{f.followed.Load(), own}, t.order.Resets)
 		// A version that the primary has made after the highest serial was reached cannot be the one that took it.
 		f.trails = f.trails || zone.Newer(t.highest, own) && !raised
 		switch was := serialOf(published, apex); {
 		case reset:
 			return nil, errOvertaken
 		case zone.Newer(own, t.highest):
-			if err := f.checkFresh(ctx, t, own); err != nil {
-				return nil, err
+			if doubted && !f.isAskedFor(ctx, t, own) {
+				return nil, serialError{fmt.Errorf("the primary's serial %d %w, so it is not published: %s", own, errMayBeOld, wayOut(own))}
 			}
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
 				return nil, serialError{err}
@@ -89,7 +87,6 @@ func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, nu
 	if f.health.counted(t.highest); reset {
 		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
 		f.named = wasCounted && namesNext(t, old, serialOf(published, f.Zone)) || f.named && t.order.Sent == snapshot.Hash{}
-		f.meant = wasCounted && !zone.Newer(cmp.Or(t.order.Replaced, old), serialOf(published, f.Zone))
 	}
 	return t, raised, reset, nil
 }
