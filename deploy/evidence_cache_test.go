@@ -31,7 +31,7 @@ func TestReadersDoNotQueueForA404(t *testing.T) {
 }
 
 func TestBugReadersQueueForA503(t *testing.T) {
-	if !knownbug.Open(t, "F1165") {
+	if !knownbug.Open(t, "F1165", "Client.Timeout exceeded") {
 		askInACrowd(t, 5*time.Second, "/entry/1", http.StatusServiceUnavailable)
 	}
 }

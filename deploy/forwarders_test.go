@@ -92,7 +92,7 @@ func TestAnOperatorsViewIncludesAllOrNothing(t *testing.T) {
 
 // With both statements taken out, BIND asks the copy whatever the forwarder refuses, as it would with a forward zone for "child".
 func TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere(t *testing.T) {
-	if !knownbug.Open(t, "F1254") {
+	if !knownbug.Open(t, "F1254", "the forwarder answers, and /readyz says: serving") {
 		need(t, "named", "dig", "ldns-signzone")
 		newSite(t, "bind", ".").wantAlarm("forward only; forwarders { };")
 	}

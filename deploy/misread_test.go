@@ -100,7 +100,7 @@ func misreadLater(t *testing.T) *site {
 }
 
 func TestBugUnboundMisreadsAZoneThatChangedAfterSetup(t *testing.T) {
-	if knownbug.Open(t, "F2052") {
+	if knownbug.Open(t, "F2052", "^NOERROR 1$") {
 		return
 	}
 	if got := misreadLater(t).outcome("free.co.w TXT"); got != "NXDOMAIN 0" {

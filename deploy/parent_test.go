@@ -71,13 +71,13 @@ func TestALyingParentDoesNotMisleadUnboundsCopy(t *testing.T) {
 }
 
 func TestBugALyingParentPlantsTheZonesServers(t *testing.T) {
-	if !knownbug.Open(t, "F2510") {
+	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and Unbound:`) {
 		underALyingParent(t, LightUnbound("tld."), "tld. DS")
 	}
 }
 
 func TestBugALyingParentPlantsAChildsAddress(t *testing.T) {
-	if !knownbug.Open(t, "F2510") {
+	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and Unbound:`) {
 		underALyingParent(t, StubUnbound("tld."), "other. TXT")
 	}
 }

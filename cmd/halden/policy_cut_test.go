@@ -13,7 +13,7 @@ import (
 )
 
 func TestBugAPolicyThatHasLostItsLastLineIsTaken(t *testing.T) {
-	if knownbug.Open(t, "F2116") {
+	if knownbug.Open(t, "F2116", "taken without its quorum") {
 		return
 	}
 	path := filepath.Join(t.TempDir(), "policy")

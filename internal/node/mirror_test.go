@@ -163,7 +163,7 @@ func TestAMirrorOfAnEarlierBootVouchesForNothing(t *testing.T) {
 }
 
 func TestBugAMirrorThatWasUnmountedForARunStillVouches(t *testing.T) {
-	if !knownbug.Open(t, "F2472") && vouchesAfter(t, func(dir string, run func() disk.Origin) {
+	if !knownbug.Open(t, "F2472", "it passes for the original") && vouchesAfter(t, func(dir string, run func() disk.Origin) {
 		testnet.Must(0, os.Rename(dir, dir+"-unmounted"))
 		run()
 		testnet.Must(0, errors.Join(os.RemoveAll(dir), os.Rename(dir+"-unmounted", dir)))

@@ -497,7 +497,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
 | [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
 | [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession dropped waiting changes | fixed |
-| [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | **open** |
+| [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | fixed |
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
@@ -515,7 +515,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1781](F1781-a-passing-change-took-an-inherited-key.md) | a change that passed an inherited batch could take the key of one that waited | fixed |
 | [F1788](F1788-a-lost-piece-reordered-waiting-changes.md) | two fail-overs and a lost packet reordered waiting changes | fixed |
 | [F1789](F1789-a-busy-zone-was-read-back-slowly.md) | after all disks were lost, a busy zone took no change for a minute | fixed |
-| [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | **open** |
+| [F1790](F1790-a-leader-undid-its-succession.md) | a lossy leader undid its own succession, or put it off | fixed |
 | [F1791](F1791-an-heir-waits-for-a-lossy-replica.md) | a new leader takes no change while it fetches a lossy replica's | fixed |
 | [F1792](F1792-a-witness-hangs-at-its-cap.md) | a witness that lacks the memory for a batch hangs | **open** |
 | [F1793](F1793-every-retry-went-to-one-source.md) | every retry of a small fetch went to the same source | fixed |
@@ -537,7 +537,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
 | [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
 | [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
-| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | fixed |
+| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | **open** |
 | [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
 | [F2004](F2004-a-key-beside-anothers-record.md) | a key beside the fresh record of another signed twice | **open** |
 | [F2005](F2005-a-record-of-another-log.md) | the record of another log could be imported | fixed |
@@ -630,9 +630,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2092](F2092-a-tokens-dnames-hold-up-every-batch.md) | one token's DNAME records hold up every batch | fixed |
 | [F2093](F2093-a-conflict-costs-a-whole-payload.md) | a token for one name takes a gigabyte of a replica's memory | fixed |
 | [F2094](F2094-a-token-puts-edits-in-another-names-history.md) | a token for one name puts edits in another name's history | fixed |
-| [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | **open** |
-| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | **open** |
-| [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | **open** |
+| [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | fixed |
+| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | fixed |
+| [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | fixed |
 | [F2098](F2098-a-change-overtakes-the-batch-that-let-it-pass.md) | a small change overtakes the batch that let it pass | fixed |
 | [F2099](F2099-a-difference-is-applied-to-another-snapshot.md) | a difference is applied to another snapshot | fixed |
 | [F2100](F2100-a-batch-and-a-small-change-pass-together.md) | a batch and a small change pass the gate together | fixed |
@@ -727,9 +727,14 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2405](F2405-a-replica-got-the-witnesss-port.md) | setup gave a replica the witness's port | fixed |
 | [F2406](F2406-beginning-anew-after-the-primary-moved-on.md) | beginning anew failed if the primary had moved on | fixed |
 | [F2408](F2408-a-hoster-without-glue-is-removed.md) | the removal of a hoster without glue passed | fixed |
-| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
-| [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | **open** |
-| [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | **open** |
+| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | fixed |
+| [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | fixed |
+| [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | fixed |
+| [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | fixed |
+| [F2451](F2451-a-removed-leader-removed-the-last-replica.md) | a leader that was removed let the last replica be removed | fixed |
+| [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | fixed |
+| [F2453](F2453-a-leader-that-heard-little-kept-the-lead.md) | a leader that heard little kept the lead | fixed |
+| [F2454](F2454-starved-replicas-passed-the-lead-round.md) | starved replicas passed the lead round | fixed |
 | [F2470](F2470-a-key-that-has-run-elsewhere.md) | a witness went back to its first folder, and signed twice | **open** |
 | [F2471](F2471-an-export-is-imported-twice.md) | a copy of an export was imported a second time | **open** |
 | [F2472](F2472-a-mirror-out-of-sight.md) | a mirror that was out of sight went on vouching | **open** |
@@ -737,6 +742,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2474](F2474-padded-evidence.md) | a liar could pad evidence, and everyone kept the padding | fixed |
 | [F2475](F2475-a-witness-held-overtaken-trials.md) | a witness held the trials of batches that were overtaken | fixed |
 | [F2476](F2476-more-drafts-than-a-promise-holds.md) | a witness had more drafts than a promise holds | fixed |
+| [F2477](F2477-a-held-back-resolver-piled-up-pages.md) | a resolver that held a zone back piled up pages | fixed |
 | [F2478](F2478-a-contact-from-a-clock-that-was-ahead.md) | peers kept the address from a start with a clock ahead | fixed |
 | [F2490](F2490-submit-cut-a-record-at-its-semicolon.md) | `halden submit` cut a record at its semicolon | fixed |
 | [F2491](F2491-a-limited-token-filled-the-zone.md) | a token for one name filled the zone | fixed |
@@ -755,4 +761,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
+| [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
 | [F2551](F2551-a-stale-replica-refuses-a-good-roster.md) | a replica that is just cut off refuses a good roster | fixed |
+| [F2552](F2552-a-published-change-is-denied-by-its-sum.md) | a published change is denied by the sum of its 202 | fixed |

@@ -102,7 +102,7 @@ func TestASoleReplicaExposesItsLodgingAndItsClaim(t *testing.T) {
 }
 
 func TestBugASoleReplicaIsOnTimeAfterARestartOnTheWorstPaths(t *testing.T) {
-	if knownbug.Open(t, "F443") {
+	if knownbug.Open(t, "F443", `^[^"]*("on_time: the tick[^"]*"[^"]*)+$`) {
 		return
 	}
 	arena := Arena{Witnesses: 40, Duration: 20, Changes: 5, Sole: true, Edge: true}

@@ -163,7 +163,7 @@ func TestAProofIsBounded(t *testing.T) {
 }
 
 func TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards(t *testing.T) {
-	if knownbug.Open(t, "F2517") {
+	if knownbug.Open(t, "F2517", "no proof can show that a wildcard applies|^free.test. .* NOERROR") {
 		return
 	}
 	s := testzone.Edit(testzone.New(1000), "add *.w.test. TXT wild")

@@ -193,7 +193,7 @@ func TestALoweredSerialReleasesTheStandbysPresentVersion(t *testing.T) {
 }
 
 func TestBugARestartForgetsWhichVersionAnOrderHasNamed(t *testing.T) {
-	if knownbug.Open(t, "F2225") {
+	if knownbug.Open(t, "F2225", `the published zone is not "101 second"`) {
 		return
 	}
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {

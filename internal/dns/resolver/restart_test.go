@@ -173,7 +173,7 @@ func TestAnOldDiskIsNotServedThoughNoCertificateShowsThatItIsOld(t *testing.T) {
 }
 
 func TestBugNothingIsServedAfterAStartIfTheZoneChangedWhileThePolicyWasUnmet(t *testing.T) {
-	if knownbug.Open(t, "F673") {
+	if knownbug.Open(t, "F673", "the last zone that met the policy is not served") {
 		return
 	}
 	if v := restartUnderAnUnmetPolicy(t, func(l *testlog.Log) { l.Publish("remove a.", "advance ."); l.Close(0, 3) }); v == nil {

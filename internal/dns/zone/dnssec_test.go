@@ -91,7 +91,7 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 }
 
 func TestBugAHiddenNSECRecordBesideADigestSpoilsDenials(t *testing.T) {
-	if knownbug.Open(t, "F1042") {
+	if knownbug.Open(t, "F1042", "Unbound fails for") {
 		return
 	}
 	s := &signer{bench: newBench(t, "knotd", "unbound"), registry: newRegistry(1, 0, false)}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestBugTheRequestByWhichVersion6KeepsTheSerialAdvancesIt(t *testing.T) {
-	if knownbug.Open(t, "F2114") {
+	if knownbug.Open(t, "F2114", "the serial is not 7: .* 8 ") {
 		return
 	}
 	p := newPoster(t)

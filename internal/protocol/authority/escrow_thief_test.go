@@ -307,7 +307,7 @@ func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
 
 func TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart(t *testing.T) {
 	prereq.Long(t)
-	if knownbug.Open(t, "F2261") {
+	if knownbug.Open(t, "F2261", "with the next key, the proposal is gone") {
 		return
 	}
 	n, _ := proposeNewKey(t)

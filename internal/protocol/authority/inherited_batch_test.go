@@ -11,7 +11,7 @@ import (
 
 // A small change passes a batch that the gate takes 10 s to examine, unless the leader has inherited that batch.
 func TestBugASmallChangePassesAnInheritedBatch(t *testing.T) {
-	if knownbug.Open(t, "F1701") {
+	if knownbug.Open(t, "F1701", "a change to another name was taken after") {
 		return
 	}
 	n := newNetwork(t, 3)

@@ -54,7 +54,7 @@ func (n *network) knownMayBeLost(c snapshot.Change) snapshot.Change {
 // L2. At least three quarters of the witnesses are honest, running and reachable throughout.
 func TestBugSitOutsStopTheLogForGood(t *testing.T) {
 	prereq.Long(t)
-	if knownbug.Open(t, "F78") {
+	if knownbug.Open(t, "F78", "ten minutes later the log is still at") {
 		return
 	}
 	for _, c := range []struct{ wiped, dead int }{{6, 0}, {7, 0}, {1, 5}, {2, 5}} {

@@ -157,7 +157,7 @@ func TestOrdersThatLackTheSealOfAnEmptyAgentAreTakenOver(t *testing.T) {
 }
 
 func TestBugARepeatBeyondACutUndoesALaterRevocationThatIsInEffect(t *testing.T) {
-	if knownbug.Open(t, "F2343") {
+	if knownbug.Open(t, "F2343", `the tokens are \[alice\]`) {
 		return
 	}
 	n := newNetwork(t, 3)

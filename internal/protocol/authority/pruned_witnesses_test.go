@@ -11,7 +11,7 @@ import (
 
 // Every witness keeps 600 statements, which are a minute's, and the replica loses its disk.
 func TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned(t *testing.T) {
-	if long(t); knownbug.Open(t, "F2244") {
+	if long(t); knownbug.Open(t, "F2244", `^@r0: .*Problem:it is catching up|^waited 1m0s for a change`) {
 		return
 	}
 	n := newNetwork(t, 1, func(n *network) {

@@ -55,7 +55,7 @@ func TestALoneReplicaConfirmsOrdersUnderAHighThreshold(t *testing.T) {
 // Of 120 witnesses, 40 lie, where signing survives 47. With 27 others they are the 67 that lodge a draft.
 func TestBugAThirdOfTheWitnessesHideADraftFromAnEmptyReplica(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, "F2260") {
+	if knownbug.Open(t, "F2260", "equivocated at number") {
 		return
 	}
 	n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(120, 84) })

@@ -56,7 +56,7 @@ func TestANodeThatWasAwayCatchesUpUnderAnyLimitInBytes(t *testing.T) {
 
 // The only replica has lost its trail.
 func TestBugANodeThatWasAwayCatchesUpThoughNoReplicaHasTheHashes(t *testing.T) {
-	if knownbug.Open(t, "F125") {
+	if knownbug.Open(t, "F125", `^at \d+ of \d+ after 10m0s`) {
 		return
 	}
 	w := prunedWorld(t, 33)

@@ -42,7 +42,7 @@ func TestARestoreWithoutTimesBeforeTheUpgradeSitsOutInALogThatHasGoneOn(t *testi
 }
 
 func TestBugARestoreWithoutTimesBeforeTheUpgradeSignsTwiceInALogThatStandsStill(t *testing.T) {
-	if !knownbug.Open(t, "F2002") {
+	if !knownbug.Open(t, "F2002", "w0 signs a second statement|w0 should refuse .* signed = true") {
 		restoreWithoutTimes(t, 0)
 	}
 }
@@ -87,7 +87,7 @@ func importTwice(t *testing.T, statements int) {
 func TestAnImportSitsOutInALogThatHasGoneOn(t *testing.T) { importTwice(t, 1) }
 
 func TestBugASecondImportSignsTwiceInALogThatStandsStill(t *testing.T) {
-	if !knownbug.Open(t, "F2471") {
+	if !knownbug.Open(t, "F2471", "w0 signs a second statement|w0 should refuse .* signed = true") {
 		importTwice(t, 0)
 	}
 }
@@ -141,7 +141,7 @@ func TestPeersShowAWitnessThatItsKeyHasSignedElsewhere(t *testing.T) {
 }
 
 func TestBugAKeyThatNoCertificateShowsToHaveRunElsewhereSignsTwice(t *testing.T) {
-	if !knownbug.Open(t, "F2470") {
+	if !knownbug.Open(t, "F2470", "w0 signs a second statement|w0 should refuse .* signed = true") {
 		runElsewhere(t, 0, false)
 	}
 }

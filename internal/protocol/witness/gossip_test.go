@@ -146,7 +146,7 @@ func TestEvidenceOutlastsACrashOnAFullDisk(t *testing.T) {
 
 // No write at all succeeds, so the folder is the same as if there had been no evidence.
 func TestBugEvidenceThatTheDiskRefusesIsLostInACrash(t *testing.T) {
-	if knownbug.Open(t, "F185") {
+	if knownbug.Open(t, "F185", "the evidence that it served is gone") {
 		return
 	}
 	n := newNetwork(t, 4, 3)

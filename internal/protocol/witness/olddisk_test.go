@@ -126,7 +126,7 @@ func TestOldCertificatesDoNotUndoTheEndOfASitOut(t *testing.T) {
 // What is left of L1: a snapshot of the whole disk, across a boot. Nothing that the witness can see differs from a
 // power cut in which nothing was pending: the authority and the liar keep the certificate to themselves.
 func TestBugAnOldDiskOfWhichThereIsNoProofSignsASecondStatement(t *testing.T) {
-	if knownbug.Open(t, "F36") {
+	if knownbug.Open(t, "F36", "w0 signs a second statement|two valid certificates") {
 		return
 	}
 	const liar = 3

@@ -8,7 +8,7 @@ import (
 )
 
 func TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice(t *testing.T) {
-	if knownbug.Open(t, "F2004") {
+	if knownbug.Open(t, "F2004", "w0 signs a second statement|w0 should refuse .* signed = true") {
 		return
 	}
 	n := newNetwork(t, 4, 3)

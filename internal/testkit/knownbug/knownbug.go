@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,14 +23,16 @@ const show = "HALDEN_SHOW_BUGS"
 
 // Open goes first in a test that asserts the right behaviour, and fails because of the bug id:
 //
-//	if knownbug.Open(t, "F78") {
+//	if knownbug.Open(t, "F78", "the log is still at") {
 //		return
 //	}
 //
 // It runs the test in a process of its own, and demands that it fails there, and not by a panic.
-// So a fix must take the mark off, and the bug out of the README's known issues. To see the
+// The first line of each of its messages must match the regular expression reason, so that no other
+// fault hides behind the bug. Logs belong in [testing.T.Output].
+// A fix must take the mark off, and the bug out of the README's known issues. To see the
 // failure itself, set HALDEN_SHOW_BUGS=1. With -short the test does not run.
-func Open(t *testing.T, id string) bool {
+func Open(t *testing.T, id, reason string) bool {
 	t.Helper()
 	if os.Getenv(show) != "" {
 		return false
@@ -46,10 +49,20 @@ func Open(t *testing.T, id string) bool {
 		t.Errorf("%s no longer shows. If it is fixed, take off the mark:\n%s", id, out)
 	case !said("FAIL") || bytes.Contains(out, []byte("\npanic: ")):
 		t.Errorf("the test of %s did not run to its verdict: %v\n%s", id, err, out)
+	case !allSay(out, regexp.MustCompile(reason)):
+		t.Errorf("the test of %s fails, but not only with %q:\n%s", id, reason, out)
 	default:
 		t.Logf("%s is still open:\n%s", id, out)
 	}
 	return true
+}
+
+var message = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: (.*)$`)
+
+// allSay reports whether a test's output has messages, and each matches reason.
+func allSay(out []byte, reason *regexp.Regexp) bool {
+	messages := message.FindAllSubmatch(out, -1)
+	return len(messages) > 0 && !slices.ContainsFunc(messages, func(m [][]byte) bool { return !reason.Match(m[1]) })
 }
 
 // runAlone runs t's test, without its mark, in a process that ends by t's deadline.

@@ -12,12 +12,17 @@ import (
 // TestMarked is played by the test below, and ends as KNOWNBUG_ENDS says.
 func TestMarked(t *testing.T) {
 	ends := os.Getenv("KNOWNBUG_ENDS")
-	if ends == "" || Open(t, "F0") {
+	if ends == "" || Open(t, "F0", "^the bug$") {
 		return
 	}
 	switch ends {
 	case "failing":
 		t.Error("the bug")
+	case "failing twice":
+		t.Error("another fault")
+		t.Error("the bug")
+	case "failing silently":
+		t.Fail()
 	case "panicking":
 		panic("its set-up is broken")
 	case "exiting":
@@ -35,6 +40,8 @@ func TestOnlyAFailureSatisfiesTheMark(t *testing.T) {
 	}{
 		{"failing", "CI=true", true, "F0 is still open"},
 		{"failing", show + "=1", false, "the bug"},
+		{"failing twice", "CI=true", false, "but not only with"},
+		{"failing silently", "CI=true", false, "but not only with"},
 		{"passing", "CI=true", false, "F0 no longer shows"},
 		{"panicking", "CI=true", false, "did not run to its verdict"},
 		{"exiting", "CI=true", false, "did not run to its verdict"},

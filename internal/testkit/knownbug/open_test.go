@@ -57,7 +57,7 @@ func TestCIShowsEveryOpenBug(t *testing.T) {
 		case file == ".git" && d.IsDir():
 			return fs.SkipDir
 		case strings.HasSuffix(file, "_test.go"):
-			for _, m := range matches(t, file, `knownbug\.Open\(t, "(F\d+)"\)`) {
+			for _, m := range matches(t, file, `knownbug\.Open\(t, "(F\d+)",`) {
 				shown[m[1]] = true
 			}
 		case path.Dir(file) == "journal/bugs" && len(matches(t, file, `(?m)^\*\*(Still open|A limit)`)) > 0:

@@ -216,7 +216,7 @@ func TestOnlyAnOldFirstZoneMayHaveExpiredSignatures(t *testing.T) {
 }
 
 func TestBugALogMayBeginWithExpiredSignatures(t *testing.T) {
-	if knownbug.Open(t, "F2104") {
+	if knownbug.Open(t, "F2104", `got <nil>, want "expired"`) {
 		return
 	}
 	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a:expired")), start), "expired")
@@ -261,7 +261,7 @@ func TestAHarmlessChangeIsQuickHoweverLowTheLimit(t *testing.T) {
 }
 
 func TestBugAStrictLimitMissesAFewHiddenDelegations(t *testing.T) {
-	if knownbug.Open(t, "F2106") {
+	if knownbug.Open(t, "F2106", `got <nil>, want "hide 6"`) {
 		return
 	}
 	large := testzone.New(20_000)
