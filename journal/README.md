@@ -160,6 +160,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement. Thousands who returned at once made ticks late, until runs were read in turns |
 | [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
 | [The slowest server is heard out](the-slowest-server-is-heard-out.md) | A second-best answer wins only once every server has had its say |
+| [What the serial order states](what-the-serial-order-states.md) | Followers of a hidden primary read from the log what they had to guess |
 | [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |
 
 ## The network

@@ -1,13 +1,11 @@
 # Seen, but not yet shown by a test
 
-[The last check](the-whole-check-with-cheaper-approvals.md) and [an earlier one](the-whole-check-of-one-consensus.md#what-is-new) have the first four.
+[The last check](the-whole-check-with-cheaper-approvals.md) and [an earlier one](the-whole-check-of-one-consensus.md#what-is-new) have the first three.
 
-- After several fail-overs in a few seconds, the newest full certificates can take 25 s, and one that was served can get 503 for a few seconds.
-- Replicas that lack processor time can pass the lead round. Ticks have then taken 85 s, and [changes with a 202](changes-that-waited-for-a-leader.md) were still waiting after four minutes. Give each replica cores of its own.
-- With liars on slow paths, single ticks have taken 3.5 s. A leader that hears little can keep the lead for 30 s or more.
+- Replicas that lack processor time passed the lead round, and [changes with a 202](changes-that-waited-for-a-leader.md) waited for minutes. The fix of F2454 has not been tried on that run.
+- With liars on slow paths, single ticks have taken 3.5 s.
 - Against a thief of the key, one replica once kept the lead through 46 failed renewals, so no siege was reported. Changing the key in that state is untested.
 - A restarted replica takes no change as leader until it has [checked a signed zone](the-slow-changes-of-a-large-zone.md#after-a-restart): up to 23 s for 850,000 names. Restart replicas minutes apart.
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
 - With 2,000 simulated witnesses and replicas on three continents, a batch of 3 MB was still unpublished 31 statements after the leader's disk filled (F2088). It was seen once, at 2b0540e1.
-- A witness can still trust old files [in four further ways](proof-that-files-are-the-newest.md), such as one export that is imported twice.

@@ -14,6 +14,15 @@
 
 The machine grew quieter from run to run, so the lower figures of `steady` show no gain. In two fail-overs of three, the worst tick and the slowest changes took about 200 ms longer. That was not traced.
 
+## Exact deposits
+
+[F1121](bugs/F1121-two-full-certificates-of-one-statement.md) has 1,101 witnesses keep each full certificate. 2b0540e1 and aab357c3 played `five-relays` for 45 s, in the same way. No tick was late.
+
+| build | p50 | worst | a full certificate's p50 | CPU a statement: a witness | the leader | the leader's KiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 352, 355, 348 | 448, 411, 369 | 1,476, 1,438, 1,453 | 4.83, 4.58, 4.49 | 124, 110, 103 | 1,466, 1,455, 1,441 |
+| after | 361, 345, 352 | 430, 400, 390 | 1,678, 1,681, 1,661 | 5.00, 4.73, 4.80 | 144, 126, 125 | 2,438, 2,425, 2,493 |
+
 ## A signed zone behind Knot
 
 Versions are now [transferred whole](bugs/F1273-a-false-ixfr-is-cosigned.md), unless `believe_ixfr` is set. 2b0540e1 and fd7118d9 ran in turn, on the same kind of machine. Times are in seconds.
