@@ -751,6 +751,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2494](F2494-beginning-anew-brought-back-a-stuck-primarys-zone.md) | beginning anew at the standby brought back a stuck primary's zone | fixed |
 | [F2495](F2495-a-hoster-moved-to-a-server-without-glue.md) | a hoster's move to a server without glue passed the gate | fixed |
 | [F2496](F2496-the-gate-passed-the-zones-own-ds-record.md) | the gate passed the zone's own DS record | fixed |
+| [F2497](F2497-an-old-zone-came-back-after-an-order.md) | an old zone came back after `halden serial` | fixed |
+| [F2498](F2498-an-old-zone-among-the-new-serials.md) | an old zone among the new serials is believed | **open** |
 | [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
 | [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |

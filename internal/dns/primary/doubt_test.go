@@ -154,7 +154,7 @@ func TestAVersionRightAfterTheOrderIsNotHeldBack(t *testing.T) {
 }
 
 func TestBugAnOldZoneAmongTheNewSerialsIsBelieved(t *testing.T) {
-	if knownbug.Open(t, "F2498") {
+	if knownbug.Open(t, "F2498", `the published zone is not "9 good"`) {
 		return
 	}
 	live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
