@@ -9,3 +9,5 @@
 **Cost.** The change of the key waits for that command. So `siege-and-a-sum`, which first tries without it, counts as broken.
 
 **Test.** `TestARosterFromBeforeASiegeIsProposedAgainAndKeepsItsApprovals`.
+
+**Still open.** In a siege, approvals are refused until the proposal is repeated. `TestBugASiegeRefusesApprovalsUntilTheProposalIsRepeated` is expected to fail.

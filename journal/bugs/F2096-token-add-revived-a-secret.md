@@ -10,6 +10,8 @@
 The orders keep half of the hash of each of the last 100,000 revoked secrets, and the API refuses those with 409.
 
 **Cost.** With a file there, the command asks up to two more questions. A secret that was put there on purpose, for a name that was revoked, is set aside too.
-To change a token's rights now takes a new secret. Secrets that an earlier release revoked are not known.
+To change a token's rights now takes a new secret.
 
 **Tests.** `TestTokenAddDoesNotReviveASecretThatWasRevokedElsewhere` and `TestTheAPIRefusesARevokedSecret`.
+
+**Still open.** The API takes back a secret that an earlier release revoked, since that kept no hash. `TestBugASecretThatAnEarlierReleaseRevokedIsTakenBack` is expected to fail.

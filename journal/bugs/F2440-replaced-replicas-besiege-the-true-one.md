@@ -9,6 +9,6 @@
 **Fix.** Only the next key tells a thief. A replica that has that key and no leader asks the witnesses for their orders, with a claim of the ballot that they have promised already.
 It takes a petition only if for 5 s the orders of the highest ballot have lacked that key's seal. Whether it is listed, removed, empty or in a minority no longer matters.
 
-**Cost.** Replaced replicas that have the next key still take a leader that lacks it for a thief.
-
 **Test.** `TestReplicasDoNotBesiegeALeaderThatHasTheNextKey`.
+
+**Still open.** Replaced replicas that have a next key take a true leader that lacks it for a thief. Stop them. `TestBugReplacedReplicasBesiegeALeaderThatLacksTheirNextKey` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** A forced change to a signed zone is hashed once more.
 
 **Test.** `TestARefusalBindsAForcedCopyOnceTheZoneIsSigned`.
+
+**Still open.** All of it, while any replica runs an earlier release. `TestBugARefusalBindsOnlyOneFormBesideAnEarlierRelease` is expected to fail.

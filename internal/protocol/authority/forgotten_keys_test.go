@@ -12,11 +12,15 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// The zone is busy, so keys are forgotten as soon as they may be. The copies are sent just before that.
 func TestACopyThatComesAfterItsKeyIsForgottenIsNotPublished(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 1, func(n *network) { n.config.LogSize = 0 })
-	r, first, rival := n.leader(), parseChange("k", "replace a.test. 60 TXT first"), parseChange("k", "replace a.test. 60 TXT rival")
+	n.sendCopiesPastTheirKey(n.leader())
+}
+
+// The zone is busy, so keys are forgotten as soon as they may be. The copies are sent just before that.
+func (n *network) sendCopiesPastTheirKey(r *replica) {
+	t, first, rival := n.t, parseChange("k", "replace a.test. 60 TXT first"), parseChange("k", "replace a.test. 60 TXT rival")
 	n.insist(first)
 	began := n.Now()
 	sent, published := 0, 0
