@@ -183,7 +183,11 @@ func (s *Sender) onHave(from core.Peer, m *wire.Have) {
 	}
 }
 
-func (o *offer) hear(blocks int) { o.arrived = o.answers.add(blocks) }
+func (o *offer) hear(blocks int) {
+	if o.arrived = o.answers.add(blocks); len(o.answers) == answersKept {
+		o.known = o.arrived
+	}
+}
 
 // A median holds the last [answersKept] answers, oldest first.
 type median []int

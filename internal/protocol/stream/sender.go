@@ -75,6 +75,10 @@ type Transfer struct {
 	queue  []*wire.Symbol // of the last of those, the symbols that have not left
 	sentAt time.Time      // when the latest symbol left
 
+	order  []int      // the blocks that have been chosen for coding
+	chosen cosign.Set // the same; nil before the first
+	known  int        // most witnesses say that they have so many blocks
+
 	unsigned []*wire.Symbol // the next block, if it waits for its signature
 	root     wire.Node      // of that block's tree
 
@@ -85,6 +89,24 @@ type Transfer struct {
 func (t *Transfer) sent() int { return t.coded - min(len(t.queue), 1) }
 
 func (t *Transfer) finished() bool { return t.sent() == blocksIn(t.Digest.Size) }
+
+// choose returns the next block to code. Those that an earlier leader seems to have sent go last, or short terms would never get past them.
+func (t *Transfer) choose() int {
+	all := blocksIn(t.Digest.Size)
+	if t.chosen == nil {
+		t.chosen = cosign.NewSet(all)
+	}
+	block := 0
+	if t.known > t.coded {
+		block = t.known % all
+	}
+	for t.chosen.Has(block) {
+		block = (block + 1) % all
+	}
+	t.chosen.Add(block)
+	t.order = append(t.order, block)
+	return block
+}
 
 // Delivered reports whether the segment has left, was sent [Detour] ago, and if it is lean has been confirmed.
 func (t *Transfer) Delivered(now time.Time) bool {
@@ -218,7 +240,7 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 // code queues the symbols of t's next block, and reports whether it could sign them.
 func (s *Sender) code(t *Transfer) bool {
 	if t.unsigned == nil {
-		t.unsigned, t.root = encode(t.Digest, t.data, t.coded, s.pack)
+		t.unsigned, t.root = encode(t.Digest, t.data, t.choose(), s.pack)
 		shape := shapeIn(t.unsigned[0])
 		s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))
 		s.env.Work.Charge(core.Hashing, shape.n*shape.size+4*(shape.to-shape.from)) // packing takes four times as long
@@ -237,8 +259,8 @@ func (s *Sender) code(t *Transfer) bool {
 		copy(m.Signature[:], signature)
 	}
 	blocks := s.cache.open(t.Digest, s.env.Clock.Now()).blocks
-	if blocks[t.coded].symbols = symbols; t.coded >= blocksKept {
-		blocks[t.coded-blocksKept].symbols = nil
+	if blocks[t.order[t.coded]].symbols = symbols; t.coded >= blocksKept {
+		blocks[t.order[t.coded-blocksKept]].symbols = nil
 	}
 	dealt := min(t.parity(shapeIn(symbols[0]).k), len(symbols))
 	t.coded, t.queue, t.unsigned = t.coded+1, symbols[:dealt], nil
