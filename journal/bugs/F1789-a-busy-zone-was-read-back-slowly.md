@@ -14,3 +14,6 @@
 The first row is 40 MB for each of three replicas. So changes still resume later than statements do, in proportion to the bytes of the last ten minutes.
 
 **Tests.** `TestABusyZoneIsReadBackInSeconds` fails without the fix.
+
+**Later.** `TestABusyZoneIsReadBackInSeconds` had passed by luck: ten seeds of twelve took over its 5 s. One lost chunk holds up the read for 400 ms, and 32 statements ahead were too few to keep the link busy meanwhile. It is now 64.
+To ask again sooner for a chunk that its source has skipped was built too. That alone left two seeds of twelve late, and was not kept.

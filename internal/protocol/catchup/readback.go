@@ -23,7 +23,7 @@ type readBack struct {
 
 // A run ends at its first large payload, so in a busy zone each statement would take two round trips.
 // Those below a short run are therefore asked for beforehand: so many, and so much of their payloads.
-const readAhead, readAheadBytes = 32, 16 << 20
+const readAhead, readAheadBytes = 64, 16 << 20
 
 // A guess is the fetching of one statement before the root is known by which to verify it.
 type guess struct {
