@@ -51,9 +51,13 @@ func TestAWitnessTakesNoStatementForProofThatItIsTheLast(t *testing.T) {
 		log, config := ticking(time.Second)
 		config.Untold, config.Sure = nil, func() bool { return true }
 		for path, want := range map[string]int{"/certificate/13": 200, "/certificate/15": 503} {
-			time.AfterFunc(time.Second, func() { log.Publish() })
+			var publisher sync.WaitGroup
+			publisher.Go(func() {
+				time.Sleep(time.Second)
+				log.Publish()
+			})
 			status(t, testlog.Handler(config), path, want)
-			time.Sleep(2 * time.Second)
+			publisher.Wait()
 		}
 	})
 }
