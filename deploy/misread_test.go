@@ -208,3 +208,18 @@ func TestUnboundReadsRightEachCopyThatItIsSent(t *testing.T) {
 		t.Error("too few zones of one kind were drawn")
 	}
 }
+
+// F2518: the NXDOMAIN for an alias is about its target, and says nothing of the names below the alias.
+func TestUnboundsCopyKeepsTheNamesBelowADanglingAlias(t *testing.T) {
+	prereq.Long(t)
+	need(t, "unbound", "dig", "ldns-keygen", "dnssec-signzone")
+	t.Parallel()
+	s := newLightSite(t, "tld.", "NSEC", "shop CNAME gone\nmail.shop A 192.0.2.25\n")
+	s.kind = "unbound"
+	s.startResolver()
+	s.setUp("NSEC")
+	awaitText(t, "serving", s.ready)
+	if got := s.outcome("shop A") + ", " + s.outcome("mail.shop A"); got != "NXDOMAIN ad 1, NOERROR ad 1" {
+		t.Error(got)
+	}
+}
