@@ -44,10 +44,11 @@ func (f *policyFlag) Set(path string) error {
 	return err
 }
 
-// checkNotCut refuses a file that has lost its last rules since it was read with this store, which may be nil.
-func (f *policyFlag) checkNotCut(store client.Store) error {
+// unlessCut opens a reader, unless the file has lost its last rules since it was read with this store, which may be nil.
+// A reading counts only if the policy fits the pinned roster, or a later one that the reader knows.
+func (f *policyFlag) unlessCut(store client.Store, pinned *cosign.Roster, open func() error) error {
 	if f.Policy == nil || store == nil {
-		return nil
+		return open()
 	}
 	path, err := filepath.Abs(f.path)
 	if err != nil {
@@ -56,11 +57,13 @@ func (f *policyFlag) checkNotCut(store client.Store) error {
 	name := fmt.Sprintf("policy-%.8x", sha256.Sum256([]byte(path)))
 	last, _ := store.Load(name) // without it, this is a first reading
 	if bytes.Equal(last, f.text) {
-		return nil
+		return open()
 	}
 	if whole, err := cosign.ParsePolicy(last); err == nil && whole.ID() != f.ID() && bytes.HasPrefix(last, f.text) {
 		return fmt.Errorf("%s has lost its last lines since it was last read: restore them, or if you meant that, end the file with a comment", f.path)
 	}
-	_ = store.Save(name, f.text) // a full disk must not keep a reader from starting
-	return nil
+	if err = open(); err == nil || f.Fits(pinned) == nil {
+		_ = store.Save(name, f.text) // a full disk must not keep a reader from starting
+	}
+	return err
 }

@@ -47,3 +47,23 @@ func TestAReaderRefusesTheBeginningOfThePolicyThatItLastRead(t *testing.T) {
 		}
 	}
 }
+
+// F2519: a rule that the reader refused was never in force, so a file without it has lost nothing.
+func TestARuleThatWasRefusedCanBeTakenOutAgain(t *testing.T) {
+	dir := t.TempDir()
+	roster, path := filepath.Join(dir, "roster"), filepath.Join(dir, "policy")
+	testnet.Must(0, os.WriteFile(roster, testnet.New(4, 3).Roster.Bytes(), 0o600))
+	for _, command := range [][]string{{"lookup", "a.", "--state", t.TempDir()}, {"resolver", "--data", t.TempDir()}} {
+		for _, step := range []struct{ text, server, want string }{
+			{"signers 3\n", "ftp://", "ftp://"},
+			{"signers 3\nsigners 99\n", "http://127.0.0.1:0", "cannot meet the policy"},
+			{"signers 3\n", "ftp://", "ftp://"},
+		} {
+			testnet.Must(0, os.WriteFile(path, []byte(step.text), 0o600))
+			out, _ := exec.CommandContext(t.Context(), "halden", append(command, "--roster", roster, "--policy", path, "--server", step.server)...).CombinedOutput()
+			if !strings.Contains(string(out), step.want) {
+				t.Errorf("%s with %q: %s", command[0], step.text, out)
+			}
+		}
+	}
+}

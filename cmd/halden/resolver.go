@@ -98,12 +98,13 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
 		return err
 	}
-	if err := f.policy.checkNotCut(client.Folder(f.Data)); err != nil {
-		return err
-	}
 	f.Policy, f.Mirror = f.policy.Policy, os.Getenv(config.MirrorVariable)
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	r, err := f.open(cmd)
+	var r service
+	err = f.policy.unlessCut(client.Folder(f.Data), f.Roster, func() (err error) {
+		r, err = f.open(cmd)
+		return err
+	})
 	if err != nil {
 		return err
 	}
