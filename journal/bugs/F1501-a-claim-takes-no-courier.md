@@ -8,6 +8,9 @@ It also stood still without a restart, on starved cores: a successor renews its 
 **Fix.** After 3 s, witnesses that have answered carry the claim to those that have not: [`couriers.go`](../../internal/protocol/authority/couriers.go). Each promise or refusal comes back signed, with the whole question,
 since a courier could otherwise have drafts left out.
 
+**Attack.** At first claims were carried while the log moved, too. Two replicas that reached two witnesses of seven then deposed the third every 13 s. So the witnesses must now show that the log stands still,
+which takes direct answers from about half of them. `TestNoCourierDeposesALeaderThatPublishes` holds that.
+
 **Cost.** Such a claim takes 3 s more. Orders and batches still need a threshold of direct answers. Earlier releases neither carry a claim nor answer one that is carried.
 
 **Tests.** `TestReplicasRestartWhileOnlyCouriersReachAThreshold` and `TestACourierThatAltersAClaimBringsNoAnswerThatCounts`.

@@ -15,6 +15,8 @@ A leader that has died, or is paused or cut off for seconds, adds nothing. One t
 | all the time: likewise | 20 to 30 | 7 to 13 |
 | while they lead: real processes and SIGSTOP, one minute | 27 | 5 |
 
-**Cost.** If a leader dies during such unrest, the fail-over takes up to 2.8 s longer. The most unrest passes in two minutes.
+**Cost.** If a leader dies during such unrest, the fail-over takes up to 2.8 s longer. One whose link turns slow or lossy stays up to 11 s longer. Unrest ends after 10 s without a slow statement.
 
-**Test.** `TestStarvedReplicasSettleOnALeader`.
+**Attack.** At first the 11 s counted for every reason to resign, and unrest lasted two minutes. A tester cut a leader off from the witnesses 20 s after the last pause, and the log stood for 14 s.
+
+**Tests.** `TestStarvedReplicasSettleOnALeader` and `TestUnrestDoesNotPutOffAChangeThatIsNeeded`.

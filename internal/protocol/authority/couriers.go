@@ -29,9 +29,9 @@ type errand struct {
 	witness int
 }
 
-// sendCouriers draws others each time, since any may lie.
+// sendCouriers draws others each time, since any may lie. While another replica publishes, it sends none.
 func (r *Replica) sendCouriers(c *claiming) {
-	if r.now.Sub(c.Began) < carryAfter || r.now.Before(c.carryAt) || !r.pacer.Ready(pacer.Change) {
+	if r.now.Sub(c.Began) < carryAfter || r.now.Before(c.carryAt) || !r.standsStill(stillFor) || !r.pacer.Ready(pacer.Change) {
 		return
 	}
 	var couriers, silent []int

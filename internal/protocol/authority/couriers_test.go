@@ -93,3 +93,17 @@ func TestACourierThatAltersAClaimBringsNoAnswerThatCounts(t *testing.T) {
 		t.Error("the claim has ended")
 	}
 }
+
+// Two replicas are cut off from the third, and from all but six witnesses. The third goes on alone.
+func TestNoCourierDeposesALeaderThatPublishes(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	far := n.followers()[0]
+	cut := func(a, b core.Peer) bool {
+		return a.IsReplica() && a != far.peer && (b == far.peer || n.seated(b, 6, 20))
+	}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return cut(from, to) || cut(to, from) }
+	n.Run(20 * time.Second)
+	if n.publishes(3, 4*time.Second); n.leader() != far || far.Status().Counters.TermsLed != 1 {
+		t.Error("the third has lost the lead")
+	}
+}

@@ -97,3 +97,31 @@ func TestStarvedReplicasSettleOnALeader(t *testing.T) {
 		}
 	}
 }
+
+// Each leader is paused until the next has taken over. Then the last is cut off from the witnesses, or dies.
+func TestUnrestDoesNotPutOffAChangeThatIsNeeded(t *testing.T) {
+	t.Parallel()
+	for name, calm := range map[string]time.Duration{"a cut at once": 0, "a death when all is calm": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			for range 5 {
+				r := n.leader()
+				r.paused = true
+				n.await(10*time.Second, "another leader", func() bool { return n.leader() != r })
+				n.resume(r)
+				n.Run(1500 * time.Millisecond)
+			}
+			n.Run(calm)
+			r := n.leader()
+			if n.untilPhase(800 * time.Millisecond); calm > 0 {
+				n.kill(r)
+				n.publishes(1, 1500*time.Millisecond)
+				return
+			}
+			n.drop = func(from, to core.Peer, _ wire.Message) bool {
+				return from == r.peer && !to.IsReplica() || to == r.peer && !from.IsReplica()
+			}
+			n.publishes(1, 3200*time.Millisecond)
+		})
+	}
+}

@@ -12,6 +12,8 @@ import (
 // a leader is given up. One that has died, or is deaf or cut off, adds nothing.
 const (
 	// A level of unrest passes in calmAfter, doubled for each level. Up to usualUnrest it has no effect.
+	// All of it passes once no statement has been slow for soundFor.
+	soundFor                = 10 * time.Second
 	calmAfter               = 2 * time.Second
 	usualUnrest, mostUnrest = 2, 5
 )
@@ -19,6 +21,7 @@ const (
 type unrest struct {
 	level  int
 	calmAt time.Time // when that next falls
+	slowAt time.Time // when a statement last was, or the leader changed
 
 	feed           wire.Ballot // names the present leader's time in office
 	leader, former wire.Member // former is zero once it is counted
@@ -41,10 +44,13 @@ func (r *Replica) tendUnrest() {
 	}
 	n, _ := r.peers.Last(core.Peer(u.former.Name))
 	wasThere := u.former == r.member() || n.Member() == u.former && !u.feed.Above(n.Promised)
+	if r.stuck() || r.now.Sub(r.movedAt) > r.config.Interval+silenceFor || u.changedAt == r.now {
+		u.slowAt = r.now
+	}
 	switch {
 	case wasThere && r.now.Sub(u.changedAt) < time.Second+r.patience():
 		u.level, u.former = min(u.level+1, mostUnrest), wire.Member{}
-	case u.level > 0 && r.now.After(u.calmAt):
+	case u.level > 0 && (r.now.After(u.calmAt) || r.now.Sub(u.slowAt) > soundFor):
 		u.level--
 	default:
 		return

@@ -115,13 +115,13 @@ func signing(c contest) edge {
 // Between replicas that are far apart, able paths lose a fifth by themselves.
 func losing(c contest) edge {
 	own := max(c.peers.Loss(c.others), c.lostAnswers()-tooManyLost/2)
-	return edge{better: own >= c.other.Loss+tooManyLost+tooManyLost*rank(c.other.Quorum > silenceFor), after: slowFor}
+	return edge{better: own >= c.other.Loss+tooManyLost+tooManyLost*rank(c.other.Quorum > silenceFor), after: slowFor + c.doubt()}
 }
 
 // News from before the onset does not count: the others may have turned as slow, and then a change is slower still.
 func lagging(c contest) edge {
 	return edge{
-		better: c.quorumTrip() > c.other.Slowest*3/2+150*time.Millisecond, after: slowFor,
+		better: c.quorumTrip() > c.other.Slowest*3/2+150*time.Millisecond, after: slowFor + c.doubt(),
 		unripe: !c.other.AsOf.After(c.since) || c.other.Answers < c.poll.answers() || c.finishes(),
 	}
 }
@@ -129,15 +129,18 @@ func lagging(c contest) edge {
 // Two replicas are as far from each other both ways. Only the witnesses can tell whose link is slow. Among more, [lagging] tells that sooner.
 func reaching(c contest) edge {
 	return edge{
-		better: c.other.Reach > 0 && c.poll.reach > 2*c.other.Reach+tooRemote, after: slowFor + 2*pollEvery*time.Duration(rank(c.able > 1)),
+		better: c.other.Reach > 0 && c.poll.reach > 2*c.other.Reach+tooRemote, after: slowFor + c.doubt() + 2*pollEvery*time.Duration(rank(c.able > 1)),
 		unripe: !c.other.AsOf.After(c.since),
 	}
 }
 
 // A small gain is taken between two statements.
 func nearness(c contest) edge {
-	return edge{better: c.quorumTrip() > c.other.Slowest*3/2+40*time.Millisecond, after: 3 * time.Second, unripe: len(c.pending) > 0}
+	return edge{better: c.quorumTrip() > c.other.Slowest*3/2+40*time.Millisecond, after: 3*time.Second + c.doubt(), unripe: len(c.pending) > 0}
 }
+
+// doubt is added for the merits of a link, which can look bad for whoever leads.
+func (c contest) doubt() time.Duration { return 4 * c.patience() }
 
 // finishes reports whether the leader is about to publish the statement that was waiting at the onset. Over lossy links it is not.
 func (c contest) finishes() bool {
@@ -179,7 +182,7 @@ func (r *Replica) considerResigning() {
 			if !e.better {
 				continue
 			}
-			if g.onsets[i] = c.onset; !e.unripe && r.now.Sub(c.since) >= e.after+4*r.patience() {
+			if g.onsets[i] = c.onset; !e.unripe && r.now.Sub(c.since) >= e.after {
 				r.resign(m.lack, c.other.Peer)
 				return
 			}
