@@ -14,3 +14,5 @@ which takes direct answers from about half of them. `TestNoCourierDeposesALeader
 **Cost.** Such a claim takes 3 s more. Orders and batches still need a threshold of direct answers. Earlier releases neither carry a claim nor answer one that is carried.
 
 **Tests.** `TestReplicasRestartWhileOnlyCouriersReachAThreshold` and `TestACourierThatAltersAClaimBringsNoAnswerThatCounts`.
+
+**Still open.** Replicas that reach under about half of the witnesses directly send no couriers. By reading, they could not have a head held either, since holders are asked only directly. `TestBugReplicasThatReachFewWitnessesNeverClaim` is expected to fail.

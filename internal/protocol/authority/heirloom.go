@@ -48,7 +48,6 @@ type inheritance struct {
 	unplanned map[[16]byte]*intake.Survey
 
 	heirloom []heirloom // what is left to judge again
-	departed bool       // a change has been passed over, so the verdicts on later ones do not stand
 	offerAt  time.Time  // when the first is next offered
 	putOff   putOff     // of the first, if the gate has let it wait
 }
@@ -195,8 +194,7 @@ func (d *desk) extendHeirloom(backlog []heirloom, later bool) (whole bool) {
 // disown leaves the leader's successors only its own feed. Once a later change is published, nothing
 // in the older feeds shows that one was passed over. What version 5 acknowledged must stay to be found.
 func (r *Replica) disown() {
-	g := r.leading
-	if g.desk.departed = true; !g.desk.imports {
+	if g := r.leading; !g.desk.imports {
 		g.desk.ancestor, g.dirty = r.backlog.Feed, true
 	}
 }
@@ -261,16 +259,12 @@ func (r *Replica) judgeHeirloom() {
 			return // the gate has let it wait
 		default:
 			d.offerAt = r.now.Add(choresEvery)
-			d.gate.Offer(&intake.Change{Change: intake.AsSent(c.Change), Passed: c.IsBatch() && vetted && d.followsTheFeed()})
+			d.gate.Offer(&intake.Change{Change: intake.AsSent(c.Change)})
 			d.gate.Wake()
 		}
 	}
 	r.again()
 }
-
-// followsTheFeed reports whether the gate's zone is made of just what the last leader took. A change that has
-// overtaken others has left their verdicts standing: see [intake.Queue].
-func (d *desk) followsTheFeed() bool { return !d.departed && len(d.unplanned) == 0 && !d.feed.IsOld() }
 
 func (d *desk) nextHeirloom() {
 	d.heirloom, d.offerAt, d.putOff = d.heirloom[1:], time.Time{}, putOff{}

@@ -122,3 +122,20 @@ func TestBugAStolenFolderGivesOrders(t *testing.T) {
 		t.Error("the thief's token is valid")
 	}
 }
+
+func TestBugReplicasThatReachFewWitnessesNeverClaim(t *testing.T) {
+	if knownbug.Open(t, "F1501", "the log stands still") {
+		return
+	}
+	n := newNetwork(t, 3, knownTwenty)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from.IsReplica() && n.seated(to, 6, 20) || to.IsReplica() && n.seated(from, 6, 20)
+	}
+	n.publishes(3, 15*time.Second)
+	head := n.head()
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	if n.Run(30 * time.Second); n.head() < head+cosign.Window {
+		t.Error("the log stands still")
+	}
+}

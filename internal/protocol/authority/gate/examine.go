@@ -129,7 +129,7 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 		}
 		return errSlow
 	}
-	verified, err := checkSeals(x.base, next, s.verified, x.policy.passed)
+	verified, err := checkSeals(x.base, next, s.verified)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@
 //
 // Two changes can each be fine and yet be wrong together, so there is one gate, on the
 // leader, and it tries each change on the zone as all that it has taken before will leave it.
-// The next leader judges again whatever is not published by then, but for the signatures of a batch whose verdict stands.
+// The next leader judges again whatever is not published by then.
 //
 // A small change that alters nothing signed is decided at once. Others are examined in the
 // background, one at a time, while small ones pass them.
@@ -79,7 +79,6 @@ type Gate struct {
 	state                                  // after all changes in the log; its snapshot is nil until the gate has opened
 	opened     time.Time                   // when the snapshot was last made from the log
 	good       snapshot.Hash               // the root of the last zone that it has found to verify
-	hearsay    bool                        // that rests on an earlier leader's word, which the watch must not take
 	ceiling    int                         // no statement made of the changes in the log has a larger snapshot
 	slack      intake.Slack                // at least that of the changes in the log that are in no statement
 	shares     shares                      // of the tokens
@@ -220,7 +219,7 @@ func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
 	g.recall()
 	w.token, policy = g.log.Token(w.Token), g.policy.Within(g.log.Limit())
 	policy.Off, policy.wholeZone, policy.token = policy.Off || w.Force, g.isWholeZone(w.Change), w.token
-	policy.anySerial, policy.passed = policy.wholeZone && !w.RaisesSerial, w.Passed
+	policy.anySerial = policy.wholeZone && !w.RaisesSerial
 	return data, policy
 }
 
@@ -371,10 +370,8 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 	}
 	g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 	if x.verified != nil || x.aloof {
-		watch := g.log.Watch()
-		if g.good, g.hearsay = next.snapshot.Root(), w.Passed || g.hearsay && !watch.hasVerified(g.snapshot); !g.hearsay {
-			watch.pass(g.good)
-		}
+		g.good = next.snapshot.Root()
+		g.log.Watch().pass(g.good)
 	}
 	g.state = next
 }

@@ -35,7 +35,6 @@ type Policy struct {
 
 	wholeZone bool           // the change at hand is the difference between two versions of the zone
 	anySerial bool           // and its sender has compared their serials
-	passed    bool           // see [intake.Change.Passed]
 	token     *orders.Token  // that of the change at hand, or nil
 	limit     snapshot.Limit // the log's, which no force lifts
 }
@@ -254,7 +253,7 @@ func (p Policy) checkResult(next *snapshot.Snapshot) error {
 }
 
 // checkSeals refuses a zone that validating resolvers would. It checks the difference from good, which may be nil.
-func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified, trusted bool) (*zone.Verified, error) {
+func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verified, error) {
 	was, is := zone.SealsOf(old), zone.SealsOf(next)
 	switch {
 	case was.DNSSEC && !is.DNSSEC:
@@ -264,7 +263,7 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified, trusted bool)
 	case zone.Uncheckable(next) && !zone.Uncheckable(old): // after that, it goes on like an unsigned one
 		return nil, errors.New(uncheckable + orForce)
 	}
-	verified, err := Check(good, next, trusted)
+	verified, err := good.Next(next)
 	if err == nil && zone.CheckEntry(old) == nil { // a fault that was forced holds up nothing else
 		err = zone.CheckEntry(next)
 	}

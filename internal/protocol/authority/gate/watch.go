@@ -110,10 +110,6 @@ func (w *Watch) pass(root snapshot.Hash) {
 	w.passed = append(w.passed[max(0, len(w.passed)-maxWaiting):], root)
 }
 
-func (w *Watch) hasVerified(s *snapshot.Snapshot) bool {
-	return w.last.zone != nil && w.last.zone.Root() == s.Root()
-}
-
 // isGood reports whether the gate's zone is known to verify. One that was broken by force takes no change but a repair.
 func (g *Gate) isGood() bool {
 	read := g.log.Watch().last.zone

@@ -15,8 +15,6 @@ type Change struct {
 	wire.Change
 	// RaisesSerial is that of the [wire.Forward] that has brought it.
 	RaisesSerial bool
-	// Passed says that an earlier leader's gate has taken it after the same changes. It is a batch.
-	Passed bool
 	// Aloof is the word of the gate that has taken it that it is small, and alters nothing signed.
 	Aloof bool
 	// Reach is that gate's word on which earlier changes its verdict may rest.
