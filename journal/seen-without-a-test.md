@@ -8,4 +8,3 @@
 - A restarted replica takes no change as leader until it has [checked a signed zone](the-slow-changes-of-a-large-zone.md#after-a-restart): up to 23 s for 850,000 names. Restart replicas minutes apart.
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
-- With 2,000 simulated witnesses and replicas on three continents, a batch of 3 MB was still unpublished 31 statements after the leader's disk filled (F2088). It was seen once, at 2b0540e1.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,6 +100,8 @@ var errLaterRoster = errors.New("a later roster has been found")
 
 // seekRoster returns errLaterRoster once it has saved one, or nil when ctx ends.
 func (n *node) seekRoster(ctx context.Context, l *ledger.Ledger, serving func() bool) error {
+	// The node's copy is only peeked, and accepts no certificate.
+	later := sync.OnceValues(func() (*cosign.Roster, error) { return cosign.ParseRoster(n.later.Bytes()) })
 	for {
 		number, known := l.Head().Number, l.Head().Roster
 		isStuck := func() bool { return !serving() && l.Head().Number == number }
@@ -111,7 +114,9 @@ func (n *node) seekRoster(ctx context.Context, l *ledger.Ledger, serving func() 
 			continue
 		}
 		if n.later != nil && n.later.Generation > known.Generation {
-			known = n.later
+			if checked, err := later(); err == nil {
+				known = checked
+			}
 		}
 		asking, cancel := context.WithTimeout(ctx, strangerLasts)
 		data, err := n.transport.AskStranger(asking, known.Generation+1, cosign.MaxRoster+maxHandoverExcerpt)

@@ -11,4 +11,4 @@ It keeps that roster as `data/roster.now`, and starts again with it, within the 
 
 **Cost.** About 3 s for each handover. Witnesses of 2b0540e1 give no pages, and a flood from strangers can keep a replica asking the wrong ones. An operator's `roster.now` works as before, and is still needed after a change of the authority's key.
 
-**Tests.** The script `empty-replicas-after-all-keys-changed` fails without the fix. `TestAHandoverComesInPagesOrNotAtAll` and `FuzzOpenRoster` have the parts.
+**Tests.** The script `empty-replicas-after-all-keys-changed` fails without the fix. `TestAHandoverComesInPagesOrNotAtAll` and `FuzzOpenRoster` have the parts. A model testing the fix found that it ended after one handover, since the saved roster was only peeked at, and so accepted no certificate. `empty-replicas-after-two-handovers` plays that.

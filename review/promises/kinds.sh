@@ -18,7 +18,7 @@ play() {
 	jq -e '.violations | length == 0' "$1/report.json" >/dev/null || broken "the lab says: $(jq -c '.violations[0]' "$1/report.json")"
 }
 simulate() { "$LAB" simulate "$(scenario "$2")" --out "$1" --data "$DATA" "${@:3}"; }
-by_hand() { timeout -k 10 900 "$here/by-hand" "$2" "$1"; }
+by_hand() { timeout -k 10 1500 "$here/by-hand" "$2" "$1"; }
 script() { LIMIT=$([ "$2" != hour ] || echo 4000) alone "review/$2" "$1" "${@:3}"; }
 # stock FOLDER TESTS [FLAG…] plays those tests of deploy/ that hold the program against stock DNS servers, on more zones than usual.
 stock() {

@@ -192,6 +192,20 @@ func TestALoweredSerialReleasesTheStandbysPresentVersion(t *testing.T) {
 	})
 }
 
+func TestBugAPrimaryThatMovedOnBeforeTheOrderIsHeldBack(t *testing.T) {
+	if knownbug.Open(t, "F2499", `the published zone is not "2 next"`) {
+		return
+	}
+	live(t, "499 old", func(_ *testing.T, p *livePrimary) {
+		p.start(true, newStandby("500 old"))
+		p.after(time.Minute, "500 old")
+		must(0, p.publish("1 new", false))
+		p.load("2 next")
+		p.locked(func() { p.setHighest(1) })
+		p.after(time.Hour, "2 next")
+	})
+}
+
 func TestBugARestartForgetsWhichVersionAnOrderHasNamed(t *testing.T) {
 	if knownbug.Open(t, "F2225", `the published zone is not "101 second"`) {
 		return
