@@ -18,10 +18,48 @@ func (n *byHand) awaitObstacle(name, want string) {
 	n.await("does not sign yet: "+want, "doctor", n.as(name), n.server())
 }
 
+// newMachineFor gives a witness another folder and address, with all but its data.
+func (n *byHand) newMachineFor(name string) *host {
+	old := n.hosts[name]
+	moved := n.place(name, "witness")
+	n.copy(old.path("witness.key"), moved.dir)
+	n.copy(old.path("roster"), moved.dir)
+	write(n.t, moved.config(), adapt(n.t, old.config(), old.address, moved.address, old.http, moved.http))
+	return moved
+}
+
+// The guide gives it about 35 s, and so as many statements.
+func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
+	finish := n.load()
+	n.awaitSigning("ann")
+	n.stop("ann")
+	n.halden("witness", "export", "ann.record", n.as("ann"))
+	for range 3 {
+		n.awaitSigning("bob", "cat", "dan")
+	}
+
+	moved := n.newMachineFor("ann")
+	n.halden("witness", "import", "ann.record", n.as("ann"))
+	n.start("ann")
+	eventually(t, func() error { _, err := moved.status(); return err })
+	started := n.head()
+	n.awaitSigning("ann")
+	if s := must(moved.status()); s.HighestSigned-s.Signed > started+45 {
+		t.Errorf("it started at %d, and has signed only %d times up to %d", started, s.Signed, s.HighestSigned)
+	}
+
+	// Now there is no threshold without it.
+	n.stop("dan")
+	n.awaitSigning("ann", "bob", "cat")
+	finish()
+}
+
 func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
-	finish, old := n.load(), n.hosts["ann"]
+	finish := n.load()
 	n.stop("dan") // so the log waits for ann
 	n.awaitSigning("ann", "bob", "cat")
 	n.refused("stop the witness first", "witness", "export", "ann.record", n.as("ann"))
@@ -29,10 +67,7 @@ func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 	n.halden("witness", "export", "ann.record", n.as("ann"))
 	n.refused("was exported", "witness", n.as("ann"))
 
-	moved := n.place("ann", "witness")
-	n.copy(old.path("witness.key"), moved.dir)
-	n.copy(old.path("roster"), moved.dir)
-	write(t, moved.config(), adapt(t, old.config(), old.address, moved.address, old.http, moved.http))
+	moved := n.newMachineFor("ann")
 	n.await(`run "halden witness import"`, "doctor", n.as("ann"))
 	n.halden("witness", "import", "ann.record", n.as("ann"))
 	n.refused("no such file", "witness", "import", "ann.record", n.as("ann"))

@@ -13,7 +13,7 @@
 **Test.** `TestABackupFromBeforeTheUpgradeSitsOut`, and "an upgrade" in `TestWhatIsNoRestoreBeginsNoSitOut`.
 
 **Files that were restored in place before the upgrade** keep their times of birth, and passed at first. But a restore changes the inode, which no tool can undo. So `identity` must not have changed since the newest stamp, nor the record but by a write of its own.
-A `chown -R` between the last signature and the upgrade looks the same, and costs that witness one sit-out. `TestFilesThatWereRestoredInPlaceBeforeTheUpgradeSitOut` plays four ways to restore.
+A `chown -R` between the last signature and the upgrade looks the same, and costs that witness one sit-out, which can stop the log ([F2479](F2479-hard-links-before-an-upgrade.md)). `TestFilesThatWereRestoredInPlaceBeforeTheUpgradeSitOut` plays four ways to restore.
 
 A model testing that fix overwrote only the record, and kept no times. That looks like a write of the record's own, as at a restart. So after a write over 5 s later than the newest stamp, the witness sits out if the log has gone on (`TestARestoreWithoutTimesBeforeTheUpgradeSitsOutInALogThatHasGoneOn`).
 

@@ -10,7 +10,7 @@
 
 **A wrong guess.** At first the very file that the export wrote was exempt, since an import deletes it. A model testing the fix imported a copy first, and then that file, and got a rival certificate.
 
-**Cost.** A move in a log that goes on meanwhile now costs a sit-out of about 35 s, and for that long counts as a lost disk does for [F78](F78-sit-outs-stop-the-log.md). Among four witnesses, a move and one lost disk together stop the log until an operator acts.
+**Cost.** A move in a log that goes on meanwhile now costs a sit-out of about 35 s, and for that long counts as a lost disk does for [F78](F78-sit-outs-stop-the-log.md). Among four witnesses, a move and one lost disk together stop the log until an operator acts. That is [F2480](F2480-a-move-counts-as-a-lost-disk.md).
 Two empty machines that are given the same bytes cannot tell which is first, so only a request from the new machine, before the export, could spare that.
 
 **Tests.** `TestAnImportSitsOutInALogThatHasGoneOn`, `TestAnImportSignsAtOnceIfTheLogWaitsForIt`.

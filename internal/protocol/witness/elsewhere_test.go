@@ -14,7 +14,10 @@ import (
 // F2002.
 func TestFilesThatWereRestoredInPlaceBeforeTheUpgradeSitOut(t *testing.T) {
 	t.Parallel()
-	for _, restore := range []string{"cp -a backup/. data", "cp -r backup/. data", "cp -a backup/record.? data", "rsync -ac --inplace --delete backup/ data"} {
+	for _, restore := range []string{
+		"cp -a backup/. data", "cp -r backup/. data", "cp -a backup/record.? data", "rsync -ac --inplace --delete backup/ data",
+		"cp -a backup/. data; cp -al data links", // a link must not hide a restore
+	} {
 		t.Run(restore, func(t *testing.T) {
 			t.Parallel()
 			m := newMachine(t)
@@ -44,6 +47,21 @@ func TestARestoreWithoutTimesBeforeTheUpgradeSitsOutInALogThatHasGoneOn(t *testi
 func TestBugARestoreWithoutTimesBeforeTheUpgradeSignsTwiceInALogThatStandsStill(t *testing.T) {
 	if !knownbug.Open(t, "F2002", "w0 signs a second statement|w0 should refuse .* signed = true") {
 		restoreWithoutTimes(t, 0)
+	}
+}
+
+// Nothing is restored: the files are intact, and only their inodes change. The control is "an upgrade" in [TestWhatIsNoRestoreBeginsNoSitOut].
+func TestBugFilesThatWereLinkedOrChownedBeforeTheUpgradeSitOut(t *testing.T) {
+	if knownbug.Open(t, "F2479", "w0 has not signed .*Obstacle:sitting_out") {
+		return
+	}
+	for name, script := range map[string]string{"hard links": "cp -al data links", "chown": `chown -R "$(id -u)" data`} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.shell(asVersion6("data") + ";" + script)
+			m.boot()
+			m.wantPiece(m.w, m.propose(after(m.head, "a"), m.w))
+		})
 	}
 }
 
