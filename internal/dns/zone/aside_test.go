@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testport"
 	"halden.example/halden/snapshot"
 )
@@ -132,6 +133,17 @@ func TestASavedVersionLoadsWithItsUnfitRecord(t *testing.T) {
 			} else if c.loads && !has(must(Publishable(s, nil)).Lookup("\x03bad"+testApex), dns.TypeDS+asideBy) {
 				t.Errorf("%+v: the record is not set aside", c)
 			}
+		}
+	}
+}
+
+func TestBugASignersOwnRecordOfThePrivateTypeIsTakenForOneSetAside(t *testing.T) {
+	if knownbug.Open(t, "F2500", "the DS records of x.test. have no signature") {
+		return
+	}
+	for _, settings := range []string{"", "    zonemd-generate: zonemd-sha384\n"} {
+		if err := Verify(must(Publishable(knotSigns(t, settings, "x.test. 60 TYPE65323 \\# 6 00010d020102\n"), nil)), nil); err != nil {
+			t.Error(err)
 		}
 	}
 }
