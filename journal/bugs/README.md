@@ -497,7 +497,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
 | [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
 | [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession dropped waiting changes | fixed |
-| [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | fixed |
+| [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | **open** |
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
@@ -535,7 +535,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1846](F1846-a-draft-confirmed-an-approval.md) | a drafted handover confirmed an approval that was not yet safe | fixed |
 | [F1847](F1847-a-202-for-a-digest.md) | a batch got a 202 while most replicas had only its digest | fixed |
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
-| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
+| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | **open** |
 | [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
 | [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | **open** |
 | [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
@@ -631,7 +631,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2093](F2093-a-conflict-costs-a-whole-payload.md) | a token for one name takes a gigabyte of a replica's memory | fixed |
 | [F2094](F2094-a-token-puts-edits-in-another-names-history.md) | a token for one name puts edits in another name's history | fixed |
 | [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | fixed |
-| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | fixed |
+| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | **open** |
 | [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | fixed |
 | [F2098](F2098-a-change-overtakes-the-batch-that-let-it-pass.md) | a small change overtakes the batch that let it pass | fixed |
 | [F2099](F2099-a-difference-is-applied-to-another-snapshot.md) | a difference is applied to another snapshot | fixed |
@@ -727,14 +727,15 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2405](F2405-a-replica-got-the-witnesss-port.md) | setup gave a replica the witness's port | fixed |
 | [F2406](F2406-beginning-anew-after-the-primary-moved-on.md) | beginning anew failed if the primary had moved on | fixed |
 | [F2408](F2408-a-hoster-without-glue-is-removed.md) | the removal of a hoster without glue passed | fixed |
-| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | fixed |
+| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
 | [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | fixed |
 | [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | fixed |
-| [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | fixed |
+| [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | **open** |
 | [F2451](F2451-a-removed-leader-removed-the-last-replica.md) | a leader that was removed let the last replica be removed | fixed |
-| [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | fixed |
+| [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | **open** |
 | [F2453](F2453-a-leader-that-heard-little-kept-the-lead.md) | a leader that heard little kept the lead | fixed |
 | [F2454](F2454-starved-replicas-passed-the-lead-round.md) | starved replicas passed the lead round | fixed |
+| [F2455](F2455-a-stolen-folder-gives-orders.md) | a stolen data folder gives orders | **open** |
 | [F2470](F2470-a-key-that-has-run-elsewhere.md) | a witness went back to its first folder, and signed twice | **open** |
 | [F2471](F2471-an-export-is-imported-twice.md) | a copy of an export was imported a second time | **open** |
 | [F2472](F2472-a-mirror-out-of-sight.md) | a mirror that was out of sight went on vouching | **open** |
@@ -744,6 +745,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2476](F2476-more-drafts-than-a-promise-holds.md) | a witness had more drafts than a promise holds | fixed |
 | [F2477](F2477-a-held-back-resolver-piled-up-pages.md) | a resolver that held a zone back piled up pages | fixed |
 | [F2478](F2478-a-contact-from-a-clock-that-was-ahead.md) | peers kept the address from a start with a clock ahead | fixed |
+| [F2479](F2479-hard-links-before-an-upgrade.md) | hard links or a chown before an upgrade stop the log | **open** |
+| [F2480](F2480-a-move-counts-as-a-lost-disk.md) | a witness that moves in a running log sits out | **open** |
 | [F2490](F2490-submit-cut-a-record-at-its-semicolon.md) | `halden submit` cut a record at its semicolon | fixed |
 | [F2491](F2491-a-limited-token-filled-the-zone.md) | a token for one name filled the zone | fixed |
 | [F2492](F2492-a-whole-zone-got-429-in-its-own-turn.md) | a whole zone got 429 in its own turn | fixed |
@@ -753,6 +756,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2496](F2496-the-gate-passed-the-zones-own-ds-record.md) | the gate passed the zone's own DS record | fixed |
 | [F2497](F2497-an-old-zone-came-back-after-an-order.md) | an old zone came back after `halden serial` | fixed |
 | [F2498](F2498-an-old-zone-among-the-new-serials.md) | an old zone among the new serials is believed | **open** |
+| [F2499](F2499-a-primary-that-moved-on-is-held-back.md) | a primary that moved on before `halden serial` is held back | **open** |
+| [F2500](F2500-a-true-private-record-stops-a-zone.md) | a true record of a private type stops a signed zone | **open** |
 | [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
 | [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
@@ -761,6 +766,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | **open** |
 | [F2516](F2516-a-monitor-watched-typographic-marks.md) | a monitor watched a name with typographic marks | fixed |
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
+| [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
+| [F2519](F2519-a-refused-rule-could-not-be-taken-out.md) | a rule that a reader had refused could not be taken out again | fixed |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
 | [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
