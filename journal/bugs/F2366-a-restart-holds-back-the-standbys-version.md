@@ -11,3 +11,5 @@
 **Cost.** One more order after each `halden serial`.
 
 **Test.** `TestAnOldOrderHoldsBackNoVersionOfTheStandbys` and `TestAStandbyThatHasBegunAnewIsBelievedAfterARestart`.
+
+**Still open.** The doubt also used to end once the new serials had reached the replaced one. That [published an old zone](F2497-an-old-zone-came-back-after-an-order.md), and was taken out. So a standby is held back, with an alarm, if no replica has seen both servers in step since the order. `TestAnOldOrderHoldsBackNoVersionOfTheStandbys` is expected to fail.

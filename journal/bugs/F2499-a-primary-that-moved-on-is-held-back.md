@@ -8,4 +8,4 @@
 
 **Test.** `TestBugAPrimaryThatMovedOnBeforeTheOrderIsHeldBack`.
 
-**Still open.** The fix stays, since without it an old zone replaces a confirmed one. The alarm names the way out. Serials alone cannot tell the two servers apart: the order would have to name one.
+**Still open.** The fix stays, since without it an old zone replaces a confirmed one. The alarm names the way out, which at a busy server works only if its updates are paused first. Serials alone cannot tell the two servers apart: the order would have to name one.

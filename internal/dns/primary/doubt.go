@@ -21,11 +21,10 @@ func wayOut(serial uint32) string {
 
 // A sighting is what one server has said.
 type sighting struct {
-	resets  uint64  // of the operator's last order
-	serial  *uint32 // its last answer, or nil
-	waits   bool    // that was below the highest serial, or was doubted
-	began   *uint32 // the serial at which it has begun anew for that order, or nil
-	suspect bool    // it has answered while the old serials were above the highest
+	resets uint64  // of the operator's last order
+	serial *uint32 // its last answer, or nil
+	waits  bool    // that was below the highest serial, or was doubted
+	began  *uint32 // the serial at which it has begun anew for that order, or nil
 }
 
 // mayBeOld takes in an answer, and reports whether its server is not believed yet.
@@ -50,13 +49,10 @@ func (f *Follower) mayBeOld(answer heard[uint32], resets uint64) (doubted bool) 
 	} else if last.serial != nil && zone.Newer(*last.serial, answer.value) {
 		s.began = &answer.value
 	}
-	if !t.pending {
-		if !zone.Newer(answer.value, t.highest) || s.began != nil && !zone.Newer(*s.began, t.highest) {
-			renewed.Store(resets)
-		}
-		s.suspect = s.suspect || t.order.Replaced == 0 || zone.Newer(t.order.Replaced, t.highest)
+	if !t.pending && (!zone.Newer(answer.value, t.highest) || s.began != nil && !zone.Newer(*s.began, t.highest)) {
+		renewed.Store(resets)
 	}
-	doubted = renewed.Load() != resets && !t.order.Cleared && (s.suspect || t.pending)
+	doubted = renewed.Load() != resets && !t.order.Cleared
 	s.serial, s.waits = &answer.value, doubted || zone.Newer(t.highest, answer.value)
 	return doubted
 }

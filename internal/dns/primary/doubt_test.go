@@ -153,6 +153,24 @@ func TestAVersionRightAfterTheOrderIsNotHeldBack(t *testing.T) {
 	}
 }
 
+// The standby signs its bad zone again after the rollback, and the new serials then reach the one that was replaced.
+func TestADoubtOutlastsARestartAndASecondOrder(t *testing.T) {
+	for _, then := range []func(*pair){(*pair).restart, func(p *pair) { p.locked(func() { p.setHighest(9) }) }} {
+		live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
+			p := startPair(primary, "9 bad")
+			p.load("8 good")
+			must(0, p.publish("8 good", false))
+			p.locked(func() { p.setHighest(8) })
+			pass(time.Minute)
+			p.servers[1].load("20 bad")
+			p.load("9 good")
+			p.after(2*time.Minute, "9 good")
+			then(p)
+			p.after(2*time.Minute, "9 good")
+		})
+	}
+}
+
 func TestBugAnOldZoneAmongTheNewSerialsIsBelieved(t *testing.T) {
 	if knownbug.Open(t, "F2498", `the published zone is not "9 good"`) {
 		return

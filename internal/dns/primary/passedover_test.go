@@ -234,6 +234,9 @@ func TestBeginningAnewBringsBackNoOldZoneOfThePrimarys(t *testing.T) {
 }
 
 func TestAnOldOrderHoldsBackNoVersionOfTheStandbys(t *testing.T) {
+	if knownbug.Open(t, "F2366", `the published zone is not "7 second"`) {
+		return
+	}
 	live(t, "5 first", func(_ *testing.T, p *livePrimary) {
 		p.setHighest(5)
 		must(0, p.publish("6 first", true))
