@@ -74,3 +74,9 @@ So that build failed 2 of 21,980, both by faults of the check.
 
 **79a018ea passed 19,999 of 20,000 as they were played, and passes the other with the mended check.** That mend changes no storm's course, and only drops a demand, so the rest were not played again.
 The two builds before it each showed a real bug within 12,000 storms. Rarer ones are therefore likely to remain.
+
+## Seed 9217287 again
+
+Once a leader counted only a beat's own answer, this seed failed anew, and nothing was lost. With 30% of packets dropped, a new leader took 2.1 s to gather the backlogs, and had drafted up to statement 23 by then.
+It published them in order until a lie ended the log at 29. All three replicas still had the changes five seconds later.
+The check counted its 16 statements from the leader's start, though the wait for backlogs is bounded in time, not in statements. It now counts from the end of that wait, but from at most 3 s after the start.

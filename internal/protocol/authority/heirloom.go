@@ -153,6 +153,9 @@ func (r *Replica) onLateStanding(s paxos.Standing) {
 	}
 }
 
+// Gathers reports whether the replica leads, and still waits for the changes that it inherits.
+func (r *Replica) Gathers() bool { return r.leading != nil && r.leading.desk.gathered != nil }
+
 // gatherHeirloom reports whether the other replicas' backlogs have come, or had their time. One that has more of the feed goes first.
 func (r *Replica) gatherHeirloom() bool {
 	d := &r.leading.desk
