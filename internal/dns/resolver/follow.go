@@ -33,7 +33,7 @@ type refusal struct {
 // A follower is the goroutine that turns the log into versions.
 //
 // An old disk looks intact. So whatever the folder holds, nothing is offered before the
-// follower has asked the servers for the log's head, and has come as far as that.
+// follower has asked the servers for the log's head, and has come as far as that. Only the mirror can vouch for a disk sooner.
 type follower struct {
 	*Resolver
 	at        position      // the last statement taken, sound or not; its snapshot is nil at first
@@ -234,6 +234,7 @@ func (f *follower) show() {
 		f.broken.Store(nil)
 	}
 	f.current.Store(v)
+	f.kept.Store(nil)
 	f.broken.Store(f.refused)
 	if f.serving() == nil || was != nil && was.snapshot.Root() == v.snapshot.Root() {
 		return

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"log/slog"
@@ -73,7 +74,8 @@ func refusalOf(request *dns.Msg) (rcode int) {
 
 // resolve answers from the whole copy. That lasts as a DNS server's own would: for the SOA's expire time after transfers have stopped.
 func (r *Resolver) resolve(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
-	switch v := r.current.Load(); {
+	kept := r.kept.Load() // first, since it is cleared once there is a current one
+	switch v := cmp.Or(r.current.Load(), kept); {
 	case r.stopped.Load():
 		return nil, errors.New(string(cheated))
 	case v == nil:

@@ -37,6 +37,10 @@ func newFollower(r *Resolver) *follower {
 			f.stored, f.regained = f.at, f.at
 		}
 	}
+	// A copy in Unbound would have outlasted the restart, so an Unbound that asks here is answered at once.
+	if r.mirror.names(f.good) && (r.config.Policy == nil || f.markMeetsPolicy()) {
+		r.kept.Store(f.good)
+	}
 	return f
 }
 

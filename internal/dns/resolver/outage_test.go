@@ -1,0 +1,74 @@
+package resolver
+
+import (
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/snapshot"
+)
+
+// askAfterAStart has a resolver serve a zone and then one without "a.", and end in the given way. It returns
+// what the next one tells Unbound of that name before it has heard from any server.
+func askAfterAStart(t *testing.T, end string) string {
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	config.Mirror = t.TempDir()
+	first := run(t, config)
+	first.reaches(1)
+	first.stores()
+	var backup string
+	if end == "restored" {
+		first.stop()
+		backup = oldDiskCopy(t, config.Data)
+		first = run(t, config)
+	}
+	l.Publish("remove a.", "advance .")
+	l.Close(0, 3)
+	first.reaches(2)
+	switch end {
+	case "killed":
+		config.Data = first.crash()
+	case "restored":
+		config.Data = backup
+	case "without a mirror":
+		config.Mirror = ""
+	case "given a policy":
+		config.Policy = must(cosign.ParsePolicy([]byte("signers 4")))
+	}
+	first.stop()
+	r := must(Open(config))
+	defer r.folder.Close()
+	defer r.mirror.close()
+	defer r.port.Close()
+	if newFollower(r); r.serving() != nil {
+		t.Error("it offers transfers before it has seen a head")
+	}
+	reply, err := r.resolve(must(snapshot.ParseName("a.")), dns.TypeTXT, false)
+	if err != nil {
+		return "SERVFAIL"
+	}
+	return dns.RcodeToString[reply.Rcode]
+}
+
+// F2520
+func TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed(t *testing.T) {
+	for end, want := range map[string]string{"stopped": "NXDOMAIN", "restored": "SERVFAIL", "given a policy": "SERVFAIL"} {
+		if got := askAfterAStart(t, end); got != want {
+			t.Errorf("%s: got %s, want %s", end, got, want)
+		}
+	}
+}
+
+func TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound(t *testing.T) {
+	if knownbug.Open(t, "F2520", "got SERVFAIL") {
+		return
+	}
+	for _, end := range []string{"killed", "without a mirror"} {
+		if got := askAfterAStart(t, end); got != "NXDOMAIN" {
+			t.Errorf("%s: got %s", end, got)
+		}
+	}
+}
