@@ -197,7 +197,7 @@ func (f *follower) reach(at position) {
 	f.at = at
 	switch root, offered := at.snapshot.Root(), f.served.state().Offered; {
 	case at.Number < offered.Number && root != offered.Root: // an earlier process offered something newer
-	case f.refused != nil && f.refused.Root == root:
+	case f.stillRefuses(root):
 	case f.good != nil && f.good.snapshot.Root() == root:
 		v := *f.good
 		v.position = at
@@ -259,6 +259,9 @@ func (f *follower) admit(at position, old *version) *version {
 		err = v.recall()
 	} else if err == nil {
 		err = v.check(cmp.Or(old, f.storedVersion()))
+		if err == nil && old != nil && v.spoilsDigest(old) && f.anyChecksDigest(v) {
+			err = errUnboundChecksDigest
+		}
 	}
 	if err != nil {
 		if f.refused == nil {

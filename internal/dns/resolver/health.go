@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -71,6 +72,9 @@ func (r *Resolver) trouble(v *version) trouble {
 		return t
 	}
 	why := trouble(fmt.Sprintf("%s: in statement %d, %v", broken, refused.Number, refused.reason))
+	if errors.Is(refused.reason, errUnboundChecksDigest) {
+		why = trouble(refused.reason.Error())
+	}
 	if t == empty || t == expired {
 		return "NOT SERVING: " + why
 	}

@@ -29,6 +29,8 @@ type dnsServer struct {
 	validates atomic.Bool
 	// asks is whether it was last seen to be an Unbound that asks here for each name, and so takes no transfers.
 	asks atomic.Bool
+	// checksDigest is what [Resolver.anyChecksDigest] last learnt. Only the follower uses it.
+	checksDigest bool
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.
