@@ -15,3 +15,4 @@ A leader goes by that certificate, also where its present interval would call fo
 
 **Still open.** Witnesses keep only 600 statements. If all of them prune within ten minutes, and all replicas lose their disks, changes wait for up to ten minutes. `TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned` shows it.
 The same rule would mend that, but every test in which a real witness prunes would then take over ten minutes.
+A model testing the fix showed that the disks may be lost one at a time, since a replica with a new disk fetches only about 600 statements. Its two patches failed. The checks `power-cuts`, `operate` and `pruned-rebuild` no longer have a replica that prunes in their time.

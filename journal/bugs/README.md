@@ -713,7 +713,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2363](F2363-beginning-anew-just-after-a-fail-over.md) | beginning anew just after a fail-over brought back the old zone | fixed |
 | [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | fixed |
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
-| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | fixed |
+| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | **open** |
 | [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
 | [F2368](F2368-a-follower-asked-for-the-head-twice.md) | a follower asked a slow server for its head twice | fixed |
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
@@ -736,6 +736,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2453](F2453-a-leader-that-heard-little-kept-the-lead.md) | a leader that heard little kept the lead | fixed |
 | [F2454](F2454-starved-replicas-passed-the-lead-round.md) | starved replicas passed the lead round | fixed |
 | [F2455](F2455-a-stolen-folder-gives-orders.md) | a stolen data folder gives orders | **open** |
+| [F2456](F2456-a-leader-by-couriers-confirms-no-order.md) | a leader that needs couriers keeps out one that could confirm orders | **open** |
 | [F2470](F2470-a-key-that-has-run-elsewhere.md) | a witness went back to its first folder, and signed twice | **open** |
 | [F2471](F2471-an-export-is-imported-twice.md) | a copy of an export was imported a second time | **open** |
 | [F2472](F2472-a-mirror-out-of-sight.md) | a mirror that was out of sight went on vouching | **open** |
@@ -768,6 +769,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
 | [F2519](F2519-a-refused-rule-could-not-be-taken-out.md) | a rule that a reader had refused could not be taken out again | fixed |
+| [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md) | a restart in an outage takes the zone from an Unbound with a stub zone | **open** |
+| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | **open** |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
 | [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
