@@ -12,4 +12,4 @@
 
 **Test.** `TestAnOldOrderHoldsBackNoVersionOfTheStandbys` and `TestAStandbyThatHasBegunAnewIsBelievedAfterARestart`.
 
-**Still open.** The doubt also used to end once the new serials had reached the replaced one. That [published an old zone](F2497-an-old-zone-came-back-after-an-order.md), and was taken out. So a standby is held back, with an alarm, if no replica has seen both servers in step since the order. `TestAnOldOrderHoldsBackNoVersionOfTheStandbys` is expected to fail.
+**Still open.** The doubt also used to end once the new serials had reached the replaced one. That [published an old zone](F2497-an-old-zone-came-back-after-an-order.md), and was taken out. So after a restart of all replicas, a server that has moved on is held back, with an alarm, if none has seen both in step since the order. That goes for a sound primary whose standby is dead, too. `TestAnOldOrderHoldsBackNoVersionOfTheStandbys` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. A minority claims the lead only if the log stands still, and a leader gives way only to a replica that it is in touch with.
 
-**Test.** The story `a-leader-by-couriers-keeps-out-one-that-could-confirm-orders`.
+**Test.** `TestBugALeaderByCouriersKeepsOutOneThatCouldPublishABatch`. With processes it showed in two runs of three.
 
 **Still open.** Not attempted. It ends with either cut.

@@ -139,3 +139,29 @@ func TestBugReplicasThatReachFewWitnessesNeverClaim(t *testing.T) {
 		t.Error("the log stands still")
 	}
 }
+
+// Two replicas reach 13 of the 20 witnesses, and are cut off from a third that reaches all.
+func TestBugALeaderByCouriersKeepsOutOneThatCouldPublishABatch(t *testing.T) {
+	if knownbug.Open(t, "F2456", "no replica confirms the batch") {
+		return
+	}
+	n := newNetwork(t, 3, knownTwenty)
+	n.publishes(8, 30*time.Second)
+	far := n.replicas[0]
+	if far == n.leader() {
+		far = n.replicas[1]
+	}
+	cut := func(a, b core.Peer) bool {
+		return a.IsReplica() && a != far.peer && (b == far.peer || n.seated(b, 13, 20))
+	}
+	n.drop = func(from, to core.Peer, _ wire.Message) bool { return cut(from, to) || cut(to, from) }
+	n.publishes(3, 15*time.Second)
+	batch := n.largeChange("b")
+	for _, r := range n.replicas {
+		n.confirm(r, batch)
+	}
+	n.Run(40 * time.Second)
+	if number, _ := far.Receipt(batch.ID); number == 0 {
+		t.Error("no replica confirms the batch")
+	}
+}
