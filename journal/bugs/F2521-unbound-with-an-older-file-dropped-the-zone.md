@@ -11,6 +11,6 @@ To leave out the ZONEMD record is no way out: Unbound drops that zone too.
 
 **Cost.** Until then no change reaches that machine's DNS servers, as in release 7.
 
-**Still open.** An Unbound with the older file still drops the zone if it cannot be asked when that version comes (it is down, or `--notify` does not name it), or if the resolver has no earlier version.
+**Still open.** An Unbound with the older file still drops the zone if it cannot be asked when that version comes (it is down, or `--notify` does not name it), or if the resolver has no earlier version. A model testing the fix found two more cases, which have no test: the file of version 5 or 6, and a resolver that restarts before Unbound does.
 
 **Tests.** `TestAnUnboundThatChecksZONEMDKeepsItsZone` failed before. `TestBugAnUnboundThatChecksZONEMDAndWasDownGetsNoZone` is expected to fail.

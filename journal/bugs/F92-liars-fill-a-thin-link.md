@@ -15,3 +15,5 @@ The lab's liars have bursts of 128 MB again. On a gigabit such a burst is short:
 **Attack.** The threat model was first narrowed to two fifths of the link, which gave away more than the sum requires. Four fifths hold, so the case now plays that, and the promise has its old figures again.
 
 **Still open.** Dishonest witnesses who together send more than a replica's link passes stop the log for as long as they do, like any flood. Give the replicas a gigabit, and have the provider filter the senders.
+
+The scenario `liars-fill-a-thin-link` published one statement in ten seconds at fd7118d9, and publishes none at e335f108. That difference was not traced.
