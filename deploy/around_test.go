@@ -177,7 +177,7 @@ func TestNotReadyOnceTheZonesSignaturesHaveExpired(t *testing.T) {
 }
 
 // F2055: Unbound's own check of a ZONEMD record has room for 64 KiB of an RRset, with the owner before each record.
-func TestUnboundKeepsASoundCopyWithALargeRRset(t *testing.T) {
+func TestUnboundKeepsASoundZoneWithALargeRRset(t *testing.T) {
 	need(t, "unbound", "dig", "ldns-signzone")
 	t.Parallel()
 	s := newSite(t, "unbound", "tld.")

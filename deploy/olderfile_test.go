@@ -9,12 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 )
-
-// asInRelease7 edits Unbound's file into one with which it checks a ZONEMD record itself.
-var asInRelease7 = []string{"zonemd-check: no", "zonemd-check: yes", `local-zone: "no-zonemd-check._halden." static`, ""}
 
 // A digested zone is one that Knot signs, and gives a ZONEMD record.
 type digested struct{ *rollover }
@@ -29,9 +25,14 @@ func newDigested(t *testing.T) digested {
 	return digested{r}
 }
 
-func (d digested) startUnbound(edits ...string) *process {
+// startUnbound runs the file of an earlier version, or with 0 the shipped one.
+func (d digested) startUnbound(version int) *process {
 	key := regexp.MustCompile(`(?m)^.*\sDNSKEY\s+257 3 13 (.*)$`).FindStringSubmatch(d.sidecar.axfr())
-	return startUnbound(d.t, d.validator, d.sidecar.address, fmt.Sprintf("trust-anchor: %q\nval-bogus-ttl: 1\ncache-max-ttl: 1", ". DNSKEY 257 3 13 "+key[1]), edits...)
+	options := fmt.Sprintf("trust-anchor: %q\nval-bogus-ttl: 1\ncache-max-ttl: 1", ". DNSKEY 257 3 13 "+key[1])
+	if version == 0 {
+		return startUnbound(d.t, d.validator, d.sidecar.address, options)
+	}
+	return startOlderUnbound(d.t, version, d.validator, d.sidecar.address, options)
 }
 
 // addShortDigest returns once the resolver offers that version, or holds it back.
@@ -40,39 +41,45 @@ func (d digested) addShortDigest() {
 	must(0, os.Chtimes(d.file, time.Time{}, time.Unix(100, 0)))
 	must(output("knotc", "-c", d.cmd.Args[2], "zone-reload"))
 	awaitText(d.t, "true", func() string {
-		return fmt.Sprint(strings.Contains(d.sidecar.axfr(), "TYPE65323") || strings.Contains(d.sidecar.log(), "Unbound would drop"))
+		return fmt.Sprint(strings.Contains(d.sidecar.axfr(), "TYPE65323") || strings.Contains(d.sidecar.log(), "would drop it"))
 	})
 }
 
-// F2521
+// F2521: the version comes while Unbound runs, or before it starts, or both programs then restart.
 func TestAnUnboundThatChecksZONEMDKeepsItsZone(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
-	d := newDigested(t)
-	unbound := d.startUnbound(asInRelease7...)
-	awaitText(t, "NOERROR", func() string { return dig(d.validator, "d1.", "DS") })
-	d.addShortDigest()
-	time.Sleep(2 * time.Second) // for any transfer
-	if got := dig(d.validator, "d3.", "DS"); !strings.Contains(got, "NOERROR") {
-		t.Fatal("the zone is dropped: ", got)
-	}
-	unbound.stop(syscall.SIGTERM)
-	d.startUnbound()
-	awaitText(t, "here", func() string { return dig(d.validator, "mark.", "TXT") })
-}
-
-func TestBugAnUnboundThatChecksZONEMDAndWasDownGetsNoZone(t *testing.T) {
-	if knownbug.Open(t, "F2521", "the zone is dropped") {
-		return
-	}
-	d := newDigested(t)
-	d.addShortDigest()
-	unbound := d.startUnbound(asInRelease7...)
-	dropped := func() bool { return strings.Contains(unbound.log(), "ZONEMD verification failed") }
-	awaitText(t, "true", func() string {
-		return fmt.Sprint(dropped() || strings.Contains(dig(d.validator, "d3.", "DS"), "NOERROR"))
-	})
-	if dropped() {
-		t.Error("the zone is dropped")
+	for _, c := range []struct {
+		version int
+		story   string
+	}{{7, "running"}, {6, "running"}, {7, "down"}, {7, "restarted"}} {
+		t.Run(fmt.Sprint(c.story, c.version), func(t *testing.T) {
+			t.Parallel()
+			d := newDigested(t)
+			var unbound *process
+			if c.story != "down" {
+				unbound = d.startUnbound(c.version)
+				awaitText(t, "NOERROR", func() string { return dig(d.validator, "d1.", "DS") })
+			}
+			if d.addShortDigest(); c.story == "restarted" {
+				unbound.stop(syscall.SIGTERM)
+				d.sidecar.stop(syscall.SIGTERM)
+				d.sidecar.process = start(t, d.sidecar.cmd.Args...)
+				awaitText(t, "verified the zone", d.sidecar.log)
+			}
+			if c.story != "running" {
+				unbound = d.startUnbound(c.version)
+			}
+			time.Sleep(2 * time.Second) // for any transfer
+			awaitText(t, "NOERROR", func() string {
+				if strings.Contains(unbound.log(), "ZONEMD verification failed") {
+					t.Fatal("the zone is dropped")
+				}
+				return dig(d.validator, "d3.", "DS")
+			})
+			unbound.stop(syscall.SIGTERM)
+			d.startUnbound(0)
+			awaitText(t, "here", func() string { return dig(d.validator, "mark.", "TXT") })
+		})
 	}
 }

@@ -65,9 +65,10 @@ func underALyingParent(t *testing.T, file []byte, bait string) {
 	}
 }
 
-func TestALyingParentDoesNotMisleadUnboundsCopy(t *testing.T) {
+// The control: nobody asks the parent.
+func TestUnboundFailsWithAChildWhoseParentIsNotAsked(t *testing.T) {
 	t.Parallel()
-	underALyingParent(t, Unbound("tld."), "tld. DS other. TXT")
+	underALyingParent(t, Unbound("tld."), "tld. SOA")
 }
 
 func TestBugALyingParentPlantsTheZonesServers(t *testing.T) {
@@ -78,6 +79,6 @@ func TestBugALyingParentPlantsTheZonesServers(t *testing.T) {
 
 func TestBugALyingParentPlantsAChildsAddress(t *testing.T) {
 	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and Unbound:`) {
-		underALyingParent(t, StubUnbound("tld."), "other. TXT")
+		underALyingParent(t, Unbound("tld."), "other. TXT")
 	}
 }

@@ -28,7 +28,7 @@ func TestTheLastHopWithMirrors(t *testing.T) {
 	prereq.Long(t)
 	need(t, "unbound", "named", "dig")
 	t.Parallel()
-	s := newStory(t, *hopSeed)
+	s := newStory(t, *hopSeed, olderUnbound)
 	for _, h := range s.hops {
 		h.useMirror()
 	}

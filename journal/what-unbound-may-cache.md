@@ -35,10 +35,34 @@ Three ways were played with 1.17.1 and files made by hand, each on an unsigned z
 - **The fallback** comes only after a failed validation, so it mends no wrong answer. By the source, it also brings back F2050: Unbound has the zone's NS records from its copy, and may turn to those servers.
 - **The stub zone** mends all three, and is the only way that can mend the alias: Unbound finds glue and an alias's target by the same lookup, so no copy can have one without the other. But Unbound would fail whenever halden is down or has stopped on evidence, where today it goes on for days.
 
-A stub zone also lets [a dishonest parent](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md) in, and for the root, any `root-hints` line goes round it. So **the copy stays for zones that Unbound reads right,** such as the real root, and `setup` gives the others a stub zone.
+A stub zone also lets [a dishonest parent](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md) in, and for the root, any `root-hints` line goes round it. So at first **the copy stayed for zones that Unbound reads right,** such as the real root, and `setup` gave the others a stub zone.
 Halden answers that with the light resolver's algorithm, and an index of the names that have others below them. On eight drawn zones, all 31,600 answers were those of stock servers. It goes on for as long in an outage of the log as a copy would.
 
 The same index tells the two kinds of zone apart. Of 600 small drawn zones, unsigned and without DNAME records, its first version passed 214, and Unbound answered none of those wrongly. Of the other 386, thirty questions found a wrong answer in 259.
 
 **To hold back** a version that would mislead an Unbound with a copy was built too. No wrong answer was then left. But five of our tests stopped: in four, a wildcard was added to the example zone, and in one, a registrant's alias led to a delegation.
-One record would freeze the whole zone, takedowns too, which is worse than a few wrong names. So that case only fails `/readyz`.
+One record would freeze the whole zone, takedowns too, which is worse than a few wrong names. So that case only failed `/readyz`.
+
+## One way
+
+Two ways meant that a registrant's change could make the chosen one wrong, and the code that chose caused two halts ([F2520](bugs/F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md), [F2521](bugs/F2521-unbound-with-an-older-file-dropped-the-zone.md)). So one way was looked for, in the source of 1.17.1. No newer release could be had as a package.
+
+| way | outcome |
+| --- | --- |
+| A copy, altered so that Unbound reads it right | Cannot mend an alias into glue, as above |
+| A copy with `fallback-enabled`, which halden withdraws when the zone would be misread | Needs a made-up SOA record to withdraw it. A child that fails validation also sets off the fallback, to the servers in the copy's NS records. Read, not built |
+| A forward zone | Tight against a parent and against root hints, but halden would have to be a whole recursive resolver. Not built |
+| **A stub zone for every zone** | Chosen. No record of the zone can make an answer wrong |
+
+The wrong guess had been that a copy keeps a dishonest parent out. It protects only the RRsets that it has. A parent planted an IPv4 address for a server that had only IPv6 glue, and the Unbound with a copy took its answer.
+
+| | a copy | a stub zone |
+| --- | --- | --- |
+| empty non-terminals, aliases into glue, spare records | wrong answers, or SERVFAIL | right |
+| a dishonest parent ([F2510](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md)) | misleads it for some children | for any unsigned child |
+| the NS records of an apex other than the root | right | SERVFAIL ([F2661](bugs/F2661-unbound-fails-for-the-zones-own-ns-records.md)) |
+| a `root-hints` line | harmless | goes round halden. `setup` refuses it, and `/readyz` fails ([F2660](bugs/F2660-root-hints-go-round-the-stub-zone.md)) |
+| halden is down, or has stopped on evidence | goes on for the SOA's expire time | only the cache, and other questions time out |
+| `/readyz` | guessed the serial from transfers and denials | sees its question arrive |
+
+The second file, the choice in `setup`, five of the six indexes of a zone's shape, and the probes for a copy in Unbound are gone. Transfers stay for BIND, so an Unbound with an older file is still fed, and `/readyz` fails for it.

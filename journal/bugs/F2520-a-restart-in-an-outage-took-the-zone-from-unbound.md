@@ -8,8 +8,10 @@
 
 **Fix.** The mirror names the zone that was last served. If that is the stored zone, and it meets the policy, Unbound is answered from it at once, for as long as a copy would last. Transfers still wait for a head. The shipped unit has a mirror.
 
-**Cost.** While it catches up after a start, it answers from the last zone, as a copy would.
+A busy zone is stored once a minute, so the mirror also has the changes since then, from which a start after a crash makes that zone again. Past 1 MiB of changes, the zone is stored before it is served. Meanwhile `/readyz` fails, and says that questions are answered: it used to say NOT SERVING.
 
-**Still open.** Without `HALDEN_MIRROR`, or after a crash that came before the last served zone was stored, Unbound gets SERVFAIL until the log is in reach. To answer from that disk could bring back a name that had been taken down.
+**Cost.** While it catches up after a start, it answers from the last zone, as a copy would. Each version takes a write of up to 1 MiB to memory, and a larger change waits for the disk.
+
+**Still open.** Without `HALDEN_MIRROR`, Unbound gets SERVFAIL until the log is in reach. To answer from that disk could bring back a name that had been taken down. No folder that a restore cannot reach can be guessed for a program that is run by hand.
 
 **Tests.** `TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed` failed before. `TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound` is expected to fail.

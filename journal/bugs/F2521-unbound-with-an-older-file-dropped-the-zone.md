@@ -6,11 +6,11 @@
 
 **Cause.** Only Halden can check the digest of such a zone. Release 7 held it back, and the new resolver offered it.
 
-**Fix.** Unbound's files now have a local zone that says that the check is off. Before it offers such a version, `halden resolver` asks each DNS server for that name. If one fails, the version is held back, and `/readyz` says to run `setup` again. It goes out once that server answers.
-To leave out the ZONEMD record is no way out: Unbound drops that zone too.
+**First fix.** The version was held back if a DNS server failed for a name that the new files had. That missed an Unbound that was down, one with the file of version 5 or 6, and a resolver that restarted first.
 
-**Cost.** Until then no change reaches that machine's DNS servers, as in release 7.
+**Fix.** Such a version waits until each DNS server that `--notify` names has shown that it is BIND, or an Unbound that asks for each name. Meanwhile all have the last zone, and `/readyz` says why.
+To leave out the ZONEMD record is no way out: Unbound drops that zone too. A resolver without an earlier version has nothing to keep, as in release 7.
 
-**Still open.** An Unbound with the older file still drops the zone if it cannot be asked when that version comes (it is down, or `--notify` does not name it), or if the resolver has no earlier version. A model testing the fix found two more cases, which have no test: the file of version 5 or 6, and a resolver that restarts before Unbound does.
+**Cost.** Until then no change reaches that machine's DNS servers, as in release 7. That includes a named server that has been down since the resolver's start.
 
-**Tests.** `TestAnUnboundThatChecksZONEMDKeepsItsZone` failed before. `TestBugAnUnboundThatChecksZONEMDAndWasDownGetsNoZone` is expected to fail.
+**Test.** `TestAnUnboundThatChecksZONEMDKeepsItsZone`.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha512"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -13,9 +14,9 @@ import (
 )
 
 // Only Halden can check the ZONEMD record of a zone in which a record is set aside, or which has a name at an NSEC3 hash.
-// An Unbound that tries drops the whole zone. So it is left with the last one, until its file turns that check off.
+// An Unbound whose file is of an earlier release tries, and drops the whole zone. So such a version waits until no DNS server can be one.
 
-var errUnboundChecksDigest = errors.New("the zone is verified, but its newest version is held back, since Unbound would drop it for its ZONEMD record: run \"halden setup resolver\" again")
+var errUnboundChecksDigest = errors.New("the zone is verified, but its newest version is held back, since an Unbound with an older file would drop it for its ZONEMD record: start each DNS server, and for Unbound run \"halden setup resolver\" again")
 
 // spoilsDigest reports whether other programs would find the digest of v false, for what has changed since old.
 func (v *version) spoilsDigest(old *version) bool {
@@ -42,18 +43,11 @@ func (v *version) spoilsDigest(old *version) bool {
 	return atHash && !states(zone.Digest(v.snapshot, v.apex, sha512.New384())) && !states(zone.Digest(v.snapshot, v.apex, sha512.New()))
 }
 
-// anyChecksDigest asks the DNS servers for a name that fails only at an Unbound whose file does not say that the check is off.
-// One that is silent is taken to be as it last was.
-func (r *Resolver) anyChecksDigest(v *version) (checks bool) {
-	for _, server := range r.servers {
-		request := new(dns.Msg).SetQuestion(v.below("no-zonemd-check._halden."), dns.TypeCNAME)
-		request.CheckingDisabled = true
-		if reply, err := dns.Exchange(request, server.address.String()); err == nil {
-			server.checksDigest = reply.Rcode == dns.RcodeServerFailure
-		}
-		checks = checks || server.checksDigest
-	}
-	return checks
+// mustKeep reports whether a DNS server may be such an Unbound. One that has not been seen is given old, by which it will be.
+func (r *Resolver) mustKeep(old *version) bool {
+	return slices.ContainsFunc(r.servers, func(s *dnsServer) bool {
+		return s.way.Load() == bypasses || s.way.Load() == unseen && time.Since(old.time) < r.config.MaxAge
+	})
 }
 
 // stillRefuses reports whether a snapshot has been refused, for a reason that holds yet.
@@ -61,5 +55,5 @@ func (f *follower) stillRefuses(root snapshot.Hash) bool {
 	if f.refused == nil || f.refused.Root != root {
 		return false
 	}
-	return !errors.Is(f.refused.reason, errUnboundChecksDigest) || f.anyChecksDigest(f.good)
+	return !errors.Is(f.refused.reason, errUnboundChecksDigest) || f.mustKeep(f.good)
 }

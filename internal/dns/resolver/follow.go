@@ -46,6 +46,7 @@ type follower struct {
 	missed    bool          // the last try at the next statement has failed, though that is published
 	stuck     bool          // so has the try before, or following has been too slow
 	savedRoot snapshot.Hash // of the snapshot on disk
+	trail     trail         // from there to the good one
 	unsaved   bool          // the last try has failed
 	savedAt   time.Time     // when that was last tried
 	notedAt   time.Time     // when the zone's age was last recorded
@@ -217,17 +218,29 @@ func (f *follower) reach(at position) {
 	}
 }
 
-// publish shows the other half what the follower has found, once it has caught up.
+// publish shows the other half what the follower has found, once it has caught up. On the way,
+// it shows each newer zone to those who are answered from the one that the last process served.
 func (f *follower) publish() {
 	if f.firstHead != 0 && f.at.Number >= f.firstHead {
 		f.show()
+	} else if f.kept.Load() != nil && f.vouch() {
+		f.kept.Store(f.good)
 	}
+}
+
+// vouch reports whether the mirror names the good zone or none, as it must before that is served.
+func (f *follower) vouch() bool {
+	f.layTrail()
+	err := f.mirror.note(f.good, f.resumable(f.good))
+	if err != nil {
+		f.config.Log.Error("cannot record a new zone in the mirror, and so cannot offer it; still trying", "reason", err)
+	}
+	return err == nil
 }
 
 func (f *follower) show() {
 	v, was := f.good, f.serving()
-	if err := f.mirror.note(v, f.resumable(v)); err != nil {
-		f.config.Log.Error("cannot record a new zone in the mirror, and so cannot offer it; still trying", "reason", err)
+	if !f.vouch() {
 		return
 	}
 	if f.refused == nil {
@@ -259,7 +272,7 @@ func (f *follower) admit(at position, old *version) *version {
 		err = v.recall()
 	} else if err == nil {
 		err = v.check(cmp.Or(old, f.storedVersion()))
-		if err == nil && old != nil && v.spoilsDigest(old) && f.anyChecksDigest(v) {
+		if err == nil && old != nil && f.mustKeep(old) && v.spoilsDigest(old) {
 			err = errUnboundChecksDigest
 		}
 	}

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -25,11 +27,19 @@ func askAfterAStart(t *testing.T, end string) string {
 		backup = oldDiskCopy(t, config.Data)
 		first = run(t, config)
 	}
-	l.Publish("remove a.", "advance .")
+	first.reaches(l.Publish("add b. TXT x", "advance .").Number)
+	if end == "killed after a large change" {
+		var edits []string
+		for i := range maxTrail / 200 {
+			edits = append(edits, fmt.Sprintf("add n%d. TXT %0200d", i, i))
+		}
+		first.reaches(l.Publish(append(edits, "advance .")...).Number)
+	}
+	last := l.Publish("remove a.", "advance .").Number
 	l.Close(0, 3)
-	first.reaches(2)
+	first.reaches(last)
 	switch end {
-	case "killed":
+	case "killed", "killed after a large change":
 		config.Data = first.crash()
 	case "restored":
 		config.Data = backup
@@ -50,12 +60,17 @@ func askAfterAStart(t *testing.T, end string) string {
 	if err != nil {
 		return "SERVFAIL"
 	}
+	if said := string(r.trouble(nil)); strings.Contains(said, "NOT SERVING") {
+		t.Error("it answers, and /readyz says ", said)
+	}
 	return dns.RcodeToString[reply.Rcode]
 }
 
 // F2520
 func TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed(t *testing.T) {
-	for end, want := range map[string]string{"stopped": "NXDOMAIN", "restored": "SERVFAIL", "given a policy": "SERVFAIL"} {
+	for end, want := range map[string]string{
+		"stopped": "NXDOMAIN", "killed": "NXDOMAIN", "killed after a large change": "NXDOMAIN", "restored": "SERVFAIL", "given a policy": "SERVFAIL",
+	} {
 		if got := askAfterAStart(t, end); got != want {
 			t.Errorf("%s: got %s, want %s", end, got, want)
 		}
@@ -66,9 +81,7 @@ func TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound(t *testing.T) {
 	if knownbug.Open(t, "F2520", "got SERVFAIL") {
 		return
 	}
-	for _, end := range []string{"killed", "without a mirror"} {
-		if got := askAfterAStart(t, end); got != "NXDOMAIN" {
-			t.Errorf("%s: got %s", end, got)
-		}
+	if got := askAfterAStart(t, "without a mirror"); got != "NXDOMAIN" {
+		t.Error("got", got)
 	}
 }

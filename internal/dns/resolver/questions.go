@@ -72,19 +72,23 @@ func refusalOf(request *dns.Msg) (rcode int) {
 	return dns.RcodeSuccess
 }
 
-// resolve answers from the whole copy. That lasts as a DNS server's own would: for the SOA's expire time after transfers have stopped.
-func (r *Resolver) resolve(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
+// answering returns the version from which questions are answered, or nil. That lasts as a DNS
+// server's own copy would: for the SOA's expire time after transfers have stopped.
+func (r *Resolver) answering() *version {
 	kept := r.kept.Load() // first, since it is cleared once there is a current one
-	switch v := cmp.Or(r.current.Load(), kept); {
-	case r.stopped.Load():
-		return nil, errors.New(string(cheated))
-	case v == nil:
-		return nil, errors.New(string(empty))
-	case time.Since(v.time)-r.config.MaxAge >= time.Duration(v.soa.Expire)*time.Second:
-		return nil, errors.New(string(expired))
-	default:
-		return r.prover.Answer(v.snapshot, v.shape, name, rrtype, dnssec)
+	v := cmp.Or(r.current.Load(), kept)
+	if v == nil || r.stopped.Load() || time.Since(v.time)-r.config.MaxAge >= time.Duration(v.soa.Expire)*time.Second {
+		return nil
 	}
+	return v
+}
+
+func (r *Resolver) resolve(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
+	v := r.answering()
+	if v == nil {
+		return nil, errors.New(string(r.trouble(r.current.Load())))
+	}
+	return r.prover.Answer(v.snapshot, v.shape, name, rrtype, dnssec)
 }
 
 // canaries are names that are in no cache. A question about one shows whether a DNS server asks here.

@@ -33,11 +33,11 @@ func newFollower(r *Resolver) *follower {
 		r.config.Log.Warn("the stored snapshot is of no use; fetching another", "reason", err)
 	case at.under(mark):
 		f.savedRoot = at.snapshot.Root()
-		if f.reach(loadNewest(r.folder, at, mark)); f.good == nil && f.refused == nil {
+		if f.reach(loadNewest(r.folder, f.retrace(at), mark)); f.good == nil && f.refused == nil {
 			f.stored, f.regained = f.at, f.at
 		}
 	}
-	// A copy in Unbound would have outlasted the restart, so an Unbound that asks here is answered at once.
+	// BIND's copy outlasts a restart. Unbound has none, so it is answered at once.
 	if r.mirror.names(f.good) && (r.config.Policy == nil || f.markMeetsPolicy()) {
 		r.kept.Store(f.good)
 	}
@@ -131,7 +131,7 @@ func (f *follower) save() {
 		f.config.Log.Error("cannot store the snapshot; the next start will fetch one", "reason", err)
 		return
 	}
-	f.savedRoot = v.snapshot.Root()
+	f.savedRoot, f.trail = v.snapshot.Root(), trail{end: v.snapshot}
 }
 
 func (f *follower) note() {

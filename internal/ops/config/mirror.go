@@ -13,7 +13,7 @@ import (
 // is off, because only the operator knows a folder that no restore reaches: set it wherever there is one. See
 // journal/bugs/F36-an-old-disk-signs-twice.md and journal/bugs/F130-restored-disks-stop-the-log.md.
 //
-// A resolver keeps there the name of the zone that it last served, and so can start while its policy is unmet.
+// A resolver keeps there the name of the zone that it last served, and so can start while the log is out of reach, or its policy unmet.
 // A replica, like a witness, keeps there the evidence that its disk refuses.
 const MirrorVariable = "HALDEN_MIRROR"
 

@@ -1,0 +1,11 @@
+# F2661: Unbound fails for the zone's own NS records
+
+**Found by** the author of the fix of [F2050](F2050-unbound-asked-the-zones-own-servers.md), whose cost it is. The fix of [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) widened it to every Unbound.
+
+**How it shows.** `dig tld. NS` gets SERVFAIL, unless the zone is the root. Names in and below the zone resolve.
+
+**Cause.** With those records in its cache, Unbound asks the servers that they name when a child fails. So halden withholds them.
+
+**Still open.** Unbound keeps even a record with a TTL of 0 until the second ends. [The other options](../what-unbound-may-cache.md) give stale answers, or cache nothing below the zone.
+
+**Test.** `TestBugUnboundFailsForTheZonesOwnNSRecords` is expected to fail.
