@@ -1,6 +1,6 @@
 # What the serial order states
 
-**The problem.** The order kept one number, and a follower that started had to guess the rest: whether that number was only advanced ([F2062](bugs/F2062-undoing-an-edit-skipped-a-version.md)), which zone had taken it ([F2390](bugs/F2390-a-version-is-passed-over-in-silence.md)), and whether a standby could still have an old serial ([F2366](bugs/F2366-a-restart-holds-back-the-standbys-version.md)).
+**The problem.** The order kept one number, and a follower that started had to guess the rest: whether that number was only advanced ([F2062](bugs/F2062-undoing-an-edit-skipped-a-version.md)), which zone had taken it ([F2390](bugs/F2390-a-version-is-passed-over-in-silence.md)), and which server could still have an old zone ([F2366](bugs/F2366-a-restart-holds-back-the-standbys-version.md)).
 
 **The rule.** An order that stands in for statements keeps all that a follower would have learnt from them. That is `orders.SerialDetail`, about 50 bytes.
 

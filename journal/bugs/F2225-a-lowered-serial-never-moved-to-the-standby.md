@@ -6,10 +6,10 @@
 
 **Cause.** Only a transfer that succeeded renewed the highest serial.
 
-**Fix.** Every look does. And an order that lowers the highest serial to 6 names the version 7, which is taken from the other server if the followed one sends nothing. It names none if 7 was the highest, or if a zone by hand has put the serial back: that is how a bad version is withdrawn, and the standby may still have it.
+**Fix.** Every look does. And `halden serial 6 --from standby` [names the server](../which-server-to-believe.md), which outlasts any restart.
 
-**Still open.** If all replicas restart between the order and their next look, 30 s at most, only the standby's next version is published. The status says so. The order has the serial that it replaced, but that may be an advanced one, and to go by it would bring back a version that an edit has undone.
+An earlier fix let the order ask for the very next serial, wherever that was. A restart forgot it, and a stuck server with just that serial [had its old zone published](F2498-an-old-zone-among-the-new-serials.md).
 
-**Cost.** A standby that is stuck at exactly the next serial is believed while the primary is down.
+**Cost.** The name is needed. Without it the replicas see the same as when the order means a primary that is down, so they publish nothing, and the alarm gives the command.
 
-**Test.** `TestALoweredSerialLetsTheStandbysNextVersionOut`, `TestALoweredSerialReleasesTheStandbysPresentVersion` and `TestAnOrderReleasesNoVersionThatItWithdraws`. `TestBugARestartForgetsWhichVersionAnOrderHasNamed` is expected to fail.
+**Tests.** `TestALoweredSerialLetsTheStandbysNextVersionOut`, `TestALoweredSerialReleasesTheStandbysPresentVersion`, `TestARestartDoesNotForgetWhichServerAnOrderHasNamed` and `TestAnOrderReleasesNoVersionThatItWithdraws`.

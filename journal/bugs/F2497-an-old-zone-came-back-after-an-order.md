@@ -10,8 +10,10 @@
 
 To let the nearer server win was weighed, and not built. A primary that is stuck at 9 is nearer than a standby that went back to 8 and has reached 10.
 
-**Cost.** A server that began anew, but moved on before a replica saw it at the order's serial, is held back with an alarm. That can be so if it was down, is busy, or all replicas restarted while the other server was still old. The same zone at both servers releases it. So does a second order, with its present serial or a higher one, and then a version above that. Five older tests expected such a version to go out unaided, and now take that step. A change of the other server's serial costs one read of the order. For what is left, see [F2498](F2498-an-old-zone-among-the-new-serials.md) and [F2499](F2499-a-primary-that-moved-on-is-held-back.md).
+**Cost.** A server that began anew, but moved on before a replica saw it at the order's serial, is held back with an alarm. That can be so if it was down, is busy, or all replicas restarted while the other server was still old. The same zone at both servers releases it. So does a second order, with its present serial or a higher one, and then a version above that. Five older tests expected such a version to go out unaided, and now take that step. A change of the other server's serial costs one read of the order. For what was left, see [F2498](F2498-an-old-zone-among-the-new-serials.md) and [F2499](F2499-a-primary-that-moved-on-is-held-back.md).
 
 **Tests.** `TestNoOldZoneComesBackAfterAnOrder`, `TestAVersionRightAfterTheOrderIsNotHeldBack` and `TestRandomHistoriesOfTwoServers`. The last also found that a first draft let an order name a second version.
 
 **A hole in the fix.** A model testing it let the old server sign on, past the replaced serial. A restart, or the second order that the alarm advises, then ended the doubt, and the old zone was published. The rule had an exception for serials that had caught up, which is now gone, at the price of [F2366](F2366-a-restart-holds-back-the-standbys-version.md). `TestADoubtOutlastsARestartAndASecondOrder` plays it.
+
+[A rule that goes by records](../which-server-to-believe.md) has since replaced this one.

@@ -6,6 +6,10 @@
 
 **Cause.** A server is judged by its serial alone. Once the new serials reach an old server's, it looks like one that is in step.
 
-**Still open.** Its next version is then published. So is its present one, if an order names just that serial while the other server is silent or has moved on. A fix would compare each server's records with the published ones, leaving out what two signers make differently. That has not been tried.
+**Fix.** [The rule](../which-server-to-believe.md) goes by records. A server that the order does not mean is believed only once it has been seen with those of the new zone.
 
-**Test.** `TestBugAnOldZoneAmongTheNewSerialsIsBelieved` is expected to fail. `TestRandomHistoriesOfTwoServers` leaves these stories out.
+The same mistake let a replica that could not read the log back count an old serial as taken, and so believe an old server.
+
+**Cost.** While a server is in doubt and its serial fits, each replica transfers its zone for a comparison, in a fiftieth of the time at most.
+
+**Tests.** `TestAnOldZoneAmongTheNewSerialsIsNotBelieved`, `TestAReplicaThatCannotReadBackBelievesNoOldServer` and `TestRandomHistoriesOfTwoServers`.

@@ -6,6 +6,8 @@
 
 **Cause.** That fix. A server is believed only once it has been seen at or below the highest serial.
 
-**Test.** `TestBugAPrimaryThatMovedOnBeforeTheOrderIsHeldBack`.
+**Fix.** [The rule](../which-server-to-believe.md) lets the order name its server, with `--from`. An order without a name means the one server whose serial has gone back. The alarm advises a name and no new serial, so it also works at a busy server.
 
-**Still open.** The fix stays, since without it an old zone replaces a confirmed one. The alarm names the way out, which at a busy server works only if its updates are paused first. Serials alone cannot tell the two servers apart: the order would have to name one.
+**Cost.** Each replica asks the server that it follows for its serial too, twice a second. If no replica has seen the serial go back, an order without a name publishes nothing, and the alarm asks for one.
+
+**Test.** `TestAPrimaryThatMovedOnBeforeTheOrderIsPublished`.

@@ -2,83 +2,270 @@ package primary
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/snapshot"
 )
 
-// Once the operator has lowered the highest serial, either of two servers may still have the zone that was replaced.
-// A serial above the highest says nothing of that, however near it is, and however often it rises.
-// So a server is believed only once it has been seen at or below the highest serial.
-// Until then nothing of its is published, but for the version that the order itself asks for.
+// Once the operator has lowered the highest serial, either of two servers may still have the zone that was replaced,
+// under any serial. So nothing of a server's is published until it is believed, and the order keeps which are.
+//
+// A server is believed if the order means it, or once it has been seen with the records of the new zone.
+// An order means the server that it names. One that names none means the only server whose serial has gone back for it,
+// unless its records speak against that.
 
-var errMayBeOld = errors.New(`may be from before "halden serial"`)
+var roles = [2]string{"primary", "standby"}
 
-func wayOut(serial uint32) string {
-	return fmt.Sprintf(`give that server the present zone or, if its own is right, run "halden serial %d" and make a new version there`, serial)
+// mayBeOld says why a server is not followed, and what to do.
+func mayBeOld(server int32, serial, highest uint32) error {
+	return fmt.Errorf(`the %s has serial %d, and may still have a zone from before "halden serial", so it is not followed: give it the present zone or, if its own is right, run "halden serial %d --from %[1]s"`,
+		roles[server], serial, highest)
+}
+
+// nameOf returns what stands for a server in the order.
+func (c *counter) nameOf(server int32) writeapi.Source {
+	sum := sha256.Sum256([]byte([2]string{c.Address, c.Standby}[server]))
+	const first = writeapi.BothServers + 1
+	return first + writeapi.Source(be.Uint32(sum[:]))%(writeapi.ServerLimit-first)
+}
+
+func (c *counter) believes(server int32, o writeapi.SerialOrder) bool {
+	names := []writeapi.Source{writeapi.BothServers, writeapi.PrimaryServer + writeapi.Source(server), c.nameOf(server)}
+	return o.Resets == 0 || slices.Contains(names, o.Believed) || c.believed[server].Load() == o.Resets
+}
+
+// whoIsBelieved returns what the order is to say, with what this replica has seen.
+func (c *counter) whoIsBelieved(o writeapi.SerialOrder) writeapi.Source {
+	switch first, second := c.believes(0, o), c.believes(1, o); {
+	case o.Resets == 0 || !first && !second:
+		return o.Believed
+	case first && second:
+		return writeapi.BothServers
+	case first:
+		return c.nameOf(0)
+	}
+	return c.nameOf(1)
+}
+
+// doubts reports whether a server is not believed, by the order of the last look.
+func (f *Follower) doubts(server int32) bool {
+	if t := f.counted.Load(); t != nil {
+		return len(f.servers) > 1 && !f.counter.believes(server, t.order)
+	}
+	return len(f.servers) > 1 && f.resets.Load() > 0
 }
 
 // A sighting is what one server has said.
 type sighting struct {
-	resets uint64  // of the operator's last order
-	serial *uint32 // its last answer, or nil
-	waits  bool    // that was below the highest serial, or was doubted
-	began  *uint32 // the serial at which it has begun anew for that order, or nil
+	serial  *uint32 // its last answer, or nil
+	answers bool    // it has answered the last question
+	fall    *fall   // nil unless its serial has gone back, and neither an order nor a version has answered that
 }
 
-// mayBeOld takes in an answer, and reports whether its server is not believed yet.
-func (f *Follower) mayBeOld(answer heard[uint32], resets uint64) (doubted bool) {
-	if len(f.servers) < 2 {
-		return false
-	}
+// A fall is a serial's going back.
+type fall struct {
+	from, to uint32
+	highest  uint32 // the lowest that the highest serial has been since
+}
+
+// isFor reports whether the serial has gone most of the way to the order's. That of a signer which has lost its journal goes back too.
+func (f *fall) isFor(o writeapi.SerialOrder) bool {
+	return f != nil && int32(f.to-o.Highest) <= int32(f.from-f.to) && (o.Replaced == 0 || int32(f.to-o.Highest) <= int32(o.Replaced-f.to))
+}
+
+// sight takes in a server's answer, and reports whether its serial has changed.
+func (f *Follower) sight(server int32, serial uint32, answers bool) (changed bool) {
 	f.sighted.Lock()
 	defer f.sighted.Unlock()
-	if resets != f.resets.Load() { // the answer may be from before a newer order
+	s, t := &f.sightings[server], f.counted.Load()
+	if s.answers = answers; !answers {
+		return false
+	}
+	switch {
+	case t == nil:
+	case s.serial != nil && zone.Newer(*s.serial, serial):
+		s.fall = &fall{*s.serial, serial, t.highest}
+	case s.fall == nil:
+	case zone.Newer(s.fall.highest, t.highest):
+		s.fall = &fall{s.fall.from, s.fall.to, t.highest}
+	case s.fall.highest != t.highest && !zone.Newer(t.highest, serial): // it keeps up with the versions
+		s.fall = nil
+	}
+	changed, s.serial = s.serial != nil && *s.serial != serial, &serial
+	return changed
+}
+
+func (f *Follower) lastSightings() [2]sighting {
+	f.sighted.Lock()
+	defer f.sighted.Unlock()
+	return f.sightings
+}
+
+func (f *Follower) forgetFall(server int32) {
+	f.sighted.Lock()
+	defer f.sighted.Unlock()
+	f.sightings[server].fall = nil
+}
+
+// A standing is a published zone, and the tally up to it.
+type standing struct {
+	tally
+	zone *snapshot.Snapshot
+}
+
+func (f *Follower) standing(ctx context.Context) (_ standing, ok bool) {
+	published, number, err := f.Authority.Published(ctx)
+	if err != nil || number == 0 || !hasSOA(published, f.Zone) {
+		return standing{}, false
+	}
+	t, err := f.counter.count(ctx, published, number)
+	return standing{t, published}, err == nil && !t.pending
+}
+
+// isNew reports whether the published zone came with the operator's order or after it, and the highest serial is surely that zone's.
+// A replica that cannot read the log back may have counted one from before the order.
+func (t tally) isNew() bool {
+	o := t.order.Uncovered()
+	return t.seen || !o.Awaits && t.highest == o.Highest && (o.Replaced == 0 || zone.Newer(o.Replaced, t.highest))
+}
+
+// inquire looks for a reason to believe a server, whenever that is in doubt.
+func (f *Follower) inquire(ctx context.Context, server int32) {
+	var (
+		last  comparison
+		least *uint32 // its lowest serial since then: a busy server is always ahead, so the log need only have reached that
+	)
+	for sleep(ctx, probeEvery) {
+		both := f.lastSightings()
+		own, other := both[server], both[1-server]
+		if !f.doubts(server) || !own.answers {
+			continue
+		}
+		now, ok := f.standing(ctx)
+		if !ok {
+			continue
+		} else if f.counter.believes(server, now.order) { // by another replica's note, or a newer order
+			f.wake()
+			sleep(ctx, aheadFor)
+			continue
+		}
+		if least == nil || zone.Newer(*least, *own.serial) {
+			least = own.serial
+		}
+		reached := func(serial uint32) bool { return now.isNew() && !zone.Newer(serial, now.highest) } // so its records can tell
+		isMeant := own.fall.isFor(now.order) && !other.fall.isFor(now.order) && now.order.Believed == writeapi.NoServer && !f.counter.believes(1-server, now.order)
+		next := comparison{resets: now.order.Resets, serial: *own.serial, highest: now.highest, began: time.Now()}
+		mayBeAlike := other.answers && *other.serial == *own.serial
+		if !next.isDueAfter(last) || !reached(*least) && !mayBeAlike && !isMeant {
+			continue
+		}
+		version, err := f.wholeOf(ctx, server)
+		next.took = time.Since(next.began)
+		switch last, least = next, nil; {
+		case err != nil:
+			last = comparison{}
+			sleep(ctx, aheadFor)
+		case isMeant && !reached(serialOf(version, f.Zone)) && !f.mayUndo(version, now):
+			f.believe(ctx, now.order, server)
+		case mayBeAlike && f.isAlike(ctx, version, 1-server):
+			f.believe(ctx, now.order, 0, 1)
+		case f.isInStep(ctx, version, now):
+			f.believe(ctx, now.order, server)
+		case isMeant:
+			f.forgetFall(server)
+		}
+	}
+}
+
+// A comparison is one of a server's whole zone with the new one.
+type comparison struct {
+	resets          uint64
+	serial, highest uint32
+	began           time.Time
+	took            time.Duration // for the transfer
+}
+
+// isDueAfter gives comparisons a [restFactor]th of the time, unless the operator has acted. A zone can be mended under the same serial.
+func (c comparison) isDueAfter(last comparison) bool {
+	rest := restFactor * last.took
+	if c.serial == last.serial && c.highest == last.highest {
+		rest = max(rest, compareEvery)
+	}
+	return c.resets != last.resets || zone.Newer(last.serial, c.serial) || c.began.Sub(last.began) >= rest
+}
+
+func (f *Follower) believe(ctx context.Context, o writeapi.SerialOrder, servers ...int32) {
+	for _, server := range servers {
+		f.counter.believed[server].Store(o.Resets)
+		f.forgetFall(server)
+		f.Log.Info(`a server has no zone from before "halden serial"`, "server", roles[server])
+	}
+	f.wake()
+	f.counter.note(ctx) // if that fails, [Follower.keepSerial] does it
+}
+
+// wholeOf returns a server's zone as it would be published.
+func (f *Follower) wholeOf(ctx context.Context, server int32) (*snapshot.Snapshot, error) {
+	version, err := f.servers[server].transfer(ctx, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return zone.Publishable(version, nil)
+}
+
+// mayUndo reports whether a zone by hand has put the serial back, and a version may be more like the one which that has replaced.
+func (f *Follower) mayUndo(version *snapshot.Snapshot, now standing) bool {
+	old := f.lastVersion.Load()
+	return zone.Newer(now.order.Replaced, serialOf(now.zone, f.Zone)) && (old == nil || len(unlike(old, version)) < len(unlike(now.zone, version)))
+}
+
+// isAlike reports whether the other server has a version's serial and records. Then an order can mean no other zone.
+func (f *Follower) isAlike(ctx context.Context, version *snapshot.Snapshot, other int32) bool {
+	its, err := f.wholeOf(ctx, other)
+	return err == nil && serialOf(its, f.Zone) == serialOf(version, f.Zone) && len(unlike(its, version)) == 0
+}
+
+// isInStep reports whether a version has no serial above the highest, and at each name the records of the new zone.
+// That may be busy, so the zones count that are published from before the transfer until aheadFor after it.
+func (f *Follower) isInStep(ctx context.Context, version *snapshot.Snapshot, before standing) bool {
+	if version.Root() == before.sent && before.sent == before.order.Sent && before.isNew() { // edits by hand may have followed it
 		return true
 	}
-	s, t, renewed := &f.sightings[answer.from], f.counted.Load(), &f.counter.renewed[answer.from]
-	if t == nil || t.order.Resets != resets {
-		return resets > 0
-	}
-	if last := *s; last.resets != resets {
-		// The server gets the new zone before the order, and may have moved on when that is read.
-		if *s = (sighting{resets: resets}); last.waits && *last.serial == t.order.Highest {
-			s.began = last.serial
+	names, end := unlike(before.zone, version), time.Now().Add(aheadFor)
+	for now, ok := before, true; ok && now.order.Resets == before.order.Resets && now.isNew(); now, ok = f.standing(ctx) {
+		names = slices.DeleteFunc(names, func(name snapshot.Name) bool { return sameData(now.zone.Lookup(name), version.Lookup(name)) })
+		if len(names) == 0 && !zone.Newer(serialOf(version, f.Zone), now.highest) {
+			return true
+		} else if time.Now().After(end) || !sleep(ctx, probeEvery) {
+			break
 		}
-	} else if last.serial != nil && zone.Newer(*last.serial, answer.value) {
-		s.began = &answer.value
 	}
-	if !t.pending && (!zone.Newer(answer.value, t.highest) || s.began != nil && !zone.Newer(*s.began, t.highest)) {
-		renewed.Store(resets)
-	}
-	doubted = renewed.Load() != resets && !t.order.Cleared
-	s.serial, s.waits = &answer.value, doubted || zone.Newer(t.highest, answer.value)
-	return doubted
+	return false
 }
 
-// hasOrderAfter reports whether the operator is known to have given more orders than so many.
-func (f *Follower) hasOrderAfter(ctx context.Context, resets uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeEvery)
-	defer cancel()
-	order, err := f.Orders.Serial(ctx)
-	return err == nil && order.Resets != resets
-}
-
-// namesNext reports whether an order that has lowered the highest serial from old asks for the version with the very next, as [notAbove] advises.
-// It does not if that version is the one which it withdraws, or if a zone by hand has put the serial back.
-func namesNext(t tally, old, published uint32) bool {
-	return t.highest == t.order.Highest && zone.Newer(old, t.highest+1) && !zone.Newer(old, published)
-}
-
-// isAskedFor reports whether the order can mean no other zone than the copy, which has that serial:
-// both servers have that zone, or the order names the serial and does not fit the other server.
-func (f *Follower) isAskedFor(ctx context.Context, t tally, own uint32) bool {
-	other := f.servers[1-f.followed.Load()]
-	serial, err := other.serial(ctx)
-	if err == nil && serial == own {
-		version, err := other.transfer(ctx, nil, nil)
-		return err == nil && version.Root() == f.copy.Root()
+// unlike returns the names at which two zones differ in more than their signers' own records.
+func unlike(a, b *snapshot.Snapshot) (names []snapshot.Name) {
+	for d := range snapshot.Differences(a, b) {
+		if !sameData(d.Old, d.New) {
+			names = append(names, d.Name)
+		}
 	}
-	return f.named && own == t.highest+1 && (err != nil || serial != t.highest)
+	return names
+}
+
+// bindsSigningState is the type of the records in which BIND notes how far it has signed a zone.
+const bindsSigningState = 65534
+
+func sameData(a, b []snapshot.Record) bool {
+	isSigners := func(r snapshot.Record) bool {
+		return slices.Contains([]uint16{dns.TypeSOA, dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeNSEC3PARAM, dns.TypeZONEMD, bindsSigningState}, r.Type)
+	}
+	return slices.EqualFunc(slices.DeleteFunc(slices.Clone(a), isSigners), slices.DeleteFunc(slices.Clone(b), isSigners), snapshot.Record.Equal)
 }

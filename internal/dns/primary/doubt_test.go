@@ -1,14 +1,19 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/snapshot"
 )
 
 // A pair is two servers, and a replica that can be restarted.
@@ -37,13 +42,22 @@ func (p *pair) restart() {
 	pass(0)
 }
 
-// heed does what the alarm for a version that is held back advises, up to the new version.
-func (p *livePrimary) heed(f *Follower, serial uint32) {
+// heed does what the alarm for a server that is not believed advises.
+func (p *pair) heed(server int) {
 	p.t.Helper()
-	if problem := f.Status().Problem; !strings.Contains(problem, fmt.Sprintf(`"halden serial %d"`, serial)) {
-		p.t.Fatalf("version %d is held back, and the status says %q", serial, problem)
+	problem := p.f.Status().Problem
+	advice := regexp.MustCompile(`"halden serial (\d+) --from ` + roles[server] + `"`).FindStringSubmatch(problem)
+	if advice == nil {
+		p.t.Fatalf("the %s is held back, and the status says %q", roles[server], problem)
 	}
-	p.locked(func() { p.setHighest(serial) })
+	p.locked(func() {
+		p.setHighestFrom(uint32(must(strconv.Atoi(advice[1]))), orders.PrimaryServer+orders.Server(server))
+	})
+}
+
+func (p *pair) has(name string) bool {
+	head, _, _ := p.api().Published(p.t.Context())
+	return head.Lookup(must(snapshot.ParseName(name))) != nil
 }
 
 // An anew is a history in which one server begins anew, and the other keeps an old zone.
@@ -54,55 +68,84 @@ type anew struct {
 	edits        int    // by hand, beforehand
 	byHand       bool   // the new zone is sent by hand, and the order has its serial; or else the one before
 	before, then string // what happens on either side of the order
+	named        bool   // the order names the server
 }
 
 func (a anew) play(t *testing.T) {
 	live(t, fmt.Sprint(a.had[0], " old"), func(t *testing.T, primary *livePrimary) {
+		defer func() {
+			if t.Failed() {
+				t.Logf("%+v", a)
+			}
+		}()
 		p := startPair(primary, fmt.Sprint(a.had[1], " old"))
 		for i := range a.edits {
 			p.hand(fmt.Sprint("x", i))
 		}
-		fresh, stale, serial, old, order := p.servers[a.fresh], p.servers[1-a.fresh], a.first, a.had[1-a.fresh], a.first-1
+		fresh, stale, serial, old, order, from := p.servers[a.fresh], p.servers[1-a.fresh], a.first, a.had[1-a.fresh], a.first-1, orders.NoServer
+		if a.named {
+			from = orders.PrimaryServer + orders.Server(a.fresh)
+		}
 		if fresh.load(fmt.Sprint(serial, " new")); a.byHand {
 			must(0, p.publish(fmt.Sprint(serial, " new"), false))
 			order++
 		}
-		confirmed, _, _ := p.api().Published(t.Context())
-		isNew := func() bool {
-			head, _, _ := p.api().Published(t.Context())
-			if head.Lookup("\x03old\x00") != nil && head.Root() != confirmed.Root() {
-				t.Fatalf("%+v: the old zone is published again", a)
-			}
-			return head.Lookup("\x03new\x00") != nil
-		}
-		for step := range strings.FieldsSeq(a.before + " order " + a.then + " wait wait") {
-			switch step {
-			case "order":
-				p.locked(func() { p.setHighest(uint32(order)) })
-			case "restart":
-				p.restart()
-			case "down":
-				fresh.load("")
-			case "version":
-				serial++
-				fresh.load(fmt.Sprint(serial, " new"))
-			case "sign":
-				if old > serial && a.first+strings.Count(a.before+a.then, "version") < max(a.had[0], a.had[1]) { // or else it is F2498
+		ordered := 0 // the number of statements before the first order; until then a higher serial is simply news
+		do := func(steps string) {
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "order":
+					p.locked(func() { ordered = cmp.Or(ordered, len(p.history)); p.setHighestFrom(uint32(order), from) })
+				case "restart":
+					p.restart()
+				case "down":
+					fresh.load("")
+				case "version":
+					serial++
+					fresh.load(fmt.Sprint(serial, " new v", serial))
+				case "sign":
 					old++
 					stale.load(fmt.Sprint(old, " old"))
-				}
-			case "wait":
-				for range 40 {
-					pass(time.Second)
-					isNew()
+				case "back": // it has lost its journal
+					old--
+					stale.load(fmt.Sprint(old, " old"))
+				case "lose": // and its file has a low serial
+					old = a.first + 2
+					stale.load(fmt.Sprint(old, " old"))
+				case "wait":
+					pass(40 * time.Second)
 				}
 			}
+			p.locked(func() {
+				for _, s := range p.history[ordered:] {
+					if s.Lookup("\x03old\x00") != nil {
+						t.Fatal("the old zone is published again")
+					}
+				}
+			})
 		}
-		if !isNew() && a.before+a.then == "" && old != a.first && old != order { // or else the order fits both servers
-			t.Errorf("%+v: the new zone is not published", a)
+		if do(a.before + " order " + a.then + " wait wait"); !p.has("new") && a.before+a.then == "" && (a.named || a.first < a.had[a.fresh]) {
+			t.Error("the new zone is not published")
 		}
-		if (!isNew() || old > serial) && p.f.Status().Problem == "" {
-			t.Errorf("%+v: a version is held back in silence", a)
+		if p.f.Status().Problem == "" {
+			t.Error("a server is held back in silence")
+		}
+		if do("version wait wait"); !p.has(fmt.Sprint("v", serial)) && !a.named {
+			p.heed(a.fresh)
+			do("wait wait")
+		}
+		if do("sign sign sign wait restart wait"); !p.has(fmt.Sprint("v", serial)) {
+			t.Fatal("the server that the order has named is held back")
+		}
+		// The other server gets the new zone, and takes over while no replica runs.
+		stale.load(fmt.Sprint(serial, " new v", serial))
+		if do("wait wait"); p.f.Status().Problem != "" {
+			t.Errorf("with both in step: %+v", p.f.Status())
+		}
+		p.stop()
+		stale.load(fmt.Sprint(serial+1, " last"))
+		if do("down restart wait"); !p.has("last") {
+			t.Error("the other server does not take over")
 		}
 	})
 }
@@ -121,18 +164,23 @@ func TestNoOldZoneComesBackAfterAnOrder(t *testing.T) {
 }
 
 func TestRandomHistoriesOfTwoServers(t *testing.T) {
+	prereq.Long(t)
 	r := rand.New(rand.NewPCG(1, 0))
-	steps := func(most int) (text string) {
+	steps := func(most int, kinds ...string) (text string) {
+		kinds = append(kinds, "wait", "wait", "restart", "down", "version", "sign")
 		for range r.IntN(most + 1) {
-			text += []string{"wait ", "wait ", "restart ", "down ", "version ", "sign "}[r.IntN(6)]
+			text += kinds[r.IntN(len(kinds))] + " "
 		}
 		return text
 	}
 	for range 2000 {
-		a := anew{r.IntN(2), [2]int{5 + r.IntN(4), 5 + r.IntN(4)}, 0, r.IntN(3), r.IntN(2) == 0, strings.ReplaceAll(steps(2), "sign ", ""), steps(5)} // before the order, a higher serial is simply news
-		a.first = max(a.had[0], a.had[1]) - 1 - r.IntN(4)
-		if !a.byHand && a.had[1-a.fresh] == a.first { // the order names the old version too: see F2498
-			a.before, a.then = "", ""
+		a := anew{fresh: r.IntN(2), had: [2]int{9 + r.IntN(4), 9 + r.IntN(4)}, edits: r.IntN(3), byHand: r.IntN(2) == 0, named: r.IntN(3) == 0}
+		a.first, a.before, a.then = max(a.had[0], a.had[1])-1-r.IntN(4), steps(3), steps(6, "order")
+		if a.named {
+			a.before, a.then = steps(3, "back"), steps(6, "order", "back", "lose")
+		} else if a.byHand && !strings.Contains(a.before, "wait") && !strings.Contains(a.before, "restart") {
+			// The zone by hand is still the published one. Without that or a name, to go back is how a server begins anew.
+			a.then = steps(6, "order", "back", "lose")
 		}
 		a.play(t)
 	}
@@ -171,10 +219,8 @@ func TestADoubtOutlastsARestartAndASecondOrder(t *testing.T) {
 	}
 }
 
-func TestBugAnOldZoneAmongTheNewSerialsIsBelieved(t *testing.T) {
-	if knownbug.Open(t, "F2498", `the published zone is not "9 good"`) {
-		return
-	}
+// F2498
+func TestAnOldZoneAmongTheNewSerialsIsNotBelieved(t *testing.T) {
 	live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
 		p := startPair(primary, "9 bad")
 		p.load("8 good")
@@ -185,5 +231,128 @@ func TestBugAnOldZoneAmongTheNewSerialsIsBelieved(t *testing.T) {
 		p.after(2*time.Minute, "9 good")
 		p.servers[1].load("10 bad")
 		p.after(time.Minute, "9 good")
+	})
+}
+
+// The primary is down to be rebuilt, and the standby's serial goes back, with its old zone.
+func TestASignerThatHasLostItsJournalHasNotBegunAnew(t *testing.T) {
+	for name, story := range map[string]anew{
+		"it stays far above the order":   {had: [2]int{500, 500}, first: 1, byHand: true, before: "down", then: "wait back"},
+		"it goes back most of the way":   {had: [2]int{500, 500}, first: 1, byHand: true, before: "down", then: "wait lose"},
+		"and the replica has restarted":  {had: [2]int{500, 500}, first: 1, byHand: true, before: "down", then: "restart wait lose"},
+		"both go back":                   {had: [2]int{500, 500}, first: 1, before: "lose"},
+		"it returns to the bad serial":   {had: [2]int{9, 9}, first: 8, byHand: true, before: "down", then: "sign wait back"},
+		"it has the serial of the order": {had: [2]int{9, 9}, first: 8, byHand: true, before: "down", then: "back wait sign"},
+	} {
+		t.Run(name, story.play)
+	}
+}
+
+// The standby's serial went back long ago, and it has kept up since. The primary is down during the order.
+func TestAnOrderDoesNotMeanAServerThatWasOnceRestored(t *testing.T) {
+	live(t, "200 a", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "200 a")
+		for _, version := range []string{"101 a", "201 a", "202 bad"} {
+			p.servers[1].load(version)
+			pass(time.Minute)
+		}
+		p.load("")
+		must(0, p.publish("201 a", false))
+		p.locked(func() { p.setHighest(201) })
+		p.after(time.Hour, "201 a")
+	})
+}
+
+// F2366: the standby is dead throughout.
+func TestAServerThatIsBelievedStaysSoAfterARestart(t *testing.T) {
+	live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "")
+		p.load("8 good")
+		must(0, p.publish("8 good", false))
+		p.locked(func() { p.setHighest(8) })
+		pass(pollEvery + time.Second)
+		p.stop()
+		p.load("11 next")
+		p.restart()
+		p.after(time.Second, "11 next")
+	})
+}
+
+// The operator makes the standby the primary in the replicas' configuration, and the stuck primary the standby.
+func TestBeliefStaysWithAServerThatChangesItsRole(t *testing.T) {
+	live(t, "100 stuck", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "7 second")
+		p.locked(func() { p.setHighestFrom(6, orders.StandbyServer) })
+		p.after(2*time.Minute, "101 second")
+		p.stop()
+		f := p.followerAsGiven(Config{Address: p.f.Standby, Standby: p.f.Address}, p.servers[1])
+		f.servers = append(f.servers, p.servers[0])
+		p.servers[1].load("8 next")
+		for _, job := range f.jobs() {
+			go job(p.t.Context())
+		}
+		p.after(time.Hour, "102 next")
+	})
+}
+
+// Only the serial has begun anew, so the standby has the published records. The replica cannot read back to the order, and counts 500 as taken.
+func TestAReplicaThatCannotReadBackBelievesNoOldServer(t *testing.T) {
+	live(t, "500 a", func(t *testing.T, primary *livePrimary) {
+		p := startPair(primary, "500 a")
+		p.load("1 a")
+		p.locked(func() { p.setHighest(0) })
+		p.after(2*time.Minute, "500 a")
+		p.stop()
+		p.locked(func() { p.idle(2 * noteEvery); p.pruned = uint64(len(p.history)) })
+		p.restart()
+		if pass(time.Hour); !p.f.doubts(1) {
+			t.Error("the standby is believed")
+		}
+	})
+}
+
+// A slow server takes two seconds to send the zone that it had when it was asked.
+type slow struct{ *livePrimary }
+
+func (s slow) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+	defer sleep(ctx, 2*time.Second)
+	return s.livePrimary.transfer(ctx, base, until)
+}
+
+// The standby is a second signer with a ZONEMD record of its own, and never has the primary's serial or a version that is published.
+func TestABusyStandbyIsBelievedOnceItHasTheNewZone(t *testing.T) {
+	live(t, "500 old", func(t *testing.T, p *livePrimary) {
+		standby := newStandby("500 old")
+		f := p.start(true, slow{standby})
+		p.load("1 new")
+		p.locked(func() { p.setHighestFrom(0, orders.PrimaryServer) })
+		names := "new"
+		for i := 1; i < 90; i++ {
+			names += fmt.Sprint(" a", i)
+			standby.load(fmt.Sprint(2*i, " ", names, " signed"))
+			pass(time.Second)
+			names += fmt.Sprint(" b", i)
+			p.load(fmt.Sprint(2*i+1, " ", names))
+			f.wake()
+		}
+		if f.doubts(1) {
+			t.Errorf("%+v", f.Status())
+		}
+	})
+}
+
+// The primary's old zone is on its way when the primary begins anew.
+func TestAZoneFromBeforeItsServerWasBelievedIsNotPublished(t *testing.T) {
+	live(t, "500 old", func(t *testing.T, primary *livePrimary) {
+		p := startPair(primary, "")
+		must(0, p.publish("1 new", false))
+		p.locked(func() { p.setHighest(1) })
+		pass(time.Minute)
+		p.servers[0].takes = 10 * time.Second
+		p.f.wake()
+		pass(time.Second)
+		p.load("2 next")
+		p.after(time.Minute, "2 next")
+		p.want(t, "500 old", "1 new", "2 next")
 	})
 }

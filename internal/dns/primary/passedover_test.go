@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
@@ -166,22 +166,19 @@ func TestAFalseIXFRIsMendedThoughThePublishedSerialRunsAhead(t *testing.T) {
 }
 
 // F2225: the primary is dead, and the operator lowers the highest serial for a standby that counts in its own way.
-func lowerForTheStandby(p *livePrimary, to uint32) (*Follower, *livePrimary) {
+func lowerForTheStandby(p *livePrimary, to uint32) *livePrimary {
 	standby := newStandby("7 second")
-	f := p.start(true, standby)
+	p.start(true, standby)
 	p.load("")
-	p.locked(func() { p.setHighest(to) })
+	p.locked(func() { p.setHighestFrom(to, orders.StandbyServer) })
 	pass(time.Minute)
-	return f, standby
+	return standby
 }
 
 func TestALoweredSerialLetsTheStandbysNextVersionOut(t *testing.T) {
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
-		f, standby := lowerForTheStandby(p, 5)
-		p.heed(f, 7)
-		p.after(time.Minute, "100 first")
-		standby.load("8 next")
-		p.after(2*aheadFor, "101 next")
+		lowerForTheStandby(p, 5).load("8 next")
+		p.after(pollEvery, "102 next")
 	})
 }
 
@@ -192,10 +189,8 @@ func TestALoweredSerialReleasesTheStandbysPresentVersion(t *testing.T) {
 	})
 }
 
-func TestBugAPrimaryThatMovedOnBeforeTheOrderIsHeldBack(t *testing.T) {
-	if knownbug.Open(t, "F2499", `the published zone is not "2 next"`) {
-		return
-	}
+// F2499
+func TestAPrimaryThatMovedOnBeforeTheOrderIsPublished(t *testing.T) {
 	live(t, "499 old", func(_ *testing.T, p *livePrimary) {
 		p.start(true, newStandby("500 old"))
 		p.after(time.Minute, "500 old")
@@ -206,13 +201,10 @@ func TestBugAPrimaryThatMovedOnBeforeTheOrderIsHeldBack(t *testing.T) {
 	})
 }
 
-func TestBugARestartForgetsWhichVersionAnOrderHasNamed(t *testing.T) {
-	if knownbug.Open(t, "F2225", `the published zone is not "101 second"`) {
-		return
-	}
+func TestARestartDoesNotForgetWhichServerAnOrderHasNamed(t *testing.T) {
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
 		p.load("")
-		p.setHighest(6)
+		p.setHighestFrom(6, orders.StandbyServer)
 		p.start(true, newStandby("7 second"))
 		p.after(time.Minute, "101 second")
 	})
@@ -222,21 +214,15 @@ func TestBugARestartForgetsWhichVersionAnOrderHasNamed(t *testing.T) {
 func TestBeginningAnewBringsBackNoOldZoneOfThePrimarys(t *testing.T) {
 	live(t, "5 hijacked", func(_ *testing.T, p *livePrimary) {
 		standby := newStandby("600 mended")
-		f := p.start(true, standby)
+		p.start(true, standby)
 		p.after(time.Minute, "600 mended")
 		standby.load("7 next")
 		p.locked(func() { p.setHighest(0) })
-		p.after(time.Hour, "600 mended")
-		p.heed(f, 7)
-		standby.load("8 next")
 		p.after(time.Hour, "601 next")
 	})
 }
 
 func TestAnOldOrderHoldsBackNoVersionOfTheStandbys(t *testing.T) {
-	if knownbug.Open(t, "F2366", `the published zone is not "7 second"`) {
-		return
-	}
 	live(t, "5 first", func(_ *testing.T, p *livePrimary) {
 		p.setHighest(5)
 		must(0, p.publish("6 first", true))
@@ -249,22 +235,17 @@ func TestAnOldOrderHoldsBackNoVersionOfTheStandbys(t *testing.T) {
 // F2406: the replicas follow the standby, and something comes between the zone by hand and the order.
 func TestBeginningAnewLeavesTheStandbyWhateverComesBetween(t *testing.T) {
 	for want, between := range map[string]func(*livePrimary){
-		"3 next":  func(p *livePrimary) { p.load("2 next") },
+		"2 next":  func(p *livePrimary) { p.load("2 next") },
 		"1 new":   func(p *livePrimary) { p.load("") },
 		"2 new x": func(p *livePrimary) { p.hand("x") },
 	} {
 		live(t, "499 old", func(_ *testing.T, p *livePrimary) {
-			f := p.start(true, newStandby("500 old"))
+			p.start(true, newStandby("500 old"))
 			p.after(time.Minute, "500 old")
 			p.load("1 new")
 			must(0, p.publish("1 new", false))
 			between(p)
 			p.locked(func() { p.setHighest(1) })
-			if want == "3 next" { // the primary was never seen at 1
-				p.after(time.Hour, "1 new")
-				p.heed(f, 2)
-				p.load(want)
-			}
 			p.after(time.Hour, want)
 		})
 	}
@@ -363,7 +344,7 @@ func TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary(t *testing.T) 
 		t.Run(story, func(t *testing.T) {
 			live(t, "5 stuck", func(t *testing.T, p *livePrimary) {
 				standby := newStandby("105 old")
-				f := p.start(true, standby)
+				p.start(true, standby)
 				p.after(time.Minute, "105 old")
 				if standby.load("1 new"); strings.Contains(story, "down") {
 					standby.load("")
@@ -374,14 +355,8 @@ func TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary(t *testing.T) 
 					p.start(true, standby)
 				}
 				p.after(10*time.Minute, "1 new")
-				if standby.load("2 next"); !strings.Contains(story, "down") {
-					p.after(time.Minute, "2 next")
-					return
-				}
-				p.after(time.Minute, "1 new") // it was never seen at 1
-				p.heed(f, 2)
-				standby.load("3 next")
-				p.after(time.Minute, "3 next")
+				standby.load("2 next")
+				p.after(time.Minute, "2 next")
 			})
 		})
 	}

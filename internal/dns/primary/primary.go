@@ -9,7 +9,7 @@
 //
 //   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
 //   - version.go says whether to publish it, by the rule of serial.go, and publish.go submits it;
-//   - compare.go and unchecked.go find an IXFR that was false, standby.go, doubt.go and hung.go choose between two servers, and status.go says how far the log is behind.
+//   - compare.go and unchecked.go find an IXFR that was false, standby.go and hung.go choose between two servers, doubt.go says which of them to believe, and status.go says how far the log is behind.
 package primary
 
 import (
@@ -73,12 +73,13 @@ func (c Config) limit() snapshot.Limit {
 // A Follower follows a primary.
 type Follower struct {
 	Config
-	servers     []server                // the primary, and its standby if it has one
-	followed    atomic.Int32            // an index in servers
-	otherSerial atomic.Pointer[probed]  // see [Follower.probe]; nil while that server does not answer
-	resets      atomic.Uint64           // of the order, as read before the copy was transferred
-	counted     atomic.Pointer[tally]   // at the last look; nil before the first
-	looking     atomic.Pointer[attempt] // the transfer that [Follower.probe] may cut short, or nil
+	servers     []server                          // the primary, and its standby if it has one
+	followed    atomic.Int32                      // an index in servers
+	otherSerial atomic.Pointer[probed]            // see [Follower.probe]; nil while that server does not answer
+	resets      atomic.Uint64                     // of the order, as read before the copy was transferred
+	counted     atomic.Pointer[tally]             // at the last look; nil before the first
+	looking     atomic.Pointer[attempt]           // the transfer that [Follower.probe] may cut short, or nil
+	lastVersion atomic.Pointer[snapshot.Snapshot] // of either server, that is known to have been published; or nil
 	port        *dnsserver.Port
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
@@ -97,7 +98,6 @@ type Follower struct {
 	judged    bool               // a version has been
 	settled   bool               // a look has found nothing wrong, or the other server has been tried
 	trails    bool               // the followed server has had a serial below the present highest, after that was reached
-	named     bool               // see [namesNext]
 	wasCut    bool               // the last transfer was cut short, so the next gets all its time
 	wasSilent bool               // the last IXFR has timed out
 	highest   uint32             // the highest serial taken, at the last look
@@ -139,7 +139,13 @@ func (f *Follower) Run(ctx context.Context) error {
 }
 
 func (f *Follower) jobs() []func(context.Context) {
-	return []func(context.Context){f.follow, f.takeWholes, f.keepSerial, f.probe}
+	jobs := []func(context.Context){f.follow, f.takeWholes, f.keepSerial}
+	if len(f.servers) > 1 {
+		for server := range int32(2) {
+			jobs = append(jobs, func(ctx context.Context) { f.probe(ctx, server) }, func(ctx context.Context) { f.inquire(ctx, server) })
+		}
+	}
+	return jobs
 }
 
 func (f *Follower) follow(ctx context.Context) {
@@ -193,6 +199,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.loading.Store(true)
 		defer f.loading.Store(false)
 	}
+	doubted := f.doubts(f.followed.Load()) // a zone from before the server was believed may be its old one
 	version, err := f.fetchUnlessHung(ctx)
 	if err == nil {
 		f.trimmed, err = f.trim(version)
@@ -215,7 +222,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 		f.waitedAt = time.Now()
 		sleep(ctx, standbyWait)
 	}
-	number, err := f.publish(ctx, f.trimmed)
+	number, err := f.publish(ctx, f.trimmed, doubted)
 	if ahead := stopReading(); ahead != version && f.copy != nil {
 		f.copy, f.stepped = ahead, true
 	}
@@ -223,10 +230,10 @@ func (f *Follower) refresh(ctx context.Context) error {
 	_, badSerial := errors.AsType[serialError](err)
 	switch {
 	case errors.Is(err, errOvertaken) && wasBelow && zone.Newer(f.highest, serial):
-		f.health.failed(notAbove(serial, f.highest, isSigned(version)).Error())
+		f.health.failed(f.notAbove(serial, f.highest, isSigned(version)).Error())
 	case err == nil, errors.Is(err, errOvertaken):
 		if number != 0 {
-			f.highest, f.trails, f.named = serial, false, false
+			f.highest, f.trails = serial, false
 			f.health.counted(serial)
 			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
 		}
@@ -234,11 +241,10 @@ func (f *Follower) refresh(ctx context.Context) error {
 		if !f.stepped {
 			f.noteUnchecked(nil)
 		}
-		if err == nil {
-			f.counter.renewed[f.followed.Load()].Store(f.resets.Load())
-		}
 		f.health.caughtUp()
-		f.share(ctx)
+		if f.share(ctx); err == nil && !doubted && len(f.servers) > 1 {
+			f.lastVersion.Store(f.trimmed)
+		}
 	case badSerial:
 		f.health.failed(err.Error())
 	case refused:
@@ -247,7 +253,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 		err = inDoubtError{err}
 		f.health.failed(fmt.Sprintf("the primary's version %d is not known to be published: this replica's log says why", serial))
 	}
-	if f.refused = f.refused || refused || badSerial; f.refused {
+	if f.refused = f.refused || refused || badSerial; f.refused || doubted && errors.Is(err, errOvertaken) {
 		f.copy = nil // an IXFR would not show a repair under the same serial
 	}
 	return err

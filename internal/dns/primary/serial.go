@@ -70,9 +70,9 @@ const (
 // A counter keeps a tally up to date. It is safe for concurrent use.
 type counter struct {
 	Config
-	renewed [2]atomic.Uint64 // for each server, the operator's last order after which it has been seen without an old serial
-	mu      sync.Mutex
-	last    tally
+	believed [2]atomic.Uint64 // for each server, the operator's last order after which this replica has come to believe it
+	mu       sync.Mutex
+	last     tally
 }
 
 // count returns the tally up to statement number at least. published is that one's zone, and has an SOA record.
@@ -169,13 +169,14 @@ func (c *counter) note(ctx context.Context) error {
 	}
 	old, serial := t.order, serialOf(published, c.Zone)
 	next := writeapi.SerialOrder{Given: true, Highest: t.highest, AsOf: number, Resets: old.Resets}
-	next.Sent, next.Replaced = t.sent, old.Replaced
-	next.Cleared = old.Cleared || old.Resets > 0 && c.renewed[0].Load() == old.Resets && c.renewed[1].Load() == old.Resets
+	next.Sent, next.Replaced, next.Believed, next.Awaits = t.sent, old.Replaced, c.whoIsBelieved(old), old.Awaits && !t.seen
 	if t.kept != t.highest {
 		next = next.Covering(t.kept, published, number)
 	}
 	shown := old.Until == 0 && old.AtLeast(serial) == t.highest && t.kept == t.highest && t.mayBeOf(old.Sent, published.Root())
-	if next.Cleared == old.Cleared && (shown || old.AsOf != 0 && number < old.AsOf+noteEvery) {
+	shown = shown && next.Believed == old.Believed && next.Awaits == old.Awaits
+	// Replicas that have other addresses for one server may take turns to note it, so that is never urgent.
+	if urgent := next.Believed != old.Believed && min(next.Believed, old.Believed) <= writeapi.BothServers; !urgent && (shown || old.AsOf != 0 && number < old.AsOf+noteEvery) {
 		return nil
 	}
 	c.Log.Info("noting the highest serial among the orders", "serial", t.highest, "published", serial)

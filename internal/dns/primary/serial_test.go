@@ -57,9 +57,11 @@ func (a *authority) idle(statements int) {
 }
 
 // setHighest is what halden serial does.
-func (a *authority) setHighest(serial uint32) {
+func (a *authority) setHighest(serial uint32) { a.setHighestFrom(serial, orders.NoServer) }
+
+func (a *authority) setHighestFrom(serial uint32, from orders.Server) {
 	o := orders.Orders{Serial: a.order}
-	must((&orders.ResetSerial{Highest: serial, AsOf: uint64(len(a.history)), Head: a.head()}).Apply(&o, 0))
+	must((&orders.ResetSerial{Highest: serial, AsOf: uint64(len(a.history)), From: from, Head: a.head()}).Apply(&o, 0))
 	a.order = o.Serial
 }
 

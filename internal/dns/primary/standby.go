@@ -25,33 +25,32 @@ type heard[T any] struct {
 // A probed is the serial of the server that is not followed.
 type probed struct {
 	heard[uint32]
-	resets uint64 // of the order, before the server was asked
-	// mayBeOld says that the operator has set the highest serial, and that this one may be from before,
-	// for a secondary takes no lower one.
-	mayBeOld bool
+	resets   uint64 // of the order, before the server was asked
+	mayBeOld bool   // it was not believed then
 }
 
-// probe asks the server that is not followed for its serial, and hands each answer on once it is aheadFor old.
-func (f *Follower) probe(ctx context.Context) {
+// probe asks a server for its serial. While that one is not followed, it hands each answer on once it is aheadFor old.
+func (f *Follower) probe(ctx context.Context, server int32) {
 	type dated struct {
 		*probed
 		at time.Time
 	}
 	var recent []dated
-	var last [2]*probed // of each server
-	for len(f.servers) > 1 && ctx.Err() == nil {
-		other, resets := 1-f.followed.Load(), f.resets.Load()
-		serial, err := f.servers[other].serial(ctx)
+	for ; ctx.Err() == nil; sleep(ctx, probeEvery) {
+		resets, doubted := f.resets.Load(), f.doubts(server)
+		serial, err := f.servers[server].serial(ctx)
+		changed := f.sight(server, serial, err == nil)
+		if server == f.followed.Load() {
+			recent = nil
+			continue
+		}
 		if f.health.probed(err == nil) && ctx.Err() == nil {
 			f.Log.Warn("the standby primary does not answer", "reason", err)
 		}
 		var now *probed
-		if was, answer := last[other], (heard[uint32]{other, serial}); err == nil && was != nil && was.value != serial && f.hasOrderAfter(ctx, resets) {
-			f.wake() // the answer counts once a look has read that order
-		} else if err == nil {
-			now = &probed{answer, resets, f.mayBeOld(answer, resets)}
-			last[other] = now
-			f.health.otherHas(serial, was != nil && was.value != serial, now.mayBeOld)
+		if err == nil {
+			now = &probed{heard[uint32]{server, serial}, resets, doubted}
+			f.health.otherHas(*now, changed)
 		}
 		for recent = append(recent, dated{now, time.Now()}); len(recent) > 0 && time.Since(recent[0].at) >= aheadFor; recent = recent[1:] {
 			if ripe, old := recent[0].probed, f.otherSerial.Swap(recent[0].probed); ripe != nil && (old == nil || *old != *ripe) {
@@ -59,7 +58,6 @@ func (f *Follower) probe(ctx context.Context) {
 			}
 		}
 		f.cutShort(f.otherSerial.Load())
-		sleep(ctx, probeEvery)
 	}
 }
 
@@ -74,14 +72,12 @@ func (f *Follower) move(other *probed, outcome error) bool {
 	switch {
 	case inDoubt || other == nil || other.from == f.followed.Load() || other.resets != f.resets.Load():
 		return false
-	case !f.settled && badSerial && other.value == f.highest: // the other replicas moved before this one started
+	case !f.settled && badSerial && !other.mayBeOld && other.value == f.highest: // the other replicas moved before this one started
 		f.Log.Info("following the other primary, which has the published serial", "standby", other.from == 1, "serial", other.value)
 	case !other.mayBeOld && (!f.judged || zone.Newer(other.value, f.highest)):
 		f.Log.Warn("following the other primary, which is ahead", "standby", other.from == 1, "serial", other.value)
-	case errors.Is(outcome, errMayBeOld) && !other.mayBeOld:
+	case !other.mayBeOld && f.doubts(f.followed.Load()):
 		f.Log.Warn("following the other primary, at which the serials have begun anew", "standby", other.from == 1, "serial", other.value)
-	case f.named && other.value == f.highest+1 && (errors.Is(outcome, errNoTransfer) || badSerial && f.Status().Serial != other.value):
-		f.Log.Warn("following the other primary, whose version the operator has asked for", "standby", other.from == 1, "serial", other.value)
 	default:
 		return false
 	}

@@ -36,8 +36,8 @@ func (f *Follower) Status() *Status {
 		s.BehindMS = time.Since(h.since).Milliseconds()
 	}
 	var doubt string
-	if h.other.mayBeOld && h.highest != nil && zone.Newer(h.other.serial, *h.highest) {
-		doubt = fmt.Sprintf("the other primary has serial %d, which %v, so it is not followed: %s", h.other.serial, errMayBeOld, wayOut(h.other.serial))
+	if o := h.other; o.mayBeOld && h.highest != nil {
+		doubt = mayBeOld(o.from, o.value, *h.highest).Error()
 	}
 	switch {
 	case s.Problem != "" && doubt != "":
@@ -56,7 +56,7 @@ func (f *Follower) Status() *Status {
 	case doubt != "":
 		s.Problem = doubt
 	case !h.other.lowSince.IsZero() && time.Since(h.other.lowSince) > slowAfter:
-		s.Problem = fmt.Sprintf("the other primary has a new version that is not published, since its serial %d is below %d: raise the serial there", h.other.serial, h.other.owed)
+		s.Problem = fmt.Sprintf("the other primary has a new version that is not published, since its serial %d is below %d: raise the serial there", h.other.value, h.other.owed)
 	}
 	return &s
 }
@@ -73,8 +73,7 @@ type health struct {
 	wholesFailed int       // in a row, while the looks succeeded
 	highest      *uint32   // the highest serial taken, once a version has been judged
 	other        struct {  // the server that is not followed
-		serial   uint32
-		mayBeOld bool      // see [probed]
+		probed
 		lowSince time.Time // when it changed to a serial below owed, unless it has reached that since; or zero
 		owed     uint32    // the highest serial at that time
 	}
@@ -83,10 +82,10 @@ type health struct {
 func (h *health) counted(highest uint32) { h.note(func() { h.highest = &highest }) }
 
 // otherHas notes an answer of the server that is not followed.
-func (h *health) otherHas(serial uint32, changed, mayBeOld bool) {
+func (h *health) otherHas(answer probed, changed bool) {
 	h.note(func() {
-		o := &h.other
-		o.serial, o.mayBeOld = serial, mayBeOld
+		o, serial := &h.other, answer.value
+		o.probed = answer
 		isLow := h.highest != nil && zone.Newer(*h.highest, serial)
 		if !isLow || !zone.Newer(o.owed, serial) {
 			o.lowSince = time.Time{}

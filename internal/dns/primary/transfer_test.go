@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -236,6 +237,7 @@ func (a *authority) follower(c Config, from server) *Follower {
 func (a *authority) followerAsGiven(c Config, from server) *Follower {
 	c.Zone, c.Keys, c.Log = root, append(c.Keys, key), slog.New(slog.DiscardHandler)
 	c.Authority, c.Orders, c.Changes, c.Leads = a.api(), a, a.read, leads(true)
+	c.Address, c.Standby = cmp.Or(c.Address, "first"), cmp.Or(c.Standby, "second")
 	if c.Folder == nil {
 		c.Folder = new(disk.Memory)
 	}

@@ -19,11 +19,15 @@ type serialError struct{ error }
 func (e serialError) Unwrap() error { return e.error }
 
 // notAbove refuses a version. One that is signed cannot be given the next free serial, so an order alone would not publish it.
-func notAbove(own, highest uint32, signed bool) error {
+func (f *Follower) notAbove(own, highest uint32, signed bool) error {
+	from := ""
+	if len(f.servers) > 1 {
+		from = " --from " + roles[f.followed.Load()]
+	}
 	if signed {
 		return serialError{fmt.Errorf("the primary's serial %d is not above %d, the highest so far: raise the serial there to %d, and sign the zone again", own, highest, highest+1)}
 	}
-	return serialError{fmt.Errorf(`the primary's serial %d is not above %d, the highest so far: raise the serial there or, to publish this version over the present zone, run "halden serial %d"`, own, highest, own-1)}
+	return serialError{fmt.Errorf(`the primary's serial %d is not above %d, the highest so far: raise the serial there or, to publish this version over the present zone, run "halden serial %d%s"`, own, highest, own-1, from)}
 }
 
 // errOvertaken means that the highest serial may have changed since a version was transferred. The next look tells.
@@ -31,7 +35,7 @@ var errOvertaken = errors.New("another version came first")
 
 // publish publishes a version, if its serial is higher than any before. It returns the number of its statement, or 0
 // if it needs none.
-func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uint64, error) {
+func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot, wasDoubted bool) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, publishLimit+time.Duration(version.Size()>>20)*time.Second)
 	defer cancel()
 	apex := f.Zone
@@ -45,15 +49,16 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 			return nil, err
 		}
 		f.judged = true
-		doubted := !reset && f.mayBeOld(heard[uint32]{f.followed.Load(), own}, t.order.Resets)
 		// A version that the primary has made after the highest serial was reached cannot be the one that took it.
 		f.trails = f.trails || zone.Newer(t.highest, own) && !raised
 		switch was := serialOf(published, apex); {
 		case reset:
 			return nil, errOvertaken
 		case zone.Newer(own, t.highest):
-			if doubted && !f.isAskedFor(ctx, t, own) {
-				return nil, serialError{fmt.Errorf("the primary's serial %d %w, so it is not published: %s", own, errMayBeOld, wayOut(own))}
+			if from := f.followed.Load(); f.doubts(from) {
+				return nil, serialError{mayBeOld(from, own, t.highest)}
+			} else if wasDoubted {
+				return nil, errOvertaken
 			}
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
 				return nil, serialError{err}
@@ -68,7 +73,7 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot) (uin
 		case raised:
 			return nil, errOvertaken
 		default:
-			return nil, notAbove(own, t.highest, isSigned(version))
+			return nil, f.notAbove(own, t.highest, isSigned(version))
 		}
 		return versionEdits(published, version, apex), nil
 	})
@@ -79,14 +84,13 @@ func (f *Follower) recount(ctx context.Context, published *snapshot.Snapshot, nu
 	if t, err = f.counter.count(ctx, published, number); err != nil {
 		return t, false, false, err
 	}
-	old, wasCounted := f.highest, f.counted.Load() != nil
 	raised, reset = !f.judged || zone.Newer(t.highest, f.highest), t.order.Resets != f.resets.Swap(t.order.Resets)
-	f.counted.Store(&t)
-	f.named = f.named && t.highest == old
+	if f.counted.Store(&t); len(f.servers) == 1 {
+		f.counter.believed[0].Store(t.order.Resets) // in case a standby is added
+	}
 	f.highest, f.trails = t.highest, f.trails && t.highest == f.highest && !reset
 	if f.health.counted(t.highest); reset {
 		f.copy = nil // it is from before the operator's order, so its serial may be one of the old
-		f.named = wasCounted && namesNext(t, old, serialOf(published, f.Zone)) || f.named && t.order.Sent == snapshot.Hash{}
 	}
 	return t, raised, reset, nil
 }

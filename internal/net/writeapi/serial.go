@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -14,9 +15,27 @@ import (
 // A SerialOrder keeps the highest serial that a change has taken.
 type SerialOrder = orders.Serial
 
+// A Source is the server, of a hidden primary and its standby, that such an order names.
+type Source = orders.Server
+
+const (
+	NoServer      = orders.NoServer
+	PrimaryServer = orders.PrimaryServer
+	StandbyServer = orders.StandbyServer
+	BothServers   = orders.BothServers
+	ServerLimit   = orders.ServerLimit
+)
+
+var serverNames = map[string]Source{"": NoServer, "primary": PrimaryServer, "standby": StandbyServer, "both": BothServers}
+
 // SetHighestSerial has a hidden primary's versions published from above that serial on, whatever came before.
-func (c *Client) SetHighestSerial(ctx context.Context, serial uint32) error {
-	return c.call(ctx, request{method: "PUT", path: fmt.Sprint("/serial/", serial)}, nil)
+// from says which server has the right zone: "primary", "standby" or "both". It may be empty.
+func (c *Client) SetHighestSerial(ctx context.Context, serial uint32, from string) error {
+	path := fmt.Sprint("/serial/", serial)
+	if from != "" {
+		path += "?from=" + url.QueryEscape(from)
+	}
+	return c.call(ctx, request{method: "PUT", path: path}, nil)
 }
 
 func (s Server) putSerial(r *http.Request) (any, error) {
@@ -24,7 +43,11 @@ func (s Server) putSerial(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, &Refusal{http.StatusBadRequest, "a serial is a number from 0 to 4294967295"}
 	}
-	return s.order(r, func(done func(error)) { s.Replica.SetHighestSerial(uint32(serial), done) })
+	from, ok := serverNames[r.URL.Query().Get("from")]
+	if !ok {
+		return nil, &Refusal{http.StatusBadRequest, `"from" must be primary, standby or both`}
+	}
+	return s.order(r, func(done func(error)) { s.Replica.SetHighestSerial(uint32(serial), from, done) })
 }
 
 // Serial returns the order as it was at some time after the call.

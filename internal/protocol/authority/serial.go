@@ -23,8 +23,8 @@ func (r *Replica) Leads() bool { return r.leading != nil }
 func (r *Replica) Serial() orders.Serial { return r.orders().Serial }
 
 // SetHighestSerial makes that serial count as the highest so far, whatever came before. It is an order.
-func (r *Replica) SetHighestSerial(highest uint32, done func(error)) {
-	r.order(&orders.ResetSerial{Highest: highest, AsOf: r.head.Number}, nil, done)
+func (r *Replica) SetHighestSerial(highest uint32, from orders.Server, done func(error)) {
+	r.order(&orders.ResetSerial{Highest: highest, AsOf: r.head.Number, From: from}, nil, done)
 }
 
 // NoteSerial replaces the order with what the log has added to it, unless it is no longer old. It is an order.

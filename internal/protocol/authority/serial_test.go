@@ -45,7 +45,7 @@ func TestTheHighestSerialOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
 	n.hasHighestSerial(900)
 
 	r, before := n.followers()[0], n.leader().Serial()
-	n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(5, done) }))
+	n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(5, orders.NoServer, done) }))
 	if err := n.call(r, func(done func(error)) { r.NoteSerial(before, orders.Serial{Given: true, Highest: 901}, done) }); err == nil {
 		t.Error("a late note has replaced the operator's order")
 	}

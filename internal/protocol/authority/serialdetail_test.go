@@ -1,6 +1,10 @@
 package authority_test
 
-import "testing"
+import (
+	"testing"
+
+	"halden.example/halden/internal/protocol/authority/orders"
+)
 
 // F2062, F2366: a follower that starts must learn what a put-back has covered, and what an operator has replaced.
 func TestTheSerialsDetailOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
@@ -14,14 +18,14 @@ func TestTheSerialsDetailOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
 	}
 	for range 2 {
 		r := n.followers()[0]
-		n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(700, done) }))
+		n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(700, orders.StandbyServer, done) }))
 	}
 	r := n.followers()[0]
 	want := r.Serial()
-	if want.Replaced != 900 || want.Sent != r.Ledger().Head().Snapshot.Root() {
+	if want.Replaced != 900 || want.Believed != orders.StandbyServer || want.Sent != r.Ledger().Head().Snapshot.Root() {
 		t.Errorf("after an operator's order, and its repeat: %+v", want)
 	}
-	want.Cleared = true
+	want.Believed, want.Awaits = orders.ServerLimit-1, true
 	n.must(n.call(r, func(done func(error)) { r.NoteSerial(r.Serial(), want, done) }))
 	n.rebuild()
 	if n.hasHighestSerial(700); n.leader().Serial() != want {

@@ -69,6 +69,9 @@ func (o *Orders) Entries() (entries [][]byte) {
 	for _, a := range o.Annexes {
 		add(annexEntry, &a)
 	}
+	if belief := o.Serial.belief(); belief != 0 { // in a detail of its own, whose fields say nothing without Until
+		add(detailEntry, detail{&Orders{Serial: Serial{SerialDetail: SerialDetail{Counted: true, Taken: belief}}}})
+	}
 	if (detail{o}).isNeeded() {
 		add(detailEntry, detail{o})
 	}
@@ -113,6 +116,10 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 		}
 		if err := wire.Unmarshal(entry[1:], m); err != nil {
 			return nil, err
+		}
+		if d := &o.Serial.SerialDetail; d.Until == 0 && d.Counted {
+			d.setBelief(d.Taken)
+			d.Counted, d.Taken = false, 0
 		}
 	}
 	names := o.Revoked
@@ -184,7 +191,9 @@ func (o rest) Code(c *wire.Codec) {
 type detail struct{ *Orders }
 
 func (o detail) isNeeded() bool {
-	return o.Serial.SerialDetail != SerialDetail{} || o.OldKeysUntil != 0
+	d := o.Serial.SerialDetail
+	d.setBelief(0)
+	return d != SerialDetail{} || o.OldKeysUntil != 0
 }
 
 func (o detail) Code(c *wire.Codec) {

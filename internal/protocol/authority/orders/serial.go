@@ -29,8 +29,21 @@ type SerialDetail struct {
 	Sent snapshot.Hash
 
 	Replaced uint32 // no serial from before the operator's order was published above this; 0 if that is not known
-	Cleared  bool   // since that order, each primary has been seen without such a serial
+	Believed Server // those that are known not to have the zone from before that order
+	Awaits   bool   // the zone from before that order may still be the published one
 }
+
+// A Server names a hidden primary, its standby, neither or both. An operator names one by its role. Roles can be
+// exchanged, so the followers then put a number above [BothServers] and below [ServerLimit] in its place, made from its address.
+type Server uint32
+
+const (
+	NoServer Server = iota
+	PrimaryServer
+	StandbyServer
+	BothServers
+	ServerLimit Server = 1 << 30
+)
 
 // AtLeast returns the highest serial, if a change has taken the given one.
 func (s Serial) AtLeast(taken uint32) uint32 {
@@ -61,24 +74,31 @@ func (s Serial) Uncovered() Serial {
 type ResetSerial struct {
 	Highest uint32
 	AsOf    uint64
+	From    Server             // whose zone the operator means
 	Head    *snapshot.Snapshot // the published zone, or nil; it is not sent, for the leader gives its own
 }
 
 func (e *ResetSerial) Apply(o *Orders, _ uint64) (bool, error) {
 	old := o.Serial
 	o.Serial = Serial{Given: true, Highest: e.Highest, AsOf: e.AsOf, Resets: old.Resets + 1}
-	if e.Head != nil {
+	s := &o.Serial
+	if s.Believed = e.From; e.Head != nil {
 		published, _ := zone.SerialOf(e.Head)
-		if o.Serial.Replaced = old.highestEver(published); published == e.Highest {
-			o.Serial.Sent = e.Head.Root()
+		if s.Replaced, s.Awaits = old.highestEver(published), published != e.Highest; !s.Awaits {
+			s.Sent = e.Head.Root()
+		}
+		if e.From == NoServer && !zone.Newer(old.AtLeast(published), e.Highest) { // it lowers nothing, so it casts no doubt
+			if s.Believed, s.Awaits = old.Believed, old.Awaits && s.Awaits; old.Resets == 0 {
+				s.Believed = BothServers
+			}
 		}
 	}
-	return !old.Given || old.Highest != e.Highest || old.AsOf != e.AsOf, nil
+	return !old.Given || old.Highest != e.Highest || old.AsOf != e.AsOf || old.Believed != s.Believed, nil
 }
 
 // highestEver returns [SerialDetail.Replaced] for the operator's next order. A primary may have sat out the last one too.
 func (s Serial) highestEver(published uint32) uint32 {
-	if s.Resets > 0 && !s.Cleared && (s.Replaced == 0 || zone.Newer(s.Replaced, s.AtLeast(published))) {
+	if s.Resets > 0 && s.Believed != BothServers && (s.Replaced == 0 || zone.Newer(s.Replaced, s.AtLeast(published))) {
 		return s.Replaced
 	}
 	return s.AtLeast(published)
@@ -95,13 +115,20 @@ func (e *NoteSerial) Apply(o *Orders, _ uint64) (bool, error) {
 
 func (e *ResetSerial) Code(c *wire.Codec) {
 	wire.Number(c, &e.Highest)
-	wire.Number(c, &e.AsOf)
+	if wire.Number(c, &e.AsOf); c.More(e.From != NoServer) {
+		wire.Number(c, &e.From)
+		c.Require(NoServer < e.From && e.From <= BothServers)
+	}
 }
 
 func (e *NoteSerial) Code(c *wire.Codec) {
 	if e.Serial.Code(c); c.More(e.SerialDetail != SerialDetail{}) {
+		belief := uint64(e.belief())
 		e.SerialDetail.Code(c)
-		c.Require(e.SerialDetail != SerialDetail{})
+		if c.Optional(&belief); belief != uint64(e.belief()) {
+			e.setBelief(uint32(belief))
+		}
+		c.Require(e.SerialDetail != SerialDetail{} && belief == uint64(e.belief()))
 	}
 }
 
@@ -113,10 +140,10 @@ func (s *Serial) Code(c *wire.Codec) {
 	wire.Number(c, &s.Resets)
 }
 
-// Code has the layout of [rest], up to its hash: see [detailEntry].
+// Code has the layout of [rest], up to its hash: see [detailEntry]. It leaves [SerialDetail.belief] out.
 func (d *SerialDetail) Code(c *wire.Codec) {
 	replicas, both := 0, uint64(d.Replaced)<<1
-	if d.Cleared {
+	if d.Believed == BothServers {
 		both++
 	}
 	coded := both
@@ -126,8 +153,27 @@ func (d *SerialDetail) Code(c *wire.Codec) {
 	wire.Number(c, &d.Taken)
 	wire.Number(c, &d.Published)
 	if wire.Number(c, &coded); coded != both {
-		d.Replaced, d.Cleared = uint32(coded>>1), coded&1 == 1
+		if d.Replaced = uint32(coded >> 1); coded&1 == 1 {
+			d.Believed = BothServers
+		}
 	}
 	c.Hash(&d.Sent)
 	c.Require(replicas == 0 && coded>>33 == 0)
+}
+
+// belief returns Awaits, and above it Believed unless that is both servers.
+func (d SerialDetail) belief() (packed uint32) {
+	if d.Believed != BothServers {
+		packed = uint32(d.Believed) << 1
+	}
+	if d.Awaits {
+		packed++
+	}
+	return packed
+}
+
+func (d *SerialDetail) setBelief(packed uint32) {
+	if d.Awaits = packed&1 == 1; d.Believed != BothServers {
+		d.Believed = Server(packed >> 1)
+	}
 }
