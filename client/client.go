@@ -23,7 +23,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,7 @@ const DefaultMaxAge = time.Minute
 // A Config needs a roster and a server. The rest is optional.
 type Config struct {
 	Roster  *cosign.Roster
-	Servers []string // base URLs, the preferred first
+	Servers []string // base URLs, the preferred first; a user and password in one are sent, and never shown
 	// Store, if not nil, remembers how far the log has come, so that no server can turn a later run back. It is off
 	// because it needs a place to write, and costs two small reads for each head. Set it in any program that runs more
 	// than once. The gain was not measured, and no journal entry is about the choice; the cost is from
@@ -70,7 +69,7 @@ type Config struct {
 	// Pager, if not nil, keeps the snapshots that [Client.Snapshot] returns. Otherwise they are in memory.
 	Pager *snapshot.Pager
 
-	HTTP *http.Client
+	HTTP *http.Client     // makes the requests; its CheckRedirect is not used
 	Log  *slog.Logger     // hears of servers that fail
 	Now  func() time.Time // the clock by which age is judged
 }
@@ -78,13 +77,14 @@ type Config struct {
 // A Client is safe for concurrent use. A call returns no head below one that was returned before it began.
 type Client struct {
 	config     Config
-	servers    []string
-	preferred  atomic.Int64          // the server that last answered first
-	unmet      atomic.Pointer[error] // what the policy is waiting for, or nil
-	complaints sync.Map              // the keys of the warnings that were lately logged
-	large      sync.Map              // a mutex for each server's URL: see [server.takeTurnsIfLarge]
-	overtaken  sync.Map              // for each claim's channel, the stamp of its head: see [Client.claimTurn]
-	hedging    chan struct{}         // a value for each call of [Client.Prove] that may ask all servers: see maxHedges
+	servers    []string                 // as they are shown
+	logins     map[string]*url.Userinfo // for each of those, what has been taken out of it, or nil
+	preferred  atomic.Int64             // the server that last answered first
+	unmet      atomic.Pointer[error]    // what the policy is waiting for, or nil
+	complaints sync.Map                 // the keys of the warnings that were lately logged
+	large      sync.Map                 // a mutex for each server's URL: see [server.takeTurnsIfLarge]
+	overtaken  sync.Map                 // for each claim's channel, the stamp of its head: see [Client.claimTurn]
+	hedging    chan struct{}            // a value for each call of [Client.Prove] that may ask all servers: see maxHedges
 
 	noLaterHead, noFullerCertificate excuses
 
@@ -113,18 +113,17 @@ func New(config Config) (*Client, error) {
 	config.MaxAge = cmp.Or(config.MaxAge, DefaultMaxAge)
 	config.Parallel = max(config.Parallel, 1)
 	config.Hedge = cmp.Or(config.Hedge, 250*time.Millisecond)
-	config.HTTP = cmp.Or(config.HTTP, withoutRedirects)
+	config.HTTP = withoutRedirects(*cmp.Or(config.HTTP, defaultHTTP))
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	c := &Client{config: config, terms: []term{{roster: config.Roster}}}
+	c := &Client{config: config, logins: map[string]*url.Userinfo{}, terms: []term{{roster: config.Roster}}}
 	c.hedging = make(chan struct{}, 1+maxHedges/len(config.Servers))
 	for _, server := range config.Servers {
-		if u, err := url.Parse(server); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("server %q must be a URL such as http://host:port", server)
+		if err := c.addServer(server); err != nil {
+			return nil, err
 		}
-		c.servers = append(c.servers, strings.TrimSuffix(server, "/"))
 	}
 	if err := c.restore(); err != nil {
 		return nil, err

@@ -1,6 +1,11 @@
 package client
 
-import "halden.example/halden/cosign"
+import (
+	"fmt"
+	"slices"
+
+	"halden.example/halden/cosign"
+)
 
 // earlierEntries accepts statements from before the pinned roster, whose own certificate the
 // client cannot check. They need none if they are proved to be of the mark's log. So a
@@ -27,6 +32,10 @@ func (s server) earlierEntries(data []byte) ([]*Entry, error) {
 		if voucher = head.Certificate; voucher.Number <= last.Number {
 			return nil, wrongRoster{s.Roster()}
 		}
+	}
+	// The voucher's roster is known, and so are all from the pinned one to that.
+	if signer := leaves[len(leaves)-1].Statement.Roster; slices.ContainsFunc(s.Rosters(), func(r *cosign.Roster) bool { return r.ID() == signer }) {
+		return nil, fmt.Errorf("it sent statement %d without a certificate of its roster", last.Number)
 	}
 	if err := s.prove(last, voucher.Checkpoint); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,29 @@ type server struct {
 	bridged  [2]cosign.Checkpoint // a log, and one that this try has proved to extend it
 }
 
+// addServer keeps a URL's user and password apart from the rest, which is in logs, errors and entries.
+func (c *Client) addServer(base string) error {
+	u, err := url.Parse(base)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("server %q must be a URL such as http://host:port", base[strings.LastIndex(base, "@")+1:])
+	}
+	login := u.User
+	if u.User = nil; login != nil {
+		base = u.String()
+	}
+	base = strings.TrimSuffix(base, "/")
+	c.servers, c.logins[base] = append(c.servers, base), cmp.Or(c.logins[base], login)
+	return nil
+}
+
 // withoutRedirects keeps a server from sending the client to URLs of its choice. The
 // client follows only those that [archiveIn] allows.
-var withoutRedirects = &http.Client{
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+func withoutRedirects(c http.Client) *http.Client {
+	c.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &c
+}
+
+var defaultHTTP = &http.Client{
 	Transport: &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
 		TLSHandshakeTimeout: patience, IdleConnTimeout: 90 * time.Second, ForceAttemptHTTP2: true,
@@ -77,6 +97,7 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 	if err != nil {
 		return nil, err
 	}
+	request.URL.User = s.logins[base]
 	// Whatever a server makes the client hold, it must have sent. Gzip would give it a thousand for one.
 	request.Header.Set("Accept-Encoding", "identity")
 	response, err := s.config.HTTP.Do(request)
