@@ -36,20 +36,25 @@ func proveAtOnce(t *testing.T, age time.Duration, delays ...time.Duration) int64
 			})
 		}
 		time.Sleep(age)
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-		defer cancel()
-		c := must(client.New(config))
-		var calls sync.WaitGroup
-		for range 32 {
-			calls.Go(func() {
-				if _, err := c.Prove(ctx, "\x00", func(*snapshot.Partial) error { return nil }); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		calls.Wait()
+		flood(t, config, 1)
 	})
 	return requests.Load()
+}
+
+// flood makes 32 calls at once, each of which must get that head within 4 s.
+func flood(t *testing.T, config client.Config, head uint64) {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	c := must(client.New(config))
+	var calls sync.WaitGroup
+	for range 32 {
+		calls.Go(func() {
+			if proof, err := c.Prove(ctx, "\x00", func(*snapshot.Partial) error { return nil }); err != nil || proof.Head.Number != head {
+				t.Error(proof, err)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func TestAFloodOfProofsIsNotRepeatedAtEveryServer(t *testing.T) {
@@ -86,18 +91,7 @@ func TestInAFloodEveryCallHearsTheOneHonestServer(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 			return direct{testlog.Handler(log.Config())}.RoundTrip(r)
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-		defer cancel()
-		c := must(client.New(config))
-		var calls sync.WaitGroup
-		for range 32 {
-			calls.Go(func() {
-				if proof, err := c.Prove(ctx, "\x00", func(*snapshot.Partial) error { return nil }); err != nil || proof.Head.Number != newest {
-					t.Error(proof, err)
-				}
-			})
-		}
-		calls.Wait()
+		flood(t, config, newest)
 	})
 }
 
