@@ -46,6 +46,7 @@ The comparison fails on any record that no stock server gives, and on any differ
 | believe a server that shows no name below | A liar could then deny `co.tld`, and a resolver that follows RFC 8020 would deny every unsigned delegation under it |
 | an entry for each empty non-terminal, with a count of the names below, or a trie in the order of names | Either gives every zone another root. Each node and client would need both rules, and a switch at one statement. It belongs to a second version of the snapshot |
 | the resolver reads the whole zone once, and follows the log | It was built, and [took too much](bugs/F2517-a-light-resolver-cannot-say-nxdomain.md) |
+| a second root, in changes that have no edits | It was built, and [old witnesses cosign a false one](a-trailer-for-empty-names.md) |
 | the registry signs without opt-out | It needs nothing from us, and is the remedy today |
 
 ## 32 proofs at once, or 64

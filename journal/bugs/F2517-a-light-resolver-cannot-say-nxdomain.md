@@ -17,6 +17,10 @@
 
 So it passed the 48 MiB, took the traffic of a whole copy, failed `TestALightAnswerTakesOneRequest`, and was still wrong at times. A client that reads a payload in pieces might mend the first of these; that was not built. Opt-out was not played, and needs one more record in each proof.
 
-**Still open.** The exact fix is a second root in each statement, of the names that have others below them, which witnesses check. Today's readers refuse a statement with another line, so all of them would have to upgrade before any log could use it. It was not built.
+**Tried,** with a change of format that old readers take: [a trailer in each statement's changes](../a-trailer-for-empty-names.md) commits to the empty non-terminals. All of 84,564 answers were then those of a stock server.
+But witnesses of 2b0540e1 cosign a false trailer, and a certificate does not say who has checked. So a lying leader got NXDOMAIN for a name that exists, while an old monitor exited with 0.
+With a million delegations a change of leader also took 3.5 to 4.0 s, in place of 1.0.
+
+**Still open.** An exact fix must show the reader that a threshold has checked. Another line in the statement does, and today's readers refuse it. A second aggregate signature in the certificate would too. Neither was built.
 
 **Test.** `TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards` is expected to fail.
