@@ -15,7 +15,7 @@ A replica looks over its trail at each start and at least once a week after that
 A full disk is pruned first, so a power cut just then loses one segment's hashes.
 
 **Tests.** `TestBugANodeThatWasAwayLongerThanAnybodyKeepsCatchesUp` and `TestAReplicaProvesFromWhatItHasPruned` fail without the trail, and `TestANewReplicaGetsTheTrail` and `TestAReplicaTakesItsTrailFromTheOthers` if it is not handed on. `trail_test.go` tries power cuts, errors, damage and a full disk.
-`TestBugANodeThatWasAwayLongerThanAnyTrailCatchesUp` is marked as expected to fail. `TestANewNodeNeedsNoArchive` and `TestAWitnesssRecoveriesWorkAsWritten` show the way around it.
+`TestANewNodeNeedsNoArchive` and `TestAWitnesssRecoveriesWorkAsWritten` show the way around it.
 
 **Attack.** A second reader let a replica jump, and found [F412](F412-a-jump-broke-the-trail.md). Forged records could spoil a trail: [F410](F410-a-payload-passed-for-records.md).
 The test world gives its replica a trail as package authority does, which `TestAReplicaProvesFromWhatItHasPruned` holds. The proof below covers only the limit in bytes, and hashes that every node has deleted.
@@ -27,5 +27,12 @@ Limits of B bytes in all therefore cannot serve a node that has missed over B / 
 **Second fix.** That proof says that a limit in bytes and the promise cannot both hold, and the limit now gives way: no hash is ever deleted. The hashes count against up to a quarter of `gb`, and beyond that come on top, at 2 GB a year.
 Two more ways of losing them are closed ([F1122](F1122-the-hashes-left-with-a-replica.md)). The marked test passes, as `TestANodeThatWasAwayCatchesUpUnderAnyLimitInBytes`, and `TestNoLimitInBytesDeletesAHash` replaces the test of the limit.
 
-**Still open.** No rule brings back hashes that an earlier release has deleted on every replica, or that went with all the replicas' disks. A node that needs those gets its proof from a witness that keeps everything, and a newcomer from a replica without limits.
-If there is none, its ledger has to be deleted, as `docs/disks.md` says. `TestBugANodeThatWasAwayCatchesUpThoughNoReplicaHasTheHashes` shows it. To go on without the proof would let it follow a fork.
+**What that left.** Hashes that an earlier release had deleted on every replica, or that went with all the replicas' disks. The node's operator then had to delete its ledger, so that it began again without a proof.
+
+**Third fix.** The node now goes on by itself, and deletes nothing ([`unproved.go`](../../internal/protocol/catchup/unproved.go)). Its head's certificate and any later one of that roster share an honest signer, which has checked that the one extends the other.
+So below 800 liars the proof adds nothing. It asks for the proof until peers have said for five minutes that they lack it, then for the proof from its last handover, and after five more for none. A false proof from a replica starts that time anew.
+
+**Cost.** With 800 liars or more, and no honest node in reach that has the hashes, such a node can be led onto a fork that branches below its head. One that branches at its head it always could, and a node with an empty disk onto either.
+It cannot prove to a reader that its old statements belong to the log, though each has its certificate.
+
+**Tests.** `TestANodeThatWasAwayCatchesUpThoughNoNodeHasTheHashes` and `TestANodeCatchesUpThoughNoProofLeadsOnFromAHandover` fail without the fix. `TestANodeThatIsShownAFalseProofByAReplicaStays` and `TestTimeWithoutAnswersDoesNotCountTowardsGoingWithoutAProof` bound it.

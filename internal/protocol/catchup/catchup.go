@@ -120,6 +120,7 @@ type Catchup struct {
 	runs     []*run       // of replay, in order of number
 	tally    tally        // of what replay has verified; zero unless the ledger is behind
 	jump     *jump        // nil unless one is under way
+	refusals refusals     // since the head last moved
 	fills    []*fill      // of holes below the head
 	sweeps   [2]holeSweep // by ledger.Lack
 	archives []*source    // that have filled what the pool could not, the latest first; at most maxArchives
@@ -158,7 +159,7 @@ type Status struct {
 // New returns a Catchup that knows of nothing past the ledger's head.
 func New(env core.Env, config Config) *Catchup {
 	config.Far = cmp.Or(config.Far, 512)
-	c := &Catchup{env: env, config: config, ledger: config.Ledger, started: env.Clock.Now()}
+	c := &Catchup{env: env, config: config, ledger: config.Ledger, started: env.Clock.Now(), refusals: refusals{}}
 	c.server = newServer(env, config.Ledger, config.Pacer, &c.status)
 	c.server.unserved = config.Unserved
 	c.pool = pool{env: env, config: &c.config}
@@ -295,6 +296,9 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	head := c.ledger.Head()
 	if head.Number != c.head || !c.wasBehind {
 		c.movedAt = now
+	}
+	if head.Number != c.head {
+		clear(c.refusals)
 	}
 	c.head, c.wasBehind = head.Number, head.Number < c.target
 	if c.hint.number <= head.Number {

@@ -16,7 +16,7 @@ const maxAnchorLag = cosign.Window
 
 // A jump goes from the head to a recent statement by way of anchors: each handover
 // in between, and at last a peer's head. Each anchor is certified by the roster
-// that the one before it installed, and proved to extend it.
+// that the one before it installed, and proved to extend it; but see unproved.go.
 type jump struct {
 	task
 	roster   *cosign.Roster    // that must have certified the next anchor
@@ -45,24 +45,36 @@ func (c *Catchup) wakeJump(now time.Time, landing bool) time.Time {
 	if landing {
 		c.pool.ready(now, c.target, manySources, false) // so that they are there for the parts
 	}
+	from := c.provable(j)
 	return c.pursue(now, &j.task, question{
 		number:  j.verified.Number + 1,
-		message: &wire.AskAnchor{Generation: j.roster.Generation, From: j.verified.Number},
-		take:    taking(func(s *source, m *wire.Anchor) error { return c.takeAnchor(j, s, m) }),
+		message: &wire.AskAnchor{Generation: j.roster.Generation, From: from.Number},
+		take: func(s *source, answer message) error {
+			switch m := answer.(type) {
+			case *wire.Anchor:
+				return c.takeAnchor(j, from, s, m)
+			case *wire.Unavailable:
+				c.refusals.note(c.env.Clock.Now(), from.Number, m)
+			}
+			return errUseless
+		},
 	})
 }
 
-func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
+func (c *Catchup) takeAnchor(j *jump, from cosign.Checkpoint, s *source, m *wire.Anchor) error {
 	e, err := chain(m.Before, []wire.Entry{{Statement: m.Statement}})
 	if err != nil {
 		return err
 	}
-	n, from := e.checkpoint.Number, j.verified
+	n := e.checkpoint.Number
 	recent := m.Parts > 0 && n+maxAnchorLag >= c.target
-	if c.jump != j || n <= from.Number || !recent && e.last.Handover == nil {
+	if c.jump != j || n <= j.verified.Number || !recent && e.last.Handover == nil {
 		return errUseless
 	}
 	if from.Number > 0 && tlog.CheckTree(m.Proof, int64(n), e.checkpoint.Root, int64(from.Number), from.Root) != nil {
+		if s.peer.IsReplica() {
+			clear(c.refusals) // the hashes are not gone, and the authority may have forked the log
+		}
 		return errors.New("its log does not extend this one")
 	}
 	if err := c.certify(e, j.roster, m.Certificate); err != nil {
@@ -81,6 +93,9 @@ func (c *Catchup) takeAnchor(j *jump, s *source, m *wire.Anchor) error {
 		if j.transfer, err = newTransfer(c.env.Clock.Now(), c.ledger, e.last, m.Parts, s); err != nil {
 			return err
 		}
+	}
+	if from.Number < j.verified.Number {
+		c.env.Log.Warn("no node has the hashes that link two statements, so going by their certificates alone", "from", j.verified.Number, "to", n)
 	}
 	j.anchor = e
 	c.Hint(m.Head, s.peer)
