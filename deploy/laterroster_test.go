@@ -44,6 +44,26 @@ func TestAWitnessFetchesItsLedgerAgainAfterAllKeysHaveChanged(t *testing.T) {
 	n.awaitSigning("ann")
 }
 
+// F2621. The witness has its next keys, and no other node has a key that its roster lists.
+func TestAWitnessThatMissesAChangeOfAllKeysReturns(t *testing.T) {
+	t.Parallel()
+	witnesses := []string{"ann", "bob", "cat", "dan"}
+	n := setUp(t, "a", 3, witnesses...)
+	lines := []string{n.nextAuthorityKey("a")}
+	for _, name := range witnesses {
+		lines = append(lines, n.save(name+".line", "keygen", "next", n.as(name)))
+		n.restart(name)
+	}
+	n.stop("ann")
+	n.handOver(witnesses[1:], lines...)
+	n.awaitSigning(witnesses[1:]...)
+	for _, name := range append(witnesses[1:], "a") {
+		n.retireKey(name)
+	}
+	n.start("ann")
+	n.awaitSigning("ann")
+}
+
 func TestSetupAtAStaleServerKeepsALaterRoster(t *testing.T) {
 	need(t)
 	t.Parallel()

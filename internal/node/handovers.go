@@ -13,13 +13,13 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// A replica with an empty or old disk may know only keys that no witness has any more. It then
+// A node that has been away, or has an empty or old disk, may know only keys that no peer has any more. It then
 // follows the handovers from its own roster, as a client does, and starts again with the last as its later roster.
 
 const (
-	// A replica asks a stranger every askStrangerEvery while it gets nowhere, and gives each strangerLasts.
+	// A node asks a stranger every askStrangerEvery while it gets nowhere, and gives each strangerLasts.
 	askStrangerEvery, strangerLasts = 2 * time.Second, 45 * time.Second
-	// A witness reads at most one handover in handoverAtHand, since anybody can ask.
+	// It reads at most one handover in handoverAtHand, since anybody can ask.
 	handoverAtHand = 5 * time.Second
 
 	maxHandoverExcerpt = 1 << 20
@@ -98,6 +98,27 @@ func giveHandovers(l *ledger.Ledger) func(uint64) []byte {
 
 var errLaterRoster = errors.New("a later roster has been found")
 
+// againWithLaterRosters runs a node, and again whenever it is stopped for a later roster.
+func againWithLaterRosters(ctx context.Context, run func(context.Context, context.CancelCauseFunc) error) error {
+	for {
+		running, stop := context.WithCancelCause(ctx)
+		err := run(running, stop)
+		if stop(nil); context.Cause(running) != errLaterRoster {
+			return err
+		}
+	}
+}
+
+// exchangeRosters gives handovers to strangers, and stops the node once one has given it a later roster.
+func (n *node) exchangeRosters(ctx context.Context, stop context.CancelCauseFunc, l *ledger.Ledger, serving func() bool) {
+	n.transport.GiveHandovers(giveHandovers(l))
+	go func() {
+		if err := n.seekRoster(ctx, l, serving); err != nil {
+			stop(err)
+		}
+	}()
+}
+
 // seekRoster returns errLaterRoster once it has saved one, or nil when ctx ends.
 func (n *node) seekRoster(ctx context.Context, l *ledger.Ledger, serving func() bool) error {
 	// The node's copy is only peeked, and accepts no certificate.
@@ -131,7 +152,7 @@ func (n *node) seekRoster(ctx context.Context, l *ledger.Ledger, serving func() 
 			n.env.Log.Warn("cannot keep a later roster", "because", err)
 			continue
 		}
-		n.env.Log.Info("a witness has shown a later roster, with which the replica starts again", "generation", next.Generation)
+		n.env.Log.Info("a peer has shown a later roster, with which the node starts again", "generation", next.Generation)
 		return errLaterRoster
 	}
 }

@@ -56,13 +56,7 @@ func (r watchedReplica) Receive(from core.Peer, m wire.Message) {
 
 // RunReplica runs a replica of the authority until ctx ends.
 func RunReplica(ctx context.Context, c *config.Replica, hooks Hooks) error {
-	for {
-		running, stop := context.WithCancelCause(ctx)
-		err := runReplica(running, stop, c, hooks)
-		if stop(nil); context.Cause(running) != errLaterRoster {
-			return err
-		}
-	}
+	return againWithLaterRosters(ctx, func(ctx context.Context, stop context.CancelCauseFunc) error { return runReplica(ctx, stop, c, hooks) })
 }
 
 func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Replica, hooks Hooks) error {
@@ -114,11 +108,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	ctx, unbegun := n.unlessUnbegun(ctx, r, noZone)
 	n.makeReserve()
 	go LimitGarbage(ctx, 256<<20)
-	go func() {
-		if err := n.seekRoster(ctx, r.Ledger(), r.Serving); err != nil {
-			stop(err)
-		}
-	}()
+	n.exchangeRosters(ctx, stop, r.Ledger(), r.Serving)
 	// What has gathered must be in before the machine's next deadline is judged.
 	do := func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) }
 	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do, Limit: r.Limit}

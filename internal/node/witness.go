@@ -37,6 +37,12 @@ func (s WitnessStatus) Measure(m metrics.Sheet) {
 // RunWitness runs a witness until ctx ends. It tunes the garbage collector, and
 // so expects to have the process to itself. It serves what page makes of its status at "/".
 func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus) []byte, hooks Hooks) error {
+	return againWithLaterRosters(ctx, func(ctx context.Context, stop context.CancelCauseFunc) error {
+		return runWitness(ctx, stop, c, page, hooks)
+	})
+}
+
+func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Witness, page func(WitnessStatus) []byte, hooks Hooks) error {
 	secrets, err := config.ReadKeys(&c.Node, config.ReadWitnessKey)
 	if err != nil {
 		return err
@@ -83,7 +89,7 @@ func RunWitness(ctx context.Context, c *config.Witness, page func(WitnessStatus)
 	}
 	n.makeReserve()
 	n.attach(w)
-	n.transport.GiveHandovers(giveHandovers(w.Ledger()))
+	n.exchangeRosters(ctx, stop, w.Ledger(), func() bool { return false }) // it serves on while it is cut off
 	go keepHeapSmall(ctx, w.Ledger())
 
 	status := func() WitnessStatus {

@@ -127,6 +127,9 @@ func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) 
 	}
 	believed := t.keyring.offer(c, now)
 	if t.withKnown(name, func(p *peer) { p.refused = !believed }); !believed {
+		if asked && !t.self.IsReplica() {
+			t.noteStranger(from)
+		}
 		if t.refuse(s, len(packet), from); asked {
 			t.warn("cannot talk to a peer", "peer", c.name, "address", from, "because",
 				"the authority in this node's roster does not vouch for it, or has since vouched for another key: check that both have the same roster, and both clocks")

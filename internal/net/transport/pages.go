@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// A replica whose roster is outdated may have the key of no witness that calls it. It then reads the
+// A node whose roster is outdated may have the key of no witness that calls it, or believe no replica. It then reads the
 // handovers from such a stranger, in pages that are not sealed. Whoever uses them must verify them.
 //
 //	askPageByte, a nonce (16), the generation (8), the page's index (4), padding
@@ -42,7 +42,7 @@ func (t *Transport) GiveHandovers(handover func(generation uint64) []byte) {
 }
 
 func (t *Transport) noteStranger(from netip.AddrPort) {
-	if t.self.IsReplica() && t.pages.stranger.Load() == nil {
+	if t.pages.stranger.Load() == nil {
 		t.pages.stranger.Store(new(from))
 	}
 }

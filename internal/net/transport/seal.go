@@ -131,7 +131,9 @@ func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort
 	switch {
 	case frame != nil:
 	case !ok || !s.sender.isReplica() || name == t.self:
-		t.noteStranger(from)
+		if t.self.IsReplica() {
+			t.noteStranger(from)
+		}
 		t.refuse(in, len(packet), from)
 		return
 	case name == "":

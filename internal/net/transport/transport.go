@@ -146,8 +146,8 @@ func Listen(c Config) (*Transport, error) {
 	if t.socket, err = listenUDP(c.Listen, c.Self.IsReplica(), &t.counts); err != nil {
 		return nil, fmt.Errorf("cannot listen for other nodes: %w", err)
 	}
+	t.pages.arrived = make(chan []byte, 2*pagesAtOnce)
 	if c.Self.IsReplica() {
-		t.pages.arrived = make(chan []byte, 2*pagesAtOnce)
 		c.Keys = []ed25519.PrivateKey{t.takeIdentity(c.Authority)}
 	}
 	t.keyring = newKeyring(c.Self, c.Keys)
