@@ -16,9 +16,8 @@ Now a witness asks for proof, and sits out without it. The proofs are in [`trust
 **What is left.**
 
 - A snapshot of the disk: [F36](bugs/F36-an-old-disk-signs-twice.md).
-- The original folder of a key that has since run elsewhere, if no certificate shows that: [F2470](bugs/F2470-a-key-that-has-run-elsewhere.md).
 - A record of version 5 or 6 that was overwritten without its times before the upgrade, in a log that has not moved: [F2002](bugs/F2002-a-backup-without-a-mark.md).
-- A second import, in a log that has not moved: [F2471](bugs/F2471-an-export-is-imported-twice.md).
-- A run while the mirror's disk is unmounted, within one boot: [F2472](bugs/F2472-a-mirror-out-of-sight.md).
+
+A key that has run elsewhere, a second import, and a run while the mirror's disk is unmounted were left too. [Notices](notices-of-incarnation.md) now meet those.
 
 The Spin model has one rule for all of this, `mayBeOld`, and does not check these proofs.

@@ -12,6 +12,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -76,6 +77,14 @@ func retireMirror(data disk.FS) (missingWithinItsBoot bool, err error) {
 	return false, nil
 }
 
+func runWithoutLastMirror(data disk.FS) error {
+	missing, err := retireMirror(data)
+	if missing {
+		return witness.MirrorIsMissing(data)
+	}
+	return err
+}
+
 func unmarkMirror(path string) error {
 	mirror, err := disk.OpenFolder(path)
 	if errors.Is(err, disk.ErrInUse) {
@@ -89,8 +98,7 @@ func unmarkMirror(path string) error {
 // switchMirror leaves the last mirror, unless it is this one, and notes this one. mirror may be nil.
 func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
 	if mirror == nil {
-		_, err := retireMirror(data)
-		return err
+		return runWithoutLastMirror(data)
 	}
 	path, err := filepath.Abs(mirror.Path())
 	if err != nil {
@@ -108,9 +116,12 @@ func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
 		}
 	}
 	if noteOf(data) != note {
-		if _, err := retireMirror(data); err != nil {
-			return err
-		}
+		err = runWithoutLastMirror(data)
+	} else if noteOf(mirror) != note && bootID() != "" {
+		err = witness.MirrorIsMissing(data) // it may be on a disk that is not mounted
+	}
+	if err != nil {
+		return err
 	}
 	for _, folder := range []disk.FS{data, mirror} {
 		if noteOf(folder) == note {

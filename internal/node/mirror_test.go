@@ -12,7 +12,6 @@ import (
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -162,12 +161,37 @@ func TestAMirrorOfAnEarlierBootVouchesForNothing(t *testing.T) {
 	}
 }
 
-func TestBugAMirrorThatWasUnmountedForARunStillVouches(t *testing.T) {
-	if !knownbug.Open(t, "F2472", "it passes for the original") && vouchesAfter(t, func(dir string, run func() disk.Origin) {
-		testnet.Must(0, os.Rename(dir, dir+"-unmounted"))
-		run()
-		testnet.Must(0, errors.Join(os.RemoveAll(dir), os.Rename(dir+"-unmounted", dir)))
-	}) {
-		t.Error("it passes for the original, and lacks what was signed in that run")
+// F2472. The peers then keep the mirror from vouching, which package witness tests.
+func TestARunWithoutTheMirrorOfThisBootIsANewIncarnation(t *testing.T) {
+	if bootID() == "" {
+		prereq.Missing(t, "the system does not name its boots")
+	}
+	for story, want := range map[string]bool{"in sight": false, "unmounted": true, "another in its place": true, "none in its place": true, "lost in a boot": false} {
+		data, dir := new(disk.Memory), filepath.Join(t.TempDir(), "mirror")
+		run := func(dir string) (owner []byte) {
+			var mirror *disk.Folder
+			if dir != "" {
+				mirror = testnet.Must(disk.OpenVolatile(dir))
+				defer mirror.Close()
+			}
+			testnet.Must(0, switchMirror(data, mirror, slog.New(slog.DiscardHandler)))
+			return testnet.Must(disk.ReadFile(data, "record-owner"))
+		}
+		testnet.Must(0, witness.Create(data, "w0"))
+		before := run(dir)
+		if story != "in sight" {
+			testnet.Must(0, os.Rename(dir, dir+"-unmounted"))
+		}
+		switch story {
+		case "another in its place":
+			dir += "-another"
+		case "none in its place":
+			dir = ""
+		case "lost in a boot":
+			testnet.Must(0, disk.WriteFile(data, mirrorNote, []byte(dir+"\x00another boot")))
+		}
+		if renewed := !bytes.Equal(run(dir), before); renewed != want {
+			t.Errorf("with its mirror %s, it is a new incarnation: %v", story, renewed)
+		}
 	}
 }

@@ -12,5 +12,8 @@
 
 **Test.** `TestPeersShowAWitnessThatItsKeyHasSignedElsewhere`.
 
-**Still open.** If no sampled peer knows of a certificate that lists the key since it left the folder, the witness cannot tell this from having been down. `TestBugAKeyThatNoCertificateShowsToHaveRunElsewhereSignsTwice` shows it.
-A sit-out after every absence of over 16 statements was built in a copy, and passes that test. But in `two-hundred-back-on-slow-paths`, where no disk is lost, the log then stopped for good. It was not kept.
+**What that left.** If no certificate listed the key since it left the folder, the witness could not tell this from having been down. A sit-out after every absence of over 16 statements was built in a copy.
+In `two-hundred-back-on-slow-paths`, where no disk is lost, the log then stopped for good.
+
+**Second fix.** Before its first signature on the other disk, the key gives a threshold of its peers a [notice](../notices-of-incarnation.md), which they show to the first folder. The note of certificates now outlasts a handover too.
+`TestPeersShowAWitnessThatItsKeyHasRunElsewhere` and `TestANewRosterIsToldOfTheIncarnation` fail without it. An earlier release gives no notice: [F2622](F2622-earlier-releases-leave-no-notice.md).

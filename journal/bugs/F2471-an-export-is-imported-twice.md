@@ -10,9 +10,11 @@
 
 **A wrong guess.** At first the very file that the export wrote was exempt, since an import deletes it. A model testing the fix imported a copy first, and then that file, and got a rival certificate.
 
-**Cost.** A move in a log that goes on meanwhile now costs a sit-out of about 35 s, and for that long counts as a lost disk does for [F78](F78-sit-outs-stop-the-log.md). Among four witnesses, a move and one lost disk together stop the log until an operator acts. That is [F2480](F2480-a-move-counts-as-a-lost-disk.md).
-Two empty machines that are given the same bytes cannot tell which is first, so only a request from the new machine, before the export, could spare that.
+That fix made every move in a running log sit out ([F2480](F2480-a-move-counts-as-a-lost-disk.md)), and both imports still signed in a log that stood still.
 
-**Tests.** `TestAnImportSitsOutInALogThatHasGoneOn`, `TestAnImportSignsAtOnceIfTheLogWaitsForIt`.
+**Second fix.** An import signs only once a threshold of its peers keep its [notice](../notices-of-incarnation.md). A second import asks a threshold too, and so meets the first one's.
+The first fix is left for files and peers of an earlier release: [F2622](F2622-earlier-releases-leave-no-notice.md).
 
-**Still open.** If no sampled peer knows that the log has moved since the export, both imports sign. To sit out then too would stop for good any log that needs the witness which moves. `TestBugASecondImportSignsTwiceInALogThatStandsStill` shows it.
+**Cost.** A move waits for a threshold of its peers, and each of them writes a small file.
+
+**Tests.** `TestASecondImportSitsOut`, `TestAnImportWaitsUntilAThresholdHaveItsNoticeOnDisk`, `TestAnImportSignsAtOnceIfTheLogWaitsForIt`.

@@ -12,5 +12,8 @@
 
 **Tests.** `TestAnExportThatCannotSeeTheMirrorIsRefused`, `TestAMirrorOfAnEarlierBootVouchesForNothing`.
 
-**Still open.** A witness may *run* while its mirror is unmounted, within one boot. Once the mirror is back, it vouches for a backup for 15 s, and later if no peer knows of a newer certificate. `TestBugAMirrorThatWasUnmountedForARunStillVouches` shows it.
-A sit-out at a start that misses its mirror was built, and taken out again. A mirror that was deleted looks the same, so to delete those of intact witnesses would have stopped the log for good.
+**What that left.** A witness could *run* while its mirror was unmounted, within one boot, and the mirror then vouched for a backup. A sit-out at a start that misses its mirror was built, and taken out again:
+to delete the mirrors of intact witnesses would have stopped the log for good.
+
+**Second fix.** Such a start gives the peers a [notice](../notices-of-incarnation.md), and needs no sit-out. So does a start with a mirror that lacks the last notice. A backup with a stale mirror is then shown the notice, and sits out.
+If the disk is too full to note that, the start is refused. `TestARunWithoutTheMirrorOfThisBootIsANewIncarnation` and `TestAMirrorThatWasAwayForARunVouchesForNothing` fail without it.

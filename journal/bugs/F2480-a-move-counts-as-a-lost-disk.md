@@ -9,5 +9,7 @@
 **What was tried.** To trust the very file that the export wrote gave a rival certificate: see F2471, whose fix stays because a second signature is worse than a halt.
 An export that answers a request from the new machine could be imported only there. That changes the steps of a move, and was not built.
 
-**Still open.** A move in a running log costs a sit-out. If the rest cease to be a threshold meanwhile, the log stands still until they return, or operators [end the sit-outs](../../docs/witness.md#in-an-outage).
-`TestBugAMoveAndALostDiskStopTheLog` shows it, and `TestTheLogOutlastsARestartAndALostDisk` is its control. `TestAWitnessMovesInARunningLogAndSignsAgain` bounds what a move alone costs.
+**Fix.** The peers tell a first import from a second, by its [notice](../notices-of-incarnation.md). So the first signs once a threshold keep that, and does not sit out.
+With an export or too many peers of an earlier release it still does: [F2622](F2622-earlier-releases-leave-no-notice.md).
+
+**Tests.** `TestTheLogOutlastsAMoveAndALostDisk`, `TestAnImportSignsAtOnceInALogThatHasGoneOn`, and with processes `TestAWitnessMovesInARunningLogAndSignsAgain`.

@@ -105,7 +105,7 @@ type tap struct {
 
 // Send notes each new sample. A change of roster can call for a second one.
 func (t tap) Send(m wire.Message, to ...core.Peer) {
-	if ask, ok := m.(*wire.AskPending); ok && ask.Nonce != 0 && ask.Nonce != t.past.nonce {
+	if ask, ok := m.(*wire.AskPending); ok && ask.Nonce != 0 && ask.Nonce != t.past.nonce && ask.Notice.Number == 0 {
 		t.past.nonce, t.past.answered, t.past.reported, t.past.clocks = ask.Nonce, nil, nil, clocks{}
 	}
 	t.Net.Send(m, to...)

@@ -11,7 +11,7 @@ func init() {
 	register(2, Datagram, new(Piece), Rule{From: Witnesses, Size: 128, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 50000}})
 	register(3, Datagram, new(Published), Rule{From: Anyone, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
 	register(4, Datagram, new(Held), Rule{From: Witnesses, Size: 16, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
-	register(5, Datagram, new(AskPending), Rule{From: Anyone, Size: 32, Work: Transfer, Rate: Rate{Sure: 2, Each: 20, All: 500}, Detour: Seek})
+	register(5, Datagram, new(AskPending), Rule{From: Anyone, Size: 128, Work: Transfer, Rate: Rate{Sure: 2, Each: 20, All: 500}, Detour: Seek})
 	register(6, Datagram, new(Pending), Rule{From: Witnesses, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 2, Each: 20, All: 5000}, Detour: Follow})
 }
 
@@ -102,6 +102,10 @@ type AskPending struct {
 	Uptime time.Duration
 	// Term is that of a leader of version 6, which wants the drafts too. It is 0 from anyone else.
 	Term uint64
+	// Recall asks for the notice that the receiver keeps of the asker.
+	Recall bool
+	// Notice, unless it is zero, is the asker's. The answer waits until that is on disk.
+	Notice Notice
 }
 
 func (m *AskPending) Code(c *Codec) {
@@ -109,6 +113,11 @@ func (m *AskPending) Code(c *Codec) {
 	Number(c, &m.Published)
 	Number(c, &m.Uptime)
 	Number(c, &m.Term)
+	if c.More(m.Recall || m.Notice.Number != 0) {
+		if c.Bool(&m.Recall); c.More(m.Notice.Number != 0) {
+			m.Notice.Code(c)
+		}
+	}
 }
 
 // MaxPending bounds the proposals in a [Pending]. It is many windows, because a
@@ -130,6 +139,8 @@ type Pending struct {
 	Escrow bool
 	// Promised is for a replica: the ballot that the sender has promised, or zero.
 	Promised Warrant
+	// Notice is the one that the sender keeps of the asker, or zero.
+	Notice Notice
 }
 
 func (m *Pending) Code(c *Codec) {
@@ -140,8 +151,10 @@ func (m *Pending) Code(c *Codec) {
 	List(c, &m.Signed, MaxPending, func(p *Proposal) { p.Code(c) })
 	List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
 	c.Bool(&m.Escrow)
-	if c.More(!m.Promised.Ballot.IsOld()) {
-		m.Promised.Code(c)
+	if c.More(!m.Promised.Ballot.IsOld() || m.Notice.Number != 0) {
+		if m.Promised.Code(c); c.More(m.Notice.Number != 0) {
+			m.Notice.Code(c)
+		}
 	}
 }
 

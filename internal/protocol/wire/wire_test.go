@@ -30,7 +30,7 @@ func FuzzDecode(f *testing.F) {
 			if missing, sooner := bytes.CutPrefix(Encode(m), data); sooner && len(bytes.Trim(missing, "\x00")) == 0 {
 				return // one of an earlier release ends sooner, and what it lacks is zero
 			}
-		case *Pending, *Lodge, *PassOn:
+		case *AskPending, *Pending, *Lodge, *PassOn:
 			ignored *= 2 // a later release writes their last fields before its own, even if they are zero
 		}
 		if err == nil && (!bytes.HasPrefix(data, Encode(m)) || len(data) > len(Encode(m))+ignored) {
@@ -43,7 +43,8 @@ func TestWhatVersion6DoesNotKnowFitsAnExtension(t *testing.T) {
 	const most = math.MaxUint64
 	b := Ballot{Generation: 1 << 20, Count: 1 << 48, Random: most, Sub: 1 << 20}
 	for _, m := range [][2]Message{
-		{&Pending{}, &Pending{Promised: Warrant{Ballot: b}}},
+		{&Pending{}, &Pending{Promised: Warrant{Ballot: b}}}, // a notice goes only to one who asks for it
+		{&AskPending{}, &AskPending{Recall: true, Notice: Notice{Incarnation: Incarnation{most, most}}}},
 		{&Lodge{Draft: Draft{Ballot: Ballot{Count: b.Count}}}, &Lodge{Draft: Draft{Ballot: b}, Nonce: most}},
 	} {
 		if added, ok := bytes.CutPrefix(Encode(m[1]), Encode(m[0])); !ok || len(added) > MaxExtension {
@@ -61,9 +62,9 @@ func TestRoundTrip(t *testing.T) {
 
 func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 	// A later release writes every field of this one, and these leave some out of a message of version 6.
-	b := Ballot{Generation: 1}
+	b, notice := Ballot{Generation: 1}, Notice{Incarnation: Incarnation{Number: 1}}
 	whole := map[string]Message{
-		"Pending": &Pending{Promised: Warrant{Ballot: b}}, "Lodge": &Lodge{Draft: Draft{Ballot: b}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
+		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
 		"Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
 		"Forward": &Forward{RaisesSerial: true, Conflicts: true}, "Keepalive": &Keepalive{Number: 1},
 	}

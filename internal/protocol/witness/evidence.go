@@ -154,7 +154,7 @@ func (w *Witness) bequeath() {
 	w.directory.Visit(g.heirs...)
 }
 
-// shareEvidence sends the newest evidence and one more at random, so that peers
+// shareEvidence sends the newest evidence and one more, each in its turn, so that peers
 // which keep comparing fingerprints end up with the same. It reports whether
 // there was any.
 func (w *Witness) shareEvidence(to core.Peer) bool {
@@ -162,7 +162,12 @@ func (w *Witness) shareEvidence(to core.Peer) bool {
 	if len(all) == 0 {
 		return false
 	}
-	newest, other := len(all)-1, w.env.Rand.IntN(len(all))
+	turn, begun := w.gossip.sharedWith[to]
+	if !begun {
+		turn = w.env.Rand.IntN(len(all))
+	}
+	w.gossip.sharedWith[to] = turn + 1
+	newest, other := len(all)-1, turn%len(all)
 	w.env.Net.Send(all[newest], to)
 	if other != newest {
 		w.env.Net.Send(all[other], to)

@@ -34,6 +34,8 @@ type gossip struct {
 
 	offsets []clockReading // the latest of each of a few peers, oldest first
 	shared  bool           // evidence has been sent to a peer in this turn
+
+	sharedWith map[core.Peer]int // see [Witness.shareEvidence]
 }
 
 type clockReading struct {

@@ -67,6 +67,32 @@ func TestEvidenceIsBoundedAndOutlastsDisks(t *testing.T) {
 	}
 }
 
+// F2620.
+func TestAPeerIsSentAllTheEvidenceInAsManyTurns(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, head := n.nodes[0], n.genesis
+	n.isolate(w)
+	for range maxOfKind {
+		n.send(n.proposal(after(head, "b"), time.Minute), w)
+		head = n.advance(head, 1, n.nodes...)
+	}
+	n.Run(2 * time.Second)
+	sent := map[string]bool{}
+	n.lose = func(_, to core.Peer, m wire.Message) bool {
+		if e, ok := m.(*wire.Evidence); ok && to == n.nodes[1].name {
+			sent[string(e.Text)] = true
+		}
+		return true
+	}
+	for range w.Evidence() {
+		w.shareEvidence(n.nodes[1].name)
+		w.shareEvidence(n.nodes[2].name)
+	}
+	if len(sent) != 2*maxOfKind {
+		t.Errorf("it has sent %d of %d", len(sent), len(w.Evidence()))
+	}
+}
+
 func TestEvidenceIsSavedBeforeItIsServed(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w := n.nodes[0]

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +31,7 @@ func (w *Witness) tour(now time.Time) {
 	case pending >= alarmAfter && r.bookIsProved():
 		for calls := 0; calls < bookCalls; {
 			i := w.env.Rand.Int32N(int32(len(r.roster.Witnesses)))
-			if address := cmp.Or(r.addresses[i], r.book.address(i)); address != "" {
+			if address := r.addressOf(i); address != "" {
 				w.callOn(r.peer(i), address)
 				calls++
 			}

@@ -27,7 +27,10 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 		w.env.Log.Warn("the mirror of the signing record is damaged, and is made anew", "because", err)
 	}
 	r := w.record
-	r.mirror = log
+	r.mirror, r.mirrorFolder = log, w.config.Mirror
+	if o, _ := readOwner(r.mirrorFolder); o != nil {
+		r.mirrored = o.Incarnation
+	}
 	log.Abridge(abridgeVote)
 	whole := err == nil && !mayBeOld(origin)
 	kept, err := parseRecord(entries)
@@ -43,6 +46,9 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 		r.spare(vouchedUnless(kept, w.env.Clock.Wall().Sub(kept.lastStamped(w.certifiedAt()))))
 		r.SittingOut, r.Excused = kept.SittingOut, kept.Excused
 	}
+	if own {
+		r.recallIncarnation(whole)
+	}
 	ahead := own && r.recall(kept) || spared
 	if failure != nil || ahead && !covered || keeperIsOld && !(own && whole && covered) {
 		w.forget()
@@ -56,6 +62,18 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 		w.noteWrite(mirrorError(err))
 	}
 	return nil
+}
+
+// recallIncarnation is for a mirror of this witness's. If that is behind, the key has run with another, which will now
+// fall behind in turn. If it is ahead, only one that is whole has all that its incarnation signed.
+func (r *record) recallIncarnation(whole bool) {
+	switch o := &r.owner; {
+	case r.mirrored == o.Incarnation:
+	case r.mirrored.Number >= o.Incarnation.Number && whole:
+		o.Incarnation, o.Unannounced, r.unsaved = r.mirrored, true, true
+	case r.mirrored.Number < o.Incarnation.Number && !o.Unannounced:
+		o.renew()
+	}
 }
 
 // maxMirrored bounds a vote or a draft in a mirror that is nearly full, so that no rush of changes can fill it. A larger one goes

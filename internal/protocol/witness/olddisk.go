@@ -35,13 +35,14 @@ func (w *Witness) checkMemory(c *cosign.Certificate) {
 		return // the name had another key then
 	}
 	w.env.Log.Warn("sitting out, because this key has signed what its record lacks: the disk is an old one, or the key is in use elsewhere", "number", c.Number)
-	w.beginSitOut()
+	w.beginSitOut(0)
 }
 
-// beginSitOut is for a witness that finds out while it runs that its disk may be old.
-func (w *Witness) beginSitOut() {
+// beginSitOut is for a witness that finds out while it runs that its disk may be old. seen is the number of a notice that shows it, or 0.
+func (w *Witness) beginSitOut(seen uint64) {
 	w.forget()
 	w.record.SittingOut, w.forgotBy = true, w.sinceStart()
+	w.incarnate(seen)
 	w.noteWrite(w.record.save())
 }
 
@@ -54,15 +55,27 @@ type lastSigned struct {
 
 func (l *lastSigned) note(c *cosign.Certificate) {
 	roster := c.Roster()
-	if l.roster == nil || roster.Generation > l.roster.Generation {
+	if before, numbers := l.roster, l.numbers; before == nil || roster.Generation > before.Generation {
 		l.roster, l.numbers = roster, make([]uint64, len(roster.Witnesses))
-	} else if roster.ID() != l.roster.ID() {
-		return
-	}
-	for i, number := range l.numbers {
-		if c.Aggregate.Signers.Has(i) {
-			l.numbers[i] = max(number, c.Number)
+		for i, number := range numbers {
+			l.raise(before, i, number)
 		}
+	}
+	for i := range roster.Witnesses {
+		if c.Aggregate.Signers.Has(i) {
+			l.raise(roster, i, c.Number)
+		}
+	}
+}
+
+// raise notes that witness i of a roster has signed that number.
+func (l *lastSigned) raise(roster *cosign.Roster, i int, number uint64) {
+	listed := true
+	if roster.Generation != l.roster.Generation {
+		i, listed = l.roster.Index(roster.Witnesses[i].Name)
+	}
+	if listed && i < len(l.numbers) {
+		l.numbers[i] = max(l.numbers[i], number)
 	}
 }
 
@@ -75,7 +88,7 @@ func (w *Witness) remind(peer core.Peer, head uint64) (cost int) {
 	l := &w.lastSigned
 	for ; l.read < maxReadBack && w.firstHead-l.read > head; l.read++ {
 		if data, err := w.ledger.CertificateAt(w.firstHead - l.read); err == nil {
-			if c, err := cosign.ParseCertificate(w.roster, data); err == nil {
+			if c, err := cosign.ParseCertificate(w.rosterAt(w.firstHead-l.read), data); err == nil {
 				l.note(c)
 			}
 		}

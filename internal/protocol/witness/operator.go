@@ -83,6 +83,9 @@ func AcceptCopy(fsys disk.FS) error {
 		if r.restored || r.isImage() {
 			r.spare(0)
 		}
+		if neverUsed(r) && r.owner.Incarnation.Nonce == 0 {
+			r.owner.Incarnation, r.owner.Unannounced = wire.Incarnation{}, false
+		}
 		return markKeeper(fsys, keeperLogs[:]...)
 	})
 }
@@ -110,6 +113,7 @@ func EndSitOut(fsys disk.FS) error {
 			return err
 		}
 		r.SittingOut, r.Barred, r.BarredBy, r.Excused, r.owner.Unless = false, 0, 0, untilItSigns, 0
+		r.owner.Imported = false
 		return nil
 	})
 }
@@ -160,7 +164,9 @@ func Export(fsys disk.FS) ([]byte, error) {
 		return nil, err
 	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), r.owner}))
+	heir := r.owner
+	heir.renew() // no release that would import the file unannounced can read that
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), heir}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -169,7 +175,8 @@ func Export(fsys disk.FS) ([]byte, error) {
 }
 
 // Import puts an exported signing record in a folder that has none. The file or a copy may have
-// been imported before, so the witness sits out if the log has gone on since the export.
+// been imported before, and then the announcement shows that. Where an earlier release wrote the file, or too many
+// peers run one, the witness sits out if the log has gone on since the export.
 func Import(fsys disk.FS, file []byte) error {
 	r, keeper, err := parseExport(file)
 	if err != nil {
@@ -180,7 +187,11 @@ func Import(fsys disk.FS, file []byte) error {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
+	if !r.SittingOut && !r.inDoubt() {
+		r.owner.Imported = r.owner.Unannounced
+	}
 	r.doubtMildly()
+	r.owner.renew()
 	return install(fsys, r, keeper)
 }
 

@@ -25,13 +25,23 @@ type owner struct {
 	Unless uint64
 	// Mild says that the files are most likely the newest, as after an import or an upgrade: see [heardEnough].
 	Mild bool
+
+	// Incarnation is the record's: see incarnation.go. Unannounced says that too few peers know of it.
+	Incarnation wire.Incarnation
+	Unannounced bool
+	// Imported says that Unless is there only because the file may have been imported before, and that such an import was announced.
+	Imported bool
 }
 
 func (o *owner) Code(c *wire.Codec) {
 	wire.List(c, &o.Keys, math.MaxInt, func(key *cosign.PublicKey) { c.Fixed(key[:]) })
 	c.String(&o.Origin, math.MaxInt)
-	if wire.Number(c, &o.Unless); c.More(o.Mild && o.Unless != 0) {
-		c.Bool(&o.Mild)
+	if wire.Number(c, &o.Unless); c.More(o.Mild && o.Unless != 0 || o.Incarnation.Number != 0) {
+		if c.Bool(&o.Mild); c.More(o.Incarnation.Number != 0) {
+			o.Incarnation.Code(c)
+			c.Bool(&o.Unannounced)
+			c.Bool(&o.Imported)
+		}
 	}
 }
 
@@ -50,8 +60,24 @@ func readOwner(fsys disk.FS) (*owner, error) {
 	return nil, fmt.Errorf("%s: %w", ownerName, err)
 }
 
-// saveOwner returns nil only if the record's owner is on disk.
+func writeOwner(fsys disk.FS, o *owner) error {
+	return disk.WriteFile(fsys, ownerName, disk.Seal(ownerFormat, wire.Marshal(o)))
+}
+
+// saveOwner returns nil only if the record's owner is on disk, and its incarnation in the mirror.
 func (r *record) saveOwner() error {
+	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.mirrored == r.owner.Incarnation {
+		return err
+	}
+	r.mirrored = wire.Incarnation{Nonce: 1} // a write that fails may have happened
+	err := writeOwner(r.mirrorFolder, &owner{Incarnation: r.owner.Incarnation})
+	if err == nil {
+		r.mirrored = r.owner.Incarnation
+	}
+	return mirrorError(err)
+}
+
+func (r *record) saveOwnerOnDisk() error {
 	data := wire.Marshal(&r.owner)
 	if slices.Equal(data, r.savedOwner) {
 		return nil
@@ -63,7 +89,7 @@ func (r *record) saveOwner() error {
 		}
 	}
 	r.savedOwner = []byte{} // a write that fails may have happened
-	err := disk.WriteFile(r.fsys, ownerName, disk.Seal(ownerFormat, data))
+	err := writeOwner(r.fsys, &r.owner)
 	if err == nil {
 		r.savedOwner = data
 	}

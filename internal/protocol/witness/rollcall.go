@@ -71,6 +71,14 @@ func (r *rollCall) peer(i int32) core.Peer { return core.Witness(r.roster, int(i
 
 func (r *rollCall) has(i int32) bool { return r.addresses[i] != "" }
 
+// addressOf returns a peer's, from its signature or else from the book, or "".
+func (r *rollCall) addressOf(i int32) string {
+	if r.has(i) || r.book == nil {
+		return r.addresses[i]
+	}
+	return r.book.address(i)
+}
+
 func (r *rollCall) note(i int32, address string) {
 	if !r.has(i) {
 		r.addresses[i], r.located = address, append(r.located, i)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -47,6 +48,7 @@ func startRules(r *request, m *startupFacts) Refusal {
 		heardFromSample(r, m),
 		knowsAThreshold(r, m),
 		notSittingOut(r),
+		announced(r),
 		adoptsReported(r, m),
 		noConflictingReports(r, m),
 	)
@@ -123,6 +125,22 @@ func provesForgetting(c *cosign.Certificate, r *record) bool {
 // Files may be old too, though nothing proves it, unless their mark shows that they are no copy. trustrules.go has the details.
 func mayBeOld(files disk.Origin) bool {
 	return files != disk.Original
+}
+
+// A record that takes another's place first tells the roster...
+func announced(r *request) Refusal {
+	return when(r.record.owner.Unannounced, Starting)
+}
+
+// ...until a threshold keep its notice, itself included. Peers of an earlier release keep none. Their
+// answers count too, once all have been asked twice, or no sit-out would end during an upgrade.
+func announcementSuffices(roster *cosign.Roster, keepers, answers, laps int) bool {
+	return keepers >= roster.Threshold-1 || answers >= roster.Threshold-1 && laps >= 2
+}
+
+// So the notice of any other record, unless that is an earlier one, shows that the witness has forgotten.
+func supersedes(shown, own wire.Incarnation) bool {
+	return shown.Number >= own.Number && shown != own
 }
 
 // With a disk that is empty, damaged, or may be old, the witness also sits out...

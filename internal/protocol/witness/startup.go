@@ -69,12 +69,24 @@ func (w *Witness) startUp(now time.Time) time.Time {
 
 // askPending asks for the sample, or with a nonce of 0, to fill a gap.
 func (w *Witness) askPending(nonce uint64, peers ...core.Peer) {
-	w.env.Net.Send(&wire.AskPending{Nonce: nonce, Published: w.head.Number, Uptime: w.sinceStart()}, peers...)
+	w.env.Net.Send(&wire.AskPending{Nonce: nonce, Published: w.head.Number, Uptime: w.sinceStart(), Recall: nonce != 0}, peers...)
 }
 
 // receiveAskPending answers at once, even while this witness is starting itself,
 // or a restart of the whole network would never end.
 func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
+	if !w.awaitsDisk(from, m) {
+		w.answerAskPending(from, m)
+	}
+	// A peer that starts may have lost its disk, and the notice with it.
+	if m.Recall && m.Notice.Number == 0 && !w.record.owner.Unannounced {
+		if ask := w.noticeOfItself(); ask != nil {
+			w.env.Net.Send(ask, from)
+		}
+	}
+}
+
+func (w *Witness) answerAskPending(from core.Peer, m *wire.AskPending) {
 	bill, covered := w.answers.Open(from, w.env.Clock.Now())
 	if !covered && !from.IsReplica() {
 		return
@@ -96,6 +108,9 @@ func (w *Witness) receiveAskPending(from core.Peer, m *wire.AskPending) {
 	}
 	if w.head.Number > m.Published {
 		answer.Certificate = w.ledger.Certificate()
+	}
+	if m.Recall {
+		answer.Notice = w.notices.saved[from]
 	}
 	reminder := 0
 	if m.Nonce != 0 {
@@ -147,6 +162,9 @@ func (w *Witness) pendingAfter(number uint64, inquiry bool) (pending []wire.Prop
 
 // receivePending takes what a peer knows: for the sample, or to fill a gap.
 func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
+	if w.heedNotice(&m.Notice); w.noteAnswer(from, m) {
+		return
+	}
 	var member *sampled
 	s := w.sample
 	if s != nil && m.Nonce == s.nonce {
@@ -247,7 +265,7 @@ func (w *Witness) reviewSitOut() {
 // certificateAfterStart returns the newest certificate, if the witness is sitting out
 // and that shows how far it may have signed under the roster in office.
 func (w *Witness) certificateAfterStart() *cosign.Certificate {
-	if !w.record.SittingOut || !w.sampled() || w.promise.unsaved { // until then, only the sit-out marks the keeper's loss
+	if !w.record.SittingOut || !w.sampled() || w.promise.unsaved || w.record.unsaved { // until then, only the sit-out marks the keeper's loss and the new incarnation
 		return nil
 	}
 	c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate())

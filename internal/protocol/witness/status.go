@@ -34,7 +34,7 @@ const (
 	FarAhead       Refusal = "far_ahead"    // rule 4, or a handover ahead of the certificate before it
 	OtherRoster    Refusal = "other_roster" // the handover is not certified yet
 	CatchingUp     Refusal = "catching_up"
-	Starting       Refusal = "starting" // too little of the sample has answered, or addresses are missing
+	Starting       Refusal = "starting" // too few peers have answered, or addresses are missing
 	SittingOut     Refusal = "sitting_out"
 	AdoptedAnother Refusal = "adopted_another"
 	Disputed       Refusal = "disputed"

@@ -50,7 +50,7 @@ func (w *Witness) openTrusted() (err error) {
 	if r.restored {
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, or was restored from one")
 	}
-	if r.unsaved {
+	if w.incarnate(0); r.unsaved {
 		w.noteWrite(r.save())
 	}
 	w.complain(w.takeOwnership(keys))
@@ -91,7 +91,7 @@ func (w *Witness) reviewNextKey() {
 	}
 	if w.signer == core.Signer(w.config.NextSigner) && !w.record.SittingOut {
 		w.env.Log.Warn(sitsOut, "because", "the signing record is that of another key")
-		w.beginSitOut()
+		w.beginSitOut(0)
 	}
 	if r := w.record; !r.unsaved && (r.SittingOut || w.serving.Load()) {
 		r.owner.Keys, w.unownedKey = append(r.owner.Keys, *w.unownedKey), nil
@@ -137,14 +137,16 @@ func (w *Witness) reviewDoubt() {
 	case !r.inDoubt():
 		return
 	case r.SittingOut:
+	case r.owner.Imported && w.signer != nil:
+		return // the announcement may settle it
 	case w.signer != nil && w.published >= r.owner.Unless:
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
-		w.beginSitOut()
+		w.beginSitOut(0)
 	case !w.serving.Load() || w.signer != nil && (!w.sampled() || !heardEnough(&r.owner, w.circle())):
 		return
 	}
 	if !w.record.unsaved {
-		w.record.owner.Unless = 0
+		w.record.owner.Unless, w.record.owner.Imported = 0, false
 		w.noteWrite(w.record.save())
 	}
 }

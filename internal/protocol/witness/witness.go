@@ -19,6 +19,7 @@
 //   - startup.go and sample.go ask peers what an old disk may have forgotten;
 //   - rollcall.go and book.go get a threshold's addresses, and hearsay.go uses them to bring two views together;
 //   - trust.go and owner.go find out whether its files are the newest of its key and its log;
+//   - incarnation.go and notices.go have peers remember which of a key's records is the latest;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
 //   - gossip.go, rivals.go and evidence.go find out a cheating authority, and keep the proof.
@@ -165,6 +166,10 @@ type Witness struct {
 	nextRollCall *rollCall // of a roster that has been offered, or nil
 	peerCache    peerCache // whom to ask if no replica answers
 
+	announcement *announcement // of its incarnation; nil unless one is under way
+	announcedTo  uint64        // the generation of the last roster that was told, or of the one at the start
+	notices      notices       // of its peers' incarnations
+
 	lastSigned lastSigned      // what it can remind a starting peer of
 	gossip     gossip          // compares heads and evidence with other witnesses
 	hearsay    []*cosign.Stamp // genuine, of roster, past head, and shown only in gossip; one a number at most
@@ -183,14 +188,14 @@ type Witness struct {
 // one, the witness will sit out.
 func New(env core.Env, config Config) (*Witness, error) {
 	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, budget: budget.New(env.Clock)}
-	w.counters.refusals = map[Refusal]uint64{}
+	w.counters.refusals, w.gossip.sharedWith = map[Refusal]uint64{}, map[core.Peer]int{}
 	env.Crypto = signersReader{env.Crypto, w}
 	w.env = env
 	if err := w.open(); err != nil {
 		w.Close()
 		return nil, err
 	}
-	w.published, w.firstHead = w.head.Number, w.head.Number
+	w.published, w.firstHead, w.announcedTo = w.head.Number, w.head.Number, w.head.Roster.Generation
 	w.silence.movedAt, w.silence.peers = w.started, map[core.Peer]bool{}
 	w.silence.heardAt.Store(new(w.started))
 	w.highest.Store(w.record.reach())
@@ -272,6 +277,9 @@ func (w *Witness) open() (err error) {
 	failure := watched.Watch()
 	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.accused, w.env.Log)
 	if w.suspects.all, err = readRivals(fsys); err != nil {
+		return err
+	}
+	if w.notices.saved, err = readNotices(fsys); err != nil {
 		return err
 	}
 	w.deposits = deposit.Open(w.env, watched, files)
@@ -392,6 +400,7 @@ func (w *Witness) Wake() time.Time {
 	w.tendLodgings(now)
 	w.tendErrands(now)
 	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
+	next = core.Earliest(next, w.announce(now), w.saveNotices(now))
 	w.updateServing()
 	w.reviewDoubt()
 	w.reviewNextKey()

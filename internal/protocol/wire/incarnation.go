@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"fmt"
+)
+
+// An Incarnation names one signing record of a witness. A later record of the same witness has a higher number.
+type Incarnation struct {
+	Number uint64 // 0 for the record that was made with the key
+	Nonce  uint64 // tells apart two records that took the same number
+}
+
+func (m *Incarnation) Code(c *Codec) {
+	Number(c, &m.Number)
+	Number(c, &m.Nonce)
+}
+
+// A Notice is a witness's word that it signs from that record. Its peers keep the notice, and show it to the witness at each start.
+type Notice struct {
+	Incarnation
+	Signature [ed25519.SignatureSize]byte // by the witness's transport key
+}
+
+func (m *Notice) Code(c *Codec) {
+	m.Incarnation.Code(c)
+	c.Require(m.Number != 0)
+	c.Fixed(m.Signature[:])
+}
+
+// Message returns what the named witness signs.
+func (m *Notice) Message(origin, name string) []byte {
+	return fmt.Appendf(nil, "halden-incarnation/v1\n%s\n%s\n%d\n%d\n", origin, name, m.Number, m.Nonce)
+}

@@ -1,0 +1,188 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+)
+
+// No file can show that its key has since signed from another. So a record that takes another's place is a new
+// incarnation, and signs nothing until a threshold of the witnesses have a notice of that on disk: see [announced].
+// Any sample then meets one of them, and an earlier record that comes back is shown the notice.
+//
+// This file is the side of the witness that announces. notices.go is that of its peers.
+
+const (
+	// An announcement asks so many peers in each round of [sampleRetry]. Each new peer costs a key, so it takes
+	// its time unless the witness waits for nothing else.
+	hurriedCalls, calmCalls = 400, 64
+	// maxLookups is how many addresses it looks up in a round.
+	maxLookups = 3 * wire.MaxWhere
+)
+
+// An announcement tells the roster in office of the record's incarnation.
+type announcement struct {
+	roster *cosign.Roster
+	ask    *wire.AskPending // with the notice
+
+	silent []int32            // the indexes of those who have yet to answer, in the order of asking
+	cursor int                // in silent
+	laps   int                // how often the cursor has begun anew
+	next   time.Time          // of the next round
+	kept   map[core.Peer]bool // by each that has answered, whether it keeps the notice. An earlier release does not
+	keeper int                // how many do
+}
+
+// renew makes the record a new incarnation, which takes its nonce at the next start. One that may never have been announced keeps its number.
+func (o *owner) renew() {
+	if !o.Unannounced {
+		o.Incarnation.Number++
+	}
+	o.Incarnation.Nonce, o.Unannounced = 0, true
+}
+
+// MirrorIsMissing is for a witness that is about to run without the mirror that it last had, although that may still
+// exist. The mirror will lack what the key signs next, and only the peers can keep it from vouching for a backup.
+func MirrorIsMissing(fsys disk.FS) error {
+	o, err := readOwner(fsys)
+	if errors.Is(err, disk.ErrCorrupt) {
+		return nil // it will sit out
+	} else if o == nil || err != nil || o.Unannounced {
+		return err
+	}
+	o.renew()
+	return disk.RefusedAtStart(writeOwner(fsys, o))
+}
+
+// forgets reports whether the record makes no claim to hold what earlier incarnations have signed.
+func (r *record) forgets() bool { return r.SittingOut || r.Excused == untilItSigns }
+
+// incarnate gives the record, in memory, the incarnation that it lacks. One that forgets is a new one, above seen. It goes
+// by the clock too, so as to pass notices that it will never be shown.
+func (w *Witness) incarnate(seen uint64) {
+	r := w.record
+	in := &r.owner.Incarnation
+	if r.forgets() {
+		*in = wire.Incarnation{Number: max(in.Number, seen, uint64(max(0, w.env.Clock.Wall().Unix()))) + 1}
+		r.owner.Unannounced = true
+	}
+	if r.owner.Unannounced && in.Nonce == 0 {
+		in.Nonce, r.unsaved, w.announcement = w.env.Rand.Uint64()|1, true, nil
+	}
+}
+
+// heedNotice takes the notice that a peer keeps of this witness.
+func (w *Witness) heedNotice(n *wire.Notice) {
+	r := w.record
+	if !supersedes(n.Incarnation, r.owner.Incarnation) || !w.signedByItself(n) {
+		return
+	}
+	if !r.forgets() {
+		w.env.Log.Warn(sitsOut, "because", "the key has run from another data folder, or from a later state of this one")
+		w.beginSitOut(n.Number)
+		return
+	}
+	w.incarnate(n.Number)
+	w.noteWrite(r.save())
+}
+
+func (w *Witness) signedByItself(n *wire.Notice) bool {
+	return slices.ContainsFunc([]ed25519.PrivateKey{w.config.TransportKey, w.config.NextTransportKey}, func(key ed25519.PrivateKey) bool {
+		return key != nil && w.env.Work.Verify(key.Public().(ed25519.PublicKey), n.Message(w.roster.Origin, string(w.env.Self)), n.Signature[:])
+	})
+}
+
+// noticeOfItself returns a question that carries the record's notice, or nil if there is none to give. There is none until the
+// end of a sit-out is in sight, so that a mistaken start from an empty folder does not cost the true folder a sit-out.
+func (w *Witness) noticeOfItself() *wire.AskPending {
+	r := w.record
+	if r.owner.Incarnation.Number == 0 || r.SittingOut || r.unsaved || w.signer == nil {
+		return nil
+	}
+	n := wire.Notice{Incarnation: r.owner.Incarnation}
+	copy(n.Signature[:], w.directory.Sign(n.Message(w.roster.Origin, string(w.env.Self))))
+	return &wire.AskPending{Nonce: n.Nonce, Published: needsNothing, Recall: true, Notice: n}
+}
+
+// announce asks the next peers, and returns when it will ask more. It tells each new roster too, but signs meanwhile.
+func (w *Witness) announce(now time.Time) time.Time {
+	r := w.record
+	if a := w.announcement; a == nil || a.roster != w.roster {
+		// Until it has caught up, the roster may be one that has long retired.
+		if !w.serving.Load() || !w.rollCall.complete() || !r.owner.Unannounced && w.roster.Generation == w.announcedTo {
+			return core.Never
+		}
+		ask := w.noticeOfItself()
+		if ask == nil {
+			return core.Never
+		}
+		w.announcement = &announcement{roster: w.roster, ask: ask, silent: shuffledPeers(w.env, w.roster), kept: map[core.Peer]bool{}}
+	}
+	a := w.announcement
+	if !now.Before(a.next) {
+		a.next = now.Add(sampleRetry)
+		w.callSilent(a)
+	}
+	if !announcementSuffices(a.roster, a.keeper, len(a.kept), a.laps) && (r.owner.Unannounced || a.laps < 3) {
+		return a.next
+	}
+	if w.announcement, w.announcedTo = nil, a.roster.Generation; r.owner.Unannounced {
+		if r.owner.Imported && a.keeper >= a.roster.Threshold-1 {
+			r.spare(0) // any earlier import of that file has told one of these
+		}
+		r.owner.Unannounced, r.owner.Imported = false, false
+		w.noteWrite(r.save())
+	}
+	return core.Never
+}
+
+// callSilent is one round of an announcement.
+func (w *Witness) callSilent(a *announcement) {
+	if a.cursor == len(a.silent) {
+		a.silent = slices.DeleteFunc(a.silent, func(i int32) bool { _, answered := a.kept[core.Witness(a.roster, int(i))]; return answered })
+		a.cursor, a.laps = 0, a.laps+1
+	}
+	waits, calls := w.record.owner.Unannounced, calmCalls
+	if waits && w.head.Number >= w.record.Barred && a.laps < 3 {
+		calls = hurriedCalls
+	}
+	var ask, unheard []core.Peer
+	for _, i := range a.silent[a.cursor:min(len(a.silent), a.cursor+calls)] {
+		peer := core.Witness(a.roster, int(i))
+		located := w.directory.Known(peer)
+		if address := w.rollCall.addressOf(i); !located && address != "" {
+			w.env.Net.Locate(peer, address)
+			located = true
+		}
+		if a.cursor++; located {
+			ask = append(ask, peer)
+		}
+		if waits && (!located || a.laps > 1) {
+			unheard = append(unheard, peer)
+		}
+	}
+	w.env.Rand.Shuffle(len(unheard), func(i, j int) { unheard[i], unheard[j] = unheard[j], unheard[i] })
+	w.directory.Locate(unheard[:min(len(unheard), maxLookups)]...)
+	w.env.Net.Send(a.ask, ask...)
+}
+
+// noteAnswer counts a peer's answer to the announcement, and reports whether it is one.
+func (w *Witness) noteAnswer(from core.Peer, m *wire.Pending) bool {
+	a := w.announcement
+	if a == nil || m.Nonce != a.ask.Nonce {
+		return false
+	}
+	_, listed := a.roster.Index(string(from))
+	if _, answered := a.kept[from]; listed && !answered {
+		if a.kept[from] = m.Notice.Incarnation == a.ask.Notice.Incarnation; a.kept[from] {
+			a.keeper++
+		}
+	}
+	return true
+}

@@ -1,0 +1,295 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// keepNoNotices has those peers answer as an earlier release does.
+func (n *network) keepNoNotices(peers ...*node) {
+	path := n.Path
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if ask, ok := m.(*wire.AskPending); ok && slices.ContainsFunc(peers, func(p *node) bool { return p.name == to }) {
+			m = &wire.AskPending{Nonce: ask.Nonce, Published: ask.Published, Uptime: ask.Uptime}
+		}
+		return path(from, to, m)
+	}
+}
+
+// restartPeers cuts the power of all but w0, one after the other.
+func (n *network) restartPeers() {
+	for _, peer := range n.nodes[1:] {
+		n.check(peer.ledger.Sync())
+		n.restart(peer, peer.disk)
+	}
+}
+
+func (n *network) imported(file []byte) *disk.Memory {
+	folder := new(disk.Memory)
+	n.check(Import(folder, file))
+	return folder
+}
+
+// importTwice has w0 move, and sign what no peer sees once the log has gone on by that many statements. Then the file is imported again.
+func (n *network) importTwice(statements int, between func()) {
+	w := n.nodes[0]
+	head := n.advance(n.genesis, 2, n.nodes...)
+	file := testnet.Must(Export(w.disk))
+	n.restart(w, n.imported(file))
+	n.leftOut = 1
+	head = n.advance(head, statements, n.nodes...)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+	between()
+	n.restart(w, n.imported(file))
+	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
+}
+
+// F2471.
+func TestASecondImportSitsOut(t *testing.T) {
+	for statements := range 2 {
+		n := newNetwork(t, 4, 3)
+		n.importTwice(statements, func() {
+			n.Kill(n.nodes[0].name)
+			n.restartPeers()
+		})
+	}
+}
+
+func TestAPeerThatHasLostANoticeIsToldAgain(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	n.importTwice(0, func() {
+		// It must not pass on what it has signed.
+		n.lose = func(from, _ core.Peer, m wire.Message) bool {
+			_, asks := m.(*wire.AskPending)
+			return from == n.nodes[0].name && !asks
+		}
+		for _, peer := range n.nodes[1:] {
+			n.check(peer.disk.Remove(noticesName))
+			n.restore(peer, peer.disk)
+		}
+		n.lose = nil
+	})
+}
+
+func TestAmongEarlierReleasesAnImportSitsOutInALogThatHasGoneOn(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	n.keepNoNotices(n.nodes[2:]...)
+	w := n.nodes[0]
+	head := n.advance(n.genesis, 2, n.nodes...)
+	file := testnet.Must(Export(w.disk))
+	n.leftOut = 1
+	n.Kill(w.name)
+	head = n.advance(head, 1, n.nodes...)
+	n.restart(w, n.imported(file))
+	n.wantObstacle(w, SittingOut)
+	n.wantSitOut(w, head)
+}
+
+// That release may have imported it too, and announced nothing.
+func TestTheExportOfAnEarlierReleaseSitsOutInALogThatHasGoneOn(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w := n.nodes[0]
+	head := n.advance(n.genesis, 2, n.nodes...)
+	n.leftOut = 1
+	n.Kill(w.name)
+	n.advance(head, 1, n.nodes...)
+	n.restart(w, n.imported(disk.Seal(exportFormat, wire.Marshal(&export{record: w.record.entries()}))))
+	n.wantObstacle(w, SittingOut)
+}
+
+// F2480.
+func TestAnImportSignsAtOnceInALogThatHasGoneOn(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	n.leftOut = 1
+	for range 3 {
+		n.Kill(w.name)
+		file := testnet.Must(Export(w.disk))
+		head = n.advance(head, 3, n.nodes...)
+		n.restart(w, n.imported(file))
+		if n.wantPiece(w, n.propose(after(head, "a"), w)); w.promise.forgetful {
+			t.Error("it is forgetful")
+		}
+	}
+}
+
+func TestAnImportSignsAtOnceIfTheLogWaitsForIt(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, moved := n.nodes[0], new(disk.Memory)
+	n.Kill(n.nodes[3].name)
+	head := n.advance(n.genesis, 2, n.nodes[:3]...)
+	between := new(disk.Memory) // where it never starts
+	n.check(Import(between, testnet.Must(Export(w.disk))))
+	n.check(Import(moved, testnet.Must(Export(between))))
+	n.restart(w, moved)
+	if n.wantPiece(w, n.propose(after(head, "a"), w)); w.promise.forgetful {
+		t.Error("it is forgetful")
+	}
+}
+
+func TestAnImportWaitsUntilAThresholdHaveItsNoticeOnDisk(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	for _, peer := range n.nodes[2:] {
+		peer.disk.OnWrite(func(op disk.Op) disk.Fault {
+			if strings.HasPrefix(op.Name, noticesName) {
+				return disk.Lost
+			}
+			return disk.Works
+		})
+	}
+	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
+	n.wantRefusal(w, n.proposal(after(head, "a"), 0), Starting)
+	n.restart(w, w.disk)
+	n.wantRefusal(w, n.proposal(after(head, "a"), 0), Starting)
+	n.nodes[2].disk.OnWrite(nil)
+	n.Run(time.Second)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}
+
+// sitOutElsewhere has w0's key sit out on an empty disk. No certificate lists it any more.
+func (n *network) sitOutElsewhere(head *ledger.Tip) *ledger.Tip {
+	n.restart(n.nodes[0], new(disk.Memory))
+	n.Run(sitOutMargin + time.Second)
+	n.leftOut = 1
+	return n.advance(head, 10*cosign.Window, n.nodes...)
+}
+
+// runElsewhere has w0's key sit out on an empty disk, and then sign there. Its last signature no peer sees. Then it goes back to its first folder, which is intact.
+func (n *network) runElsewhere(there func(head *ledger.Tip) *ledger.Tip, peersRestart bool) {
+	w := n.nodes[0]
+	head := n.advance(n.genesis, 2, n.nodes...)
+	home := w.disk.Clone()
+	head = n.advance(there(n.sitOutElsewhere(head)), 10*cosign.Window, n.nodes...)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+	if n.Kill(w.name); peersRestart {
+		n.restartPeers()
+	}
+	w.disk = home
+	n.start(w)
+	n.RunUntil(time.Second, func() bool { return w.obstacle() == "" })
+	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
+}
+
+// F2470.
+func TestPeersShowAWitnessThatItsKeyHasRunElsewhere(t *testing.T) {
+	t.Parallel()
+	for _, peersRestart := range []bool{false, true} {
+		newNetwork(t, 4, 3).runElsewhere(func(head *ledger.Tip) *ledger.Tip { return head }, peersRestart)
+	}
+}
+
+// Nobody has a notice, as if an earlier release had run elsewhere. One certificate lists the key.
+func TestPeersShowAWitnessThatItsKeyHasSignedElsewhere(t *testing.T) {
+	t.Parallel()
+	for _, peersRestart := range []bool{false, true} {
+		for _, handsOver := range []bool{false, true} {
+			n := newNetwork(t, 4, 3)
+			n.keepNoNotices(n.nodes...)
+			n.runElsewhere(func(head *ledger.Tip) *ledger.Tip {
+				n.leftOut = 0
+				head = n.advance(head, 1, n.nodes...)
+				if n.leftOut = 1; handsOver {
+					head = n.handOverToTheSame(n.advance(head, 10*cosign.Window, n.nodes...))
+				}
+				return head
+			}, peersRestart)
+		}
+	}
+}
+
+func TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice(t *testing.T) {
+	if !knownbug.Open(t, "F2622", "w0 signs a second statement|w0 should refuse .* signed = true") {
+		n := newNetwork(t, 4, 3)
+		n.keepNoNotices(n.nodes...)
+		n.runElsewhere(func(head *ledger.Tip) *ledger.Tip { return head }, false)
+	}
+}
+
+func (n *network) handOverToTheSame(head *ledger.Tip) *ledger.Tip {
+	next := &testnet.Network{Authority: n.keys.Authority, Keys: n.keys.Keys}
+	next.Roster = testnet.Must(n.keys.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, next.Authority.Verifier(), 3, n.keys.Roster.Listings())))
+	return n.handOver(head, next)
+}
+
+// The peers' notices are lost, as if the roster had only newcomers.
+func TestANewRosterIsToldOfTheIncarnation(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 3)
+	n.runElsewhere(func(head *ledger.Tip) *ledger.Tip {
+		for _, peer := range n.nodes[1:] {
+			peer.notices.saved = noticeFile{}
+			n.check(errors.Join(peer.disk.Remove(noticesName), peer.disk.Sync()))
+		}
+		return n.handOverToTheSame(head)
+	}, true)
+}
+
+// As after a boot in which the data's disk was not mounted.
+func TestAMistakenStartFromAnEmptyFolderCostsNoSitOut(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	home := w.disk
+	n.restart(w, new(disk.Memory))
+	n.Run(time.Minute)
+	n.restart(w, home)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}
+
+// F2472. With each start the witness has another mirror, and is told so only where the data folder cannot show it.
+func TestAMirrorThatWasAwayForARunVouchesForNothing(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		n, w := mirrored(t)
+		head := n.advance(n.genesis, 2, n.nodes...)
+		backup, stale := w.disk.Clone(), w.mirror
+		n.check(MirrorIsMissing(w.disk))
+		w.mirror = new(disk.Memory)
+		if n.restore(w, w.disk); returns {
+			backup, stale, w.mirror = w.disk.Clone(), w.mirror, stale
+			n.restore(w, w.disk)
+		}
+		n.wantPiece(w, n.propose(after(head, "a"), w))
+		w.mirror = stale
+		n.restore(w, backup)
+		n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
+	}
+}
+
+func TestTheMirrorTellsABackupOfALaterIncarnation(t *testing.T) {
+	n, w := mirrored(t)
+	head := n.advance(n.genesis, 2, n.nodes...)
+	backup := w.disk.Clone()
+	n.check(MirrorIsMissing(w.disk))
+	w.mirror = new(disk.Memory)
+	n.restore(w, w.disk)
+	n.restore(w, backup)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}
+
+func TestNoPeerCanForgeOrReplayANotice(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, liar, head := n.nodes[0], n.nodes[1], n.advance(n.genesis, 2, n.nodes...)
+	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
+	earlier := liar.notices.saved[w.name]
+	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
+	raised, ofAnother := earlier, wire.Notice{Incarnation: wire.Incarnation{Number: 9}}
+	raised.Number = 9
+	copy(ofAnother.Signature[:], ed25519.Sign(liar.config.TransportKey, ofAnother.Message(testnet.Origin, string(w.name))))
+	for _, notice := range []wire.Notice{earlier, raised, ofAnother} {
+		liar.env.Net.Send(&wire.Pending{Notice: notice}, w.name)
+	}
+	n.Run(time.Second)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}
