@@ -226,3 +226,27 @@ func TestKnotResolverFollowsNoParentsAliasIntoTheZone(t *testing.T) {
 		}
 	}
 }
+
+// F2515: the root is signed and has no anchor, and a question must first look up its server's address.
+func TestKnotResolverValidatesUnderASignedParentWithoutAnAnchor(t *testing.T) {
+	prereq.Long(t)
+	need(t, "kresd", "nsd", "dig", "ldns-keygen", "ldns-signzone", "dnssec-signzone")
+	t.Parallel()
+	for _, name := range []string{"tld.", "www.tld."} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newLightSite(t, "tld.", "NSEC", "@ TXT cosigned\nwww TXT cosigned\n")
+			host, _ := s.otherServer()
+			own := strings.Replace(host, "127.54.", "127.55.", 1)
+			root := write(t, s.path("root"), ". 60 SOA r. h. 1 60 60 60 60\n. 3600 NS r.\nr. 5 A "+host+"\ntld. 5 NS r.\n"+string(must(os.ReadFile(s.key+".ds"))))
+			s.serveZones(host, ".", s.run("ldns-signzone", "-f", "-", root, s.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "."))+"\n", s.apex, string(must(os.ReadFile(s.path("zone.signed")))))
+			s.primary = own + ":53"
+			s.startLight("--max-age", "1h")
+			s.startKresd(host, s.key, strings.Replace(string(LightKresd(s.apex)), `"127.0.0.153"`, `"`+own+`"`, 1))
+			time.Sleep(9 * time.Second) // the address that priming has fetched expires
+			if answer := dig(s.address, "+time=10", name, "TXT"); !strings.Contains(answer, "cosigned") || !strings.Contains(answer, "ra ad;") {
+				t.Error(answer)
+			}
+		})
+	}
+}

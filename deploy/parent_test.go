@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 func recordsOf(lines ...string) (records []dns.RR) {
@@ -18,25 +19,36 @@ func recordsOf(lines ...string) (records []dns.RR) {
 	return records
 }
 
-// underALyingParent gives Unbound a file for "tld.", and a root server that slips records into its referrals. A client asks
+// underALyingParent gives a DNS server its file for "tld.", and a root server that slips records into its replies. A client asks
 // the bait, and then the only server of the unsigned shop.tld. fails. No answer may come from a server that no witness saw.
-func underALyingParent(t *testing.T, file []byte, bait string) {
-	need(t, "unbound", "dig", "ldns-keygen", "dnssec-signzone")
+func underALyingParent(t *testing.T, kind string, light bool, bait string) {
+	need(t, "unbound", "named", "kresd", "dig", "ldns-keygen", "dnssec-signzone")
 	s := newLightSite(t, "tld.", "NSEC", "")
-	root, _ := s.otherServer()
-	child, thief := strings.Replace(root, "127.54.", "127.55.", 1), strings.Replace(root, "127.54.", "127.56.", 1)
-	serveDNS(t, root+":53", func(q dns.Question, _ *dns.Msg) *dns.Msg {
-		switch q.Name {
-		case "tld.":
+	s.kind = kind
+	root, port := s.otherServer()
+	near := func(prefix string) string { return strings.Replace(root, "127.54.", prefix, 1) }
+	child, thief := near("127.55."), near("127.56.")
+	serveDNS(t, root+":"+port, func(q dns.Question, _ *dns.Msg) *dns.Msg {
+		sure := dns.MsgHdr{Authoritative: true}
+		switch name := strings.ToLower(q.Name); {
+		case strings.HasSuffix(name, "tld."):
 			return &dns.Msg{Ns: recordsOf("tld. NS thief.tld."), Extra: recordsOf("thief.tld. A " + thief)}
-		case "other.":
-			return &dns.Msg{Ns: recordsOf("other. NS ns.shop.tld."), Extra: recordsOf("ns.shop.tld. A " + thief)}
+		case name == "other.":
+			return &dns.Msg{Ns: recordsOf("other. NS ns.shop.tld.", "other. NS ns2.shop.tld."), Extra: recordsOf("ns.shop.tld. A "+thief, "ns2.shop.tld. A "+thief)}
+		case name == "aside.":
+			return &dns.Msg{MsgHdr: sure, Answer: recordsOf("aside. TXT x"), Ns: recordsOf("shop.tld. NS r.thief."), Extra: recordsOf("r.thief. A " + thief)}
+		case name == "r.thief." && q.Qtype == dns.TypeA:
+			return &dns.Msg{MsgHdr: sure, Answer: recordsOf("r.thief. A " + thief)}
+		case name == "r." && q.Qtype == dns.TypeA:
+			return &dns.Msg{MsgHdr: sure, Answer: recordsOf("r. A " + root)}
+		case name == ".":
+			return &dns.Msg{MsgHdr: sure, Answer: recordsOf(". NS r."), Extra: recordsOf("r. A " + root)}
 		}
-		return &dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}, Answer: recordsOf(". NS r."), Extra: recordsOf("r. A " + root)}
+		return &dns.Msg{MsgHdr: sure, Ns: recordsOf(". SOA r. h. 1 60 60 60 60")}
 	})
 	var failing atomic.Bool
 	for host, text := range map[string]string{child: "cosigned", thief: "unwitnessed"} {
-		serveDNS(t, host+":53", func(q dns.Question, _ *dns.Msg) *dns.Msg {
+		serveDNS(t, host+":"+port, func(q dns.Question, _ *dns.Msg) *dns.Msg {
 			reply := &dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}}
 			if host == child && failing.Load() {
 				reply.Rcode = dns.RcodeServerFailure
@@ -46,39 +58,62 @@ func underALyingParent(t *testing.T, file []byte, bait string) {
 			return reply
 		})
 	}
-	s.publishSigned("NSEC", "shop NS ns.shop\nns.shop A "+child+"\n")
-	if strings.Contains(string(file), "--light") {
+	s.publishSigned("NSEC", "shop NS ns.shop\nshop NS ns2.shop\nns.shop A "+child+"\nns2.shop AAAA 2001:db8::1\n")
+	if kind == "kresd" {
+		s.primary = near("127.57.") + ":53"
+	}
+	file := Unbound(s.apex)
+	if light {
 		s.startLight("--max-age", "1h")
+		file = LightUnbound(s.apex)
 	} else {
 		s.startResolver()
 	}
-	options := fmt.Sprintf("trust-anchor-file: %q root-hints: %q", s.key+".key", write(t, s.path("hints"), ". 60 NS r.\nr. 60 A "+root+"\n"))
-	runUnbound(t, s.address, options, strings.ReplaceAll(string(file), "5300", portOf(s.primary)))
+	hints, moved := write(t, s.path("hints"), ". 60 NS r.\nr. 60 A "+root+"\n"), strings.NewReplacer("5300", portOf(s.primary), "127.0.0.153", near("127.57.")).Replace
+	switch kind {
+	case "kresd":
+		s.startKresd(root, s.key, moved(string(LightKresd(s.apex))))
+	case "bind":
+		const first = "match-recursive-only yes;"
+		runBIND(t, s.address, "dnssec-validation yes;", s.anchor()+moved(strings.Replace(string(BIND(s.apex)), first, fmt.Sprintf(`%s zone "." { type hint; file %q; };`, first, hints), 1)))
+	default:
+		runUnbound(t, s.address, fmt.Sprintf("trust-anchor-file: %q root-hints: %q", s.key+".key", hints), moved(string(file)))
+	}
 	awaitText(t, "serving", s.ready)
 	awaitText(t, "cosigned", s.ask("shop"))
 	dig(s.address, strings.Fields(bait)...)
 	failing.Store(true)
 	for range 10 {
 		if answer := s.ask("shop")(); strings.Contains(answer, "unwitnessed") {
-			t.Fatalf("/readyz says %q, and Unbound:\n%s", s.ready(), answer)
+			t.Fatalf("/readyz says %q, and the DNS server:\n%s", s.ready(), answer)
 		}
 	}
 }
 
-// The control: nobody asks the parent.
-func TestUnboundFailsWithAChildWhoseParentIsNotAsked(t *testing.T) {
+// F2662. Unbound's case is the control of F2510, for nobody asks the parent.
+func TestALyingParentPlantsNothing(t *testing.T) {
+	prereq.Long(t)
 	t.Parallel()
-	underALyingParent(t, Unbound("tld."), "tld. SOA")
+	for kind, baits := range map[string][]string{
+		"unbound": {"tld. SOA", "aside. TXT"}, "bind": {"tld. DS", "other. TXT", "aside. TXT"}, "kresd": {"tld. DS", "other. TXT", "aside. TXT"},
+	} {
+		for _, bait := range baits {
+			t.Run(kind+" "+bait, func(t *testing.T) {
+				t.Parallel()
+				underALyingParent(t, kind, kind == "kresd", bait)
+			})
+		}
+	}
 }
 
 func TestBugALyingParentPlantsTheZonesServers(t *testing.T) {
-	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and Unbound:`) {
-		underALyingParent(t, LightUnbound("tld."), "tld. DS")
+	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and the DNS server:`) {
+		underALyingParent(t, "unbound", true, "tld. DS")
 	}
 }
 
 func TestBugALyingParentPlantsAChildsAddress(t *testing.T) {
-	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and Unbound:`) {
-		underALyingParent(t, Unbound("tld."), "other. TXT")
+	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and the DNS server:`) {
+		underALyingParent(t, "unbound", false, "other. TXT")
 	}
 }

@@ -69,15 +69,22 @@ if not package.loaded["kres_modules.halden"] then
 	package.loaded["kres_modules.halden"] = M
 	modules.load("halden < cache")
 
-	-- passed_over returns the highest apex that lies below the present cut, and has a name's records of a type.
-	local function passed_over(query, owner, rrtype)
-		local name, cut, found = owner:lower(), kres.dname2wire(query.zone_cut.name), nil
+	-- That of the reply in hand, before any referral in it is followed.
+	local cut
+
+	-- passed_over returns the highest apex that lies below that cut, and has a name's records of a type.
+	local function passed_over(owner, rrtype)
+		local name, found = owner:lower(), nil
 		local parents = rrtype == kres.type.DS -- a name's DS records are in the zone above it
 		while #name > #cut do
 			found = not parents and M.addresses[name] and name or found
 			name, parents = name:sub(name:byte(1) + 2), false
 		end
 		return found
+	end
+
+	local function is_unjudged(rank)
+		return ffi.C.kr_rank_test(rank, ffi.C.KR_RANK_INITIAL) or ffi.C.kr_rank_test(rank, ffi.C.KR_RANK_TRY)
 	end
 
 	local function refers_no_lower_than(name, packet)
@@ -96,16 +103,18 @@ if not package.loaded["kres_modules.halden"] then
 	package.loaded["kres_modules.halden_parent"] = { layer = {
 		consume = function(state, request, packet)
 			local query = request:current()
+			cut = nil
 			if query == nil or query.flags.CACHED or query.flags.FORWARD or query.flags.STUB or packet:qdcount() == 0 then
 				return state
 			end
+			cut = kres.dname2wire(query.zone_cut.name):lower()
 			-- It may also follow an alias into the zone. Records of another class are ignored, so the target is asked for anew.
 			for _, rrset in ipairs(packet:rrsets(kres.section.ANSWER)) do
-				if passed_over(query, rrset:owner(), rrset:type_covered() or rrset.type) then
+				if passed_over(rrset:owner(), rrset:type_covered() or rrset.type) then
 					rrset.rclass = kres.class.NONE
 				end
 			end
-			local name = passed_over(query, packet:qname(), packet:qtype())
+			local name = passed_over(packet:qname(), packet:qtype())
 			if name and not refers_no_lower_than(name, packet) then
 				packet:rcode(kres.rcode.REFUSED)
 				ffi.C.kr_zonecut_set(query.zone_cut, name)
@@ -115,6 +124,33 @@ if not package.loaded["kres_modules.halden"] then
 		end,
 	} }
 	modules.load("halden_parent < iterate")
+
+	-- This sees the records that were taken from a reply, before they are validated and cached.
+	package.loaded["kres_modules.halden_records"] = { layer = {
+		consume = function(state, request)
+			local query = request:current()
+			if query == nil then
+				return state
+			end
+			local in_a_zone = address_for(query)
+			for _, list in ipairs({ request.answ_selected, request.auth_selected, request.add_selected }) do
+				for i = 0, tonumber(list.len) - 1 do
+					local entry = list.at[i]
+					local owner, rrtype = entry.rr:owner():lower(), entry.rr:type_covered() or entry.rr.type
+					if entry.qry_uid == query.uid then
+						-- Of the zone's names, a parent may give only the delegation. Its glue would be used for the zone's children too.
+						local delegates = M.addresses[owner] and (rrtype == kres.type.NS or rrtype == kres.type.NSEC)
+						entry.dont_cache = entry.dont_cache or cut ~= nil and not delegates and passed_over(owner, rrtype) ~= nil
+					elseif in_a_zone and entry.rr.type == kres.type.RRSIG and not entry.yielded and is_unjudged(entry.rank) then
+						-- It is of an earlier answer, which no anchor covers. Its signer would be taken for the zone's.
+						entry.rank = bit.bor(bit.band(entry.rank, ffi.C.KR_RANK_AUTH), ffi.C.KR_RANK_OMIT)
+					end
+				end
+			end
+			return state
+		end,
+	} }
+	modules.load("halden_records > iterate")
 end
 package.loaded["kres_modules.halden"].addresses[apex] = ip
 

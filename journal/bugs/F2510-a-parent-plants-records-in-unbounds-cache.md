@@ -7,7 +7,7 @@
 - It answers a client's `tld. DS` with a referral to `tld.`, and the child's servers later fail.
 - It refers another name to `ns.shop.tld.`, with an address of its choice.
 
-**Cause.** Unbound caches whatever a parent says of names below it, and halden's glue ranks no higher. A copy in Unbound resisted both stories, but took an IPv4 address for a server that had only IPv6 glue. The root has no parent. BIND and Knot Resolver were not tried.
+**Cause.** Unbound caches whatever a parent says of names below it, and halden's glue ranks no higher. A copy in Unbound resisted both stories, but took an IPv4 address for a server that had only IPv6 glue. The root has no parent. BIND resists both, and so does Knot Resolver since [F2662](F2662-a-parent-planted-an-address-in-knot-resolver.md).
 
 | tried, with Unbound 1.17.1 | the referral | the address |
 | --- | --- | --- |
@@ -16,4 +16,4 @@
 
 **Still open.** Halden sees neither answer. It helps to take the parent's zone from a Halden log too.
 
-**Tests.** `TestBugALyingParentPlantsTheZonesServers` and `TestBugALyingParentPlantsAChildsAddress` are expected to fail. `TestUnboundFailsWithAChildWhoseParentIsNotAsked` is their control.
+**Tests.** `TestBugALyingParentPlantsTheZonesServers` and `TestBugALyingParentPlantsAChildsAddress` are expected to fail. `TestALyingParentPlantsNothing` is their control.

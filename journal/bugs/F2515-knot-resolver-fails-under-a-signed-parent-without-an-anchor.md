@@ -6,6 +6,10 @@
 
 **Cause.** Knot Resolver 5.6 fails so by itself for names below the apex, or if the parent only refers. The fix of F2051 makes every parent count as one that refers.
 
-**Still open.** No fix has been tried.
+The signatures of an answer that no anchor covers stay with the request, unjudged. Its validator takes the signer of the first such signature for that of the zone's keys, and asks for the root's DS record.
 
-**Test.** `knot-resolver-fails-after-looking-up-a-signed-parents-address`, in `review/findings`, is expected to fail.
+**Fix.** While a question is at the zone, halden's file marks the signatures of earlier answers as not to be validated.
+
+**Cost.** Operators must install the new file.
+
+**Test.** `TestKnotResolverValidatesUnderASignedParentWithoutAnAnchor`, which failed before.
