@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
 // F1090
@@ -28,6 +30,35 @@ func TestReadersDoNotQueueForARedirection(t *testing.T) {
 // F1165
 func TestReadersDoNotQueueForA404(t *testing.T) {
 	askInACrowd(t, 45*time.Second, "/certificate/1", http.StatusNotFound)
+}
+
+// F1165: a witness says 503 where a replica says 404.
+func TestReadersDoNotQueueForWhatAWitnessLacks(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	log := testlog.New(testnet.New(4, 3))
+	log.Publish()
+	witness := log.Config()
+	witness.Sure = func() bool { return true }
+	origin := testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(300 * time.Millisecond)
+		testlog.Handler(witness).ServeHTTP(w, r)
+	}))
+	cache := startNginx(t, slices.Repeat([]string{origin}, 3))
+	get := func(path string) {
+		r := must(http.NewRequest("GET", cache+path, nil))
+		r.Header.Set("Halden-Too-Early", "1") // as a cache further out would
+		if response, err := (&http.Client{Timeout: 45 * time.Second}).Do(r); err != nil {
+			t.Error(err)
+		} else if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+			t.Error(path, response.Status)
+		}
+	}
+	var readers sync.WaitGroup
+	for _, path := range append(slices.Repeat([]string{"/roster/2"}, 200), "/payload/99", "/entries/99/128") {
+		readers.Go(func() { get(path) })
+	}
+	readers.Wait()
 }
 
 func TestBugReadersQueueForA503(t *testing.T) {

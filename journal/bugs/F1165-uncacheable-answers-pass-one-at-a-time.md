@@ -19,4 +19,5 @@ For a 503, and for a 404 of a payload or a snapshot, the shipped file holds.
 
 **Tests.** `TestReadersDoNotQueueForA404`, `TestBugReadersOfAnUnfinishedRunWaitForEachOther` and `TestAnEarly404SendsNoCrowdAroundTheCache`. `TestBugReadersQueueForA503` shows the limit, and is marked.
 
-Since [F2025](F2025-a-denial-after-a-shorter-interval.md) a witness says 503 of what it lacks, so a cache in front of witnesses alone meets this for each absent roster or statement.
+**Second fix.** Since [F2025](F2025-a-denial-after-a-shorter-interval.md) a witness says 503 of what it lacks, so a cache in front of witnesses held the readers of each absent roster or statement. nginx can tell answers apart only by their status. So it now asks the origin to say 425 for that kind, and treats that as a 404. Readers still get the 503.
+`TestReadersDoNotQueueForWhatAWitnessLacks` fails without it.

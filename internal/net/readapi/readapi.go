@@ -233,6 +233,10 @@ func (a *api) holdsStranded(r *request) bool {
 	return reached("n", held) || reached("last", held) || reached("new", held) || reached("g", generation)
 }
 
+// tooEarlyHeader asks for 425 in place of the 503 by which a sound witness says that it lacks a number.
+// A cache can then pass those readers on, and still hold back the ones whom a node in trouble refuses.
+const tooEarlyHeader = "Halden-Too-Early"
+
 func (a *api) handle(e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, hr *http.Request) {
 		r, err := a.admit(hr)
@@ -247,6 +251,9 @@ func (a *api) handle(e endpoint) http.HandlerFunc {
 			// It is not for keeping, since the operator may name another archive.
 			header.Set("Cache-Control", never)
 			http.Redirect(w, hr, strings.TrimSuffix(a.Archive, "/")+hr.URL.EscapedPath(), http.StatusTemporaryRedirect)
+			return
+		} else if err == errNotHere && hr.Header.Get(tooEarlyHeader) != "" {
+			refuse(w, failure{http.StatusTooEarly, errNotHere.text})
 			return
 		} else if err != nil {
 			refuse(w, err)
