@@ -71,6 +71,7 @@ type Monitor struct {
 	loadedNames string                   // the file of names that came with the place, until takeNames has read it
 	lostMark    bool                     // the client had no mark when a pass began, so the one that it has now says nothing of the place
 	fresh       bool                     // this pass has seen a fresh statement
+	inZone      bool                     // an earlier pass has found all of Names in the zone. A change of its apex is reported as any other
 	reported    map[charge]bool
 	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 }
@@ -107,6 +108,9 @@ func (m *Monitor) Pass(ctx context.Context) error {
 		return fmt.Errorf("%w at every server: later changes may be hidden", client.ErrStale)
 	}
 	if err := checkEvidenceRead(views); err != nil {
+		return err
+	}
+	if err := m.checkInZone(ctx); err != nil {
 		return err
 	}
 	m.Report(Event{Kind: Checked, Number: m.at.Number})

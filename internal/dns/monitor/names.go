@@ -1,13 +1,16 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"strings"
 	"unicode"
 
+	"github.com/miekg/dns"
 	"golang.org/x/net/idna"
 
+	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
@@ -45,6 +48,37 @@ func ParseName(text string) (snapshot.Name, error) {
 		return "", fmt.Errorf(`%.80q is not one name: give each an argument or a line to itself, and write a space or a punctuation mark in one as \DDD`, text)
 	}
 	return name, err
+}
+
+// checkInZone fails if a watched name can have no records, because it lies beside the log's zone.
+func (m *Monitor) checkInZone(ctx context.Context) error {
+	if m.inZone {
+		return nil
+	}
+	apex := m.findApex(ctx)
+	for _, name := range m.Names {
+		if apex != "" && !name.Within(apex) && !apex.Within(name) {
+			return fmt.Errorf("%v is not in the log's zone, %v, so nothing of it is watched: write it in full, or leave it out with --forget", name, apex)
+		}
+	}
+	m.inZone = apex != ""
+	return nil
+}
+
+// findApex returns "" if the log shows none. A light monitor has the apex if any of its names is in the zone.
+func (m *Monitor) findApex(ctx context.Context) (apex snapshot.Name) {
+	if !m.Light {
+		return zone.FindApex(m.view.Snapshot)
+	}
+	for name, records := range m.view.All() {
+		if has(records, dns.TypeSOA) && (apex == "" || len(name) < len(apex)) {
+			apex = name
+		}
+	}
+	if apex == "" {
+		apex, _ = resolver.ProveApex(ctx, m.Client)
+	}
+	return apex
 }
 
 // ReadNames returns the names in a file that has one on each line. A # or ; begins a comment.
