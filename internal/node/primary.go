@@ -14,30 +14,40 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// openPrimary returns the follower of the hidden primary, or nil if c names none.
-func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (_ *primary.Follower, err error) {
-	if c == (config.Primary{}) {
-		return nil, nil
-	}
-	p := primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, BelieveIXFR: c.BelieveIXFR, Folder: n.folder, Log: n.env.Log}
+// ReadPrimary returns the settings for following a hidden primary, with what the files that c names hold.
+func ReadPrimary(c config.Primary) (p primary.Config, err error) {
+	p = primary.Config{Address: c.Address, Standby: c.Standby, Listen: c.Notify, BelieveIXFR: c.BelieveIXFR}
 	if p.Zone, err = zone.ParseName(c.Zone); err != nil {
-		return nil, fmt.Errorf("the primary's zone: %w", err)
+		return p, fmt.Errorf("the primary's zone: %w", err)
 	}
 	text, err := userfile.Text(c.Key, userfile.Small)
 	if err != nil {
-		return nil, fmt.Errorf("the primary's tsig_key: %w", err)
+		return p, fmt.Errorf("the primary's tsig_key: %w", err)
 	}
 	if p.Keys, err = primary.ParseKeys(string(text)); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.Key, err)
+		return p, fmt.Errorf("%s: %w", c.Key, err)
 	}
 	if c.TLSRoots != "" {
 		if text, err = userfile.Text(c.TLSRoots, userfile.Small); err == nil {
 			p.TLS, err = primary.ParseTLS(text, c.TLSName)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("the primary's tls_ca: %w", err)
+			return p, fmt.Errorf("the primary's tls_ca: %w", err)
 		}
 	}
+	return p, nil
+}
+
+// openPrimary returns the follower of the hidden primary, or nil if c names none.
+func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (*primary.Follower, error) {
+	if c == (config.Primary{}) {
+		return nil, nil
+	}
+	p, err := ReadPrimary(c)
+	if err != nil {
+		return nil, err
+	}
+	p.Folder, p.Log = n.folder, n.env.Log
 	r := writes.Replica
 	api := writeapi.Primary{Server: writes, Address: c.Address}
 	p.Authority.Writer, p.Orders, p.Leads, p.Limit = api, api, api.Leads, r.Limit

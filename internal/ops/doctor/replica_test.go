@@ -26,6 +26,7 @@ func TestASecretThatOthersCanReadIsFound(t *testing.T) {
 		{Token: token + ".revoked"}: Good,
 		{Token: open}:               Bad,
 		{Token: token, HTTPS: config.HTTPS{Listen: ":443", Certificate: open, Key: open}}: Bad,
+		{Token: token, Primary: config.Primary{Zone: "tld.", Key: open}}:                  Bad, // F2665
 	} {
 		if f := (&exam{config: &n, isReplica: true, replica: c}).checkKeys(t.Context()); f.Verdict != want || want == Bad && !strings.Contains(f.Seen, open) {
 			t.Errorf("%+v: %+v", c, f)

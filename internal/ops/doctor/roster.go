@@ -10,6 +10,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/sshagent"
+	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/protocol/authority"
@@ -33,7 +34,11 @@ func (e *exam) checkKeys(context.Context) Finding {
 		}
 	}
 	if err == nil && e.replica != nil {
-		if err := e.replica.CheckSecrets(); err != nil {
+		err := e.replica.CheckSecrets()
+		if err == nil && e.replica.Primary != (config.Primary{}) {
+			_, err = node.ReadPrimary(e.replica.Primary)
+		}
+		if err != nil {
 			return found(Bad, "%v", err)
 		}
 	}
