@@ -90,7 +90,7 @@ func TestASlowCacheDoesNotKeepAFollowerWithAPolicyBehind(t *testing.T) {
 		}
 		honest, began := testlog.Handler(log.Config()), time.Now()
 		c := must(client.New(client.Config{
-			Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte(demandW3))), Servers: []string{"http://slow", "http://honest"},
+			Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte(demandW3 + "\n"))), Servers: []string{"http://slow", "http://honest"},
 			HTTP: &http.Client{Transport: direct{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Host == "slow" && strings.HasPrefix(r.URL.Path, "/entr") {
 					time.Sleep(1600 * time.Millisecond)

@@ -24,7 +24,7 @@ const demandW3 = "quorum w3"
 
 func under(policy string, store client.Store, h http.Handler) *client.Client {
 	return must(client.New(client.Config{
-		Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte(policy))), Store: store, MaxAge: 30 * time.Minute,
+		Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte(policy + "\n"))), Store: store, MaxAge: 30 * time.Minute,
 		Servers: []string{"http://replica.example"}, HTTP: &http.Client{Transport: direct{h}},
 	}))
 }
@@ -191,7 +191,7 @@ func TestAPolicyAcrossHandovers(t *testing.T) {
 }
 
 func TestAPolicyThatDoesNotFitIsRefused(t *testing.T) {
-	_, err := client.New(client.Config{Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte("quorum w4"))), Servers: []string{"http://a.example"}})
+	_, err := client.New(client.Config{Roster: network.Roster, Policy: must(cosign.ParsePolicy([]byte("quorum w4\n"))), Servers: []string{"http://a.example"}})
 	if err == nil || !strings.Contains(err.Error(), "line 1: roster 1 has no witness or country w4") {
 		t.Errorf("got %v", err)
 	}

@@ -23,7 +23,7 @@ func TestNamingANewcomerWaivesNothingElse(t *testing.T) {
 		config := client.Config{Roster: network.Roster, Servers: []string{"http://a"}, Store: client.Folder(t.TempDir()), HTTP: &http.Client{Transport: direct{testlog.Handler(log.Config())}}}
 		must(must(client.New(config)).Head(t.Context()))
 		for also, good := range map[string]bool{"quorum w1": true, "signers 3": true, "quorum w3": false, "signers 4": false} {
-			config.Policy = must(cosign.ParsePolicy([]byte("quorum newcomer\n" + also)))
+			config.Policy = must(cosign.ParsePolicy([]byte("quorum newcomer\n" + also + "\n")))
 			c, err := client.New(config)
 			if err == nil {
 				_, err = c.Head(t.Context())

@@ -16,6 +16,7 @@ const MaxPolicy = 1 << 20
 // A Policy is what one verifier asks of a certificate's signers, on top of the
 // roster's threshold. It is safe for concurrent use. Its file looks like this:
 //
+//	begin
 //	# Two of our three own witnesses, and ten in Japan.
 //	group ours 2 a.example b.example c.example
 //	group japan 10 JP
@@ -25,11 +26,13 @@ const MaxPolicy = 1 << 20
 //	signers 1800                      # a higher count
 //	countries 30                      # each with at least one signer
 //	signers-without-any-country 1400  # whichever one is left out
+//	end
 //
 // All the lines must hold. As in c2sp.org/tlog-policy, a group counts when a number
 // of its members do, or "any" or "all" of them. A member is a witness, an earlier
 // group, or a country, which stands for each of its witnesses. A quorum names a
-// witness that must sign, or a group that must count.
+// witness that must sign, or a group that must count. The lines "begin" and "end"
+// may both be left out, but then nothing shows if the file loses its last lines.
 type Policy struct {
 	rules []rule
 	// fitted is the policy as it reads for the roster that was last used with it.
@@ -69,22 +72,34 @@ func isWitnessName(name string) bool {
 	return len(name) <= 63 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789.-") == ""
 }
 
-// ParsePolicy reads a policy's file. People write it, so any spacing will do. Whether
-// a roster has the witnesses that it names is for [Policy.Fits] to say.
+// ParsePolicy reads a policy's file. People write it, so any spacing will do, but it must end with a newline.
+// Whether a roster has the witnesses that it names is for [Policy.Fits] to say.
 func ParsePolicy(data []byte) (*Policy, error) {
 	if len(data) > MaxPolicy {
 		return nil, fmt.Errorf("invalid policy: it has %d bytes, and the limit is %d", len(data), MaxPolicy)
 	}
 	parser := policyParser{groups: map[string]int{}, used: map[string]bool{}}
+	begun, ended := false, false
 	for i, line := range strings.Split(string(data), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		if words := strings.Fields(line); len(words) > 0 {
+		switch words := strings.Fields(line); {
+		case len(words) == 0:
+		case ended:
+			return nil, fmt.Errorf(`invalid policy: line %d: move this above "end"`, i+1)
+		case slices.Equal(words, []string{"begin"}) && !begun && len(parser.rules) == 0:
+			begun = true
+		case slices.Equal(words, []string{"end"}) && begun:
+			ended = true
+		default:
 			r := rule{line: i + 1, kind: words[0]}
 			if err := parser.parse(&r, words[1:]); err != nil {
 				return nil, fmt.Errorf("invalid policy: line %d: %w", r.line, err)
 			}
 			parser.rules = append(parser.rules, r)
 		}
+	}
+	if begun && !ended {
+		return nil, errors.New(`invalid policy: it has no line "end", so it may be cut short: restore its last lines`)
 	}
 	if len(parser.rules) == 0 {
 		return nil, errors.New(`invalid policy: it asks for nothing: add a line such as "quorum WITNESS" or "signers 1800"`)
@@ -93,6 +108,9 @@ func ParsePolicy(data []byte) (*Policy, error) {
 		if r.kind == groupRule && !parser.used[r.name] {
 			return nil, fmt.Errorf("invalid policy: line %d: the group %s is never used: add the line %q, or remove it", r.line, r.name, "quorum "+r.name)
 		}
+	}
+	if data[len(data)-1] != '\n' { // "signers 180" asks for less than "signers 1800"
+		return nil, errors.New("invalid policy: the last line has no newline at its end, so the text may have been cut short: if it is whole, add the newline")
 	}
 	return &Policy{rules: parser.rules}, nil
 }
@@ -137,6 +155,8 @@ func (p *policyParser) parse(r *rule, words []string) (err error) {
 			return errors.New(`write "group NAME NUMBER MEMBER...", where the number may be "any" or "all"`)
 		}
 		return p.parseGroup(r, words[0], words[1], words[2:])
+	case "begin", "end":
+		return errors.New(`write "begin" alone on the first line, and "end" alone on the last`)
 	case "witness", "log":
 		return fmt.Errorf(`the roster has the keys, so remove this line: "quorum NAME" demands a witness`)
 	}

@@ -13,7 +13,7 @@ import (
 // spread has w0 to w4 in the United States, w5 to w7 in Germany, and w8 and w9 in Japan.
 var spread = small.Edited(1, func(i int, w *cosign.Witness) { w.Country = strings.Fields("US US US US US DE DE DE JP JP")[i] })
 
-func policy(text string) *cosign.Policy { return must(cosign.ParsePolicy([]byte(text))) }
+func policy(text string) *cosign.Policy { return must(cosign.ParsePolicy([]byte(text + "\n"))) }
 
 func ExamplePolicy() {
 	network := testnet.New(10, 7)
@@ -82,6 +82,9 @@ func TestBadPoliciesAreRefused(t *testing.T) {
 		"signers":                            `line 1: write "signers NUMBER"`,
 		"signers 0":                          "write a number from 1",
 		"quorum w1 w2":                       "one line for each",
+		"signers 8\nend":                     `"begin" alone on the first line`,
+		"signers 8\nbegin":                   `"begin" alone on the first line`,
+		"begin\nsigners 8\nend\nquorum w1":   `line 4: move this above "end"`,
 		"quorum JP":                          `"group local any JP"`,
 		"quorum W1.example":                  "small letters",
 		"group g w1":                         `write "group NAME NUMBER MEMBER..."`,
@@ -101,11 +104,27 @@ func TestBadPoliciesAreRefused(t *testing.T) {
 		"signers-without-any-country 6":      "6 signers outside US, and there are 5",
 		strings.Repeat("signers 8\n", 1<<17): "the limit is",
 	} {
-		p, err := cosign.ParsePolicy([]byte(text))
+		p, err := cosign.ParsePolicy([]byte(text + "\n"))
 		if err == nil {
 			err = p.Fits(spread.Roster)
 		}
 		refused(t, fmt.Sprintf("%.40q", text), err, reason)
+	}
+}
+
+// F2116 and F2663
+func TestNoBeginningOfAPolicyIsOne(t *testing.T) {
+	const rules = "signers 10\nquorum w3 # ours\n"
+	const whole = "# Ours.\nbegin\n" + rules + "end\n"
+	if must(cosign.ParsePolicy([]byte(whole))).ID() != policy(rules).ID() {
+		t.Error("the marks make it another policy")
+	}
+	for _, text := range []string{whole, "signers 10\n"} {
+		for i := range len(text) {
+			if _, err := cosign.ParsePolicy([]byte(text[:i])); err == nil {
+				t.Errorf("%q is taken", text[:i])
+			}
+		}
 	}
 }
 
@@ -146,7 +165,7 @@ func FuzzPolicy(f *testing.F) {
 	f.Add("group a 2 JP w1\ngroup b all a DE\nquorum b\ncountries 2\nsigners-without-any-country 3", uint16(0x3fe))
 	c := certificateBy(spread, first, 0, 10)
 	f.Fuzz(func(t *testing.T, text string, bits uint16) {
-		p, err := cosign.ParsePolicy([]byte(text))
+		p, err := cosign.ParsePolicy([]byte(text + "\n"))
 		if err != nil {
 			return
 		}

@@ -38,9 +38,6 @@ func (f *policyFlag) Set(path string) error {
 		f.path, f.text = path, data
 		f.Policy, err = cosign.ParsePolicy(data)
 	}
-	if err == nil && !bytes.HasSuffix(data, []byte("\n")) {
-		return userfile.ErrCutShort // "signers 180" asks for less than "signers 1800"
-	}
 	return err
 }
 

@@ -8,8 +8,10 @@
 
 **Fix.** A resolver, and a reader with `--state`, keeps the text of the policy that it last read from each file. It refuses a file that is only the beginning of that text, and has fewer rules.
 
-**Cost.** Whoever removes the last rules on purpose must end the file with a comment, as the error says.
+**Second fix.** A policy that starts with `begin` must finish with `end`, and the guide writes it so. No beginning of such a file is a policy.
 
-**Still open.** A file that is cut before its first reading, or is read without a folder, is byte for byte a policy that the guide allows. Only a required end mark could tell, and that would stop every reader that has a policy today.
+**Cost.** Whoever removes the last rules of a file without those marks must end it with a comment, as the error says. An earlier release refuses the marks.
 
-**Tests.** `TestAReaderRefusesTheBeginningOfThePolicyThatItLastRead` failed before. `TestBugAPolicyThatHasLostItsLastLineIsTaken` is expected to fail.
+**Still open.** A file without the marks that is cut before its first reading, or is read without a folder, is byte for byte a policy of release 7. To demand the marks would stop every reader that has a policy at its upgrade, and with a resolver all its DNS.
+
+**Tests.** `TestAReaderRefusesTheBeginningOfThePolicyThatItLastRead` and `TestNoBeginningOfAPolicyIsOne` failed before. `TestBugAPolicyThatHasLostItsLastLineIsTaken` is expected to fail.

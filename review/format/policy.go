@@ -15,7 +15,7 @@ func ParsePolicy(text string) (p Policy, err error) {
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		switch words := strings.Fields(line); {
-		case len(words) == 0:
+		case len(words) == 0, len(words) == 1 && (words[0] == "begin" || words[0] == "end"):
 		case len(words) == 2 && words[0] == "quorum",
 			len(words) == 2 && slices.Contains([]string{"signers", "countries", "signers-without-any-country"}, words[0]) && count(words[1], 0) > 0,
 			len(words) > 3 && words[0] == "group" && count(words[2], 1) > 0:

@@ -142,7 +142,7 @@ func TestALightResolverKeepsItsPolicy(t *testing.T) {
 	log := newLog()
 	log.Close(0, 3)
 	config := configFor(t, log, log.Serve(t))
-	config.Policy = must(cosign.ParsePolicy([]byte("quorum w3")))
+	config.Policy = must(cosign.ParsePolicy([]byte("quorum w3\n")))
 	l := runLight(t, config)
 	l.want(t, "a.", "SERVFAIL")
 	l.says(t, "/readyz", "w3")

@@ -15,7 +15,7 @@ func mirrored(t *testing.T) (*testlog.Log, Config) {
 	l := newLog()
 	l.Close(0, 4)
 	config := configFor(t, l, l.Serve(t))
-	config.Policy, config.Mirror = must(cosign.ParsePolicy([]byte("quorum w3"))), t.TempDir()
+	config.Policy, config.Mirror = must(cosign.ParsePolicy([]byte("quorum w3\n"))), t.TempDir()
 	return l, config
 }
 

@@ -46,7 +46,7 @@ func askAfterAStart(t *testing.T, end string) string {
 	case "without a mirror":
 		config.Mirror = ""
 	case "given a policy":
-		config.Policy = must(cosign.ParsePolicy([]byte("signers 4")))
+		config.Policy = must(cosign.ParsePolicy([]byte("signers 4\n")))
 	}
 	first.stop()
 	r := must(Open(config))

@@ -16,7 +16,7 @@ func startOnce(t *testing.T, config Config) (*running, error) {
 }
 
 func TestAStoredZoneIsServedOnlyIfItMetThePresentPolicy(t *testing.T) {
-	for name, before := range map[string]*cosign.Policy{"none": nil, "a weaker one": must(cosign.ParsePolicy([]byte("quorum w0")))} {
+	for name, before := range map[string]*cosign.Policy{"none": nil, "a weaker one": must(cosign.ParsePolicy([]byte("quorum w0\n")))} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog()
 			l.Close(0, 3)
@@ -28,7 +28,7 @@ func TestAStoredZoneIsServedOnlyIfItMetThePresentPolicy(t *testing.T) {
 			l.Publish()
 			l.Close(0, 3)
 
-			config.Policy = must(cosign.ParsePolicy([]byte("quorum w3")))
+			config.Policy = must(cosign.ParsePolicy([]byte("quorum w3\n")))
 			r, err := startOnce(t, config)
 			if !errors.Is(err, cosign.ErrPolicy) {
 				t.Fatal(err)
@@ -49,7 +49,7 @@ func TestTheGaugesSayWhyThereIsNoZone(t *testing.T) {
 		l.Publish(cause.edit, "advance .")
 		l.Close(0, 3)
 		config := configFor(t, l, l.Serve(t))
-		config.Policy = must(cosign.ParsePolicy([]byte(cause.policy)))
+		config.Policy = must(cosign.ParsePolicy([]byte(cause.policy + "\n")))
 		r, _ := startOnce(t, config)
 		if r.serving() != nil || !strings.Contains(r.get("/metrics"), "\nhalden_resolver_"+gauge+" 1\n") {
 			t.Errorf("%s is not 1, and /readyz says %q", gauge, r.get("/readyz"))
