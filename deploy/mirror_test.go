@@ -19,6 +19,13 @@ func TestTheUnitKeepsTheMirrorThroughAStop(t *testing.T) {
 	}
 }
 
+// F2625. The file must be outside the data folder, and the unit lets the witness write nowhere else that lasts.
+func TestTheUnitHasAPlaceForTheAuditLog(t *testing.T) {
+	if !strings.Contains(string(must(os.ReadFile("halden-witness.service"))), "\nLogsDirectory=halden-witness\n") {
+		t.Error("it has none")
+	}
+}
+
 // The threshold needs both witnesses, so a sit-out would stop the log for good.
 func TestWitnessesThatAreRestoredWithinABootGoOn(t *testing.T) {
 	t.Parallel()

@@ -140,6 +140,20 @@ func TestARestoredWitnessSitsOut(t *testing.T) {
 	}
 }
 
+// F2623. The data's disk is not mounted, and the witness may have started without it.
+func TestARestoreIsNotDeclaredForAnEmptyMountPoint(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat")
+	ann := n.hosts["ann"]
+	n.stop("ann")
+	n.check(os.Rename(ann.path("data"), ann.path("volume")))
+	n.refused("not mounted", "witness", "restored", n.as("ann"))
+	n.start("ann")
+	n.awaitObstacle("ann", "sitting_out")
+	n.stop("ann")
+	n.refused("not mounted", "witness", "restored", n.as("ann"))
+}
+
 func TestOperatorsEndASitOutThatStopsTheLog(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")

@@ -157,7 +157,14 @@ the log has passed all that it could have signed: about 35 s.`,
 		Example: "  halden witness restored --config witness.toml",
 		Args:    cobra.NoArgs,
 	}, "Declared. Start the witness: it will sit out, and then sign again by itself.",
-		func(folder disk.FS, _ []string) error { return witness.DeclareRestore(folder) })
+		func(folder disk.FS, _ []string) error {
+			if blank, err := witness.IsBlank(folder); err != nil {
+				return err
+			} else if blank {
+				return errors.New("the data folder holds no record of any signature: if the restored data is on a disk that is not mounted, mount it and run this again; otherwise start the witness, which will sit out")
+			}
+			return witness.DeclareRestore(folder)
+		})
 }
 
 func witnessEndSitOut() *cobra.Command {

@@ -67,6 +67,15 @@ func amend(fsys disk.FS, change func(*record) error) error {
 	return r.save()
 }
 
+// IsBlank reports whether a folder has no signing record, or only the one that a start from an empty folder makes.
+func IsBlank(fsys disk.FS) (bool, error) {
+	r, err := openRecord(fsys, time.Time{})
+	if r == nil {
+		return false, err
+	}
+	return r.SittingOut && neverUsed(r) && !r.Exported, r.log.Close()
+}
+
 // DeclareRestore says that the folder was restored from a backup, and so may
 // have forgotten signatures. The witness will sit out as if its disk were empty.
 func DeclareRestore(fsys disk.FS) error {

@@ -132,6 +132,20 @@ func TestNoPieceWithoutItsLineInTheAuditLog(t *testing.T) {
 	n.wantRefusal(w, n.proposal(after(n.genesis, "a"), 0), DiskFailed)
 }
 
+// F2624.
+func TestAWitnessIsUnableForAsLongAsItsAuditLogFails(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	w, failure := n.nodes[0], errors.New("no space")
+	w.Witness.config.Audit = func(AuditEntry) error { return failure }
+	n.propose(after(n.genesis, "a"), w)
+	if n.RunUntil(time.Minute, func() bool { return w.obstacle() != DiskFailed }) {
+		t.Error("it passes for able")
+	}
+	failure = nil
+	n.Run(3 * time.Second)
+	n.wantObstacle(w, "")
+}
+
 func TestHeldMeansOnDisk(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, tip := n.nodes[0], after(n.genesis, "a")

@@ -157,15 +157,25 @@ func (w *Witness) sign(r *request) error {
 		return err
 	}
 	s := r.stamp
-	if w.config.Audit != nil {
-		if err := w.config.Audit(AuditEntry{s.Number, s.Time, s.Statement, s.Root}); err != nil {
-			return fmt.Errorf("audit log: %w", err)
-		}
+	if err := w.audit(AuditEntry{s.Number, s.Time, s.Statement, s.Root}); err != nil {
+		return err
 	}
 	w.highest.Store(max(w.highest.Load(), s.Number))
 	w.lastStamp = *s
 	w.counters.signed++
 	w.member.Answer(s, w.signer.Sign(s.Message()))
+	return nil
+}
+
+// audit writes a line of the audit log, if there is one. One that fails is kept for [Witness.retryDisk].
+func (w *Witness) audit(e AuditEntry) error {
+	if w.counters.unaudited = nil; w.config.Audit == nil {
+		return nil
+	}
+	if err := w.config.Audit(e); err != nil {
+		w.counters.unaudited = &e
+		return fmt.Errorf("audit log: %w", err)
+	}
 	return nil
 }
 

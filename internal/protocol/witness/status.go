@@ -112,11 +112,12 @@ type counters struct {
 	counted   *wire.Counted // the leader's last, or nil
 	countedAt time.Time     // when it came
 
-	trouble     error     // the last failure to write, until a write succeeds
-	failure     error     // the last of any write; nil once that is over
-	lastFailure time.Time // when that was
-	alarm       bool      // a statement has been pending for alarmAfter
-	lastWarned  time.Time // of the last warning, which comes once a minute at most
+	trouble     error       // the last failure to write, until a write succeeds
+	unaudited   *AuditEntry // the line that the audit log last refused, until it takes one
+	failure     error       // the last of any write; nil once that is over
+	lastFailure time.Time   // when that was
+	alarm       bool        // a statement has been pending for alarmAfter
+	lastWarned  time.Time   // of the last warning, which comes once a minute at most
 }
 
 func (c *counters) noteSync(took time.Duration) {
@@ -173,7 +174,9 @@ func (w *Witness) refuse(reason Refusal, s *cosign.Stamp) {
 
 // noteWrite returns err, the outcome of a write without which the witness cannot sign.
 func (w *Witness) noteWrite(err error) error {
-	w.counters.trouble = err
+	if err != nil || w.counters.unaudited == nil {
+		w.counters.trouble = err
+	}
 	w.complain(err)
 	return err
 }
@@ -194,7 +197,11 @@ func (w *Witness) complain(err error) {
 func (w *Witness) retryDisk(now time.Time) {
 	c := &w.counters
 	if w.record.unsaved || c.trouble != nil {
-		w.noteWrite(w.record.save())
+		err := w.record.save()
+		if err == nil && c.unaudited != nil {
+			err = w.audit(*c.unaudited)
+		}
+		w.noteWrite(err)
 	}
 	w.complain(w.ledger.Flush())
 	if c.failure != nil && now.Sub(c.lastFailure) > 3*time.Second {
