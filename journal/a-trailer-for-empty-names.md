@@ -19,7 +19,7 @@
 [The patch](a-trailer-for-empty-names.patch) is against b540d907, and has the script of the stories below.
 
 A second trie holds the empty non-terminals. The leader ends each statement's changes with a **trailer**: six changes without edits, whose ids hold that trie's root. An upgraded witness refuses a false one, and a monitor exits with 3.
-`/answer/M/NAME?empties` adds the last chunk of the changes, and a proof from the second trie. An old server ignores the query. The reader then answers as a whole copy does.
+`/answer/M/NAME?empties` adds the last chunk of the changes, and a proof from the second trie. An old server ignores the query, though the shipped cache refuses it. The reader then answers as a whole copy does.
 
 Two things were not foreseen. A list of changes cannot be parsed from its end, so under an old leader a submitter could end a record with bytes that look like a trailer. The trailer therefore has the authority's signature.
 And an id must not come twice, so the ids are masked by the statement's history.

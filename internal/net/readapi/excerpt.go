@@ -113,10 +113,7 @@ func (a *api) entries(r *request) (response, error) {
 }
 
 func (a *api) handover(r *request) (response, error) {
-	generation, err := r.number("g")
-	if err == nil {
-		err = a.reachGeneration(r, generation)
-	}
+	generation, err := a.reachGeneration(r)
 	if err != nil {
 		return response{}, err
 	}

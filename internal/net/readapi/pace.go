@@ -2,6 +2,7 @@ package readapi
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -31,6 +32,12 @@ func (a *api) stampOf(number uint64, certificate []byte) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// headIsTooOldFor lets a cache, which reads no stamps, pass over a node that is cut off. A replica then gives no head anyway.
+func (a *api) headIsTooOldFor(r *request) bool {
+	seconds, err := strconv.ParseUint(r.Header.Get("Halden-Max-Age"), 10, 31)
+	return err == nil && a.Sure != nil && a.Wall != nil && a.Wall().Sub(a.datedHead().stamped) > time.Duration(seconds)*time.Second
 }
 
 // nextIsOverdue reports whether the statement after the head should have come. A witness is not told the interval, so

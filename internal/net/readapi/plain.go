@@ -15,10 +15,7 @@ func (a *api) currentRoster(*request) (response, error) {
 }
 
 func (a *api) roster(r *request) (response, error) {
-	generation, err := r.number("g")
-	if err == nil {
-		err = a.reachGeneration(r, generation)
-	}
+	generation, err := a.reachGeneration(r)
 	if err != nil {
 		return response{}, err
 	}

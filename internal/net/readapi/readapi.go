@@ -163,6 +163,7 @@ var (
 	errUnsure      = failure{http.StatusServiceUnavailable, "this node has no news of the log, and cannot learn whether that was published: ask another"}
 	errNotHere     = failure{http.StatusServiceUnavailable, "that has not reached this node, and only a replica can tell whether it is published: ask one, or again"}
 	errUnsaved     = failure{http.StatusServiceUnavailable, "this node cannot store the newest statements: ask another"}
+	errOldHead     = failure{http.StatusForbidden, "this node's head is older than Halden-Max-Age allows: ask another"}
 	errBusy        = failure{http.StatusServiceUnavailable, "this node has too many readers: ask another, or a cache"}
 )
 
@@ -171,6 +172,8 @@ func (a *api) whenServing(e endpoint) endpoint {
 		serving := a.Serving()
 		if !serving && !a.holdsStranded(r) {
 			return response{}, errCatchingUp
+		} else if a.headIsTooOldFor(r) {
+			return response{}, errOldHead
 		}
 		current := serving && (a.Current == nil || a.Current())
 		sure := a.mayDeny()

@@ -37,16 +37,20 @@ func (a *api) reach(r *request, number uint64) error {
 	return err
 }
 
-// reachGeneration is [api.reach] for a generation. Any statement past the head may be the handover to it.
-func (a *api) reachGeneration(r *request, generation uint64) error {
+// reachGeneration is [api.reach] for the generation in the path, which it returns. Any statement past the head may be the handover to it.
+func (a *api) reachGeneration(r *request) (uint64, error) {
+	generation, err := r.number("g")
+	if err != nil {
+		return 0, err
+	}
 	next := func() uint64 { return a.Ledger.Head().Number + 1 }
-	_, err := awaitAt(a, r, next, 0, askingWait, func(uint64) (none struct{}, err error) {
+	_, err = awaitAt(a, r, next, 0, askingWait, func(uint64) (none struct{}, err error) {
 		if generation > a.Ledger.Head().Roster.Generation {
 			err = ledger.ErrUnpublished
 		}
 		return none, err
 	})
-	return err
+	return generation, err
 }
 
 // await calls read whenever the ledger changes, until it finds the number or the
