@@ -7,7 +7,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/store/disk"
 )
 
 // A node's clock moves on as it works, so that a leader which checks every piece
@@ -86,48 +85,6 @@ func (n *node) wait(d time.Duration) {
 	} else {
 		n.busy = n.time() + d
 	}
-}
-
-// A job adds up what some work in the background takes.
-type job struct {
-	cpu, waits time.Duration
-	shared     []byte // the last bytes that it shared
-}
-
-// A folder is a node's disk as its machine sees it.
-type folder struct {
-	*disk.Memory
-	n *node
-}
-
-// Background implements [disk.FS]. It does the work at once, and says so when the
-// time that it took has passed.
-func (f folder) Background(work func()) *disk.Job {
-	n, took, handle := f.n, new(job), new(disk.Job)
-	n.job = took
-	if work(); n.isReplica() && n.world.scenario.Signed() {
-		n.chargeGate(work)
-	}
-	n.job = nil
-	ends := n.time() + took.cpu
-	if !n.isReplica() {
-		ends = max(max(n.time(), n.jobsEnd)+took.cpu, n.takeSharedCore(took.cpu))
-		n.jobsEnd = ends
-	}
-	n.finish(handle, ends+took.waits)
-	return handle
-}
-
-// finish ends a job at a time, or as much later as the machine takes its processor meanwhile.
-func (n *node) finish(handle *disk.Job, at time.Duration) {
-	before := n.displaced
-	n.world.push(at, event{node: n, boot: n.boot, do: func() {
-		if more := n.displaced - before; more > 0 {
-			n.finish(handle, at+more)
-		} else {
-			n.call(handle.Finish)
-		}
-	}})
 }
 
 // pricedCrypto is the fake, at the price of BLS.

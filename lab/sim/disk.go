@@ -15,6 +15,9 @@ import (
 
 // onWrite decides the fate of each call that changes the node's disk.
 func (n *node) onWrite(op disk.Op) disk.Fault {
+	if n.job != nil && n.job.abandoned {
+		return disk.Lost
+	}
 	if n.fuse > 0 {
 		if n.fuse--; n.fuse == 0 {
 			panic(blownFuse{op})
@@ -23,6 +26,7 @@ func (n *node) onWrite(op disk.Op) disk.Fault {
 	if op.Kind == "sync" {
 		n.wait(syncWait + time.Duration(syncCost*float64(n.unsynced)))
 		n.unsynced = 0
+		n.giveWay()
 	}
 	if !n.world.chance(n.diskFails) {
 		return disk.Works

@@ -61,6 +61,7 @@ type node struct {
 	spins   int
 
 	job       *job          // nil unless work in the background is running now
+	jobs      []*job        // all that have not ended
 	jobsEnd   time.Duration // until when such work takes a witness's processor
 	displaced time.Duration // by how much the machine has held it up, in all
 	unsynced  int           // bytes written since the last sync
@@ -228,6 +229,7 @@ func (n *node) stop(power bool) {
 	if !n.down() {
 		n.boot++
 	}
+	n.abandonJobs()
 	n.server, n.machine, n.liar, n.inbox, n.fuse, n.job = nil, nil, nil, nil, 0, nil
 	n.disk.OnWrite(nil)
 	n.disk.Keep, n.watched = nil, nil

@@ -92,6 +92,7 @@ func (st *storm) try(trace io.Writer) Outcome {
 		w.note("SCENARIO %s", testnet.Must(json.Marshal(s)))
 		w.note("STORM of %v, %+v %s", st.length, st.weather, st.variant)
 	}
+	defer w.dismiss() // a job that waits holds a goroutine
 	w.play()
 	_, _, found, err := w.check()
 	if err != nil {

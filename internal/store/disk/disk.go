@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -48,9 +49,11 @@ type FS interface {
 	SyncArchive() error
 	// Background runs work on files that nobody should have to wait for. A real
 	// folder starts a goroutine, and its machine is woken when that ends. A
-	// simulated one does the work before it returns, but the job is done only when
-	// the time for it has passed.
+	// [Memory] does the work before it returns.
 	Background(work func()) *Job
+	// Lock takes a mutex that work in the background may hold during a sync.
+	// The simulator, which has one thread, runs that work meanwhile.
+	Lock(mu *sync.Mutex)
 }
 
 // An Identity outlasts a rename, a boot, and any change of owner, mode or times. No copy of the file has

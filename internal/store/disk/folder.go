@@ -178,6 +178,9 @@ func (d *Folder) List() ([]string, error) {
 	return names, err
 }
 
+// Lock implements [FS].
+func (*Folder) Lock(mu *sync.Mutex) { mu.Lock() }
+
 // Background implements [FS].
 func (d *Folder) Background(work func()) *Job {
 	job := new(Job)

@@ -297,6 +297,9 @@ func (m *Memory) Identity(string) (Identity, error) {
 	return Identity{Word: "0", Born: time.Unix(0, 0)}, nil
 }
 
+// Lock implements [FS].
+func (*Memory) Lock(mu *sync.Mutex) { mu.Lock() }
+
 // Background implements [FS].
 func (m *Memory) Background(work func()) *Job {
 	job := new(Job)

@@ -17,7 +17,7 @@ func (l *Ledger) noteWritten() bool {
 // it is safe for concurrent use, and so does not try again to write what the disk has refused.
 func (l *Ledger) Durable() error {
 	if l.saveRequired() {
-		l.saving.Lock() // a jump's save may be under way
+		l.fsys.Lock(&l.saving) // a jump's save may be under way
 		defer l.saving.Unlock()
 	}
 	if !l.noteWritten() {

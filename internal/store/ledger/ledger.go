@@ -183,7 +183,7 @@ func open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 
 // Close closes the files. It does not sync them.
 func (l *Ledger) Close() error {
-	l.saving.Lock()
+	l.fsys.Lock(&l.saving)
 	defer l.saving.Unlock()
 	l.pages.Close()
 	return l.store.close()
@@ -364,7 +364,7 @@ func (l *Ledger) Sync() error {
 		return err
 	}
 	if l.saveRequired() {
-		l.saving.Lock()
+		l.fsys.Lock(&l.saving)
 		defer l.saving.Unlock()
 		if l.saveRequired() { // still, now that any save in the background has ended
 			return l.save(l.capture())

@@ -46,7 +46,7 @@ func (s *store) unsyncedBytes() (size int) {
 
 // sync makes what has been written durable.
 func (s *store) sync() (err error) {
-	s.syncing.Lock()
+	s.fsys.Lock(&s.syncing)
 	defer s.syncing.Unlock()
 	defer func() { s.syncFailed.Store(err != nil) }()
 	s.mu.RLock()

@@ -187,7 +187,7 @@ func (d *draft) Commit(oldest uint32) (snapshot.Shelf, error) {
 			f.size.Store(ends[i])
 		}
 		if f != nil && d.isSave() {
-			f.syncing.Lock()
+			d.s.fsys.Lock(&f.syncing)
 			f.synced = ends[i]
 			f.syncing.Unlock()
 		}
@@ -255,7 +255,7 @@ func (s *Store) sync(files shelf) error {
 // syncSpilled marks a file that fails to sync. Its pages may still be read from
 // memory, but no later sync would write them.
 func (s *Store) syncSpilled(f *file) error {
-	f.syncing.Lock()
+	s.fsys.Lock(&f.syncing)
 	defer f.syncing.Unlock()
 	size := f.size.Load()
 	if size <= f.synced {
