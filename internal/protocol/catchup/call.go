@@ -174,10 +174,15 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 		s.head, s.restUntil = min(s.head, k.number-1), now.Add(shortestRest<<min(s.strikesAt(now), 3))
 		s.strike(now)
 	default:
-		s.strikes, s.struckAt, s.restUntil = maxStrikes, now, now.Add(liarRestsFor)
-		c.status.WrongAnswers++
-		c.env.Log.Debug("a peer gave a wrong answer", "peer", from, "error", err)
+		c.shun(now, s, err)
 	}
+}
+
+// shun rests a source that has lied.
+func (c *Catchup) shun(now time.Time, s *source, lie error) {
+	s.strikes, s.struckAt, s.restUntil = maxStrikes, now, now.Add(liarRestsFor)
+	c.status.WrongAnswers++
+	c.env.Log.Debug("a peer gave a wrong answer", "peer", s.peer, "error", lie)
 }
 
 // taking adapts a function that takes the one kind of answer that is expected.

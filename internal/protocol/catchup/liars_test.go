@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
@@ -256,5 +257,24 @@ func TestALiarCannotTakeEveryPin(t *testing.T) {
 	server.Receive(self, &wire.AskPart{Number: 180, Parts: 1})
 	if _, ok := answer.(*wire.Part); !ok {
 		t.Errorf("the snapshot of a minute ago is gone: %+v", answer)
+	}
+}
+
+// The nearest witnesses say of every run that it is beyond a handover. There is none.
+func TestAFalseHandoverCostsOneRoundTrip(t *testing.T) {
+	w := newWorld(t, 62, 110)
+	w.tamper = func(from, _ core.Peer, m wire.Message) wire.Message {
+		if e, ok := m.(*wire.Entries); ok && lying(from) && len(e.List) > 0 {
+			last := &e.List[len(e.List)-1]
+			s := testnet.Must(cosign.ParseStatement(last.Statement))
+			if s.Number > 62+runLength {
+				s.Roster[0]++
+				last.Statement = s.Bytes()
+			}
+		}
+		return m
+	}
+	if w.reach(110, 6*trip); w.nodes[self].Status().WrongAnswers == 0 {
+		t.Error("nobody was caught")
 	}
 }

@@ -124,6 +124,23 @@ type run struct {
 	task
 	first, last uint64   // the numbers that it covers, both included
 	entries     *entries // once they are verified
+
+	beyond *source        // has answered that the run is beyond a handover, so that it cannot be verified yet; or nil
+	under  *cosign.Roster // was in office then
+}
+
+// reopen has r asked for again once a handover has come. If none has, and r is next, its source has lied.
+func (c *Catchup) reopen(now time.Time, r *run, next bool) {
+	switch {
+	case r.beyond == nil:
+		return
+	case r.under.ID() != c.ledger.Head().Roster.ID():
+	case next:
+		c.shun(now, r.beyond, errors.New("it gave statements of another roster"))
+	default:
+		return
+	}
+	r.task, r.beyond = task{}, nil
 }
 
 // wakeReplay keeps the statements up to a number asked for, and their changes on the way.
@@ -140,7 +157,7 @@ func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
 			c.runs = slices.Insert(c.runs, i, r)
 		}
 		r := c.runs[i]
-		if r.entries == nil && n <= r.last {
+		if c.reopen(now, r, i == 0); r.entries == nil && r.beyond == nil && n <= r.last {
 			next = core.Earliest(next, c.askRun(now, r, n))
 		} else if e := r.entries; e != nil && e.large != nil {
 			if ahead += e.large.Changes.Size; i > 0 && ahead <= aheadBytes {
@@ -183,6 +200,10 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 			}
 			if e.checkpoint.Number <= c.ledger.Head().Number {
 				r.last = e.checkpoint.Number
+				return nil
+			}
+			if head := c.ledger.Head(); first > head.Number+1 && e.last.Roster != head.Roster.ID() {
+				r.beyond, r.under = s, head.Roster
 				return nil
 			}
 			if err := c.certify(e, c.ledger.Head().Roster, m.Certificate); err != nil {
