@@ -92,8 +92,10 @@ func TestStragglersHaveASlowSegmentBeforeItIsNamed(t *testing.T) {
 			n.sender.Receive(w.peer, &wire.Whole{Segment: transfer.Digest})
 		}
 	}
-	if !n.RunUntil(Retention/2, func() bool { return transfer.Arrived(n.Now()) }) {
-		t.Fatal("it may not be named")
+	for end := n.Now().Add(Retention / 2); !transfer.Arrived(n.Now()); n.Run(time.Millisecond) { // no event marks that moment
+		if n.Now().After(end) {
+			t.Fatal("it may not be named")
+		}
 	}
 	if lacking := n.lacking(data, aQuarter); len(lacking) > 0 {
 		t.Errorf("it may be named, and %d honest witnesses lack it", len(lacking))

@@ -26,17 +26,18 @@ type World struct {
 
 	now    atomic.Int64 // the time since start. A server's goroutines may read the clock while the world runs
 	nodes  map[core.Peer]*node
+	bursts map[arrival][]letter
 	events events
 	count  int
-	buffer []byte // for encoding
 }
 
 // New returns an empty world, at the start of a second.
 func New(seed uint64) *World {
 	return &World{
-		Path:  func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return m, 10 * time.Millisecond },
-		Rand:  rand.New(rand.NewPCG(seed, 0)),
-		nodes: map[core.Peer]*node{},
+		Path:   func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) { return m, 10 * time.Millisecond },
+		Rand:   rand.New(rand.NewPCG(seed, 0)),
+		nodes:  map[core.Peer]*node{},
+		bursts: map[arrival][]letter{},
 	}
 }
 
@@ -105,15 +106,19 @@ type node struct {
 }
 
 func (n *node) Send(m wire.Message, to ...core.Peer) {
-	data, err := wire.Append(n.world.buffer[:0], m)
-	if n.world.buffer = data; err != nil {
+	data, err := wire.Append(nil, m)
+	if err != nil {
 		panic(fmt.Sprintf("%s sent a message that nobody can read: %v", n.self, err))
 	}
 	if n.self.IsReplica() {
 		n.written += int64(wire.LaneOf(m).Cost(len(data)) * len(to))
 	}
 	for _, p := range to {
-		if m, delay := n.world.Path(n.self, p, m); m != nil {
+		read, err := wire.Decode(data) // a copy for each, so that nobody sees what another does to it
+		if err != nil {
+			panic(fmt.Sprintf("%s cannot read a message from %s: %v", p, n.self, err))
+		}
+		if m, delay := n.world.Path(n.self, p, read); m != nil {
 			n.world.deliver(n.self, p, m, delay)
 		}
 	}
@@ -142,10 +147,34 @@ func (w *World) Admitted(p core.Peer) []*cosign.Roster {
 	return nil
 }
 
+// An arrival is a moment at one machine.
+type arrival struct {
+	to core.Peer
+	at time.Time
+}
+
+type letter struct {
+	from core.Peer
+	m    wire.Message
+}
+
+// deliver hands over all that arrives at one moment before it wakes the machine, as a node's driver does with a burst.
 func (w *World) deliver(from, to core.Peer, m wire.Message, delay time.Duration) {
+	key := arrival{to, w.Now().Add(max(delay, 0))}
+	if w.bursts[key] = append(w.bursts[key], letter{from, m}); len(w.bursts[key]) > 1 {
+		return
+	}
 	w.after(delay, func() {
-		if n := w.nodes[to]; n != nil && n.machine != nil {
-			n.machine.Receive(from, m)
+		burst := w.bursts[key]
+		delete(w.bursts, key)
+		n := w.nodes[to]
+		for _, l := range burst {
+			if n == nil || n.machine == nil || w.nodes[to] != n { // a test's Path may kill it meanwhile
+				return
+			}
+			n.machine.Receive(l.from, l.m)
+		}
+		if w.nodes[to] == n {
 			w.Wake(to)
 		}
 	})
