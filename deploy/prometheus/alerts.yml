@@ -93,8 +93,12 @@ groups:
 
   - name: halden-authority
     rules:
+      # A replica that is down has no series, and counts as one that does not lead.
       - alert: HaldenNoLeader
-        expr: max without (instance) (halden_authority_leading) == 0
+        expr: >
+          max without (instance) (
+            halden_authority_leading or (0 * last_over_time(halden_authority_leading[7d]) and on (job, instance) up == 0)
+          ) == 0
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -130,3 +130,22 @@ tests:
         eval_time: 22m
         exp_samples:
           - {labels: '{alertname="HaldenNoLeader"}', value: 1}
+
+  - name: every replica dies
+    interval: 15s
+    input_series:
+      - {series: 'up{job="halden", instance="a"}', values: 1x20 0x100}
+      - {series: 'halden_authority_leading{job="halden", instance="a"}', values: 1x20 stale}
+      - {series: 'up{job="halden", instance="b"}', values: 1x60 0x60}
+      - {series: 'halden_authority_leading{job="halden", instance="b"}', values: 0x20 1x39 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="HaldenDown", instance="a"}', value: 1}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="HaldenDown", instance="a"}', value: 1}
+          - {labels: '{alertname="HaldenDown", instance="b"}', value: 1}
+          - {labels: '{alertname="HaldenNoLeader"}', value: 1}
