@@ -179,7 +179,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if _, err := io.Copy(io.Discard, export); err != nil {
 		return err
 	}
-	if _, err := toml.Decode(string(files[replicaConfig]), &c); err != nil {
+	if _, err := toml.NewDecoder(userfile.Decode(bytes.NewReader(files[replicaConfig]))).Decode(&c); err != nil {
 		return err
 	}
 	if _, sure := files[bySetting]; !sure && (c.Key != "authority.key" || c.Token != "token" || c.Roster != "roster") {

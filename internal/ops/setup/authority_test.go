@@ -67,6 +67,21 @@ func TestAnExportHasTheFilesThatTheConfigurationNames(t *testing.T) {
 	}
 }
 
+// F2669
+func TestAConfigurationInUTF16CanBeExported(t *testing.T) {
+	first, wide := replicaMachine(t), []byte{0xff, 0xfe}
+	path := filepath.Join(first.Dir("authority"), replicaConfig)
+	for _, b := range testnet.Must(os.ReadFile(path)) {
+		wide = append(wide, b, 0)
+	}
+	testnet.Must(0, os.WriteFile(path, wide, 0o600))
+	var export bytes.Buffer
+	testnet.Must(0, first.Export(&export))
+	if err := (Machine{Root: t.TempDir(), Log: io.Discard}).Replica(t.Context(), &export, "b.example:7400", ""); err != nil {
+		t.Error(err)
+	}
+}
+
 // F2252
 func TestAWitnessTakesNoPortOfAReplica(t *testing.T) {
 	m, n := replicaMachine(t), config.Node{Listen: ":7401", HTTP: "127.0.0.1:7480"}
