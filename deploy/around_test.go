@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -248,5 +251,26 @@ func TestKnotResolverValidatesUnderASignedParentWithoutAnAnchor(t *testing.T) {
 				t.Error(answer)
 			}
 		})
+	}
+}
+
+// F2667: Unbound doubles its wait for a silent server, by default up to two minutes.
+func TestUnboundSoonAsksAResolverThatWasLongAway(t *testing.T) {
+	prereq.Long(t)
+	need(t, "unbound", "unbound-control", "dig", "ldns-keygen")
+	t.Parallel()
+	s, control := newLightSite(t, "tld.", "unsigned", ""), filepath.Join(t.TempDir(), "s")
+	server := startUnbound(t, s.address, s.primary, fmt.Sprintf("remote-control: control-enable: yes control-interface: %q", control), `"."`, `"tld."`)
+	wait := regexp.MustCompile(`tld\. .* rto (\d+)`)
+	longest := 0
+	for i := range 100 {
+		go dns.Exchange(new(dns.Msg).SetQuestion(s.below(fmt.Sprint("n", i)), dns.TypeA), s.address)
+		time.Sleep(500 * time.Millisecond)
+		if m := wait.FindStringSubmatch(s.run("unbound-control", "-c", server.cmd.Args[3], "dump_infra")); m != nil {
+			longest = max(longest, must(strconv.Atoi(m[1])))
+		}
+	}
+	if longest == 0 || longest > 14000 {
+		t.Errorf("Unbound waits for up to %d ms", longest)
 	}
 }
