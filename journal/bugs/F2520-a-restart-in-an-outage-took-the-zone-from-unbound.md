@@ -10,8 +10,10 @@
 
 A busy zone is stored once a minute, so the mirror also has the changes since then, from which a start after a crash makes that zone again. Past 1 MiB of changes, the zone is stored before it is served. Meanwhile `/readyz` fails, and says that questions are answered: it used to say NOT SERVING.
 
+A model testing that found a gap: after a kill between the offer of a version and its serving, neither it nor the one before was taken. The mirror now names both for that time.
+
 **Cost.** While it catches up after a start, it answers from the last zone, as a copy would. Each version takes a write of up to 1 MiB to memory, and a larger change waits for the disk.
 
 **Still open.** Without `HALDEN_MIRROR`, Unbound gets SERVFAIL until the log is in reach. To answer from that disk could bring back a name that had been taken down. No folder that a restore cannot reach can be guessed for a program that is run by hand.
 
-**Tests.** `TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed` failed before. `TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound` is expected to fail.
+**Tests.** `TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed` and `TestACrashBetweenTwoZonesLeavesUnboundOne` failed before. `TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound` is expected to fail.

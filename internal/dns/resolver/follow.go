@@ -95,7 +95,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 		if err == nil && f.config.Every > 0 {
 			f.polled = head
 		}
-		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && (f.mirror.names(f.good) || f.stillNewest(ctx)) {
+		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && (f.good != nil && f.mirror.names(f.good.snapshot) || f.stillNewest(ctx)) {
 			f.show()
 		}
 		if err != nil {
@@ -223,15 +223,18 @@ func (f *follower) reach(at position) {
 func (f *follower) publish() {
 	if f.firstHead != 0 && f.at.Number >= f.firstHead {
 		f.show()
-	} else if f.kept.Load() != nil && f.vouch() {
+	} else if f.kept.Load() != nil && f.good != nil && f.vouch() {
 		f.kept.Store(f.good)
 	}
 }
 
 // vouch reports whether the mirror names the good zone or none, as it must before that is served.
 func (f *follower) vouch() bool {
-	f.layTrail()
-	err := f.mirror.note(f.good, f.resumable(f.good))
+	err := f.mirror.announce(f.good)
+	if err == nil {
+		f.layTrail()
+		err = f.mirror.note(f.good, f.resumable(f.good))
+	}
 	if err != nil {
 		f.config.Log.Error("cannot record a new zone in the mirror, and so cannot offer it; still trying", "reason", err)
 	}
@@ -246,8 +249,9 @@ func (f *follower) show() {
 	if f.refused == nil {
 		f.broken.Store(nil)
 	}
-	f.current.Store(v)
-	f.kept.Store(nil)
+	if f.current.Store(v); v != nil {
+		f.kept.Store(nil)
+	}
 	f.broken.Store(f.refused)
 	if f.serving() == nil || was != nil && was.snapshot.Root() == v.snapshot.Root() {
 		return

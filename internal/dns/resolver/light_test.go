@@ -188,7 +188,7 @@ func TestALightResolverClearsTheMirror(t *testing.T) {
 	r := run(t, config)
 	r.reaches(1)
 	r.stop()
-	if runLight(t, config).base.mirror.names(r.current.Load()) {
+	if runLight(t, config).base.mirror.names(r.current.Load().snapshot) {
 		t.Error("the mirror still names the whole copy")
 	}
 }

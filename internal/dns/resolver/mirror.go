@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/snapshot"
 )
 
 const (
 	mirrorFile   = "shown"
 	mirrorFormat = "halden-resolver-shown/v1"
+	nextFile     = "next"
+	nextFormat   = "halden-resolver-next/v1"
 )
 
 // A mirror names the zone that was last served at an address, in a folder that no restore reaches. So it can show
@@ -42,22 +46,57 @@ func (m *mirror) close() {
 	}
 }
 
-// names reports whether v is the zone that was last served.
-func (m *mirror) names(v *version) bool {
-	_, named := m.read(v)
-	return named
+// names reports whether no zone was served after s: it was the last, or was about to take the place of that.
+func (m *mirror) names(s *snapshot.Snapshot) bool {
+	last, root := m.load(mirrorFile, mirrorFormat), s.Root()
+	return len(last) >= len(root) &&
+		(bytes.HasPrefix(last, root[:]) || bytes.Equal(m.load(nextFile, nextFormat), slices.Concat(last[:len(root)], root[:])))
 }
 
-// read is [mirror.names], and also returns what was noted beside v.
-func (m *mirror) read(v *version) (serials []byte, named bool) {
+// load returns nil for a file that is absent or damaged.
+func (m *mirror) load(name, format string) []byte {
+	if m == nil {
+		return nil
+	}
+	sealed, _ := disk.ReadFile(m.folder, name)
+	data, err := disk.Unseal(format, sealed)
+	if err != nil {
+		return nil
+	}
+	return data
+}
+
+// replace writes a file, or failing that deletes it. It reports whether the file was written.
+func (m *mirror) replace(name, format string, data []byte) (bool, error) {
+	err := disk.WriteFile(m.folder, name, disk.Seal(format, data))
+	if err == nil {
+		return true, nil
+	}
+	if stays := m.folder.Remove(name); stays != nil {
+		return false, errors.Join(err, stays)
+	}
+	return false, nil
+}
+
+// announce has the mirror name v beside the zone that was last served, so that a crash may leave either on disk.
+// It must come before each [mirror.note]. After an error, v must not be served.
+func (m *mirror) announce(v *version) error {
 	if m == nil || v == nil {
-		return nil, false
+		return nil
 	}
 	root := v.snapshot.Root()
-	sealed, _ := disk.ReadFile(m.folder, mirrorFile)
-	data, err := disk.Unseal(mirrorFormat, sealed)
-	serials, named = bytes.CutPrefix(data, root[:])
-	return serials, named && err == nil
+	if bytes.HasPrefix(m.written, root[:]) {
+		return nil
+	}
+	last := m.load(mirrorFile, mirrorFormat)
+	_, err := m.replace(nextFile, nextFormat, slices.Concat(last[:min(len(last), len(root))], root[:]))
+	return err
+}
+
+// read reports whether v is the zone that was last served, and returns what was noted beside it.
+func (m *mirror) read(v *version) (serials []byte, named bool) {
+	root := v.snapshot.Root()
+	return bytes.CutPrefix(m.load(mirrorFile, mirrorFormat), root[:])
 }
 
 // note has the mirror name v, or failing that nothing. After an error, v must not be served.
@@ -71,16 +110,11 @@ func (m *mirror) note(v *version, serials []byte) error {
 	if bytes.Equal(m.written, data) {
 		return nil
 	}
-	m.written = data
-	err := disk.WriteFile(m.folder, mirrorFile, disk.Seal(mirrorFormat, data))
-	if err == nil {
-		return nil
+	written, err := m.replace(mirrorFile, mirrorFormat, data)
+	if m.written = nil; written {
+		m.written = data
 	}
-	m.written = nil
-	if stays := m.folder.Remove(mirrorFile); stays != nil {
-		return errors.Join(err, stays)
-	}
-	return nil
+	return err
 }
 
 // clear has the mirror name nothing, before answers are given that come from no whole zone.

@@ -85,3 +85,46 @@ func TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound(t *testing.T) {
 		t.Error("got", got)
 	}
 }
+
+// F2520: the resolver has served two zones since it stored one, and is killed at each step by which a third takes their place.
+func TestACrashBetweenTwoZonesLeavesUnboundOne(t *testing.T) {
+	for _, last := range []string{"offered", "announced", "on the trail", "stored"} {
+		l := newLog()
+		config := configFor(t, l, l.Serve(t))
+		config.Mirror = t.TempDir()
+		start := func() (*follower, func()) {
+			r := must(Open(config))
+			return newFollower(r), func() { r.port.Close(); r.mirror.close(); r.folder.Close() }
+		}
+		f, kill := start()
+		must(0, f.jump(t.Context(), true))
+		statements := f.client.Follow(f.at.Checkpoint)
+		l.Publish("remove a.", "advance .")
+		must(0, f.advance(t.Context(), statements))
+		l.Publish("add b. TXT x", "advance .")
+		f.good = f.admit(must(step(t.Context(), statements, f.at)), f.good)
+		if last != "offered" {
+			must(0, f.mirror.announce(f.good))
+		}
+		if last == "on the trail" {
+			f.layTrail()
+		} else if last == "stored" {
+			f.save()
+		}
+		kill()
+
+		f, kill = start()
+		if reply, err := f.resolve(must(snapshot.ParseName("a.")), dns.TypeTXT, false); err != nil || reply.Rcode != dns.RcodeNameError {
+			t.Fatalf("%s: %v, %v", last, reply, err)
+		}
+		if _, named := f.mirror.read(f.kept.Load()); !named {
+			t.Errorf("%s: the mirror would vouch for an earlier zone", last)
+		}
+		must(0, f.regain(t.Context()))
+		must(0, f.jump(t.Context(), true))
+		if v := f.serving(); v == nil || v.Number != 3 {
+			t.Errorf("%s: it goes on to serve %v", last, v)
+		}
+		kill()
+	}
+}

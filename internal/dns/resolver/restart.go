@@ -38,10 +38,28 @@ func newFollower(r *Resolver) *follower {
 		}
 	}
 	// BIND's copy outlasts a restart. Unbound has none, so it is answered at once.
-	if r.mirror.names(f.good) && (r.config.Policy == nil || f.markMeetsPolicy()) {
-		r.kept.Store(f.good)
+	if r.config.Policy == nil || f.markMeetsPolicy() {
+		r.kept.Store(f.lastServed())
 	}
 	return f
+}
+
+// lastServed returns the zone on disk, if the mirror shows that none was served after it, and otherwise nil.
+func (f *follower) lastServed() *version {
+	if f.at.snapshot == nil || !f.mirror.names(f.at.snapshot) {
+		return nil
+	}
+	v := f.good
+	if v == nil { // a later one was offered, and the crash came before that was served
+		if v = f.storedVersion(); v == nil {
+			return nil
+		}
+		v.survey(nil)
+	}
+	if _, last := f.mirror.read(v); !last && f.mirror.note(v, nil) != nil {
+		return nil
+	}
+	return v
 }
 
 // regain finds the zone that was last offered, unless there is a good one. After a crash

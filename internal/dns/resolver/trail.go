@@ -3,7 +3,6 @@ package resolver
 import (
 	"encoding/binary"
 
-	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
@@ -46,29 +45,24 @@ func (f *follower) layTrail() {
 	case f.mirror == nil || v == nil || f.trail.end == nil || f.trail.end.Root() == v.snapshot.Root():
 	case f.trail.extend(v.snapshot):
 		data, _ := binary.Append(nil, binary.BigEndian, v.header()) // cannot fail: its size is fixed
-		disk.WriteFile(f.mirror.folder, trailFile, disk.Seal(trailFormat, append(data, f.trail.changes...)))
+		f.mirror.replace(trailFile, trailFormat, append(data, f.trail.changes...))
 	default:
 		f.save()
 	}
 }
 
-// retrace returns the position of the zone that was last offered, if the trail leads there from stored, and otherwise stored.
+// retrace returns the position to which the trail leads from stored, if the mirror names its zone, and otherwise stored.
 func (f *follower) retrace(stored position) position {
 	f.trail = trail{end: stored.snapshot}
-	offered := f.served.state().Offered
-	if f.mirror == nil || stored.snapshot.Root() == offered.Root {
-		return stored
-	}
-	sealed, _ := disk.ReadFile(f.mirror.folder, trailFile)
-	data, _ := disk.Unseal(trailFormat, sealed)
+	data := f.mirror.load(trailFile, trailFormat)
 	var h header
 	n, err := binary.Decode(data, binary.BigEndian, &h)
-	if err != nil {
+	if err != nil || h.Number <= stored.Number {
 		return stored
 	}
 	s, err := stored.snapshot.Apply(data[n:])
 	at := h.position(stored.Origin, s)
-	if err != nil || s.Root() != offered.Root || h.Snapshot != offered.Root || !at.under(f.client.Mark()) {
+	if err != nil || s.Root() != h.Snapshot || !f.mirror.names(s) || !at.under(f.client.Mark()) {
 		return stored
 	}
 	f.trail = trail{s, data[n:]}
