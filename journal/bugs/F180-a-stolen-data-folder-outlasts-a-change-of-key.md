@@ -15,7 +15,7 @@ A replica has its key vouched for again at each start, so it can itself go back 
 One more file, which version 5 ignores, and one more signature at each start. A replica that makes a new key while its clock is behind the time when its last was vouched for is refused until its clock has passed that time, and up to 10 s more.
 A peer that has not heard the new key cannot know of it, and believes the old one for the rest of its week, as L9 says.
 
-**Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey`, `TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced` and `TestPeersRefuseTheKeyThatAnUpgradeHasReplaced` fail without the fix.
+**Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey`, `TestATransportKeyThatAnEarlierReleaseSavedIsReplaced` and `TestPeersRefuseTheKeyThatAnUpgradeHasReplaced` fail without the fix.
 `TestAReplicaCanGoBackToAnOlderKey` holds what it must not break. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.
 
 **Attack.** A second reader went through the orders of restarts, and found no saved key that outlasts a change, but for those of earlier releases.

@@ -12,7 +12,7 @@ import (
 
 // The roster lists no replicas, so each makes a transport key of its own, and the
 // authority's key vouches for that. It is asked at the start and once a day, and the transport never
-// holds it. A stolen transport key is of use for a week at most.
+// holds it. A transport key that its replica has given up is of use for a week at most.
 const (
 	credentialLasts = 7 * 24 * time.Hour
 	renewAfter      = 24 * time.Hour

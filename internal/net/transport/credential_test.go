@@ -57,7 +57,7 @@ func TestEachReplicaHasAKeyOfItsOwn(t *testing.T) {
 	b.await(t, a, stream(3))
 }
 
-func TestRestartsNeedNeitherTheSignerNorARoundTrip(t *testing.T) {
+func TestRestartsNeedNoRoundTrip(t *testing.T) {
 	t.Parallel()
 	address, dir, witnessDir := freeAddress(), t.TempDir(), t.TempDir()
 	c := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
@@ -69,15 +69,61 @@ func TestRestartsNeedNeitherTheSignerNorARoundTrip(t *testing.T) {
 	r.Close()
 	w.Close()
 
-	c.Authority = []crypto.Signer{hung{c.Authority[0], t}}
 	r, w = startIn(t, dir, c), startIn(t, witnessDir, wc)
 	r.with(w.self, func(*peer) {})
-	if _, keys := w.keyring.lookUp(r.id); len(keys) == 0 {
-		t.Error("the witness has forgotten the credential")
+	if w.keyring.heldFor(r.id).key != r.credential.Load().key {
+		t.Error("the witness has forgotten the credential, or the replica has another key")
 	}
 	w.Send(datagram(2), r.self)
 	r.await(t, w, datagram(2))
 	witness(t, 1).insist(t, r, datagram(3)) // and a newcomer can still be shown it
+}
+
+// The thief runs a copy of the folder in the replica's place, with a signer that only names the authority's key.
+func TestAStolenFolderSpeaksForNoReplica(t *testing.T) {
+	t.Parallel()
+	key := network.Authority.PrivateKey()
+	for name, signer := range map[string]crypto.Signer{"it fails": &absent{Signer: key}, "it hangs": hung{key, t}} {
+		t.Run(name, func(t *testing.T) {
+			address, dir, door := freeAddress(), t.TempDir(), replica(t)
+			c := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{key}}
+			r := startIn(t, dir, c)
+			r.insist(t, door, datagram(1))
+			awaitFile(t, dir, keyFile)
+			awaitFile(t, dir, credentialsFile)
+			believed := r.credential.Load().key
+			r.Close()
+			if holdsSeedOf(dir, believed) {
+				t.Error("the folder has the transport key")
+			}
+
+			c.Authority = []crypto.Signer{signer}
+			thief := startIn(t, dir, c)
+			thief.Send(stream(2), door.self)
+			for end := time.After(time.Second); ; {
+				select {
+				case d := <-door.Urgent():
+					if wire.KindOf(d.Message) == wire.KindOf(stream(2)) {
+						t.Fatal("the thief is heard")
+					}
+				case <-end:
+					return
+				}
+			}
+		})
+	}
+}
+
+// holdsSeedOf reports whether any 32 bytes of a file in dir are the seed of a key.
+func holdsSeedOf(dir string, key [ed25519.PublicKeySize]byte) bool {
+	for _, file := range testnet.Must(os.ReadDir(dir)) {
+		for data := testnet.Must(os.ReadFile(filepath.Join(dir, file.Name()))); len(data) >= ed25519.SeedSize; data = data[1:] {
+			if publicOf(data[:ed25519.SeedSize]) == key {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func TestAReplicaThatLostItsKeyLosesNoMessage(t *testing.T) {
@@ -164,49 +210,39 @@ func TestNoCopyOfAFolderOutlastsTheAuthoritysKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			address, dir, door := freeAddress(), t.TempDir(), replicaWith(t, present)
 			door.Admit(next, old)
-			var copies [][]byte // of the key's file, each from before the last start
 			for i, signers := range starts {
-				if data, _ := os.ReadFile(filepath.Join(dir, keyFile)); len(data) > 0 {
-					copies = append(copies, data)
-				}
 				r := startIn(t, dir, Config{Self: core.Replica(address), Listen: address, Authority: signers})
 				eventually(t, "it has a credential", func() bool { return !slices.Contains(r.credential.Load().endorsements, endorsement{}) })
-				if len(signers) == 1 {
-					awaitFile(t, dir, keyFile)
-				}
+				awaitFile(t, dir, keyFile)
 				if believed := door.keyring.offer(*r.credential.Load(), time.Now()); believed != (i > 0 || len(signers) > 1) {
 					t.Fatalf("start %d: believed is %v", i, believed)
 				}
-				for _, stolen := range copies {
-					var c credential
-					if wire.Unmarshal(stolen[ed25519.SeedSize:], &c) == nil && door.keyring.offer(c, time.Now()) {
-						t.Errorf("start %d: a copy has the new key's word", i)
-					}
-					if door.keyring.heldFor(r.id).key == c.key {
-						t.Errorf("start %d: the new key vouches for a transport key that was copied", i)
-					}
-				}
 				r.Close()
+				thief := startIn(t, dir, Config{Self: r.self, Listen: address, Authority: []crypto.Signer{retired}})
+				eventually(t, "the thief has a credential", func() bool { return thief.credential.Load().endorsements[0] != endorsement{} })
+				if door.keyring.offer(*thief.credential.Load(), time.Now()) {
+					t.Errorf("start %d: a copy has the new key's word", i)
+				}
+				if held := door.keyring.heldFor(r.id).key; held == thief.credential.Load().key || holdsSeedOf(dir, held) {
+					t.Errorf("start %d: the new key vouches for a transport key that a copy and the old key give", i)
+				}
+				thief.Close()
 			}
 		})
 	}
 }
 
-// Earlier releases had the new authority key vouch for the transport key from before, and saved that.
-func TestBugATransportKeyThatOutlastedAnEarlierChangeIsReplaced(t *testing.T) {
-	address, dir, present := freeAddress(), t.TempDir(), testnet.Generation(2, 1, 1).Authority.PrivateKey()
-	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
-	r := startIn(t, dir, config)
-	awaitFile(t, dir, keyFile)
-	stolen := r.readFile(keyFile)[:ed25519.SeedSize]
-	testnet.Must(0, r.endorse(0, present, time.Now()))
-	r.writeFile(keyFile, func() []byte { return slices.Concat(stolen, wire.Marshal(r.credential.Load())) })
-	r.Close()
-
-	config.Authority = []crypto.Signer{present}
-	if startIn(t, dir, config).credential.Load().key == publicOf(stolen) {
-		t.Error("it goes on with the transport key from before the change")
+// Earlier releases saved the transport key itself, and may have had a new authority key vouch for it.
+func TestATransportKeyThatAnEarlierReleaseSavedIsReplaced(t *testing.T) {
+	address, dir := freeAddress(), t.TempDir()
+	stolen, c := vouched(core.Replica(address), time.Now())
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, keyFile), slices.Concat(stolen, wire.Marshal(&c)), 0o600))
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, "transport.origin"), slices.Concat(c.key[:], network.Roster.AuthorityKey()), 0o600))
+	r := startIn(t, dir, Config{Self: c.peer(), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}})
+	if r.credential.Load().key == c.key {
+		t.Error("it goes on with that key")
 	}
+	eventually(t, "the key is gone", func() bool { return !holdsSeedOf(dir, c.key) })
 }
 
 // vouched returns a credential for a new key, as the authority made it at that time.
@@ -246,9 +282,10 @@ func TestAReplicaCanGoBackToAnOlderKey(t *testing.T) {
 	t.Parallel()
 	address, dir, w := freeAddress(), t.TempDir(), witness(t, 0)
 	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
-	seed, backup := vouched(config.Self, time.Now().Add(-2*time.Hour))
-	testnet.Must(0, os.WriteFile(filepath.Join(dir, keyFile), slices.Concat(seed, wire.Marshal(&backup)), 0o600))
-	testnet.Must(0, os.WriteFile(filepath.Join(dir, originFile), originOf(seed, config.Authority[0]), 0o600))
+	r := startIn(t, dir, config)
+	awaitFile(t, dir, keyFile)
+	backup := r.credential.Load()
+	r.Close()
 	_, ahead := vouched(config.Self, time.Now().Add(time.Hour))
 	_, later := vouched(config.Self, time.Now().Add(-time.Hour))
 	if !w.keyring.offer(ahead, time.Now()) || !w.keyring.offer(later, time.Now()) {
@@ -336,11 +373,8 @@ func (a *absent) Sign(r io.Reader, text []byte, o crypto.SignerOpts) ([]byte, er
 func TestAKeyThatWasGivenUpIsNotLeftInTheFolder(t *testing.T) {
 	t.Parallel()
 	address, dir := freeAddress(), t.TempDir()
-	config := Config{Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey()}}
-	r := startIn(t, dir, config)
-	awaitFile(t, dir, keyFile)
-	r.Close()
-	config.Authority = append(config.Authority, testnet.Generation(2, 1, 1).Authority.PrivateKey())
-	r = startIn(t, dir, config)
-	eventually(t, "the key is gone", func() bool { return len(r.readFile(keyFile)) == 0 })
+	seed, old := vouched(core.Replica(address), time.Now())
+	testnet.Must(0, os.WriteFile(filepath.Join(dir, keyFile), slices.Concat(seed, wire.Marshal(&old)), 0o600))
+	startIn(t, dir, Config{Self: old.peer(), Listen: address, Authority: []crypto.Signer{network.Authority.PrivateKey(), testnet.Generation(2, 1, 1).Authority.PrivateKey()}})
+	eventually(t, "the key is gone", func() bool { return !holdsSeedOf(dir, old.key) })
 }

@@ -1,26 +1,30 @@
 package transport
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// The transport's files spare a restarted node a round trip, and a restarted replica
-// the need for its signer. Whatever is in them is verified, and can be made or fetched
-// again, so they are not synced and a failure to write them is ignored.
+// The transport's files spare a restarted node a round trip. They hold no secret. Whatever is in them
+// is verified, and can be made or fetched again, so they are not synced and a failure to write them is ignored.
 const (
-	keyFile         = "transport.key"    // a replica's: the seed of its key, then its credential
-	originFile      = "transport.origin" // the public half of that key, then the authority's key under which it was made
-	credentialsFile = "credentials"      // of other replicas
+	keyFile         = "transport.key" // a replica's salt. Earlier releases kept the key itself there
+	credentialsFile = "credentials"   // of other replicas
+
+	saltSize = 16
+	// signerWait is how long a start waits for the signature that gives the replica its last key again.
+	signerWait = time.Second
 )
 
 func (t *Transport) readFile(name string) (data []byte) {
@@ -53,50 +57,53 @@ func (m *credentials) Code(c *wire.Codec) {
 // takeIdentity returns a replica's transport key, and keeps a credential for it until the
 // transport is closed.
 //
-// No copy of the folder may outlast a change of the authority's key. So a saved transport key
-// is used only with the one signer under which it was made. While there is a next signer, each
-// start makes a new transport key, and does not save it. Earlier releases kept the key through a
-// change, and noted no origin, so a key of theirs is replaced.
+// No copy of the folder may speak for the replica. So the key is only in memory, and comes from the
+// authority's signature of the folder's salt. While there is a next signer, it is drawn at each
+// start, or a thief of both the folder and the old key could make one that the next has vouched for.
 func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
-	changing := len(signers) != 1
-	seed, saved := make([]byte, ed25519.SeedSize), endorsement{}
-	if !changing {
-		saved = t.readIdentity(seed, signers[0])
+	salt := t.readFile(keyFile)
+	saved := len(salt) == saltSize
+	if !saved {
+		salt = random(saltSize)
 	}
-	endorsements := []endorsement{saved}
-	if saved == (endorsement{}) {
-		rand.Read(seed)
-		endorsements = make([]endorsement, len(signers))
-	}
-	t.credential.Store(&credential{string(t.self), publicOf(seed), endorsements})
-	save := func() {
-		if changing { // peers now refuse the saved key, with which an earlier release would go on
-			t.writeFile(keyFile, func() []byte { return nil })
-			return
+	seed := random(ed25519.SeedSize)
+	if len(signers) == 1 {
+		select {
+		case seed = <-t.seedFrom(signers[0], salt):
+		case <-time.After(signerWait):
 		}
-		t.writeFile(originFile, func() []byte { return originOf(seed, signers[0]) })
-		t.writeFile(keyFile, func() []byte { return slices.Concat(seed, wire.Marshal(t.credential.Load())) })
 	}
+	t.credential.Store(&credential{string(t.self), publicOf(seed), make([]endorsement, len(signers))})
+	// An earlier release's key stays until peers may have learned of this one, so that a rollback needs no signer.
+	save := sync.OnceFunc(func() {
+		if !saved {
+			t.writeFile(keyFile, func() []byte { return salt })
+		}
+	})
 	for i, signer := range signers {
 		go t.keepEndorsed(i, signer, save) // each on its own, for one may hang
 	}
 	return ed25519.NewKeyFromSeed(seed)
 }
 
-// readIdentity fills in the saved seed, and returns the signer's endorsement of it, if it was made under that signer.
-func (t *Transport) readIdentity(seed []byte, signer crypto.Signer) endorsement {
-	var saved credential
-	data := t.readFile(keyFile)
-	if n := copy(seed, data); wire.Unmarshal(data[n:], &saved) != nil || !bytes.Equal(t.readFile(originFile), originOf(seed, signer)) {
-		return endorsement{}
-	}
-	saved.name, saved.key = string(t.self), publicOf(seed) // what was signed for another no longer verifies
-	return saved.endorsedBy(signer.Public().(ed25519.PublicKey))
+// seedFrom yields the seed for a salt, or any seed if the signer fails. The signature is shown to nobody.
+func (t *Transport) seedFrom(signer crypto.Signer, salt []byte) <-chan []byte {
+	seed := make(chan []byte, 1)
+	go func() {
+		signature, err := signer.Sign(nil, fmt.Appendf(nil, "halden-transport-seed/v1\nreplica %q\nsalt %x\n", t.self, salt), crypto.Hash(0))
+		if err != nil {
+			signature = random(ed25519.SignatureSize)
+		}
+		hash := sha256.Sum256(signature)
+		seed <- hash[:]
+	}()
+	return seed
 }
 
-func originOf(seed []byte, signer crypto.Signer) []byte {
-	key := publicOf(seed)
-	return append(key[:], signer.Public().(ed25519.PublicKey)...)
+func random(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
 }
 
 func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
@@ -104,20 +111,17 @@ func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
 }
 
 // keepEndorsed looks every second, for the date may be set at any time, and no timer notices that.
-// It also renews at the start, and when a peer has refused the credential: the key may come from a backup,
-// or have been dated by a wrong clock, and peers change keys only on a newer word. Anyone can claim
-// a refusal, so that draws no write, and one signature in renewRefusedAfter.
+// It also renews when a peer has refused the credential: that may have been dated by a wrong clock, and peers
+// change keys only on a newer word. Anyone can claim a refusal, so that draws one signature in renewRefusedAfter.
 func (t *Transport) keepEndorsed(i int, signer crypto.Signer, save func()) {
-	var saved endorsement // by this process
-	var answered uint64   // of t.refusals
+	var answered uint64 // of t.refusals
 	for {
 		now, e, refusals := time.Now(), t.credential.Load().endorsements[i], t.refusals.Load()
-		due := !saved.madeWithin(renewAfter, now) || !e.madeWithin(renewAfter, now)
+		due := !e.madeWithin(renewAfter, now)
 		if due || refusals != answered && !e.madeWithin(renewRefusedAfter, now) {
 			if err := t.endorse(i, signer, now); err != nil {
 				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(e.left(now), 0).Round(time.Hour))
 			} else if answered = refusals; due {
-				saved = t.credential.Load().endorsements[i]
 				save()
 			}
 		}

@@ -108,21 +108,6 @@ func TestBugASiegeRefusesApprovalsUntilTheProposalIsRepeated(t *testing.T) {
 	n.must(inEffect(n.approve(r, 0, 0, next.Roster)))
 }
 
-// The thief has a dead replica's transport key and credential, and not the authority's key.
-func TestBugAStolenFolderGivesOrders(t *testing.T) {
-	if knownbug.Open(t, "F2455", "the thief's token is valid") {
-		return
-	}
-	n := newNetwork(t, 3)
-	leader, stolen, token := n.leader(), n.followers()[0], tokenOf("thief")
-	n.kill(stolen)
-	n.Run(20 * time.Second)
-	leader.Receive(stolen.peer, &wire.Order{Request: 1, Body: orders.Encode(&orders.AddToken{Token: token})})
-	if n.Run(2 * time.Second); len(testnet.Must(leader.Tokens())) > 0 {
-		t.Error("the thief's token is valid")
-	}
-}
-
 func TestBugReplicasThatReachFewWitnessesNeverClaim(t *testing.T) {
 	if knownbug.Open(t, "F1501", "the log stands still") {
 		return
