@@ -11,7 +11,7 @@
 // The life of a change:
 //
 //	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
-//	desk.go       the leader's gate takes it, or refusals.go remembers why not; turn.go gets a whole zone in
+//	desk.go       the leader's gate takes it, or refusals.go remembers why not, with standin.go; turn.go gets a whole zone in
 //	secured.go    it is said to be waiting once most replicas have saved it
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick

@@ -89,6 +89,8 @@ type request struct {
 	forms        []intake.Print // see [Submission]
 	raisesSerial bool           // likewise
 	conflicts    bool           // see [wire.Forward]
+	unbound      wire.Attempt   // of another form, which a refusal must bind too before it is told; or zero
+	refusal      error          // the one that waits for that, or nil
 
 	deadline time.Time     // when an outcome that is not final becomes the answer
 	sendAt   time.Time     // when it is next sent
@@ -180,7 +182,7 @@ func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 	switch c := r.backlog.Find(q.change.ID); {
 	case number != 0 && slices.ContainsFunc(q.forms, holder.IsOf):
 		return true, nil
-	case number != 0 && (!r.isOldKey(q.change.ID) || r.runsOldRelease(r.leader())):
+	case number != 0 && !r.isOldKey(q.change.ID):
 		return true, errKeyUsed
 	case number != 0: // the key may be forgotten before the last copy comes, so the leader must refuse them all
 		q.conflicts = true
@@ -290,7 +292,8 @@ func (r *Replica) forward(changes []*request) {
 			m, size = &wire.Forward{Sent: m.Sent}, 0
 		}
 		m.RaisesSerial, m.Conflicts = q.raisesSerial, q.conflicts
-		m.Changes, size = append(m.Changes, q.change), size+intake.WireSize(&q.change)
+		sent := r.toForward(q)
+		m.Changes, size = append(m.Changes, sent), size+intake.WireSize(&sent)
 	}
 	if len(m.Changes) > 0 {
 		r.sendToLeader(m)
@@ -337,8 +340,9 @@ func (r *Replica) onVerdict(m *wire.Verdict) {
 	q := r.inbox.byNumber[m.Request]
 	switch {
 	case q == nil || r.peers.When(m.Echo, requestTimeout).IsZero():
+	case q.order == nil && m.Outcome >= wire.Invalid:
+		r.onRefusal(q, errorOf(m))
 	case q.order == nil:
-		r.counters.Refused += uint64(rank(m.Outcome >= wire.Invalid))
 		r.end(q, errorOf(m))
 	case q.verdict == nil || q.verdict.Outcome == wire.InEffect:
 		q.verdict = m

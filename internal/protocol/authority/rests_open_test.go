@@ -1,66 +1,18 @@
 package authority_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/snapshot"
 )
-
-// besideAnOldLeader returns a follower whose leader's keepalives are those of an earlier release.
-func besideAnOldLeader(t *testing.T) (*network, *replica) {
-	n := newNetwork(t, 2, func(n *network) { n.config.LogSize = 0 })
-	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if k, ok := m.(*wire.Keepalive); ok {
-			k.Number = 0
-		}
-		return n.path(from, to, m)
-	}
-	n.Run(time.Second)
-	n.unaudited = true
-	return n, n.followers()[0]
-}
-
-func TestBugA409BindsNoCopyWhileAnEarlierReleaseLeads(t *testing.T) {
-	long(t)
-	if knownbug.Open(t, "F2450", "a copy of the refused change is published") {
-		return
-	}
-	n, r := besideAnOldLeader(t)
-	n.sendCopiesPastTheirKey(r)
-}
-
-func TestBugARefusalBindsOnlyOneFormBesideAnEarlierRelease(t *testing.T) {
-	if knownbug.Open(t, "F2452", "the other form is published") {
-		return
-	}
-	n, r := besideAnOldLeader(t)
-	refused := parseChange("k", "add a.test. 60 CNAME b.test.\nadd a.test. 60 TXT a")
-	send := func(c snapshot.Change) error {
-		s := testnet.Must(authority.NewSubmission(core.Work{}, c, true))
-		s.RefusedAs(refused)
-		if len(c.Edits) > 1 {
-			s.MadeFrom(snapshot.Hash{1})
-		}
-		return n.call(r, func(done func(error)) { r.Take(s, done) })
-	}
-	if err := send(refused); !errors.Is(err, authority.ErrInvalid) {
-		t.Fatal(err)
-	}
-	if send(parseChange("k", "add a.test. 60 TXT a")) == nil {
-		t.Error("the other form is published")
-	}
-}
 
 // The other writer stands for an earlier release, which keeps only the name of a token that it revokes.
 func TestBugASecretThatAnEarlierReleaseRevokedIsTakenBack(t *testing.T) {

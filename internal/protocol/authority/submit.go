@@ -2,7 +2,6 @@ package authority
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/gate"
@@ -33,7 +32,7 @@ type Submission struct {
 	entry        wire.Change    // what goes to the leader
 	data         []byte         // if the entry names it by digest
 	forms        []intake.Print // of the entry, and then of whatever else the same request may have been made into
-	refusedAs    wire.Attempt   // or zero
+	twin         twin           // or zero
 	raisesSerial bool           // see [wire.Forward]
 }
 
@@ -70,9 +69,9 @@ func (s *Submission) Or(c snapshot.Change) {
 	s.forms = append(s.forms, intake.PrintOf(snapshot.AppendChange(nil, c)))
 }
 
-// RefusedAs notes the form by which a refusal binds every copy of the request, whichever form that takes.
-func (s *Submission) RefusedAs(c snapshot.Change) {
-	s.refusedAs = intake.AttemptOf(intake.PrintOf(snapshot.AppendChange(nil, c)).Fingerprint, s.entry.Force)
+// RefusedWith notes another form that a copy of the request may take, so that a refusal binds both. advances says that it is the one which advances the serial.
+func (s *Submission) RefusedWith(c snapshot.Change, advances bool) {
+	s.twin = twin{intake.AttemptOf(intake.FingerprintOf(snapshot.AppendChange(nil, c)), s.entry.Force), advances}
 }
 
 // Sum tells the change from others with its ID: see [Replica.Supplanted].
@@ -151,10 +150,6 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 	if s.FirstAge > 0 {
 		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)
 	}
-	// Earlier releases know a refusal only by the form that was submitted.
-	if s.refusedAs != (wire.Attempt{}) && !slices.ContainsFunc(r.others, r.runsOldRelease) &&
-		!slices.ContainsFunc(r.orders().Refusals, func(e orders.Refusal) bool { return e.Attempt == s.entry.Attempt }) {
-		q.change.Attempt = s.refusedAs
-	}
+	r.chooseAttempt(q, s.twin)
 	r.addChange(q)
 }
