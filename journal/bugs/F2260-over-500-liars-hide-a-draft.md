@@ -6,6 +6,21 @@
 
 **Cause.** 264 of 400 keepers meet every claim in an honest witness only up to 500 liars. 1,400 keepers would do so up to 799.
 
+**Fix.** Every draft is lodged on a threshold: [`lodging.go`](../../internal/protocol/authority/paxos/lodging.go). Two things made that much cheaper than in the first try below.
+After a slow lodging all are asked twice at once, as in a round, and then left to answer. And those whose answers should just make up the threshold are asked first.
+A panel now serves only for checks. Wide claims and firm ballots stay, since they guard against a leader of an earlier release.
+
+**Cost.** Simulated, with 2,000 witnesses, one run each. Every witness syncs every draft, where a fifth did.
+
+| | a panel | a threshold | the same, in any order |
+| --- | --: | --: | --: |
+| `steady`, median wait in ms | 279 | 283 | 303 |
+| its leader's messages, KiB and ms of CPU a statement | 2,957, 2,314, 133 | 4,682, 3,449, 198 | |
+| `a-replica-away-in-the-worst-round`: worst wait, and late ticks of 12 | 2,873, none | over 3,300, 2 | 3,028, 4 |
+| `failover-after-a-lodging-on-slow-paths`, of 9 | 2,782, none | 3,831, 5 | 3,873, 3 |
+
+So the worst round has lost its slack, which is now part of [F330](F330-lodging-in-the-worst-round.md). Three asks at once made 5 ticks of 12 late, by up to 290 ms. A third ask after 240 or 500 ms, and not 900, made 6 and 2 late.
+
 **Tried.** Lodging every draft on a threshold is one constant, and would also delete wide claims, firm ballots and the wait for stragglers. These are simulated waits in ms, with 2,000 witnesses, one run each.
 
 | scenario | a panel: median, worst | a threshold | a threshold, begun 900 ms before the tick on slow paths |
@@ -36,6 +51,4 @@ That costs little on an ordinary day, but the same scenario is still late:
 The second row misses by 42 ms, so a quicker round would pay for it. [The patch](../lodging-on-1300.patch) has the first row's lodging, and not the claim's side.
 A claimant cannot do better alone: a draft that 799 liars hide looks just like no draft, 500 dead witnesses and two dead replicas.
 
-**Tests.** `TestBugAThirdOfTheWitnessesHideADraftFromAnEmptyReplica` is expected to fail.
-
-**Still open.** If over a quarter of a roster of more than 100 lie, and a new leader hears no replica that has the last draft, it can stamp a second statement at that number. No second certificate comes of it, but there is evidence, and the log may stop.
+**Tests.** `TestAThirdOfTheWitnessesHideNoStampFromAnEmptyReplica` and `TestADraftIsLodgedOnAThresholdWhateverTheReplicasHave`.

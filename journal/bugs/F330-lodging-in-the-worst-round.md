@@ -31,4 +31,6 @@ has one again, of 150 ms. `TestBugARosterThatWasWithdrawnDoesNotTakeOffice` had 
 **With one consensus,** and [a head start of 200 ms](../a-hundred-milliseconds-off-the-wait.md), both of those scenarios turn on luck: 12 seeds of the second, with 500 witnesses, take 2.6 to 2.8 s, where 9 of them took 3.6 to 3.7. That is only because the draft now leaves sooner before the paths turn. With 2,000 witnesses it took 2.8 s on one build and 3.8 on the next.
 `failover-after-an-early-turn` moves the turn with it, takes 3.7 s with all 12 seeds, and is the one that CI expects to fail. A lodging, a round, a hand-down, a second round and the holders do not fit in 3 s on those paths, whatever the head start.
 
-**Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. Later ones are on time. Nothing is lost, and there is nothing to do.
+**Since [F2260](F2260-over-500-liars-hide-a-draft.md)'s fix** a threshold must keep each draft, and the sum is 2,970 ms. `a-replica-away-in-the-worst-round` and `failover-after-a-lodging-on-slow-paths` are expected to fail again.
+
+**Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. On those paths about one in six of the later ones is late too. Nothing is lost, and there is nothing to do.

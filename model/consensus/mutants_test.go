@@ -236,3 +236,15 @@ func TestEveryRuleHasAMutant(t *testing.T) {
 		}
 	}
 }
+
+// F2260: the limit many-liars-cost-a-second-stamp is gone once no leader lodges on a panel.
+func TestManyLiarsCostNoSecondStampWithoutPanels(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	w := scenes["many-liars"].world
+	w.rules = design
+	w.panelSuffices = func(*run, uint8, uint8) bool { return false }
+	if v := w.search(twoStamps); v.broken != 0 {
+		t.Errorf("it happens that %v\n%s", v.broken, w.story(w.shorten(v.moves, v.broken)))
+	}
+}

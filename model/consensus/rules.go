@@ -233,6 +233,7 @@ func readmits(g *leader, recalled, serial uint8) bool {
 func askedInTime(g *leader) bool { return g.found.orders.recall.compare(g.knew) <= 0 }
 
 // Rule 14: a panel is enough only for a draft that most of the listed replicas have. A world without them allows it always.
+// That is the rule of earlier releases, beside which a leader must be right. This one always waits for a threshold.
 func panelSuffices(r *run, l, n uint8) bool {
 	return r.standbys == 0 || 2*r.countReplicas(l, func(s standing) bool { return s.drafts >= n }) > r.standbys
 }

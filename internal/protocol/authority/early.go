@@ -24,7 +24,7 @@ const (
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	g := r.leading
-	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= slowPaths, min(max(r.quorumTrip(), g.term.MayTake()), usualHeadStart)
+	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= slowPaths, min(max(r.quorumTrip(), g.term.Takes()), usualHeadStart)
 	if slow {
 		headStart = lead
 	}

@@ -58,7 +58,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		}
 	}
 	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
-	if !goesOn {
+	if term.Quickest = r.root.Quickest; !goesOn {
 		g = r.beginLeading(term, f)
 	}
 	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil
@@ -173,7 +173,7 @@ func (r *Replica) lead() {
 	r.tendBook()
 	r.keepTime()
 	r.tendFollowers()
-	r.due(g.term.Tend(r.replicas(), func(message []byte) []byte { return r.sign(g.term.Roster, message) }, r.noteLodged))
+	r.due(g.term.Tend(func(message []byte) []byte { return r.sign(g.term.Roster, message) }, r.noteLodged))
 	r.collect()
 	r.tendVerdicts()
 	r.sender().Waiting(r.waitingSince())

@@ -222,7 +222,7 @@ func TestAPlanThatWasNeverLodgedDoesNotDisplaceTheStatementThatWasStamped(t *tes
 func TestThePanelOfKeepersIsLargeEnough(t *testing.T) {
 	for _, size := range []int{7, 20, 400, 500, 2000, 10000} {
 		roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: (size*7 + 9) / 10}
-		panel, needed := paxos.KeepersNeeded(roster)
+		panel, needed := paxos.CheckPanel(roster)
 		if p := drawsAtLeast(needed, panel, size/4+size-roster.Threshold, size); p > 1e-6 {
 			t.Errorf("of %d witnesses, %d of %d are needed, and are all useless with probability %g", size, needed, panel, p)
 		}

@@ -8,7 +8,6 @@ import (
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -16,7 +15,7 @@ func TestThePanelSuitsEveryThreshold(t *testing.T) {
 	for _, size := range []int{101, 400, 401, 500, 2000, 10000} {
 		for threshold := size/2 + 1; threshold <= size; threshold += size / 100 {
 			roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: threshold}
-			panel, needed := paxos.KeepersNeeded(roster)
+			panel, needed := paxos.CheckPanel(roster)
 			liars, wide := 2*threshold-size-1, paxos.Wide(roster)
 			if p := drawsAtLeast(needed, panel, max(min(size/4, liars)+size-threshold, liars+size-wide), size); p > 5e-6 {
 				t.Fatalf("with %d of %d, a claim misses a draft on %d of %d with probability %g", threshold, size, needed, panel, p)
@@ -52,12 +51,9 @@ func TestALoneReplicaConfirmsOrdersUnderAHighThreshold(t *testing.T) {
 	n.must(n.addToken("alice"))
 }
 
-// Of 120 witnesses, 40 lie, where signing survives 47. With 27 others they are the 67 that lodge a draft.
-func TestBugAThirdOfTheWitnessesHideADraftFromAnEmptyReplica(t *testing.T) {
+// Of 120 witnesses, 40 lie, where signing survives 47. The draft reaches them and 27 others, who are enough for a check.
+func TestAThirdOfTheWitnessesHideNoStampFromAnEmptyReplica(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, "F2260", "equivocated at number") {
-		return
-	}
 	n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(120, 84) })
 	n.untilPhase(500 * time.Millisecond)
 	r, stamped := n.replicas[0], len(n.stamped)
@@ -73,5 +69,6 @@ func TestBugAThirdOfTheWitnessesHideADraftFromAnEmptyReplica(t *testing.T) {
 	}
 	n.start(r)
 	n.Run(10 * time.Second) // the network fails the test at a second stamp
+	n.publishes(3, 5*time.Second)
 	n.unaudited = true
 }

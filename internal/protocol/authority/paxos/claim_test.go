@@ -395,7 +395,7 @@ func TestWhenAClaimIsFirmAndWhenItWaitsForStragglers(t *testing.T) {
 func TestTheNumbersOfTheRules(t *testing.T) {
 	for size, want := range map[int][3]int{20: {14, 20, 14}, 100: {70, 100, 70}, 400: {339, 400, 221}, 2000: {1699, 400, 264}} {
 		roster := &cosign.Roster{Witnesses: make([]cosign.Witness, size), Threshold: size * 7 / 10}
-		if panel, needed := KeepersNeeded(roster); [3]int{Wide(roster), panel, needed} != want {
+		if panel, needed := CheckPanel(roster); [3]int{Wide(roster), panel, needed} != want {
 			t.Errorf("of %d, %d are wide, and %d of %d lodge", size, Wide(roster), needed, panel)
 		}
 	}

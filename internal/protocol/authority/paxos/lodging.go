@@ -10,12 +10,16 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// No stamp leaves until its statement is lodged: so many witnesses keep it as a draft, with its payload, that any claim hears an honest one.
+// No stamp leaves until its statement is lodged: a threshold of witnesses keep it as a draft, with its payload, so any claim hears an honest one.
 const (
 	// The first three asks are askEvery apart, and together reach 99 in 100 on the worst able paths. Later gaps are up to four times that.
 	askEvery = 60 * time.Millisecond
 	// No ask is repeated while answers come at a pace that is enough within flowsWithin of those gaps. See [Term.isFlowing] for eagerFor.
 	flowsWithin, eagerFor = 8, 8
+	// After a lodging of slowLodging, over [smallRoster] witnesses are asked two or three times at first, and then left up to longestTrip to answer.
+	slowLodging, longestTrip = 6 * askEvery, 900 * time.Millisecond
+	// One more witness is asked early for every spareKeeper that are needed, since packets are lost and some are slow.
+	spareKeeper = 12
 	// A panel that has been asked this often in vain is drawn again.
 	asksPerPanel = 12
 	// overdue is when those who have yet to keep a draft are shown as absent.
@@ -38,19 +42,17 @@ type lodging struct {
 	askAt  time.Time // when the panel is next asked
 	began  time.Time // when it first was; or zero
 
-	copiedAt time.Time // since when that plan is copied; or zero
-
-	panel    []int         // those whose word counts, by index in the roster
-	everyone bool          // the panel is not enough, so all are asked
-	asked    int           // how often
-	chased   cosign.Set    // the witnesses that have had to be asked again
-	keepers  cosign.Set    // the witnesses that have said that they keep the draft
-	counted  int           // how many of those there were at the last look
-	waited   bool          // a repeat has been put off
-	news     bool          // one has, since they were last counted
-	enoughAt time.Time     // since when enough of the panel have; or zero
-	done     bool          // every later claim will find it
-	took     time.Duration // from began until the last keeper that answered by itself. Only if that is long are the paths slow
+	panel   []int         // those whose word counts, by index in the roster: for a draft, all
+	unsent  []core.Peer   // whom the last ask has yet to reach, since the link was full
+	asked   int           // how often
+	chased  cosign.Set    // the witnesses that have had to be asked again
+	keepers cosign.Set    // the witnesses that have said that they keep the draft
+	counted int           // how many of those there were at the last look
+	waited  bool          // a repeat has been put off
+	news    bool          // one has, since they were last counted
+	enough  bool          // enough of the panel have
+	done    bool          // every later claim will find it
+	took    time.Duration // from began until the last keeper that answered by itself. Only if that is long are the paths slow
 
 	couriers int             // how many have been sent
 	carried  map[errand]bool // the answers that they have yet to bring
@@ -87,18 +89,10 @@ func (t *Term) Lodging() bool { return len(t.lodgings) > 0 }
 // Takes returns how long the last lodging took, or longer if one has been under way for longer.
 func (t *Term) Takes() time.Duration { return max(t.lastTook, t.Waited()) }
 
-// MayTake returns how long the next lodging may well take. That is an eighth more if its panel is another sample of the roster.
-func (t *Term) MayTake() time.Duration {
-	if len(t.Roster.Witnesses) > panelSize {
-		return t.Takes() * 9 / 8
-	}
-	return t.Takes()
-}
-
 // Waited returns for how long the witnesses have been asked for something that they have yet to give.
 func (t *Term) Waited() (longest time.Duration) {
 	for _, o := range t.lodgings {
-		if !o.done && !o.began.IsZero() && (o.enoughAt.IsZero() || !o.copiedAt.IsZero()) {
+		if !o.done && !o.began.IsZero() && !o.enough {
 			longest = max(longest, t.env.Clock.Now().Sub(o.began))
 		}
 	}
@@ -120,20 +114,17 @@ func (t *Term) Check(since time.Time) {
 
 // Tend goes on with the lodgings, and returns when there will be more to do. It tells lodged how long each took that is now done.
 // sign returns nil until a signature is ready.
-func (t *Term) Tend(listed []core.Peer, sign func([]byte) []byte, lodged func(number uint64, took time.Duration)) time.Time {
+func (t *Term) Tend(sign func([]byte) []byte, lodged func(number uint64, took time.Duration)) time.Time {
 	now, next := t.env.Clock.Now(), core.Never
 	for _, o := range append(slices.Clip(t.lodgings), t.check) {
 		if o == nil || o.done {
 			continue
 		}
-		if o.copiedAt.IsZero() && t.Copied(o.serial) {
-			o.copiedAt = now
-		}
-		if !t.isLodged(o, listed, now) && (o.enoughAt.IsZero() || !o.copiedAt.IsZero()) {
-			next = core.Earliest(next, t.ask(o, listed, sign, now))
+		if !t.isLodged(o) {
+			next = core.Earliest(next, t.ask(o, sign, now))
 			continue
 		}
-		if o.done = !o.copiedAt.IsZero(); !o.done {
+		if o.done = t.Copied(o.serial); !o.done {
 			continue // the witnesses have done their part
 		}
 		if o.began.After(t.witnessed) {
@@ -150,25 +141,34 @@ func (t *Term) Tend(listed []core.Peer, sign func([]byte) []byte, lodged func(nu
 	return next
 }
 
-// isLodged reports whether a threshold keep o's draft, or enough of its panel where that suffices.
-func (t *Term) isLodged(o *lodging, listed []core.Peer, now time.Time) bool {
-	if o.news && o.enoughAt.IsZero() {
-		_, missing := KeepersNeeded(t.Roster)
+// quorum returns how many witnesses are asked for o, and how many of those must answer.
+func (t *Term) quorum(o *lodging) (panel, needed int) {
+	if o.number == 0 {
+		return CheckPanel(t.Roster)
+	}
+	return len(t.Roster.Witnesses), keepersNeeded(t.Roster)
+}
+
+// isLodged reports whether enough of o's panel have answered.
+func (t *Term) isLodged(o *lodging) bool {
+	if o.news && !o.enough {
+		_, missing := t.quorum(o)
 		for _, i := range o.panel {
 			if o.keepers.Has(i) {
 				missing--
 			}
 		}
-		if missing <= 0 {
-			o.enoughAt = now
-		}
+		o.enough = missing <= 0
 	}
 	o.news = false
-	return !o.enoughAt.IsZero() && (o.number == 0 || t.panelSuffices(o.serial, listed)) || o.keepers.Count() >= t.Roster.Threshold
+	return o.enough
 }
 
 // ask sends o to those who have yet to keep it, if that is due.
-func (t *Term) ask(o *lodging, listed []core.Peer, sign func([]byte) []byte, now time.Time) time.Time {
+func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Time {
+	if len(o.unsent) > 0 {
+		return t.send(o)
+	}
 	if now.Before(o.askAt) {
 		return o.askAt
 	}
@@ -185,41 +185,82 @@ func (t *Term) ask(o *lodging, listed []core.Peer, sign func([]byte) []byte, now
 	if o.began.IsZero() {
 		o.began = now
 	}
-	if size, _ := KeepersNeeded(t.Roster); o.asked%asksPerPanel == 0 {
+	if size, _ := t.quorum(o); o.asked%asksPerPanel == 0 {
 		o.panel, o.news = t.env.Rand.Perm(len(t.Roster.Witnesses))[:size], true
+		t.arrange(o)
 	}
-	hopeless := !IsMost(t.countListed(listed, func(*Copy) bool { return true }), len(listed))
-	o.everyone = o.everyone || o.number > 0 && (hopeless || !o.enoughAt.IsZero() && min(now.Sub(o.enoughAt), now.Sub(o.copiedAt)) > askEvery)
 	silent := slices.DeleteFunc(slices.Clone(o.panel), o.keepers.Has)
-	if o.everyone {
-		silent = slices.Collect(o.keepers.Complement(len(t.Roster.Witnesses)).All())
-	}
-	var peers []core.Peer
 	for _, i := range silent {
-		if peers = append(peers, core.Witness(t.Roster, i)); o.asked%asksPerPanel > 0 {
+		if o.unsent = append(o.unsent, core.Witness(t.Roster, i)); o.asked%asksPerPanel > 0 {
 			o.chased.Add(i)
 		}
 	}
-	if o.number == 0 {
-		t.pacer.Send(&wire.AskAdmits{Ballot: t.Ballot, Nonce: o.Nonce}, peers...)
-	} else if t.pacer.Send(new(o.Lodge), peers...); now.Sub(o.began)-o.took >= couriersAfter {
+	o.askAt, o.asked = now.Add(t.pause(o, len(silent))), o.asked+1
+	next := t.send(o)
+	if o.number > 0 && now.Sub(o.began)-o.took >= couriersAfter {
 		t.sendCouriers(o, silent)
 	}
-	wait := askEvery << min(o.asked/2, 2)
-	if len(peers) > panelSize || o.number == 0 {
-		wait = 4 * askEvery // most answers are on their way, and the link has other work
+	return next
+}
+
+// arrange puts first those whose answers should just make up a threshold, then the nearer, and then the rest. To ask thousands takes tens of milliseconds.
+func (t *Term) arrange(o *lodging) {
+	if len(o.panel) <= panelSize || o.number == 0 || t.Quickest == nil {
+		return
 	}
-	o.askAt, o.asked = now.Add(wait), o.asked+1
+	near, _ := t.Quickest(t.Roster.Threshold + t.Roster.Threshold/spareKeeper)
+	place := make(map[int]int, len(near))
+	for i, witness := range near {
+		place[witness] = i + 1
+	}
+	slices.SortStableFunc(o.panel, func(a, b int) int { return place[b] - place[a] })
+}
+
+// send goes on with an ask as far as the link has room, and returns when there will be more to do.
+func (t *Term) send(o *lodging) time.Time {
+	var m wire.Message = new(o.Lodge)
+	if o.number == 0 {
+		m = &wire.AskAdmits{Ballot: t.Ballot, Nonce: o.Nonce}
+	}
+	priority := pacer.Draft
+	if o.asked > 1 && len(o.panel) > panelSize {
+		priority = pacer.Change // thousands of repeats would hold up the round before
+	}
+	for len(o.unsent) > 0 {
+		if !t.pacer.Ready(priority) {
+			return t.pacer.ReadyAt(priority)
+		}
+		count := min(len(o.unsent), panelSize)
+		t.pacer.Send(m, o.unsent[:count]...)
+		o.unsent = o.unsent[count:]
+	}
 	return o.askAt
+}
+
+// pause returns the time from an ask of so many witnesses to the next. While hundreds of answers are on their way, repeats would only make work.
+func (t *Term) pause(o *lodging, asked int) time.Duration {
+	atOnce := 2
+	if asked <= panelSize {
+		atOnce++ // luck counts for more among fewer
+	}
+	switch slow := o.number > 0 && t.lastTook >= slowLodging; {
+	case o.number > 0 && asked <= smallRoster:
+		return askEvery << min(o.asked/2, 2)
+	case slow && o.asked+1 < atOnce:
+		return askEvery
+	case slow && o.asked+1 == atOnce:
+		return min(t.lastTook, longestTrip)
+	}
+	return 4 * askEvery
 }
 
 // isFlowing reports whether answers come so fast that a repeat would only make work. If such a lodging needs one
 // after all, packets are being lost, and the next ones do not wait.
 func (t *Term) isFlowing(o *lodging) bool {
-	_, needed := KeepersNeeded(t.Roster)
+	_, needed := t.quorum(o)
 	have := o.keepers.Count()
 	gained := have - o.counted
-	if o.counted = have; o.number <= t.eagerTo || o.everyone || !o.enoughAt.IsZero() {
+	if o.counted = have; o.number <= t.eagerTo {
 		return false
 	}
 	flowing := gained > 0 && gained*flowsWithin >= needed-have

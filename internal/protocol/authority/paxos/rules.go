@@ -15,14 +15,13 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 const (
-	// panelSize witnesses are drawn for each draft.
+	// panelSize witnesses are drawn for each check.
 	panelSize = 400
-	// A roster of up to smallRoster lodges on a threshold, so that every claim is wide. In a larger one, that many answers take too long on poor paths.
+	// In a roster of up to smallRoster a check takes a threshold, and every claim is wide.
 	smallRoster = 100
 	// stragglersFor is five more questions, and the longest round trip of a witness that is able.
 	stragglersFor = 1500 * time.Millisecond
@@ -31,12 +30,13 @@ const (
 // Rule 3: a claim needs the answers of a threshold of witnesses, with no time-out. An answer counts only once the leader has all that it names.
 func claimIsDone(roster *cosign.Roster, counted int) bool { return counted >= roster.Threshold }
 
-// It is wide if the witnesses that it has missed, and all the liars that signing survives, could not lodge a draft.
+// It is wide if the witnesses that it has missed, and all the liars that signing survives, could not pass a check.
+// Nor could they lodge a draft for a leader of an earlier release, which took a check's panel for that.
 func isWide(roster *cosign.Roster, counted int) bool { return counted >= Wide(roster) }
 
 // Wide returns how many answers make a claim wide: 1,699 of 2,000.
 func Wide(roster *cosign.Roster) int {
-	if panel, needed := KeepersNeeded(roster); panel == len(roster.Witnesses) && needed == roster.Threshold {
+	if panel, needed := CheckPanel(roster); panel == len(roster.Witnesses) && needed == roster.Threshold {
 		return roster.Threshold
 	}
 	return len(roster.Witnesses) - unfound(roster) + mostLiars(roster)
@@ -45,7 +45,7 @@ func Wide(roster *cosign.Roster) int {
 // mostLiars is how many signing survives: 799 of 2,000.
 func mostLiars(roster *cosign.Roster) int { return 2*roster.Threshold - len(roster.Witnesses) - 1 }
 
-// unfound is how many may keep a draft in vain: a quarter that lie, and all beyond a threshold, whom a claim may miss.
+// unfound is how many may admit a ballot that is outbid: a quarter that lie, and all beyond a threshold, whom a claim may miss.
 // Under a high threshold it is more, so that a claim which misses 15% is still wide.
 func unfound(roster *cosign.Roster) int {
 	n := len(roster.Witnesses)
@@ -59,11 +59,14 @@ func needsStragglers(wide, renews, heardMost bool) bool { return !wide && !(rene
 // had adopted all that may have been stamped, and such a draft could undo a revocation. Those of version 6 hide none.
 func hides(writer, draft wire.Ballot) bool { return !writer.IsOld() && writer.Above(draft) }
 
-// Rule 7: a draft is lodged once more of its panel keep it than can be among the [unfound], by 4.75 standard
-// deviations. That is 264 of 400, which 1,100 of 2,000 are one time in a million.
+// Rule 7: a draft is lodged once a threshold keep it. Every claim then hears one of those who is honest, among all the liars that signing survives.
+func keepersNeeded(roster *cosign.Roster) int { return roster.Threshold }
+
+// CheckPanel returns how many witnesses are asked whether they admit a ballot, and how many must: more than can be
+// among the [unfound], by 4.75 standard deviations. That is 264 of 400, which 1,100 of 2,000 are one time in a million.
 //
-// A panel must also be able to do with its share of a threshold. If none can do both, the draft is lodged on a threshold.
-func KeepersNeeded(roster *cosign.Roster) (panel, needed int) {
+// A panel must also be able to do with its share of a threshold. If none can do both, a check takes a threshold.
+func CheckPanel(roster *cosign.Roster) (panel, needed int) {
 	n := len(roster.Witnesses)
 	share := min(float64(unfound(roster))/float64(n), 1)
 	for n > smallRoster && panel < n {
@@ -103,12 +106,7 @@ func hasSucceeded(set []wire.Member, promised int, newest, ballot wire.Ballot) b
 // Rule 13: a claim that finds a recall of which it did not know when it asked must ask everybody again.
 func askedInTime(knew wire.Rank, found wire.Edition) bool { return !found.Recall.Above(knew) }
 
-// Rule 14: a panel is enough only for a draft that processes of the set have on disk at most of the listed replicas.
-func (t *Term) panelSuffices(serial uint64, listed []core.Peer) bool {
-	return IsMost(t.countListed(listed, func(c *Copy) bool { return c.Saved >= serial }), len(listed))
-}
-
-// Only a firm ballot confirms an order or tells a refusal. No lower one can lodge a draft after its claim.
+// Rule 14: only a firm ballot confirms an order or tells a refusal. No lower one can lodge a draft after its claim, whichever release it runs.
 func isFirm(wide, heardMost bool) bool { return wide || heardMost }
 
 // IsMost reports whether some are over half of all.

@@ -21,6 +21,9 @@ type Term struct {
 	Adopted uint64 // the last statement when the claim ended
 	Lodged  uint64 // every statement up to here was stamped before, or is lodged under this ballot. None above is stamped
 
+	// Quickest, unless it is nil, lists so many of the nearest witnesses, nearest first. It decides only the order of the asks.
+	Quickest func(count int) ([]int, time.Duration)
+
 	env       core.Env
 	pacer     *pacer.Pacer
 	set       []*Copy       // of each of Set

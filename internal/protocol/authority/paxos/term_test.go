@@ -67,7 +67,7 @@ func (g *led) copied(serial uint64, saved bool, by ...wire.Member) {
 
 func (g *led) run(d time.Duration) {
 	for end := g.b.Now().Add(d); ; g.b.Run(10 * time.Millisecond) {
-		if g.Tend(listed, g.b.sign, func(uint64, time.Duration) {}); !g.b.Now().Before(end) {
+		if g.Tend(g.b.sign, func(uint64, time.Duration) {}); !g.b.Now().Before(end) {
 			return
 		}
 	}
@@ -143,31 +143,12 @@ func TestADraftIsStampedOnceItAndAllBeforeItAreLodged(t *testing.T) {
 	g.mayStampUpTo(2)
 }
 
-func TestAPanelIsEnoughForADraftThatMostReplicasHaveOnDisk(t *testing.T) {
-	g := newBench(t, 2000).lead(members...)
-	g.draft()
-	g.copied(1, true, members[:2]...)
-	if g.run(0); len(g.asked[1]) != 400 {
-		t.Fatalf("%d were asked", len(g.asked[1]))
-	}
-	answer := g.asked[1][g.lodgings[0].panel[0]]
-	for i, strangers := 0, 0; strangers < 1000; i++ {
-		if _, asked := g.asked[1][i]; !asked {
-			g.HearLodged(i, &answer)
-			strangers++
-		}
-	}
-	g.keep(1, 263)
-	g.mayStampUpTo(0)
-	g.keep(1, 264)
-	g.mayStampUpTo(1)
-}
-
-func TestAnyOtherDraftIsLodgedOnAThreshold(t *testing.T) {
+func TestADraftIsLodgedOnAThresholdWhateverTheReplicasHave(t *testing.T) {
 	prereq.Long(t)
 	b := newBench(t, 2000)
 	strangers := []wire.Member{members[0], {Name: "@d", Life: 4}, {Name: "@e", Life: 5}}
 	for name, c := range map[string]struct{ set, inMemory, onDisk []wire.Member }{
+		"on every disk":         {members, nil, members},
 		"in memory":             {members, members, members[:1]},
 		"outside the set":       {members[:1], nil, members},
 		"at unlisted processes": {strangers, nil, strangers},
@@ -177,17 +158,34 @@ func TestAnyOtherDraftIsLodgedOnAThreshold(t *testing.T) {
 		g.draft()
 		g.copied(1, false, c.inMemory...)
 		g.copied(1, true, c.onDisk...)
-		g.run(0)
-		g.keep(1, 400)
-		g.run(500 * time.Millisecond)
-		g.keep(1, 1000)
-		g.mayStampUpTo(0)
-		for count := 1001; g.lodgings[0].keepers.Count() < 1399; count++ {
-			g.keep(1, count)
-		}
+		g.run(200 * time.Millisecond)
+		g.keep(1, 1399)
 		g.mayStampUpTo(0)
 		g.keep(1, 1400)
 		g.mayStampUpTo(1)
+	}
+}
+
+func TestACheckCountsOnlyItsPanel(t *testing.T) {
+	g := newBench(t, 2000).lead(members...)
+	g.b.Run(time.Second)
+	since := g.b.Now()
+	g.copied(0, true, members[:2]...)
+	g.Check(since)
+	if g.run(0); len(g.asked[0]) != 400 {
+		t.Fatalf("%d were asked", len(g.asked[0]))
+	}
+	answer := g.asked[0][g.check.panel[0]]
+	for i, strangers := 0, 0; strangers < 1000; i++ {
+		if _, asked := g.asked[0][i]; !asked {
+			g.HearLodged(i, &answer)
+			strangers++
+		}
+	}
+	for count, want := range []bool{false, true} {
+		if g.keep(0, 263+count); g.Checked(listed).Before(since) == want {
+			t.Errorf("with %d answers, that it is checked is %v", 263+count, !want)
+		}
 	}
 }
 
@@ -273,10 +271,10 @@ func TestACheckNeedsMostOfTheSetAndEitherAPanelOrEveryReplica(t *testing.T) {
 
 func TestAPanelThatIsAskedInVainIsDrawnAgain(t *testing.T) {
 	g := newBench(t, 2000).lead(members...)
-	g.draft()
-	g.copied(1, true, members...)
-	if g.run(5 * time.Second); len(g.asked[1]) <= 400 {
-		t.Errorf("%d were asked", len(g.asked[1]))
+	g.b.Run(time.Second)
+	g.Check(g.b.Now())
+	if g.run(5 * time.Second); len(g.asked[0]) <= 400 {
+		t.Errorf("%d were asked", len(g.asked[0]))
 	}
 }
 
