@@ -6,14 +6,17 @@
 
 **Cause.** The repeat gave the token a new nonce, and the revocation struck the old one.
 
-**Weighed.** Give the two orders the other way round, and it is F2009. No message crosses the cut, so only clocks can tell the stories apart, and without them one order must win in both.
-The confirmed one does, since the other's operator is told to repeat the command until it succeeds. To go by clocks needs a time in each token, which changes the format of the orders, and a wrong clock would then undo a confirmed order.
-To say "in effect" only if every replica follows would withhold that answer in any outage with one replica down.
+Give the two orders the other way round, and it is F2009. No message crosses the cut, so only clocks can tell the stories apart. Without them, one side must withhold its answer.
+
+**Fix.** A leader calls a revocation or a withdrawal "in effect" only if no rival had begun when it came: every listed replica has followed since, or a check has passed. So that answer is always true.
+Otherwise most replicas obey the order all the same, the answer is a plain 503 that says so, and what a rival has confirmed wins.
+
+**Cost.** In an outage of the witnesses with a replica out of touch, `token revoke` and `roster withdraw` fail after their time-out, and not at once.
+
+**Tried.** The other side can withhold its answer: a leader without half of the replicas confirms no repeat and no approval ([the patch](../no-repeat-by-a-minority.patch)). The revocation then holds.
+But a `token add` that was under way when two replicas were cut off could never succeed at the third, and one replica is promised to be enough.
 
 **Tried, and taken out** (0ccc5c14 has it). Nonces became dates, which needs no new format, and a revocation also struck any older token of its name. That passed this bug's test.
 Within half an hour a tester had lost confirmed tokens to it in two ways: a late copy of a revocation was dated by its arrival, and two replicas shared a fast clock. That is worse than this bug.
-To confirm a repeat only with most of the replicas needs no clock, but a lone replica could then take no approval.
 
-**Tests.** `TestALateCopyOfARevocationDoesNotHitTheNextToken` holds the first of those. `TestBugARepeatBeyondACutUndoesALaterRevocationThatIsInEffect` is expected to fail.
-
-**Still open.** A revocation or withdrawal that is "in effect, but not yet safe" is lost if a replica beyond a cut has meanwhile confirmed that token or proposal again, or an approval of it. Repeat the command until it succeeds.
+**Tests.** `TestNothingIsCalledInEffectThatAReplicaBeyondACutHasOutranked` fails without the fix. `TestALateCopyOfARevocationDoesNotHitTheNextToken` holds a story that broke the first attempt.

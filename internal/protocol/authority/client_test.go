@@ -174,3 +174,8 @@ func (n *network) audit() {
 		n.t.Error("the snapshot is not that of the acknowledged changes, in order")
 	}
 }
+
+// mayBeOutranked reports whether err says that most replicas obey a revocation, and that another may undo it.
+func mayBeOutranked(err error) bool {
+	return errors.Is(err, authority.ErrUnavailable) && !errors.Is(err, authority.ErrNotSafe) && err.Error() == authority.ErrMayBeOutranked.Error()
+}

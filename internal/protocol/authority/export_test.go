@@ -56,3 +56,5 @@ func (r *Replica) LacksBatchOf(id [16]byte) bool {
 	it := r.blobs.find(c.Stored)
 	return it == nil || it.data == nil
 }
+
+var ErrMayBeOutranked = errMayBeOutranked

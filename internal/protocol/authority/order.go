@@ -140,8 +140,10 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 		}
 		return e.Roster == present, r.admitsProposal(e.From, e.Roster)
 	case *orders.Withdraw:
-		d.after = r.leading.strays
+		d.after, d.strikes = r.leading.strays, true
 		return false, r.admitsProposal(e.From, cosign.Hash{})
+	case *orders.RevokeToken:
+		d.strikes = true
 	case *orders.Approve:
 		if r.handingOver() && e.Roster == r.top().Roster.ID() && !r.orders().Approved(e.Witness) {
 			return false, errWaiting // nothing is written behind a handover, so it succeeds once that is published

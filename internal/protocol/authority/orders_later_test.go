@@ -9,7 +9,6 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -87,7 +86,7 @@ func TestAWithdrawalThatIsHeldUpDoesNotUndoALaterRepeatOfTheProposal(t *testing.
 }
 
 // The third replica goes on alone, and knows the token only by its first nonce.
-func TestARevocationThatIsInEffectHoldsThoughTheTokenWasJustRepeated(t *testing.T) {
+func TestARevocationThatMostReplicasObeyHoldsThoughTheTokenWasJustRepeated(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	n.restartFromTheState()
@@ -95,7 +94,9 @@ func TestARevocationThatIsInEffectHoldsThoughTheTokenWasJustRepeated(t *testing.
 	r, far := n.leader(), n.followers()[0]
 	n.leaveAlone(far)
 	n.must(inEffect(n.call(r, func(done func(error)) { r.AddToken(tokenOf("alice"), done) })))
-	n.must(inEffect(n.call(r, func(done func(error)) { r.RevokeToken("alice", done) })))
+	if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); !mayBeOutranked(err) {
+		t.Fatal(err)
+	}
 	n.drop = nil
 	n.Run(5 * time.Second)
 	n.hasTokens()
@@ -156,18 +157,36 @@ func TestOrdersThatLackTheSealOfAnEmptyAgentAreTakenOver(t *testing.T) {
 	}
 }
 
-func TestBugARepeatBeyondACutUndoesALaterRevocationThatIsInEffect(t *testing.T) {
-	if knownbug.Open(t, "F2343", `the tokens are \[alice\]`) {
-		return
+// Two replicas are cut off from the third and from the witnesses. The third confirms something, and the two are then told to undo it.
+func TestNothingIsCalledInEffectThatAReplicaBeyondACutHasOutranked(t *testing.T) {
+	t.Parallel()
+	revoke := func(n *network, r *replica) error {
+		return n.call(r, func(done func(error)) { r.RevokeToken("alice", done) })
 	}
-	n := newNetwork(t, 3)
-	n.must(n.addToken("alice"))
-	old, _, _ := n.deposeTwo()
-	n.must(n.addToken("alice"))
-	if inEffect(n.call(old, func(done func(error)) { old.RevokeToken("alice", done) })) == nil {
-		n.drop = nil
-		n.Run(5 * time.Second)
-		n.hasTokens()
+	withdraw := func(n *network, r *replica) error { return n.proposeAt(r, nil) }
+	for name, c := range map[string]struct {
+		confirm func(*network, *cosign.Roster) error
+		undo    func(*network, *replica) error
+	}{
+		"the token":    {func(n *network, _ *cosign.Roster) error { return n.addToken("alice") }, revoke},
+		"the proposal": {func(n *network, next *cosign.Roster) error { return n.proposeAt(n.leader(), next) }, withdraw},
+		"an approval":  {func(n *network, next *cosign.Roster) error { return n.approve(n.leader(), 0, 0, next) }, withdraw},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, withRealKeys)
+			next := n.successor(n.keys.Authority).Roster
+			n.must(n.addToken("alice"))
+			n.must(n.proposeAt(n.leader(), next))
+			old, _, _ := n.deposeTwo()
+			n.must(c.confirm(n, next))
+			if err := c.undo(n, old); !mayBeOutranked(err) {
+				t.Errorf("the two say: %v", err)
+			}
+			n.drop = nil
+			n.Run(5 * time.Second)
+			n.hasTokens("alice")
+			n.must(c.undo(n, old))
+		})
 	}
 }
 

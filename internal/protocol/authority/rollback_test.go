@@ -54,7 +54,8 @@ func TestAConfirmationWaitsForTheWitnesses(t *testing.T) {
 			for range 2 {
 				n.silenceWitnesses()
 				for _, r := range n.running() {
-					if err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) }); err != authority.ErrNotSafe {
+					err := n.call(r, func(done func(error)) { r.RevokeToken("alice", done) })
+					if all := len(n.running()) == replicas; all && err != authority.ErrNotSafe || !all && !mayBeOutranked(err) {
 						t.Errorf("%s, an order with no witnesses: %v", r.peer, err)
 					}
 				}

@@ -32,7 +32,7 @@ func TestAWipedReplicaLowersNoBarForAConfirmation(t *testing.T) {
 			if err := n.confirm(leader, c); !errors.Is(err, authority.ErrUnavailable) {
 				t.Errorf("with a bare majority and no witnesses: %v", err)
 			}
-			if err := revoke(); err != authority.ErrNotSafe {
+			if err := revoke(); !mayBeOutranked(err) {
 				t.Errorf("an order with a bare majority: %v", err)
 			}
 			n.drop = nil

@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -41,6 +42,7 @@ type debt struct {
 	refusal *refusal // must be safe and fresh, or nil
 	file    bool     // the witnesses must keep the proposed roster
 	after   uint64   // this statement must be published
+	strikes bool     // it is a revocation or a withdrawal, which no rival may have outranked
 
 	asker
 	echo          time.Duration // of the request's last copy
@@ -154,14 +156,32 @@ func (r *Replica) tendVerdicts() {
 				d.refusal.toldAt = r.head.Number
 			}
 			r.tell(d.asker, d.echo, d.outcome)
-		case d.refusal == nil && !d.inEffect && d.version <= inEffect:
+		case d.refusal != nil || d.inEffect || d.version > inEffect:
+		case !d.strikes || !checked.Before(d.since) || r.allFollowSince(d.since):
 			d.inEffect = true
 			r.tell(d.asker, d.echo, ErrNotSafe)
+		case r.now.Sub(d.since) > requestTimeout*3/4:
+			d.inEffect = true
+			r.tell(d.asker, d.echo, errMayBeOutranked)
+		default:
+			unchecked = d.since
 		}
 	}
 	if !unchecked.IsZero() {
 		r.check(unchecked)
 	}
+}
+
+// A replica that has gone on alone may have confirmed the same token or proposal again. No clock can tell
+// whether that was before the order or after it, so what is confirmed wins.
+var errMayBeOutranked = fmt.Errorf("%w: the order is not yet safe: most replicas obey it, but too few witnesses answer, and a replica that is out of touch may undo it. Repeat it until it succeeds", ErrUnavailable)
+
+// allFollowSince reports whether every listed replica has admitted the leader's ballot since some time.
+func (r *Replica) allFollowSince(t time.Time) bool {
+	return !slices.ContainsFunc(r.others, func(p core.Peer) bool {
+		c := r.leading.term.Copy(p)
+		return c == nil || c.Followed.Before(t)
+	})
 }
 
 // check brings about a check that is no older than some time. It asks a panel only if the replicas cannot settle that, or have not in a round trip.
