@@ -9,10 +9,8 @@ It also stood still without a restart, on starved cores: a successor renews its 
 since a courier could otherwise have drafts left out.
 
 **Attack.** At first claims were carried while the log moved, too. Two replicas that reached two witnesses of seven then deposed the third every 13 s. So the witnesses must now show that the log stands still,
-which takes direct answers from about half of them. `TestNoCourierDeposesALeaderThatPublishes` holds that.
+which takes direct answers from over a quarter of them. One of those is honest, and fewer could not hold a certificate, with or without a restart. `TestNoCourierDeposesALeaderThatPublishes` holds that.
 
 **Cost.** Such a claim takes 3 s more. Orders and batches still need a threshold of direct answers. Earlier releases neither carry a claim nor answer one that is carried.
 
-**Tests.** `TestReplicasRestartWhileOnlyCouriersReachAThreshold` and `TestACourierThatAltersAClaimBringsNoAnswerThatCounts`.
-
-**Still open.** Replicas that reach under about half of the witnesses directly send no couriers. By reading, they could not have a head held either, since holders are asked only directly. `TestBugReplicasThatReachFewWitnessesNeverClaim` is expected to fail.
+**Tests.** `TestReplicasRestartWhileOnlyCouriersReachAThreshold`, `TestReplicasThatReachFewWitnessesClaimByCouriers` and `TestACourierThatAltersAClaimBringsNoAnswerThatCounts`.

@@ -4,10 +4,11 @@
 
 **Cause.** Replicas without a leader take approvals only for [a petition](F1420-a-thief-who-outbids-leaves-no-leader.md), and only a proposal or a withdrawal begins one.
 
-**Fix.** The rule stays, since a proposal on a replica's disk may have been withdrawn. The refusal and the guide now say to repeat `halden roster propose`. Earlier approvals still count.
+**Fix.** An approval begins a petition too, if most replicas are in touch, all their claims are outbid, and their plan proposes a new key. With enough approvals they shut the thief out, and their claim then finds whether the roster is still proposed.
 
-**Cost.** The change of the key waits for that command. So `siege-and-a-sum`, which first tries without it, counts as broken.
+That roster may have been withdrawn, so such a petition is nobody's word that there is a thief. It overrules no orders and no list of replicas.
+If the claim finds later orders that lack the next key's seal, it waits, and the status asks for `halden roster propose`: only the operator can tell a thief's orders from confirmed ones ([F2261](F2261-a-thiefs-orders-across-a-restart.md)).
 
-**Test.** `TestARosterFromBeforeASiegeIsProposedAgainAndKeepsItsApprovals`.
+**Cost.** In such a siege `halden roster proposal --stopped` shows the roster of the replicas' disks, which may have been withdrawn since.
 
-**Still open.** In a siege, approvals are refused until the proposal is repeated. `TestBugASiegeRefusesApprovalsUntilTheProposalIsRepeated` is expected to fail.
+**Tests.** `TestARosterFromBeforeASiegeGetsItsApprovalsAndTakesOffice` and `TestApprovalsAloneCallNoOrdersAThiefs`.

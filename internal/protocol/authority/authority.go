@@ -433,6 +433,7 @@ func (r *Replica) chores() {
 	r.watchDNSSEC()
 	if r.leading != nil {
 		r.tendOffers()
+		r.tendPause()
 	}
 	r.peers.Alert = r.stuck()
 	r.tendUnrest()

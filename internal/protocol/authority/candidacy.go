@@ -119,7 +119,7 @@ func (r *Replica) considerStanding() {
 	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || r.isMeeting() || !r.mayBegin() {
 		return
 	}
-	if listed && r.hasMajority() || r.mayBreakSiege() || r.standsStill(stillFor) {
+	if listed && r.hasMajority() && !r.mayBeOutdone() || r.mayBreakSiege() || r.standsStill(stillFor) {
 		r.beginClaim()
 	}
 }
@@ -222,7 +222,7 @@ func (r *Replica) considerRenewal() {
 		r.stepDown("it has a successor")
 	case outbid && slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Head > r.top().Number }):
 		r.stepDown("another leader has published")
-	case outbid && !r.hasMajority():
+	case outbid && (!r.hasMajority() || r.mayBeOutdone()):
 		r.stepDown("a higher ballot holds it up")
 		r.defeated()
 	case r.now.Before(c.notBefore):

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
@@ -15,6 +16,43 @@ const (
 	carryAfter, carryEvery = 3 * time.Second, time.Second
 	perCourier             = 8
 )
+
+// Orders and batches take no courier. So a leader that needs them pauses now and then, if a replica is out of touch which may not:
+// that one claims only while the log stands still.
+const pauseFor, pauseEvery = 4 * time.Second, time.Minute
+
+// needsCouriers reports whether this replica leads by their help.
+func (r *Replica) needsCouriers() bool { return r.leading != nil && r.leading.term.ByCouriers }
+
+// mayBeOutdone reports whether this replica hears too few witnesses directly, and cannot ask every other whether it does better.
+func (r *Replica) mayBeOutdone() bool {
+	return len(r.inTouch()) < len(r.others) && (r.needsCouriers() || r.poll.earlier > 0 && r.poll.answers() < r.poll.enough)
+}
+
+// leaderMayBeOutdone is that of the leader. Its standbys then poll, so that they know their own reach before they stand.
+func (r *Replica) leaderMayBeOutdone() bool {
+	n, inTouch := r.peers.Last(r.leader())
+	return inTouch && !n.Greeted && len(r.inTouch()) < len(r.others)
+}
+
+// tendPause is one of a leader's chores.
+func (r *Replica) tendPause() {
+	g := r.leading
+	waits := slices.ContainsFunc(r.backlog.Waiting(), (*intake.Change).IsBatch) ||
+		!g.book.isSafe() && slices.ContainsFunc(g.verdicts.debts, func(d *debt) bool { return d.version > g.book.safe })
+	switch {
+	case !waits || !r.mayBeOutdone() || r.stalledFor() > restampEvery:
+		g.wantingSince = time.Time{}
+	case g.wantingSince.IsZero():
+		g.wantingSince = r.now
+	case r.now.Sub(g.wantingSince) > EscrowTimeout && r.now.Sub(g.pausedAt) > pauseEvery:
+		r.env.Log.Warn("this replica pauses the log, because it hears too few witnesses for an order or a large change, and one that is out of touch may do better")
+		g.pausedAt = r.now
+	}
+}
+
+// pauses reports whether the leader drafts nothing just now.
+func (r *Replica) pauses() bool { return r.now.Sub(r.leading.pausedAt) < pauseFor && r.mayBeOutdone() }
 
 // carrying is a claim's progress with that.
 type carrying struct {

@@ -1,9 +1,11 @@
 package authority_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/prereq"
@@ -105,5 +107,60 @@ func TestNoCourierDeposesALeaderThatPublishes(t *testing.T) {
 	n.Run(20 * time.Second)
 	if n.publishes(3, 4*time.Second); n.leader() != far || far.Status().Counters.TermsLed != 1 {
 		t.Error("the third has lost the lead")
+	}
+}
+
+// Six witnesses of twenty are the fewest that can hold a certificate.
+func TestReplicasThatReachFewWitnessesClaimByCouriers(t *testing.T) {
+	n := newNetwork(t, 3, knownTwenty)
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from.IsReplica() && n.seated(to, 6, 20) || to.IsReplica() && n.seated(from, 6, 20)
+	}
+	n.publishes(3, 15*time.Second)
+	n.kill(n.replicas...)
+	n.start(n.replicas...)
+	n.publishes(cosign.Window, 30*time.Second)
+}
+
+// Two replicas reach 13 of the 20 witnesses, and are cut off from a third that reaches all.
+func TestALeaderByCouriersLetsInOneThatCanDoMore(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	for _, what := range []string{"a batch", "an order"} {
+		t.Run(what, func(t *testing.T) {
+			for seed := range uint64(6) {
+				n := newSeeded(t, seed+1, 3, knownTwenty)
+				n.publishes(8, 30*time.Second)
+				far := n.replicas[0]
+				if far == n.leader() {
+					far = n.replicas[1]
+				}
+				cut := func(a, b core.Peer) bool {
+					return a.IsReplica() && a != far.peer && (b == far.peer || n.seated(b, 13, 20))
+				}
+				n.drop = func(from, to core.Peer, _ wire.Message) bool { return cut(from, to) || cut(to, from) }
+				if seed%2 == 1 { // the third comes only once the two have settled
+					n.kill(far)
+					n.Run(15 * time.Second)
+					n.start(far)
+				}
+				n.publishes(3, 15*time.Second)
+				batch := n.largeChange("b")
+				n.await(40*time.Second, what, func() bool {
+					return slices.ContainsFunc(n.replicas, func(r *replica) bool {
+						if n.Run(100 * time.Millisecond); what == "a batch" {
+							return n.confirm(r, batch) == nil
+						}
+						return n.call(r, func(done func(error)) { r.AddToken(tokenOf("alice"), done) }) == nil
+					})
+				})
+				terms := far.Status().Counters.TermsLed
+				if n.publishes(88, 90*time.Second); !far.Status().Leading || far.Status().Counters.TermsLed != terms {
+					t.Errorf("with seed %d, the third has lost the lead again", seed+1)
+				}
+				n.drop = nil
+				n.recovers()
+			}
+		})
 	}
 }

@@ -27,7 +27,7 @@ const (
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
-		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted(),
+		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted() && !r.needsCouriers(),
 		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: r.hasNextKey(),
 	}
 	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {

@@ -57,6 +57,10 @@ func (r source) isThiefs(l *wire.Label, f *paxos.Findings) (thiefs, sure bool) {
 		return false, true
 	}
 	vouches, sure := r.seals.NextVouches(r.Roster.Origin, l)
+	if petitioned && sure && !vouches && !r.siege.isOrdered() && !(planned && r.isForeign(l, f)) {
+		r.complain(`somebody without the authority's next key has written orders: if that was a thief, repeat "halden roster propose"`)
+		return false, false
+	}
 	return !vouches, vouches || sure && r.allHaveAnswered(f)
 }
 

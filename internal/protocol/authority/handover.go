@@ -93,17 +93,18 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	return h, r.next, nil
 }
 
-// Without a leader, only the operator can say that a proposal on the replicas' disks has not been withdrawn.
+// While somebody else leads, only the operator can say that a proposal on the replicas' disks has not been withdrawn.
 var errProposeAgain = fmt.Errorf(`%w: no replica can lead, so none knows whether the roster is still proposed: the authority's operator must repeat "halden roster propose"`, ErrUnavailable)
 
 // knowsProposal returns an error unless r.next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
 	p := r.orders().Proposal
-	if p != nil && !r.Serving() && r.Besieged() && !r.isPetitioned() {
+	stands := p != nil && (r.isPetitioned() || r.siege.outbid && r.next != nil && r.next.Authority != r.head.Roster.Authority)
+	if p != nil && !r.Serving() && r.Besieged() && !stands {
 		return errProposeAgain
 	}
-	if !r.Serving() && !(r.isPetitioned() && p != nil) || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+	if !r.Serving() && !stands || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
 		return errCatchingUp
 	}
 	return nil

@@ -26,6 +26,9 @@ type issuer struct {
 
 	opensAt   time.Time // see [Replica.firstDraftAt]
 	claimedAt time.Time // when it began to lead; zero if that was by a hand-down
+
+	wantingSince time.Time // since when something has waited for direct paths that it lacks; or zero
+	pausedAt     time.Time // see [pauseFor]
 }
 
 // keepTime issues a statement if one is due, and sends ahead the changes of the next.
@@ -51,7 +54,7 @@ func (r *Replica) issue(tick int64) {
 	g, interval := r.leading, int64(r.config.Interval)
 	top := r.top()
 	// The new roster signs nothing before it has seen the handover's certificate.
-	if top.Number >= r.head.Number+cosign.Window || top.Roster.ID() != r.head.Roster.ID() {
+	if top.Number >= r.head.Number+cosign.Window || top.Roster.ID() != r.head.Roster.ID() || r.pauses() {
 		return
 	}
 

@@ -43,7 +43,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		f.Orders, f.Firm = f.Orders.Clone(), f.Firm || rebuilds
 		f.Orders.Replicas = r.configured(f.Orders)
 	}
-	if r.mayBreakSiege() && !c.friendly && !slices.Contains(f.Orders.Replicas, r.env.Self) { // a thief has written that list
+	if r.mayBreakSiege() && r.siege.isOrdered() && !c.friendly && !slices.Contains(f.Orders.Replicas, r.env.Self) { // a thief has written that list
 		f.Orders = f.Orders.Clone()
 		f.Orders.Replicas, f.Orders.Revision = r.config.Replicas, r.siege.petition.revision
 	}
@@ -58,7 +58,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		}
 	}
 	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
-	if term.Quickest = r.root.Quickest; !goesOn {
+	if term.Quickest, term.ByCouriers = r.root.Quickest, len(c.carried) > 0; !goesOn {
 		g = r.beginLeading(term, f)
 	}
 	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil

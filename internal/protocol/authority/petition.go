@@ -15,6 +15,7 @@ import (
 
 // A thief of the key can outbid every claim, or write orders that list other replicas, and only a guard ends that. A guard needs an approved roster, and so that must not need a leader.
 // So replicas that are besieged keep the proposal and its approvals in a petition, which they pass among themselves.
+// An approval of the roster in their plan begins one too, if they are most, and all their claims are outbid.
 // It binds nobody. The next leader takes it as it would a late order: only if no other order has come between.
 const (
 	// Replicas are besieged once they have seen siegeBallots, and had no leader for siegeAfter. An outage of the witnesses shows fewer.
@@ -29,7 +30,7 @@ type petition struct {
 	*orders.Orders
 	plan     wire.Rank // on which the first order was taken
 	revision uint64    // of that plan's orders
-	serial   uint64    // counts the proposals and withdrawals
+	serial   uint64    // counts the proposals and withdrawals. While it is 0 there are only approvals, and no operator has said that there is a thief
 }
 
 func (p *petition) rank() wire.Rank {
@@ -37,6 +38,7 @@ func (p *petition) rank() wire.Rank {
 }
 
 type siege struct {
+	outbid   bool      // most replicas are in touch, and every claim of theirs is outbid
 	ballots  int       // how many the replica has seen since it last had a leader
 	friendAt time.Time // when the orders of the highest ballot were last seen to have the next key's seal
 	petition *petition // or nil
@@ -61,6 +63,9 @@ func (r *Replica) Besieged() bool { return r != nil && r.siege.besieged.Load() }
 // isPetitioned reports whether the replica may give its petition as the proposal.
 func (r *Replica) isPetitioned() bool { return r.Besieged() && r.siege.petition != nil }
 
+// isOrdered reports whether the authority's operator has given an order in a siege.
+func (s *siege) isOrdered() bool { return s.petition != nil && s.petition.serial > 0 }
+
 // mayBreakSiege reports whether a guard would now keep the thief out.
 func (r *Replica) mayBreakSiege() bool { return r.isPetitioned() && r.approvedNext() != nil }
 
@@ -82,7 +87,7 @@ func (r *Replica) petition(order orders.Order, file []byte, done func(error)) {
 	if e, proposes := order.(*orders.Propose); proposes {
 		r.blobs.put(e.File, file)
 	}
-	if _, approves := order.(*orders.Approve); !approves && (changed || s.petition == nil) {
+	if _, approves := order.(*orders.Approve); !approves && (changed || p.serial == 0) {
 		p.serial, p.Revision = p.serial+1, r.env.Rand.Uint64()
 	}
 	s.waiting = append(s.waiting, petitioner{order, r.now.Add(requestTimeout), done})
@@ -153,7 +158,7 @@ func (r *Replica) endSiege() {
 	if s.petition != nil && r.leading == nil {
 		r.sendPetition()
 	}
-	s.ballots, s.petition, s.theirs = 0, nil, nil
+	s.outbid, s.ballots, s.petition, s.theirs = false, 0, nil, nil
 	s.besieged.Store(false)
 }
 
@@ -202,6 +207,7 @@ func (r *Replica) tendSiege() {
 	keptOut := outbid || r.strangerLeads() || r.mayBreakSiege() && r.claim != nil
 	besieged := keptOut && !r.led() && r.now.Sub(r.standby.ledUntil) > siegeAfter &&
 		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
+	s.outbid = besieged && outbid && r.hasMajority()
 	if s.besieged.Store(besieged); besieged && outbid && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
 		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key, so change it`)
 	}
@@ -216,8 +222,9 @@ func (r *Replica) tendSiege() {
 		for _, p := range r.others {
 			have += rank(s.theirs[p] != nil && hasDone(s.theirs[p], w.order))
 		}
+		_, withdraws := w.order.(*orders.Withdraw) // see [errMayBeOutranked]
 		switch {
-		case paxos.IsMost(have, len(r.replicas())) && !r.candidacy.unlisted && slices.Contains(r.replicas(), r.env.Self): // else the client must go on to those that are listed
+		case paxos.IsMost(have, len(r.replicas())) && (!withdraws || have == len(r.replicas())) && !r.candidacy.unlisted && slices.Contains(r.replicas(), r.env.Self): // else the client must go on to those that are listed
 			w.done(ErrNotSafe)
 		case have > len(r.inTouch()):
 			w.done(errKeptByFew)

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -104,26 +105,42 @@ func TestAPetitionUndoesNoWithdrawal(t *testing.T) {
 	}
 }
 
-func TestARosterFromBeforeASiegeIsProposedAgainAndKeepsItsApprovals(t *testing.T) {
+// approveInASiege proposes a new key, gives one approval, restarts the replicas while a thief outbids them, and gives the two others.
+func approveInASiege(t *testing.T, thief *escrowThief) (*network, *testnet.Network) {
 	prereq.Long(t)
 	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
 	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
+	n.must(n.addToken("alice"))
 	next, r := n.successor(key), n.replicas[0]
 	n.petition(r, next.Roster)
 	n.must(n.approve(r, 0, 0, next.Roster))
-	n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
 	n.kill(n.replicas...)
+	n.startEscrowThief(thief)
+	n.Run(time.Second)
 	n.start(n.replicas...)
 	n.startWitness(next, 3)
 	n.startWitness(next, 4)
-	n.await(time.Minute, "the siege", func() bool { return r.Besieged() })
-	if err := n.approve(r, 1, 1, next.Roster); err == nil || !strings.Contains(err.Error(), "halden roster propose") {
-		t.Fatalf("the answer names no way out: %v", err)
+	n.await(time.Minute, "the siege", func() bool { return r.Besieged() && n.replicas[1].Besieged() })
+	n.must(inEffect(n.approve(r, 1, 1, next.Roster)))
+	n.must(inEffect(n.approve(n.replicas[1], 2, 2, next.Roster)))
+	return n, next
+}
+
+func TestARosterFromBeforeASiegeGetsItsApprovalsAndTakesOffice(t *testing.T) {
+	n, _ := approveInASiege(t, &escrowThief{every: 20 * time.Millisecond})
+	n.await(70*time.Second, "the handover", func() bool { return n.replicas[0].Status().Generation == 2 })
+}
+
+// The orders may be a thief's, or a confirmed withdrawal that the replicas' disks lack.
+func TestApprovalsAloneCallNoOrdersAThiefs(t *testing.T) {
+	n, next := approveInASiege(t, &escrowThief{every: 20 * time.Millisecond, entries: new(orders.Orders).Entries()})
+	r := n.replicas[0]
+	if n.Run(30 * time.Second); r.Status().Generation != 1 || !slices.ContainsFunc(n.replicas, func(r *replica) bool { return strings.Contains(r.Status().Problem, "halden roster propose") }) {
+		t.Fatalf("the status names no way out: %+v", r.Status())
 	}
 	n.petition(r, next.Roster)
-	n.must(inEffect(n.approve(r, 1, 1, next.Roster)))
-	n.must(inEffect(n.approve(r, 2, 2, next.Roster)))
 	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.hasTokens("alice")
 }
 
 func TestAThiefWhoListsOtherReplicasCannotKeepTheKeyFromChanging(t *testing.T) {

@@ -45,7 +45,7 @@ type findings struct {
 	certified  int64     // the time of that, in Unix milliseconds
 	ballots    int       // how many the replica has seen since
 	movedAt    time.Time // when the replica last learned of a new certificate, or of another's claim
-	answeredAt time.Time // when the last poll was sent that most have answered
+	answeredAt time.Time // when the last poll was sent that over a quarter have answered: one is honest, and fewer could hold no certificate
 }
 
 func (p *findings) moved(now time.Time) {
@@ -104,7 +104,7 @@ func (r *Replica) pollWitnesses() {
 	}
 	wrong := p.offset.Abs() > clockTolerance
 	disputed := slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Offset.Abs() > clockTolerance+n.Trip/2 })
-	if !wrong && !disputed && !r.stuck() && !watches {
+	if !wrong && !disputed && !r.stuck() && !watches && !r.mayBeOutdone() && !r.leaderMayBeOutdone() {
 		*p = poll{findings: p.findings}
 		return
 	}
@@ -166,7 +166,7 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	}
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
 	slices.Sort(all)
-	if p.offset = all[len(all)/2]; 3*len(p.offsets) >= 2*p.enough {
+	if p.offset = all[len(all)/2]; 4*len(p.offsets) > len(all) {
 		p.answeredAt = p.sentAt
 	}
 	return true

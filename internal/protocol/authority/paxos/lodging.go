@@ -54,6 +54,7 @@ type lodging struct {
 	done    bool          // every later claim will find it
 	took    time.Duration // from began until the last keeper that answered by itself. Only if that is long are the paths slow
 
+	brought  int             // how many of the keepers have answered only by a courier
 	couriers int             // how many have been sent
 	carried  map[errand]bool // the answers that they have yet to bring
 }
@@ -131,7 +132,7 @@ func (t *Term) Tend(sign func([]byte) []byte, lodged func(number uint64, took ti
 			t.witnessed = o.began
 		}
 		if o.number > 0 {
-			t.lastTook = now.Sub(o.began)
+			t.lastTook, t.ByCouriers = now.Sub(o.began), o.keepers.Count()-o.brought < keepersNeeded(t.Roster)
 		}
 	}
 	for ; len(t.lodgings) > 0 && t.lodgings[0].done; t.lodgings = t.lodgings[1:] {
@@ -314,7 +315,7 @@ func (t *Term) HearKept(courier int, m *wire.Kept) {
 	}
 	delete(o.carried, e)
 	if !o.keepers.Has(m.Keeper) && t.env.Work.Verify(t.Roster.Witnesses[m.Keeper].TransportKey, m.Signed(t.Roster, &o.Draft), m.Signature[:]) {
-		o.news = true
+		o.news, o.brought = true, o.brought+1
 		o.keepers.Add(m.Keeper)
 	}
 }

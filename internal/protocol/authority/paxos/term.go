@@ -21,6 +21,8 @@ type Term struct {
 	Adopted uint64 // the last statement when the claim ended
 	Lodged  uint64 // every statement up to here was stamped before, or is lodged under this ballot. None above is stamped
 
+	ByCouriers bool // the last draft was lodged, or else the claim won, with their help
+
 	// Quickest, unless it is nil, lists so many of the nearest witnesses, nearest first. It decides only the order of the asks.
 	Quickest func(count int) ([]int, time.Duration)
 
