@@ -84,6 +84,8 @@ func (r *Replica) stand() {
 	switch {
 	case r.keyFor(r.head.Roster) == nil || r.standby.Promised.Generation > r.head.Roster.Generation:
 		r.claim = nil
+	case r.leading != nil && r.head.Number > r.leading.term.Lodged && r.leading.term.Waited() > restampEvery && r.mayBeOutdone():
+		r.stepDown("another leader has published")
 	case r.leading != nil && r.claim == nil:
 		r.considerRenewal()
 	case r.leading == nil && (r.claim == nil || r.claim.IsHandDown() && r.now.Sub(r.claim.Began) > handDownFor+r.exchange()):
@@ -298,7 +300,7 @@ func (r *Replica) keepalive() (wire.Keepalive, []core.Peer) {
 		m = r.ownWord()
 	}
 	m.Promised, m.Claims, m.Led, m.Fitness = r.standby.Promised, r.claim != nil && r.claim.Ballot == r.standby.Promised, r.led(), r.fitness()
-	m.Signing = r.signingTakes()
+	m.Signing = r.signingTold()
 	audience := union(r.others, r.peers.Speaking())
 	if !m.Led {
 		audience = union(audience, r.config.Replicas)

@@ -21,6 +21,8 @@ const (
 	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
 
 	refusesWrites = "its disk refuses writes"
+	deadSigner    = "its ssh-agent does not sign"
+	cutOff        = "it cannot reach the witnesses"
 	slowSigner    = "its signer is too slow for the ticks"
 )
 
@@ -54,6 +56,8 @@ func (r *Replica) inabilityFor(next *cosign.Roster) string {
 		return "its disk is slow"
 	case r.now.Before(r.resignation.unableUntil):
 		return "its plans have not reached the other replicas"
+	case r.resignation.cutOff:
+		return cutOff
 	case r.clockIsWrong():
 		return "its clock is wrong"
 	case r.keyFor(r.head.Roster) == nil || next != nil && r.keyFor(next) == nil:
@@ -64,7 +68,7 @@ func (r *Replica) inabilityFor(next *cosign.Roster) string {
 	case r.keyFor(r.head.Roster).seed.varies || next != nil && r.keyFor(next).seed.varies:
 		return "its ssh-agent does not sign deterministically"
 	case r.keyFor(r.head.Roster).failure != nil || next != nil && r.keyFor(next).failure != nil:
-		return "its ssh-agent does not sign"
+		return deadSigner
 	case r.standby.plan.Ballot.Generation == r.head.Roster.Generation && r.standby.plan.Sample != [16]byte{} && r.seals.Ready(r.head.Roster) && r.standby.plan.Sample != r.seals.Sample(r.head.Roster):
 		return "its ssh-agent signs otherwise than the leader's, so it could not read the orders back from the witnesses"
 	case r.head.Number+cosign.Window < r.known || !r.remembers():

@@ -96,6 +96,9 @@ func (r *Replica) stuck() bool {
 
 func (r *Replica) pollWitnesses() {
 	p := &r.poll
+	if r.leaderMayBeOutdone() {
+		p.moved(r.now) // its pause is for another replica
+	}
 	watches := (r.claim == nil || r.claim.IsHandDown()) && (!r.led() || r.leading != nil && r.lacksSet())
 	// A leader whose statement is overdue may have turned slow since its last poll.
 	hurries := watches && len(p.offsets) >= p.enough/2 || r.leading != nil && r.stuck() && len(p.offsets) >= p.enough && p.reach < watchEvery
@@ -104,7 +107,7 @@ func (r *Replica) pollWitnesses() {
 	}
 	wrong := p.offset.Abs() > clockTolerance
 	disputed := slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Offset.Abs() > clockTolerance+n.Trip/2 })
-	if !wrong && !disputed && !r.stuck() && !watches && !r.mayBeOutdone() && !r.leaderMayBeOutdone() {
+	if !wrong && !disputed && !r.stuck() && !watches && !r.mayBeOutdone() && !r.leaderMayBeOutdone() && !r.resignation.cutOff {
 		*p = poll{findings: p.findings}
 		return
 	}

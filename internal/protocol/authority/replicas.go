@@ -61,7 +61,7 @@ func addresses(replicas []core.Peer) string {
 type ReplicaInfo struct {
 	Address string `json:"address"`
 	Leader  bool   `json:"leader"`
-	// Voter says that its process is of the leader's set, and has copied the waiting changes. So it can take over at once.
+	// Voter says that its process is of the leader's set, has copied the waiting changes, and signs. So it can take over at once.
 	Voter   bool   `json:"voter"`
 	InTouch bool   `json:"in_touch"`
 	Head    uint64 `json:"head"`
@@ -74,9 +74,9 @@ func (r *Replica) Replicas() (all []ReplicaInfo) {
 	for _, p := range r.replicas() {
 		n, inTouch := r.peers.Last(p)
 		s := ReplicaInfo{Address: string(p[1:]), Leader: p == r.leader(), InTouch: inTouch, Release: n.Release}
-		member, lacking := n.Member(), n.Lacking
+		member, lacking := n.Member(), n.Lacking || !signs(n.Signing)
 		if p == r.env.Self {
-			s.InTouch, s.Head, s.Release, member, lacking = true, r.head.Number, wire.ReleaseCalled(r.env.Release), r.member(), r.lacksWaiting()
+			s.InTouch, s.Head, s.Release, member, lacking = true, r.head.Number, wire.ReleaseCalled(r.env.Release), r.member(), r.lacksWaiting() || !signs(r.signingTold())
 		} else if inTouch {
 			s.Head = n.Head
 		}
@@ -146,6 +146,10 @@ func (r *Replica) admitsRemoval(e *orders.RemoveReplica, since time.Time) error 
 	staysGreeted := stays && r.directory.Greeted() || slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer && n.Greeted })
 	if leaving, inTouch := r.peers.Last(e.Peer); !staysGreeted && (e.Peer == r.env.Self || inTouch && leaving.Greeted && !e.Force) {
 		return fmt.Errorf("%w: no other replica hears enough of the witnesses to go on without it: check their firewalls", ErrUnavailable)
+	}
+	staysSigning := stays && signs(r.signingTold()) || slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer && signs(n.Signing) })
+	if !staysSigning && !e.Force {
+		return fmt.Errorf("%w: no other replica can sign with the authority's key: check their keys and ssh-agents", ErrUnavailable)
 	}
 	if err := r.checkHistoryStays(e.Peer); err != nil && !e.Force {
 		return err

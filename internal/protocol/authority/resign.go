@@ -58,7 +58,7 @@ type edge struct {
 var merits = []merit{
 	{"it is being removed", listing},
 	{plansAreLost, copying},
-	{"it cannot reach the witnesses", answering},
+	{cutOff, answering},
 	{"it does not hear enough of the witnesses", greeting},
 	{refusesWrites, room},
 	{slowSigner, signing},
@@ -152,11 +152,15 @@ func (c contest) finishes() bool {
 type resignation struct {
 	onsets      []onset   // of each merit; zero while no other is better
 	unableUntil time.Time // it has resigned because its plans did not arrive
+	cutOff      bool      // it has resigned to one that is unable, and too few witnesses have answered it since
 }
 
 // considerResigning is one of the chores. A replica that is unable gives way to any that is able.
 func (r *Replica) considerResigning() {
 	g, able := &r.resignation, r.successors()
+	if g.cutOff = g.cutOff && r.leading == nil && r.poll.answers() < r.poll.enough; len(able) == 0 && r.leading != nil {
+		r.considerLastResort()
+	}
 	if len(able) == 0 || r.leading == nil && (r.claim == nil || r.now.Sub(r.claim.Began) < pollEvery) {
 		clear(g.onsets)
 		return
@@ -188,6 +192,27 @@ func (r *Replica) considerResigning() {
 			}
 		}
 		able = left
+	}
+}
+
+// considerLastResort is for when no other replica is able. One that signs and hears the witnesses is still better than a leader
+// that does not, whatever else is wrong with it.
+func (r *Replica) considerLastResort() {
+	if min(r.stalledFor(), r.now.Sub(r.leading.term.Began)) < restampEvery {
+		return
+	}
+	own, enough := r.poll.answers(), r.poll.enough
+	for _, n := range r.inTouch() {
+		switch {
+		case !signs(n.Signing) || n.Answers < enough:
+		case !signs(r.signingTold()):
+			r.resign(deadSigner, n.Peer)
+			return
+		case own < enough/2:
+			r.resign(cutOff, n.Peer)
+			r.resignation.cutOff = true
+			return
+		}
 	}
 }
 

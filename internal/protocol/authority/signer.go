@@ -170,6 +170,16 @@ func (r *Replica) signingTakes() time.Duration {
 	return 0
 }
 
+// signingTold is that for a keepalive. No signer that works takes over [signerStall].
+func (r *Replica) signingTold() time.Duration {
+	if s := r.keyFor(r.head.Roster); s == nil || s.failure != nil {
+		return 2 * signerStall
+	}
+	return r.signingTakes()
+}
+
+func signs(told time.Duration) bool { return told <= signerStall }
+
 func (r *Replica) signsSlowly() bool { return r.signingTakes() > r.slowestSigning() }
 
 // tendSigners notes the requests that have ended or stalled, and tries idle signers.
