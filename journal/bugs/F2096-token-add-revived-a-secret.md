@@ -14,4 +14,7 @@ To change a token's rights now takes a new secret.
 
 **Tests.** `TestTokenAddDoesNotReviveASecretThatWasRevokedElsewhere` and `TestTheAPIRefusesARevokedSecret`.
 
+**Tried** for the rest. While the orders have more revoked names than hashes, those names are refused. That passes the open test. But the same secret passes under another name, and a new secret is refused under the old one, as the guide has it added.
+The API sees only a hash, and no replica, witness or statement has kept the old ones, so nothing tells the two apart.
+
 **Still open.** The API takes back a secret that an earlier release revoked, since that kept no hash. `TestBugASecretThatAnEarlierReleaseRevokedIsTakenBack` is expected to fail.

@@ -13,6 +13,6 @@ A leader goes by that certificate, also where its present interval would call fo
 
 **Tests.** `TestNoLimitPrunesWhatIsRecent` and the script `pruning-at-a-short-interval` fail without the fix.
 
-**Still open.** Witnesses keep only 600 statements. If all of them prune within ten minutes, and all replicas lose their disks, changes wait for up to ten minutes. `TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned` shows it.
-The same rule would mend that, but every test in which a real witness prunes would then take over ten minutes.
+**Still open.** Witnesses keep only 600 statements. If all of them prune within ten minutes, and all replicas lose their disks, changes wait for up to ten minutes. `TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned` shows it, and `TestBugReplicasThatLoseTheirDisksInTurnWaitForKeysThatWitnessesHavePruned`.
+With `LeastAge` of ten minutes at the witnesses, both pass. That is one line in `internal/node/witness.go`. It is left out because no test or script could then see a real witness prune in under ten minutes: two tests of `deploy`, and several checks of full disks and power cuts, would need another build than the one that is shipped.
 A model testing the fix showed that the disks may be lost one at a time, since a replica with a new disk fetches only about 600 statements. Its two patches failed. The checks `power-cuts`, `operate` and `pruned-rebuild` no longer have a replica that prunes in their time.

@@ -10,6 +10,10 @@
 But a replica that has neither the plan nor the next key is exactly what the thief is. A tester had one confirm a withdrawal and lose its disk, and the withdrawn roster took office.
 To refuse that replica's withdrawal would leave no way out once the key and the disks are lost.
 
-**Tests.** `TestAWithdrawalOutlastsTheDiskOfAReplicaThatLackedTheNextKey` holds that story. `TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart` is expected to fail.
+**Tried again** ([the patch](../a-thief-by-the-replicas-disks.patch)). Orders without the next key's seal count as a thief's if every listed replica answers with a plan of the newest claim on its disk. That passes this bug's test, and the story above.
+But it loses confirmed orders in three others. Two are of old disks, which a proof that a folder is the newest could mend. The third needs no old disk: the replicas are stopped, another is rebuilt from a backup that lacks the next key and confirms an order, and the first come back.
+That replica has only the old key, and does what the thief does, so no rule can bind the one and not the other. The operator can tell them apart, and does so by proposing again.
+
+**Tests.** `TestOrdersOfARebuildThatLackedTheNextKeyOutlastTheReturnOfTheOldReplicas` holds the last story. `TestAWithdrawalOutlastsTheDiskOfAReplicaThatLackedTheNextKey` holds the first. `TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart` is expected to fail.
 
 **Still open.** If a replica restarts or is away while the authority's key is being changed, a thief of the old key can write orders, and withdraw the roster. Propose and approve it again, and check the tokens.

@@ -220,3 +220,24 @@ func TestAWithdrawalOutlastsTheDiskOfAReplicaThatLackedTheNextKey(t *testing.T) 
 		t.Errorf("the roster is proposed again: %+v, %v", h, err)
 	}
 }
+
+// The replicas are stopped, and keep their disks. Another is set up from a backup that lacks the next key, and gives orders. Then the first are back.
+func TestOrdersOfARebuildThatLackedTheNextKeyOutlastTheReturnOfTheOldReplicas(t *testing.T) {
+	n, _ := proposeNewKey(t)
+	old, listed, key := n.running(), n.config.Replicas, n.config.NextKey
+	n.kill(old...)
+	n.config.Rebuild, n.config.NextKey = true, nil
+	other := n.newReplica()
+	n.config.Replicas = append(slices.Clone(listed), other.peer)
+	n.start(other)
+	for i := range n.keys.Roster.Witnesses {
+		n.Kill(core.Witness(n.keys.Roster, i))
+		n.runWitness(n.keys, i, n.witnessDisks[i])
+	}
+	n.await(time.Minute, "the revocation", func() bool { n.Run(time.Second); return other.Serving() && n.revoke("alice") == nil })
+	n.kill(other)
+	n.config.Rebuild, n.config.NextKey, n.config.Replicas = false, key, listed
+	n.start(old...)
+	n.Run(20 * time.Second)
+	n.hasTokens()
+}
