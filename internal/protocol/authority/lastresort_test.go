@@ -66,3 +66,19 @@ func TestTheLastReplicaThatSignsIsNotRemoved(t *testing.T) {
 	n.must(remove())
 	n.publishes(3, 10*time.Second)
 }
+
+// Every agent takes 600 ms, so no replica is able, and the log goes on slowly. Then the leader's signs no more.
+func TestALeaderThatCannotSignGivesWayToOneThatSignsSlowly(t *testing.T) {
+	n := newNetwork(t, 3, withOutsideKeys)
+	for _, r := range n.replicas {
+		r.signTime = 600 * time.Millisecond
+	}
+	n.Run(20 * time.Second)
+	n.publishes(2, 15*time.Second)
+	n.leader().signerDead = true
+	n.publishes(4, 30*time.Second)
+	for _, r := range n.replicas {
+		r.signTime, r.signerDead = time.Millisecond, false
+	}
+	n.recovers()
+}

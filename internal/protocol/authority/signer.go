@@ -22,6 +22,8 @@ const (
 	signerStall = 500 * time.Millisecond
 	// probeEvery is how often a signer that has had nothing to do is tried.
 	probeEvery = time.Second
+	// muteAfter is that, and the longest that an agent is waited for.
+	muteAfter = probeEvery + 2*time.Second
 	// retrySeedEvery is how often one whose signatures vary is, even while it has work.
 	retrySeedEvery = 3 * time.Second
 	// signatureLife is how long a signature waits to be used. A round takes no longer.
@@ -41,6 +43,7 @@ type signer struct {
 	cosign.AuthoritySigner
 	requests []*signature  // oldest first; only the last can be under way
 	endedAt  time.Time     // when one last ended; zero before the first
+	signedAt time.Time     // when one last gave a signature, however late
 	failure  error         // why the last one to end or stall was no good; nil after a good one
 	takes    time.Duration // a moving mean of how long each has taken
 	seed     seed
@@ -170,9 +173,9 @@ func (r *Replica) signingTakes() time.Duration {
 	return 0
 }
 
-// signingTold is that for a keepalive. No signer that works takes over [signerStall].
+// signingTold is that for a keepalive. It is over [signerStall] only for a signer that gives no signature at all.
 func (r *Replica) signingTold() time.Duration {
-	if s := r.keyFor(r.head.Roster); s == nil || s.failure != nil {
+	if s := r.keyFor(r.head.Roster); s == nil || s.failure != nil && r.now.Sub(s.signedAt) > muteAfter {
 		return 2 * signerStall
 	}
 	return r.signingTakes()
@@ -195,6 +198,9 @@ func (r *Replica) tendSigners() {
 				s.takes += (min(age, signerStall) - s.takes) / 4
 				if q.job, s.failure = nil, q.err; q.err == nil && age > signerStall {
 					s.failure = errSignerStalled
+				}
+				if q.err == nil {
+					s.signedAt = r.now
 				}
 				if q.err == nil && r.makesSeed(q.message) {
 					s.seed.note(q.bytes, r.now)
