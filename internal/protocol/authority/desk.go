@@ -45,9 +45,10 @@ func (r *Replica) openDesk(f *paxos.Findings) {
 	}
 	adopted := slices.Clone(r.pending)
 	d.prints = make([][]intake.Print, len(adopted))
-	unplanned := unplannedChanges(f)
+	unplanned, head := unplannedChanges(f), r.head.Number
 	d.reading = r.config.FS.Background(func() {
 		d.unplanned = intake.SurveysOf(unplanned)
+		d.readMissed(r.ledger, head, adopted)
 		for i, l := range adopted {
 			d.prints[i], _ = intake.Prints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
 		}

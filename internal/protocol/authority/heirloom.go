@@ -47,6 +47,8 @@ type inheritance struct {
 	// It belongs to [desk.reading] at first.
 	unplanned map[[16]byte]*intake.Survey
 
+	strays
+
 	heirloom []heirloom // what is left to judge again
 	offerAt  time.Time  // when the first is next offered
 	putOff   putOff     // of the first, if the gate has let it wait
@@ -56,6 +58,7 @@ type inheritance struct {
 type heirloom struct {
 	wire.Change
 	vetted bool // that leader knew of every refusal in the orders. A deposed one did not
+	stray  bool // see [strays]
 }
 
 // heirloomsOf returns the changes of a replica's backlog.
@@ -71,7 +74,7 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
 			continue // the log has gone on without the imported folder
 		}
-		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld())})
+		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld()), d.isStray(m.Feed)})
 	}
 	return all
 }
@@ -87,12 +90,15 @@ func (r *Replica) findBacklogs(f *paxos.Findings) {
 	if !isPlanned(stamped, plan) && !(imported && f.Edition.Ballot.IsOld()) {
 		return
 	}
-	if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported || d.imports {
+	// A replica that a renewal has not heard may have a stray feed, which no plan of this leader's could tell from the others.
+	mayStray := !imported && plan.Ballot != plan.Feed && len(plan.Set) < len(f.Orders.Replicas)
+	if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported && !mayStray || d.imports {
 		d.ancestor = plan.Since
 	}
 	d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 		return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
 	})
+	d.findStrays(plan)
 	for _, s := range f.Standings {
 		if slices.Contains(plan.Set, wire.Member{Name: string(s.Peer), Life: s.Life}) && slices.Contains(f.Orders.Replicas, s.Peer) {
 			d.unbroken = append(d.unbroken, s.Peer)
@@ -101,8 +107,10 @@ func (r *Replica) findBacklogs(f *paxos.Findings) {
 }
 
 // isPlanned reports whether a plan knows of the log up to a statement. A rival may have used the numbers of its drafts.
-func isPlanned(tip *ledger.Tip, plan *wire.Plan) bool {
-	return tip.Number <= plan.Head || tip.Number <= plan.Top() && bytes.Equal(tip.Bytes, plan.Pending[tip.Number-plan.Head-1].Bytes)
+func isPlanned(tip *ledger.Tip, plan *wire.Plan) bool { return plans(plan, tip.Number, tip.Bytes) }
+
+func plans(p *wire.Plan, number uint64, statement []byte) bool {
+	return number <= p.Head || number <= p.Top() && bytes.Equal(statement, p.Pending[number-p.Head-1].Bytes)
 }
 
 // unplannedChanges returns the lists of changes in the adopted drafts that the newest plan lacks.
@@ -115,14 +123,17 @@ func unplannedChanges(f *paxos.Findings) (lists [][]byte) {
 	return lists
 }
 
-// mayUndo reports whether an inherited change edits a name that a later one does, in an adopted draft.
+// mayUndo reports whether the inherited change at the gate edits a name that a later one does, in an adopted draft or beyond a cut.
 func (d *desk) mayUndo(c *intake.Change) bool {
-	for _, s := range d.unplanned {
-		if c.Meets(s) {
-			return true
+	meets := func(later map[[16]byte]*intake.Survey) bool {
+		for _, s := range later {
+			if c.Meets(s) {
+				return true
+			}
 		}
+		return false
 	}
-	return false
+	return meets(d.unplanned) || d.heirloom[0].stray && (d.missed == nil || meets(d.missed))
 }
 
 // hasAllInherited reports whether all that the last leader inherited is published, or in a backlog of its own feed.
@@ -167,7 +178,9 @@ func (r *Replica) gatherHeirloom() bool {
 	})
 	for _, s := range slices.Backward(d.backlogs) {
 		if m := d.gathered[s.Peer]; m != nil {
-			waiting := slices.DeleteFunc(d.heirloomsOf(m), func(h heirloom) bool { return r.hasTaken(h.ID) && d.unplanned[h.ID] == nil })
+			waiting := slices.DeleteFunc(d.heirloomsOf(m), func(h heirloom) bool {
+				return r.hasTaken(h.ID) && d.unplanned[h.ID] == nil && !(h.stray && d.missed[h.ID] != nil)
+			})
 			if !d.extendHeirloom(waiting, m.Feed.Above(d.feed)) {
 				r.disown()
 			}
@@ -233,7 +246,7 @@ func (r *Replica) judgeHeirloom() {
 	d := &g.desk
 	for range 256 { // about 10 ms
 		if len(d.heirloom) == 0 {
-			d.settled, d.unplanned, g.dirty = r.backlog.Fed+1, nil, true
+			d.settled, d.unplanned, d.strays, g.dirty = r.backlog.Fed+1, nil, strays{}, true
 			r.backlog.Settle()
 			return
 		}
@@ -242,7 +255,9 @@ func (r *Replica) judgeHeirloom() {
 		case d.gate.Has(c.ID):
 			return
 		case r.hasTaken(c.ID):
-			delete(d.unplanned, c.ID)
+			if delete(d.unplanned, c.ID); d.heirloom[0].stray {
+				delete(d.missed, c.ID)
+			}
 			d.nextHeirloom()
 		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
 			r.disown()
