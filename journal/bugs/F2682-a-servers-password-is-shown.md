@@ -6,7 +6,7 @@
 
 **Cause.** One string was both the address of a server and its name.
 
-**Fix.** The client takes the user and password out of the URL, and adds them only to requests. `halden setup` refuses such a URL, since a service's settings and command line are no secret.
+**Fix.** The client takes the user and password out of the URL, and adds them only to requests. `halden setup` refuses such a URL, since a service's settings and command line are no secret. So does a command that sends a token, which takes the password's place.
 
 **Cost.** `Entry.Server` lacks the user too. A service that has a password keeps working, but cannot be set up again with it.
 

@@ -431,14 +431,17 @@ func (c *Client) send(r *http.Request, server string) (*http.Response, error) {
 	return response, err
 }
 
-// CheckServers returns a [*Refusal] if the token would cross a network in the clear.
+// CheckServers returns a [*Refusal] if the token would cross a network in the clear, or a URL has a password besides, which errors would show.
 func (c *Client) CheckServers() error {
 	for _, server := range c.Servers {
 		u, err := url.Parse(server)
-		if err != nil || c.Token == "" || c.PlainHTTP || u.Scheme != "http" {
+		if err != nil || c.Token == "" {
 			continue
 		}
-		if address, _ := netip.ParseAddr(u.Hostname()); !address.IsLoopback() && u.Hostname() != "localhost" {
+		if _, ok := u.User.Password(); ok {
+			return &Refusal{http.StatusBadRequest, fmt.Sprintf("the token is sent in place of a password: leave that out of the URL of %s", u.Host)}
+		}
+		if address, _ := netip.ParseAddr(u.Hostname()); !c.PlainHTTP && u.Scheme == "http" && !address.IsLoopback() && u.Hostname() != "localhost" {
 			return &Refusal{http.StatusBadRequest, fmt.Sprintf("the token would go to %s unencrypted: use https://, or --plain-http if that network is private", u.Host)}
 		}
 	}
