@@ -45,7 +45,7 @@ func Register(mux *http.ServeMux, s Server) {
 	mux.HandleFunc("POST /bundle", s.postBundle)
 	for pattern, h := range map[string]handler{
 		"POST /changes":              s.forBearers(s.postChange),
-		"GET /changes/{key}":         s.forBearers(s.getChange),
+		"GET /changes/{key...}":      s.forBearers(s.getChange),
 		"GET /time":                  getTime,
 		"GET /tree":                  paced(s.getTree),
 		"GET /reach/{witness}":       s.getReach(newPacer(20 * time.Millisecond)),
