@@ -28,7 +28,7 @@ func (n *byHand) newMachineFor(name string) *host {
 	return moved
 }
 
-// F2480.
+// The guide gives it about 35 s, and so as many statements.
 func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
@@ -43,9 +43,11 @@ func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
 	moved := n.newMachineFor("ann")
 	n.halden("witness", "import", "ann.record", n.as("ann"))
 	n.start("ann")
+	eventually(t, func() error { _, err := moved.status(); return err })
+	started := n.head()
 	n.awaitSigning("ann")
-	if strings.Contains(moved.log(), "sitting out") {
-		t.Error("it sat out, although it had its record")
+	if s := must(moved.status()); s.HighestSigned-s.Signed > started+45 {
+		t.Errorf("it started at %d, and has signed only %d times up to %d", started, s.Signed, s.HighestSigned)
 	}
 
 	// Now there is no threshold without it.

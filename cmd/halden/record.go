@@ -116,10 +116,8 @@ func witnessImport() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Put an exported signing record in an empty data folder",
 		Long: `Let a witness that has moved sign again, also if the log waits for it. It needs
-its keys, the first roster and a fresh roster.now. It signs within seconds,
-once a threshold of the witnesses have noted the move. If an earlier release
-wrote the file, or runs at too many witnesses, and the log has gone on since
-the export, it first sits out for about 35 s.
+its keys, the first roster and a fresh roster.now. If the log has gone on
+since the export, it first sits out for about 35 s.
 
 The file is deleted, for it is out of date from the next signature on. Never
 import it a second time: start with an empty data folder instead.`,

@@ -16,4 +16,4 @@
 In `two-hundred-back-on-slow-paths`, where no disk is lost, the log then stopped for good.
 
 **Second fix.** Before its first signature on the other disk, the key gives a threshold of its peers a [notice](../notices-of-incarnation.md), which they show to the first folder. The note of certificates now outlasts a handover too.
-`TestPeersShowAWitnessThatItsKeyHasRunElsewhere` and `TestANewRosterIsToldOfTheIncarnation` fail without it. An earlier release gives no notice: [F2622](F2622-earlier-releases-leave-no-notice.md).
+`TestPeersShowAWitnessThatItsKeyHasRunElsewhere` and `TestANewRosterIsToldOfTheIncarnation` fail without it. What is left is [F2622](F2622-earlier-releases-leave-no-notice.md).

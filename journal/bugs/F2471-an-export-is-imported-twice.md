@@ -10,11 +10,11 @@
 
 **A wrong guess.** At first the very file that the export wrote was exempt, since an import deletes it. A model testing the fix imported a copy first, and then that file, and got a rival certificate.
 
-That fix made every move in a running log sit out ([F2480](F2480-a-move-counts-as-a-lost-disk.md)), and both imports still signed in a log that stood still.
+That fix makes every move in a running log sit out ([F2480](F2480-a-move-counts-as-a-lost-disk.md)), and both imports still signed in a log that stood still.
 
-**Second fix.** An import signs only once a threshold of its peers keep its [notice](../notices-of-incarnation.md). A second import asks a threshold too, and so meets the first one's.
-The first fix is left for files and peers of an earlier release: [F2622](F2622-earlier-releases-leave-no-notice.md).
+**Second fix.** An import signs only once a threshold of its peers keep its [notice](../notices-of-incarnation.md). A second import asks a threshold too, and sits out if it meets the first one's.
+The first fix stays, since it may meet none: [F2622](F2622-earlier-releases-leave-no-notice.md).
 
 **Cost.** A move waits for a threshold of its peers, and each of them writes a small file.
 
-**Tests.** `TestASecondImportSitsOut`, `TestAnImportWaitsUntilAThresholdHaveItsNoticeOnDisk`, `TestAnImportSignsAtOnceIfTheLogWaitsForIt`.
+**Tests.** `TestASecondImportSitsOut`, `TestAnImportSitsOutInALogThatHasGoneOn`, `TestAnImportWaitsUntilAThresholdHaveItsNoticeOnDisk`, `TestAnImportSignsAtOnceIfTheLogWaitsForIt`.

@@ -9,7 +9,8 @@
 **What was tried.** To trust the very file that the export wrote gave a rival certificate: see F2471, whose fix stays because a second signature is worse than a halt.
 An export that answers a request from the new machine could be imported only there. That changes the steps of a move, and was not built.
 
-**Fix.** The peers tell a first import from a second, by its [notice](../notices-of-incarnation.md). So the first signs once a threshold keep that, and does not sit out.
-With an export or too many peers of an earlier release it still does: [F2622](F2622-earlier-releases-leave-no-notice.md).
+[Notices](../notices-of-incarnation.md) were then built, and spared an import its sit-out once a threshold kept its notice. The marked test passed. But a model testing that fix got rival certificates in two ways, and it was taken back ([F2626](F2626-notices-spared-a-second-import.md)).
+A stricter form was only reasoned out: one peer more, each of which has run without a break, and under one roster, since 15 s before the export. It would still sit out after restarts and handovers, and in the marked test.
 
-**Tests.** `TestTheLogOutlastsAMoveAndALostDisk`, `TestAnImportSignsAtOnceInALogThatHasGoneOn`, and with processes `TestAWitnessMovesInARunningLogAndSignsAgain`.
+**Still open.** A move in a running log costs a sit-out. If the rest cease to be a threshold meanwhile, the log stands still until they return, or operators [end the sit-outs](../../docs/witness.md#in-an-outage).
+`TestBugAMoveAndALostDiskStopTheLog` shows it, and `TestTheLogOutlastsARestartAndALostDisk` is its control. `TestAWitnessMovesInARunningLogAndSignsAgain` bounds what a move alone costs.

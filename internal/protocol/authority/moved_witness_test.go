@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 )
@@ -37,7 +38,8 @@ func TestTheLogOutlastsARestartAndALostDisk(t *testing.T) {
 	returnAndLoseADisk(t, false)
 }
 
-// F2480.
-func TestTheLogOutlastsAMoveAndALostDisk(t *testing.T) {
-	returnAndLoseADisk(t, true)
+func TestBugAMoveAndALostDiskStopTheLog(t *testing.T) {
+	if !knownbug.Open(t, "F2480", "two minutes later the log is still at") {
+		returnAndLoseADisk(t, true)
+	}
 }

@@ -14,7 +14,8 @@ import (
 
 // No file can show that its key has since signed from another. So a record that takes another's place is a new
 // incarnation, and signs nothing until a threshold of the witnesses have a notice of that on disk: see [announced].
-// Any sample then meets one of them, and an earlier record that comes back is shown the notice.
+// An earlier record that comes back is shown the notice, if its sample meets one of them. Peers can forget, so that no
+// peer has a notice proves nothing, and spares no sit-out.
 //
 // This file is the side of the witness that announces. notices.go is that of its peers.
 
@@ -133,10 +134,7 @@ func (w *Witness) announce(now time.Time) time.Time {
 		return a.next
 	}
 	if w.announcement, w.announcedTo = nil, a.roster.Generation; r.owner.Unannounced {
-		if r.owner.Imported && a.keeper >= a.roster.Threshold-1 {
-			r.spare(0) // any earlier import of that file has told one of these
-		}
-		r.owner.Unannounced, r.owner.Imported = false, false
+		r.owner.Unannounced = false
 		w.noteWrite(r.save())
 	}
 	return core.Never

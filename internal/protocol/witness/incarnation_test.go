@@ -83,7 +83,7 @@ func TestAPeerThatHasLostANoticeIsToldAgain(t *testing.T) {
 	})
 }
 
-func TestAmongEarlierReleasesAnImportSitsOutInALogThatHasGoneOn(t *testing.T) {
+func TestASitOutEndsAmongEarlierReleases(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	n.keepNoNotices(n.nodes[2:]...)
 	w := n.nodes[0]
@@ -97,32 +97,55 @@ func TestAmongEarlierReleasesAnImportSitsOutInALogThatHasGoneOn(t *testing.T) {
 	n.wantSitOut(w, head)
 }
 
-// That release may have imported it too, and announced nothing.
-func TestTheExportOfAnEarlierReleaseSitsOutInALogThatHasGoneOn(t *testing.T) {
+// F2626. Those who were told of the first import are away, or have lost their notices.
+func TestAnImportSitsOutInALogThatHasGoneOn(t *testing.T) {
 	n := newNetwork(t, 4, 3)
-	w := n.nodes[0]
-	head := n.advance(n.genesis, 2, n.nodes...)
-	n.leftOut = 1
-	n.Kill(w.name)
-	n.advance(head, 1, n.nodes...)
-	n.restart(w, n.imported(disk.Seal(exportFormat, wire.Marshal(&export{record: w.record.entries()}))))
-	n.wantObstacle(w, SittingOut)
+	n.importTwice(1, func() {
+		for _, peer := range n.nodes[1:] {
+			clear(peer.notices.saved)
+		}
+	})
 }
 
-// F2480.
-func TestAnImportSignsAtOnceInALogThatHasGoneOn(t *testing.T) {
-	n := newNetwork(t, 4, 3)
-	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
-	n.leftOut = 1
-	for range 3 {
-		n.Kill(w.name)
-		file := testnet.Must(Export(w.disk))
-		head = n.advance(head, 3, n.nodes...)
-		n.restart(w, n.imported(file))
-		if n.wantPiece(w, n.propose(after(head, "a"), w)); w.promise.forgetful {
-			t.Error("it is forgetful")
+// F2626.
+func TestNoticesOutlastAMoveAndARestoreWithinABoot(t *testing.T) {
+	for _, moves := range []bool{true, false} {
+		n, w := mirrored(t)
+		w.mirror = nil
+		backups := map[*node]*disk.Memory{}
+		for _, peer := range n.nodes[1:] {
+			backups[peer] = peer.disk.Clone()
 		}
+		n.importTwice(0, func() {
+			n.Kill(w.name)
+			for _, peer := range n.nodes[1:] {
+				if moves {
+					n.restart(peer, n.imported(testnet.Must(Export(peer.disk))))
+				} else {
+					n.restore(peer, backups[peer])
+					n.check(peer.ledger.Sync())
+					n.restart(peer, peer.disk)
+				}
+				n.Run(time.Second)
+			}
+		})
 	}
+}
+
+// F2626. The data's disk is not mounted at two boots. After the first, it is mounted and the witness restarted.
+func TestAMirrorDoesNotLendOneIncarnationToTwoFolders(t *testing.T) {
+	t.Parallel()
+	n, w := mirrored(t)
+	head := n.advance(n.genesis, 2, n.nodes...)
+	home := w.disk
+	head = n.sitOutElsewhere(head)
+	n.check(w.ledger.Sync())
+	stray := w.disk
+	n.restore(w, home)
+	head = n.advance(head, 10*cosign.Window, n.nodes...)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+	n.restart(w, stray)
+	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
 }
 
 func TestAnImportSignsAtOnceIfTheLogWaitsForIt(t *testing.T) {
@@ -216,6 +239,23 @@ func TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice(t *testing.T) {
 		n.keepNoNotices(n.nodes...)
 		n.runElsewhere(func(head *ledger.Tip) *ledger.Tip { return head }, false)
 	}
+}
+
+// The folder is set aside, and a copy runs in its place with the same mirror. After a boot the folder is put back.
+func TestBugAFolderThatComesBackAfterItsCopyHasRunSignsTwice(t *testing.T) {
+	if knownbug.Open(t, "F2622", "w0 signs a second statement|w0 should refuse .* signed = true") {
+		return
+	}
+	m := newMachine(t)
+	m.shell("mv data aside; cp -a aside data")
+	m.run()
+	m.leftOut = 1
+	head := m.advance(m.head, 2, m.nodes...)
+	m.wantPiece(m.w, m.propose(after(head, "a"), m.w))
+	m.stop()
+	m.shell("rm -r data; mv aside data")
+	m.boot()
+	m.wantRefusal(m.w, m.proposal(after(head, "b"), 0), SittingOut)
 }
 
 func (n *network) handOverToTheSame(head *ledger.Tip) *ledger.Tip {

@@ -29,7 +29,7 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	r := w.record
 	r.mirror, r.mirrorFolder = log, w.config.Mirror
 	if o, _ := readOwner(r.mirrorFolder); o != nil {
-		r.mirrored = o.Incarnation
+		r.mirrored = *o
 	}
 	log.Abridge(abridgeVote)
 	whole := err == nil && !mayBeOld(origin)
@@ -65,13 +65,15 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 }
 
 // recallIncarnation is for a mirror of this witness's. If that is behind, the key has run with another, which will now
-// fall behind in turn. If it is ahead, only one that is whole has all that its incarnation signed.
+// fall behind in turn. If it is ahead, only one that is whole has all that its incarnation signed. That
+// may be of another folder, which can come back, so the record must pass it.
 func (r *record) recallIncarnation(whole bool) {
-	switch o := &r.owner; {
-	case r.mirrored == o.Incarnation:
-	case r.mirrored.Number >= o.Incarnation.Number && whole:
-		o.Incarnation, o.Unannounced, r.unsaved = r.mirrored, true, true
-	case r.mirrored.Number < o.Incarnation.Number && !o.Unannounced:
+	switch o, mirrored := &r.owner, r.mirrored.Incarnation; {
+	case mirrored == o.Incarnation:
+	case mirrored.Number >= o.Incarnation.Number && whole:
+		o.Incarnation, o.Unannounced = mirrored, r.mirrored.Unannounced
+		o.renew()
+	case mirrored.Number < o.Incarnation.Number && !o.Unannounced:
 		o.renew()
 	}
 }

@@ -25,7 +25,7 @@ const (
 
 // notices holds what each peer has announced of its latest incarnation: see incarnation.go.
 type notices struct {
-	saved map[core.Peer]wire.Notice // as on disk; never changed, but replaced
+	saved noticeFile // as on disk; never changed, but replaced
 
 	waiting []heldQuestion // one for each peer at most; none is answered before it is on disk
 	saving  *noticesWrite
@@ -57,6 +57,8 @@ func (f *noticeFile) Code(c *wire.Codec) {
 	})
 }
 
+func (f noticeFile) sealed() []byte { return disk.Seal(noticesFormat, wire.Marshal(&f)) }
+
 // readNotices returns those on disk. A damaged file has none.
 func readNotices(fsys disk.FS) (noticeFile, error) {
 	sealed, err := disk.ReadFile(fsys, noticesName)
@@ -68,6 +70,19 @@ func readNotices(fsys disk.FS) (noticeFile, error) {
 		clear(f)
 	}
 	return f, nil
+}
+
+// openNotices reads them, and gives the data folder those that only the mirror has.
+func (w *Witness) openNotices() (err error) {
+	if w.notices.saved, err = readNotices(w.config.FS); err != nil || w.config.Mirror == nil {
+		return err
+	}
+	mirrored, err := readNotices(w.config.Mirror)
+	maps.DeleteFunc(mirrored, func(peer core.Peer, n wire.Notice) bool { return n.Number <= w.notices.saved[peer].Number })
+	if maps.Copy(w.notices.saved, mirrored); len(mirrored) > 0 {
+		w.complain(disk.WriteFile(w.config.FS, noticesName, w.notices.saved.sealed()))
+	}
+	return mirrorError(err)
 }
 
 // isNews reports whether a peer's notice must take the place of the one that is kept. Of two with one number the first
@@ -101,8 +116,12 @@ func (w *Witness) saveNotices(now time.Time) time.Time {
 				s.all[a.peer] = a.ask.Notice
 			}
 		}
-		data, fsys := disk.Seal(noticesFormat, wire.Marshal(&s.all)), w.config.FS
-		s.job = fsys.Background(func() { s.err = disk.WriteFile(fsys, noticesName, data) })
+		data, fsys, mirror := s.all.sealed(), w.config.FS, w.config.Mirror
+		s.job = fsys.Background(func() {
+			if s.err = disk.WriteFile(fsys, noticesName, data); s.err == nil && mirror != nil {
+				s.err = mirrorError(disk.WriteFile(mirror, noticesName, data))
+			}
+		})
 		x.saving, x.waiting, x.saveAt = s, nil, now.Add(noticesEvery)
 	}
 	if s := x.saving; s != nil && s.job.Done() {

@@ -20,17 +20,17 @@ import (
 func Create(fsys disk.FS, name string, key ...cosign.PublicKey) error {
 	r := newRecord(recordHeader{Name: name})
 	r.owner.Keys = key
-	return install(fsys, r, new(keeperFile))
+	return install(fsys, r, new(keeperFile), nil)
 }
 
 // CreateSettled is [Create] for the simulator, whose logs may begin before their witnesses start. It says
 // that the key has signed nothing but the published statements up to that number, which the folder holds.
 func CreateSettled(fsys disk.FS, name string, settled uint64) error {
-	return install(fsys, newRecord(recordHeader{Name: name, Settled: settled}), new(keeperFile))
+	return install(fsys, newRecord(recordHeader{Name: name, Settled: settled}), new(keeperFile), nil)
 }
 
-// install puts r in a folder that has no record in use, after its keeper.
-func install(fsys disk.FS, r *record, keeper *keeperFile) error {
+// install puts r in a folder that has no record in use, after its keeper and its notices.
+func install(fsys disk.FS, r *record, keeper *keeperFile, notices noticeFile) error {
 	old, err := openRecord(fsys, time.Time{})
 	if old == nil {
 		return err
@@ -41,6 +41,11 @@ func install(fsys disk.FS, r *record, keeper *keeperFile) error {
 	}
 	if err := writeKeeper(fsys, keeper); err != nil {
 		return err
+	}
+	if len(notices) > 0 {
+		if err := disk.WriteFile(fsys, noticesName, notices.sealed()); err != nil {
+			return err
+		}
 	}
 	if r.owner.Origin != "" {
 		if err := markKeeper(fsys, keeperLogs[:]...); err != nil {
@@ -122,7 +127,6 @@ func EndSitOut(fsys disk.FS) error {
 			return err
 		}
 		r.SittingOut, r.Barred, r.BarredBy, r.Excused, r.owner.Unless = false, 0, 0, untilItSigns, 0
-		r.owner.Imported = false
 		return nil
 	})
 }
@@ -131,9 +135,10 @@ const exportFormat = "halden-signing-record-export/v2"
 
 // An export is a signing record as one file.
 type export struct {
-	record entries
-	keeper *keeperFile // nil if it was damaged under an earlier release, or the witness of version 6
-	owner  owner       // zero if an earlier release wrote the file
+	record  entries
+	keeper  *keeperFile // nil if it was damaged under an earlier release, or the witness of version 6
+	owner   owner       // zero if an earlier release wrote the file
+	notices noticeFile  // of its peers
 }
 
 func (e *export) Code(c *wire.Codec) {
@@ -143,7 +148,9 @@ func (e *export) Code(c *wire.Codec) {
 			e.keeper[i].Code(c)
 		}
 		if c.More(true) {
-			e.owner.Code(c)
+			if e.owner.Code(c); c.More(len(e.notices) > 0) {
+				e.notices.Code(c)
+			}
 		}
 	}
 }
@@ -173,9 +180,13 @@ func Export(fsys disk.FS) ([]byte, error) {
 		return nil, err
 	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
+	notices, err := readNotices(fsys)
+	if err != nil {
+		return nil, err
+	}
 	heir := r.owner
-	heir.renew() // no release that would import the file unannounced can read that
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), heir}))
+	heir.renew() // which also has every field of the owner written, before the notices
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), heir, notices}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -184,10 +195,9 @@ func Export(fsys disk.FS) ([]byte, error) {
 }
 
 // Import puts an exported signing record in a folder that has none. The file or a copy may have
-// been imported before, and then the announcement shows that. Where an earlier release wrote the file, or too many
-// peers run one, the witness sits out if the log has gone on since the export.
+// been imported before, so the witness sits out if the log has gone on since the export, or a peer has a notice of that.
 func Import(fsys disk.FS, file []byte) error {
-	r, keeper, err := parseExport(file)
+	r, e, err := parseExport(file)
 	if err != nil {
 		return err
 	}
@@ -196,12 +206,9 @@ func Import(fsys disk.FS, file []byte) error {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
-	if !r.SittingOut && !r.inDoubt() {
-		r.owner.Imported = r.owner.Unannounced
-	}
 	r.doubtMildly()
 	r.owner.renew()
-	return install(fsys, r, keeper)
+	return install(fsys, r, cmp.Or(e.keeper, lostKeeper()), e.notices)
 }
 
 // CheckExport returns an error if a file for [Import] is known to be of another witness, key or log.
@@ -216,11 +223,11 @@ func CheckExport(file []byte, name string, key cosign.PublicKey, origin string) 
 	return errors.New("the signing record is that of another key")
 }
 
-func parseExport(file []byte) (r *record, _ *keeperFile, _ error) {
-	var e export
+func parseExport(file []byte) (r *record, e *export, _ error) {
+	e = &export{notices: noticeFile{}}
 	data, err := disk.Unseal(exportFormat, file)
 	if err == nil {
-		err = wire.Unmarshal(data, &e)
+		err = wire.Unmarshal(data, e)
 	}
 	if err == nil {
 		r, err = parseRecord(e.record)
@@ -231,5 +238,5 @@ func parseExport(file []byte) (r *record, _ *keeperFile, _ error) {
 	if r.owner = e.owner; r.origin() == "" && !neverUsed(r) {
 		r.sitOut() // it may be of any log
 	}
-	return r, cmp.Or(e.keeper, lostKeeper()), nil
+	return r, e, nil
 }

@@ -29,8 +29,6 @@ type owner struct {
 	// Incarnation is the record's: see incarnation.go. Unannounced says that too few peers know of it.
 	Incarnation wire.Incarnation
 	Unannounced bool
-	// Imported says that Unless is there only because the file may have been imported before, and that such an import was announced.
-	Imported bool
 }
 
 func (o *owner) Code(c *wire.Codec) {
@@ -40,7 +38,6 @@ func (o *owner) Code(c *wire.Codec) {
 		if c.Bool(&o.Mild); c.More(o.Incarnation.Number != 0) {
 			o.Incarnation.Code(c)
 			c.Bool(&o.Unannounced)
-			c.Bool(&o.Imported)
 		}
 	}
 }
@@ -66,13 +63,14 @@ func writeOwner(fsys disk.FS, o *owner) error {
 
 // saveOwner returns nil only if the record's owner is on disk, and its incarnation in the mirror.
 func (r *record) saveOwner() error {
-	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.mirrored == r.owner.Incarnation {
+	o := owner{Incarnation: r.owner.Incarnation, Unannounced: r.owner.Unannounced}
+	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.mirrored.Incarnation == o.Incarnation && r.mirrored.Unannounced == o.Unannounced {
 		return err
 	}
-	r.mirrored = wire.Incarnation{Nonce: 1} // a write that fails may have happened
-	err := writeOwner(r.mirrorFolder, &owner{Incarnation: r.owner.Incarnation})
+	r.mirrored.Incarnation = wire.Incarnation{Nonce: 1} // a write that fails may have happened
+	err := writeOwner(r.mirrorFolder, &o)
 	if err == nil {
-		r.mirrored = r.owner.Incarnation
+		r.mirrored = o
 	}
 	return mirrorError(err)
 }

@@ -82,8 +82,8 @@ type record struct {
 	log    *disk.Log // on disk: the header, and then the votes
 	mirror *disk.Log // the same again, written second, or nil: see mirror.go
 
-	mirrorFolder disk.FS          // or nil
-	mirrored     wire.Incarnation // the one that it names
+	mirrorFolder disk.FS // or nil
+	mirrored     owner   // as that has it: only the incarnation, and whether it is announced
 
 	votes   []*vote          // in the order in which they were cast
 	voted   map[uint64]*vote // the same, by number
@@ -166,7 +166,7 @@ func (r *record) sitOut() { r.SittingOut, r.Excused, r.restored, r.unsaved = tru
 
 // spare takes back the sit-out of a record that is a copy, on the condition in unless: see [owner].
 func (r *record) spare(unless uint64) {
-	r.SittingOut, r.restored, r.owner.Unless, r.owner.Mild, r.owner.Imported = false, false, unless, false, false
+	r.SittingOut, r.restored, r.owner.Unless, r.owner.Mild = false, false, unless, false
 }
 
 // lastStamped returns the time of the newest vote, or since if that is later.

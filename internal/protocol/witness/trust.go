@@ -137,8 +137,6 @@ func (w *Witness) reviewDoubt() {
 	case !r.inDoubt():
 		return
 	case r.SittingOut:
-	case r.owner.Imported && w.signer != nil:
-		return // the announcement may settle it
 	case w.signer != nil && w.published >= r.owner.Unless:
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
 		w.beginSitOut(0)
@@ -146,7 +144,7 @@ func (w *Witness) reviewDoubt() {
 		return
 	}
 	if !w.record.unsaved {
-		w.record.owner.Unless, w.record.owner.Imported = 0, false
+		w.record.owner.Unless = 0
 		w.noteWrite(w.record.save())
 	}
 }

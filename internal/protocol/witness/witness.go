@@ -279,7 +279,7 @@ func (w *Witness) open() (err error) {
 	if w.suspects.all, err = readRivals(fsys); err != nil {
 		return err
 	}
-	if w.notices.saved, err = readNotices(fsys); err != nil {
+	if err := w.openNotices(); err != nil {
 		return err
 	}
 	w.deposits = deposit.Open(w.env, watched, files)

@@ -44,9 +44,10 @@ replace-replica() {
 new-keys() {
 	network
 	local node
+	pause w{7..9} && moves r0 10 # so the log waits for w1
 	crash w1 && "$halden" witness export record --config "$(config w1)" >>tools.log 2>&1 && rm -rf "$(home w1)/data" &&
 		"$halden" witness import record --config "$(config w1)" >>tools.log 2>&1
-	moves r0 10 && start w1 && pause w{7..9}
+	start w1
 	expect D50 "a witness that has moved signs at once" moves r0 10
 	resume w{7..9}
 	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log && "$halden" keygen next --config "$(config w0)" >witness.line 2>>tools.log || give_up keygen
