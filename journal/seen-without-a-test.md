@@ -5,6 +5,5 @@
 - Replicas that lack processor time passed the lead round, and [changes with a 202](changes-that-waited-for-a-leader.md) waited for minutes. The fix of F2454 has not been tried on that run.
 - With liars on slow paths, single ticks have taken 3.5 s.
 - Against a thief of the key, one replica once kept the lead through 46 failed renewals, so no siege was reported. Changing the key in that state is untested.
-- A restarted replica takes no change as leader until it has [checked a signed zone](the-slow-changes-of-a-large-zone.md#after-a-restart): up to 23 s for 850,000 names. Restart replicas minutes apart.
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).

@@ -10,6 +10,9 @@ Within half an hour it had caused three worse ones: [F1780](F1780-an-old-change-
 **Tried, and taken out too** (c655f8a1). A new leader verified no signature of a batch that seemed to follow the same changes as before. The wait fell from 5.1 s to 0.9.
 But a tester had a rival's empty draft replace the draft on which a re-signing rested, and the re-signing was published without it. No Go test has that story.
 
+**Under power cuts.** On separate machines no re-signing got through between two cuts, and 116 ticks of 124 were late. `review/scenarios/re-signed-under-cuts.json` is that run for one machine, with kills in place of power cuts.
+Played once at 3fd3face, with seven witnesses on four cores, it published all four re-signings, after 17 to 32 s. Of 84 covered ticks 18 were late, by up to 14.7 s. All of those followed a restart of every replica, where [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) adds to this bug.
+
 **What may work.** Keep that rule, and make the examination short. A batch that the last leader took on this very zone, under the same orders, needs none. The plan would have to carry the root on which it was judged.
 
 **Tests.** `TestBugASmallChangePassesAnInheritedBatch` is expected to fail. It passes if the examination takes no time.
