@@ -45,6 +45,7 @@ type follower struct {
 	polled    *client.Entry // the head of the last poll, or nil
 	missed    bool          // the last try at the next statement has failed, though that is published
 	stuck     bool          // so has the try before, or following has been too slow
+	compared  snapshot.Hash // the last zone that compareWithLog has fetched
 	savedRoot snapshot.Hash // of the snapshot on disk
 	trail     trail         // from there to the good one
 	unsaved   bool          // the last try has failed
@@ -95,7 +96,8 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 		if err == nil && f.config.Every > 0 {
 			f.polled = head
 		}
-		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.markMeetsPolicy() && (f.good != nil && f.mirror.names(f.good.snapshot) || f.stillNewest(ctx)) {
+		if errors.Is(err, cosign.ErrPolicy) && f.current.Load() == nil && f.good != nil && f.markMeetsPolicy() &&
+			(f.mirror.names(f.good.snapshot) || f.compareWithLog(ctx)) {
 			f.show()
 		}
 		if err != nil {
@@ -251,6 +253,7 @@ func (f *follower) show() {
 	}
 	if f.current.Store(v); v != nil {
 		f.kept.Store(nil)
+		f.doubt.Store(nil)
 	}
 	f.broken.Store(f.refused)
 	if f.serving() == nil || was != nil && was.snapshot.Root() == v.snapshot.Root() {

@@ -36,6 +36,7 @@ const (
 
 	// While these last, Unbound is answered, and BIND has what it had.
 	resumed   trouble = "no head has been seen since the start: transfers wait, and questions are answered from the zone that was last served"
+	doubted   trouble = "the policy has not been met since the start: transfers wait, and only the answers that have not changed are given"
 	lingering trouble = "the newest statement is past the maximum age: transfers have stopped, and answers last for the SOA's expire time"
 
 	unwatched trouble = "the zone is verified, but nothing shows that a DNS server holds it: name that server with --notify"
@@ -87,12 +88,14 @@ func (r *Resolver) trouble(v *version) trouble {
 }
 
 func (r *Resolver) troubleWith(v *version) trouble {
-	switch {
-	case v == nil && r.answering() != nil:
+	switch answering, doubt := r.answering(); {
+	case v == nil && doubt != nil:
+		return doubted
+	case v == nil && answering != nil:
 		return resumed
 	case v == nil:
 		return empty
-	case time.Since(v.time) >= r.config.MaxAge && r.answering() != nil:
+	case time.Since(v.time) >= r.config.MaxAge && answering != nil:
 		return lingering
 	case time.Since(v.time) >= r.config.MaxAge:
 		return expired

@@ -128,3 +128,47 @@ func TestACrashBetweenTwoZonesLeavesUnboundOne(t *testing.T) {
 		kill()
 	}
 }
+
+// F673: the machine boots while the policy is unmet. Meanwhile one name has gone, one has changed and one has come.
+func TestAfterABootUnderAnUnmetPolicyUnchangedNamesAreAnswered(t *testing.T) {
+	for _, disk := range []string{"its own", "an old one"} {
+		l := newLog()
+		l.Publish("add b. TXT x", "add c. NS ns.c.", "add ns.c. A 192.0.2.1", "add d. TXT x", "advance .")
+		l.Close(0, 4)
+		config := configFor(t, l, l.Serve(t))
+		config.Policy = must(cosign.ParsePolicy([]byte("quorum w3\n")))
+		r := run(t, config)
+		r.reaches(2)
+		r.stop()
+		backup := oldDiskCopy(t, config.Data)
+		if l.Publish("remove a.", "advance ."); disk == "an old one" {
+			l.Close(0, 4)
+			r = run(t, config)
+			r.reaches(3)
+			r.stop()
+			config.Data = backup
+		}
+		l.Publish("replace ns.c. A 192.0.2.2", "add new. TXT x", "advance .")
+		l.Close(0, 3)
+		r = run(t, config)
+		r.awaitReadyz(string(doubted))
+		ask := func(name string) string {
+			reply, err := r.resolve(must(snapshot.ParseName(name)), dns.TypeTXT, true)
+			if err != nil {
+				return "SERVFAIL"
+			}
+			return dns.RcodeToString[reply.Rcode]
+		}
+		for name, want := range map[string]string{"b.": "NOERROR", "free.": "NXDOMAIN", "a.": "SERVFAIL", "www.c.": "SERVFAIL", "new.": "SERVFAIL"} {
+			if got := ask(name); got != want {
+				t.Errorf("with %s, %s: got %s, want %s", disk, name, got, want)
+			}
+		}
+		r.want(0, notServing)
+		last := l.Publish().Number
+		l.Close(0, 4)
+		if r.reaches(last); ask("new.") != "NOERROR" || ask("a.") != "NXDOMAIN" {
+			t.Errorf("with %s, it does not go on", disk)
+		}
+	}
+}

@@ -72,23 +72,29 @@ func refusalOf(request *dns.Msg) (rcode int) {
 	return dns.RcodeSuccess
 }
 
-// answering returns the version from which questions are answered, or nil. That lasts as a DNS
-// server's own copy would: for the SOA's expire time after transfers have stopped.
-func (r *Resolver) answering() *version {
-	kept := r.kept.Load() // first, since it is cleared once there is a current one
-	v := cmp.Or(r.current.Load(), kept)
-	if v == nil || r.stopped.Load() || time.Since(v.time)-r.config.MaxAge >= time.Duration(v.soa.Expire)*time.Second {
-		return nil
+// answering returns the version from which questions are answered, or nil, and any doubt of it. That lasts
+// as a DNS server's own copy would: for the SOA's expire time after transfers have stopped.
+func (r *Resolver) answering() (v *version, d *doubt) {
+	kept, doubt := r.kept.Load(), r.doubt.Load() // first, since they are cleared once there is a current one
+	if v = cmp.Or(r.current.Load(), kept); v == nil && doubt != nil {
+		v, d = doubt.stored, doubt
 	}
-	return v
+	if v == nil || r.stopped.Load() || time.Since(v.time)-r.config.MaxAge >= time.Duration(v.soa.Expire)*time.Second {
+		return nil, nil
+	}
+	return v, d
 }
 
 func (r *Resolver) resolve(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
-	v := r.answering()
+	v, doubt := r.answering()
 	if v == nil {
 		return nil, errors.New(string(r.trouble(r.current.Load())))
 	}
-	return r.prover.Answer(v.snapshot, v.shape, name, rrtype, dnssec)
+	reply, err := r.prover.Answer(v.snapshot, v.shape, name, rrtype, dnssec)
+	if err == nil && doubt != nil {
+		err = doubt.check(reply, name, rrtype, dnssec)
+	}
+	return reply, err
 }
 
 // canaries are names that are in no cache. A question about one shows whether a DNS server asks here.

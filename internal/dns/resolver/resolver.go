@@ -73,6 +73,7 @@ type Resolver struct {
 
 	current atomic.Pointer[version] // nil until there is one
 	kept    atomic.Pointer[version] // until then, the one that the last process served, if the mirror vouches for it
+	doubt   atomic.Pointer[doubt]   // until then too, if the mirror does not and the policy is unmet
 	broken  atomic.Pointer[refusal] // nil unless the newest snapshot is not current, for its own fault
 	stopped atomic.Bool             // a lie has been seen
 	work    atomic.Pointer[string]  // nil, or what the follower is doing that can take minutes

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"time"
 
-	"halden.example/halden/client"
 	"halden.example/halden/snapshot"
 )
 
@@ -110,17 +109,6 @@ func (f *follower) storedVersion() *version {
 func (f *follower) markMeetsPolicy() bool {
 	mark := f.client.Mark()
 	return mark != nil && mark.Roster() != nil && f.config.Policy.Check(mark) == nil
-}
-
-// stillNewest reports whether a fresh head, which need not meet the policy, names the good zone.
-// That shows that the disk is not an old one, and nothing more: the zone's age stays what the policy made it.
-func (f *follower) stillNewest(ctx context.Context) bool {
-	c, err := client.New(client.Config{Roster: f.client.Roster(), Servers: f.config.Servers, MaxAge: f.config.MaxAge})
-	if err != nil || f.good == nil {
-		return false
-	}
-	head, err := c.Head(ctx)
-	return err == nil && head.Number >= f.client.Mark().Number && head.Statement.Snapshot == f.good.snapshot.Root()
 }
 
 // remember records the good zone and its age, if that is due.
