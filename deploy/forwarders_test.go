@@ -6,8 +6,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -90,10 +92,55 @@ func TestAnOperatorsViewIncludesAllOrNothing(t *testing.T) {
 	})
 }
 
-// With both statements taken out, BIND asks the copy whatever the forwarder refuses, as it would with a forward zone for "child".
+// F1254: with both statements taken out, BIND asks the copy whatever the forwarder refuses.
+func TestNotReadyWhileBINDTriesAForwarderFirst(t *testing.T) {
+	prereq.Long(t)
+	atEachBIND(t, func(t *testing.T, s *site) {
+		file := s.path("etc/halden/bind.conf")
+		write(t, file, adapt(t, file, "forward only; forwarders { };", s.startPartialForwarder()))
+		s.serve("", "")
+		awaitText(t, "forwarded", s.askChild)
+		awaitText(t, "sends questions around it", s.ready)
+		s.neverReadyFor(7 * time.Second)
+	})
+}
+
+func TestReadyHoweverBINDMinimises(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	for _, options := range []string{"", "qname-minimization off;", "qname-minimization strict;", "max-ncache-ttl 3;"} {
+		t.Run(options, func(t *testing.T) {
+			atEachBIND(t, func(t *testing.T, s *site) {
+				s.serve("", options+s.startPartialForwarder())
+				awaitText(t, "serving", s.ready)
+				for range 100 {
+					if time.Sleep(100 * time.Millisecond); strings.Contains(s.ready(), "around it") {
+						t.Fatal(s.ready())
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere(t *testing.T) {
-	if !knownbug.Open(t, "F1254", "the forwarder answers, and /readyz says: serving") {
-		need(t, "named", "dig", "ldns-signzone")
-		newSite(t, "bind", ".").wantAlarm("forward only; forwarders { };")
+	if knownbug.Open(t, "F1254", "the forwarder answers, and /readyz says: serving") {
+		return
+	}
+	need(t, "named", "dig", "ldns-signzone")
+	s, first := newSite(t, "bind", "."), "match-recursive-only yes;"
+	file := s.path("etc/halden/bind.conf")
+	write(t, file, adapt(t, file, first, first+`zone "child" { type forward; `+s.startPartialForwarder()+"};"))
+	s.serve("", "")
+	awaitText(t, "forwarded", s.askChild)
+	s.neverReadyFor(10 * time.Second)
+}
+
+// neverReadyFor fails the test if /readyz succeeds within that time.
+func (s *site) neverReadyFor(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if said := s.ready(); strings.HasPrefix(said, "serving") {
+			s.t.Fatalf("the forwarder answers, and /readyz says: %s", said)
+		}
 	}
 }

@@ -12,16 +12,19 @@
 | has forwarders in a view that includes the file | does not start, for the root; for another zone, does not ask them |
 | deletes the list | does not start |
 | puts a forwarder into the list | never asks the copy, so `/readyz` fails |
-| deletes the whole line | may go round the copy unseen |
+| deletes the whole line | may go round the copy, and `/readyz` fails within 5 s |
 
 BIND now logs at each start that it has seen no forwarders.
 
 **Not chosen.** With the line inside the root's zone statement, BIND does not start if the options have forwarders, which is the common case. BIND's configuration on disk need not be what it runs, and the unit cannot read it.
-BIND should stop minimising a question once it has tried a forwarder. We did not try to see that, since it would take zone files for the canary, and overrule the operator's `qname-minimization`.
+
+**Second fix** ([`tracer.go`](../../internal/dns/resolver/tracer.go)). BIND stops minimising a question once it has tried a forwarder. So a name on the way to the answer is then not cached, which its TTL shows 3 s later. A second empty zone, which no forwarder covers, shows whether BIND minimises at all: if it does not, nothing is seen, and there is no false alarm. That costs four more questions every 3 s.
 
 **Tried,** by hand: to ask the DNS server for a delegation's DS and NS records, and compare them with the copy. With the line deleted, BIND failed for the DS record. But an Unbound with a forward zone gave both rightly, and forwarded the rest.
 At one question a second, a million names would also take 12 days.
 
-**A limit.** The last row is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised). It is the same as a forward zone for those names.
+To ask for a new name below each delegation would send the children's servers one question a second from every resolver.
 
-**Tests.** Those in `deploy/forwarders_test.go`. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` shows the limit, and is marked.
+**Still open.** A forward zone, a local zone or a response policy for some names is not seen, nor the deleted line where BIND does not minimise. That is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+
+**Tests.** Those in `deploy/forwarders_test.go`. `TestNotReadyWhileBINDTriesAForwarderFirst` failed before the second fix. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` is marked.

@@ -25,14 +25,14 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 	// BIND's file puts an empty zone beside the copy, so a name in that is denied with that zone's SOA record.
 	// Any other answer has come from elsewhere.
 	if flaw == none && s.way.Load() == copies && keys.RecursionAvailable {
-		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"._halden."), dns.TypeCNAME)
+		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"."+emptyZone), dns.TypeCNAME)
 		canary.CheckingDisabled = true
 		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
 		if err != nil {
 			return false
 		}
-		ofEmptyZone := func(rr dns.RR) bool { return strings.EqualFold(rr.Header().Name, v.below("_halden.")) }
-		if !slices.ContainsFunc(reply.Ns, ofEmptyZone) {
+		ofEmptyZone := func(rr dns.RR) bool { return strings.EqualFold(rr.Header().Name, v.below(emptyZone)) }
+		if !slices.ContainsFunc(reply.Ns, ofEmptyZone) || s.triesForwarder(ctx, v) {
 			flaw = forwards
 		}
 	}

@@ -28,7 +28,8 @@ type dnsServer struct {
 	// validates is whether it called the zone's keys valid in those answers.
 	validates atomic.Bool
 	// way is how it was last seen to come by its answers.
-	way atomic.Int32
+	way    atomic.Int32
+	tracer tracer
 }
 
 // The ways of a DNS server.
