@@ -13,6 +13,9 @@
 | --- | --- | --- |
 | `stub-no-cache`, with which 100 questions for one name reach the child 200 times, and not twice | harmless | **taken** |
 | `harden-referral-path` | harmless | **taken** |
+| [halden marks its referrals as authoritative](../glue-that-outranks-a-referral.patch), so that its glue ranks higher | **taken** | harmless only if every server has glue of both kinds that Unbound uses, and the parent does not set that bit too |
+
+`harden-unverified-glue`, of later releases, would by the source stop the second story, but not the same glue in a referral to the zone itself. Only a forward zone keeps the cache out of the choice of a server, and for that halden would have to recurse.
 
 **Still open.** Halden sees neither answer. It helps to take the parent's zone from a Halden log too.
 
