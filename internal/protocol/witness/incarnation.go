@@ -40,9 +40,10 @@ type announcement struct {
 	keeper int                // how many do
 }
 
-// renew makes the record a new incarnation, which takes its nonce at the next start. One that may never have been announced keeps its number.
+// renew makes the record a new incarnation. That gets its nonce only once its sample has shown no rival, and no
+// peer hears of it before. So one without a nonce keeps its number, and cannot pass a rival unseen.
 func (o *owner) renew() {
-	if !o.Unannounced {
+	if o.Incarnation.Nonce != 0 || o.Incarnation.Number == 0 {
 		o.Incarnation.Number++
 	}
 	o.Incarnation.Nonce, o.Unannounced = 0, true
@@ -54,7 +55,7 @@ func MirrorIsMissing(fsys disk.FS) error {
 	o, err := readOwner(fsys)
 	if errors.Is(err, disk.ErrCorrupt) {
 		return nil // it will sit out
-	} else if o == nil || err != nil || o.Unannounced {
+	} else if o == nil || err != nil {
 		return err
 	}
 	o.renew()
@@ -64,17 +65,11 @@ func MirrorIsMissing(fsys disk.FS) error {
 // forgets reports whether the record makes no claim to hold what earlier incarnations have signed.
 func (r *record) forgets() bool { return r.SittingOut || r.Excused == untilItSigns }
 
-// incarnate gives the record, in memory, the incarnation that it lacks. One that forgets is a new one, above seen. It goes
-// by the clock too, so as to pass notices that it will never be shown.
+// incarnate makes a record that forgets a new incarnation, in memory, above seen. It goes by the clock too, so as to pass notices that it will never be shown.
 func (w *Witness) incarnate(seen uint64) {
-	r := w.record
-	in := &r.owner.Incarnation
-	if r.forgets() {
-		*in = wire.Incarnation{Number: max(in.Number, seen, uint64(max(0, w.env.Clock.Wall().Unix()))) + 1}
-		r.owner.Unannounced = true
-	}
-	if r.owner.Unannounced && in.Nonce == 0 {
-		in.Nonce, r.unsaved, w.announcement = w.env.Rand.Uint64()|1, true, nil
+	if r := w.record; r.forgets() {
+		r.owner.Incarnation = wire.Incarnation{Number: max(r.owner.Incarnation.Number, seen, uint64(max(0, w.env.Clock.Wall().Unix()))) + 1}
+		r.owner.Unannounced, r.unsaved, w.announcement = true, true, nil
 	}
 }
 
@@ -99,11 +94,10 @@ func (w *Witness) signedByItself(n *wire.Notice) bool {
 	})
 }
 
-// noticeOfItself returns a question that carries the record's notice, or nil if there is none to give. There is none until the
-// end of a sit-out is in sight, so that a mistaken start from an empty folder does not cost the true folder a sit-out.
+// noticeOfItself returns a question that carries the record's notice, or nil if there is none to give.
 func (w *Witness) noticeOfItself() *wire.AskPending {
 	r := w.record
-	if r.owner.Incarnation.Number == 0 || r.SittingOut || r.unsaved || w.signer == nil {
+	if r.owner.Incarnation.Nonce == 0 || r.unsaved || w.signer == nil {
 		return nil
 	}
 	n := wire.Notice{Incarnation: r.owner.Incarnation}
@@ -111,13 +105,22 @@ func (w *Witness) noticeOfItself() *wire.AskPending {
 	return &wire.AskPending{Nonce: n.Nonce, Published: needsNothing, Recall: true, Notice: n}
 }
 
+// mayAnnounce reports whether the witness has caught up, for until then its roster may have long retired. The end of any sit-out
+// must be in sight, so that a mistaken start from an empty folder does not cost the true folder a sit-out.
+func (w *Witness) mayAnnounce() bool {
+	return w.signer != nil && w.serving.Load() && w.sampled() && w.rollCall.complete() && !w.record.SittingOut
+}
+
 // announce asks the next peers, and returns when it will ask more. It tells each new roster too, but signs meanwhile.
 func (w *Witness) announce(now time.Time) time.Time {
 	r := w.record
 	if a := w.announcement; a == nil || a.roster != w.roster {
-		// Until it has caught up, the roster may be one that has long retired.
-		if !w.serving.Load() || !w.rollCall.complete() || !r.owner.Unannounced && w.roster.Generation == w.announcedTo {
+		if !w.mayAnnounce() || !r.owner.Unannounced && w.roster.Generation == w.announcedTo {
 			return core.Never
+		}
+		if r.owner.Unannounced && r.owner.Incarnation.Nonce == 0 {
+			r.owner.Incarnation.Nonce = w.env.Rand.Uint64() | 1
+			w.noteWrite(r.save())
 		}
 		ask := w.noticeOfItself()
 		if ask == nil {

@@ -132,6 +132,48 @@ func TestNoticesOutlastAMoveAndARestoreWithinABoot(t *testing.T) {
 	}
 }
 
+// F2626. Too few peers are up for a threshold, and those have the first notice.
+func TestASecondMoveInAnOutageCostsNoSitOut(t *testing.T) {
+	n := newNetwork(t, 7, 6)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	n.Kill(n.nodes[5].name)
+	n.Kill(n.nodes[6].name)
+	for range 2 {
+		n.restart(w, n.imported(testnet.Must(Export(w.disk))))
+		n.Run(3 * time.Second)
+	}
+	n.start(n.nodes[5])
+	n.Run(3 * time.Second)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+}
+
+// Nothing has shown the second import its rival when it moves on.
+func TestAMoveDoesNotHideASecondImport(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, file := n.nodes[0], testnet.Must(Export(n.nodes[0].disk))
+	n.restart(w, n.imported(file))
+	n.isolate(w)
+	n.restart(w, n.imported(file))
+	n.lose = nil
+	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
+	n.wantObstacle(w, SittingOut)
+}
+
+// Its key has run elsewhere, and may have promised or kept more there. All peers have the notice, but are slow to answer.
+func TestBugAFirstFolderAnswersAClaimBeforeItHearsItsNotice(t *testing.T) {
+	if knownbug.Open(t, "F2627", "it answers from an old keeper") {
+		return
+	}
+	n := newNetwork(t, 4, 3)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	home := w.disk.Clone()
+	n.sitOutElsewhere(head)
+	n.isolate(w)
+	if n.restart(w, home); n.claim(w, 1) != nil {
+		t.Error("it answers from an old keeper")
+	}
+}
+
 // F2626. The data's disk is not mounted at two boots. After the first, it is mounted and the witness restarted.
 func TestAMirrorDoesNotLendOneIncarnationToTwoFolders(t *testing.T) {
 	t.Parallel()

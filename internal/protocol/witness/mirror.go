@@ -29,7 +29,7 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	r := w.record
 	r.mirror, r.mirrorFolder = log, w.config.Mirror
 	if o, _ := readOwner(r.mirrorFolder); o != nil {
-		r.mirrored = *o
+		r.mirrored = o.Incarnation
 	}
 	log.Abridge(abridgeVote)
 	whole := err == nil && !mayBeOld(origin)
@@ -68,12 +68,13 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 // fall behind in turn. If it is ahead, only one that is whole has all that its incarnation signed. That
 // may be of another folder, which can come back, so the record must pass it.
 func (r *record) recallIncarnation(whole bool) {
-	switch o, mirrored := &r.owner, r.mirrored.Incarnation; {
-	case mirrored == o.Incarnation:
-	case mirrored.Number >= o.Incarnation.Number && whole:
-		o.Incarnation, o.Unannounced = mirrored, r.mirrored.Unannounced
+	switch o := &r.owner; {
+	case r.mirrored == o.Incarnation:
+	case r.mirrored.Number >= o.Incarnation.Number && whole:
+		o.Incarnation, r.unsaved = r.mirrored, true
 		o.renew()
-	case mirrored.Number < o.Incarnation.Number && !o.Unannounced:
+	case r.mirrored.Number < o.Incarnation.Number:
+		r.unsaved = true
 		o.renew()
 	}
 }

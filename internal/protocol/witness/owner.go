@@ -63,14 +63,13 @@ func writeOwner(fsys disk.FS, o *owner) error {
 
 // saveOwner returns nil only if the record's owner is on disk, and its incarnation in the mirror.
 func (r *record) saveOwner() error {
-	o := owner{Incarnation: r.owner.Incarnation, Unannounced: r.owner.Unannounced}
-	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.mirrored.Incarnation == o.Incarnation && r.mirrored.Unannounced == o.Unannounced {
+	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.mirrored == r.owner.Incarnation {
 		return err
 	}
-	r.mirrored.Incarnation = wire.Incarnation{Nonce: 1} // a write that fails may have happened
-	err := writeOwner(r.mirrorFolder, &o)
+	r.mirrored = wire.Incarnation{Nonce: 1} // a write that fails may have happened
+	err := writeOwner(r.mirrorFolder, &owner{Incarnation: r.owner.Incarnation})
 	if err == nil {
-		r.mirrored = o
+		r.mirrored = r.owner.Incarnation
 	}
 	return mirrorError(err)
 }

@@ -82,8 +82,8 @@ type record struct {
 	log    *disk.Log // on disk: the header, and then the votes
 	mirror *disk.Log // the same again, written second, or nil: see mirror.go
 
-	mirrorFolder disk.FS // or nil
-	mirrored     owner   // as that has it: only the incarnation, and whether it is announced
+	mirrorFolder disk.FS          // or nil
+	mirrored     wire.Incarnation // the one that it names
 
 	votes   []*vote          // in the order in which they were cast
 	voted   map[uint64]*vote // the same, by number
