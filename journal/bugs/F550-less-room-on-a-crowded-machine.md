@@ -38,7 +38,7 @@ With 1,400 approvals among the orders, a new leader's first escrow was safe only
 
 **Cost.** Two files of at least 16 KiB at each witness, in place of one. The file `escrow`, which only builds after 8fbd0fd wrote, is no longer read: the leader gives such a witness the escrow again.
 
-**Tests.** `TestAFurtherEscrowTakesOneSyncAndNoChangeOfTheFolder` holds the rule, and fails if the file is replaced. `review/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
+**Tests.** `TestAFurtherEscrowTakesOneSyncAndThenMovesItsMark` holds the rule, and fails if the file is replaced. `review/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
 `pestered-on-few-cores` in `review/findings` is expected to fail. It shows an overload, but has no orders: the simulator has 7 late ticks of 14 there, and had 5 at 8fbd0fd.
 
 **A trace** of [one handover](../a-trace-of-the-handover.md) shows up to 10 cores in `halden roster approve`, five resignations, and 44 s with no approval confirmed. The command now takes 40 ms of CPU in place of 142, against a roofline of 10 to 20 that left out the 11 of starting the program.

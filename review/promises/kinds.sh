@@ -36,7 +36,7 @@ unbound() { DNS=unbound "$2" "$1" "${@:3}"; }
 # These play a scenario in which the roster changes.
 once() { HANDOVER=20 APPROVERS=12 CHECK='--need handovers' play "$@"; }
 twice() { HANDOVER='20 20' CHECK='--need handovers:2' play "$@"; }
-handovers() { HANDOVER='15 15 15' CHECK='--need handovers:3' LASTHOP=1 play "$@"; }
+handovers() { HANDOVER='15 15 15' CHECK='--need handovers:3,zones-of-the-DNS-server' LASTHOP=1 play "$@"; }
 handover() {
 	HANDOVER=15 APPROVERS=12 CHECK='--need handovers,statements-that-a-follower-had-to' POLICY="signers $(($2 * 4 / 5)); group east any JP AU; quorum east" \
 		play "$1" handover --witnesses "$2"

@@ -8,7 +8,7 @@ give_up() { echo "could not play: $*"; exit 2; }
 # expect ROWS WHAT COMMAND… says whether a promise held.
 expect() { if "${@:3}"; then echo "held    $1: $2"; else echo "BROKEN  $1: $2"; status=1; fi; }
 not() { ! "$@"; }
-within() { local end=$((SECONDS + $1)); until "${@:2}"; do ((SECONDS < end)) || return 1; sleep 0.1; done; }
+within() { local end=$(($(now_ms) + $1 * 1000)); until "${@:2}"; do (($(now_ms) < end)) || return 1; sleep 0.1; done; }
 must() { within "$@" || give_up "timed out: ${*:2}"; }
 exits() { "${@:2}" >>tools.log 2>&1; [ $? = "$1" ]; }
 

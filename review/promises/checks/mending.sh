@@ -183,15 +183,16 @@ further-replica() {
 # far-keeper adds a replica that is 200 ms from the only node with the oldest history, and near all the others. FAR=0 is the control.
 far-keeper() {
 	network --interval 30ms --witnesses 16
-	local node port pruning=(r1 r2 w{0..15})
+	local node port detour=19500 pruning=(r1 r2 w{0..15})
 	for node in "${pruning[@]}"; do keep_little "$node"; done
 	crash "${pruning[@]}" && start "${pruning[@]}"
 	for node in "${pruning[@]}"; do must 900 is 307 ask "$node" /statement/200; done
 	crash "${replicas[@]}" && sed -i 's/^interval = .*/interval = "1s"/' "$net"/authority-*/authority.toml && start "${replicas[@]}" && must 30 all_vote
 	recruit r3 && port=$(address r0 | cut -d: -f2)
-	"$here/detour" 19500 19003 "$port" "${FAR:-200}" 2>detour.log &
-	pid[detour]=$! && disown && must 10 eval 'ss -Hlun "sport = 19500" | grep -q .'
-	[ -n "${ISOLATED:-}" ] && nft -f - <<<"table ip far { chain out { type filter hook output priority 0; meta mark != 1 udp sport 19003 udp dport $port udp dport set 19500; }; }" || give_up "no nft, or no namespace"
+	while ss -Hlun "sport = $detour" | grep -q .; do ((detour++)); done # halden dev may have given it to a node
+	"$here/detour" "$detour" 19003 "$port" "${FAR:-200}" 2>detour.log &
+	pid[detour]=$! && disown && must 10 eval 'ss -Hlun "sport = $detour" | grep -q .'
+	[ -n "${ISOLATED:-}" ] && nft -f - <<<"table ip far { chain out { type filter hook output priority 0; meta mark != 1 udp sport 19003 udp dport $port udp dport set $detour; }; }" || give_up "no nft, or no namespace"
 	lists r{0..3} && admit r1 r3 && start r3 && settled r{0..3} && moves r3
 	expect "B9 B23 D33" "the newcomer has the whole log within three minutes" within 180 eval '[ "$(field r3 "catchup | .missing_statements + .missing_certificates")" = 0 ]'
 	WITHIN=30s expect "D33 D103" "and the far replica can then be removed" tell r1 replica remove "$(address r0)"

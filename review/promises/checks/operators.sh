@@ -55,7 +55,7 @@ last-without-limits() {
 	local node
 	for node in r1 r2; do keep_little $node && crash $node && start $node && must 30 all_vote; done
 	for node in "${replicas[@]}"; do expect "B30 D136" "its removal fails at $node" not tell "$node" replica remove "$(address r0)"; done
-	expect D136 "and it still votes" all_vote
+	expect D136 "and it still votes" within 10 all_vote # a replica that has just restarted does so from the next renewal
 	sed -i '/^\[keep\]/,$d' "$(config r1)" && crash r1 && start r1 && must 30 all_vote
 	WITHIN=30s expect D136 "it succeeds once another keeps everything" tell r1 replica remove "$(address r0)"
 }
