@@ -63,6 +63,7 @@ var mutants = []mutant{
 				return u.File.WriteSectors(p, at)
 			}`},
 	}},
+	{"a lone replica claims", LastReplica, "nothing was published", []edit{returns("protocol/authority/candidacy.go", "standsStill", "false")}},
 	{"the roster in office", Thinking, "before the handover", []edit{rule("rosterInOffice")}},
 	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"protocol/witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
 	{"start: catch up with its own record", Thinking, twice, []edit{startRule("caughtUp")}},
@@ -91,7 +92,7 @@ func TestMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			// The context ends the program when this test is over.
-			lab := exec.CommandContext(t.Context(), m.build(t), "simulate", "--with", m.with, "--seeds", fmt.Sprint(*mutantSeeds))
+			lab := exec.CommandContext(t.Context(), m.build(t, "build", "../../cmd/halden-lab"), "simulate", "--with", m.with, "--seeds", fmt.Sprint(*mutantSeeds))
 			lab.Env = append(os.Environ(), "GOMAXPROCS=2") // the other mutants run too
 			lines := bufio.NewScanner(testnet.Must(lab.StdoutPipe()))
 			if err := lab.Start(); err != nil {
@@ -112,7 +113,16 @@ func TestMutants(t *testing.T) {
 	}
 }
 
-func (m mutant) build(t *testing.T) (program string) {
+// build runs a command of go that makes a program.
+func (m mutant) build(t *testing.T, command string, args ...string) (program string) {
+	program = filepath.Join(t.TempDir(), "mutant")
+	if output, err := exec.Command("go", append([]string{command, "-overlay", m.overlay(t), "-o", program}, args...)...).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return program
+}
+
+func (m mutant) overlay(t *testing.T) (file string) {
 	dir, replace := t.TempDir(), map[string]string{}
 	for _, e := range m.edits {
 		path := testnet.Must(filepath.Abs(filepath.Join("../../internal", e.file)))
@@ -126,12 +136,9 @@ func (m mutant) build(t *testing.T) (program string) {
 		}
 		write(t, replace[path], pattern.ReplaceAll(source, []byte(e.with)))
 	}
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "halden-lab")
-	write(t, overlay, testnet.Must(json.Marshal(map[string]any{"Replace": replace})))
-	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/halden-lab").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	return program
+	file = filepath.Join(dir, "overlay.json")
+	write(t, file, testnet.Must(json.Marshal(map[string]any{"Replace": replace})))
+	return file
 }
 
 func write(t *testing.T, path string, data []byte) {

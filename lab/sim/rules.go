@@ -53,7 +53,7 @@ type past struct {
 
 // A memory is the part of a witness's past that goes with its disk.
 type memory struct {
-	remembers map[uint64]bool
+	remembers map[uint64]cosign.Hash
 	highest   uint64
 
 	wiped   bool          // and it has not signed since
@@ -182,12 +182,14 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 		p.signed = map[uint64]cosign.Hash{}
 	}
 	if p.remembers == nil {
-		p.remembers = map[uint64]bool{}
+		p.remembers = map[uint64]cosign.Hash{}
 	}
-	if before, ok := p.signed[r.Number]; ok && before != r.Statement && p.rolledBack && !p.remembers[r.Number] {
+	kept, remembers := p.remembers[r.Number]
+	require(!remembers || kept == r.Statement || !slices.Contains(o.excused, n), "although its disk had another") // the history has the others' pieces
+	if before, ok := p.signed[r.Number]; ok && before != r.Statement && p.rolledBack && !remembers {
 		o.excuse(n, r.Number)
 	}
-	p.signed[r.Number], p.remembers[r.Number], p.highest, p.wiped = r.Statement, true, max(p.highest, r.Number), false
+	p.signed[r.Number], p.remembers[r.Number], p.highest, p.wiped = r.Statement, r.Statement, max(p.highest, r.Number), false
 	if o.noteBoots(r.Number); !slices.Contains(o.excused, n) {
 		o.recorder.Release(n.id, r.Number, r.Time, r.Statement, r.Root)
 	}
@@ -226,7 +228,7 @@ func (o *observer) excuse(n *node, number uint64) {
 	ranThroughout := slices.ContainsFunc(o.nodes, func(r *node) bool { return r.isReplica() && !r.down() && r.boot == o.boots[number][r] })
 	if o.storm != nil && 4*len(o.forgot[number]) > o.scenario.Witnesses && !ranThroughout {
 		for _, n := range o.nodes[:o.scenario.Witnesses] {
-			if slices.Contains(o.forgot[number], n) || n.past.rolledBack && !n.past.remembers[number] { // it need not have signed again
+			if slices.Contains(o.forgot[number], n) || n.past.rolledBack && n.past.remembers[number] == (cosign.Hash{}) { // it need not have signed again
 				o.recorder.Unrelease(n.id, number)
 			}
 		}

@@ -47,6 +47,9 @@ const WithinABoot = "within_a_boot"
 // Paged names the storms played so that each node keeps even their tiny zone in pages on its own disk.
 const Paged = "paged"
 
+// LastReplica names the storms that have several replicas, played so that all but one die for good. That one must keep the log going.
+const LastReplica = "last_replica"
+
 // TryWith is [Try], but if with is not empty, it skips a storm that has no fault of that name.
 func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool) {
 	if with == Thinking {
@@ -59,6 +62,12 @@ func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool)
 	st := newStorm(seed)
 	if with == Paged {
 		st.tuning.large = []int{100, 100, 400}[seed%3]
+		return st.try(trace), true
+	}
+	if with == LastReplica {
+		if !st.leaveOneReplica() {
+			return o, false
+		}
 		return st.try(trace), true
 	}
 	if with == WithinABoot {

@@ -61,6 +61,15 @@ func TestSeedsWithRestoresWithinABoot(t *testing.T) {
 	TryMany(t.Context(), 1, count, WithinABoot, func(o Outcome) { requireSound(t, o) })
 }
 
+func TestSeedsWithALastReplica(t *testing.T) {
+	prereq.Long(t)
+	count := uint64(120)
+	if brief() {
+		count = 12
+	}
+	TryMany(t.Context(), 1, count, LastReplica, func(o Outcome) { requireSound(t, o) })
+}
+
 func TestSeedsWithSnapshotsInPages(t *testing.T) {
 	prereq.Long(t)
 	count := uint64(40)
@@ -71,7 +80,8 @@ func TestSeedsWithSnapshotsInPages(t *testing.T) {
 	TryMany(t.Context(), BusySeeds, count/8, Paged, func(o Outcome) { requireSound(t, o) })
 }
 
-// Each of these once exposed a bug: see journal/simulator.md.
+// Each of these once exposed a bug: see journal/simulator.md. They keep their faults, but those now meet another protocol,
+// so they are only a sample of hard storms. What guards each bug is in journal/storms-behind-the-losses.md.
 func TestSeedsThatFailed(t *testing.T) {
 	prereq.Long(t)
 	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 1001717, 1002387, 7002743, 7004559, 7006173, 9207860, 9210279, 9217287, 9219743, 9480909, 9500828, 9664270} {

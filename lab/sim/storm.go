@@ -230,6 +230,17 @@ func (st *storm) strikeReplicas() {
 	st.add(st.mishap(scenario.Authorities, st.upTo(pick(st, 1, st.scenario.Authorities))))
 }
 
+// leaveOneReplica reports whether the storm has replicas to spare. The faults that come later hit the last.
+func (st *storm) leaveOneReplica() bool {
+	s := st.scenario
+	if s.Authorities == 1 || st.rebuilds {
+		return false
+	}
+	s.ReplicasNeeded = 1
+	st.add(scenario.Fault{At: st.moment(), Do: scenario.Kill, How: pick(st, "", powerLoss), Who: scenario.Who{Pick: scenario.Authorities, Count: new(s.Authorities - 1)}})
+	return true
+}
+
 func (st *storm) loseReplicaDisk() {
 	f := st.fault(pick(st, scenario.Wipe, scenario.Rollback), st.moment(), scenario.Leader, 1)
 	if f.Do == scenario.Rollback {

@@ -8,20 +8,24 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
 
 // check holds the published log against every answer that a submitter got.
 func (s *storm) check() {
-	byID, numbers := map[[16]byte]*submission{}, map[*submission][]uint64{}
-	for _, c := range s.submissions {
-		byID[c.ID] = c
-	}
+	numbers := map[*submission][]uint64{}
+	var published []*submission
 	r, zone := s.leader(), snapshot.Empty()
 	for number, head := uint64(1), r.head(); number <= head; number++ {
 		for _, change := range testnet.Must(snapshot.ParseChanges(s.payload(r, number))) {
-			if c := byID[change.ID]; c != nil {
+			if i := slices.IndexFunc(s.submissions, func(c *submission) bool { return c.is(change) }); i >= 0 {
+				c := s.submissions[i]
+				s.checkOrder(published, c)
+				if published = append(published, c); c.open {
+					s.reach("an add without a TTL is published")
+				}
 				if numbers[c] = append(numbers[c], number); c.base != (snapshot.Hash{}) && c.base != zone.Root() {
 					s.t.Errorf("%s was made to another zone, in statement %d", c.name, number)
 				}
@@ -51,6 +55,46 @@ func (s *storm) check() {
 			s.t.Errorf("%s was waiting, has no excuse, and is not published", c.name)
 		case len(in) > 0 && c.banned:
 			s.t.Errorf("%s is published in %v, and its token was gone before", c.name, in)
+		case c.banned && !c.waitedAt.IsZero():
+			s.t.Errorf("%s had a 202, and its token was gone before", c.name)
+		case c.plain && c.base == (snapshot.Hash{}) && (errors.Is(last, authority.ErrInvalid) || errors.Is(last, authority.ErrConflict) && !c.contested):
+			s.t.Errorf("%s is sound, and was refused: %v", c.name, last)
+		}
+	}
+}
+
+// checkOrder demands that c follows no change that was first sent after its 202, unless a gate may have met c again. All touch one name.
+func (s *storm) checkOrder(before []*submission, c *submission) {
+	if c.copies != 1 || c.waitedAt.IsZero() || s.signed || !c.touchesFirstName() {
+		return
+	}
+	for _, later := range before {
+		if later.first.After(c.waitedAt) && later.touchesFirstName() {
+			s.t.Errorf("%s had its 202 before %s was sent, and undoes that", c.name, later.name)
+		}
+	}
+}
+
+func (c *submission) touchesFirstName() bool { return c.Edits[0].Name == "\x02n0\x04test\x00" }
+
+// noteCopies is for a message that is delivered once more, and late.
+func (s *storm) noteCopies(m *wire.Forward) {
+	for _, c := range s.submissions {
+		if slices.ContainsFunc(m.Changes, func(sent wire.Change) bool { return sent.ID == c.ID }) {
+			c.copies++
+		}
+	}
+}
+
+// probeChanges demands that a replica which has caught up denies no change that was confirmed before it was asked.
+func (s *storm) probeChanges(r *replica) func() {
+	confirmed := slices.DeleteFunc(slices.Clone(s.submissions), func(c *submission) bool { return len(c.numbers) == 0 || s.Now().Sub(c.first) > 9*time.Minute })
+	return func() {
+		for _, c := range confirmed {
+			s.reach("a confirmed change is asked for")
+			if r.Lacks(c.ID) == nil || r.Supplanted(c.ID, c.sum) && r.KnowsAllKeys() == nil {
+				s.t.Errorf("%s was confirmed, and %s denies it at %s", c.name, r.peer, s.Now().Format("04:05.000"))
+			}
 		}
 	}
 }
@@ -74,8 +118,11 @@ func (s *storm) probe(r *replica) {
 	if r.Replica == nil || r.paused {
 		return
 	}
-	before := maps.Clone(s.operator.holds)
+	before, askForChanges := maps.Clone(s.operator.holds), s.probeChanges(r)
 	r.CatchUp(func(err error) {
+		if err == nil {
+			askForChanges()
+		}
 		for subject, p := range before {
 			if err != nil || s.operator.holds[subject] != p {
 				continue
@@ -96,7 +143,8 @@ func (s *storm) probe(r *replica) {
 func (s *storm) noteHarm(r *replica) {
 	s.harmed = append(s.harmed, r)
 	for _, c := range s.submissions {
-		c.diskLost = true
+		delete(c.holders, r)
+		c.diskLost = c.diskLost || 2*len(c.holders) <= len(s.replicas)
 	}
 	var head uint64
 	for _, c := range s.running() {

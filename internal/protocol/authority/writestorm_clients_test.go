@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ import (
 type clients struct {
 	submissions []*submission
 	operator    operator
+	route       route // of the errands that begin now
 }
 
 // An errand is one command: it sends copies of a request until one has a final answer, or it gives up.
@@ -37,6 +39,13 @@ type submission struct {
 	errands []*errand
 	numbers []uint64 // that its confirmations gave
 	banned  bool     // its token's revocation was confirmed before it was first sent
+	sum     [16]byte
+
+	plain     bool      // no gate has a reason to refuse it
+	open      bool      // it leaves a TTL to the gate
+	contested bool      // another has its key
+	copies    int       // that have reached a replica, or have been forwarded late
+	waitedAt  time.Time // when it first had a 202
 	waiting
 }
 
@@ -63,7 +72,11 @@ const attemptLimit = 5 * time.Second
 
 // send begins an errand. ask hands a replica a copy of that age.
 func (s *storm) send(name string, isChange bool, limit time.Duration, ask func(r *replica, age time.Duration, done func(error)), then func(error)) *errand {
-	e := &errand{name: name, answer: authority.ErrUnavailable}
+	e, route := &errand{name: name, answer: authority.ErrUnavailable}, s.route
+	transit := s.transit
+	if route.single {
+		transit = func(time.Duration) time.Duration { return 0 }
+	}
 	end := func(err error) {
 		if !e.over {
 			s.tell("%s: %v", name, err)
@@ -77,20 +90,24 @@ func (s *storm) send(name string, isChange bool, limit time.Duration, ask func(r
 		if e.over {
 			return
 		}
-		r, sent := anyOf(s, s.replicas), s.Now()
+		reached := route.only
+		if reached == nil {
+			reached = s.replicas
+		}
+		r, sent := anyOf(s, reached), s.Now()
 		unanswered = append(slices.DeleteFunc(unanswered, func(t time.Time) bool { return sent.Sub(t) >= attemptLimit }), sent)
 		dated := sent
 		if isChange { // as in package writeapi
 			dated = unanswered[0]
 		}
-		s.when(s.transit(80*time.Second), func() bool {
+		s.when(transit(80*time.Second), func() bool {
 			if r.Replica != nil && !r.paused {
 				s.tell("%s reaches %s after %v", name, r.peer, s.Now().Sub(sent))
 				ask(r, s.Now().Sub(dated)+time.Millisecond, func(err error) {
 					s.noteAnswer(isChange, err)
-					s.after(s.transit(attemptLimit), func() {
+					s.after(transit(attemptLimit), func() {
 						unanswered = slices.DeleteFunc(unanswered, sent.Equal)
-						if s.Now().Sub(sent) < attemptLimit && !errors.Is(err, authority.ErrUnavailable) && !errors.Is(err, authority.ErrBusy) {
+						if s.Now().Sub(sent) < attemptLimit && !errors.Is(err, authority.ErrUnavailable) && !errors.Is(err, authority.ErrBusy) || route.single {
 							end(err)
 						}
 					})
@@ -99,7 +116,9 @@ func (s *storm) send(name string, isChange bool, limit time.Duration, ask func(r
 			}
 			return r.Replica == nil || !r.paused
 		})
-		s.after(150*time.Millisecond+s.upTo(1500*time.Millisecond), sendCopy)
+		if !route.single {
+			s.after(150*time.Millisecond+s.upTo(1500*time.Millisecond), sendCopy)
+		}
 	}
 	s.tell("%s is sent", name)
 	sendCopy()
@@ -118,6 +137,10 @@ func (s *storm) transit(longest time.Duration) time.Duration {
 // request begins one errand of any kind.
 func (s *storm) request() {
 	limit := s.upTo(20 * time.Second)
+	if s.parted && s.oneIn(4) {
+		s.requestParted(limit)
+		return
+	}
 	if s.rosters != nil && s.oneIn(3) {
 		s.requestOfRosters(limit)
 		return
@@ -164,7 +187,7 @@ func (s *storm) newSubmission(edit string, names int) *submission {
 	for i := range names {
 		fmt.Fprintf(&text, "replace n%d.test. 60 TXT \"change %d %s\"\n", i, s.sent, strings.Repeat("x", 200))
 	}
-	return &submission{Change: parseChange(fmt.Sprint(s.sent), text.String()+edit), name: fmt.Sprintf("change %d (%d names) %q", s.sent, names, edit)}
+	return &submission{plain: edit == "", Change: parseChange(fmt.Sprint(s.sent), text.String()+edit), name: fmt.Sprintf("change %d (%d names) %q", s.sent, names, edit)}
 }
 
 // sendZone sends a difference. Every other change touches one of its names, so none can pass it.
@@ -178,24 +201,29 @@ func (s *storm) sendZone(limit time.Duration) {
 
 func (s *storm) submit(c *submission, limit time.Duration) *errand {
 	if c.errands == nil {
-		if tokens := s.operator.tokens; len(tokens) > 0 && limit < time.Minute && s.oneIn(5) {
+		if tokens := s.operator.tokens; len(tokens) > 0 && limit < time.Minute && s.route.only == nil && s.oneIn(5) {
 			c.token = anyOf(s, tokens)
+		}
+		if c.token != nil {
 			c.name, c.banned = c.name+" by "+c.token.ID(), c.token.gone
 		}
 		c.first, s.submissions = s.Now(), append(s.submissions, c)
+		c.sum = testnet.Must(authority.NewSubmission(core.Work{}, c.Change, false)).Sum()
 	}
+	single := s.route.single
 	e := s.send(c.name, true, limit, func(r *replica, age time.Duration, done func(error)) {
 		sub := testnet.Must(authority.NewSubmission(core.Work{}, c.Change, false))
 		if sub.MadeFrom(c.base); c.token != nil {
 			sub.SentWith(&c.token.Token)
 		}
-		sub.Age, sub.Early = age, s.oneIn(3)
+		sub.Age, sub.Early = age, s.oneIn(3) || single
+		c.copies++
 		r.Take(sub, func(err error) {
 			if number, _ := r.Receipt(c.ID); err == nil {
 				c.numbers = append(c.numbers, number)
 			}
 			if err == authority.ErrPending {
-				c.waited, c.whole = true, true
+				c.waited, c.whole, c.waitedAt = true, true, cmp.Or(c.waitedAt, s.Now())
 			}
 			done(err)
 		})
@@ -219,19 +247,28 @@ func (s *storm) giveOrder(limit time.Duration) {
 		s.order("remove", string(old.peer), limit, func(r *replica, done func(error)) { r.RemoveReplica(string(old.peer[1:]), done) },
 			func(r *replica) bool { return !r.lists(old) }, func(error) {})
 	case kind%2 == 0:
-		t := &token{Token: orders.Token{Name: "alice", Hash: [32]byte{byte(len(o.tokens) + 1)}}}
-		o.tokens = append(o.tokens, t)
-		s.order("add "+t.ID()+" as", t.Name, limit, func(r *replica, done func(error)) { r.AddToken(t.Token, done) },
-			func(r *replica) bool { return r.knows(t) }, func(err error) { t.gone = errors.Is(err, authority.ErrConflict) })
+		s.addToken(limit)
 	default:
-		tokens := o.tokens
-		s.order("revoke", "alice", limit, func(r *replica, done func(error)) { r.RevokeToken("alice", done) },
-			func(r *replica) bool { return !slices.ContainsFunc(tokens, r.knows) }, func(err error) {
-				for _, t := range tokens {
-					t.gone = t.gone || err == nil
-				}
-			})
+		s.revoke(limit)
 	}
+}
+
+func (s *storm) addToken(limit time.Duration) {
+	o := &s.operator
+	t := &token{Token: orders.Token{Name: "alice", Hash: [32]byte{byte(len(o.tokens) + 1)}}}
+	o.tokens = append(o.tokens, t)
+	s.order("add "+t.ID()+" as", t.Name, limit, func(r *replica, done func(error)) { r.AddToken(t.Token, done) },
+		func(r *replica) bool { return r.knows(t) }, func(err error) { t.gone = errors.Is(err, authority.ErrConflict) })
+}
+
+func (s *storm) revoke(limit time.Duration) {
+	tokens := s.operator.tokens
+	s.order("revoke", "alice", limit, func(r *replica, done func(error)) { r.RevokeToken("alice", done) },
+		func(r *replica) bool { return !slices.ContainsFunc(tokens, r.knows) }, func(err error) {
+			for _, t := range tokens {
+				t.gone = t.gone || err == nil
+			}
+		})
 }
 
 func (s *storm) order(verb, subject string, limit time.Duration, give func(*replica, func(error)), kept func(*replica) bool, then func(error)) {

@@ -66,6 +66,8 @@ func (s *storm) noteAnswer(isChange bool, err error) {
 
 type harsher struct {
 	harsh      bool
+	parted     bool
+	full       []*disk.Memory // of replicas: these refuse writes
 	splitUntil time.Time
 	emptied    map[*promise]bool // the orders that were confirmed when every disk was lost
 	forgetful  int               // witnesses that have lost their disks, and are not back yet
@@ -133,26 +135,34 @@ func (s *storm) loseEveryDisk() {
 func (s *storm) harmWitness(i int) {
 	roster := s.keys.Roster
 	peer := core.Witness(roster, i)
-	if s.folders[i] == nil {
-		s.folders[i] = s.witnessDisks[i]
-	}
 	s.Kill(peer)
-	s.folders[i].Crash(s.Rand)
+	s.folderOf(i).Crash(s.Rand)
 	loses := s.forgetful < len(roster.Witnesses)-roster.Threshold && !s.oneIn(3)
 	if s.tell("%s restarts; it loses its disk: %v", peer, loses); loses {
 		s.folders[i] = new(disk.Memory)
-		s.forgetful++
-		s.when(0, func() bool {
-			status := s.witnesses[peer].Status()
-			if status.Forgetful || status.Obstacle != "" {
-				return false
-			}
-			s.reach("a witness is readmitted")
-			s.forgetful--
-			return true
-		})
+		s.awaitReadmission(peer)
 	}
 	s.runWitness(s.keys, i, s.folders[i])
+}
+
+func (s *storm) folderOf(witness int) *disk.Memory {
+	if s.folders[witness] == nil {
+		s.folders[witness] = s.witnessDisks[witness]
+	}
+	return s.folders[witness]
+}
+
+func (s *storm) awaitReadmission(peer core.Peer) {
+	s.forgetful++
+	s.when(0, func() bool {
+		status := s.witnesses[peer].Status()
+		if status.Forgetful || status.Obstacle != "" {
+			return false
+		}
+		s.reach("a witness is readmitted")
+		s.forgetful--
+		return true
+	})
 }
 
 func (s *storm) noteLeaders() {

@@ -56,10 +56,11 @@ func newRosterOrders(n *network) *rosterOrders {
 // A proposal has the same witnesses in another order.
 type proposal struct {
 	*cosign.Roster
-	name     string
-	from     *cosign.Roster
-	approved []string // as has been confirmed
-	voidedBy string   // the answer by which it never takes office
+	name      string
+	from      *cosign.Roster
+	confirmed bool
+	approved  []string // as has been confirmed
+	voidedBy  string   // the answer by which it never takes office
 }
 
 func (s *storm) requestOfRosters(limit time.Duration) {
@@ -90,16 +91,22 @@ func (s *storm) propose(from *cosign.Roster, limit time.Duration) *proposal {
 		p.Roster = testnet.Must(from.ParseSuccessor(cosign.FormatRoster(testnet.Origin, from.Generation+1, s.keys.Authority.Verifier(), from.Threshold, listings)))
 	}
 	s.rosters.proposals = append(earlier, p)
+	s.orderProposal(p, limit)
+	return p
+}
+
+func (s *storm) orderProposal(p *proposal, limit time.Duration) {
+	earlier := slices.DeleteFunc(slices.Clone(s.rosters.proposals), func(other *proposal) bool { return other == p })
 	s.order("propose "+p.name+" as the next", "roster", limit, func(r *replica, done func(error)) { r.ProposeRoster(p.Roster, done) },
 		func(r *replica) bool {
 			h, _, err := r.Handover()
 			return err != nil || h != nil && h.Roster == p.ID() || h == nil && s.mayHaveHandedOver(p)
 		}, func(err error) {
 			if err == nil {
+				p.confirmed = true
 				void(earlier, p.Generation, "another was confirmed in its place")
 			}
 		})
-	return p
 }
 
 // mayHaveHandedOver allows for a ledger that is behind the plan.

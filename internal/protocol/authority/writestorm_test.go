@@ -94,7 +94,7 @@ type cut struct {
 
 func newStorm(t *testing.T, seed uint64, reached *situations) *storm {
 	s := &storm{harm: harm(seed % 3), backups: map[*replica][]*disk.Memory{}, reached: reached}
-	s.harsher = harsher{harsh: seed >= harshStorms, emptied: map[*promise]bool{}, folders: map[int]*disk.Memory{}}
+	s.harsher = harsher{harsh: seed >= harshStorms, parted: seed >= partedStorms, emptied: map[*promise]bool{}, folders: map[int]*disk.Memory{}}
 	s.network = newSeeded(t, seed, []int{3, 3, 3, 5, 1}[seed%5], s.widen(seed))
 	s.operator = operator{replicas: len(s.replicas), holds: map[string]*promise{}}
 	s.drop = func(from, to core.Peer, m wire.Message) bool {
@@ -106,6 +106,7 @@ func newStorm(t *testing.T, seed uint64, reached *situations) *storm {
 			s.after(s.upTo(2*time.Minute), func() {
 				if r.Replica != nil {
 					s.reach("a late copy is forwarded")
+					s.noteCopies(m.(*wire.Forward))
 					r.Receive(from, m)
 					s.Wake(to)
 				}
@@ -159,6 +160,10 @@ func (s *storm) play(d time.Duration, requests int) {
 
 // strike begins one fault. Most are over within the lease or soon after, and overlap with the next.
 func (s *storm) strike() {
+	if s.parted && !s.oneIn(4) {
+		s.strikeParted()
+		return
+	}
 	if s.harsh && s.oneIn(2) {
 		s.strikeHarsh()
 		return

@@ -10,31 +10,34 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A change is waiting if most of the replicas have it, or it was answered with 202. It must then be published, unless it has an excuse:
+// A change is waiting if most of the replicas have it and room for it, or it was answered with 202. It must then be published, unless it has an excuse:
 //
 //   - It has none while the newest leader is one that has taken it. So an excuse ends when a later leader takes the change over.
-//   - Otherwise the excuses are that a minority has led, that its token is revoked, that it is risky, or that a disk was lost after it was sent.
+//   - Otherwise the excuses are that a minority has led, that its token is revoked, that it is risky, or that lost disks have left it on no majority.
+//   - So is it that the log has gone on while most of the disks which had it took no write.
 //   - It is also excused if it needs a change that was dropped with an excuse.
 type waiting struct {
 	waited    bool
-	whole     bool // it has had a 202, or most have had its batch too
-	diskLost  bool // since it was first sent
-	risky     bool // see [storm.signedChange]
-	dropped   bool // no replica has it any more, so nothing that comes later is an excuse
+	whole     bool              // it has had a 202, or most have had its batch too
+	holders   map[*replica]bool // that have had it, on the disks that they have now
+	diskLost  bool              // and that has left too few holders
+	outrun    bool              // see [storm.fillDisks]
+	risky     bool              // see [storm.signedChange]
+	dropped   bool              // no replica has it any more, so nothing that comes later is an excuse
 	published bool
 	excuse    string
 	keeper    wire.Ballot // the feed of the last leader that had it while that was the newest
 
-	lastHeld uint64                 // the last statement that was drafted while a replica had it
-	places   map[wire.Ballot]uint64 // in each feed that had it until then
-	feed     wire.Ballot            // the last of those
+	firstHeld, lastHeld uint64                 // the first and the last statement that were the newest draft while a replica had it
+	places              map[wire.Ballot]uint64 // in each feed that had it until then
+	feed                wire.Ballot            // the last of those
 }
 
 // leaders is what a storm remembers of who has led.
 type leaders struct {
-	newestTerm   uint64
+	newestTerm   wire.Ballot
 	minority     *replica // see [storm.minorityLedLast]
-	minorityTerm uint64
+	minorityTerm wire.Ballot
 }
 
 // sendOnce has two changes wait when the next fault comes. Other submitters repeat theirs, which would hide a loss.
@@ -62,20 +65,22 @@ func (s *storm) noteWaiting() {
 			continue
 		}
 		switch {
-		case newest != nil && (newest.Place(c.ID).Serial != 0 || newest.Feed() == c.keeper):
+		case newest != nil && (newest.Place(c.ID).Serial != 0 && !c.yieldsAt(newest) || newest.Feed() == c.keeper):
 			c.excuse, c.keeper = "", newest.Feed()
 		case c.excuse != "":
 		case alone:
 			c.excuse = "a minority"
-		case c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return r.Serving() && !r.knows(c.token) }):
+		case c.token != nil && slices.ContainsFunc(running, func(r *replica) bool { return (r.Serving() || r == newest) && !r.knows(c.token) }):
 			c.excuse = "its token"
 		case c.risky:
 			c.excuse = "a key that may be too new"
 		case c.diskLost:
 			c.excuse = "a lost disk"
+		case c.outrun:
+			c.excuse = "full disks"
 		}
 		if c.dropped = have == 0 && len(running) == len(s.replicas); have > 0 {
-			c.lastHeld = top
+			c.firstHeld, c.lastHeld = cmp.Or(c.firstHeld, top), top
 		}
 	}
 }
@@ -84,9 +89,16 @@ func (s *storm) noteWaiting() {
 func (s *storm) noteHolders(c *submission) (have int) {
 	whole := 0
 	for _, r := range s.running() {
+		if c.yieldsAt(r) {
+			continue
+		}
 		if number, known := r.Receipt(c.ID); known {
-			if have++; !r.LacksBatchOf(c.ID) {
+			if have++; !r.LacksBatchOf(c.ID) && !slices.Contains(s.full, r.disk) {
 				whole++
+				if c.holders == nil {
+					c.holders = map[*replica]bool{}
+				}
+				c.holders[r] = true
 			}
 			if number != 0 {
 				c.published, c.excuse = true, ""
@@ -101,9 +113,13 @@ func (s *storm) noteHolders(c *submission) (have int) {
 			}
 		}
 	}
+	c.diskLost = c.diskLost && 2*whole <= len(s.replicas)
 	c.waited, c.whole = c.waited || 2*have > len(s.replicas), c.whole || 2*whole > len(s.replicas)
 	return have
 }
+
+// yieldsAt reports whether another change has the key of c at r.
+func (c *submission) yieldsAt(r *replica) bool { return c.contested && r.Supplanted(c.ID, c.sum) }
 
 // countWaiting tells -v how much the check has demanded.
 func (s *storm) countWaiting(c *submission, published bool) {
@@ -118,18 +134,18 @@ func (s *storm) countWaiting(c *submission, published bool) {
 // newestLeader returns the running leader that nobody has succeeded, or nil.
 func (s *storm) newestLeader() (newest *replica) {
 	for _, r := range s.running() {
-		if status := r.Status(); status.Leading && status.Term >= s.newestTerm {
-			newest, s.newestTerm = r, status.Term
+		if r.Leads() && !s.newestTerm.Above(r.Ballot()) {
+			newest, s.newestTerm = r, r.Ballot()
 		}
 	}
 	return newest
 }
 
-// excuseDependants takes the zone of each statement, and what is published so far. A change that was dropped while that was the last draft
-// is excused if it fits behind all that waited ahead of it, and not without those that were dropped with an excuse.
+// excuseDependants takes the zone of each statement, and what is published so far. A change that was dropped is judged by the last zone
+// in which none had overtaken it. It is excused if it fits behind all that waited ahead of it, and not without those that were dropped with an excuse, and no later.
 func (s *storm) excuseDependants(r *replica, number uint64, zone *snapshot.Snapshot, published map[*submission][]uint64) {
 	for _, c := range s.byPlace(func(c *submission) wire.Ballot { return c.feed }) {
-		if c.excuse != "" || !c.dropped || c.lastHeld != number {
+		if c.excuse != "" && c.excuse != needed || !c.waited || c.published || number < c.firstHeld || number > c.lastHeld || c.isOvertaken(published) {
 			continue
 		}
 		with, without := zone, zone
@@ -138,17 +154,29 @@ func (s *storm) excuseDependants(r *replica, number uint64, zone *snapshot.Snaps
 				continue
 			}
 			change := snapshot.AppendChange(nil, o.Change)
-			if with = testnet.Must(with.Apply(change)); !o.dropped || o.excuse == "" {
+			if with = testnet.Must(with.Apply(change)); o.published || o.excuse == "" || o.keeper.Above(c.keeper) {
 				without = testnet.Must(without.Apply(change))
 			}
 		}
 		fits := func(zone *snapshot.Snapshot) bool {
 			return r.Policy().CheckAt(s.Now(), zone, snapshot.AppendChange(nil, c.Change)) == nil
 		}
-		if fits(with) && !fits(without) {
-			c.excuse = "a change that it needed"
+		if c.excuse = ""; fits(with) && !fits(without) {
+			c.excuse = needed
 		}
 	}
+}
+
+const needed = "a change that it needed"
+
+// isOvertaken reports whether a change that was not ahead of c has been published since c began to wait.
+func (c *submission) isOvertaken(published map[*submission][]uint64) bool {
+	for o, numbers := range published {
+		if place := o.places[c.feed]; numbers[0] > c.firstHeld && (place == 0 || place > c.places[c.feed]) {
+			return true
+		}
+	}
+	return false
 }
 
 // byPlace sorts the submissions by their places in a feed.
@@ -159,13 +187,13 @@ func (s *storm) byPlace(feed func(*submission) wire.Ballot) []*submission {
 // minorityLedLast reports whether a minority leads, or has not been succeeded yet. What a deposed leader takes meanwhile, the log has gone on without.
 func (s *storm) minorityLedLast() bool {
 	for _, r := range s.running() {
-		if status := r.Status(); status.Leading && (r == s.minority || status.Term > s.minorityTerm) {
+		if r.Leads() && (r == s.minority || r.Ballot().Above(s.minorityTerm)) {
 			s.minority = nil
 		}
 	}
 	for _, r := range s.running() {
-		if s.leadsAMinority(r) && (s.minority == nil || r.Status().Term > s.minorityTerm) {
-			s.minority, s.minorityTerm = r, r.Status().Term
+		if s.leadsAMinority(r) && (s.minority == nil || r.Ballot().Above(s.minorityTerm)) {
+			s.minority, s.minorityTerm = r, r.Ballot()
 		}
 	}
 	return s.minority != nil

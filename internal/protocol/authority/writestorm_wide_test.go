@@ -42,7 +42,7 @@ func (s *storm) widen(seed uint64) func(*network) {
 		if s.wide, s.deep = seed >= wideStorms, seed >= deepStorms && !s.harsh; !s.wide {
 			return
 		}
-		if s.signed, s.flooded = seed%2 == 0 && !s.deep, map[[16]byte]bool{}; seed%4 != 3 {
+		if s.signed, s.flooded = seed%2 == 0 && !s.deep && !s.parted, map[[16]byte]bool{}; seed%4 != 3 {
 			s.rosters = newRosterOrders(n)
 		}
 		if s.deep {
