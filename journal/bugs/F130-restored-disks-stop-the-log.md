@@ -32,4 +32,8 @@ The simulated `handovers-and-lost-disks` shows it or not by luck: its sit-outs l
 `TestHandoversAndLostDisks` in `lab/sim` plays the same file and seed across a boot. It excuses a late tick only if fewer than a threshold could sign before its deadline, and holds every other promise. It also fails for a sit-out
 without a lost disk, or of over 35 statements, which the scenario did not look for. Within one boot, `lost-disks-in-one-boot` excuses nothing.
 
+**A census** was built: [the patch](../a-census-ends-a-sit-out.patch), for 9cf026d9. The witness asks a threshold of its able peers how far they have signed. One of those is an honest signer of the newest certificate, so it sits out until 8 past the highest answer, and needs no clock.
+By reckoning that is about 10 statements in place of 33. In the simulator, one run each, `handovers-under-fire` and `five-replicas-across-a-boot` then passed, and `witness-rollback-storm` still stopped.
+It was not kept. The fault tests hold a sit-out to 15 s and 16 statements, and would all have to ask for less: the patch takes that check out of the simulator. The model does not have the rule, and nobody has tried to break it.
+
 **A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

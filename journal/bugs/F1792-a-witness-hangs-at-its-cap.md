@@ -8,6 +8,18 @@
 
 **Partly fixed.** A batch of over 64 MiB and its symbols are [in files](../a-zone-in-files.md). A witness on a machine of 512 MiB took 570 MB, and one without a cap took 6 million names in 350 MiB of its own.
 
+**A further attempt** lowered three bounds: [the patch](../lower-bounds-for-a-batch.patch). These are the peaks of two witnesses with a first zone of 250,000 signed names, in one run each.
+
+| MiB | own | resident |
+| --- | --: | --: |
+| as it is | 128 | 219 |
+| files from 8 MiB on | 118 | 209 |
+| 12 MiB of garbage in place of 96 | 110 | 202 |
+| that, and pages written from 8 MiB on in place of 64 | 93 | 183 |
+| all three | 72 | 164 |
+
+The test asks for 160, and the 16 bytes for each name would stay. It was not kept: its cost to a busy replica or resolver, which share two of those bounds, was not measured.
+
 **Tests.** `a-witness-holds-a-batch-whole` in `review/findings/` is expected to fail: its witnesses peak at 234 to 270 MiB. `TestStowedSymbolsStillRepairANeighbour` and the tests of `internal/bulk` hold what is fixed. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
 
 **Still open.** A witness still needs up to 350 MiB for a batch, where a snapshot takes 160: the first 64 MiB that arrive, 16 bytes for each name, and 64 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.

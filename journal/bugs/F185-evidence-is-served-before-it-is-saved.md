@@ -29,4 +29,6 @@ A full disk that takes no write into the reserve is such a disk. On btrfs a snap
 **A further attempt.** Holding evidence back until a disk has it was built in a copy. The marked test then passes, and `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` fails: a witness that knows of a lie says that it knows of none. It was not kept.
 A witness now also writes such evidence whole into its log, which may be on another disk or machine (`TestOnlyEvidenceThatTheDiskRefusesGoesIntoTheLog`).
 
+[Notices](../notices-of-incarnation.md) do not bear on this, since the files are not old, but were never written. No other attempt is known.
+
 **A limit.** What is left is L12 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -11,3 +11,4 @@
 **Cost.** None where disks work.
 
 **Tests.** `TestAWitnessThatCannotHoldACertificateTakesNoLaterOneToHold` fails without the fix. The tester's script, which is a race, failed in two runs of three without it, and in none of three with it.
+Nor did it with every node restarted twice, in three runs with three orders.

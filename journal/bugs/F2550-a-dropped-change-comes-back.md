@@ -17,6 +17,6 @@ To remove repeats by their IDs would have mended only the first story. To drop a
 
 **Cost.** If a leader drops a change and dies before it has judged the rest, those are dropped too. No format changes.
 
-**Tests.** `TestADroppedChangeDoesNotComeBackFromAShorterBacklog`, `TestADroppedChangeDoesNotComeBackUnderALaterLeader` and `TestADroppedChangeDoesNotFollowAnAdoptedDraft`. The rule on gaps comes from reading, and has no test of its own.
+**Tests.** `TestADroppedChangeDoesNotComeBackFromAShorterBacklog`, `TestADroppedChangeDoesNotComeBackUnderALaterLeader` and `TestADroppedChangeDoesNotFollowAnAdoptedDraft`. The rule on gaps comes from reading, and `TestAChangeAfterAGapIsNotInherited` holds it without a network.
 
 **Not covered.** The third rule is off while a leader imports what version 5 acknowledged, which must stay to be found. That has not been played.

@@ -44,6 +44,7 @@ The wait of 15 s is the stricter test, and the three cases that left the model w
   With a third, which liars alone can be, `steady` waited 486 ms in place of 302, and a witness's CPU rose by 89%. In `all-degraded-quarter-dead`, 13 ticks of 30 were late, against none. That copy repeated no lost packet. It was not kept.
 - **A doubt at every start** was built in a copy: the witness sits out if the log has gone on without it. The marked test still fails, and `two-hundred-back-on-slow-paths` stopped for good.
 - **Peers now show a starting witness the newest certificate that lists it** ([F2470](F2470-a-key-that-has-run-elsewhere.md)).
+- **[Notices](../notices-of-incarnation.md)** show a snapshot that is from before the witness's last sit-out or move. A later one they cannot show, and the marked test is at the bound of the proof. No other attempt is known.
 - **A hardware counter** was not tried.
 
 **A limit.** What is left is L1 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -22,4 +22,6 @@ not the first half of the promise, since the authority alone can have shown X to
 
 **Attack.** A second reader checked the two runs, and found no way to tell them apart.
 
+**Made rarer, and not kept.** A shorter sit-out leaves less time for a second one to join it: see [F130](F130-restored-disks-stop-the-log.md). It does nothing for disks that are lost at once, and `mass-wipe` still stopped.
+
 **A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
