@@ -35,3 +35,17 @@ Other work of low priority shared the cores, so no run had an idle machine. Runs
 
 Starved replicas can pass the lead round for minutes after the last fault, while statements come out nearly empty. In the run with 156 terms, only 7 of the statements 131 to 204 have a change.
 The likely cause is in `authority/desk.go`: each new leader gathers and judges all that waits anew, and these leaders last about two seconds. That was read from the code, and not traced. Whether the queue drains once the replicas get more processor time was not tried.
+
+## Played again
+
+The run without the witnesses' rollbacks was played twice with each build, on cores that nothing else used. 25fee7af has the fix of F2454.
+
+| cores | build | leaders | statements | late ticks, of those covered |
+| --: | --- | --- | --- | --- |
+| 2 | 2b0540e1 | not counted | 467; 465 | 0 of 216; 0 of 153 |
+| 2 | 25fee7af | 51; not counted | 472; 459 | 0 of 164; 1 of 216, at 3.2 s |
+| 1 | 2b0540e1 | 72; 266 | 36; none in 190 s, and no verdict | all |
+| 1 | 25fee7af | 38; 31 | 453; 68 | all |
+
+Two such cores were 54 to 56% busy, so they starve nobody and show nothing of the fix. One core is too little for either build.
+There the new one passes the lead on less often, yet in the run that was read, its log stood still from 20 s until after the load had ended. Nine of its transfers went to a replica that only seemed nearer to the witnesses.

@@ -2,7 +2,7 @@
 
 [The last check](the-whole-check-with-cheaper-approvals.md) and [an earlier one](the-whole-check-of-one-consensus.md#what-is-new) have the first three.
 
-- Replicas that lack processor time passed the lead round, and [changes with a 202](changes-that-waited-for-a-leader.md) waited for minutes. The fix of F2454 has not been tried on that run.
+- With 35 nodes under load on one core, the log stands still, and [changes with a 202](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
 - With liars on slow paths, single ticks have taken 3.5 s.
 - Against a thief of the key, one replica once kept the lead through 46 failed renewals, so no siege was reported. Changing the key in that state is untested.
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.

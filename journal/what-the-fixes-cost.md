@@ -23,6 +23,15 @@ The machine grew quieter from run to run, so the lower figures of `steady` show 
 | before | 352, 355, 348 | 448, 411, 369 | 1,476, 1,438, 1,453 | 4.83, 4.58, 4.49 | 124, 110, 103 | 1,466, 1,455, 1,441 |
 | after | 361, 345, 352 | 430, 400, 390 | 1,678, 1,681, 1,661 | 5.00, 4.73, 4.80 | 144, 126, 125 | 2,438, 2,425, 2,493 |
 
+## Lodging on a threshold
+
+Since the fix of F2260, a threshold of witnesses sync every draft. 2b0540e1 and 382d5022 played `five-relays` in the same way. No tick was late. The host took 17% of the first run, and up to 6% of the others.
+
+| build | p50 | worst | a full certificate's p50 | CPU a statement: a witness | the leader | the leader's KiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 439, 322, 343 | 660, 358, 416 | 1,479, 1,382, 1,398 | 6.05, 4.51, 4.94 | 162, 113, 123 | 2,141, 1,425, 1,493 |
+| after | 372, 333, 354 | 512, 546, 483 | 1,637, 1,622, 1,631 | 5.77, 5.48, 5.52 | 216, 204, 207 | 3,652, 3,648, 3,577 |
+
 ## A signed zone behind Knot
 
 Versions are now [transferred whole](bugs/F1273-a-false-ixfr-is-cosigned.md), unless `believe_ixfr` is set. 2b0540e1 and fd7118d9 ran in turn, on the same kind of machine. Times are in seconds.
