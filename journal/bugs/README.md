@@ -111,7 +111,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
 | [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
 | [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
-| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | **open** |
+| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | fixed |
 | [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open**, L2 |
 | [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
@@ -497,7 +497,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
 | [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
 | [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession dropped waiting changes | fixed |
-| [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | **open** |
+| [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | fixed |
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
 | [F1503](F1503-a-new-log-closed-its-mirror.md) | a witness crashed if its mirror had files that its data folder lacked | fixed |
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
@@ -535,7 +535,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1846](F1846-a-draft-confirmed-an-approval.md) | a drafted handover confirmed an approval that was not yet safe | fixed |
 | [F1847](F1847-a-202-for-a-digest.md) | a batch got a 202 while most replicas had only its digest | fixed |
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
-| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | **open** |
+| [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
 | [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
 | [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | **open** |
 | [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
@@ -587,7 +587,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2049](F2049-a-short-cut-costs-the-whole-zone.md) | after a cut of 40 s a resolver fetched the whole zone | fixed |
 | [F2050](F2050-unbound-asked-the-zones-own-servers.md) | Unbound asked the zone's own servers when a child failed | fixed |
 | [F2051](F2051-knot-resolver-believed-the-parents-copy.md) | Knot Resolver believed the parent's copy of the zone | fixed |
-| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | **open** |
+| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | fixed |
 | [F2053](F2053-a-ds-record-denied-from-the-cache.md) | Unbound denied a DS record from another name's denial | fixed |
 | [F2054](F2054-ready-with-expired-signatures.md) | ready while every name failed to validate | fixed |
 | [F2055](F2055-unbound-dropped-a-sound-copy.md) | Unbound dropped a sound copy | fixed |
@@ -664,7 +664,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2222](F2222-history-goes-below-its-mark.md) | `history` took a head below its mark | fixed |
 | [F2223](F2223-a-key-with-a-space-is-published-twice.md) | a key with a space at its end is published twice | fixed |
 | [F2224](F2224-a-dead-http2-connection-is-kept.md) | a client kept a dead connection of HTTP/2 | fixed |
-| [F2225](F2225-a-lowered-serial-never-moved-to-the-standby.md) | a lowered serial never moved the replicas to the standby | **open** |
+| [F2225](F2225-a-lowered-serial-never-moved-to-the-standby.md) | a lowered serial never moved the replicas to the standby | fixed |
 | [F2226](F2226-one-large-name-stalls-a-light-resolver.md) | one large name stalled a light resolver over HTTP/2 | fixed |
 | [F2227](F2227-a-damaged-mark-stops-an-archive.md) | a damaged mark kept an archive from starting | fixed |
 | [F2228](F2228-two-names-are-taken-for-one.md) | `halden monitor a.tld,b.tld` watched one odd name | fixed |
@@ -685,7 +685,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2252](F2252-a-witness-got-the-replicas-port.md) | setup gave a witness the replica's port | fixed |
 | [F2253](F2253-unreadable-changes-are-not-logged.md) | changes that get 400 or 413 are not logged | fixed |
 | [F2254](F2254-each-bare-connection-was-a-warning.md) | each bare connection to the TLS port was a warning | fixed |
-| [F2260](F2260-over-500-liars-hide-a-draft.md) | over 500 liars hide a draft, and an honest authority stamps twice | **open** |
+| [F2260](F2260-over-500-liars-hide-a-draft.md) | over 500 liars hide a draft, and an honest authority stamps twice | fixed |
 | [F2261](F2261-a-thiefs-orders-across-a-restart.md) | after a restart, a thief's orders withdraw the change of the key | **open** |
 | [F2280](F2280-proof-against-one-key-displaces-anothers.md) | at a witness, proof against one key could displace that against another | fixed |
 | [F2290](F2290-a-repeat-shifted-the-imported-changes.md) | a repeat in an old log made the import lose a waiting change | fixed |
@@ -703,7 +703,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2340](F2340-four-tests-were-overwritten.md) | four fault tests were lost | fixed |
 | [F2341](F2341-a-refusal-binds-no-copy-at-the-last-release.md) | a refused difference is published through a replica of the last release | fixed |
 | [F2342](F2342-the-last-release-denies-a-new-sum.md) | a replica of the last release denies a change by the sum of its 202 | fixed |
-| [F2343](F2343-a-repeat-outranks-a-later-revocation.md) | a confirmed repeat outranks a later revocation that is only in effect | **open** |
+| [F2343](F2343-a-repeat-outranks-a-later-revocation.md) | a confirmed repeat outranks a later revocation that is only in effect | fixed |
 | [F2344](F2344-an-inherited-change-is-dropped-after-a-second.md) | a waiting change is dropped a second after a restart | fixed |
 | [F2345](F2345-removed-replicas-were-besieged.md) | replicas that had been removed called a withdrawal in effect | fixed |
 | [F2346](F2346-removed-replicas-besieged-the-leader.md) | replicas that had been removed shut the true leader out | fixed |
@@ -713,7 +713,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2363](F2363-beginning-anew-just-after-a-fail-over.md) | beginning anew just after a fail-over brought back the old zone | fixed |
 | [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | fixed |
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
-| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | **open** |
+| [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | fixed |
 | [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
 | [F2368](F2368-a-follower-asked-for-the-head-twice.md) | a follower asked a slow server for its head twice | fixed |
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
@@ -730,16 +730,16 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
 | [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | fixed |
 | [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | fixed |
-| [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | **open** |
+| [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | fixed |
 | [F2451](F2451-a-removed-leader-removed-the-last-replica.md) | a leader that was removed let the last replica be removed | fixed |
-| [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | **open** |
+| [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | fixed |
 | [F2453](F2453-a-leader-that-heard-little-kept-the-lead.md) | a leader that heard little kept the lead | fixed |
 | [F2454](F2454-starved-replicas-passed-the-lead-round.md) | starved replicas passed the lead round | fixed |
-| [F2455](F2455-a-stolen-folder-gives-orders.md) | a stolen data folder gives orders | **open** |
-| [F2456](F2456-a-leader-by-couriers-confirms-no-order.md) | a leader that needs couriers keeps out one that could confirm orders | **open** |
-| [F2470](F2470-a-key-that-has-run-elsewhere.md) | a witness went back to its first folder, and signed twice | **open** |
-| [F2471](F2471-an-export-is-imported-twice.md) | a copy of an export was imported a second time | **open** |
-| [F2472](F2472-a-mirror-out-of-sight.md) | a mirror that was out of sight went on vouching | **open** |
+| [F2455](F2455-a-stolen-folder-gives-orders.md) | a stolen data folder gave orders | fixed |
+| [F2456](F2456-a-leader-by-couriers-confirms-no-order.md) | a leader that needs couriers keeps out one that could confirm orders | fixed |
+| [F2470](F2470-a-key-that-has-run-elsewhere.md) | a witness went back to its first folder, and signed twice | fixed |
+| [F2471](F2471-an-export-is-imported-twice.md) | a copy of an export was imported a second time | fixed |
+| [F2472](F2472-a-mirror-out-of-sight.md) | a mirror that was out of sight went on vouching | fixed |
 | [F2473](F2473-a-later-backup-passed-for-being-ahead.md) | after a restore, a later backup's files passed for being ahead | fixed |
 | [F2474](F2474-padded-evidence.md) | a liar could pad evidence, and everyone kept the padding | fixed |
 | [F2475](F2475-a-witness-held-overtaken-trials.md) | a witness held the trials of batches that were overtaken | fixed |
@@ -756,23 +756,51 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2495](F2495-a-hoster-moved-to-a-server-without-glue.md) | a hoster's move to a server without glue passed the gate | fixed |
 | [F2496](F2496-the-gate-passed-the-zones-own-ds-record.md) | the gate passed the zone's own DS record | fixed |
 | [F2497](F2497-an-old-zone-came-back-after-an-order.md) | an old zone came back after `halden serial` | fixed |
-| [F2498](F2498-an-old-zone-among-the-new-serials.md) | an old zone among the new serials is believed | **open** |
-| [F2499](F2499-a-primary-that-moved-on-is-held-back.md) | a primary that moved on before `halden serial` is held back | **open** |
+| [F2498](F2498-an-old-zone-among-the-new-serials.md) | an old zone among the new serials is believed | fixed |
+| [F2499](F2499-a-primary-that-moved-on-is-held-back.md) | a primary that moved on before `halden serial` is held back | fixed |
 | [F2500](F2500-a-true-private-record-stops-a-zone.md) | a true record of a private type stops a signed zone | **open** |
 | [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
 | [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
 | [F2513](F2513-knot-resolver-followed-the-parents-alias.md) | Knot Resolver followed the parent's alias into the zone | fixed |
 | [F2514](F2514-a-cut-within-a-statement-cost-the-zone.md) | a cut within a statement cost the whole zone | fixed |
-| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | **open** |
+| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | fixed |
 | [F2516](F2516-a-monitor-watched-typographic-marks.md) | a monitor watched a name with typographic marks | fixed |
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
 | [F2519](F2519-a-refused-rule-could-not-be-taken-out.md) | a rule that a reader had refused could not be taken out again | fixed |
 | [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md) | a restart in an outage takes the zone from an Unbound with a stub zone | **open** |
-| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | **open** |
+| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | fixed |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
 | [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
 | [F2551](F2551-a-stale-replica-refuses-a-good-roster.md) | a replica that is just cut off refuses a good roster | fixed |
 | [F2552](F2552-a-published-change-is-denied-by-its-sum.md) | a published change is denied by the sum of its 202 | fixed |
+| [F2600](F2600-a-leader-that-cannot-publish-kept-the-lead.md) | a leader that could not publish kept the lead while the standbys lacked the next key | fixed |
+| [F2601](F2601-the-last-replica-that-signed-was-removed.md) | the last replica that could sign was removed | fixed |
+| [F2602](F2602-the-key-slash-was-denied.md) | a change with the key `/` was denied | fixed |
+| [F2620](F2620-evidence-came-back-by-chance.md) | a witness that had lost its disk got its evidence back only by chance | fixed |
+| [F2621](F2621-a-witness-misses-a-change-of-the-authoritys-key.md) | a witness that missed a change of the authority's key never returned | fixed |
+| [F2622](F2622-earlier-releases-leave-no-notice.md) | a second folder of which no peer shows a notice | **open** |
+| [F2623](F2623-a-restore-is-declared-for-an-empty-mount-point.md) | a restore was declared for an empty mount point | fixed |
+| [F2624](F2624-a-witness-without-its-audit-log-passes-for-able.md) | a witness that could not write its audit log passed for able | fixed |
+| [F2625](F2625-the-unit-has-no-place-for-the-audit-log.md) | the unit had no place for the audit log | fixed |
+| [F2626](F2626-notices-spared-a-second-import.md) | notices spared a second import its sit-out | fixed |
+| [F2627](F2627-an-old-keeper-answers-before-its-sample.md) | a folder whose key has run elsewhere answers claims before its peers answer it | **open** |
+| [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | **open** |
+| [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) | Unbound fails for the zone's own NS records | **open** |
+| [F2662](F2662-a-parent-planted-an-address-in-knot-resolver.md) | a parent planted a child's address in Knot Resolver | fixed |
+| [F2663](F2663-the-library-took-a-policy-that-was-cut-short.md) | the library took a policy that was cut short | fixed |
+| [F2664](F2664-a-monitor-watched-a-name-beside-the-zone.md) | a monitor watched a name beside the zone | fixed |
+| [F2665](F2665-the-doctor-passed-a-bad-tsig-key.md) | the doctor passed a replica with a bad TSIG key | fixed |
+| [F2666](F2666-an-old-monitor-misses-new-evidence.md) | version 7's monitor exits with 0 beside the new form of evidence | **open** |
+| [F2667](F2667-unbound-was-slow-to-ask-again.md) | Unbound failed for over a minute after halden was back | fixed |
+| [F2668](F2668-no-critical-alert-when-every-replica-was-dead.md) | no critical alert fired when every replica was dead | fixed |
+| [F2669](F2669-setup-replica-refused-utf-16.md) | `setup replica` refused a configuration in UTF-16 | fixed |
+| [F2680](F2680-a-programs-http-client-follows-any-redirection.md) | a program's own HTTP client followed any redirection | fixed |
+| [F2681](F2681-one-lying-server-stops-history.md) | under a later roster, one lying server stopped `history` | fixed |
+| [F2682](F2682-a-servers-password-is-shown.md) | a server's password was in logs and at `/readyz` | fixed |
+| [F2683](F2683-one-cut-off-witness-behind-the-cache.md) | one cut-off witness behind the cache failed a third of its readers | fixed |
+| [F2700](F2700-peers-were-blamed-for-a-handover.md) | a node that catches up blamed its peers for a handover | fixed |
+| [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
+| [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
