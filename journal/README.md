@@ -55,6 +55,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [What a certificate costs to check](what-a-certificate-costs-to-check.md) | About 1 ms, by starting from the last certificate's signers |
 | [Two libraries for one curve](two-libraries-for-one-curve.md) | Pure Go everywhere, and blst where it can run |
 | [Proof that files are the newest](proof-that-files-are-the-newest.md) | When a witness may trust its record, its mirror and its drafts |
+| [Notices of incarnation](notices-of-incarnation.md) | Peers remember which of a key's records is the latest. That adds sit-outs, and can spare none |
 
 ## A round
 
@@ -143,6 +144,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
 | [Answers from proofs](answers-from-proofs.md) | A light resolver runs the server's algorithm on a proof, in 37 MiB. Opt-out and unsigned zones cannot prove NXDOMAIN |
+| [A trailer for empty names](a-trailer-for-empty-names.md) | It proves NXDOMAIN in any zone, but older witnesses cosign a false one |
 | [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 25,000 lookups a second. A shortcut past `net/http` gave 42,000, and was not kept |
 | [Polling](polling.md) | A whole copy of the root for 4.7 MB a day, and no write while the zone stays as it is |
 | [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 18 s a run. History comes from an index that proves nothing |
@@ -161,6 +163,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Readers wait, so that witnesses can sign](readers-wait-so-that-witnesses-sign.md) | Without a budget, a flood of readers stopped a witness from signing |
 | [The slowest server is heard out](the-slowest-server-is-heard-out.md) | A second-best answer wins only once every server has had its say |
 | [What the serial order states](what-the-serial-order-states.md) | Followers of a hidden primary read from the log what they had to guess |
+| [Which server to believe](which-server-to-believe.md) | After `halden serial`, a server is believed by its name or its records, and not by its serial |
 | [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |
 
 ## The network
@@ -226,6 +229,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The check with summed approvals](the-check-with-summed-approvals.md) | 235 of 268 ordinary runs at 1b7081fa: 214 held, with no new loss or wrong answer. Six were late on an overloaded machine |
 | [Changes that waited for a leader](changes-that-waited-for-a-leader.md) | Starved replicas pass the lead round, and changes with a 202 then wait for minutes |
 | [Forty thousand storms](forty-thousand-storms.md) | Every long series of storms, and why each failure came. One unreadable message is not fixed |
+| [Storms behind the losses](storms-behind-the-losses.md) | The requests and faults that the storms lacked, and which losses they now find |
 | [The whole check, with cheaper approvals](the-whole-check-with-cheaper-approvals.md) | All 268 ordinary runs at ac0ff186: 241 held, with no new loss. A repeated proposal can be falsely refused, and a deaf leader stays too long |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
