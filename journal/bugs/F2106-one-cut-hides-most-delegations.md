@@ -8,8 +8,8 @@
 
 **Fix.** Delegations that a new NS or DNAME record hides count with those that the change removes, and also with those that are hidden already. The zone itself shows the latter, so nothing is remembered, and a registrant gains nothing by toggling a record.
 
-**Cost.** A change that adds a delegation reads the names of about 160 others. If it hides one of those, it may read them all, and overtakes no other change.
+The first fix read a sample of about 160 delegations. That missed small cuts, which could add up, and even the loss of every delegation's server in a zone of 40 delegations and 100,000 hosts. Now [an index](../who-relies-on-a-name.md) says who relies on each name, and the counts are exact.
 
-**Still open.** Only a sample is read, so a cut that hides a 160th of the delegations goes unseen about one time in three, and a smaller one more often. Such cuts can add up, or pass a limit below a 64th of the zone's names. The same goes for a hoster's customers. An exact count needs an index by ancestor.
+**Cost.** Every replica keeps that index. A change on which over 4,000 delegations rely is examined in the background.
 
-**Test.** `TestACutCountsForTheDelegationsThatItHides`, `TestHiddenDelegationsAddUp`, and `TestBugAStrictLimitMissesAFewHiddenDelegations` for what is left.
+**Tests.** `TestACutCountsForTheDelegationsThatItHides`, `TestSmallCutsAddUp`, `TestAStrictLimitMissesNoHiddenDelegation`, `TestAFewDelegationsAmongManyHostsKeepTheirServer` and `TestTheIndexFindsWhatReadingEveryNameFinds`.

@@ -14,103 +14,92 @@ import (
 
 // checkHidden refuses new cuts that hide as many delegations as may not be removed, alone or with those that are hidden already.
 // The zone itself says how many those are, so a cut that is removed gives its share back.
-func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, quick bool) error {
+func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inquiry) error {
 	if lost.cuts == nil {
 		return nil
 	}
-	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
-	cuts := slices.Sorted(slices.Values(lost.cuts))
-	isNew := func(n snapshot.Name) bool { _, found := slices.BinarySearch(cuts, n); return found }
-	newly := 0
-	isNewlyHidden := func(name snapshot.Name) bool {
-		is := isBelow(name, apex, isNew) && isDelegated(old, apex, name) && has(next.Lookup(name), dns.TypeNS)
-		if is {
-			newly++
-		}
-		return is
-	}
-	count, err := countIfMany(old, limit, len(cuts), quick, isNewlyHidden)
-	if count > 0 && count+min(lost.removed, limit) > limit {
-		return fmt.Errorf("the change removes %d of the %d delegations, and new NS or DNAME records would hide %d below them, but the limit is %d: leave those records out"+orForce, lost.removed, old.Delegations(), count, limit)
-	}
-	if newly == 0 || err != nil {
+	index, err := q.of(next)
+	if err != nil {
 		return err
 	}
-	newly, lost.tied = 0, true
-	count, err = countIfMany(old, limit, len(cuts), quick, func(name snapshot.Name) bool {
-		return isNewlyHidden(name) || name != apex && has(next.Lookup(name), dns.TypeNS) && !isDelegated(next, apex, name)
-	})
-	if count > limit && newly > freeRemovals {
-		return fmt.Errorf("new NS or DNAME records would hide %d delegations below them, which makes %d hidden ones, and the limit is %d: leave those records out"+orForce, newly, count, limit)
+	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
+	cuts, newly := slices.Compact(slices.Sorted(slices.Values(lost.cuts))), 0
+	isCut := func(n snapshot.Name) bool { return hides(n, next.Lookup(n), apex) }
+	isNew := func(n snapshot.Name) bool { _, found := slices.BinarySearch(cuts, n); return found && isCut(n) }
+	for _, cut := range cuts {
+		if isBelow(cut, apex, isNew) {
+			continue
+		}
+		for name := range index.Below(cut) {
+			if err := q.reads(); err != nil {
+				return err
+			} else if isDelegated(old, apex, name) && isCut(cut) {
+				newly++
+			}
+		}
 	}
-	return err
+	if newly > 0 && newly+min(lost.removed, limit) > limit {
+		return fmt.Errorf("the change removes %d of the %d delegations, and new NS or DNAME records would hide %d below them, but the limit is %d: leave those records out"+orForce, lost.removed, old.Delegations(), newly, limit)
+	}
+	if lost.tied = lost.tied || newly > 0; newly <= freeRemovals {
+		return nil
+	}
+	hidden := 0
+	for parent, count := range index.Parents() {
+		if err := q.reads(); err != nil {
+			return err
+		} else if isCut(parent) || isBelow(parent, apex, isCut) {
+			hidden += count
+		}
+	}
+	if hidden > limit {
+		return fmt.Errorf("new NS or DNAME records would hide %d delegations below them, which makes %d hidden ones, and the limit is %d: leave those records out"+orForce, newly, hidden, limit)
+	}
+	return nil
 }
 
 // checkServed refuses to take the last address from the servers of many delegations, wherever in the zone those servers are.
-func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, quick bool) error {
+// It goes from each name that leads to fewer addresses than it did, to the delegations that rely on that name.
+func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquiry) error {
 	if !lost.mayStrand(old, next, next) {
 		return nil
+	}
+	index, err := q.of(next)
+	if err != nil {
+		return err
 	}
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
 	onlyMoves := lost.bare == nil && lost.removed == 0
-	harmed := func(name snapshot.Name) bool {
-		records := next.Lookup(name)
-		if onlyMoves && has(snapshot.Difference{Old: old.Lookup(name), New: records}.Removed(), dns.TypeNS) {
-			return false // it has chosen those servers
+	count, seen := 0, map[snapshot.Name]bool{}
+	for names := slices.Concat(lost.bare, lost.moved, lost.gone); len(names) > 0; names = names[1:] {
+		name := names[0]
+		if seen[name] {
+			continue
 		}
-		return has(records, dns.TypeNS) && !after.findsOne(records, maxDetours) && isDelegated(old, apex, name) && before.findsOne(old.Lookup(name), maxDetours)
-	}
-	count, err := countIfMany(old, limit, len(lost.bare)+len(lost.moved)+lost.removed, quick, harmed)
-	if count = max(count, countAbove(lost.bare, harmed)); count > limit && err == nil {
-		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
-	}
-	return err
-}
-
-// countAbove counts the harmed among some names and their ancestors, such as the delegations that lose their own glue.
-func countAbove(names []snapshot.Name, harmed func(snapshot.Name) bool) (count int) {
-	seen := map[snapshot.Name]bool{}
-	for _, name := range names {
-		for ; len(name) > 1 && !seen[name]; name = name.Parent() {
-			if seen[name] = true; harmed(name) {
-				count++
+		seen[name] = true
+		was, is := old.Lookup(name), next.Lookup(name)
+		loses := func(detours int) bool { return !after.findsOne(is, detours) && before.findsOne(was, detours) }
+		chose := onlyMoves && has(snapshot.Difference{Old: was, New: is}.Removed(), dns.TypeNS)
+		if has(is, dns.TypeNS) && !chose && loses(maxDetours) && isDelegated(old, apex, name) {
+			count++
+		}
+		if below := name != apex && (loses(0) || loses(1) || loses(2)); below || hasAddress(was) && !hasAddress(is) {
+			for above := name.Parent(); len(above) > len(apex); above = above.Parent() {
+				names = append(names, above) // its servers may be its own
+			}
+			for customer := range index.Customers(name, below) {
+				if err := q.reads(); err != nil {
+					return err
+				}
+				names = append(names, customer)
 			}
 		}
 	}
-	return count
-}
-
-const (
-	// quickNames is the most that may be read while the replica waits.
-	quickNames = 4000
-	// However low the limit, a sample without harm ends after sampleNames, and namesPerCause for each name that could do harm.
-	sampleNames, namesPerCause = 1000, 16
-)
-
-// countIfMany counts the delegations of s that are harmed, or returns 0 if they are far fewer than limit. If it must be quick, it may end in errSlow.
-//
-// No index says which names rely on another, and no change can afford to read them all. But they come in the order of their hashes,
-// so the first are a fair sample. It stops once those should have shown 16 more than four times as many as they have:
-// after 160 delegations, if none is harmed and the limit is a tenth. A count at the limit is missed less than once in a million times,
-// unless it is under a 64th of the names.
-func countIfMany(s *snapshot.Snapshot, limit, causes int, quick bool, harmed func(snapshot.Name) bool) (count int, err error) {
-	if s.Delegations() <= limit {
-		return 0, nil
+	if count > limit {
+		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
 	}
-	read := 0
-	for name := range s.Names() {
-		switch {
-		case read*limit > (16+4*count)*s.Len(), count == 0 && read > sampleNames+namesPerCause*causes:
-			return 0, nil
-		case quick && read == quickNames:
-			return 0, errSlow
-		case harmed(name):
-			count++
-		}
-		read++
-	}
-	return count, nil
+	return nil
 }
 
 // hides reports whether a name's records hide the names below it.
@@ -145,7 +134,7 @@ type lookup struct {
 	detours int
 }
 
-// maxDetours is through how many delegations without glue an address is sought.
+// maxDetours is through how many delegations without glue an address is sought. [Policy.checkServed] tries each smaller number.
 const maxDetours = 3
 
 // findsOne reports whether it finds one of the servers that a name's records give.
@@ -156,7 +145,7 @@ func (f finder) findsOne(records []snapshot.Record, detours int) bool {
 		}
 		key := lookup{string(r.Data), detours}
 		if _, known := f.found[key]; !known {
-			f.found[key] = f.finds(serverOf(r), detours)
+			f.found[key] = f.finds(zone.ServerOf(r), detours)
 		}
 		return f.found[key]
 	})

@@ -20,6 +20,8 @@ import (
 type state struct {
 	snapshot  *snapshot.Snapshot // the zone
 	verified  *zone.Verified     // this zone or an earlier one, by whose difference signatures are checked; or nil
+	index     *zone.Dependents   // of this zone or one near it, or nil
+	lent      *zone.Dependents   // of the published zone, or nil
 	average   wire.Average       // of its number of delegations, for the hourly limit on removals
 	taken     memory             // of the changes that this gate has taken
 	published memory             // of those that are published, whoever took them
@@ -35,6 +37,7 @@ type examination struct {
 	tried     *snapshot.Prepared // the change, applied to base
 	weight    int                // the bytes of the records that it touches
 	lost      losses             // by the zone
+	inquiry   inquiry            // for the delegations that it cuts off
 	oversized bool               // only a statement that states a limit may have it
 	addsEmpty bool               // it adds a record without data
 	settled   []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
@@ -59,7 +62,7 @@ var (
 
 // examine tries a change on s, from any goroutine. If it must be quick, it may end in errSlow.
 func (s state) examine(work core.Work, policy Policy, data []byte, quick bool) *examination {
-	x := &examination{policy: policy, base: s.snapshot}
+	x := &examination{policy: policy, base: s.snapshot, inquiry: inquiry{index: s.index, lent: s.lent, quick: quick}}
 	if x.err = x.run(work, s, data, quick); quick && x.isSealed(x.base) && (x.err != nil || !x.aloof) {
 		x.err = errSlow // in its turn, since it may build on a change that waits
 	}
@@ -105,10 +108,13 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if next.Size() > x.policy.limit.Size() { // before the minutes that its signatures would take
 		return x.policy.checkResult(next)
 	}
+	if !quick && s.index != nil {
+		x.inquiry.index = s.index.Of(next) // the replica could not wait for that
+	}
 	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
 		return err
 	}
-	if err := cmp.Or(x.checkTogether(next, data, quick), x.policy.checkForKnot(x.base, next)); err != nil {
+	if err := cmp.Or(x.checkTogether(next, data), x.policy.checkForKnot(x.base, next)); err != nil {
 		return err
 	}
 	if x.isSealed(x.base, next) {
@@ -182,11 +188,14 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 		x.lost.recount(was, snapshot.Difference{Name: d.Name, Old: d.New, New: next.Lookup(d.Name)}, apex)
 		names[d.Name] = true
 	}
+	if x.inquiry.quick, x.inquiry.read = len(x.data) <= quickBytes, 0; x.inquiry.index != nil {
+		x.inquiry.index = x.inquiry.index.Of(next)
+	}
 	if x.base, x.tried = old, moved; x.policy.Off {
 		return nil
 	}
 	x.lost.tied = true
-	err := x.checkTogether(next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)}), len(x.data) <= quickBytes)
+	err := x.checkTogether(next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)}))
 	if err == errSlow {
 		return errStale
 	}
@@ -194,13 +203,13 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 }
 
 // checkTogether has the rules of the policy that need no look at each name that differs.
-func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte, quick bool) error {
+func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte) error {
 	return cmp.Or(
 		forcible(zone.CheckRemovals(x.base, next, edits)),
 		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that
 		x.policy.checkFinalDots(x.base, x.lost),
-		x.policy.checkHidden(x.base, next, &x.lost, quick),
-		x.policy.checkServed(x.base, next, x.lost, quick),
+		x.policy.checkHidden(x.base, next, &x.lost, &x.inquiry),
+		x.policy.checkServed(x.base, next, x.lost, &x.inquiry),
 		x.policy.checkGlue(x.base, next, x.lost),
 		forcible(checkOwnServers(x.base, next)),
 	)
@@ -240,6 +249,7 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.taken.forgetLosses()
 		s.published.forgetLosses()
 	}
+	s.index = cmp.Or(x.inquiry.index, s.index)
 	if s.snapshot = next; next.Delegations() != old.Delegations() {
 		s.average = wire.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
 	}

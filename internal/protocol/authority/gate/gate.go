@@ -82,6 +82,7 @@ type Gate struct {
 	ceiling    int                         // no statement made of the changes in the log has a larger snapshot
 	slack      intake.Slack                // at least that of the changes in the log that are in no statement
 	shares     shares                      // of the tokens
+	stated     stated                      // see [Gate.indexOfStatement]
 	places     map[string]int              // how many of offered each token has
 	waiting    []*waiter                   // not looked at yet, in order of arrival
 	slow       []*waiter                   // to be examined in the background, in turn
@@ -160,6 +161,7 @@ func (g *Gate) Wake() (again bool) {
 	if g.snapshot == nil {
 		return g.job != nil && g.job.Done()
 	}
+	g.tendIndex()
 	budget := quickBytes
 	for ; len(g.waiting) > 0 && budget > 0 && !g.halting; g.waiting = g.waiting[1:] {
 		budget -= g.tryQuickly(g.waiting[0])
@@ -241,7 +243,7 @@ func (g *Gate) tryQuickly(w *waiter) int {
 		w.allowed = x.err == ErrStaleBase || allows(w.token, data, w.Force) // the first can be large, and is only refused
 		g.conclude(w, x)
 	}
-	return perChange + len(w.Data) + x.weight
+	return perChange + len(w.Data) + x.weight + x.inquiry.read*quickBytes/quickNames
 }
 
 // isWholeZone reports whether c is a difference from a sender who may edit every name. Any sender can name a base.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -19,6 +20,7 @@ type losses struct {
 
 	bare  []snapshot.Name // they lose all their addresses
 	moved []snapshot.Name // they stay delegated, and lose a name server
+	gone  []snapshot.Name // they are no longer delegated
 	cuts  []snapshot.Name // they begin to hide the names below them
 
 	tied bool  // see [restsOnOthers]
@@ -32,6 +34,9 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	}
 	if d.Name != apex && has(d.New, dns.TypeNS) && has(d.Removed(), dns.TypeNS) {
 		l.moved = append(l.moved, d.Name)
+	}
+	if d.Name != apex && has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS) {
+		l.gone = append(l.gone, d.Name)
 	}
 	if len(apex) > 1 && lostADot(d, apex) {
 		l.undotted++
@@ -61,7 +66,7 @@ func (l *losses) recount(was, is snapshot.Difference, apex snapshot.Name) {
 }
 
 func (l *losses) add(more losses) {
-	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), append(l.moved, more.moved...), append(l.cuts, more.cuts...), l.tied || more.tied, l.own.plus(more.own, 1)}
+	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), append(l.moved, more.moved...), append(l.gone, more.gone...), append(l.cuts, more.cuts...), l.tied || more.tied, l.own.plus(more.own, 1)}
 }
 
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.
@@ -101,15 +106,8 @@ func isLost(s *snapshot.Snapshot, apex, server snapshot.Name) bool {
 func serversOf(s *snapshot.Snapshot, name snapshot.Name) (servers []snapshot.Name) {
 	for _, r := range s.Lookup(name) {
 		if r.Type == dns.TypeNS {
-			servers = append(servers, serverOf(r))
+			servers = append(servers, zone.ServerOf(r))
 		}
 	}
 	return servers
-}
-
-// serverOf returns the name in a well-formed NS record.
-func serverOf(r snapshot.Record) snapshot.Name {
-	text, _, _ := dns.UnpackDomainName(r.Data, 0)
-	name, _ := snapshot.ParseName(text)
-	return name
 }

@@ -56,7 +56,8 @@ func (g *Gate) needsNoGlueOf(c *intake.Change, x *examination) bool {
 		return false
 	}
 	next, err := base.Apply(x.data)
-	return err == nil && x.policy.checkServed(base, next, x.lost, true) == nil
+	q := inquiry{index: g.indexOfStatement(base), quick: true}
+	return err == nil && x.policy.checkServed(base, next, x.lost, &q) == nil
 }
 
 // countSlack takes off that of the changes which statements have taken.

@@ -176,8 +176,8 @@ func (p Policy) checkSerial(old, next *snapshot.Snapshot, setsSOA bool) error {
 func checkOwnServers(old, next *snapshot.Snapshot) error {
 	apex := zone.FindApex(next)
 	for _, r := range (snapshot.Difference{Old: old.Lookup(apex), New: next.Lookup(apex)}).Added() {
-		if r.Type == dns.TypeNS && len(apex) > 1 && isLost(next, apex, serverOf(r)) && (old.Len() > 0 || serverOf(r).Within(apex[:len(apex)-1]+apex)) {
-			return fmt.Errorf("the zone's own name server %v would have no address: check its final dot, or add the address", serverOf(r))
+		if r.Type == dns.TypeNS && len(apex) > 1 && isLost(next, apex, zone.ServerOf(r)) && (old.Len() > 0 || zone.ServerOf(r).Within(apex[:len(apex)-1]+apex)) {
+			return fmt.Errorf("the zone's own name server %v would have no address: check its final dot, or add the address", zone.ServerOf(r))
 		}
 	}
 	return nil

@@ -175,10 +175,10 @@ func TestACutCountsForTheDelegationsThatItHides(t *testing.T) {
 	}
 	wantForcible(t, Policy{}, testzone.Edit(on, "add x.co.test. NS parked."), parse("add co.test. NS parked."), "")
 
-	// Only a cut that hides many has the whole zone read, and that in the background.
-	on = testzone.Edit(testzone.New(quickNames), each(500, "add d%d.co.test. NS x.")...)
+	// Only a cut that hides many is examined in the background.
+	on = testzone.Edit(testzone.New(quickNames), each(quickNames+1, "add d%d.co.test. NS x.")...)
 	for edits, want := range map[string]error{"add new.test. NS x.": nil, "add co.test. NS x.": errSlow} {
-		if x := (state{snapshot: on}).examine(core.Work{}, Policy{}, parse(edits), true); x.err != want {
+		if x := indexed(on).examine(core.Work{}, Policy{}, parse(edits), true); x.err != want {
 			t.Errorf("%s: %v, not %v", edits, x.err, want)
 		}
 	}
@@ -253,17 +253,15 @@ func TestAHarmlessChangeIsQuickHoweverLowTheLimit(t *testing.T) {
 	strict := Policy{RemovalPercent: 0.01}
 	on := testzone.Edit(testzone.New(3*quickNames), each(6, "add g%d.test. NS ns.g%[1]d.test.\nadd ns.g%[1]d.test. A 192.0.2.1\nadd host%[1]d.test. A 192.0.2.1")...)
 	for _, edits := range []string{"add new.test. NS x.", "remove host0.test."} {
-		if x := (state{snapshot: on}).examine(core.Work{}, strict, parse(edits), true); x.err != nil {
+		if x := indexed(on).examine(core.Work{}, strict, parse(edits), true); x.err != nil {
 			t.Errorf("%s: %v", edits, x.err)
 		}
 	}
 	wantForcible(t, strict, on, parse(each(6, "remove ns.g%d.test.")...), "6 delegations would lose")
 }
 
-func TestBugAStrictLimitMissesAFewHiddenDelegations(t *testing.T) {
-	if knownbug.Open(t, "F2106", `got <nil>, want "hide 6"`) {
-		return
-	}
+// F2106
+func TestAStrictLimitMissesNoHiddenDelegation(t *testing.T) {
 	large := testzone.New(20_000)
 	for _, label := range []string{"a", "b", "c", "d"} {
 		on := testzone.Edit(large, each(6, "add d%d."+label+".test. NS x.")...)

@@ -19,6 +19,7 @@ type Watch struct {
 	// Check, if not nil, stands in for [Check].
 	Check Checker
 
+	index  indexer
 	last   reading         // the newest that has ended
 	job    *disk.Job       // nil unless a zone is being read
 	next   *reading        // belongs to the job
@@ -37,6 +38,9 @@ type reading struct {
 
 // Tend begins to read s, unless that has been done or must wait.
 func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.Time) {
+	if !policy.Off {
+		w.index.tend(fs, s)
+	}
 	if w.collect(); w.job != nil || s.Root() == w.of {
 		return
 	}

@@ -1,0 +1,172 @@
+package zone
+
+import (
+	"cmp"
+	"iter"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// Dependents says which of a zone's delegations rely on which other names. It is immutable, and nil is that of an empty zone.
+// A delegation right below the apex, whose servers are its own or outside the zone, takes no room.
+type Dependents struct {
+	zone *snapshot.Snapshot
+	apex snapshot.Name // the root, if there is none
+	keys *tally
+}
+
+// Each key begins with its kind.
+const (
+	servedKey = "s" // then a server within the zone, a zero, and a delegation that names it and is not above it
+	deepKey   = "d" // then a delegation two or more labels below the apex
+	parentKey = "p" // then the parent of such delegations, which are counted
+)
+
+// Zone returns that of d.
+func (d *Dependents) Zone() *snapshot.Snapshot {
+	if d == nil {
+		return snapshot.Empty()
+	}
+	return d.zone
+}
+
+// Of returns those of another zone, at a cost that follows the difference.
+func (d *Dependents) Of(s *snapshot.Snapshot) *Dependents {
+	d, next := d.toward(s)
+	sum := adder{sum: d.keys}
+	for range snapshot.Spread(d.zone, s, func(share iter.Seq[snapshot.Difference]) bool {
+		var terms []counted
+		for diff := range share {
+			terms = next.appendTerms(terms, diff)
+		}
+		sum.add(terms)
+		return true
+	}) {
+	}
+	next.keys = sum.result()
+	return next
+}
+
+// IfNear is [Dependents.Of] if at most so many names differ, and otherwise returns nil.
+func (d *Dependents) IfNear(s *snapshot.Snapshot, names int) *Dependents {
+	if d != nil && d.zone == s {
+		return d
+	}
+	d, next := d.toward(s)
+	if s.Len() > d.zone.Len()+names {
+		return nil
+	}
+	var terms []counted
+	for diff := range snapshot.Differences(d.zone, s) {
+		if names--; names < 0 {
+			return nil
+		}
+		terms = next.appendTerms(terms, diff)
+	}
+	next.keys = d.keys.plus(total(terms))
+	return next
+}
+
+// toward returns where to begin, and those of s without their keys.
+func (d *Dependents) toward(s *snapshot.Snapshot) (from, next *Dependents) {
+	next = &Dependents{zone: s, apex: cmp.Or(FindApex(s), "\x00")}
+	if d == nil || d.apex != next.apex {
+		d = &Dependents{zone: snapshot.Empty()}
+	}
+	return d, next
+}
+
+func (d *Dependents) appendTerms(terms []counted, diff snapshot.Difference) []counted {
+	add := func(records []snapshot.Record, sign int) {
+		if parent := diff.Name.Parent(); len(parent) > len(d.apex) && has(records, dns.TypeNS) {
+			terms = append(terms, counted{deepKey + nameKey(diff.Name), sign}, counted{parentKey + nameKey(parent), sign})
+		}
+		for _, r := range records {
+			if server := ServerOf(r); server != "" && server.Within(d.apex) && !server.Within(diff.Name) {
+				terms = append(terms, counted{servedKey + nameKey(server) + "\x00" + nameKey(diff.Name), sign})
+			}
+		}
+	}
+	add(diff.Old, -1)
+	add(diff.New, 1)
+	return terms
+}
+
+// ServerOf returns the name in an NS record, or "" for any other.
+func ServerOf(r snapshot.Record) snapshot.Name {
+	if r.Type != dns.TypeNS {
+		return ""
+	}
+	lower := make([]byte, len(r.Data))
+	for i, c := range r.Data {
+		if lower[i] = c; 'A' <= c && c <= 'Z' { // no label is so long
+			lower[i] += 'a' - 'A'
+		}
+	}
+	if name := snapshot.Name(lower); name.Valid() {
+		return name
+	}
+	return ""
+}
+
+// under yields the keys that have a prefix, without their kind.
+func (d *Dependents) under(prefix string) iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		for key, count := range d.keys.from(prefix) {
+			if !strings.HasPrefix(key, prefix) || !yield(key[1:], count) {
+				return
+			}
+		}
+	}
+}
+
+// Customers yields the delegations that have a server at a name, or also below it, unless that server is their own. One may come twice.
+func (d *Dependents) Customers(name snapshot.Name, below bool) iter.Seq[snapshot.Name] {
+	prefix := servedKey + nameKey(name)
+	if !below {
+		prefix += "\x00"
+	}
+	return func(yield func(snapshot.Name) bool) {
+		for key := range d.under(prefix) {
+			for key[0] != 0 {
+				key = key[1+key[0]:]
+			}
+			if !yield(nameAt(key[1:])) {
+				return
+			}
+		}
+	}
+}
+
+// Below yields the delegations below a name, which may be the apex.
+func (d *Dependents) Below(name snapshot.Name) iter.Seq[snapshot.Name] {
+	return func(yield func(snapshot.Name) bool) {
+		if name == d.apex {
+			for n, records := range d.zone.All() {
+				if n != name && has(records, dns.TypeNS) && !yield(n) {
+					return
+				}
+			}
+			return
+		}
+		for key := range d.under(deepKey + nameKey(name)) {
+			if n := nameAt(key); n != name && !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+// Parents yields each name below the apex that has delegations right below it, and their number.
+func (d *Dependents) Parents() iter.Seq2[snapshot.Name, int] {
+	return func(yield func(snapshot.Name, int) bool) {
+		for key, count := range d.under(parentKey) {
+			if !yield(nameAt(key), count) {
+				return
+			}
+		}
+	}
+}
