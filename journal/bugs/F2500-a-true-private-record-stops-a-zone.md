@@ -6,6 +6,8 @@
 
 **Cause.** An unfit DS record is [set aside](../setting-a-record-aside.md) under that type, and `asSigned` turns every such record back.
 
-**Test.** `TestBugASignersOwnRecordOfThePrivateTypeIsTakenForOneSetAside`.
+**Fix.** A record gets its type back only if its name has a signature of that type, none of the private type, and at a delegation only if that signature is not true without it. A ZONEMD record may match the zone read in this way, or with every such record given back, as before.
 
-**Still open.** Not attempted. A signature over the private type would tell the two apart, but not at a delegation, where that type is not signed.
+**Cost.** A zone with such a record may be digested twice. While a signer's own record of that type stands at the very name whose DS record is unfit, the two cannot be told apart, and the zone is refused as it is for any bad signature.
+
+**Test.** `TestASignersOwnRecordOfThePrivateTypeIsNotTakenForOneSetAside`.

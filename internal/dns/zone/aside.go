@@ -70,17 +70,40 @@ func SetAside(name snapshot.Name, r snapshot.Record, apex snapshot.Name) (_ snap
 	return own, r.Type >= asideBy && mayBeSetAside(name, own, apex)
 }
 
-// asSigned returns a name's records as its signer had them.
-func asSigned(name snapshot.Name, records []snapshot.Record, apex snapshot.Name) []snapshot.Record {
+// withOwnTypes gives each record that looks set aside its own type back, if that is wanted.
+func withOwnTypes(name snapshot.Name, records []snapshot.Record, apex snapshot.Name, wanted func(rrtype uint16) bool) []snapshot.Record {
 	if len(records) == 0 || records[len(records)-1].Type < asideBy {
 		return records
 	}
 	records = slices.Clone(records)
 	for i, r := range records {
-		if own, ok := SetAside(name, r, apex); ok {
+		if own, ok := SetAside(name, r, apex); ok && wanted(own.Type) {
 			records[i] = own
 		}
 	}
 	slices.SortStableFunc(records, func(a, b snapshot.Record) int { return cmp.Compare(a.Type, b.Type) })
 	return records
+}
+
+// asSigned returns a name's records as its signer had them. A signer may have records of the private types too,
+// so one counts as set aside only if the name has a signature of its own type, and that is not true without it.
+func (v view) asSigned(name snapshot.Name, records []snapshot.Record) []snapshot.Record {
+	if len(records) == 0 || records[len(records)-1].Type < asideBy {
+		return records
+	}
+	covers := func(rrtype uint16, test func(rrsig) bool) bool {
+		return slices.ContainsFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeRRSIG && r.Covers() == rrtype && test(r.Data) })
+	}
+	always := func(rrsig) bool { return true }
+	isTrue := func(s rrsig) bool {
+		return slices.ContainsFunc(v.keys, func(k key) bool { return k.id == s.keyID() && s.isTrue(k, name, records) })
+	}
+	verdicts := map[uint16]bool{}
+	return withOwnTypes(name, records, v.apex, func(rrtype uint16) bool {
+		if _, known := verdicts[rrtype]; !known {
+			// Only at a delegation has the private type no signature of its own.
+			verdicts[rrtype] = covers(rrtype, always) && !covers(rrtype+asideBy, always) && !(has(records, dns.TypeNS) && covers(rrtype, isTrue))
+		}
+		return verdicts[rrtype]
+	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testport"
 	"halden.example/halden/snapshot"
 )
@@ -137,13 +136,17 @@ func TestASavedVersionLoadsWithItsUnfitRecord(t *testing.T) {
 	}
 }
 
-func TestBugASignersOwnRecordOfThePrivateTypeIsTakenForOneSetAside(t *testing.T) {
-	if knownbug.Open(t, "F2500", "the DS records of x.test. have no signature") {
-		return
-	}
+// F2500
+func TestASignersOwnRecordOfThePrivateTypeIsNotTakenForOneSetAside(t *testing.T) {
+	t.Parallel()
+	const private = "x.test. 60 TYPE65323 \\# 6 00010d020102\n"
+	delegation := fmt.Sprintf("x.test. 60 NS a.\nx.test. 60 DS 1 13 2 %064d\n", 1)
+	beside := fmt.Sprintf("bad.test. 60 DS 1 13 2 %064d\n", 1) + shortDigest
 	for _, settings := range []string{"", "    zonemd-generate: zonemd-sha384\n"} {
-		if err := Verify(must(Publishable(knotSigns(t, settings, "x.test. 60 TYPE65323 \\# 6 00010d020102\n"), nil)), nil); err != nil {
-			t.Error(err)
+		for _, lines := range []string{private, private + "x.test. 60 NS a.\n", private + delegation + beside, "y." + private + delegation} {
+			if err := Verify(must(Publishable(knotSigns(t, settings, lines), nil)), nil); err != nil {
+				t.Errorf("%s%s: %v", settings, lines, err)
+			}
 		}
 	}
 }

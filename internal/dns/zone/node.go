@@ -46,7 +46,7 @@ func (v view) above(name snapshot.Name) iter.Seq[snapshot.Name] {
 func (v view) lookup(name snapshot.Name) node { return v.node(name, v.snapshot.Lookup(name)) }
 
 func (v view) node(name snapshot.Name, records []snapshot.Record) node {
-	n := node{name, asSigned(name, records, v.apex), name != v.apex && has(records, dns.TypeNS), !name.Within(v.apex) || v.moved && name != v.apex}
+	n := node{name, v.asSigned(name, records), name != v.apex && has(records, dns.TypeNS), !name.Within(v.apex) || v.moved && name != v.apex}
 	for above := range v.above(name) {
 		n.hidden = n.hidden || hidesBelow(v.snapshot.Lookup(above))
 	}

@@ -52,8 +52,7 @@ func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 		case z.Serial != soa.Serial:
 			err = fmt.Errorf("the ZONEMD record is for serial %d, but the zone's is %d", z.Serial, soa.Serial)
 		case len(known) == 0:
-		case z.Digest != hex.EncodeToString(Digest(s, apex, digestHashes[z.Hash]())) &&
-			!(SealsOf(s).DNSSEC && z.Digest == hex.EncodeToString(digestOf(s, apex, digestHashes[z.Hash](), shadowsOf(s).asKnotDigests))):
+		case !matches(z, s, apex):
 			err = errors.New("the ZONEMD record does not match the zone")
 		default:
 			return nil
@@ -62,15 +61,34 @@ func verifyDigest(s *snapshot.Snapshot, apex snapshot.Name) (err error) {
 	return err
 }
 
-// Digest returns what a ZONEMD record of the simple scheme should hold.
-func Digest(s *snapshot.Snapshot, apex snapshot.Name, h hash.Hash) []byte {
-	return digestOf(s, apex, h, (*snapshot.Snapshot).Lookup)
+// matches tries each way in which a signer may have digested the zone.
+func matches(z *dns.ZONEMD, s *snapshot.Snapshot, apex snapshot.Name) bool {
+	with := func(lookup func(*snapshot.Snapshot, snapshot.Name) []snapshot.Record) bool {
+		is := func(records func(snapshot.Name) []snapshot.Record) bool {
+			return z.Digest == hex.EncodeToString(digestOf(s, apex, digestHashes[z.Hash](), records))
+		}
+		// Without a signature, nothing says whether a record is set aside. So first all that look it are taken to be.
+		some := false
+		if is(func(name snapshot.Name) []snapshot.Record {
+			return withOwnTypes(name, lookup(s, name), apex, func(uint16) bool { some = true; return true })
+		}) {
+			return true
+		}
+		v := view{apex: apex, keys: keysOf(s, apex)}
+		return some && is(func(name snapshot.Name) []snapshot.Record { return v.asSigned(name, lookup(s, name)) })
+	}
+	return with((*snapshot.Snapshot).Lookup) || SealsOf(s).DNSSEC && with(shadowsOf(s).asKnotDigests)
 }
 
-func digestOf(s *snapshot.Snapshot, apex snapshot.Name, h hash.Hash, lookup func(*snapshot.Snapshot, snapshot.Name) []snapshot.Record) []byte {
+// Digest returns what a ZONEMD record of the simple scheme should hold.
+func Digest(s *snapshot.Snapshot, apex snapshot.Name, h hash.Hash) []byte {
+	return digestOf(s, apex, h, s.Lookup)
+}
+
+func digestOf(s *snapshot.Snapshot, apex snapshot.Name, h hash.Hash, lookup func(snapshot.Name) []snapshot.Record) []byte {
 	var wire []byte
 	for _, name := range sortedNames(s) {
-		records := asSigned(name, lookup(s, name), apex)
+		records := lookup(name)
 		for i := range records {
 			records[i].Data = canonical(records[i])
 		}
