@@ -135,7 +135,7 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 	switch {
 	case len(args) > 0 && !strings.ContainsAny(args[0], " \t"): // one edit, without quotes
 		if lostQuotes(args) {
-			return nil, errors.New(`the shell has taken the quotes off a string: put single quotes around the whole edit, as in 'add a. TXT "b c"'`)
+			return nil, errors.New(`a word is empty, or the shell has taken the quotes off a string: put single quotes around the whole edit, as in 'add a. TXT "b c"'`)
 		}
 		in = strings.NewReader(strings.Join(args, " "))
 	case len(args) > 0:
@@ -157,21 +157,32 @@ func (f *submitFlags) readEdits(in io.Reader, args []string) ([]snapshot.Edit, e
 	return edits, err
 }
 
-// lostQuotes reports whether an argument would be cut at a semicolon, or be split where a record may have any number of strings.
+// lostQuotes reports whether an argument might not be read as it stands: if it is empty, has a character with a meaning of
+// its own outside quotes, or would be split where a record may have any number of strings.
 func lostQuotes(args []string) bool {
-	inStrings := false
+	form := words
 	for i, arg := range args {
-		if strings.ContainsAny(quotedOrEscaped.ReplaceAllString(arg, ""), ";") || inStrings && strings.ContainsAny(arg, " \t") && arg[0] != '"' {
+		if i == 1 && escapedName.MatchString(arg) {
+			continue
+		} else if !form.MatchString(arg) {
 			return true
 		}
-		if i > 1 && slices.Contains([]string{"TXT", "SPF", "AVC", "NINFO", "RESINFO", "WALLET", "ISDN"}, strings.ToUpper(arg)) {
-			inStrings = true
+		if i > 1 && typesOfStrings.MatchString(arg) {
+			form = oneWordOrStrings
 		}
 	}
 	return false
 }
 
-var quotedOrEscaped = regexp.MustCompile(`\\.|"(\\.|[^"\\])*"`)
+const bareWord, quotedWord = `(\\#|[^\s;()"\\]+)`, `"(\\.|[^"\\\n])*"`
+
+var (
+	anyWord          = `(` + bareWord + `|([\w-]+=)?` + quotedWord + `)`
+	words            = regexp.MustCompile(`^` + anyWord + `([ \t]+` + anyWord + `)*$`)
+	oneWordOrStrings = regexp.MustCompile(`^(` + bareWord + `|` + quotedWord + `([ \t]+` + quotedWord + `)*)$`)
+	escapedName      = regexp.MustCompile(`^(\\.|[^\s;()"\\])+$`)
+	typesOfStrings   = regexp.MustCompile(`(?i)(^|\s)(TXT|SPF|AVC|NINFO|RESINFO|WALLET|ISDN|TYPE0*(16|99|258|56|261|262|20))$`)
+)
 
 func (f *submitFlags) sendEdits(cmd *cobra.Command, edits []snapshot.Edit) (err error) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)

@@ -72,16 +72,21 @@ func (p *parser) generateOne(n int64, owner string, r snapshot.Record, data stri
 
 // substitute puts n for each $ and ${OFFSET,WIDTH,BASE}.
 func substitute(pattern string, n int64) (text string, err error) {
+	shifted := false
 	text = generateMark.ReplaceAllStringFunc(pattern, func(mark string) string {
 		if mark == "$$" {
 			return "$"
 		} else if mark[0] == '\\' {
 			return mark
+		} else if mark == "$" && shifted {
+			err = errors.New("a $ follows one with an offset, which some versions of BIND would give it too: write ${0}, or that offset")
+			return ""
 		}
 		if parts := generateModifiers.FindStringSubmatch(mark); parts != nil {
 			offset, err1 := strconv.ParseInt(cmp.Or(parts[1], "0"), 10, 32)
 			width, err2 := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 7)
 			if cmp.Or(err1, err2) == nil && n+offset <= math.MaxInt32 {
+				shifted = offset != 0
 				return formatCounter(int32(n+offset), int(width), cmp.Or(parts[3], "d"))
 			}
 		}
