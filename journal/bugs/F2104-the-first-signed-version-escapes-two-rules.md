@@ -10,6 +10,8 @@
 
 A first zone whose SOA record has a current signature is no replay, and may have no expired one, such as that of an offline key.
 
-**Still open.** A first zone's file passes if the signature of its SOA record has expired too, and so does such a zone that displaces an unsigned placeholder. That is how old root zones are replayed, which the guides promise, and a slip has the very same bytes. The status and the doctor raise an alarm at once.
+Only old root zones are public and get replayed. So any other first zone is refused if its signatures have expired, as is one that displaces an unsigned placeholder.
 
-**Test.** `TestTheFirstSignedVersionIsJudgedLikeAnyOther`, `TestOnlyAnOldFirstZoneMayHaveExpiredSignatures`, and `TestBugALogMayBeginWithExpiredSignatures` for what is left.
+**Still open.** A root zone still passes in those two places if the signature of its SOA record has expired. A replay and a slip have the very same bytes. To refuse it unless a setting says otherwise would keep every published root zone from beginning a log, a few weeks after its date. The status and the doctor raise an alarm at once.
+
+**Test.** `TestTheFirstSignedVersionIsJudgedLikeAnyOther`, `TestOnlyAnOldFirstZoneMayHaveExpiredSignatures`, `TestOnlyARootZoneMayBeReplayed`, and `TestBugARootsLogMayBeginWithExpiredSignatures` for what is left.

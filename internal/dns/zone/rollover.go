@@ -158,7 +158,7 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 	}), s.checkEntry(before, after))
 }
 
-// HasLapsed reports whether a zone's SOA record has no current signature, as in an old version that is replayed.
-func HasLapsed(s *snapshot.Snapshot, now time.Time) bool {
-	return keyringOf(s).signing(s.Lookup(FindApex(s)), dns.TypeSOA, now).by == nil
+// IsOldRoot reports whether s is a root zone whose SOA record has no current signature. Such zones are public, and are replayed.
+func IsOldRoot(s *snapshot.Snapshot, now time.Time) bool {
+	return len(FindApex(s)) == 1 && keyringOf(s).signing(s.Lookup(FindApex(s)), dns.TypeSOA, now).by == nil
 }

@@ -347,8 +347,10 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	if validAt := verified.Inception(now); validAt.Sub(now) > zone.MaxEarly {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the clocks right, or turn the policy off", validAt.Format(time.RFC3339))
 	}
-	if !now.IsZero() && zone.SealsOf(s).DNSSEC && !zone.HasLapsed(s, now) {
-		return zone.CheckSuccession(snapshot.Empty(), s, zone.RecentKeys{}, now)
+	if !now.IsZero() && zone.SealsOf(s).DNSSEC && !zone.IsOldRoot(s, now) {
+		if err := zone.CheckSuccession(snapshot.Empty(), s, zone.RecentKeys{}, now); err != nil {
+			return fmt.Errorf("%w. To begin with this zone all the same, turn the policy off", err)
+		}
 	}
 	return nil
 }

@@ -219,10 +219,10 @@ func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately, unseen
 }
 
 // checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step or a wait,
-// unless the time is not known. A zone that takes the place of an unsigned placeholder may be an old one, as a log's first zone may.
+// unless the time is not known. A zone that takes the place of an unsigned placeholder may be an old root zone, as a log's first zone may.
 func (p Policy) checkSuccession(old, next *snapshot.Snapshot, lost losses, recent zone.RecentKeys, now time.Time) error {
 	displaced := lost.removed > p.allowance(float64(old.Delegations())) // see [Policy.checkRemovals]
-	if now.IsZero() || displaced && !zone.SealsOf(old).DNSSEC && zone.HasLapsed(next, now) {
+	if now.IsZero() || displaced && !zone.SealsOf(old).DNSSEC && zone.IsOldRoot(next, now) {
 		return nil
 	}
 	return forcible(zone.CheckSuccession(old, next, recent, now))

@@ -23,10 +23,14 @@ import (
 // apexWith returns a signed apex with a key for each letter of keys. Capitals are key-signing keys, and R is K revoked.
 // The words of ofKeys sign the DNSKEY records, and those of ofRest the others. A word is a key, and a mark for odd dates.
 func apexWith(ttl uint32, keys, ofKeys, ofRest string) *snapshot.Snapshot {
+	return apexAt("test.", ttl, keys, ofKeys, ofRest)
+}
+
+func apexAt(apex string, ttl uint32, keys, ofKeys, ofRest string) *snapshot.Snapshot {
 	const day = 24 * time.Hour
 	dates := map[string][2]time.Duration{"": {-day, 30 * day}, ":expired": {-90 * day, -60 * day}, ":ending": {-day, time.Hour}, ":early": {day, 30 * day}, ":wrapped": {-day, 70 * 365 * day}}
 	keyOf := func(letter rune) (*dns.DNSKEY, ed25519.PrivateKey) {
-		k := &dns.DNSKEY{Hdr: dns.RR_Header{Name: "test.", Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET, Ttl: ttl}, Flags: dns.ZONE, Protocol: 3, Algorithm: dns.ED25519}
+		k := &dns.DNSKEY{Hdr: dns.RR_Header{Name: apex, Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET, Ttl: ttl}, Flags: dns.ZONE, Protocol: 3, Algorithm: dns.ED25519}
 		if letter == 'R' {
 			k.Flags, letter = k.Flags|dns.REVOKE, 'K'
 		}
@@ -45,7 +49,7 @@ func apexWith(ttl uint32, keys, ofKeys, ofRest string) *snapshot.Snapshot {
 		for word := range strings.FieldsSeq(signers) {
 			k, secret := keyOf(rune(word[0]))
 			d := dates[word[1:]]
-			s := &dns.RRSIG{Algorithm: dns.ED25519, KeyTag: k.KeyTag(), SignerName: "test.", Inception: uint32(start.Add(d[0]).Unix()), Expiration: uint32(start.Add(d[1]).Unix())}
+			s := &dns.RRSIG{Algorithm: dns.ED25519, KeyTag: k.KeyTag(), SignerName: apex, Inception: uint32(start.Add(d[0]).Unix()), Expiration: uint32(start.Add(d[1]).Unix())}
 			testnet.Must(0, b.Add(testnet.Must(s, s.Sign(secret, rrset))))
 		}
 	}
@@ -55,8 +59,8 @@ func apexWith(ttl uint32, keys, ofKeys, ofRest string) *snapshot.Snapshot {
 		rrset = append(rrset, k)
 	}
 	add(ofKeys, rrset...)
-	for _, line := range []string{"SOA ns.example. admin.example. 2 1800 900 604800 60", "NS ns.example.", "NSEC test. NS SOA RRSIG NSEC DNSKEY"} {
-		add(ofRest, testnet.Must(dns.NewRR("test. 60 "+line)))
+	for _, line := range []string{"SOA ns.example. admin.example. 2 1800 900 604800 60", "NS ns.example.", "NSEC " + apex + " NS SOA RRSIG NSEC DNSKEY"} {
+		add(ofRest, testnet.Must(dns.NewRR(apex+" 60 "+line)))
 	}
 	return testnet.Must(b.Snapshot())
 }
@@ -215,11 +219,18 @@ func TestOnlyAnOldFirstZoneMayHaveExpiredSignatures(t *testing.T) {
 	wantError(t, Policy{}.checkSuccession(testzone.New(20), apexWith(3600, "Ka", "K:expired", "a"), losses{removed: 20}, zone.RecentKeys{}, start), "expired")
 }
 
-func TestBugALogMayBeginWithExpiredSignatures(t *testing.T) {
+// F2104
+func TestOnlyARootZoneMayBeReplayed(t *testing.T) {
+	expired := apexWith(3600, "Ka", "K:expired", "a:expired")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(expired), start), "expired")
+	wantError(t, Policy{}.checkSuccession(testzone.New(20), expired, losses{removed: 20}, zone.RecentKeys{}, start), "expired")
+}
+
+func TestBugARootsLogMayBeginWithExpiredSignatures(t *testing.T) {
 	if knownbug.Open(t, "F2104", `got <nil>, want "expired"`) {
 		return
 	}
-	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a:expired")), start), "expired")
+	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexAt(".", 3600, "Ka", "K:expired", "a:expired")), start), "expired")
 }
 
 // F2106
