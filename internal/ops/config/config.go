@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"path/filepath"
 	"slices"
@@ -173,8 +174,17 @@ func parseWitness(text, dir string) (*Witness, error) {
 }
 
 func parseReplica(text, dir string) (*Replica, error) {
+	const unsetPercent = -math.MaxFloat64
 	c := &Replica{Interval: time.Second}
-	switch err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.Primary.TLSRoots, &c.HTTPS.Certificate, &c.HTTPS.Key); {
+	c.Policy.RemovalPercent = unsetPercent
+	err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.Primary.TLSRoots, &c.HTTPS.Certificate, &c.HTTPS.Key)
+	switch percent := &c.Policy.RemovalPercent; *percent { // to the gate, 0 is the default
+	case unsetPercent:
+		*percent = 0
+	case 0:
+		*percent = math.SmallestNonzeroFloat64
+	}
+	switch {
 	case err != nil:
 		return nil, err
 	case c.Token == "":
