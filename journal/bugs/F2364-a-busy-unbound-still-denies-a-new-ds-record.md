@@ -8,6 +8,13 @@
 
 **Fix.** Unbound's file also has `neg-cache-size: 0`. The denial that brings the SOA record then pushes out all earlier ones.
 
-**Cost.** The setting holds for all zones, so Unbound may ask once more for the DS record of an unsigned delegation. An operator's `cache-min-ttl` keeps the last denial in use for that long, as it does any record.
+**Cost.** The setting holds for all zones, so Unbound may ask once more for the DS record of an unsigned delegation.
 
-**Tests.** `TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial`, which failed before.
+**Still open.** An operator's `cache-min-ttl` keeps the last denial in use for that long, so a new DS record of a name that nobody has asked for is denied. Two fixes were built.
+
+| fix | outcome |
+| --- | --- |
+| Denials without an SOA record | Unbound 1.17.1 gives SERVFAIL for each absent name |
+| `cache-min-ttl: 0` in Unbound's file | The test passes, if that file is read last. But it would silently undo the operator's setting for all zones, and that setting asks for old answers |
+
+**Tests.** `TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial`, which failed before. `TestBugAnUnboundWithALeastTTLDeniesADSRecordFromAnotherNamesDenial` is expected to fail.
