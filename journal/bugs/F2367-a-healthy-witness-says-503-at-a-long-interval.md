@@ -8,6 +8,10 @@
 
 **Fix.** A witness says 503 there only once the statement is 3 s overdue, by the median of the last three gaps between stamps.
 
-**Cost.** A gap in a burst, or one whose certificates it lacks, counts as 6 s. So a witness that is cut off just then may say 204 for 9 s. And at an interval over 9 s, a healthy one may say 503 for two statements after a start or an outage.
+It looks back over up to eight statements for those, past the short gaps that follow an outage.
 
-**Tests.** `TestAWitnessKeepsFollowersUntilAStatementIsOverdue`, which failed before.
+**Cost.** A gap that it cannot find counts as 6 s. So a witness that is cut off just then may say 204 for 9 s.
+
+**Still open.** At an interval over 9 s, a healthy witness may say 503 until it holds three statements' certificates in a row. Nothing tells it the interval, and a single gap may be an outage: to trust that would keep followers at a witness that is cut off.
+
+**Tests.** `TestAWitnessKeepsFollowersUntilAStatementIsOverdue` and `TestAWitnessKnowsALongIntervalAfterAnOutage`, which failed before. `TestBugAWitnessDoesNotKnowALongIntervalAtFirst` is expected to fail.

@@ -44,20 +44,20 @@ func (a *api) headIsTooOldFor(r *request) bool {
 // it takes the median of the last three gaps, which one outage does not move. That is a guess, and no ground for a denial.
 func (a *api) nextIsOverdue() bool {
 	const (
-		round   = 3 * time.Second
-		burst   = time.Second / 2 // a leader that makes up for ticks leaves shorter gaps, which say nothing
-		unknown = 6 * time.Second // such a gap, so that the head is given up before it lags for a client
+		round    = 3 * time.Second
+		burst    = time.Second / 2 // a leader that makes up for ticks leaves shorter gaps, which say nothing
+		unknown  = 6 * time.Second // a gap that is not found, so that the head is given up before it lags for a client
+		lookBack = 8               // statements
 	)
 	head, gaps := a.datedHead(), []time.Duration{unknown, unknown, unknown}
-	for i, later := 0, head.stamped; i < len(gaps) && uint64(i)+1 < head.number; i++ {
-		number := head.number - 1 - uint64(i)
-		certificate, _ := a.Ledger.CertificateAt(number) // it may lack one
-		earlier := a.stampOf(number, certificate)
+	for number, later, i := head.number, head.stamped, 0; i < len(gaps) && number > 1 && head.number-number < lookBack; number-- {
+		certificate, _ := a.Ledger.CertificateAt(number - 1) // it may lack one
+		earlier := a.stampOf(number-1, certificate)
 		if earlier.IsZero() {
 			break
 		}
 		if gap := later.Sub(earlier); gap >= burst {
-			gaps[i] = gap
+			gaps[i], i = gap, i+1
 		}
 		later = earlier
 	}
