@@ -13,7 +13,7 @@ func TestSubmitKeepsASignedZonesSerialOnlyIfItIsTold(t *testing.T) {
 	need(t)
 	t.Parallel()
 	var signed strings.Builder
-	must(testzone.SignWithoutDigest(testzone.New(3), testzone.Expiry, []byte{1}, 1).WriteTo(&signed))
+	must(testzone.SignWithoutDigest(testzone.New(3), 2*testzone.Expiry, []byte{1}, 1).WriteTo(&signed))
 	n := startNetwork(t, "--zone", write(t, filepath.Join(t.TempDir(), "zone"), signed.String()))
 	const edit = "replace d0.test. NS elsewhere."
 	if out, err := n.trySubmit("--key", "k", edit); err == nil || !strings.Contains(out, "nothing was changed") || !strings.Contains(out, "--serial keep") {

@@ -94,17 +94,17 @@ func TestRemovalsAddUpAcrossReplicasLeadersAndRestarts(t *testing.T) {
 
 func TestTwoVersionsOfASignedZoneAreNotMixed(t *testing.T) {
 	plain := testzone.New(200)
-	first := testzone.Sign(plain, 1)
+	first := testzone.SignUntil(plain, 2*testzone.Expiry)
 	n := newNetwork(t, 3, beginningWith(first))
 	version := func(edit string) snapshot.Change {
-		return snapshot.Change{ID: snapshot.ChangeID(edit), Edits: snapshot.Diff(first, testzone.Sign(testzone.Edit(plain, edit, "advance test."), 1))}
+		return snapshot.Change{ID: snapshot.ChangeID(edit), Edits: snapshot.Diff(first, testzone.SignUntil(testzone.Edit(plain, edit, "advance test."), 2*testzone.Expiry))}
 	}
 	if taken := n.race(func() {}, version("add a.test. NS example."), version("add z.test. NS example."), n.change("hello")); taken != 1 {
 		t.Errorf("%d were taken", taken)
 	}
 	n.publishes(2, 5*time.Second)
 	n.must(zone.Verify(n.leader().Ledger().Head().Snapshot, nil))
-	if got := n.followers()[0].Status().SignaturesExpire.Unix(); got != testzone.Expiry {
+	if got := n.followers()[0].Status().SignaturesExpire.Unix(); got != 2*testzone.Expiry {
 		t.Errorf("the signatures are said to expire at %d", got)
 	}
 }

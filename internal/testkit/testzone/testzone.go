@@ -41,6 +41,11 @@ func Sign(s *snapshot.Snapshot, seed byte) *snapshot.Snapshot {
 	return signWith(s, true, Expiry, []byte{seed}, []byte{seed})
 }
 
+// SignUntil is [Sign] with the seed 1, and another expiry.
+func SignUntil(s *snapshot.Snapshot, expiry uint32) *snapshot.Snapshot {
+	return signWith(s, true, expiry, []byte{1}, []byte{1})
+}
+
 // SignWithoutDigest is like [Sign], with no ZONEMD record and several keys. The first of those that
 // are published signs the DNSKEY records, and the signers sign the others.
 func SignWithoutDigest(s *snapshot.Snapshot, expiry uint32, published []byte, signers ...byte) *snapshot.Snapshot {
