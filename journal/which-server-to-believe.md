@@ -16,7 +16,9 @@
 
 **An order without a name.** A signer that loses its journal goes back too. So a serial must go at least half of the way to the order's, and if a zone by hand has put the serial back, the server's records must be no more like the replaced zone than like that one. Without such a zone, an old server that alone goes back so far is taken for the one that was meant: it has done all that the guide asks of that one.
 
-**Comparing.** Two signers differ in SOA, RRSIG, NSEC, NSEC3, NSEC3PARAM and ZONEMD records, so those are left out. A busy standby may never equal a published version, so each name need only match one of the zones that are published during the transfer, or within 5 s of it. The serial must not be above the highest, or a standby with the same records under the old serial would be believed. Servers that always differ need `--from both`.
+**Comparing.** Two signers differ in the serial, the salt, and RRSIG, NSEC, NSEC3 and ZONEMD records, so those are left out. A busy standby may never equal a published version, so each name need only match one of the zones that are published during the transfer, or within 5 s of it. The serial must not be above the highest, or a standby with the same records under the old serial would be believed. Servers that always differ need `--from both`.
+
+**Wrong guesses.** The first form took any version after the order for the new zone ([F2644](bugs/F2644-a-version-on-its-way-undid-an-order.md)), and any two servers that agree for right ([F2645](bugs/F2645-two-old-servers-vouched-for-each-other.md)).
 
 **Roles and addresses.** An operator may exchange the two servers in the configuration. So the followers replace the role in the order with 30 bits of the address's hash. The orders are encrypted, so no witness sees those.
 

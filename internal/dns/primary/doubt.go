@@ -118,6 +118,7 @@ func (f *Follower) forgetFall(server int32) {
 type standing struct {
 	tally
 	zone *snapshot.Snapshot
+	last *snapshot.Snapshot // a believed server's version that this replica has found published since the order, or nil
 }
 
 func (f *Follower) standing(ctx context.Context) (_ standing, ok bool) {
@@ -126,14 +127,46 @@ func (f *Follower) standing(ctx context.Context) (_ standing, ok bool) {
 		return standing{}, false
 	}
 	t, err := f.counter.count(ctx, published, number)
-	return standing{t, published}, err == nil && !t.pending
+	return standing{t, published, f.counter.foundBy(t)}, err == nil && !t.pending && t.number == number // or else the order is ahead of that zone
 }
 
-// isNew reports whether the published zone came with the operator's order or after it, and the highest serial is surely that zone's.
+// A found is a version of a server that was believed, which a look has published or found published.
+type found struct {
+	zone   *snapshot.Snapshot
+	resets uint64 // of the order at that look
+	number uint64 // of a statement that has it
+}
+
+// foundBy returns the last such version, if it was found after a tally's order and by its statement.
+// That a version follows the order in the log says nothing: it may have been on its way.
+func (c *counter) foundBy(t tally) *snapshot.Snapshot {
+	if last := c.lastVersion.Load(); last != nil && last.resets == t.order.Resets && last.number <= t.number {
+		return last.zone
+	}
+	return nil
+}
+
+// isNew reports whether the published zone is a believed server's or was sent by hand, and the highest serial is surely that zone's.
 // A replica that cannot read the log back may have counted one from before the order.
-func (t tally) isNew() bool {
-	o := t.order.Uncovered()
-	return t.seen || !o.Awaits && t.highest == o.Highest && (o.Replaced == 0 || zone.Newer(o.Replaced, t.highest))
+func (f *Follower) isNew(now standing) bool {
+	o := now.order.Uncovered()
+	isSure := now.seen || now.last != nil && serialOf(now.last, f.Zone) == now.highest || now.highest == o.Highest && (o.Replaced == 0 || zone.Newer(o.Replaced, now.highest))
+	return isSure && (!o.Awaits || now.last != nil || now.sent != snapshot.Hash{})
+}
+
+// repeatOrder is for after a version was published. If the operator has set the highest serial while that was on its way,
+// the version has raised it again, so the order is given anew. If that fails, the status asks the operator to.
+func (f *Follower) repeatOrder(ctx context.Context, number uint64) {
+	for range 3 {
+		old, err := f.Orders.Serial(ctx)
+		if err == nil && (old.Resets == f.resets.Load() || old.AsOf >= number) {
+			return
+		} else if err == nil {
+			next := writeapi.SerialOrder{Given: true, Highest: old.Uncovered().Highest, AsOf: number, Resets: old.Resets + 1}
+			next.Replaced, next.Believed, next.Awaits = old.Replaced, old.Believed, true
+			f.Orders.NoteSerial(ctx, old, next) // the next turn tells
+		}
+	}
 }
 
 // inquire looks for a reason to believe a server, whenever that is in doubt.
@@ -159,10 +192,11 @@ func (f *Follower) inquire(ctx context.Context, server int32) {
 		if least == nil || zone.Newer(*least, *own.serial) {
 			least = own.serial
 		}
-		reached := func(serial uint32) bool { return now.isNew() && !zone.Newer(serial, now.highest) } // so its records can tell
-		isMeant := own.fall.isFor(now.order) && !other.fall.isFor(now.order) && now.order.Believed == writeapi.NoServer && !f.counter.believes(1-server, now.order)
+		reached := func(serial uint32) bool { return f.isNew(now) && !zone.Newer(serial, now.highest) } // so its records can tell
+		isOpen := now.order.Believed == writeapi.NoServer && !f.counter.believes(1-server, now.order)   // whom the order means
+		isMeant, bothFell := isOpen && own.fall.isFor(now.order) && !other.fall.isFor(now.order), own.fall.isFor(now.order) && other.fall.isFor(now.order)
 		next := comparison{resets: now.order.Resets, serial: *own.serial, highest: now.highest, began: time.Now()}
-		mayBeAlike := other.answers && *other.serial == *own.serial
+		mayBeAlike := isOpen && other.answers && zone.Newer(*own.serial, now.highest) && (*other.serial == *own.serial || bothFell)
 		if !next.isDueAfter(last) || !reached(*least) && !mayBeAlike && !isMeant {
 			continue
 		}
@@ -174,7 +208,7 @@ func (f *Follower) inquire(ctx context.Context, server int32) {
 			sleep(ctx, aheadFor)
 		case isMeant && !reached(serialOf(version, f.Zone)) && !f.mayUndo(version, now):
 			f.believe(ctx, now.order, server)
-		case mayBeAlike && f.isAlike(ctx, version, 1-server):
+		case mayBeAlike && !f.mayUndo(version, now) && f.isAlike(ctx, version, 1-server, bothFell):
 			f.believe(ctx, now.order, 0, 1)
 		case f.isInStep(ctx, version, now):
 			f.believe(ctx, now.order, server)
@@ -222,32 +256,39 @@ func (f *Follower) wholeOf(ctx context.Context, server int32) (*snapshot.Snapsho
 
 // mayUndo reports whether a zone by hand has put the serial back, and a version may be more like the one which that has replaced.
 func (f *Follower) mayUndo(version *snapshot.Snapshot, now standing) bool {
-	old := f.lastVersion.Load()
-	return zone.Newer(now.order.Replaced, serialOf(now.zone, f.Zone)) && (old == nil || len(unlike(old, version)) < len(unlike(now.zone, version)))
+	old := f.counter.lastVersion.Load()
+	return zone.Newer(now.order.Replaced, serialOf(now.zone, f.Zone)) && (old == nil || len(unlike(old.zone, version)) < len(unlike(now.zone, version)))
 }
 
-// isAlike reports whether the other server has a version's serial and records. Then an order can mean no other zone.
-func (f *Follower) isAlike(ctx context.Context, version *snapshot.Snapshot, other int32) bool {
+// isAlike reports whether the other server has a version's records, and its serial unless both have gone back. Then an order can mean no other zone.
+func (f *Follower) isAlike(ctx context.Context, version *snapshot.Snapshot, other int32, bothFell bool) bool {
 	its, err := f.wholeOf(ctx, other)
-	return err == nil && serialOf(its, f.Zone) == serialOf(version, f.Zone) && len(unlike(its, version)) == 0
+	return err == nil && (bothFell || serialOf(its, f.Zone) == serialOf(version, f.Zone)) && len(unlike(its, version)) == 0
 }
 
 // isInStep reports whether a version has no serial above the highest, and at each name the records of the new zone.
 // That may be busy, so the zones count that are published from before the transfer until aheadFor after it.
 func (f *Follower) isInStep(ctx context.Context, version *snapshot.Snapshot, before standing) bool {
-	if version.Root() == before.sent && before.sent == before.order.Sent && before.isNew() { // edits by hand may have followed it
+	if version.Root() == before.sent && f.isNew(before) { // edits by hand may have followed it
 		return true
 	}
+	if !f.isNew(before) {
+		return false
+	}
 	names, end := unlike(before.zone, version), time.Now().Add(aheadFor)
-	for now, ok := before, true; ok && now.order.Resets == before.order.Resets && now.isNew(); now, ok = f.standing(ctx) {
-		names = slices.DeleteFunc(names, func(name snapshot.Name) bool { return sameData(now.zone.Lookup(name), version.Lookup(name)) })
-		if len(names) == 0 && !zone.Newer(serialOf(version, f.Zone), now.highest) {
-			return true
-		} else if time.Now().After(end) || !sleep(ctx, probeEvery) {
-			break
+	for now, ok := before, true; ; now, ok = f.standing(ctx) {
+		if ok && now.order.Resets == before.order.Resets && f.isNew(now) {
+			names = slices.DeleteFunc(names, func(name snapshot.Name) bool {
+				return sameData(now.zone.Lookup(name), version.Lookup(name)) || now.last != nil && sameData(now.last.Lookup(name), version.Lookup(name))
+			})
+			if len(names) == 0 && !zone.Newer(serialOf(version, f.Zone), now.highest) {
+				return true
+			}
+		}
+		if time.Now().After(end) || !sleep(ctx, probeEvery) {
+			return false
 		}
 	}
-	return false
 }
 
 // unlike returns the names at which two zones differ in more than their signers' own records.
@@ -264,8 +305,21 @@ func unlike(a, b *snapshot.Snapshot) (names []snapshot.Name) {
 const bindsSigningState = 65534
 
 func sameData(a, b []snapshot.Record) bool {
-	isSigners := func(r snapshot.Record) bool {
-		return slices.Contains([]uint16{dns.TypeSOA, dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeNSEC3PARAM, dns.TypeZONEMD, bindsSigningState}, r.Type)
+	return slices.EqualFunc(dataOf(a), dataOf(b), snapshot.Record.Equal)
+}
+
+// dataOf returns records without what two signers of one zone make differently.
+func dataOf(records []snapshot.Record) (data []snapshot.Record) {
+	for _, r := range records {
+		switch r.Type {
+		case dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeZONEMD, bindsSigningState:
+			continue
+		case dns.TypeSOA:
+			r.Data = slices.Concat(r.Data[:len(r.Data)-20], r.Data[len(r.Data)-16:]) // without the serial
+		case dns.TypeNSEC3PARAM:
+			r.TTL, r.Data = 0, r.Data[:min(len(r.Data), 4)] // without the salt
+		}
+		data = append(data, r)
 	}
-	return slices.EqualFunc(slices.DeleteFunc(slices.Clone(a), isSigners), slices.DeleteFunc(slices.Clone(b), isSigners), snapshot.Record.Equal)
+	return data
 }

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
@@ -354,5 +357,118 @@ func TestAZoneFromBeforeItsServerWasBelievedIsNotPublished(t *testing.T) {
 		p.load("2 next")
 		p.after(time.Minute, "2 next")
 		p.want(t, "500 old", "1 new", "2 next")
+	})
+}
+
+// F2644: the old primary's version 101 is on its way when the order is given.
+func TestAVersionOnItsWayDoesNotUndoAnOrder(t *testing.T) {
+	for _, repeats := range []bool{true, false} {
+		live(t, "100 bad", func(t *testing.T, primary *livePrimary) {
+			p := startPair(primary, "7 good")
+			p.before = func() {
+				p.locked(func() { p.setHighestFrom(6, orders.StandbyServer) })
+				if !repeats { // its replica dies
+					p.stop()
+					p.f.Orders = refusing{p.authority}
+				}
+			}
+			p.load("101 bad")
+			if pass(pollEvery); !repeats {
+				p.restart()
+				pass(time.Minute)
+				p.load("102 worse")
+				p.after(time.Hour, "101 bad")
+				p.heed(1)
+			}
+			p.after(time.Minute, "102 good")
+			p.load("103 bad")
+			p.after(time.Hour, "102 good")
+		})
+	}
+}
+
+type refusing struct{ *authority }
+
+func (refusing) NoteSerial(context.Context, writeapi.SerialOrder, writeapi.SerialOrder) error {
+	return context.Canceled
+}
+
+// F2645: the primary is mended only after the order.
+func TestTwoOldServersDoNotVouchForEachOther(t *testing.T) {
+	for _, from := range []orders.Server{orders.PrimaryServer, orders.NoServer} {
+		live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
+			p := startPair(primary, "9 bad")
+			must(0, p.publish("10 good", false))
+			p.locked(func() { p.setHighestFrom(11, from); p.setHighestFrom(10, from) })
+			pass(time.Minute)
+			p.load("10 good")
+			pass(time.Minute)
+			p.servers[1].load("11 bad")
+			p.after(time.Hour, "10 good")
+		})
+	}
+}
+
+// F2646
+func TestOnlyWhatSignersMakeDifferentlyIsLeftOutOfAComparison(t *testing.T) {
+	apex := func(soa, param string) []snapshot.Record {
+		return must(collect([]dns.RR{must(dns.NewRR(". 60 SOA a. b. " + soa)), must(dns.NewRR(". 0 " + param))})).Lookup(root)
+	}
+	good := apex("8 1800 900 604800 60", "NSEC3PARAM 1 0 0 aa")
+	if !sameData(good, apex("9 1800 900 604800 60", "NSEC3PARAM 1 0 0 bbbb")) {
+		t.Error("a serial or a salt counts")
+	}
+	if sameData(good, apex("8 1800 900 604800 86400", "NSEC3PARAM 1 0 0 aa")) || sameData(good, apex("8 1800 900 604800 60", "NSEC . SOA")) {
+		t.Error("the SOA record's timers, or the kind of chain, do not count")
+	}
+}
+
+// F2647: the new serials have reached the replaced one, and the replica has restarted.
+func TestAStandbyUnderAnotherSerialIsComparedAfterARestart(t *testing.T) {
+	live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "9 bad")
+		p.load("8 good")
+		must(0, p.publish("8 good", false))
+		p.locked(func() { p.setHighestFrom(8, orders.PrimaryServer) })
+		p.load("9 next")
+		p.after(2*time.Minute, "9 next")
+		p.locked(func() { p.idle(lookBack) })
+		pass(time.Minute)
+		p.restart()
+		p.servers[1].load("5 next")
+		pass(time.Minute)
+		p.load("")
+		p.servers[1].load("10 last")
+		p.after(time.Minute, "10 last")
+	})
+}
+
+// F2647
+func TestTwoServersMayBeginAnewAtDifferentSerials(t *testing.T) {
+	live(t, "500 old", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "500 old")
+		p.load("1 new")
+		p.servers[1].load("2 new")
+		p.locked(func() { p.setHighest(0) })
+		p.after(time.Minute, "501 new")
+	})
+}
+
+// A replica's zone may be older than the order that it reads.
+func TestAReplicaThatLagsComparesNoServerWithItsOldZone(t *testing.T) {
+	live(t, "9 bad", func(t *testing.T, primary *livePrimary) {
+		p := startPair(primary, "5 bad")
+		p.load("7 good")
+		p.locked(func() { p.setHighestFrom(6, orders.PrimaryServer) })
+		p.after(2*time.Minute, "10 good")
+		lagging := p.followerAsGiven(Config{}, p.servers[0])
+		lagging.servers = append(lagging.servers, p.servers[1])
+		lagging.Authority.Published = func(context.Context) (*snapshot.Snapshot, uint64, error) { return zoneOf("9 bad"), 1, nil }
+		for _, job := range lagging.jobs() {
+			go job(t.Context())
+		}
+		if pass(time.Minute); !lagging.doubts(1) {
+			t.Error("the standby is believed")
+		}
 	})
 }

@@ -13,6 +13,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,13 +74,12 @@ func (c Config) limit() snapshot.Limit {
 // A Follower follows a primary.
 type Follower struct {
 	Config
-	servers     []server                          // the primary, and its standby if it has one
-	followed    atomic.Int32                      // an index in servers
-	otherSerial atomic.Pointer[probed]            // see [Follower.probe]; nil while that server does not answer
-	resets      atomic.Uint64                     // of the order, as read before the copy was transferred
-	counted     atomic.Pointer[tally]             // at the last look; nil before the first
-	looking     atomic.Pointer[attempt]           // the transfer that [Follower.probe] may cut short, or nil
-	lastVersion atomic.Pointer[snapshot.Snapshot] // of either server, that is known to have been published; or nil
+	servers     []server                // the primary, and its standby if it has one
+	followed    atomic.Int32            // an index in servers
+	otherSerial atomic.Pointer[probed]  // see [Follower.probe]; nil while that server does not answer
+	resets      atomic.Uint64           // of the order, as read before the copy was transferred
+	counted     atomic.Pointer[tally]   // at the last look; nil before the first
+	looking     atomic.Pointer[attempt] // the transfer that [Follower.probe] may cut short, or nil
 	port        *dnsserver.Port
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
@@ -236,6 +236,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 			f.highest, f.trails = serial, false
 			f.health.counted(serial)
 			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
+			f.repeatOrder(ctx, number)
 		}
 		f.believed, f.refused, f.standsIn = nil, false, number != 0 || f.standsIn && !isNews
 		if !f.stepped {
@@ -243,7 +244,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 		}
 		f.health.caughtUp()
 		if f.share(ctx); err == nil && !doubted && len(f.servers) > 1 {
-			f.lastVersion.Store(f.trimmed)
+			f.counter.lastVersion.Store(&found{f.trimmed, f.resets.Load(), max(number, f.countedTo())})
 		}
 	case badSerial:
 		f.health.failed(err.Error())
@@ -302,6 +303,8 @@ func (f *Follower) share(ctx context.Context) {
 		f.copy = shared
 	}
 }
+
+func (f *Follower) countedTo() uint64 { return cmp.Or(f.counted.Load(), new(tally)).number }
 
 func (f *Follower) wake() {
 	select {

@@ -70,9 +70,10 @@ const (
 // A counter keeps a tally up to date. It is safe for concurrent use.
 type counter struct {
 	Config
-	believed [2]atomic.Uint64 // for each server, the operator's last order after which this replica has come to believe it
-	mu       sync.Mutex
-	last     tally
+	believed    [2]atomic.Uint64      // for each server, the operator's last order after which this replica has come to believe it
+	lastVersion atomic.Pointer[found] // nil unless there are two servers
+	mu          sync.Mutex
+	last        tally
 }
 
 // count returns the tally up to statement number at least. published is that one's zone, and has an SOA record.
@@ -169,7 +170,7 @@ func (c *counter) note(ctx context.Context) error {
 	}
 	old, serial := t.order, serialOf(published, c.Zone)
 	next := writeapi.SerialOrder{Given: true, Highest: t.highest, AsOf: number, Resets: old.Resets}
-	next.Sent, next.Replaced, next.Believed, next.Awaits = t.sent, old.Replaced, c.whoIsBelieved(old), old.Awaits && !t.seen
+	next.Sent, next.Replaced, next.Believed, next.Awaits = t.sent, old.Replaced, c.whoIsBelieved(old), old.Awaits && c.foundBy(t) == nil
 	if t.kept != t.highest {
 		next = next.Covering(t.kept, published, number)
 	}

@@ -33,7 +33,7 @@ var serverNames = map[string]Source{"": NoServer, "primary": PrimaryServer, "sta
 func (c *Client) SetHighestSerial(ctx context.Context, serial uint32, from string) error {
 	path := fmt.Sprint("/serial/", serial)
 	if from != "" {
-		path += "?from=" + url.QueryEscape(from)
+		path += "/" + url.PathEscape(from) // an earlier release would ignore a query
 	}
 	return c.call(ctx, request{method: "PUT", path: path}, nil)
 }
@@ -43,9 +43,9 @@ func (s Server) putSerial(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, &Refusal{http.StatusBadRequest, "a serial is a number from 0 to 4294967295"}
 	}
-	from, ok := serverNames[r.URL.Query().Get("from")]
+	from, ok := serverNames[r.PathValue("from")]
 	if !ok {
-		return nil, &Refusal{http.StatusBadRequest, `"from" must be primary, standby or both`}
+		return nil, &Refusal{http.StatusBadRequest, "the server must be primary, standby or both"}
 	}
 	return s.order(r, func(done func(error)) { s.Replica.SetHighestSerial(uint32(serial), from, done) })
 }

@@ -16,7 +16,8 @@
 //	GET    /replicas           * the replicas, and which of them can take over at once; with ?removed=1, the addresses of former ones
 //	PUT    /replicas/ADDRESS   * add a replica
 //	DELETE /replicas/ADDRESS   * remove one
-//	PUT    /serial/SERIAL      * count that serial as the highest so far, for a hidden primary's versions; ?from= names the server that has the right zone
+//	PUT    /serial/SERIAL      * count that serial as the highest so far, for a hidden primary's versions
+//	PUT    /serial/SERIAL/FROM * the same, and name the server that has the right zone: primary, standby or both
 //	GET    /tokens             * the named tokens; with ?revoked=1, the names of former ones
 //	POST   /tokens             * add the [Token] in the body
 //	DELETE /tokens/NAME        * revoke one

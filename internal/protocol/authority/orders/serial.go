@@ -30,7 +30,7 @@ type SerialDetail struct {
 
 	Replaced uint32 // no serial from before the operator's order was published above this; 0 if that is not known
 	Believed Server // those that are known not to have the zone from before that order
-	Awaits   bool   // the zone from before that order may still be the published one
+	Awaits   bool   // no version of such a server's is known to have been published since
 }
 
 // A Server names a hidden primary, its standby, neither or both. An operator names one by its role. Roles can be
@@ -84,11 +84,11 @@ func (e *ResetSerial) Apply(o *Orders, _ uint64) (bool, error) {
 	s := &o.Serial
 	if s.Believed = e.From; e.Head != nil {
 		published, _ := zone.SerialOf(e.Head)
-		if s.Replaced, s.Awaits = old.highestEver(published), published != e.Highest; !s.Awaits {
+		if s.Replaced, s.Awaits = old.highestEver(published), true; published == e.Highest {
 			s.Sent = e.Head.Root()
 		}
 		if e.From == NoServer && !zone.Newer(old.AtLeast(published), e.Highest) { // it lowers nothing, so it casts no doubt
-			if s.Believed, s.Awaits = old.Believed, old.Awaits && s.Awaits; old.Resets == 0 {
+			if s.Believed, s.Awaits = old.Believed, old.Awaits; old.Resets == 0 {
 				s.Believed = BothServers
 			}
 		}
