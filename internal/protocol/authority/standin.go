@@ -6,12 +6,11 @@ import (
 
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // A refusal binds every copy of a request, at a replica of any release. Earlier ones bind only what a gate has refused, in the form
-// that it had. So while one runs, the leader is also sent a stand-in: a change that no gate passes, under the attempt that must be bound.
+// that it had. So the leader is also sent a stand-in: a change that no gate passes, under the attempt that must be bound.
 
 // A twin is the other form of a forced change, which advances the serial only in an unsigned zone.
 type twin struct {
@@ -19,25 +18,20 @@ type twin struct {
 	advances bool
 }
 
-// chooseAttempt has both forms go by the one that advances the serial, unless an earlier release may know them apart.
+// chooseAttempt has both forms go by the one that advances the serial, unless an earlier release knows them apart.
+// Replicas may disagree on whether one runs, so a refusal always binds the other form too.
 func (r *Replica) chooseAttempt(q *request, t twin) {
 	if t == (twin{}) {
 		return
 	}
-	mixed := slices.ContainsFunc(r.others, func(p core.Peer) bool {
-		n, _ := r.peers.Last(p)
-		return n.IsOld() || n.Life == 0
-	})
 	first, second := q.change.Attempt, t.attempt
-	if t.advances && !mixed {
+	if t.advances && !slices.ContainsFunc(r.others, r.runsOldRelease) {
 		first, second = second, first
 	}
 	if slices.ContainsFunc(r.orders().Refusals, func(e orders.Refusal) bool { return e.Attempt == second && q.change.AsOf < e.Until }) {
 		first, second = second, first
 	}
-	if q.change.Attempt = first; mixed {
-		q.unbound = second
-	}
+	q.change.Attempt, q.unbound = first, second
 }
 
 // toForward returns q's change, or a stand-in for it.

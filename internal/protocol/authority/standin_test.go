@@ -72,3 +72,39 @@ func TestARefusalBindsBothFormsBesideAnEarlierRelease(t *testing.T) {
 		})
 	}
 }
+
+// F2604: one replica is dead, and a standby has restarted since. Its copy is on its way while the leader refuses another.
+func TestARefusalBindsACopyAtAReplicaThatHasNotMetTheOthers(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, standby := n.leader(), n.followers()[0]
+	n.kill(n.followers()...)
+	n.start(standby)
+	n.recovers()
+	n.must(n.confirm(leader, parseChange("alias", "add a.test. 60 CNAME b.test.")))
+	plain := parseChange("k", "add a.test. 60 TXT a")
+	advancing := parseChange("k", "add a.test. 60 TXT a\nadvance test.")
+	submission := func() *authority.Submission {
+		s := testnet.Must(authority.NewSubmission(core.Work{}, plain, true))
+		s.RefusedWith(advancing, true)
+		return s
+	}
+	var held *wire.Forward
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		f, is := m.(*wire.Forward)
+		if is {
+			held = f
+		}
+		return is
+	}
+	standby.Take(submission(), func(error) {})
+	n.Wake(standby.peer)
+	if err := n.call(leader, func(done func(error)) { leader.Take(submission(), done) }); !errors.Is(err, authority.ErrInvalid) {
+		t.Fatal(err)
+	}
+	n.must(n.confirm(leader, parseChange("clear", "remove a.test.")))
+	leader.Receive(standby.peer, held)
+	if n.Run(5 * time.Second); n.numberOf(plain) != 0 {
+		t.Error("the copy is published")
+	}
+	n.unaudited = true
+}
