@@ -16,10 +16,10 @@ A panel now serves only for checks. Wide claims and firm ballots stay, since the
 | --- | --: | --: | --: |
 | `steady`, median wait in ms | 279 | 283 | 303 |
 | its leader's messages, KiB and ms of CPU a statement | 2,957, 2,314, 133 | 4,682, 3,449, 198 | |
-| `a-replica-away-in-the-worst-round`: worst wait, and late ticks of 12 | 2,873, none | 3,411, 3 | 3,028, 4 |
+| `a-replica-away-in-the-worst-round`: worst wait, and late ticks of 12 | 2,873, none | 3,417, 2 | 3,028, 4 |
 | `failover-after-a-lodging-on-slow-paths`, of 9 | 2,782, none | 3,831, 5 | 3,873, 3 |
 
-On 100 Mbit/s the repeats held up the round before by 250 ms, so they now go after its asks. Among 400 witnesses on one processor, repeats every 60 ms kept a backlog from passing, so those are only for the last 100.
+On 100 Mbit/s the repeats held up the round before by 250 ms, so they now go after its asks, and the one that may not be needed after the small changes. To leave that one out when the answers had lately been ample made a tick late in `TestBugDetoursMakeTicksLate`. A batch there is slower: [F2603](F2603-drafts-take-a-batchs-room-on-a-thin-link.md). At four ticks a second, a leader of 2,000 was overloaded before, and is more so. Among 400 witnesses on one processor, repeats every 60 ms kept a backlog from passing, so those are only for the last 100.
 
 So the worst round has lost its slack, which is now part of [F330](F330-lodging-in-the-worst-round.md). Three asks at once made 5 ticks of 12 late, by up to 290 ms. A third ask after 240 or 500 ms, and not 900, made 6 and 2 late.
 

@@ -33,4 +33,4 @@ has one again, of 150 ms. `TestBugARosterThatWasWithdrawnDoesNotTakeOffice` had 
 
 **Since [F2260](F2260-over-500-liars-hide-a-draft.md)'s fix** a threshold must keep each draft, and the sum is 2,970 ms. `a-replica-away-in-the-worst-round` and `failover-after-a-lodging-on-slow-paths` are expected to fail again.
 
-**Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. On those paths about one in four of the later ones is late too. Nothing is lost, and there is nothing to do.
+**Still open.** If a quarter of the witnesses lie, and all the rest turn at once to the slowest paths that count, the first statement after that can take up to about 3.5 s, and somewhat longer if the leader dies just then. On those paths about one in five of the later ones is late too. Nothing is lost, and there is nothing to do.

@@ -179,20 +179,20 @@ func TestSmoke(t *testing.T) {
 func TestAccomplices(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
-	witnesses, needed := 2000, 800
+	witnesses, needed, interval := 2000, 800, 1000 // with any less, the leader of 2,000 is overloaded before the lie begins
 	if !large(t) {
-		witnesses, needed = 100, 40
+		witnesses, needed, interval = 100, 40, 250
 	}
 	for _, accomplices := range []int{needed - 1, needed} {
 		t.Run(fmt.Sprint(accomplices), func(t *testing.T) {
 			t.Parallel()
 			r, _ := play(t, testnet.Must(scenario.Parse(fmt.Appendf(nil, `{
 				"name": "accomplices", "witnesses": %d, "threshold": %d, "authorities": 3,
-				"duration_s": 2, "interval_ms": 250, "network": {"rtt": "none"},
+				"duration_s": %d, "interval_ms": %d, "network": {"rtt": "none"},
 				"faults": [
 					{"at_s": 0, "do": "lie", "how": "sign_anything", "who": {"pick": "random", "count": %d}},
 					{"at_s": 0.1, "do": "lie", "how": "equivocate", "who": {"pick": "authorities", "count": 3}}]}`,
-				witnesses, witnesses*7/10, accomplices))))
+				witnesses, witnesses*7/10, 8*interval/1000, interval, accomplices))))
 			two := slices.ContainsFunc(r.Violations, func(v history.Violation) bool {
 				return v.Promise == history.OneStatement && strings.Contains(v.Detail, "is valid, and conflicts")
 			})

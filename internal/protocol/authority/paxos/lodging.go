@@ -226,6 +226,9 @@ func (t *Term) send(o *lodging) time.Time {
 	priority := pacer.Draft
 	if o.asked > 1 && len(o.panel) > panelSize {
 		priority = pacer.Change // thousands of repeats would hold up the round before
+		if o.asked == 2 && t.lastTook >= slowLodging && t.env.Clock.Now().Before(o.askAt) {
+			priority = pacer.Batch // and these, which may not be needed, the small changes too
+		}
 	}
 	for len(o.unsent) > 0 {
 		if !t.pacer.Ready(priority) {
