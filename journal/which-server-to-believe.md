@@ -14,13 +14,13 @@
 | Ask the server's journal whether it descends from the new zone | Not built. After a rollback, so does the bad version |
 | **A name, or else the one serial that went back; records for the other server** | Passes every earlier story, and 2,000 random ones with restarts, second orders and an old server that signs on |
 
-**An order without a name.** A signer that loses its journal goes back too. So a serial must go at least half of the way to the order's, and if a zone by hand has put the serial back, the server's records must be no more like the replaced zone than like that one. Without such a zone, an old server that alone goes back so far is taken for the one that was meant: it has done all that the guide asks of that one.
+**An order without a name.** A signer that loses its journal goes back too. So a serial must go at least half of the way to the order's, and if a zone by hand has put the serial back, the server's records must be more like that zone than like the replaced one. In a tie it must have gone back to the order's very serial. Without such a zone, an old server that alone goes back so far is taken for the one that was meant: it has done all that the guide asks of that one.
 
 **Comparing.** Two signers differ in the serial, the salt, and RRSIG, NSEC, NSEC3 and ZONEMD records, so those are left out. A busy standby may never equal a published version, so each name need only match one of the zones that are published during the transfer, or within 5 s of it. The serial must not be above the highest, or a standby with the same records under the old serial would be believed. Servers that always differ need `--from both`.
 
 **Wrong guesses.** The first form took any version after the order for the new zone ([F2644](bugs/F2644-a-version-on-its-way-undid-an-order.md)), and any two servers that agree for right ([F2645](bugs/F2645-two-old-servers-vouched-for-each-other.md)).
 
-**Roles and addresses.** An operator may exchange the two servers in the configuration. So the followers replace the role in the order with 30 bits of the address's hash. The orders are encrypted, so no witness sees those.
+**Roles and addresses.** An operator may exchange the two servers in the configuration. So the order has 30 bits of the address's hash, and no role. The orders are encrypted, so no witness sees those.
 
 **The format.** Spare bits of the order's detail were tried first. A replica that knows the detail but not those bits would have refused all the orders. So the belief is an entry of its own in the same layout, which earlier replicas read and overwrite.
 

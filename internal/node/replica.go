@@ -111,7 +111,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	n.exchangeRosters(ctx, stop, r.Ledger(), r.Serving)
 	// What has gathered must be in before the machine's next deadline is judged.
 	do := func(ctx context.Context, f func()) error { return n.driver.do(ctx, f) }
-	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do, Limit: r.Limit}
+	writes := writeapi.Server{Token: token, Log: n.env.Log, Replica: r, Do: do, Limit: r.Limit, Primaries: [2]string{c.Primary.Address, c.Primary.Standby}}
 	follower, err := n.openPrimary(c.Primary, writes)
 	if err != nil {
 		return err

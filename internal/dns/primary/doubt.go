@@ -2,7 +2,6 @@ package primary
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -31,14 +30,11 @@ func mayBeOld(server int32, serial, highest uint32) error {
 
 // nameOf returns what stands for a server in the order.
 func (c *counter) nameOf(server int32) writeapi.Source {
-	sum := sha256.Sum256([]byte([2]string{c.Address, c.Standby}[server]))
-	const first = writeapi.BothServers + 1
-	return first + writeapi.Source(be.Uint32(sum[:]))%(writeapi.ServerLimit-first)
+	return writeapi.SourceAt([2]string{c.Address, c.Standby}[server])
 }
 
 func (c *counter) believes(server int32, o writeapi.SerialOrder) bool {
-	names := []writeapi.Source{writeapi.BothServers, writeapi.PrimaryServer + writeapi.Source(server), c.nameOf(server)}
-	return o.Resets == 0 || slices.Contains(names, o.Believed) || c.believed[server].Load() == o.Resets
+	return o.Resets == 0 || o.Believed == writeapi.BothServers || o.Believed == c.nameOf(server) || c.believed[server].Load() == o.Resets
 }
 
 // whoIsBelieved returns what the order is to say, with what this replica has seen.
@@ -206,9 +202,9 @@ func (f *Follower) inquire(ctx context.Context, server int32) {
 		case err != nil:
 			last = comparison{}
 			sleep(ctx, aheadFor)
-		case isMeant && !reached(serialOf(version, f.Zone)) && !f.mayUndo(version, now):
+		case isMeant && !reached(serialOf(version, f.Zone)) && !f.mayUndo(version, now, own.fall):
 			f.believe(ctx, now.order, server)
-		case mayBeAlike && !f.mayUndo(version, now) && f.isAlike(ctx, version, 1-server, bothFell):
+		case mayBeAlike && !f.mayUndo(version, now, own.fall) && f.isAlike(ctx, version, 1-server, bothFell):
 			f.believe(ctx, now.order, 0, 1)
 		case f.isInStep(ctx, version, now):
 			f.believe(ctx, now.order, server)
@@ -254,10 +250,15 @@ func (f *Follower) wholeOf(ctx context.Context, server int32) (*snapshot.Snapsho
 	return zone.Publishable(version, nil)
 }
 
-// mayUndo reports whether a zone by hand has put the serial back, and a version may be more like the one which that has replaced.
-func (f *Follower) mayUndo(version *snapshot.Snapshot, now standing) bool {
+// mayUndo reports whether a zone by hand has put the serial back, and a version is no more like it than like the one that it has replaced.
+// Where the records favour neither, the server must have gone back to the very serial of the order. fell may be nil.
+func (f *Follower) mayUndo(version *snapshot.Snapshot, now standing, fell *fall) bool {
 	old := f.counter.lastVersion.Load()
-	return zone.Newer(now.order.Replaced, serialOf(now.zone, f.Zone)) && (old == nil || len(unlike(old.zone, version)) < len(unlike(now.zone, version)))
+	if isPutBack := zone.Newer(now.order.Replaced, serialOf(now.zone, f.Zone)); !isPutBack || old == nil {
+		return isPutBack
+	}
+	toOld, toNew := len(unlike(old.zone, version)), len(unlike(now.zone, version))
+	return toOld < toNew || toOld == toNew && (fell == nil || fell.to != now.order.Highest)
 }
 
 // isAlike reports whether the other server has a version's records, and its serial unless both have gone back. Then an order can mean no other zone.

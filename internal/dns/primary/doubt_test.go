@@ -19,6 +19,9 @@ import (
 	"halden.example/halden/snapshot"
 )
 
+// named has the servers of [authority.followerAsGiven], as an order names them.
+var named = [2]orders.Server{orders.ServerAt("first"), orders.ServerAt("second")}
+
 // A pair is two servers, and a replica that can be restarted.
 type pair struct {
 	*livePrimary
@@ -54,7 +57,7 @@ func (p *pair) heed(server int) {
 		p.t.Fatalf("the %s is held back, and the status says %q", roles[server], problem)
 	}
 	p.locked(func() {
-		p.setHighestFrom(uint32(must(strconv.Atoi(advice[1]))), orders.PrimaryServer+orders.Server(server))
+		p.setHighestFrom(uint32(must(strconv.Atoi(advice[1]))), named[server])
 	})
 }
 
@@ -87,7 +90,7 @@ func (a anew) play(t *testing.T) {
 		}
 		fresh, stale, serial, old, order, from := p.servers[a.fresh], p.servers[1-a.fresh], a.first, a.had[1-a.fresh], a.first-1, orders.NoServer
 		if a.named {
-			from = orders.PrimaryServer + orders.Server(a.fresh)
+			from = named[a.fresh]
 		}
 		if fresh.load(fmt.Sprint(serial, " new")); a.byHand {
 			must(0, p.publish(fmt.Sprint(serial, " new"), false))
@@ -285,9 +288,9 @@ func TestAServerThatIsBelievedStaysSoAfterARestart(t *testing.T) {
 func TestBeliefStaysWithAServerThatChangesItsRole(t *testing.T) {
 	live(t, "100 stuck", func(_ *testing.T, primary *livePrimary) {
 		p := startPair(primary, "7 second")
-		p.locked(func() { p.setHighestFrom(6, orders.StandbyServer) })
-		p.after(2*time.Minute, "101 second")
 		p.stop()
+		must(0, p.publish("101 second", false))
+		p.locked(func() { p.setHighestFrom(7, named[1]) })
 		f := p.followerAsGiven(Config{Address: p.f.Standby, Standby: p.f.Address}, p.servers[1])
 		f.servers = append(f.servers, p.servers[0])
 		p.servers[1].load("8 next")
@@ -328,7 +331,7 @@ func TestABusyStandbyIsBelievedOnceItHasTheNewZone(t *testing.T) {
 		standby := newStandby("500 old")
 		f := p.start(true, slow{standby})
 		p.load("1 new")
-		p.locked(func() { p.setHighestFrom(0, orders.PrimaryServer) })
+		p.locked(func() { p.setHighestFrom(0, named[0]) })
 		names := "new"
 		for i := 1; i < 90; i++ {
 			names += fmt.Sprint(" a", i)
@@ -354,9 +357,9 @@ func TestAZoneFromBeforeItsServerWasBelievedIsNotPublished(t *testing.T) {
 		p.servers[0].takes = 10 * time.Second
 		p.f.wake()
 		pass(time.Second)
-		p.load("2 next")
-		p.after(time.Minute, "2 next")
-		p.want(t, "500 old", "1 new", "2 next")
+		p.load("2 new next")
+		p.after(time.Minute, "2 new next")
+		p.want(t, "500 old", "1 new", "2 new next")
 	})
 }
 
@@ -366,7 +369,7 @@ func TestAVersionOnItsWayDoesNotUndoAnOrder(t *testing.T) {
 		live(t, "100 bad", func(t *testing.T, primary *livePrimary) {
 			p := startPair(primary, "7 good")
 			p.before = func() {
-				p.locked(func() { p.setHighestFrom(6, orders.StandbyServer) })
+				p.locked(func() { p.setHighestFrom(6, named[1]) })
 				if !repeats { // its replica dies
 					p.stop()
 					p.f.Orders = refusing{p.authority}
@@ -395,11 +398,14 @@ func (refusing) NoteSerial(context.Context, writeapi.SerialOrder, writeapi.Seria
 
 // F2645: the primary is mended only after the order.
 func TestTwoOldServersDoNotVouchForEachOther(t *testing.T) {
-	for _, from := range []orders.Server{orders.PrimaryServer, orders.NoServer} {
+	for _, from := range []orders.Server{named[0], orders.NoServer} {
 		live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
 			p := startPair(primary, "9 bad")
 			must(0, p.publish("10 good", false))
-			p.locked(func() { p.setHighestFrom(11, from); p.setHighestFrom(10, from) })
+			if from == orders.NoServer { // so that the order lowers the serial
+				p.locked(func() { p.setHighest(11) })
+			}
+			p.locked(func() { p.setHighestFrom(10, from) })
 			pass(time.Minute)
 			p.load("10 good")
 			pass(time.Minute)
@@ -429,7 +435,7 @@ func TestAStandbyUnderAnotherSerialIsComparedAfterARestart(t *testing.T) {
 		p := startPair(primary, "9 bad")
 		p.load("8 good")
 		must(0, p.publish("8 good", false))
-		p.locked(func() { p.setHighestFrom(8, orders.PrimaryServer) })
+		p.locked(func() { p.setHighestFrom(8, named[0]) })
 		p.load("9 next")
 		p.after(2*time.Minute, "9 next")
 		p.locked(func() { p.idle(lookBack) })
@@ -459,7 +465,7 @@ func TestAReplicaThatLagsComparesNoServerWithItsOldZone(t *testing.T) {
 	live(t, "9 bad", func(t *testing.T, primary *livePrimary) {
 		p := startPair(primary, "5 bad")
 		p.load("7 good")
-		p.locked(func() { p.setHighestFrom(6, orders.PrimaryServer) })
+		p.locked(func() { p.setHighestFrom(6, named[0]) })
 		p.after(2*time.Minute, "10 good")
 		lagging := p.followerAsGiven(Config{}, p.servers[0])
 		lagging.servers = append(lagging.servers, p.servers[1])
@@ -470,5 +476,17 @@ func TestAReplicaThatLagsComparesNoServerWithItsOldZone(t *testing.T) {
 		if pass(time.Minute); !lagging.doubts(1) {
 			t.Error("the standby is believed")
 		}
+	})
+}
+
+// F2650: only the serial begins anew. The primary is down, and the standby falls back to its ancient file.
+func TestAFallAloneUndoesNoZoneByHand(t *testing.T) {
+	live(t, "500 a", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "500 a")
+		p.load("")
+		must(0, p.publish("1 a", false))
+		p.locked(func() { p.setHighest(1) })
+		p.servers[1].load("100 ancient")
+		p.after(time.Hour, "1 a")
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
@@ -170,7 +169,7 @@ func lowerForTheStandby(p *livePrimary, to uint32) *livePrimary {
 	standby := newStandby("7 second")
 	p.start(true, standby)
 	p.load("")
-	p.locked(func() { p.setHighestFrom(to, orders.StandbyServer) })
+	p.locked(func() { p.setHighestFrom(to, named[1]) })
 	pass(time.Minute)
 	return standby
 }
@@ -195,16 +194,16 @@ func TestAPrimaryThatMovedOnBeforeTheOrderIsPublished(t *testing.T) {
 		p.start(true, newStandby("500 old"))
 		p.after(time.Minute, "500 old")
 		must(0, p.publish("1 new", false))
-		p.load("2 next")
+		p.load("2 new next")
 		p.locked(func() { p.setHighest(1) })
-		p.after(time.Hour, "2 next")
+		p.after(time.Hour, "2 new next")
 	})
 }
 
 func TestARestartDoesNotForgetWhichServerAnOrderHasNamed(t *testing.T) {
 	live(t, "100 first", func(_ *testing.T, p *livePrimary) {
 		p.load("")
-		p.setHighestFrom(6, orders.StandbyServer)
+		p.setHighestFrom(6, named[1])
 		p.start(true, newStandby("7 second"))
 		p.after(time.Minute, "101 second")
 	})
@@ -235,9 +234,9 @@ func TestAnOldOrderHoldsBackNoVersionOfTheStandbys(t *testing.T) {
 // F2406: the replicas follow the standby, and something comes between the zone by hand and the order.
 func TestBeginningAnewLeavesTheStandbyWhateverComesBetween(t *testing.T) {
 	for want, between := range map[string]func(*livePrimary){
-		"2 next":  func(p *livePrimary) { p.load("2 next") },
-		"1 new":   func(p *livePrimary) { p.load("") },
-		"2 new x": func(p *livePrimary) { p.hand("x") },
+		"2 new next": func(p *livePrimary) { p.load("2 new next") },
+		"1 new":      func(p *livePrimary) { p.load("") },
+		"2 new x":    func(p *livePrimary) { p.hand("x") },
 	} {
 		live(t, "499 old", func(_ *testing.T, p *livePrimary) {
 			p.start(true, newStandby("500 old"))
@@ -355,8 +354,8 @@ func TestBeginningAnewAtTheStandbyBringsBackNoZoneOfAStuckPrimary(t *testing.T) 
 					p.start(true, standby)
 				}
 				p.after(10*time.Minute, "1 new")
-				standby.load("2 next")
-				p.after(time.Minute, "2 next")
+				standby.load("2 new next")
+				p.after(time.Minute, "2 new next")
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -19,17 +20,15 @@ type SerialOrder = orders.Serial
 type Source = orders.Server
 
 const (
-	NoServer      = orders.NoServer
-	PrimaryServer = orders.PrimaryServer
-	StandbyServer = orders.StandbyServer
-	BothServers   = orders.BothServers
-	ServerLimit   = orders.ServerLimit
+	NoServer    = orders.NoServer
+	BothServers = orders.BothServers
 )
 
-var serverNames = map[string]Source{"": NoServer, "primary": PrimaryServer, "standby": StandbyServer, "both": BothServers}
+// SourceAt returns the server with that address.
+func SourceAt(address string) Source { return orders.ServerAt(address) }
 
 // SetHighestSerial has a hidden primary's versions published from above that serial on, whatever came before.
-// from says which server has the right zone: "primary", "standby" or "both". It may be empty.
+// from says which server has the right zone: "primary" or "standby", as the replica that takes the order has them, or "both". It may be empty.
 func (c *Client) SetHighestSerial(ctx context.Context, serial uint32, from string) error {
 	path := fmt.Sprint("/serial/", serial)
 	if from != "" {
@@ -43,9 +42,17 @@ func (s Server) putSerial(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, &Refusal{http.StatusBadRequest, "a serial is a number from 0 to 4294967295"}
 	}
-	from, ok := serverNames[r.PathValue("from")]
-	if !ok {
+	var from Source
+	switch word, i := r.PathValue("from"), slices.Index([]string{"primary", "standby"}, r.PathValue("from")); {
+	case word == "":
+	case word == "both":
+		from = BothServers
+	case i < 0:
 		return nil, &Refusal{http.StatusBadRequest, "the server must be primary, standby or both"}
+	case s.Primaries[i] == "":
+		return nil, &Refusal{http.StatusBadRequest, "this replica's configuration has no " + word}
+	default:
+		from = SourceAt(s.Primaries[i])
 	}
 	return s.order(r, func(done func(error)) { s.Replica.SetHighestSerial(uint32(serial), from, done) })
 }

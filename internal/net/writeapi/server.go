@@ -30,6 +30,8 @@ type Server struct {
 	Do func(ctx context.Context, f func()) error
 	// Limit, if not nil, returns the log's.
 	Limit func() snapshot.Limit
+	// Primaries has the addresses of the hidden primary and its standby, if there are such.
+	Primaries [2]string
 
 	room     *sync.Map // a *room for each bearer's label: see [Server.reserve]
 	doors    *sync.Map // a *door for each bearer's label

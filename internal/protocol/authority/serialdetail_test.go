@@ -18,11 +18,11 @@ func TestTheSerialsDetailOutlastsTheDisksOfAllTheReplicas(t *testing.T) {
 	}
 	for range 2 {
 		r := n.followers()[0]
-		n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(700, orders.StandbyServer, done) }))
+		n.must(n.call(r, func(done func(error)) { r.SetHighestSerial(700, orders.ServerAt("b:53"), done) }))
 	}
 	r := n.followers()[0]
 	want := r.Serial()
-	if want.Replaced != 900 || want.Believed != orders.StandbyServer || want.Sent != r.Ledger().Head().Snapshot.Root() {
+	if want.Replaced != 900 || want.Believed != orders.ServerAt("b:53") || want.Sent != r.Ledger().Head().Snapshot.Root() {
 		t.Errorf("after an operator's order, and its repeat: %+v", want)
 	}
 	want.Believed, want.Awaits = orders.ServerLimit-1, true

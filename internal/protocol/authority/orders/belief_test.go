@@ -8,7 +8,7 @@ import (
 
 func TestWhichServersAreBelievedIsKeptAndSent(t *testing.T) {
 	for _, d := range []orders.SerialDetail{{}, {Replaced: 9}, {Until: 4, Counted: true, Taken: 7}} {
-		for _, d.Believed = range []orders.Server{orders.NoServer, orders.StandbyServer, orders.BothServers, orders.ServerLimit - 1} {
+		for _, d.Believed = range []orders.Server{orders.NoServer, orders.ServerAt("b:53"), orders.BothServers, orders.ServerLimit - 1} {
 			for _, d.Awaits = range []bool{false, true} {
 				want := orders.Serial{Given: true, Resets: 1, SerialDetail: d}
 				if kept, err := orders.Parse((&orders.Orders{Serial: want}).Bytes()); err != nil || kept.Serial != want {

@@ -1,6 +1,9 @@
 package orders
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
@@ -33,17 +36,20 @@ type SerialDetail struct {
 	Awaits   bool   // no version of such a server's is known to have been published since
 }
 
-// A Server names a hidden primary, its standby, neither or both. An operator names one by its role. Roles can be
-// exchanged, so the followers then put a number above [BothServers] and below [ServerLimit] in its place, made from its address.
+// A Server names a hidden primary, its standby, neither or both. Roles can be exchanged, so one is named by its address.
 type Server uint32
 
 const (
 	NoServer Server = iota
-	PrimaryServer
-	StandbyServer
 	BothServers
 	ServerLimit Server = 1 << 30
 )
+
+// ServerAt returns the name of the server with that address, as a replica's configuration has it.
+func ServerAt(address string) Server {
+	sum := sha256.Sum256([]byte(address))
+	return BothServers + 1 + Server(binary.BigEndian.Uint32(sum[:]))%(ServerLimit-BothServers-1)
+}
 
 // AtLeast returns the highest serial, if a change has taken the given one.
 func (s Serial) AtLeast(taken uint32) uint32 {
@@ -117,7 +123,7 @@ func (e *ResetSerial) Code(c *wire.Codec) {
 	wire.Number(c, &e.Highest)
 	if wire.Number(c, &e.AsOf); c.More(e.From != NoServer) {
 		wire.Number(c, &e.From)
-		c.Require(NoServer < e.From && e.From <= BothServers)
+		c.Require(NoServer < e.From && e.From < ServerLimit)
 	}
 }
 
