@@ -278,3 +278,29 @@ func TestAFalseHandoverCostsOneRoundTrip(t *testing.T) {
 		t.Error("nobody was caught")
 	}
 }
+
+// The nearest witnesses say so of each run but the next, in a log that takes many runs.
+func TestFalseHandoversDoNotMakeReplaySerial(t *testing.T) {
+	const end = 31
+	g := busyLog(end-1, 150)
+	took := func(liars ...core.Peer) time.Duration {
+		w := worldOf(t, g, 1, end)
+		w.tamper = func(from, _ core.Peer, m wire.Message) wire.Message {
+			if e, ok := m.(*wire.Entries); ok && slices.Contains(liars, from) && len(e.List) > 0 {
+				last := &e.List[len(e.List)-1]
+				s := testnet.Must(cosign.ParseStatement(last.Statement))
+				if first := s.Number + 1 - uint64(len(e.List)); first > w.nodes[self].number()+1 {
+					s.Roster[0]++
+					last.Statement = s.Bytes()
+				}
+			}
+			return m
+		}
+		began := w.Now()
+		w.reach(end, time.Minute)
+		return w.Now().Sub(began)
+	}
+	if honest, lied := took(), took("w1", "w2", "w3"); lied > 2*honest+4*trip {
+		t.Errorf("it took %v, and %v without liars", lied, honest)
+	}
+}

@@ -137,6 +137,11 @@ func (c *Catchup) reopen(now time.Time, r *run, next bool) {
 	case r.under.ID() != c.ledger.Head().Roster.ID():
 	case next:
 		c.shun(now, r.beyond, errors.New("it gave statements of another roster"))
+		for _, other := range c.runs { // or liars could have them asked for one at a time
+			if other.beyond != nil {
+				other.task, other.beyond = task{}, nil
+			}
+		}
 	default:
 		return
 	}
