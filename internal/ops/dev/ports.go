@@ -101,15 +101,20 @@ func (pp *portPicker) pick(network string) (address string, err error) {
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
+// BlockOf returns where to listen, by TCP, to keep other networks from the block of an address.
+func BlockOf(address string) (block string, ok bool) {
+	parsed, _ := netip.ParseAddrPort(address)
+	port := int(parsed.Port())
+	return loopback(port - (port-firstPort)%blockSize), port >= firstPort && port < endPort
+}
+
 // take claims an address, and only then holds it: even a trial could keep another network's node from it.
 func (pp *portPicker) take(network, address string) error {
 	var err error
-	parsed, _ := netip.ParseAddrPort(address)
-	switch port := int(parsed.Port()); {
-	case address == DefaultListen:
+	if address == DefaultListen {
 		err = pp.claim("udp", address) // it is in no block
-	case port >= firstPort && port < endPort:
-		err = pp.claim("tcp", loopback(port-(port-firstPort)%blockSize))
+	} else if block, ok := BlockOf(address); ok {
+		err = pp.claim("tcp", block)
 	}
 	if err == nil {
 		_, err = pp.hold(network, address)
