@@ -11,6 +11,8 @@
 **Fix.** Unbound has a stub zone for every zone, and `halden resolver` answers it from its own copy. `/readyz` fails for an Unbound that has a copy. [The options](../what-unbound-may-cache.md#one-way).
 
 **Cost.** Operators must run `setup` again. Unbound has only its cache while halden is down or has stopped on evidence, and each question that is not in that cache takes a round trip on loopback. The file lets Unbound ask loopback addresses, and turns `aggressive-nsec` off.
+A signed denial has a TTL of 0, so no cache keeps it. With the real root and one thread of Unbound, random absent names fell from 38,000 to 5,100 a second, in one run each.
+To go back to release 7 takes that release's `setup`, since it does not answer the new file.
 [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md), [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md), [F2660](F2660-root-hints-go-round-the-stub-zone.md) and [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) now concern every Unbound.
 
 **Tests.** `TestUnboundAnswersRightForZonesThatItWouldMisread`, `TestUnboundAnswersRightForAZoneThatChangedAfterSetup` and `TestNotReadyWhileUnboundHasACopy`.

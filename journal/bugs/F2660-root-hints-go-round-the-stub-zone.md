@@ -6,6 +6,6 @@
 
 **Cause.** Unbound reads root hints first, and ignores a second set of servers for the root.
 
-**Still open.** `setup --unbound` refuses such a configuration before it changes anything, but no file can overrule the line. Hints of our own would replace the stub zone too, and Unbound would go on from them to the servers in the root's NS records. An empty `auth-zone` without fallback stops the questions to halden as well. Both were read in the source, and not run.
+**Still open.** `setup` refuses such a line in `/etc/unbound/unbound.conf`, or in what that includes, before it changes anything. A model testing the fix found that it did so only with `--unbound`, so that the upgrade itself could bring this about. But no file can overrule the line. Hints of our own would replace the stub zone too, and Unbound would go on from them to the servers in the root's NS records. An empty `auth-zone` without fallback stops the questions to halden as well. Both were read in the source, and not run.
 
-**Tests.** `TestBugRootHintsSendUnboundToTheRootServers` is expected to fail. `TestALightResolverIsNotReadyWhileUnboundGoesRoundIt` shows the alarm.
+**Tests.** `TestBugRootHintsSendUnboundToTheRootServers` is expected to fail. `TestALightResolverIsNotReadyWhileUnboundGoesRoundIt` shows the alarm, and `TestSetupLeavesAnUnboundWithRootHintsItsFile` the refusal.

@@ -2,7 +2,7 @@
 
 **Found by** the author of the fix of [F2050](F2050-unbound-asked-the-zones-own-servers.md), whose cost it is. The fix of [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) widened it to every Unbound.
 
-**How it shows.** `dig tld. NS` gets SERVFAIL, unless the zone is the root. Names in and below the zone resolve.
+**How it shows.** `dig tld. NS` gets SERVFAIL, unless the zone is the root. So do `tld. ANY`, and NS for an alias of the apex. Names in and below the zone resolve.
 
 **Cause.** With those records in its cache, Unbound asks the servers that they name when a child fails. So halden withholds them.
 

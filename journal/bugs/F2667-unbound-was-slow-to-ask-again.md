@@ -8,6 +8,6 @@
 
 **Fix.** Both files have `infra-cache-max-rtt: 14000`.
 
-**Cost.** They need Unbound 1.16.2. It also tries other dead servers that often.
+**Cost.** They need Unbound 1.16.2. It also tries other dead servers that often. A signed child whose DS record could not be had meanwhile fails for a minute more, by a constant of Unbound's: 54 to 70 s were seen.
 
 **Test.** `TestUnboundSoonAsksAResolverThatWasLongAway`, which failed before.

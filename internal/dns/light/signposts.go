@@ -23,6 +23,8 @@ type signposts struct {
 	mu     sync.RWMutex
 	origin snapshot.Name // the owner of the apex's record, which differs for each kind of chain and each salt
 	owners []snapshot.Name
+	// far is held for each stride of a search but its first. Without it, all that run together would walk the same records.
+	far sync.Mutex
 }
 
 // before returns the last signpost before an owner, going round if need be, or else origin.
@@ -54,27 +56,42 @@ func (s *signposts) set(origin, owner snapshot.Name, stands bool) {
 // covering looks at the signposts after each stride, so searches that run together share their work, and one that is given up loses none.
 func (w whole) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {
 	z = &view{source: w, apex: z.apex, denier: z.denier}
-	origin := z.denier.Owner(z.apex)
-	for at := origin; ; {
-		if err := w.pay(stride); err != nil {
+	at := z.denier.Owner(z.apex)
+	for strides, found := 0, false; !found; strides++ {
+		err := w.pay(stride)
+		if err == nil {
+			at, found, err = w.walk(z, at, owner, strides > 0)
+		}
+		if err != nil {
 			return "", err
 		}
-		if nearer := w.signposts.before(origin, owner); (zone.Span{From: at, To: owner}).Covers(nearer) {
-			if _, ok := z.denier.Span(nearer, z.lookup(nearer)); !ok || !z.mayOwnSpan(nearer) {
-				w.signposts.set(origin, nearer, false)
-				continue
-			}
-			at = nearer
-		}
-		for range stride {
-			span, ok := z.denier.Span(at, z.lookup(at))
-			if !ok || span.To == owner {
-				return "", errChain
-			} else if span.Covers(owner) {
-				return at, nil
-			}
-			at = span.To // which is nearer to the owner, so the walk ends in any zone
-		}
-		w.signposts.set(origin, at, true)
 	}
+	return at, nil
+}
+
+// walk goes one stride towards an owner, from at or a nearer signpost. It reports whether it has come to the record that covers it.
+func (w whole) walk(z *view, at, owner snapshot.Name, far bool) (_ snapshot.Name, found bool, _ error) {
+	if far {
+		w.signposts.far.Lock()
+		defer w.signposts.far.Unlock()
+	}
+	origin := z.denier.Owner(z.apex)
+	if nearer := w.signposts.before(origin, owner); (zone.Span{From: at, To: owner}).Covers(nearer) {
+		if _, ok := z.denier.Span(nearer, z.lookup(nearer)); !ok || !z.mayOwnSpan(nearer) {
+			w.signposts.set(origin, nearer, false)
+			return at, false, nil
+		}
+		at = nearer
+	}
+	for range stride {
+		span, ok := z.denier.Span(at, z.lookup(at))
+		if !ok || span.To == owner {
+			return "", false, errChain
+		} else if span.Covers(owner) {
+			return at, true, nil
+		}
+		at = span.To // which is nearer to the owner, so the walk ends in any zone
+	}
+	w.signposts.set(origin, at, true)
+	return at, false, nil
 }

@@ -56,8 +56,8 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	if err != nil {
 		return err
 	}
-	if unbound && apex == apex.Parent() && m.Root == "" {
-		if err := checkNoRootHints(ctx); err != nil {
+	if apex == apex.Parent() { // also without unbound, for the operator may include the file that is written here
+		if err := m.checkNoRootHints(ctx); err != nil {
 			return err
 		}
 	}
@@ -108,8 +108,8 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 }
 
 // checkNoRootHints refuses an Unbound whose root hints would take the place of a stub zone for the root.
-func checkNoRootHints(ctx context.Context) error {
-	if hints, _ := exec.CommandContext(ctx, "unbound-checkconf", "-o", "root-hints").Output(); strings.TrimSpace(string(hints)) != "" {
+func (m Machine) checkNoRootHints(ctx context.Context) error {
+	if hints, _ := exec.CommandContext(ctx, "unbound-checkconf", "-o", "root-hints", m.path("/etc/unbound/unbound.conf")).Output(); strings.TrimSpace(string(hints)) != "" {
 		return errors.New("remove the line root-hints from Unbound's configuration, and run this again: with it, Unbound would ask the root servers")
 	}
 	return nil
