@@ -180,7 +180,7 @@ func TestNotReadyOnceTheZonesSignaturesHaveExpired(t *testing.T) {
 }
 
 // F2055: Unbound's own check of a ZONEMD record has room for 64 KiB of an RRset, with the owner before each record.
-func TestUnboundKeepsASoundZoneWithALargeRRset(t *testing.T) {
+func TestUnboundKeepsASoundCopyWithALargeRRset(t *testing.T) {
 	need(t, "unbound", "dig", "ldns-signzone")
 	t.Parallel()
 	s := newSite(t, "unbound", "tld.")
@@ -260,7 +260,7 @@ func TestUnboundSoonAsksAResolverThatWasLongAway(t *testing.T) {
 	need(t, "unbound", "unbound-control", "dig", "ldns-keygen")
 	t.Parallel()
 	s, control := newLightSite(t, "tld.", "unsigned", ""), filepath.Join(t.TempDir(), "s")
-	server := startUnbound(t, s.address, s.primary, fmt.Sprintf("remote-control: control-enable: yes control-interface: %q", control), `"."`, `"tld."`)
+	server := runUnbound(t, s.address, fmt.Sprintf("remote-control: control-enable: yes control-interface: %q", control), strings.Replace(string(StubUnbound(s.apex)), "5300", portOf(s.primary), 1))
 	wait := regexp.MustCompile(`tld\. .* rto (\d+)`)
 	longest := 0
 	for i := range 100 {

@@ -10,6 +10,8 @@ import (
 var (
 	//go:embed unbound/halden.conf
 	unboundFile string
+	//go:embed unbound/halden-stub.conf
+	stubUnboundFile string
 	//go:embed bind/halden.conf
 	bindFile string
 	//go:embed unbound/halden-light.conf
@@ -20,8 +22,11 @@ var (
 	lightKresdFile string
 )
 
-// Unbound returns the configuration with which Unbound asks "halden resolver" about the zone at apex.
+// Unbound returns the configuration with which Unbound takes the zone at apex from "halden resolver".
 func Unbound(apex string) []byte { return forZone(unboundFile, apex) }
+
+// StubUnbound is like [Unbound], for a zone that Unbound would misread in a copy of its own.
+func StubUnbound(apex string) []byte { return forZone(stubUnboundFile, apex) }
 
 // BIND is like [Unbound].
 func BIND(apex string) []byte { return bindForZone(bindFile, apex) }

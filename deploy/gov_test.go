@@ -17,7 +17,7 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// TestAYearOfGov replays 365 real versions of .gov. After each, an Unbound with a copy must hold exactly
+// TestAYearOfGov replays 365 real versions of .gov. After each, Unbound must hold exactly
 // that day's records, and a monitor must have reported exactly those that bear on its
 // names. Both are worked out here from the text of the files, without a snapshot.
 func TestAYearOfGov(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAYearOfGov(t *testing.T) {
 	}
 	log.PublishBatch(zone.FirstChanges(must(zone.Load(strings.NewReader(string(first)), "gov"))), nil)
 	server := log.Serve(t)
-	h, asking := newHop(t, log, server, olderUnbound, "gov."), newHop(t, log, server, "unbound", "gov.")
+	h := newHop(t, log, server, "unbound", "gov.")
 
 	watched, reported := namesToWatch(text, days), []string{}
 	m := monitor.Monitor{
@@ -94,7 +94,7 @@ func TestAYearOfGov(t *testing.T) {
 			t.Fatalf("%s: %v", date, err)
 		}
 	}
-	if awaitText(t, "serving gov.", func() string { return asking.get("/readyz") }); direct == 0 || indirect == 0 {
+	if awaitText(t, "serving gov.", func() string { return h.get("/readyz") }); direct == 0 || indirect == 0 {
 		t.Error("one kind of report was never due")
 	}
 	t.Logf("%d days changed %d records: %d of the %d watched names, and %d that those rest on", len(days), all, direct, len(watched), indirect)

@@ -18,14 +18,11 @@ import (
 	"halden.example/halden/internal/testkit/testport"
 )
 
-// olderUnbound has the file of version 7, and so holds a copy of its own.
-const olderUnbound = "older unbound"
-
 // A hop is "halden resolver" and one DNS server, with the shipped configuration
 // but for a way to read all that the server holds.
 type hop struct {
 	t                      *testing.T
-	kind                   string // "unbound", "bind" or olderUnbound
+	kind                   string // "unbound" or "bind"
 	apex, dir, servers     string
 	address, primary, http string
 	resolver, server       *process
@@ -54,14 +51,10 @@ func (h *hop) startServer() {
 		h.server = startBIND(h.t, h.address, h.primary, "allow-transfer { none; }", "allow-transfer { any; }")
 		return
 	}
-	if h.kind == "unbound" {
-		h.server = startUnbound(h.t, h.address, h.primary, "cache-max-ttl: 0", `"."`, strconv.Quote(h.apex))
-		return
-	}
 	// Unbound writes its copy to this file after each transfer. It must not read it back.
 	os.Remove(h.path("copy"))
-	h.server = startOlderUnbound(h.t, 7, h.address, h.primary, "", `"."`, strconv.Quote(h.apex), "_halden.", "_halden."+strings.TrimPrefix(h.apex, "."),
-		"zonemd-check: yes", fmt.Sprintf("zonemd-check: yes\n zonefile: %q", h.path("copy")))
+	h.server = startUnbound(h.t, h.address, h.primary, "", `"."`, strconv.Quote(h.apex), "_halden.", "_halden."+strings.TrimPrefix(h.apex, "."),
+		"zonemd-check: no", fmt.Sprintf("zonemd-check: no\n zonefile: %q", h.path("copy")))
 }
 
 func (h *hop) pause(paused bool) {
@@ -82,7 +75,7 @@ func (h *hop) get(path string) string {
 
 // dump returns all that the DNS server holds, a record a line.
 func (h *hop) dump() (lines []string, err error) {
-	if h.kind == olderUnbound {
+	if h.kind == "unbound" {
 		text, err := os.ReadFile(h.path("copy"))
 		return strings.Split(strings.TrimSpace(string(text)), "\n"), err
 	}

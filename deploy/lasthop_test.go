@@ -32,7 +32,7 @@ var (
 
 // TestTheLastHop checks promise 7. From a seed it draws what the authority publishes,
 // what a cache makes of that, and who is restarted or paused. After each step, all
-// that a real Unbound with a copy and a real BIND hold must be one sound, cosigned snapshot. That
+// that a real Unbound and a real BIND hold must be one sound, cosigned snapshot. That
 // must become the newest if its serial allows, and otherwise /readyz must fail.
 func TestTheLastHop(t *testing.T) {
 	prereq.Long(t)
@@ -41,19 +41,9 @@ func TestTheLastHop(t *testing.T) {
 	for seed := *hopSeed; seed < *hopSeed+*hopSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			newStory(t, seed, olderUnbound).play()
+			newStory(t, seed).play()
 		})
 	}
-}
-
-// The same story for an Unbound that asks. It must come to answer from the newest sound snapshot, whatever its serial.
-func TestTheLastHopToAStubZone(t *testing.T) {
-	prereq.Long(t)
-	need(t, "unbound", "named", "dig")
-	t.Parallel()
-	s := newStory(t, *hopSeed, "unbound")
-	s.hops[0].useMirror()
-	s.play()
 }
 
 // A story is a log, and two machines that follow it.
@@ -68,11 +58,11 @@ type story struct {
 	stuck int
 }
 
-func newStory(t *testing.T, seed uint64, unbound string) *story {
+func newStory(t *testing.T, seed uint64) *story {
 	s := &story{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, log: testlog.New(testnet.New(4, 3))}
 	s.publish(soaEdit(math.MaxUint32-3), "add . NS ns.", "add ns. A 127.0.0.9")
 	servers := s.startCache() + "," + s.log.Serve(t)
-	s.hops = []*hop{newHop(t, s.log, servers, unbound, "."), newHop(t, s.log, servers, "bind", ".")}
+	s.hops = []*hop{newHop(t, s.log, servers, "unbound", "."), newHop(t, s.log, servers, "bind", ".")}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Log("\n" + strings.Join(s.told, "\n"))
@@ -234,10 +224,6 @@ func (s *story) check(h *hop) {
 	if h.paused {
 		return
 	}
-	if h.kind == "unbound" {
-		eventually(s.t, func() error { return s.checkAnswers(h) })
-		return
-	}
 	eventually(s.t, func() error {
 		held, err := h.dump()
 		if err != nil {
@@ -253,48 +239,13 @@ func (s *story) check(h *hop) {
 		case is(s.newest()), strings.Contains(ready, "zone is broken"):
 		case zone.Newer(serialOf(s.newest()), serialOf(s.sound[i])):
 			return fmt.Errorf("%s stays at serial %d; /readyz says %s", h.kind, serialOf(s.sound[i]), ready)
-		case strings.HasPrefix(ready, "serving"), strings.Contains(ready, "without asking here"): // which is the best that is said of an Unbound with a copy
+		case strings.HasPrefix(ready, "serving"):
 			// It may have just taken the zone. If not, it never will.
 			return fmt.Errorf("%s is stuck at serial %d, and /readyz says %s", h.kind, serialOf(s.sound[i]), ready)
 		default:
 			s.stuck++
 		}
 		return nil
-	})
-}
-
-// checkAnswers asks for the records that a story changes. It returns an error until they are the newest.
-func (s *story) checkAnswers(h *hop) (err error) {
-	for _, q := range [][2]string{{".", "."}, {"a.", "a."}, {"b.", "b."}, {"x.a.", "x.a."}, {"q.c.", "*.c."}, {"d.", "d."}} {
-		for _, rrtype := range map[bool][]uint16{true: {dns.TypeDS}, false: {dns.TypeSOA, dns.TypeA, dns.TypeTXT, dns.TypeMX}}[q[0] == "d."] {
-			reply, failure := dns.Exchange(new(dns.Msg).SetQuestion(q[0], rrtype), h.address)
-			if failure != nil || reply.Rcode == dns.RcodeServerFailure {
-				return fmt.Errorf("no answer for %s: %v", q[0], failure)
-			}
-			is := func(cosigned *snapshot.Snapshot) bool {
-				name := must(snapshot.ParseName(q[1]))
-				var want []dns.RR
-				for _, r := range cosigned.Lookup(name) {
-					if r.Type == rrtype {
-						want = append(want, must(zone.RR(must(snapshot.ParseName(q[0])), r)))
-					}
-				}
-				return allAmong(want, reply.Answer) && allAmong(reply.Answer, want)
-			}
-			if !slices.ContainsFunc(s.sound, is) {
-				s.t.Fatalf("an answer that was never cosigned:\n%v", reply)
-			} else if !is(s.newest()) && !strings.Contains(h.get("/readyz"), "zone is broken") {
-				err = fmt.Errorf("an old answer:\n%v", reply)
-			}
-		}
-	}
-	return err
-}
-
-// allAmong reports whether each of some records is among others, but for its TTL.
-func allAmong(records, others []dns.RR) bool {
-	return !slices.ContainsFunc(records, func(rr dns.RR) bool {
-		return !slices.ContainsFunc(others, func(other dns.RR) bool { return dns.IsDuplicate(rr, other) })
 	})
 }
 

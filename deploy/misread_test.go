@@ -2,9 +2,12 @@ package deploy
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -99,57 +102,48 @@ func TestBugASpareRecordSpoilsBINDsDenials(t *testing.T) {
 	}
 }
 
-// F2052: Unbound is set up for a plain zone. Then a name beside a wildcard is emptied, and an alias leads into glue.
-func TestUnboundAnswersRightForAZoneThatChangedAfterSetup(t *testing.T) {
-	prereq.Long(t)
-	need(t, "unbound", "dig", "ldns-keygen")
-	t.Parallel()
+// misreadLater sets Unbound up for a zone that it reads right, and then empties a name beside a wildcard.
+func misreadLater(t *testing.T) *site {
+	need(t, "unbound", "named", "dig", "ldns-keygen")
 	const rest = "*.w TXT wild\nshop.co.w NS ns\n"
 	s := newLightSite(t, "tld.", "unsigned", rest+"co.w TXT own\n")
 	s.kind = "unbound"
-	host, _ := s.otherServer()
-	s.serveZones(host, s.below("kid"), "$TTL 60\n@ SOA ns h 1 60 60 60 60\n@ NS ns\nns A "+host+"\nhost A 192.0.2.77\nhost A 192.0.2.78\n")
 	s.startResolver()
 	s.setUp("unsigned")
 	awaitText(t, "serving", s.ready)
-	s.publishSigned("unsigned", rest+"*.later TXT there\nkid NS ns.kid\nns.kid A "+host+"\nalias CNAME host.kid\nhost.kid A 192.0.2.66\n")
-	awaitText(t, "serial 2", s.ready)
+	s.publishSigned("unsigned", rest+"*.later TXT there\n")
 	awaitText(t, "there", s.ask("later"))
-	if got := s.outcome("free.co.w TXT") + ", " + s.outcome("alias A"); got != "NXDOMAIN 0, NOERROR 3" {
+	return s
+}
+
+func TestBugUnboundMisreadsAZoneThatChangedAfterSetup(t *testing.T) {
+	if knownbug.Open(t, "F2052", "^NOERROR 1$") {
+		return
+	}
+	if got := misreadLater(t).outcome("free.co.w TXT"); got != "NXDOMAIN 0" {
 		t.Error(got)
 	}
 }
 
-// F2052: it is still fed.
-func TestNotReadyWhileUnboundHasACopy(t *testing.T) {
+// F2052
+func TestNotReadyUntilSetupTakesAMisreadCopyFromUnbound(t *testing.T) {
 	prereq.Long(t)
-	need(t, "unbound", "dig", "ldns-keygen")
 	t.Parallel()
-	s := newLightSite(t, ".", "unsigned", "*.first TXT cosigned\n")
-	s.kind = "unbound"
-	s.startResolver()
-	s.server = startOlderUnbound(t, 7, s.address, s.primary, `module-config: "iterator"`)
-	awaitText(t, "cosigned", s.ask("first"))
-	awaitText(t, `run "halden setup resolver" again`, s.ready)
-	s.publishSigned("unsigned", "*.later TXT there\n")
-	awaitText(t, "there", s.ask("later"))
-	s.setUp("unsigned")
-	awaitText(t, "serving", s.ready)
-}
-
-// Unbound would turn to the servers that those records name.
-func TestBugUnboundFailsForTheZonesOwnNSRecords(t *testing.T) {
-	if knownbug.Open(t, "F2661", "^SERVFAIL 0$") {
-		return
+	s := misreadLater(t)
+	awaitText(t, "Unbound misreads", s.ready)
+	for _, s.kind = range []string{"unbound", "bind"} {
+		s.setUp("unsigned")
+		awaitText(t, "wild", s.ask("w"))
+		awaitText(t, "serving", s.ready)
+		if got := s.outcome("free.co.w TXT"); got != "NXDOMAIN 0" {
+			t.Error(s.kind, got)
+		}
 	}
-	need(t, "unbound", "dig", "ldns-signzone")
-	s := newSite(t, "unbound", "tld.")
-	s.serve("", "")
-	awaitText(t, "serving", s.ready)
-	if answer := dig(s.address, s.apex, "NS"); strings.Contains(answer, "status: SERVFAIL") {
-		t.Error("SERVFAIL 0")
-	} else if !strings.Contains(answer, "NS\tns.tld.") {
-		t.Error(answer)
+
+	s.publishSigned("unsigned", "")
+	s.setUp("unsigned")
+	if file := must(os.ReadFile(s.path("etc/halden/unbound.conf"))); string(file) != string(StubUnbound(s.apex)) {
+		t.Errorf("setup has gone back to:\n%s", file)
 	}
 }
 
@@ -161,17 +155,13 @@ func TestUnboundsStubOutlastsTheMaximumAge(t *testing.T) {
 	n, unbound, bind, http := startNetwork(t), testport.Free(), testport.Free(), testport.Free()
 	n.submit("--wait", "replace . 60 SOA a. b. 2 10 10 20 60", "add *.halden. TXT witnessed")
 	s := n.startResolver(testport.Free(), n.urls("witness"), "--notify", unbound, "--notify", bind, "--max-age", "8s", "--http", http)
-	startUnbound(t, unbound, s.address, "")
+	runUnbound(t, unbound, "", adapt(t, "unbound/halden-stub.conf", "127.0.0.1@5300", at(s.address)))
 	startBIND(t, bind, s.address)
 	awaitText(t, "serving", func() string { return (&hop{http: http}).get("/readyz") })
 	n.stop(syscall.SIGTERM)
 	awaitText(t, "status: SERVFAIL", s.soa)
 	awaitText(t, "witnessed", ask(unbound))
-	if said := (&hop{http: http}).get("/readyz"); strings.Contains(said, "NOT SERVING") && strings.Contains(ask(unbound)(), "witnessed") {
-		t.Errorf("Unbound is answered, and /readyz says %s", said)
-	}
 	awaitText(t, "status: SERVFAIL", ask(unbound))
-	awaitText(t, "NOT SERVING", func() string { return (&hop{http: http}).get("/readyz") })
 	n.start()
 	awaitText(t, "witnessed", ask(unbound))
 }
@@ -190,8 +180,54 @@ func TestAnswersFromAWholeCopyAreThoseOfStockServers(t *testing.T) {
 	})
 }
 
+// Small zones are drawn. Unbound must read right each copy in which halden sees no fault.
+func TestUnboundReadsRightEachCopyThatItIsSent(t *testing.T) {
+	prereq.Long(t)
+	need(t, "unbound")
+	t.Parallel()
+	d, dir, address := drawer{rand.New(rand.NewPCG(1, 0))}, t.TempDir(), testport.Free()
+	name := func() string { return strings.TrimSuffix(d.some(3, "a.", "a.", "b.", "*."), ".") }
+	var clauses string
+	var zones []*snapshot.Snapshot
+	for i := range 600 {
+		text, owners := fmt.Sprintf("$ORIGIN z%d.\n$TTL 60\n@ SOA x. x. 1 60 60 600 60\n@ NS x.\n", i), map[string]bool{}
+		for range 4 {
+			if owner, record := name(), d.some(1, "TXT x", "TXT y", "NS x.", "CNAME "+name(), "DNAME "+name()); !owners[owner] && !(owner[0] == '*' && record[0] == 'N') {
+				text, owners[owner] = text+owner+" "+record+"\n", true
+			}
+		}
+		zones = append(zones, must(zone.Load(strings.NewReader(text), "zone")))
+		clauses += fmt.Sprintf("auth-zone: name: z%d. for-downstream: no zonefile: %q\n", i, write(t, fmt.Sprint(dir, "/", i), text))
+	}
+	runUnbound(t, address, `module-config: "iterator"`, clauses+`auth-zone: name: "." for-downstream: no`)
+	outcomes := map[string]int{}
+	for _, z := range zones {
+		shape, wrong := (*zone.Shape)(nil).Next(z), ""
+		for range 30 {
+			question := d.some(1, "", "", "q.") + name() + "." + zone.FindApex(z).String()
+			right := must(new(light.Prover).Answer(z, shape, must(snapshot.ParseName(question)), dns.TypeTXT, false))
+			must(0, right.Unpack(must(right.Pack())))
+			got, _, err := (&dns.Client{Timeout: time.Minute}).Exchange(new(dns.Msg).SetQuestion(question, dns.TypeTXT), address)
+			for _, rr := range must(got, err).Answer {
+				rr.Header().Ttl = 60 // it may have aged in the cache
+			}
+			// A referral or a loop of aliases leads nowhere.
+			if got.Rcode != dns.RcodeServerFailure && len(right.Answer) < 5 && fmt.Sprint(got.Rcode, got.Answer) != fmt.Sprint(right.Rcode, right.Answer) {
+				wrong = fmt.Sprintf("%v\nand not\n%v", got, right)
+			}
+		}
+		sent := shape.MisleadsUnbound() == nil
+		if outcomes[fmt.Sprint("sent ", sent, ", wrong ", wrong != "")]++; sent && wrong != "" {
+			t.Fatal(wrong, string(must(os.ReadFile(dir+"/"+strings.Trim(zone.FindApex(z).String(), "z.")))))
+		}
+	}
+	if t.Log(outcomes); outcomes["sent true, wrong false"] < 50 || outcomes["sent false, wrong true"] < 50 {
+		t.Error("too few zones of one kind were drawn")
+	}
+}
+
 // F2518: the NXDOMAIN for an alias is about its target, and says nothing of the names below the alias.
-func TestUnboundKeepsTheNamesBelowADanglingAlias(t *testing.T) {
+func TestUnboundsCopyKeepsTheNamesBelowADanglingAlias(t *testing.T) {
 	prereq.Long(t)
 	need(t, "unbound", "dig", "ldns-keygen", "dnssec-signzone")
 	t.Parallel()

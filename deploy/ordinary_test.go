@@ -42,7 +42,7 @@ func TestDNSServersTakeAllThatALimitedTokenMayAdd(t *testing.T) {
 	}
 	log := testlog.New(testnet.New(4, 3))
 	log.PublishBatch(snapshot.AppendChange(nil, snapshot.Change{Edits: edits}), testlog.Changes(soaEdit(1), "add . NS ns.", "add ns. A 127.0.0.9"))
-	for _, kind := range []string{"bind", olderUnbound} {
+	for _, kind := range []string{"bind", "unbound"} {
 		h := newHop(t, log, log.Serve(t), kind, ".")
 		eventually(t, func() error {
 			if held, err := h.dump(); err != nil || len(held) < len(edits) {

@@ -21,7 +21,7 @@ func recordsOf(lines ...string) (records []dns.RR) {
 
 // underALyingParent gives a DNS server its file for "tld.", and a root server that slips records into its replies. A client asks
 // the bait, and then the only server of the unsigned shop.tld. fails. No answer may come from a server that no witness saw.
-func underALyingParent(t *testing.T, kind string, light bool, bait string) {
+func underALyingParent(t *testing.T, kind string, file []byte, more, bait string) {
 	need(t, "unbound", "named", "kresd", "dig", "ldns-keygen", "dnssec-signzone")
 	s := newLightSite(t, "tld.", "NSEC", "")
 	s.kind = kind
@@ -58,24 +58,22 @@ func underALyingParent(t *testing.T, kind string, light bool, bait string) {
 			return reply
 		})
 	}
-	s.publishSigned("NSEC", "shop NS ns.shop\nshop NS ns2.shop\nns.shop A "+child+"\nns2.shop AAAA 2001:db8::1\n")
+	s.publishSigned("NSEC", "shop NS ns.shop\nns.shop A "+child+"\n"+more)
 	if kind == "kresd" {
 		s.primary = near("127.57.") + ":53"
 	}
-	file := Unbound(s.apex)
-	if light {
+	if strings.Contains(string(file), "--light") {
 		s.startLight("--max-age", "1h")
-		file = LightUnbound(s.apex)
 	} else {
 		s.startResolver()
 	}
 	hints, moved := write(t, s.path("hints"), ". 60 NS r.\nr. 60 A "+root+"\n"), strings.NewReplacer("5300", portOf(s.primary), "127.0.0.153", near("127.57.")).Replace
 	switch kind {
 	case "kresd":
-		s.startKresd(root, s.key, moved(string(LightKresd(s.apex))))
+		s.startKresd(root, s.key, moved(string(file)))
 	case "bind":
 		const first = "match-recursive-only yes;"
-		runBIND(t, s.address, "dnssec-validation yes;", s.anchor()+moved(strings.Replace(string(BIND(s.apex)), first, fmt.Sprintf(`%s zone "." { type hint; file %q; };`, first, hints), 1)))
+		runBIND(t, s.address, "dnssec-validation yes;", s.anchor()+moved(strings.Replace(string(file), first, fmt.Sprintf(`%s zone "." { type hint; file %q; };`, first, hints), 1)))
 	default:
 		runUnbound(t, s.address, fmt.Sprintf("trust-anchor-file: %q root-hints: %q", s.key+".key", hints), moved(string(file)))
 	}
@@ -90,30 +88,44 @@ func underALyingParent(t *testing.T, kind string, light bool, bait string) {
 	}
 }
 
-// F2662. Unbound's case is the control of F2510, for nobody asks the parent.
+// withoutIPv4 gives the child a second server, for which the zone has no IPv4 address.
+const withoutIPv4 = "shop NS ns2.shop\nns2.shop AAAA 2001:db8::1\n"
+
+// F2662
 func TestALyingParentPlantsNothing(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
-	for kind, baits := range map[string][]string{
-		"unbound": {"tld. SOA", "aside. TXT"}, "bind": {"tld. DS", "other. TXT", "aside. TXT"}, "kresd": {"tld. DS", "other. TXT", "aside. TXT"},
-	} {
-		for _, bait := range baits {
+	for kind, file := range map[string][]byte{"bind": BIND("tld."), "kresd": LightKresd("tld.")} {
+		for _, bait := range []string{"tld. DS", "other. TXT", "aside. TXT"} {
 			t.Run(kind+" "+bait, func(t *testing.T) {
 				t.Parallel()
-				underALyingParent(t, kind, kind == "kresd", bait)
+				underALyingParent(t, kind, file, withoutIPv4, bait)
 			})
 		}
 	}
 }
 
+func TestALyingParentDoesNotMisleadUnboundsCopy(t *testing.T) {
+	t.Parallel()
+	underALyingParent(t, "unbound", Unbound("tld."), "", "tld. DS other. TXT")
+}
+
+const misled = `/readyz says "serving .* and the DNS server:`
+
 func TestBugALyingParentPlantsTheZonesServers(t *testing.T) {
-	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and the DNS server:`) {
-		underALyingParent(t, "unbound", true, "tld. DS")
+	if !knownbug.Open(t, "F2510", misled) {
+		underALyingParent(t, "unbound", LightUnbound("tld."), "", "tld. DS")
 	}
 }
 
 func TestBugALyingParentPlantsAChildsAddress(t *testing.T) {
-	if !knownbug.Open(t, "F2510", `/readyz says "serving .* and the DNS server:`) {
-		underALyingParent(t, "unbound", false, "other. TXT")
+	if !knownbug.Open(t, "F2510", misled) {
+		underALyingParent(t, "unbound", StubUnbound("tld."), "", "other. TXT")
+	}
+}
+
+func TestBugALyingParentPlantsAnAddressThatUnboundsCopyLacks(t *testing.T) {
+	if !knownbug.Open(t, "F2510", misled) {
+		underALyingParent(t, "unbound", Unbound("tld."), withoutIPv4, "other. TXT")
 	}
 }

@@ -54,7 +54,7 @@ func TestBugReadyWhileBINDHasNoZone(t *testing.T) {
 	}
 }
 
-// An Unbound with an older file takes a whole transfer, and then finds that it cannot use the zone.
+// Unbound takes a whole transfer, and then finds that it cannot use the zone.
 func TestNotReadyWhileUnboundRefusesTheZone(t *testing.T) {
 	prereq.Long(t)
 	need(t, "unbound", "dig")
@@ -67,7 +67,7 @@ func TestNotReadyWhileUnboundRefusesTheZone(t *testing.T) {
 
 	h.server.stop(syscall.SIGTERM)
 	awaitText(t, "does not answer", ready)
-	h.server = startOlderUnbound(t, 7, h.address, h.primary, `trust-anchor: ". DS 1 13 2 `+strings.Repeat("ab", 32)+`"`, "zonemd-check: yes", "zonemd-check: yes\n zonemd-reject-absence: yes")
+	h.server = startUnbound(t, h.address, h.primary, `trust-anchor: ". DS 1 13 2 `+strings.Repeat("ab", 32)+`"`, "zonemd-check: no", "zonemd-check: yes\n zonemd-reject-absence: yes")
 	awaitText(t, "ZONEMD verification failed", h.server.log)
 	for range 30 {
 		if said := ready(); strings.HasPrefix(said, "serving") {

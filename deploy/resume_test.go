@@ -28,7 +28,7 @@ func TestTheLastHopWithMirrors(t *testing.T) {
 	prereq.Long(t)
 	need(t, "unbound", "named", "dig")
 	t.Parallel()
-	s := newStory(t, *hopSeed, olderUnbound)
+	s := newStory(t, *hopSeed)
 	for _, h := range s.hops {
 		h.useMirror()
 	}

@@ -198,10 +198,8 @@ func TestForwardersGetNoQuestionWhileItIsReady(t *testing.T) {
 			s.server.stop(syscall.SIGTERM)
 		}
 		if s.kind == "unbound" { // no file can overrule this
-			forwarder = testport.Free()
-			runUnbound(t, forwarder, `local-zone: "." static`, "")
 			forward(s.apex)
-			awaitText(t, "answers without asking here", s.ready)
+			awaitText(t, "sends questions around it", s.ready)
 		}
 	})
 }
@@ -227,7 +225,7 @@ func TestNotReadyWhileAViewGoesAroundTheCopy(t *testing.T) {
 	}
 }
 
-// F1252: BIND denies a name in the empty zone, so a failure for that is a forwarder's.
+// F1252: Unbound must fail for a name in the empty zone, but from BIND that is a forwarder's failure.
 func TestNotReadyWhileAForwarderFailsForTheEmptyZone(t *testing.T) {
 	need(t, "named", "dig", "ldns-signzone")
 	t.Parallel()

@@ -35,13 +35,13 @@ Three ways were played with 1.17.1 and files made by hand, each on an unsigned z
 - **The fallback** comes only after a failed validation, so it mends no wrong answer. By the source, it also brings back F2050: Unbound has the zone's NS records from its copy, and may turn to those servers.
 - **The stub zone** mends all three, and is the only way that can mend the alias: Unbound finds glue and an alias's target by the same lookup, so no copy can have one without the other. But Unbound would fail whenever halden is down or has stopped on evidence, where today it goes on for days.
 
-A stub zone also lets [a dishonest parent](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md) in, and for the root, any `root-hints` line goes round it. So at first **the copy stayed for zones that Unbound reads right,** such as the real root, and `setup` gave the others a stub zone.
+A stub zone also lets [a dishonest parent](bugs/F2510-a-parent-plants-records-in-unbounds-cache.md) in, and for the root, any `root-hints` line goes round it. So **the copy stays for zones that Unbound reads right,** such as the real root, and `setup` gives the others a stub zone.
 Halden answers that with the light resolver's algorithm, and an index of the names that have others below them. On eight drawn zones, all 31,600 answers were those of stock servers. It goes on for as long in an outage of the log as a copy would.
 
 The same index tells the two kinds of zone apart. Of 600 small drawn zones, unsigned and without DNAME records, its first version passed 214, and Unbound answered none of those wrongly. Of the other 386, thirty questions found a wrong answer in 259.
 
 **To hold back** a version that would mislead an Unbound with a copy was built too. No wrong answer was then left. But five of our tests stopped: in four, a wildcard was added to the example zone, and in one, a registrant's alias led to a delegation.
-One record would freeze the whole zone, takedowns too, which is worse than a few wrong names. So that case only failed `/readyz`.
+One record would freeze the whole zone, takedowns too, which is worse than a few wrong names. So that case only fails `/readyz`.
 
 ## One way
 
@@ -52,7 +52,7 @@ Two ways meant that a registrant's change could make the chosen one wrong, and t
 | A copy, altered so that Unbound reads it right | Cannot mend an alias into glue, as above |
 | A copy with `fallback-enabled`, which halden withdraws when the zone would be misread | Needs a made-up SOA record to withdraw it. A child that fails validation also sets off the fallback, to the servers in the copy's NS records. Read, not built |
 | A forward zone | Tight against a parent and against root hints, but halden would have to be a whole recursive resolver. Not built |
-| **A stub zone for every zone** | Chosen. No record of the zone can make an answer wrong |
+| **A stub zone for every zone** | Built, and undone. No record of the zone can make an answer wrong |
 
 The wrong guess had been that a copy keeps a dishonest parent out. It protects only the RRsets that it has. A parent planted an IPv4 address for a server that had only IPv6 glue, and the Unbound with a copy took its answer.
 
@@ -65,4 +65,15 @@ The wrong guess had been that a copy keeps a dishonest parent out. It protects o
 | halden is down, or has stopped on evidence | goes on for the SOA's expire time | only the cache, and other questions time out |
 | `/readyz` | guessed the serial from transfers and denials | sees its question arrive |
 
-The second file, the choice in `setup`, five of the six indexes of a zone's shape, and the probes for a copy in Unbound are gone. Transfers stay for BIND, so an Unbound with an older file is still fed, and `/readyz` fails for it.
+It deleted the second file, the choice in `setup`, and five of the six indexes of a zone's shape. The commit "Have Unbound ask for each name of every zone" has the code. A model that tested it then found what it brought to every user, the root's too:
+
+| | a copy | a stub zone |
+| --- | --- | --- |
+| random absent names a second, with the real root and one thread, one run each | 38,000 | 5,100 |
+| the TTL of a signed denial | 86,400 | 0 |
+| a restart of halden, with 250,000 signed names and 200 absent ones asked for each second | no loss | none answered for 20 s, and 93% after a minute. Since [F2670](bugs/F2670-a-restart-stalled-a-large-signed-zone.md), 8% for 10 s |
+| halden is down for 45 s | no loss | a signed child fails for 54 to 70 s more |
+| the upgrade, beside `root-hints` and a file that is included by hand | harmless | the root servers' answers, until `setup` refused that too |
+| going back to release 7 | harmless | no DNS until its `setup` is run |
+
+That is worse than what is left of F2052, which `/readyz` reports. So the two ways stay.

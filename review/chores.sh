@@ -60,7 +60,7 @@ unbound() {
 		    interface: 127.0.0.1@$((port + 2))
 		    directory: "$out"
 		    username: "" chroot: "" pidfile: "" use-syslog: no val-log-level: 2
-		    outgoing-interface: 127.0.0.1 do-ip6: no
+		    do-not-query-address: 0.0.0.0/0 do-ip6: no
 	END
 	[ ! -e "$out/anchor" ] || echo '    trust-anchor-file: "anchor"' >>"$out/unbound.conf"
 	exec /usr/sbin/unbound -d -c "$out/unbound.conf" >>"$out/unbound.log" 2>&1

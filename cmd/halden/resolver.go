@@ -36,8 +36,8 @@ func init() {
 		Use:   "resolver",
 		Short: "Give the cosigned zone to a DNS resolver on this machine",
 		Long: `Follow the log, verify every statement, and serve the zone on loopback by AXFR,
-IXFR and NOTIFY, for a BIND that keeps a local copy as in RFC 8806. Unbound asks
-it for each name. None of the servers needs to be trusted, and one good one is enough.
+IXFR and NOTIFY, for a resolver that keeps a local copy as in RFC 8806. None of
+the servers needs to be trusted, and one good one is enough.
 
 With --light it holds no zone. It answers the resolver's questions as the zone's
 authoritative server, each from a proof that it asks the servers for.
@@ -55,7 +55,7 @@ docs/resolver.md is the operator's guide.`,
 	f.policy.addTo(cmd)
 	listVar(flags, &f.Servers, "server", "the `URL` of a cache, witness or replica (required; may be repeated, the preferred first)")
 	flags.StringVar(&f.Data, "data", "", "the `folder` for the snapshot and the place in the log (required)")
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers and questions")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:5300", "the loopback `address` for zone transfers, or with --light for questions")
 	// With it a DNS server takes each change at once, and not at its next refresh: 0.57 to 0.68 s from the acknowledgement
 	// to Unbound's answer, on loopback. The time without it was not measured. It is off only because it needs that
 	// server's address, so give it wherever there is one. See journal/who-raises-the-serial.md and

@@ -2,15 +2,15 @@
 
 **A limit.** The first of these is L16 of [the threat model](../../docs/threat-model.md#what-is-not-promised). The others are fixed.
 
-**With a ZONEMD record,** spare records ([F1041](F1041-spare-denial-records.md)) cannot be dropped, because that would make the digest false. Knot 3.2 leaves an NSEC record below a domain that is put on hold and released.
-That used to stop the zone, takedowns too. It has no signature, so it can deny nothing falsely, and it is now published. A server with a copy then answers SERVFAIL in place of NXDOMAIN for the absent names between that domain and the next.
-Spare NSEC3 records do the same until they are gone. Unbound [now has no copy](F2052-unbound-answers-wrongly-from-its-copy.md), and its denials are right. Part of an NSEC chain beside NSEC3 is still refused. [The guide](../../docs/zones.md#spare-records) has the way out.
+**With a ZONEMD record,** spare records ([F1041](F1041-spare-denial-records.md)) cannot be dropped, because Unbound checks the digest. Knot 3.2 leaves an NSEC record below a domain that is put on hold and released.
+That used to stop the zone, takedowns too. It has no signature, so it can deny nothing falsely, and it is now published. Unbound then answers SERVFAIL in place of NXDOMAIN for the absent names between that domain and the next.
+Spare NSEC3 records do the same until they are gone. `/readyz` then fails, and `setup` gives Unbound [a stub zone](F2052-unbound-answers-wrongly-from-its-copy.md), through which the denials are right. Part of an NSEC chain beside NSEC3 is still refused. [The guide](../../docs/zones.md#spare-records) has the way out.
 
 **A label that is an NSEC3 hash** makes the digest of Knot 3.2.6 false. That [no longer stops the zone](F1274-a-short-digest-stops-the-zone.md).
 
 **A CNAME record whose owner is an NSEC3 hash** stands beside that NSEC3 record. The form that every witness checks forbids that, and witnesses of all versions must agree on it. It is now [set aside](../setting-a-record-aside.md), so only that name fails.
 
-**Still open.** BIND fails for those absent names, and `/readyz` succeeds. It gives no wrong answer. To leave the records out of transfers was weighed: the copy would no longer be the cosigned zone, and an Unbound with an older file would drop all of it.
+**BIND** fails for those absent names too, while `/readyz` succeeds. To leave the records out of transfers was weighed: the copy would no longer be the cosigned zone, and an Unbound with an older file would drop all of it.
 
-**Tests.** `TestBugASpareRecordSpoilsBINDsDenials` is marked. `TestUnboundAnswersRightForZonesThatItWouldMisread` has Unbound's case. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.
+**Tests.** `TestBugAHiddenNSECRecordBesideADigestSpoilsDenials` and `TestBugASpareRecordSpoilsBINDsDenials` are marked. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.
 `TestUnboundDropsAZoneThatLacksARecordOrItsDigest` shows why nothing can be left out, and `TestARegistrantsUnfitRecordCostsOnlyItsName` has the CNAME record.

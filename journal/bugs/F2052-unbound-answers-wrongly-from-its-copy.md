@@ -6,13 +6,14 @@
 
 **Cause.** Unbound's `auth-zone` has no node for an empty non-terminal, and follows an alias without looking for a cut.
 
-**First fix.** `setup` gave Unbound a stub zone for the zones that it would misread. A zone that took such a shape later was misread until the operator ran `setup` again. To hold such a version back was built, and undone: one registrant's alias then stopped every change, takedowns too.
+**Fix.** `halden resolver` knows which zones Unbound would misread. For those, `setup` gives Unbound a stub zone, and halden answers it from its own copy. `/readyz` fails while Unbound has a copy of such a zone. [The options](../what-unbound-may-cache.md#a-whole-copy).
 
-**Fix.** Unbound has a stub zone for every zone, and `halden resolver` answers it from its own copy. `/readyz` fails for an Unbound that has a copy. [The options](../what-unbound-may-cache.md#one-way).
+The first fix counted only CNAME records as aliases. A model testing it found that a DNAME record leads into glue too. Drawn zones then showed that of two cuts or DNAME records above a name, Unbound goes by the lower.
 
-**Cost.** Operators must run `setup` again. Unbound has only its cache while halden is down or has stopped on evidence, and each question that is not in that cache takes a round trip on loopback. The file lets Unbound ask loopback addresses, and turns `aggressive-nsec` off.
-A signed denial has a TTL of 0, so no cache keeps it. With the real root and one thread of Unbound, random absent names fell from 38,000 to 5,100 a second, in one run each.
-To go back to release 7 takes that release's `setup`, since it does not answer the new file.
-[F2510](F2510-a-parent-plants-records-in-unbounds-cache.md), [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md), [F2660](F2660-root-hints-go-round-the-stub-zone.md) and [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) now concern every Unbound.
+**Cost,** for such zones only. Unbound fails while halden is down or has stopped on evidence. It has what a light resolver's Unbound has: SERVFAIL for the NS records of an apex other than the root, and [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md). For the root it may have no `root-hints`.
+For every zone, a start reads all names once more.
 
-**Tests.** `TestUnboundAnswersRightForZonesThatItWouldMisread`, `TestUnboundAnswersRightForAZoneThatChangedAfterSetup` and `TestNotReadyWhileUnboundHasACopy`.
+**Still open.** A zone that takes such a shape after `setup` is misread until the operator heeds `/readyz`, and runs `setup` again. To hold such a version back from Unbound was built, and undone: one registrant's alias then stopped every change, takedowns too.
+A stub zone for every zone was [built, and undone](../what-unbound-may-cache.md#one-way) too.
+
+**Tests.** `TestUnboundAnswersRightForZonesThatItWouldMisread` and `TestNotReadyUntilSetupTakesAMisreadCopyFromUnbound` fail without the fix, as did the three scripts `unbounds-copy-…`. `TestBugUnboundMisreadsAZoneThatChangedAfterSetup` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The transfer over loopback is not checked a second time.
 
-**Test.** `TestUnboundKeepsASoundZoneWithALargeRRset`.
+**Test.** `TestUnboundKeepsASoundCopyWithALargeRRset`.

@@ -19,4 +19,4 @@
 
 **Still open.** Halden sees neither answer. It helps to take the parent's zone from a Halden log too.
 
-**Tests.** `TestBugALyingParentPlantsTheZonesServers` and `TestBugALyingParentPlantsAChildsAddress` are expected to fail. `TestALyingParentPlantsNothing` is their control.
+**Tests.** `TestBugALyingParentPlantsTheZonesServers`, `TestBugALyingParentPlantsAChildsAddress` and `TestBugALyingParentPlantsAnAddressThatUnboundsCopyLacks` are expected to fail. `TestALyingParentDoesNotMisleadUnboundsCopy` is their control.

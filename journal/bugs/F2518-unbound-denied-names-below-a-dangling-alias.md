@@ -10,4 +10,4 @@
 
 **Cost.** Operators must run `halden setup resolver` again. The setting holds for all zones, so Unbound may ask other servers a little more.
 
-**Test.** `TestUnboundKeepsTheNamesBelowADanglingAlias`, which failed before.
+**Test.** `TestUnboundsCopyKeepsTheNamesBelowADanglingAlias`, which failed before.

@@ -8,7 +8,7 @@
 
 **First fix.** The version was held back if a DNS server failed for a name that the new files had. That missed an Unbound that was down, one with the file of version 5 or 6, and a resolver that restarted first.
 
-**Fix.** Such a version waits until each DNS server that `--notify` names has shown that it is BIND, or an Unbound that asks for each name. Meanwhile all have the last zone, and `/readyz` says why.
+**Fix.** Such a version waits until each DNS server that `--notify` names has shown that it is BIND, or an Unbound whose file says that the check is off. One that is silent has shown nothing. Meanwhile all have the last zone, and `/readyz` says why.
 To leave out the ZONEMD record is no way out: Unbound drops that zone too. A resolver without an earlier version has nothing to keep, as in release 7.
 
 **Cost.** Until then no change reaches that machine's DNS servers, as in release 7. That includes a named server that has been down since the resolver's start.

@@ -1,6 +1,6 @@
 # F2661: Unbound fails for the zone's own NS records
 
-**Found by** the author of the fix of [F2050](F2050-unbound-asked-the-zones-own-servers.md), whose cost it is. The fix of [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) widened it to every Unbound.
+**Found by** the author of the fix of [F2050](F2050-unbound-asked-the-zones-own-servers.md), whose cost it is. It concerns a stub zone, whole or light, and no copy.
 
 **How it shows.** `dig tld. NS` gets SERVFAIL, unless the zone is the root. So do `tld. ANY`, and NS for an alias of the apex. Names in and below the zone resolve.
 

@@ -1,6 +1,6 @@
 # F2670: a restart stalled the denials of a large signed zone
 
-**Found by** a model testing the fix of [F2052](F2052-unbound-answers-wrongly-from-its-copy.md), which brought it to every Unbound.
+**Found by** a model testing the fix of [F2052](F2052-unbound-answers-wrongly-from-its-copy.md). It concerns an Unbound with a stub zone.
 
 **How it showed.** The zone had 250,000 names and NSEC3, and 200 absent names were asked for each second. After a restart of `halden resolver`, none was answered in time for 20 s, and 93% after a minute.
 

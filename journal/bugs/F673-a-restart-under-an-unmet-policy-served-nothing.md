@@ -22,7 +22,7 @@ Only a memory outside the folder can tell them apart.
 That costs one small write to memory for each new zone, and a new zone waits while the file can be neither written nor deleted. A resolver that has run without its mirror leaves that behind, so the guide says to empty it then.
 `TestWithAMirrorItServesAfterAStartThoughTheZoneHasChanged` fails without it, and `TestAMirrorDoesNotVouchForAnOldDisk` holds the limit. A boot takes the mirror, and then the proof above applies. The marked test is that case.
 
-**Third fix** ([`doubt.go`](../../internal/dns/resolver/doubt.go)). The proof is about whole zones, and Unbound now asks for each name. So the first fix is applied to each answer: it is given if the stored zone, which met the policy, and the log's newest agree on it, but for signatures and proofs of absence.
+**Third fix** ([`doubt.go`](../../internal/dns/resolver/doubt.go)). The proof is about whole zones, and an Unbound with a stub zone asks for each name. So the first fix is applied to each answer: it is given if the stored zone, which met the policy, and the log's newest agree on it, but for signatures and proofs of absence.
 That costs one download of the newest zone, and room for both until the policy is met. `TestAfterABootUnderAnUnmetPolicyUnchangedNamesAreAnswered` fails without it.
 
-**A limit.** BIND takes only whole zones, and so still gets nothing. What is left is L13 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+**A limit.** A DNS server with a copy takes only whole zones, and so still gets nothing. What is left is L13 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -37,7 +37,7 @@ func (r *recorder) watchLastHop() {
 	}
 }
 
-// flush empties Unbound's cache, so that it asks halden resolver.
+// flush empties Unbound's cache, so that it answers from its copy of the zone.
 func (r *recorder) flush() {
 	if conn, err := net.Dial("unix", r.Unbound); err == nil {
 		conn.SetDeadline(time.Now().Add(timeout))

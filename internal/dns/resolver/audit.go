@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/zone"
 )
 
 // audit keeps asking one DNS server what it holds. A completed transfer shows little: the
@@ -32,7 +34,7 @@ func (r *Resolver) audit(ctx context.Context, server *dnsServer) {
 	}
 }
 
-// ask reports whether a DNS server answers for the zone, and from which serial. It notes the server's way.
+// ask reports whether a DNS server answers from a copy of the zone, and that copy's serial.
 // If the server does not tell the serial, it is taken to be that of v.
 func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (serial uint32, holds bool) {
 	request := new(dns.Msg).SetQuestion(v.apex.String(), dns.TypeSOA)
@@ -42,30 +44,44 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (seri
 		return 0, false
 	}
 	if serial, ok := serialIn(reply.Answer); ok && reply.Authoritative {
-		r.noteWay(server, copies)
+		r.noteAsks(server, false)
 		return serial, true
+	}
+	known := r.served.state().Known
+	if !known && !server.asks.Load() {
+		if is, _ := server.isUnbound(ctx); !is {
+			return 0, false
+		}
 	}
 	if server.validates.Load() && v.hasLapsed(time.Now()) {
 		return v.soa.Serial, true // it would keep an expired denial that it is asked for in its time of grace
 	}
-	// The type is one for which no alias is followed.
+	// Unbound does not answer for its copy. But it needs that, or its stub zone, to resolve a name
+	// that is in no cache. The type is one for which no alias is followed.
 	arrived := r.canaries.release(v, func(name string) {
 		request.SetQuestion(name, dns.TypeCNAME)
 		request.CheckingDisabled = true
 		reply, err = dns.ExchangeContext(ctx, request, server.address.String())
 	}) != nil
-	answers := err == nil && (reply.Rcode == dns.RcodeSuccess || reply.Rcode == dns.RcodeNameError)
-	if arrived {
-		r.noteWay(server, asks)
-	} else if answers {
-		r.noteWay(server, bypasses)
+	if arrived || err == nil {
+		r.noteAsks(server, arrived)
 	}
-	return v.soa.Serial, answers
+	if !known && !arrived {
+		return 0, false // the answer may have come from the zone's own servers
+	}
+	if err != nil || reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {
+		return 0, false
+	}
+	// The SOA record of a denial may come from a cache, so only a higher serial says anything.
+	if serial, ok := serialIn(reply.Ns); ok && !arrived && zone.Newer(serial, v.soa.Serial) {
+		return serial, true
+	}
+	return v.soa.Serial, true
 }
 
-// noteWay has no transfer waited for to a DNS server that asks.
-func (r *Resolver) noteWay(server *dnsServer, way int32) {
-	if (server.way.Swap(way) == asks) != (way == asks) {
+// noteAsks records whether a DNS server asks here for each name. No transfer to such a one is waited for.
+func (r *Resolver) noteAsks(server *dnsServer, asks bool) {
+	if server.asks.Swap(asks) != asks {
 		r.served.expect(r.secondaries)
 	}
 }
@@ -73,7 +89,7 @@ func (r *Resolver) noteWay(server *dnsServer, way int32) {
 // secondaries counts the DNS servers that take transfers, as far as is known.
 func (r *Resolver) secondaries() (n int) {
 	for _, server := range r.servers {
-		if server.way.Load() != asks {
+		if !server.asks.Load() {
 			n++
 		}
 	}

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha512"
 	"errors"
 	"slices"
@@ -43,10 +44,33 @@ func (v *version) spoilsDigest(old *version) bool {
 	return atHash && !states(zone.Digest(v.snapshot, v.apex, sha512.New384())) && !states(zone.Digest(v.snapshot, v.apex, sha512.New()))
 }
 
+// What a DNS server does with a ZONEMD record.
+const (
+	unseen int32 = iota
+	ignoresDigest
+	checksDigest
+)
+
+// noteDigest is for a server that answers from v. BIND shows its copy, and Unbound's files have a local zone that says that the check is off.
+func (s *dnsServer) noteDigest(ctx context.Context, v *version, showsCopy bool) {
+	ignores := showsCopy || s.asks.Load()
+	if !ignores {
+		request := new(dns.Msg).SetQuestion(v.below("no-zonemd-check._halden."), dns.TypeCNAME)
+		request.CheckingDisabled = true
+		reply, err := dns.ExchangeContext(ctx, request, s.address.String())
+		if err != nil {
+			return
+		}
+		ignores = reply.Authoritative
+	}
+	s.digest.Store(map[bool]int32{true: ignoresDigest, false: checksDigest}[ignores])
+}
+
 // mustKeep reports whether a DNS server may be such an Unbound. One that has not been seen is given old, by which it will be.
 func (r *Resolver) mustKeep(old *version) bool {
 	return slices.ContainsFunc(r.servers, func(s *dnsServer) bool {
-		return s.way.Load() == bypasses || s.way.Load() == unseen && time.Since(old.time) < r.config.MaxAge
+		digest := s.digest.Load()
+		return digest == checksDigest || digest == unseen && time.Since(old.time) < r.config.MaxAge
 	})
 }
 

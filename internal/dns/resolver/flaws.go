@@ -3,6 +3,7 @@ package resolver
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -16,15 +17,23 @@ import (
 // inspect asks a DNS server that holds v whether its clients get answers from v, and validated ones.
 // It records the flaw that it finds, or none, and reports whether the server has answered.
 func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
-	keys, err := s.askForKeys(ctx, v.apex.String())
+	apex := v.apex.String()
+	own := new(dns.Msg).SetQuestion(apex, dns.TypeSOA)
+	own.RecursionDesired = false
+	copyShown, err := dns.ExchangeContext(ctx, own, s.address.String())
+	if err != nil {
+		return false
+	}
+	s.noteDigest(ctx, v, copyShown.Authoritative)
+	keys, err := s.askForKeys(ctx, apex)
 	if err != nil {
 		return false
 	}
 	s.validates.Store(keys.AuthenticatedData)
 	flaw := v.flawIn(keys)
-	// BIND's file puts an empty zone beside the copy, so a name in that is denied with that zone's SOA record.
-	// Any other answer has come from elsewhere.
-	if flaw == none && s.way.Load() == copies && keys.RecursionAvailable {
+	// Both files put an empty zone beside the copy. Unbound fails for a name in that, and BIND denies it with
+	// that zone's SOA record. Any other answer has come from elsewhere.
+	if flaw == none && !s.asks.Load() && (keys.RecursionAvailable || !copyShown.Authoritative) {
 		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"."+emptyZone), dns.TypeCNAME)
 		canary.CheckingDisabled = true
 		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
@@ -32,8 +41,11 @@ func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
 			return false
 		}
 		ofEmptyZone := func(rr dns.RR) bool { return strings.EqualFold(rr.Header().Name, v.below(emptyZone)) }
-		if !slices.ContainsFunc(reply.Ns, ofEmptyZone) || s.triesForwarder(ctx, v) {
+		failsAsUnbound := reply.Rcode == dns.RcodeServerFailure && !copyShown.Authoritative
+		if !failsAsUnbound && (!slices.ContainsFunc(reply.Ns, ofEmptyZone) || s.triesForwarder(ctx, v)) {
 			flaw = forwards
+		} else if failsAsUnbound && v.misreading() != nil {
+			flaw = trouble(fmt.Sprintf("%s (%v)", misread, v.misreading()))
 		}
 	}
 	s.flaw.Store(&flaw)

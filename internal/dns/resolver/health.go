@@ -34,14 +34,13 @@ const (
 	silent  trouble = "the zone is verified, but a DNS server does not answer from it: see that it runs, and its log"
 	cheated trouble = "NOT SERVING: the authority has cheated"
 
-	// While these last, Unbound is answered, and BIND has what it had.
+	// While these last, an Unbound that asks is answered, and a copy stays as it was.
 	resumed   trouble = "no head has been seen since the start: transfers wait, and questions are answered from the zone that was last served"
 	doubted   trouble = "the policy has not been met since the start: transfers wait, and only the answers that have not changed are given"
 	lingering trouble = "the newest statement is past the maximum age: transfers have stopped, and answers last for the SOA's expire time"
 
 	unwatched trouble = "the zone is verified, but nothing shows that a DNS server holds it: name that server with --notify"
-	bypassed  trouble = "the zone is verified, but a DNS server answers without asking here: remove its forward-zone and root-hints, and run \"halden setup resolver\" again"
-	forwards  trouble = "the zone is verified, but a DNS server sends questions around it: give each view of BIND all of the halden.conf of this release"
+	forwards  trouble = "the zone is verified, but a DNS server sends questions around it: remove its forward-zone, and give it (each view of BIND) all of the halden.conf of this release"
 	credulous trouble = "the zone is verified, but a DNS server answers from it without validating: give it the halden.conf of this release"
 	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log, its trust anchor and its forwarders"
 	lapsed    trouble = "the zone is verified, but some of its signatures have expired, and a DNS server fails for those names: tell the authority"
@@ -107,11 +106,6 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	if r.isStuck(v) {
 		return stuck
 	}
-	for _, server := range r.servers {
-		if server.way.Load() == bypasses && server.isHeard(r.silentAfter()) {
-			return bypassed
-		}
-	}
 	if old := r.copyAge(v) >= r.freshFor(); old && r.sending.Load() > 0 {
 		return loading
 	} else if old {
@@ -121,7 +115,7 @@ func (r *Resolver) troubleWith(v *version) trouble {
 		return unasked
 	}
 	for _, server := range r.servers {
-		if !server.isHeard(r.silentAfter()) {
+		if at := server.answered.Load(); at == nil || time.Since(*at) > r.silentAfter() {
 			return silent
 		}
 		if flaw := *server.flaw.Load(); flaw != none {
@@ -225,6 +219,7 @@ func (r *Resolver) commonGauges() gauges {
 func (r *Resolver) Handler() http.Handler {
 	g := r.commonGauges()
 	g.addOfVersion("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 { return asNumber[r.isStuck(v)] })
+	g.addOfVersion(needsStubGauge, "1 while the zone is one that Unbound should ask for, and hold no copy of.", 0, func(v *version) float64 { return asNumber[v.needsStub()] })
 	g.addOfVersion("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
 	g.add("zone_broken", "1 while the newest cosigned zone is broken, and is held back.", func() float64 { return asNumber[r.broken.Load() != nil] })
 

@@ -16,6 +16,7 @@ import (
 
 const (
 	unproved trouble = "NOT SERVING: there is no fresh proof of a sound apex"
+	bypassed trouble = "the zone is verified, but a DNS server answers without asking here: remove its forward-zone and root-hints, and give it halden-light.conf"
 	unmarked trouble = "the zone is verified, but Unbound may turn to the zone's own servers: give it the halden-light.conf of this release"
 )
 

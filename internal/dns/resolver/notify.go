@@ -15,7 +15,7 @@ import (
 
 const firstRetry, longestRetry = 250 * time.Millisecond, 30 * time.Second
 
-// A dnsServer is one that takes the zone, or asks about it.
+// A dnsServer is one that takes the zone.
 type dnsServer struct {
 	address netip.AddrPort
 	changed chan struct{} // holds a value while there is a zone to announce
@@ -27,23 +27,11 @@ type dnsServer struct {
 	flaw atomic.Pointer[trouble]
 	// validates is whether it called the zone's keys valid in those answers.
 	validates atomic.Bool
-	// way is how it was last seen to come by its answers.
-	way    atomic.Int32
+	// asks is whether it was last seen to be an Unbound that asks here for each name, and so takes no transfers.
+	asks atomic.Bool
+	// digest is what it was last seen to do with a ZONEMD record.
+	digest atomic.Int32
 	tracer tracer
-}
-
-// The ways of a DNS server.
-const (
-	unseen   int32 = iota
-	copies         // it takes transfers, and shows its copy, as BIND does
-	asks           // it asks here for each name, as Unbound does
-	bypasses       // it does neither: it asks others, or is an Unbound with a copy, which it may misread
-)
-
-// isHeard reports whether the server has lately answered.
-func (s *dnsServer) isHeard(within time.Duration) bool {
-	at := s.answered.Load()
-	return at != nil && time.Since(*at) <= within
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.
@@ -76,7 +64,7 @@ func (r *Resolver) notify(ctx context.Context, server *dnsServer) {
 		if v == nil {
 			continue
 		}
-		if server.way.Load() == asks {
+		if server.asks.Load() {
 			retry = time.After(r.remindEvery())
 			continue
 		}

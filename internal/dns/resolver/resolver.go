@@ -1,13 +1,13 @@
 // Package resolver runs beside an ordinary DNS resolver and gives it the
-// cosigned zone. BIND takes it as the local copy that RFC 8806 describes. Unbound asks for each name.
+// cosigned zone, as the local copy that RFC 8806 describes.
 //
 // One half follows the log and verifies it (follow.go). The other answers zone
-// transfers (transfer.go) and questions (questions.go), and announces new serials (notify.go). All that passes
+// transfers (transfer.go) and announces new serials (notify.go). All that passes
 // between them is a version: a snapshot that a certified statement names. No
 // record is ever made up, altered or left out here, not even the serial: a snapshot
 // that could not go out as it is does not go out at all (version.go). What the DNS
 // servers hold is in served.go and audit.go, whether they use it in flaws.go, and what that
-// means for /readyz in health.go.
+// means for /readyz in health.go. An Unbound that would misread its copy asks for each name (misread.go).
 //
 // A [Light] holds no zone, and answers the resolver's questions from proofs (light.go).
 package resolver
@@ -45,8 +45,8 @@ type Config struct {
 	Data    string         // the data folder
 	Mirror  string         // if not empty, a folder that no restore of that reaches: see mirror.go
 
-	Listen netip.AddrPort   // for transfers and questions; on loopback
-	Notify []netip.AddrPort // all the DNS servers that it feeds
+	Listen netip.AddrPort   // for transfers; on loopback
+	Notify []netip.AddrPort // all the DNS servers that take them
 
 	// MaxAge is the age of the newest statement at which serving stops. A zone is
 	// fresh for a quarter of it, or for a minute if that is less.
@@ -81,7 +81,7 @@ type Resolver struct {
 	served  *served
 	servers []*dnsServer // one for each of config.Notify
 
-	desk     desk // for Unbound
+	desk     desk // for an Unbound that holds no copy
 	prover   light.Prover
 	canaries canaries
 }

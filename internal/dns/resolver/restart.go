@@ -36,7 +36,7 @@ func newFollower(r *Resolver) *follower {
 			f.stored, f.regained = f.at, f.at
 		}
 	}
-	// BIND's copy outlasts a restart. Unbound has none, so it is answered at once.
+	// A copy in Unbound would have outlasted the restart, so an Unbound that asks here is answered at once.
 	if r.config.Policy == nil || f.markMeetsPolicy() {
 		r.kept.Store(f.lastServed())
 	}

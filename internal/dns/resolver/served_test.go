@@ -165,10 +165,10 @@ func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
 
 	// Like Unbound, it answers only by recursion.
 	var rcode atomic.Int64
-	var asking atomic.Bool
 	go port.Serve(t.Context(), dns.HandlerFunc(func(w dns.ResponseWriter, request *dns.Msg) {
-		if request.RecursionDesired && asking.Load() {
-			r.desk.answer(request)
+		if strings.HasSuffix(request.Question[0].Name, "._halden.") {
+			w.WriteMsg(new(dns.Msg).SetRcode(request, dns.RcodeServerFailure))
+			return
 		}
 		w.WriteMsg(new(dns.Msg).SetRcode(request, map[bool]int{true: int(rcode.Load()), false: dns.RcodeRefused}[request.RecursionDesired]))
 	}), nil)
@@ -176,8 +176,6 @@ func TestItIsNotReadyBeforeTheFirstTransfer(t *testing.T) {
 		eventually(t, want, func() bool { r.reaches(l.Publish().Number); return strings.HasPrefix(r.get("/readyz"), want) })
 	}
 	rcode.Store(dns.RcodeNameError)
-	becomes(string(bypassed))
-	asking.Store(true)
 	becomes("serving")
 	rcode.Store(dns.RcodeServerFailure)
 	becomes(string(silent))

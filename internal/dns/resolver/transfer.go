@@ -14,7 +14,7 @@ import (
 // messageSize is how far a name can be from the start and still be compressed.
 const messageSize = 16 << 10
 
-// answer serves the three requests of a secondary: SOA, AXFR and IXFR. Unbound may ask anything else.
+// answer serves the three requests of a secondary: SOA, AXFR and IXFR. Unbound's stub zone may ask anything else.
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
 	if fromUnbound(request) {
 		r.desk.ServeDNS(w, request)

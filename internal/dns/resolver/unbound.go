@@ -10,7 +10,7 @@ import (
 // Unbound uses two things in its cache in place of asking a stub zone's server, and no setting stops
 // that. So they are kept out of that cache. See journal/what-unbound-may-cache.md.
 
-// unboundsMark is the edns-client-string of Unbound's files.
+// unboundsMark is the edns-client-string of halden-light.conf and halden-stub.conf.
 const unboundsMark = "halden-unbound"
 
 func fromUnbound(request *dns.Msg) bool {

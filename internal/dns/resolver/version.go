@@ -31,8 +31,9 @@ type version struct {
 
 	// verified lets the next version be checked by its difference. It is nil until v is checked or recalled.
 	verified *zone.Verified
-	// shape is for the answers to ordinary questions. It is nil until v is admitted.
-	shape *zone.Shape
+	// These are set by [version.survey]. The function says why Unbound would misread a copy, or nil.
+	shape      *zone.Shape
+	misreading func() error
 
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].
@@ -118,14 +119,6 @@ func (v *version) check(good *version) (err error) {
 func (v *version) recall() (err error) {
 	v.verified, err = v.verified.Recall(v.snapshot)
 	return err
-}
-
-// survey finds the shape of v, which has passed, by its difference from old, which may be nil.
-func (v *version) survey(old *version) {
-	if old != nil {
-		v.shape = old.shape
-	}
-	v.shape = v.shape.Next(v.snapshot)
 }
 
 // inherit gives v the bases of old, which may be nil, and itself if its serial is new.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
@@ -36,6 +38,9 @@ var (
 	Light     = &ResolverKind{"light", deploy.LightUnbound, deploy.LightBIND, resolver.ProveApex}
 )
 
+// wholeWithStub is what [WholeCopy] becomes for a zone that Unbound would misread. It stays so, since such zones come back.
+var wholeWithStub = &ResolverKind{"resolver", deploy.StubUnbound, deploy.BIND, apexOfSnapshot}
+
 // Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
 // from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
 // The zone's name may be empty, and is then taken from the log. The machine's other zones stay as they are.
@@ -56,13 +61,11 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	if err != nil {
 		return err
 	}
-	if apex == apex.Parent() { // also without unbound, for the operator may include the file that is written here
-		if err := m.checkNoRootHints(ctx); err != nil {
-			return err
-		}
-	}
 	s, others, err := m.seatFor(roster.ID(), apex, kind)
 	if err != nil {
+		return err
+	}
+	if err := m.checkNoRootHints(ctx, s); err != nil {
 		return err
 	}
 	all := append(others, s)
@@ -88,6 +91,16 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	if err := m.start(ctx, role, ready, "serving", "the zone is verified"); err != nil {
 		return err
 	}
+	if s.kind == WholeCopy && m.needsStub(ctx, c, s) {
+		s.kind = wholeWithStub
+		if err := m.checkNoRootHints(ctx, s); err != nil {
+			return err
+		}
+		m.say("Unbound would misread a copy of this zone, so its file has it ask halden-%s for each name.", role)
+		if err := m.writeResolver(s, all, trust.Servers, every); err != nil {
+			return err
+		}
+	}
 	if !unbound {
 		return nil
 	}
@@ -97,7 +110,7 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 		return err
 	}
 	if apex == apex.Parent() {
-		// That service would send every question around halden. Only Debian has it.
+		// That service would send every question around a copy of the root. Only Debian has it.
 		_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
 	}
 	if err := m.run("systemctl", "restart", "unbound"); err != nil {
@@ -107,12 +120,32 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	return m.await(ctx, ready, "serving")
 }
 
-// checkNoRootHints refuses an Unbound whose root hints would take the place of a stub zone for the root.
-func (m Machine) checkNoRootHints(ctx context.Context) error {
+// checkNoRootHints refuses an Unbound whose root hints would take the place of a seat's stub zone.
+// It does so whether or not setup switches Unbound over, since the operator may include the seat's file.
+func (m Machine) checkNoRootHints(ctx context.Context, s seat) error {
+	if s.kind == WholeCopy || s.apex != s.apex.Parent() {
+		return nil
+	}
 	if hints, _ := exec.CommandContext(ctx, "unbound-checkconf", "-o", "root-hints", m.path("/etc/unbound/unbound.conf")).Output(); strings.TrimSpace(string(hints)) != "" {
 		return errors.New("remove the line root-hints from Unbound's configuration, and run this again: with it, Unbound would ask the root servers")
 	}
 	return nil
+}
+
+// needsStub asks the seat's resolver for [resolver.NeedsStub], or if none was started, fetches the zone.
+// It is false if the zone cannot be had. If that was wrong, /readyz says so.
+func (m Machine) needsStub(ctx context.Context, c *client.Client, s seat) bool {
+	if m.Root != "" {
+		z, _, err := c.Snapshot(ctx)
+		return err == nil && resolver.NeedsStub(z)
+	}
+	response, err := (&http.Client{Timeout: timeout}).Get("http://" + s.http() + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	return strings.Contains(string(metrics), "\n"+resolver.NeedsStubMetric+" 1\n")
 }
 
 // checkFindable wants a server that can be found without any of the machine's zones, or two zones could wait for each other.

@@ -62,7 +62,7 @@ func (s seat) file(shipped func(apex string) []byte) []byte {
 // What a seat is for is read back from the file for Unbound, which setup always writes.
 var (
 	zoneInFile = regexp.MustCompile(`(?m)^\s*name: "(.*)"$`)
-	portInFile = regexp.MustCompile(`(?:primary|stub-addr): 127\.0\.0\.1@53(\d\d)`)
+	portInFile = regexp.MustCompile(`(primary|stub-addr): 127\.0\.0\.1@53(\d\d)`)
 )
 
 // seats returns those that have a roster.
@@ -95,7 +95,9 @@ func (m Machine) seats() (seats []seat, err error) {
 			if s.apex, err = snapshot.ParseName(string(zone[1])); err != nil {
 				return nil, fmt.Errorf("%s/unbound.conf: %w", s.dir(), err)
 			}
-			if s.index, _ = strconv.Atoi(string(port[1])); bytes.Contains(file, []byte("resolver --light")) {
+			if s.index, _ = strconv.Atoi(string(port[2])); bytes.Contains(file, []byte(`asks "halden resolver" about`)) {
+				s.kind = wholeWithStub
+			} else if bytes.Equal(port[1], []byte("stub-addr")) {
 				s.kind = Light
 			}
 		} else if instance != "" {
@@ -128,6 +130,9 @@ func (m Machine) seatFor(roster cosign.Hash, apex snapshot.Name, kind *ResolverK
 		}
 		for s.index = 1; slices.ContainsFunc(others, func(o seat) bool { return o.index == s.index }); s.index++ {
 		}
+	}
+	if kind == WholeCopy && s.kind == wholeWithStub && s.apex == apex {
+		kind = wholeWithStub
 	}
 	if s.roster, s.apex, s.kind = roster, apex, kind; s.index >= maxZones {
 		return s, nil, fmt.Errorf("a machine can have %d zones", maxZones)

@@ -44,11 +44,11 @@ unbound() {
 	local resolver=("$halden" resolver "${reading[@]}" $(servers r2 w9 r0) --data resolver --notify 127.0.0.1:5353 --http 127.0.0.1:9530 --max-age 8s) n
 	answers() { dig @127.0.0.1 -p 5353 +short +time=1 +tries=1 "$1" TXT | grep -q cosigned; }
 	change() { "$halden" submit "${writing[@]}" $(servers r0 r1) --wait "add $1 60 TXT \"cosigned\"" >>tools.log 2>&1 || give_up submit; }
-	holds() { dig @127.0.0.1 -p 5353 +short +time=1 +tries=1 . SOA | grep -qw "$1"; }
+	holds() { grep -q "updated to serial $1$" unbound.log; } # a query would be answered from its cache
 	arrives() { within "$2" holds "$("$halden" lookup . "${reading[@]}" $(servers r0) | awk '$4 == "SOA" { print $7 }')" && answers "$1"; }
 	"${resolver[@]}" >>resolver.log 2>&1 &
 	pid[resolver]=$! && disown
-	echo "server: interface: 127.0.0.1@5353 username: \"\" chroot: \"\" pidfile: \"\" use-syslog: no cache-max-ttl: 0 include: $root/deploy/unbound/halden.conf" >unbound.conf
+	echo "server: interface: 127.0.0.1@5353 username: \"\" chroot: \"\" pidfile: \"\" use-syslog: no verbosity: 3 include: $root/deploy/unbound/halden.conf" >unbound.conf
 	/usr/sbin/unbound -d -c "$out/unbound.conf" >unbound.log 2>&1 &
 	pause w9 && change first.
 	expect "D12 D15" "a change reaches Unbound, though the first server lags and the second hangs" arrives first. 15

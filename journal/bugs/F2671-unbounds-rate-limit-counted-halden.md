@@ -1,0 +1,11 @@
+# F2671: Unbound's rate limit counted its questions to halden
+
+**Found by** a model testing the fix of [F2052](F2052-unbound-answers-wrongly-from-its-copy.md). It concerns a stub zone, whole or light.
+
+**How it showed.** With `ratelimit: 100`, 1,600 of 2,000 absent names got SERVFAIL.
+
+**Cause.** The limit is for each zone whose server is asked, and halden is one.
+
+**Fix.** Those files exempt the zone, by `ratelimit-for-domain`.
+
+**Test.** `TestUnboundsRateLimitSparesHalden`, which failed before.
