@@ -28,7 +28,10 @@ func (r *Replica) chooseAttempt(q *request, t twin) {
 	if t.advances && !slices.ContainsFunc(r.others, r.runsOldRelease) {
 		first, second = second, first
 	}
-	if slices.ContainsFunc(r.orders().Refusals, func(e orders.Refusal) bool { return e.Attempt == second && q.change.AsOf < e.Until }) {
+	bound := func(a wire.Attempt) bool {
+		return slices.ContainsFunc(r.orders().Refusals, func(e orders.Refusal) bool { return e.Attempt == a && q.change.AsOf < e.Until })
+	}
+	if bound(second) && !bound(first) { // if both are, the first has the true reason
 		first, second = second, first
 	}
 	q.change.Attempt, q.unbound = first, second

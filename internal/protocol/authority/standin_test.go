@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +108,17 @@ func TestARefusalBindsACopyAtAReplicaThatHasNotMetTheOthers(t *testing.T) {
 		t.Error("the copy is published")
 	}
 	n.unaudited = true
+}
+
+// F2606
+func TestARepeatOfARefusedForcedChangeGetsTheTrueReason(t *testing.T) {
+	n := newNetwork(t, 3)
+	bad := parseChange("k", "add a.test. 60 CNAME b.test.\nadd a.test. 60 TXT a")
+	for _, r := range n.replicas {
+		s := testnet.Must(authority.NewSubmission(core.Work{}, bad, true))
+		s.RefusedWith(parseChange("k", "add a.test. 60 CNAME b.test.\nadd a.test. 60 TXT a\nadvance test."), true)
+		if err := n.call(r, func(done func(error)) { r.Take(s, done) }); !errors.Is(err, authority.ErrInvalid) || !strings.Contains(err.Error(), "CNAME") {
+			t.Errorf("%s says: %v", r.peer, err)
+		}
+	}
 }
