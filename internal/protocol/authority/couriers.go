@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
@@ -26,7 +27,13 @@ func (r *Replica) needsCouriers() bool { return r.leading != nil && r.leading.te
 
 // mayBeOutdone reports whether this replica hears too few witnesses directly, and cannot ask every other whether it does better.
 func (r *Replica) mayBeOutdone() bool {
-	return len(r.inTouch()) < len(r.others) && (r.needsCouriers() || r.poll.earlier > 0 && r.poll.answers() < r.poll.enough)
+	p, inTouch := &r.poll, r.inTouch()
+	if len(inTouch) == len(r.others) {
+		return false
+	}
+	// With no answers at all it may be an outage, unless another replica has them.
+	known := p.earlier > 0 || p.repeats && slices.ContainsFunc(inTouch, func(n peers.Neighbour) bool { return n.Answers >= p.enough })
+	return r.needsCouriers() || known && p.answers() < p.enough
 }
 
 // leaderMayBeOutdone is that of the leader. Its standbys then poll, so that they know their own reach before they stand.

@@ -164,3 +164,23 @@ func TestALeaderByCouriersLetsInOneThatCanDoMore(t *testing.T) {
 		})
 	}
 }
+
+// F2605: two replicas reach no witness, nor each other. Each makes a majority with the third, which reaches all, and restarts.
+func TestTwoBlindReplicasLetInTheOneThatReachesAll(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		n := newSeeded(t, seed+1, 3)
+		sound := n.replicas[seed%3]
+		n.drop = func(from, to core.Peer, _ wire.Message) bool {
+			return from != sound.peer && to != sound.peer && (from.IsReplica() || to.IsReplica())
+		}
+		n.Run(10 * time.Second)
+		head := n.head()
+		n.kill(sound)
+		n.Run(time.Duration(seed) * time.Second)
+		n.start(sound)
+		n.await(15*time.Second, "the log to go on", func() bool { return sound.head() > head+5 })
+		n.drop = nil
+		n.recovers()
+	}
+}

@@ -29,6 +29,7 @@ type poll struct {
 	sentAt  time.Time       // zero while there is no reason to ask
 	silent  []core.Peer     // those asked that have not answered
 	offsets []time.Duration // one for each answer
+	repeats bool            // it follows another
 	earlier int             // answers to the poll before
 	enough  int             // answers that stand for a threshold
 	reach   time.Duration   // how long it took to have honest answers, in this poll or the one before; 0 if that is not known
@@ -123,7 +124,7 @@ func (r *Replica) pollWitnesses() {
 	}
 	roster := r.head.Roster
 	size := min(pollSize, len(roster.Witnesses))
-	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, earlier: len(p.offsets), reach: p.reach, enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
+	*p = poll{nonce: r.env.Rand.Uint64(), sentAt: r.now, repeats: !p.sentAt.IsZero(), earlier: len(p.offsets), reach: p.reach, enough: size * roster.Threshold / len(roster.Witnesses), findings: p.findings}
 	p.honest = honestAnswers(len(roster.Witnesses), roster.Threshold)
 	// Every replica draws the same sample, so that luck has no part in comparing them.
 	draw := rand.New(rand.NewPCG(r.head.Number, uint64(r.env.Clock.Wall().Unix()/16)))
