@@ -164,6 +164,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The slowest server is heard out](the-slowest-server-is-heard-out.md) | A second-best answer wins only once every server has had its say |
 | [What the serial order states](what-the-serial-order-states.md) | Followers of a hidden primary read from the log what they had to guess |
 | [Which server to believe](which-server-to-believe.md) | After `halden serial`, a server is believed by its name or its records, and not by its serial |
+| [Who relies on a name](who-relies-on-a-name.md) | An index lets the gate count exactly the delegations that a change strands |
 | [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |
 
 ## The network

@@ -10,3 +10,6 @@ And with four keepalives lost in a row, the leader knew of nobody to give way to
 **Fix.** Only a beat's own answer counts, and only standbys that have answered one of the last 16. A standby that answers beats is a successor.
 
 **Test.** `TestALeaderThatHearsLittleGivesWay`. Its slowest of 40 runs took 3.6 s, and now takes 2.2.
+
+**The tail.** A model that judged the checks played 400 seeds of that story at ec06fc22: the median was 1.4 s, the p99 2.5, and one took 3.3. With processes on full cores, one round of ten took 3.5 s, where 2b0540e1 had two of nine over 14.
+Probably the count of lost answers moves only when an answer gets through. That was read, and not traced.

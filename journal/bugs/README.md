@@ -587,7 +587,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2049](F2049-a-short-cut-costs-the-whole-zone.md) | after a cut of 40 s a resolver fetched the whole zone | fixed |
 | [F2050](F2050-unbound-asked-the-zones-own-servers.md) | Unbound asked the zone's own servers when a child failed | fixed |
 | [F2051](F2051-knot-resolver-believed-the-parents-copy.md) | Knot Resolver believed the parent's copy of the zone | fixed |
-| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | fixed |
+| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | **open** |
 | [F2053](F2053-a-ds-record-denied-from-the-cache.md) | Unbound denied a DS record from another name's denial | fixed |
 | [F2054](F2054-ready-with-expired-signatures.md) | ready while every name failed to validate | fixed |
 | [F2055](F2055-unbound-dropped-a-sound-copy.md) | Unbound dropped a sound copy | fixed |
@@ -641,7 +641,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2103](F2103-a-lowered-ttl-lets-a-key-sign-at-once.md) | a lowered TTL let a new key sign at once | fixed |
 | [F2104](F2104-the-first-signed-version-escapes-two-rules.md) | the first signed version escaped two rules | **open** |
 | [F2105](F2105-an-export-without-glue-passes.md) | an export without any glue passed | fixed |
-| [F2106](F2106-one-cut-hides-most-delegations.md) | one new cut hid 90% of the delegations | **open** |
+| [F2106](F2106-one-cut-hides-most-delegations.md) | one new cut hid 90% of the delegations | fixed |
 | [F2107](F2107-resinfo-and-soa-times.md) | two RESINFO records stopped BIND, and an expire time of 0 stopped Unbound | fixed |
 | [F2108](F2108-an-empty-replica-judges-without-the-past.md) | a replica with an empty disk judged without the zone's past | fixed |
 | [F2109](F2109-all-is-well-with-expired-signatures.md) | "All is well" once every signature had expired | fixed |
@@ -711,10 +711,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2361](F2361-a-far-server-was-judged-by-its-slow-start.md) | a far server was judged by its slow start | fixed |
 | [F2362](F2362-history-failed-at-a-handover-in-its-margin.md) | `history` failed at a handover in its margin | fixed |
 | [F2363](F2363-beginning-anew-just-after-a-fail-over.md) | beginning anew just after a fail-over brought back the old zone | fixed |
-| [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | fixed |
+| [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | **open** |
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
 | [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | fixed |
-| [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
+| [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | **open** |
 | [F2368](F2368-a-follower-asked-for-the-head-twice.md) | a follower asked a slow server for its head twice | fixed |
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
 | [F2381](F2381-old-evidence-is-called-false.md) | evidence from before the pinned roster was called false | fixed |
@@ -758,7 +758,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2497](F2497-an-old-zone-came-back-after-an-order.md) | an old zone came back after `halden serial` | fixed |
 | [F2498](F2498-an-old-zone-among-the-new-serials.md) | an old zone among the new serials is believed | fixed |
 | [F2499](F2499-a-primary-that-moved-on-is-held-back.md) | a primary that moved on before `halden serial` is held back | fixed |
-| [F2500](F2500-a-true-private-record-stops-a-zone.md) | a true record of a private type stops a signed zone | **open** |
+| [F2500](F2500-a-true-private-record-stops-a-zone.md) | a true record of a private type stops a signed zone | fixed |
 | [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
 | [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
@@ -779,6 +779,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2600](F2600-a-leader-that-cannot-publish-kept-the-lead.md) | a leader that could not publish kept the lead while the standbys lacked the next key | fixed |
 | [F2601](F2601-the-last-replica-that-signed-was-removed.md) | the last replica that could sign was removed | fixed |
 | [F2602](F2602-the-key-slash-was-denied.md) | a change with the key `/` was denied | fixed |
+| [F2603](F2603-drafts-take-a-batchs-room-on-a-thin-link.md) | drafts take a batch's room on a thin link | **open** |
+| [F2604](F2604-replicas-disagreed-on-a-forced-changes-attempt.md) | a forced copy escaped its refusal at a replica that had not met a dead one | fixed |
 | [F2620](F2620-evidence-came-back-by-chance.md) | a witness that had lost its disk got its evidence back only by chance | fixed |
 | [F2621](F2621-a-witness-misses-a-change-of-the-authoritys-key.md) | a witness that missed a change of the authority's key never returned | fixed |
 | [F2622](F2622-earlier-releases-leave-no-notice.md) | a second folder of which no peer shows a notice | **open** |
@@ -787,6 +789,17 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2625](F2625-the-unit-has-no-place-for-the-audit-log.md) | the unit had no place for the audit log | fixed |
 | [F2626](F2626-notices-spared-a-second-import.md) | notices spared a second import its sit-out | fixed |
 | [F2627](F2627-an-old-keeper-answers-before-its-sample.md) | a folder whose key has run elsewhere answers claims before its peers answer it | **open** |
+| [F2640](F2640-an-empty-word-removed-all-records.md) | an empty word removed all records of a type | fixed |
+| [F2641](F2641-a-word-lost-its-brackets.md) | a word lost its brackets and backslashes | fixed |
+| [F2642](F2642-generate-made-other-records-than-bind.md) | `$GENERATE` made other records than BIND | fixed |
+| [F2643](F2643-a-removal-percent-of-zero-allowed-ten.md) | `removal_percent = 0` allowed ten percent | fixed |
+| [F2644](F2644-a-version-on-its-way-undid-an-order.md) | a version on its way undid `halden serial` | fixed |
+| [F2645](F2645-two-old-servers-vouched-for-each-other.md) | two old servers vouched for each other | fixed |
+| [F2646](F2646-an-old-soa-record-counted-as-the-new-zone.md) | an old SOA record counted as the new zone | fixed |
+| [F2647](F2647-a-server-with-the-new-zone-was-held-back.md) | a server with the new zone was held back | fixed |
+| [F2648](F2648-an-old-replica-dropped-the-servers-name.md) | an old replica dropped the name of `halden serial --from` | fixed |
+| [F2649](F2649-an-order-named-a-role.md) | `halden serial --from` named a role | fixed |
+| [F2650](F2650-a-lost-journal-undid-a-zone-by-hand.md) | a signer that lost its journal undid a zone by hand | fixed |
 | [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | **open** |
 | [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) | Unbound fails for the zone's own NS records | **open** |
 | [F2662](F2662-a-parent-planted-an-address-in-knot-resolver.md) | a parent planted a child's address in Knot Resolver | fixed |
@@ -797,6 +810,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2667](F2667-unbound-was-slow-to-ask-again.md) | Unbound failed for over a minute after halden was back | fixed |
 | [F2668](F2668-no-critical-alert-when-every-replica-was-dead.md) | no critical alert fired when every replica was dead | fixed |
 | [F2669](F2669-setup-replica-refused-utf-16.md) | `setup replica` refused a configuration in UTF-16 | fixed |
+| [F2670](F2670-a-restart-stalled-a-large-signed-zone.md) | a restart stalled the denials of a large signed zone | fixed |
+| [F2671](F2671-unbounds-rate-limit-counted-halden.md) | Unbound's rate limit counted its questions to halden | fixed |
 | [F2680](F2680-a-programs-http-client-follows-any-redirection.md) | a program's own HTTP client followed any redirection | fixed |
 | [F2681](F2681-one-lying-server-stops-history.md) | under a later roster, one lying server stopped `history` | fixed |
 | [F2682](F2682-a-servers-password-is-shown.md) | a server's password was in logs and at `/readyz` | fixed |
@@ -804,3 +819,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2700](F2700-peers-were-blamed-for-a-handover.md) | a node that catches up blamed its peers for a handover | fixed |
 | [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
+| [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
