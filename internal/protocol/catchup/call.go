@@ -79,8 +79,8 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 	witness := slices.IndexFunc(ready, func(s *source) bool { return !c.pool.scarce(s) })
 	replica := slices.IndexFunc(ready, c.pool.scarce)
 	turn := t.tries%3 == 2
-	if _, listed := c.ledger.Head().Roster.Index(string(c.env.Self)); !listed && q.number <= c.head {
-		turn = !turn // the witnesses in office do not listen to a newcomer, and a handover waits for it to fill its holes
+	if c.fillsUnlisted(q.number) {
+		turn = !turn
 	} else if c.back {
 		turn = (t.tries%2 == 0) == q.newest
 	}
@@ -94,6 +94,13 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 		t.askAt = now.Add(lookEvery)
 	}
 	return t.askAt
+}
+
+// fillsUnlisted reports whether number is an old one, and the roster in office does not list this node. Its
+// witnesses do not listen to a newcomer, and a handover waits for that to fill its holes.
+func (c *Catchup) fillsUnlisted(number uint64) bool {
+	_, listed := c.ledger.Head().Roster.Index(string(c.env.Self))
+	return !listed && number <= c.head
 }
 
 func latest(a, b time.Time) time.Time {
