@@ -66,7 +66,7 @@
 
 /* ---- startrules.go ---- */
 
-#define startRules (caughtUp && heardFromSample && knowsAThreshold && notSittingOut && adoptsReported && noConflictingReports)
+#define startRules (caughtUp && heardFromSample && knowsAThreshold && notSittingOut && announced && adoptsReported && noConflictingReports)
 
 /* The head has reached every certificate heard of, and what the ledger once held. */
 #define caughtUp (head >= sample[w].told && head >= record[w].settled)
@@ -115,3 +115,8 @@
 /* It is the head that must have reached the bar. */
 #define pastTheBar (head >= record[w].barred)
 #define notSittingOut (!record[w].sittingOut && !barIsVoid(record[w].barredBy) && pastTheBar)
+
+/* Notices only add refusals and sit-outs, and no key here runs from two folders. So the model leaves them out. */
+#define announcementSuffices true
+#define announced announcementSuffices
+#define supersedes(shown) false

@@ -170,7 +170,9 @@ func TestNoOldZoneComesBackAfterAnOrder(t *testing.T) {
 }
 
 func TestRandomHistoriesOfTwoServers(t *testing.T) {
-	prereq.Long(t)
+	if prereq.Long(t); testing.Short() {
+		t.Skip("so much virtual time can crash the race detector itself: go.dev/issue/78156")
+	}
 	r := rand.New(rand.NewPCG(1, 0))
 	steps := func(most int, kinds ...string) (text string) {
 		kinds = append(kinds, "wait", "wait", "restart", "down", "version", "sign")
