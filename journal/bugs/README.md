@@ -781,6 +781,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2602](F2602-the-key-slash-was-denied.md) | a change with the key `/` was denied | fixed |
 | [F2603](F2603-drafts-take-a-batchs-room-on-a-thin-link.md) | drafts take a batch's room on a thin link | **open** |
 | [F2604](F2604-replicas-disagreed-on-a-forced-changes-attempt.md) | a forced copy escaped its refusal at a replica that had not met a dead one | fixed |
+| [F2605](F2605-two-blind-replicas-kept-out-the-third.md) | two replicas that reached no witness kept out the one that reached all | fixed |
+| [F2606](F2606-a-repeat-got-the-stand-ins-reason.md) | a repeat of a refused forced change got the stand-in's reason | fixed |
 | [F2620](F2620-evidence-came-back-by-chance.md) | a witness that had lost its disk got its evidence back only by chance | fixed |
 | [F2621](F2621-a-witness-misses-a-change-of-the-authoritys-key.md) | a witness that missed a change of the authority's key never returned | fixed |
 | [F2622](F2622-earlier-releases-leave-no-notice.md) | a second folder of which no peer shows a notice | **open** |
@@ -789,6 +791,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2625](F2625-the-unit-has-no-place-for-the-audit-log.md) | the unit had no place for the audit log | fixed |
 | [F2626](F2626-notices-spared-a-second-import.md) | notices spared a second import its sit-out | fixed |
 | [F2627](F2627-an-old-keeper-answers-before-its-sample.md) | a folder whose key has run elsewhere answers claims before its peers answer it | **open** |
+| [F2628](F2628-a-newcomer-waits-before-each-old-payload.md) | a newcomer waited for witnesses before each old payload | fixed |
 | [F2640](F2640-an-empty-word-removed-all-records.md) | an empty word removed all records of a type | fixed |
 | [F2641](F2641-a-word-lost-its-brackets.md) | a word lost its brackets and backslashes | fixed |
 | [F2642](F2642-generate-made-other-records-than-bind.md) | `$GENERATE` made other records than BIND | fixed |
@@ -820,3 +823,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
 | [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
+| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | **open** |
