@@ -10,6 +10,6 @@
 
 The first fix read a sample of about 160 delegations. That missed small cuts, which could add up, and even the loss of every delegation's server in a zone of 40 delegations and 100,000 hosts. Now [an index](../who-relies-on-a-name.md) says who relies on each name, and the counts are exact.
 
-**Cost.** Every replica keeps that index. A change on which over 4,000 delegations rely is examined in the background.
+**Cost.** Every replica keeps that index. A change that has over 4,000 names read is examined in the background.
 
 **Tests.** `TestACutCountsForTheDelegationsThatItHides`, `TestSmallCutsAddUp`, `TestAStrictLimitMissesNoHiddenDelegation`, `TestAFewDelegationsAmongManyHostsKeepTheirServer` and `TestTheIndexFindsWhatReadingEveryNameFinds`.

@@ -2,6 +2,7 @@ package zone
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"iter"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // Dependents says which of a zone's delegations rely on which other names. It is immutable, and nil is that of an empty zone.
-// A delegation right below the apex, whose servers are its own or outside the zone, takes no room.
+// A delegation right below the apex, whose servers are its own or include one outside the zone, takes no room.
 type Dependents struct {
 	zone *snapshot.Snapshot
 	apex snapshot.Name // the root, if there is none
@@ -20,10 +21,12 @@ type Dependents struct {
 
 // Each key begins with its kind.
 const (
-	servedKey = "s" // then a server within the zone, a zero, and a delegation that names it and is not above it
+	servedKey = "s" // then a server within the zone, a zero, a hash of all the servers of a delegation that names it and is not above it, and that delegation
 	deepKey   = "d" // then a delegation two or more labels below the apex
 	parentKey = "p" // then the parent of such delegations, which are counted
 )
+
+const setBytes = 12 // of that hash
 
 // Zone returns that of d.
 func (d *Dependents) Zone() *snapshot.Snapshot {
@@ -84,9 +87,19 @@ func (d *Dependents) appendTerms(terms []counted, diff snapshot.Difference) []co
 		if parent := diff.Name.Parent(); len(parent) > len(d.apex) && has(records, dns.TypeNS) {
 			terms = append(terms, counted{deepKey + nameKey(diff.Name), sign}, counted{parentKey + nameKey(parent), sign})
 		}
+		var servers []snapshot.Name
+		var all []byte
 		for _, r := range records {
-			if server := ServerOf(r); server != "" && server.Within(d.apex) && !server.Within(diff.Name) {
-				terms = append(terms, counted{servedKey + nameKey(server) + "\x00" + nameKey(diff.Name), sign})
+			if server := ServerOf(r); server != "" && !server.Within(d.apex) {
+				return // it can always be found
+			} else if server != "" {
+				servers, all = append(servers, server), append(all, server...)
+			}
+		}
+		for _, server := range servers {
+			if !server.Within(diff.Name) {
+				sum := sha256.Sum256(all)
+				terms = append(terms, counted{servedKey + nameKey(server) + "\x00" + string(sum[:setBytes]) + nameKey(diff.Name), sign})
 			}
 		}
 	}
@@ -124,18 +137,33 @@ func (d *Dependents) under(prefix string) iter.Seq2[string, int] {
 }
 
 // Customers yields the delegations that have a server at a name, or also below it, unless that server is their own. One may come twice.
-func (d *Dependents) Customers(name snapshot.Name, below bool) iter.Seq[snapshot.Name] {
+// Of those with the same servers it shows matter the records of one, and passes over them all if that says no.
+func (d *Dependents) Customers(name snapshot.Name, below bool, matter func([]snapshot.Record) bool) iter.Seq[snapshot.Name] {
 	prefix := servedKey + nameKey(name)
 	if !below {
 		prefix += "\x00"
 	}
 	return func(yield func(snapshot.Name) bool) {
-		for key := range d.under(prefix) {
-			for key[0] != 0 {
-				key = key[1+key[0]:]
+		for start := prefix; ; {
+			key := ""
+			for key = range d.keys.from(start) {
+				break
 			}
-			if !yield(nameAt(key[1:])) {
+			if !strings.HasPrefix(key, prefix) {
 				return
+			}
+			end := len(servedKey)
+			for key[end] != 0 {
+				end += 1 + int(key[end])
+			}
+			group := key[:end+1+setBytes]
+			if start = group + "\xff"; !matter(d.zone.Lookup(nameAt(key[len(group):]))) { // no label is so long
+				continue
+			}
+			for key := range d.under(group) {
+				if !yield(nameAt(key[len(group)-len(servedKey):])) {
+					return
+				}
 			}
 		}
 	}

@@ -158,7 +158,12 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 	}), s.checkEntry(before, after))
 }
 
-// IsOldRoot reports whether s is a root zone whose SOA record has no current signature. Such zones are public, and are replayed.
+// HasLapsed reports whether a zone is signed, and its SOA record has no current signature.
+func HasLapsed(s *snapshot.Snapshot, now time.Time) bool {
+	return SealsOf(s).DNSSEC && keyringOf(s).signing(s.Lookup(FindApex(s)), dns.TypeSOA, now).by == nil
+}
+
+// IsOldRoot reports whether s is a root zone that has lapsed. Such zones are public, and are replayed.
 func IsOldRoot(s *snapshot.Snapshot, now time.Time) bool {
-	return len(FindApex(s)) == 1 && keyringOf(s).signing(s.Lookup(FindApex(s)), dns.TypeSOA, now).by == nil
+	return len(FindApex(s)) == 1 && HasLapsed(s, now)
 }

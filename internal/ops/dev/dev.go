@@ -138,6 +138,9 @@ func (n *Network) takeZone(o Options) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if now := time.Now(); zone.HasLapsed(first, now) && !zone.IsOldRoot(first, now) {
+		o.Say("the zone's SOA record has no current signature, so no new log can begin with it: sign it again")
+	}
 	return zone.FirstChanges(first), disk.WriteStream(n.lock, zoneFile, func(w io.Writer) error {
 		_, err := first.WriteTo(w)
 		return err

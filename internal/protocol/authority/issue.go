@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -170,7 +171,10 @@ func (r *Replica) loadZone() error {
 	if most := snapshot.Limit(snapshot.MaxSize).Batch(); len(zone) > most {
 		return fmt.Errorf("the first zone takes %d MiB, and a log can begin with %d: begin without it, and send it with halden submit --zone", len(zone)>>20, most>>20)
 	}
-	if err := r.config.Policy.Within(r.Limit()).CheckZone(r.env.Work, zone, r.env.Clock.Wall()); err != nil {
+	if err := r.config.Policy.Within(r.Limit()).CheckZone(r.env.Work, zone, r.env.Clock.Wall()); errors.Is(err, gate.ErrOldFirstZone) {
+		r.noZone = err // every signed first zone comes to that, and says nothing against a log that has begun
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("the first zone: %w", err)
 	}
 	if len(zone) > 0 {

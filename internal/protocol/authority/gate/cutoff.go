@@ -71,6 +71,14 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
 	onlyMoves := lost.bare == nil && lost.removed == 0
+	loses := func(was, is []snapshot.Record, fewest, most int) bool { // with some such number of detours
+		for detours := fewest; detours <= most; detours++ {
+			if !after.findsOne(is, detours) && before.findsOne(was, detours) {
+				return true
+			}
+		}
+		return false
+	}
 	count, seen := 0, map[snapshot.Name]bool{}
 	for names := slices.Concat(lost.bare, lost.moved, lost.gone); len(names) > 0; names = names[1:] {
 		name := names[0]
@@ -79,16 +87,20 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 		}
 		seen[name] = true
 		was, is := old.Lookup(name), next.Lookup(name)
-		loses := func(detours int) bool { return !after.findsOne(is, detours) && before.findsOne(was, detours) }
 		chose := onlyMoves && has(snapshot.Difference{Old: was, New: is}.Removed(), dns.TypeNS)
-		if has(is, dns.TypeNS) && !chose && loses(maxDetours) && isDelegated(old, apex, name) {
-			count++
+		if has(is, dns.TypeNS) && !chose && loses(was, is, maxDetours, maxDetours) && isDelegated(old, apex, name) {
+			if count++; count > max(limit, quickNames) {
+				return fmt.Errorf("over %d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count-1, limit)
+			}
 		}
-		if below := name != apex && (loses(0) || loses(1) || loses(2)); below || hasAddress(was) && !hasAddress(is) {
+		if below := name != apex && loses(was, is, 0, maxDetours-1); below || hasAddress(was) && !hasAddress(is) {
 			for above := name.Parent(); len(above) > len(apex); above = above.Parent() {
 				names = append(names, above) // its servers may be its own
 			}
-			for customer := range index.Customers(name, below) {
+			matter := func(servers []snapshot.Record) bool {
+				return q.reads() != nil || loses(servers, servers, 0, maxDetours)
+			}
+			for customer := range index.Customers(name, below, matter) {
 				if err := q.reads(); err != nil {
 					return err
 				}
@@ -134,7 +146,7 @@ type lookup struct {
 	detours int
 }
 
-// maxDetours is through how many delegations without glue an address is sought. [Policy.checkServed] tries each smaller number.
+// maxDetours is through how many delegations without glue an address is sought.
 const maxDetours = 3
 
 // findsOne reports whether it finds one of the servers that a name's records give.

@@ -315,6 +315,9 @@ func (p Policy) ForWholeZones() Policy {
 	return p
 }
 
+// ErrOldFirstZone is wrapped by the refusal of a first zone for its dates.
+var ErrOldFirstZone = errors.New("no log can begin with this zone now")
+
 // CheckZone returns why a log may not begin with these changes, if there is a reason.
 func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	s, err := work.Apply(snapshot.Empty(), changes)
@@ -349,7 +352,7 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	}
 	if !now.IsZero() && zone.SealsOf(s).DNSSEC && !zone.IsOldRoot(s, now) {
 		if err := zone.CheckSuccession(snapshot.Empty(), s, zone.RecentKeys{}, now); err != nil {
-			return fmt.Errorf("%w. To begin with this zone all the same, turn the policy off", err)
+			return fmt.Errorf("%w: %w", ErrOldFirstZone, err)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package gate
 import (
 	"testing"
 
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/testzone"
 )
 
@@ -20,4 +21,14 @@ func TestANewDelegationWaitsForNoIndexAtANewLeaderOrAfterABatch(t *testing.T) {
 	b.offer("address", parse("remove ns.test."))
 	b.finishAll()
 	b.want(t, "first", "beside", "batch", "after", "no address")
+}
+
+// F2652
+func TestAHosterLosesOneOfTwoAddressesAtOnce(t *testing.T) {
+	t.Parallel()
+	on := testzone.Edit(testzone.New(0), append(each(2*quickNames, "add d%d.test. NS a.h.test.\nadd d%[1]d.test. NS b.h.test."), "add a.h.test. A 192.0.2.1", "add b.h.test. A 192.0.2.2")...)
+	if x := indexed(on).examine(core.Work{}, Policy{}, parse("remove a.h.test."), true); x.err != nil || x.inquiry.read > 2 {
+		t.Errorf("%d names are read: %v", x.inquiry.read, x.err)
+	}
+	wantForcible(t, Policy{}, on, parse("remove a.h.test.", "remove b.h.test."), "over 4000 delegations would lose")
 }

@@ -1,0 +1,18 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testzone"
+)
+
+// F2651
+func TestAnExpiredFirstZoneStopsNoRebuild(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	n.must(n.confirm(n.leader(), n.change("a")))
+	n.config.Zone = func() ([]byte, error) { return zone.FirstChanges(testzone.Sign(testzone.New(20), 1)), nil }
+	n.rebuild()
+	n.publishes(2, 10*time.Second)
+}

@@ -1,0 +1,13 @@
+# F2652: a hoster's spare address held up every change
+
+**Found by** a model testing the gate.
+
+**How it showed.** A million delegations had a hoster's two servers. To remove the address of one took 57 s, and other changes waited.
+
+**Cause.** The fix of [F2106](F2106-one-cut-hides-most-delegations.md) read each customer, and did so again once other changes had passed.
+
+**Fix.** The index groups the customers that have the same servers, and a group that is not harmed is passed over. A delegation with a server outside the zone is left out, and a count ends once it is over both the limit and 4,000.
+
+**Cost.** Customers who each have other servers are still read one by one.
+
+**Test.** `TestAHosterLosesOneOfTwoAddressesAtOnce`.
