@@ -142,12 +142,12 @@ func (c *counter) foundBy(t tally) *snapshot.Snapshot {
 	return nil
 }
 
-// isNew reports whether the published zone is a believed server's or was sent by hand, and the highest serial is surely that zone's.
+// isNew reports whether the published zone is a believed server's or was sent by hand while none is believed, and the highest serial is surely that zone's.
 // A replica that cannot read the log back may have counted one from before the order.
 func (f *Follower) isNew(now standing) bool {
 	o := now.order.Uncovered()
 	isSure := now.seen || now.last != nil && serialOf(now.last, f.Zone) == now.highest || now.highest == o.Highest && (o.Replaced == 0 || zone.Newer(o.Replaced, now.highest))
-	return isSure && (!o.Awaits || now.last != nil || now.sent != snapshot.Hash{})
+	return isSure && (!o.Awaits || now.last != nil || now.sent != snapshot.Hash{} && o.Believed == writeapi.NoServer)
 }
 
 // repeatOrder is for after a version was published. If the operator has set the highest serial while that was on its way,

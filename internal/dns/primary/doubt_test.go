@@ -492,3 +492,21 @@ func TestAFallAloneUndoesNoZoneByHand(t *testing.T) {
 		p.after(time.Hour, "1 a")
 	})
 }
+
+// F2653: the second order has the serial of the bad version, as the status advises.
+func TestAnOrderThatNamesAServerDoesNotVouchForThePublishedZone(t *testing.T) {
+	live(t, "100 old", func(_ *testing.T, primary *livePrimary) {
+		p := startPair(primary, "")
+		p.load("1 new")
+		must(0, p.publish("1 new", false))
+		p.locked(func() { p.setHighestFrom(1, named[0]) })
+		p.load("2 bad")
+		p.after(time.Minute, "2 bad")
+		p.servers[1].load("5 good")
+		pass(time.Minute)
+		p.heed(1)
+		p.after(time.Minute, "5 good")
+		p.load("6 bad")
+		p.after(time.Hour, "5 good")
+	})
+}

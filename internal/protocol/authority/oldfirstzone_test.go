@@ -12,7 +12,9 @@ import (
 func TestAnExpiredFirstZoneStopsNoRebuild(t *testing.T) {
 	n := newNetwork(t, 3, withRealKeys)
 	n.must(n.confirm(n.leader(), n.change("a")))
+	first := n.config.Zone
 	n.config.Zone = func() ([]byte, error) { return zone.FirstChanges(testzone.Sign(testzone.New(20), 1)), nil }
 	n.rebuild()
+	n.config.Zone = first // from which the snapshots are checked
 	n.publishes(2, 10*time.Second)
 }

@@ -1,9 +1,11 @@
 package gate
 
 import (
+	"slices"
 	"testing"
 
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testzone"
 )
 
@@ -31,4 +33,18 @@ func TestAHosterLosesOneOfTwoAddressesAtOnce(t *testing.T) {
 		t.Errorf("%d names are read: %v", x.inquiry.read, x.err)
 	}
 	wantForcible(t, Policy{}, on, parse("remove a.h.test.", "remove b.h.test."), "over 4000 delegations would lose")
+}
+
+// Each customer has a server of its own, beside the hoster's. The second examination is one that no change may pass.
+func TestBugCustomersWithServersOfTheirOwnHoldUpOtherChanges(t *testing.T) {
+	if knownbug.Open(t, "F2652", "no change may pass") {
+		return
+	}
+	b := watchedBench(testzone.Edit(testzone.New(0), append(each(2*quickNames, "add d%d.test. NS h.test.\nadd d%[1]d.test. NS ns.d%[1]d.test.\nadd ns.d%[1]d.test. A 192.0.2.1"), "add h.test. A 192.0.2.2")...))
+	b.offer("address", parse("remove h.test."))
+	b.offer("first", parse("add a.test. 60 TXT x"))
+	b.finishOne()
+	if b.offer("second", parse("add b.test. 60 TXT x")); !slices.Contains(b.verdicts, "second") {
+		t.Error("no change may pass while the customers are read")
+	}
 }
