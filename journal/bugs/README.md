@@ -806,6 +806,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2651](F2651-an-expired-first-zone-stopped-a-rebuild.md) | an expired first zone stopped a rebuild | fixed |
 | [F2652](F2652-a-hosters-spare-address-held-up-every-change.md) | a hoster's spare address held up every change | **open** |
 | [F2653](F2653-the-advised-order-believed-the-other-server-too.md) | the advised order believed the other server too | fixed |
+| [F2654](F2654-a-version-between-the-two-commands-stays.md) | a version between the two commands stays without an alarm | **open** |
 | [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | **open** |
 | [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) | Unbound fails for the zone's own NS records | **open** |
 | [F2662](F2662-a-parent-planted-an-address-in-knot-resolver.md) | a parent planted a child's address in Knot Resolver | fixed |
