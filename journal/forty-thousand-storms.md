@@ -80,3 +80,8 @@ The two builds before it each showed a real bug within 12,000 storms. Rarer ones
 Once a leader counted only a beat's own answer, this seed failed anew, and nothing was lost. With 30% of packets dropped, a new leader took 2.1 s to gather the backlogs, and had drafted up to statement 23 by then.
 It published them in order until a lie ended the log at 29. All three replicas still had the changes five seconds later.
 The check counted its 16 statements from the leader's start, though the wait for backlogs is bounded in time, not in statements. It now counts from the end of that wait, but from at most 3 s after the start.
+
+## With jobs that give way
+
+At 8734b6c2, 14,579 storms from new seeds were played: 7,000 plain ones from 140,000, 3,000 with a gang from 840,000, 2,000 paged from 150,000, 1,500 busy from 21,400,000, and 1,079 within one boot from 170,000. The authority that thinks played 6,000 more, from 160,000.
+One failed: [840313](seen-without-a-test.md). The paged ones first crashed the simulator, whose client read a damaged page outside its node's guard, and were played again once that was mended.

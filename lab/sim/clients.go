@@ -256,8 +256,11 @@ func (c *clients) lookUp(n *node, name snapshot.Name) {
 	read := history.Read{Kind: history.Lookup, Client: "resolver", Server: n.label(), At: unix(c.now), Name: []byte(name), Error: "no answer"}
 	if n.current() {
 		if head, certificate := n.server.Ledger().Latest(); head.Number > 0 {
-			read.Error, read.Number, read.Statement = "", head.Number, cosign.LeafHash(head.Bytes)
-			read.Certificate, read.Answer = c.recorder.Document(certificate), history.AnswerOf(head.Snapshot.Lookup(name))
+			n.guard(func() { // a damaged page ends the node, whoever reads it
+				read.Answer = history.AnswerOf(head.Snapshot.Lookup(name))
+				read.Error, read.Number, read.Statement = "", head.Number, cosign.LeafHash(head.Bytes)
+				read.Certificate = c.recorder.Document(certificate)
+			})
 		}
 	}
 	c.recorder.Read(read)

@@ -404,10 +404,7 @@ func TestTwoOldServersDoNotVouchForEachOther(t *testing.T) {
 		live(t, "9 bad", func(_ *testing.T, primary *livePrimary) {
 			p := startPair(primary, "9 bad")
 			must(0, p.publish("10 good", false))
-			if from == orders.NoServer { // so that the order lowers the serial
-				p.locked(func() { p.setHighest(11) })
-			}
-			p.locked(func() { p.setHighestFrom(10, from) })
+			p.locked(func() { p.setHighestFrom(11, from); p.setHighestFrom(10, from) })
 			pass(time.Minute)
 			p.load("10 good")
 			pass(time.Minute)
