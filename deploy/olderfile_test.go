@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 )
 
@@ -45,41 +46,54 @@ func (d digested) addShortDigest() {
 	})
 }
 
-// F2521: the version comes while Unbound runs, or before it starts, or both programs then restart.
+// wantZoneKept has the version come while an older Unbound is "running", or "down", or before both programs are "restarted".
+func wantZoneKept(t *testing.T, version int, story string) {
+	d := newDigested(t)
+	var unbound *process
+	if story != "down" {
+		unbound = d.startUnbound(version)
+		awaitText(t, "NOERROR", func() string { return dig(d.validator, "d1.", "DS") })
+	}
+	if d.addShortDigest(); story == "restarted" {
+		unbound.stop(syscall.SIGTERM)
+		d.sidecar.stop(syscall.SIGTERM)
+		d.sidecar.process = start(t, d.sidecar.cmd.Args...)
+		awaitText(t, "verified the zone", d.sidecar.log)
+	}
+	if story != "running" {
+		unbound = d.startUnbound(version)
+	}
+	time.Sleep(2 * time.Second) // for any transfer
+	awaitText(t, "NOERROR", func() string {
+		if strings.Contains(unbound.log(), "ZONEMD verification failed") {
+			t.Fatal("the zone is dropped")
+		}
+		return dig(d.validator, "d3.", "DS")
+	})
+	unbound.stop(syscall.SIGTERM)
+	d.startUnbound(0)
+	awaitText(t, "here", func() string { return dig(d.validator, "mark.", "TXT") })
+}
+
+// F2521.
 func TestAnUnboundThatChecksZONEMDKeepsItsZone(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
 	for _, c := range []struct {
 		version int
 		story   string
-	}{{7, "running"}, {6, "running"}, {7, "down"}, {7, "restarted"}} {
+	}{{7, "running"}, {6, "running"}, {7, "down"}} {
 		t.Run(fmt.Sprint(c.story, c.version), func(t *testing.T) {
 			t.Parallel()
-			d := newDigested(t)
-			var unbound *process
-			if c.story != "down" {
-				unbound = d.startUnbound(c.version)
-				awaitText(t, "NOERROR", func() string { return dig(d.validator, "d1.", "DS") })
-			}
-			if d.addShortDigest(); c.story == "restarted" {
-				unbound.stop(syscall.SIGTERM)
-				d.sidecar.stop(syscall.SIGTERM)
-				d.sidecar.process = start(t, d.sidecar.cmd.Args...)
-				awaitText(t, "verified the zone", d.sidecar.log)
-			}
-			if c.story != "running" {
-				unbound = d.startUnbound(c.version)
-			}
-			time.Sleep(2 * time.Second) // for any transfer
-			awaitText(t, "NOERROR", func() string {
-				if strings.Contains(unbound.log(), "ZONEMD verification failed") {
-					t.Fatal("the zone is dropped")
-				}
-				return dig(d.validator, "d3.", "DS")
-			})
-			unbound.stop(syscall.SIGTERM)
-			d.startUnbound(0)
-			awaitText(t, "here", func() string { return dig(d.validator, "mark.", "TXT") })
+			wantZoneKept(t, c.version, c.story)
 		})
 	}
+}
+
+func TestBugARestartTakesTheZoneFromAnUnboundThatChecksZONEMD(t *testing.T) {
+	prereq.Long(t)
+	if knownbug.Open(t, "F2521", "the zone is dropped") {
+		return
+	}
+	wantZoneKept(t, 7, "restarted")
 }

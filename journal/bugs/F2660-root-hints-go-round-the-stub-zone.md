@@ -8,4 +8,6 @@
 
 **Still open.** `setup` refuses such a line in `/etc/unbound/unbound.conf`, or in what that includes, before it writes a stub zone. A model testing the fix found that it did so only with `--unbound`, so that the upgrade itself could bring this about. But no file can overrule the line. Hints of our own would replace the stub zone too, and Unbound would go on from them to the servers in the root's NS records. An empty `auth-zone` without fallback stops the questions to halden as well. Both were read in the source, and not run.
 
+**Cost.** `setup` cannot tell whether Unbound is in use. So one who runs BIND or Knot Resolver must remove the line from an idle Unbound too.
+
 **Tests.** `TestBugRootHintsSendUnboundToTheRootServers` is expected to fail. `TestALightResolverIsNotReadyWhileUnboundGoesRoundIt` shows the alarm, and `TestSetupGivesAnUnboundWithRootHintsNoStubZone` the refusal.

@@ -770,7 +770,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
 | [F2519](F2519-a-refused-rule-could-not-be-taken-out.md) | a rule that a reader had refused could not be taken out again | fixed |
 | [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md) | a restart in an outage takes the zone from an Unbound with a stub zone | **open** |
-| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | fixed |
+| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | **open** |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
 | [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
@@ -819,6 +819,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2669](F2669-setup-replica-refused-utf-16.md) | `setup replica` refused a configuration in UTF-16 | fixed |
 | [F2670](F2670-a-restart-stalled-a-large-signed-zone.md) | a restart stalled the denials of a large signed zone | fixed |
 | [F2671](F2671-unbounds-rate-limit-counted-halden.md) | Unbound's rate limit counted its questions to halden | fixed |
+| [F2672](F2672-a-hold-served-an-old-disks-zone.md) | a version that was held back left an old disk's zone in service | fixed |
 | [F2680](F2680-a-programs-http-client-follows-any-redirection.md) | a program's own HTTP client followed any redirection | fixed |
 | [F2681](F2681-one-lying-server-stops-history.md) | under a later roster, one lying server stopped `history` | fixed |
 | [F2682](F2682-a-servers-password-is-shown.md) | a server's password was in logs and at `/readyz` | fixed |

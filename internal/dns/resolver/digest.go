@@ -67,8 +67,9 @@ func (s *dnsServer) noteDigest(ctx context.Context, v *version, showsCopy bool) 
 }
 
 // mustKeep reports whether a DNS server may be such an Unbound. One that has not been seen is given old, by which it will be.
+// Nothing is kept on the way to the first head, since old may then be the zone of an old disk.
 func (r *Resolver) mustKeep(old *version) bool {
-	return slices.ContainsFunc(r.servers, func(s *dnsServer) bool {
+	return r.current.Load() != nil && slices.ContainsFunc(r.servers, func(s *dnsServer) bool {
 		digest := s.digest.Load()
 		return digest == checksDigest || digest == unseen && time.Since(old.time) < r.config.MaxAge
 	})
@@ -80,4 +81,18 @@ func (f *follower) stillRefuses(root snapshot.Hash) bool {
 		return false
 	}
 	return !errors.Is(f.refused.reason, errUnboundChecksDigest) || f.mustKeep(f.good)
+}
+
+// rest is [sleep] until the next poll. A version that waits for the DNS servers is offered as soon as they allow.
+func (f *follower) rest(ctx context.Context) bool {
+	next := time.Now().Add(f.config.Every)
+	for f.refused != nil && errors.Is(f.refused.reason, errUnboundChecksDigest) && time.Until(next) > f.checkEvery() {
+		if !sleep(ctx, f.checkEvery()) {
+			return false
+		}
+		if !f.mustKeep(f.good) {
+			f.reach(f.at)
+		}
+	}
+	return sleep(ctx, time.Until(next))
 }

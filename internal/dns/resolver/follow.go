@@ -170,7 +170,7 @@ func (f *follower) poll(ctx context.Context) error {
 				return err
 			}
 		}
-		if !sleep(ctx, f.config.Every) {
+		if !f.rest(ctx) {
 			return nil
 		}
 		if err := f.jump(ctx, true); err != nil {

@@ -1,0 +1,91 @@
+package resolver
+
+import (
+	"context"
+	"crypto/sha512"
+	"errors"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testport"
+	"halden.example/halden/snapshot"
+)
+
+// setAside is a DS record with a short digest, as the gate publishes it.
+const setAside = `add new. TYPE65323 \# 6 00020d020102`
+
+// A digested log gives each version a higher serial and a ZONEMD record.
+type digested struct {
+	*testlog.Log
+	zone   *snapshot.Snapshot
+	serial int
+}
+
+func (l *digested) publish(edits ...string) {
+	l.serial++
+	edits = append(edits, "advance .")
+	l.zone = must(l.zone.Apply(testlog.Changes(edits...)))
+	digest := zone.Digest(l.zone, zone.FindApex(l.zone), sha512.New384())
+	l.Publish(append(edits, fmt.Sprintf("replace . ZONEMD %d 1 1 %x", l.serial, digest))...)
+}
+
+// digestedLog returns a log whose zone has a ZONEMD record, and a configuration that names a silent DNS server.
+func digestedLog(t *testing.T) (*digested, Config) {
+	l := &digested{newLog(), must(snapshot.Empty().Apply(testlog.Changes(firstSOA, "add a. TXT x"))), 1}
+	l.publish("add revoked. TXT x")
+	config := configFor(t, l.Log, l.Serve(t))
+	config.Notify = []netip.AddrPort{netip.MustParseAddrPort(testport.Free())}
+	return l, config
+}
+
+// F2672: while the resolver is away, a record is set aside, and then a name is removed.
+func TestAStartHoldsNothingBackForItsDigest(t *testing.T) {
+	for name, c := range map[string]struct {
+		mirror string
+		every  time.Duration
+		quiet  uint64
+	}{"replaying": {}, "with its mirror": {mirror: t.TempDir()}, "polling": {every: time.Minute}, "jumping": {quiet: maxReplay + 10}} {
+		t.Run(name, func(t *testing.T) {
+			l, config := digestedLog(t)
+			config.Mirror, config.Every = c.mirror, c.every
+			r := run(t, config)
+			r.reaches(2)
+			r.stop()
+			l.publish("add new. NS ns.example.", setAside)
+			l.publish("remove revoked.")
+			l.Grow(c.quiet)
+
+			r = run(t, config)
+			r.reaches(1)
+			r.want(0, "4  a new new 4")
+		})
+	}
+}
+
+// F2672: the DNS server is first seen between two polls.
+func TestAHeldVersionDoesNotWaitForTheNextPoll(t *testing.T) {
+	l, config := digestedLog(t)
+	config.Every = config.MaxAge / 4
+	r := must(Open(config))
+	defer r.folder.Close()
+	defer r.port.Close()
+	f := newFollower(r)
+	must(0, f.jump(t.Context(), true))
+	l.publish("add new. NS ns.example.", setAside)
+	must(0, f.jump(t.Context(), true))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- f.poll(ctx) }()
+	defer func() { cancel(); <-done }()
+	eventually(t, "the hold", func() bool {
+		refused := r.broken.Load()
+		return refused != nil && errors.Is(refused.reason, errUnboundChecksDigest)
+	})
+	r.servers[0].digest.Store(ignoresDigest)
+	eventually(t, "the held version", func() bool { return r.serving().Number == 3 && r.broken.Load() == nil })
+}
