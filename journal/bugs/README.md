@@ -820,6 +820,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2670](F2670-a-restart-stalled-a-large-signed-zone.md) | a restart stalled the denials of a large signed zone | fixed |
 | [F2671](F2671-unbounds-rate-limit-counted-halden.md) | Unbound's rate limit counted its questions to halden | fixed |
 | [F2672](F2672-a-hold-served-an-old-disks-zone.md) | a version that was held back left an old disk's zone in service | fixed |
+| [F2673](F2673-a-broken-head-leaves-an-old-disks-zone.md) | a broken head leaves an old disk's zone in service | **open** |
 | [F2680](F2680-a-programs-http-client-follows-any-redirection.md) | a program's own HTTP client followed any redirection | fixed |
 | [F2681](F2681-one-lying-server-stops-history.md) | under a later roster, one lying server stopped `history` | fixed |
 | [F2682](F2682-a-servers-password-is-shown.md) | a server's password was in logs and at `/readyz` | fixed |

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
@@ -121,4 +122,28 @@ func TestTheLastGoodZoneOutlastsACrashAndALongAbsence(t *testing.T) {
 	eventually(t, "the alarm", func() bool { return strings.Contains(r.get("/readyz"), string(broken)) })
 	r.reaches(l.Publish("remove x.", "advance .").Number)
 	r.want(0, "4 a b 4")
+}
+
+func TestBugABrokenHeadLeavesAnOldDisksZoneInService(t *testing.T) {
+	if knownbug.Open(t, "F2673", "the removed name is back") {
+		return
+	}
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	r := run(t, config)
+	r.reaches(l.Publish("add revoked. TXT x", "advance .").Number)
+	r.stop()
+	backup := oldDiskCopy(t, config.Data)
+	r = run(t, config)
+	r.reaches(l.Publish("remove revoked.", "advance .").Number)
+	r.stop()
+
+	l.Publish("add x. SOA a. b. 9 9 9 9 9", "advance .")
+	l.Grow(maxReplay + 10)
+	config.Data = backup
+	r = run(t, config)
+	eventually(t, "the alarm", func() bool { return strings.Contains(r.get("/readyz"), string(broken)) })
+	if got := r.transfer(0); strings.Contains(got, "revoked") {
+		t.Errorf("the removed name is back: %q", got)
+	}
 }
