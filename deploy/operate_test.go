@@ -3,6 +3,7 @@ package deploy
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -154,6 +155,23 @@ func TestARestoreIsNotDeclaredForAnEmptyMountPoint(t *testing.T) {
 	n.awaitObstacle("ann", "sitting_out")
 	n.stop("ann")
 	n.refused("not mounted", "witness", "restored", n.as("ann"))
+}
+
+// F2900. The backup has all but the signing record.
+func TestARestoreIsDeclaredForAFolderThatHasLostItsRecord(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat")
+	n.awaitSigning("ann")
+	n.stop("ann")
+	files, err := filepath.Glob(n.hosts["ann"].path("data/record*"))
+	n.check(err)
+	for _, file := range files {
+		n.check(os.Remove(file))
+	}
+	n.halden("witness", "restored", n.as("ann"))
+	n.halden("witness", "end-sit-out", "--accept-the-risk", n.as("ann"))
+	n.start("ann")
+	n.awaitSigning("ann")
 }
 
 func TestOperatorsEndASitOutThatStopsTheLog(t *testing.T) {

@@ -6,8 +6,8 @@
 
 **Cause.** The command made a record where there was none.
 
-**Fix.** It refuses a folder that has no record, or only the one that a start from an empty folder makes, and names the likely cause. Such a folder sits out in any case.
+**Fix.** It refuses a folder that is empty, or has only the record that a start from an empty folder makes, and names the likely cause. Such a folder sits out in any case.
 
-**Cost.** A script that runs the command on an empty or damaged folder now gets an error.
+**Cost.** A script that runs the command on an empty folder now gets an error.
 
 **Test.** `TestARestoreIsNotDeclaredForAnEmptyMountPoint`.

@@ -830,3 +830,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
 | [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
 | [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | **open** |
+| [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |

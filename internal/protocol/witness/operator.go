@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -72,11 +74,19 @@ func amend(fsys disk.FS, change func(*record) error) error {
 	return r.save()
 }
 
-// IsBlank reports whether a folder has no signing record, or only the one that a start from an empty folder makes.
+// IsBlank reports whether a folder is empty, or has only the record that a start from an empty folder makes.
+// One that has lost its record and kept its promise is not.
 func IsBlank(fsys disk.FS) (bool, error) {
+	names, err := fsys.List()
+	if err != nil {
+		return false, err
+	}
 	r, err := openRecord(fsys, time.Time{})
 	if r == nil {
 		return false, err
+	}
+	if errors.Is(err, errNoRecord) {
+		return !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, promiseName) }), r.log.Close()
 	}
 	return r.SittingOut && neverUsed(r) && !r.Exported, r.log.Close()
 }
