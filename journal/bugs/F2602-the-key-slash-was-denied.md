@@ -8,4 +8,6 @@
 
 **Fix.** The route takes the rest of the path.
 
+**Cost.** None is known.
+
 **Test.** `TestAChangeIsFoundByAKeyThatLooksLikeAPath`.

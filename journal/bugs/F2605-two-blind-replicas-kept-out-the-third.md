@@ -8,4 +8,6 @@
 
 **Fix.** A replica whose whole poll has had no answer counts as outdone too, if one in touch has enough answers. It then claims only once witnesses show it that the log stands still.
 
+**Cost.** Such a replica claims later than it did, if the one in touch then fails. That was not timed.
+
 **Test.** `TestTwoBlindReplicasLetInTheOneThatReachesAll`.

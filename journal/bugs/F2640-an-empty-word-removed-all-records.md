@@ -8,4 +8,6 @@
 
 **Fix.** Each word must have one of the forms that read as they stand: bare words, and strings in quotes. Any other is refused.
 
+**Cost.** An empty string must now be written with its quotes inside the word, as `'""'`.
+
 **Test.** `TestNoStringIsCutOrSplitBecauseTheShellTookItsQuotes`.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a word is refused, since its author may mean either.
 
+**Cost.** A file with such a word must write `${0}`, or the offset that it means.
+
 **Test.** `TestABareCounterAfterAnOffsetIsRefused`.

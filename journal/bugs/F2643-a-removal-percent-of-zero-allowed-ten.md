@@ -8,4 +8,6 @@
 
 **Fix.** The configuration tells the two apart. With 0, only the five delegations may go that always may.
 
+**Cost.** A configuration that has 0 and means the default must drop the line.
+
 **Test.** `TestARemovalPercentOfZeroAllowsNoShare`.

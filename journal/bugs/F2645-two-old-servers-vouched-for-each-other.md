@@ -8,4 +8,6 @@
 
 **Fix.** That holds only if the order names no server, their version is above its serial, and it undoes no zone by hand that put the serial back.
 
+**Cost.** After such an order, a server that it does not name waits until it has the records of the new zone.
+
 **Test.** `TestTwoOldServersDoNotVouchForEachOther`.

@@ -8,4 +8,6 @@
 
 **Fix.** It leaves out only the serial and the salt.
 
+**Cost.** A server whose SOA timers differ from those of the new zone is not believed until it is named, or mended.
+
 **Test.** `TestOnlyWhatSignersMakeDifferentlyIsLeftOutOfAComparison`.

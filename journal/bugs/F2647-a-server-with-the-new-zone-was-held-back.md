@@ -8,4 +8,6 @@
 
 **Fix.** A believed server that has the highest serial makes that sure. Two servers that have both gone back need only have the same records.
 
+**Cost.** None is known.
+
 **Tests.** `TestAStandbyUnderAnotherSerialIsComparedAfterARestart` and `TestTwoServersMayBeginAnewAtDifferentSerials`.

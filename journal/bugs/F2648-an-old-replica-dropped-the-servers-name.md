@@ -8,4 +8,6 @@
 
 **Fix.** It is in the path, which such a replica does not know. Until all replicas are upgraded, an old one still follows any server that is ahead.
 
+**Cost.** `--from` fails at a replica of version 7, so upgrade all replicas first.
+
 **Test.** `TestTheServerThatAnOrderNamesIsInItsPath`.

@@ -8,4 +8,6 @@
 
 **Fix.** The replica that takes the request puts in the address.
 
+**Cost.** All replicas must know the server by the same address.
+
 **Test.** `TestBeliefStaysWithAServerThatChangesItsRole`.

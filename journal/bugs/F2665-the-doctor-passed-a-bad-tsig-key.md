@@ -8,4 +8,6 @@
 
 **Fix.** It reads the zone's name, the keys and `tls_ca` by the function with which a replica starts.
 
+**Cost.** The doctor needs the right to read those files.
+
 **Test.** `TestASecretThatOthersCanReadIsFound`, which failed before.

@@ -8,4 +8,6 @@
 
 **Fix.** `HaldenNoLeader` counts a target that is down, and was a replica within a week, as one that does not lead.
 
+**Cost.** If all the replicas of a log are retired and stay among the targets, the alert fires for a week.
+
 **Test.** The story "every replica dies" of `TestAlertRules`, which failed before.

@@ -8,4 +8,6 @@
 
 **Fix.** It is decoded as every other text is.
 
+**Cost.** None is known.
+
 **Test.** `TestAConfigurationInUTF16CanBeExported`, which failed before.

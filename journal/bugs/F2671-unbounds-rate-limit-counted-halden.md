@@ -8,4 +8,6 @@
 
 **Fix.** Those files exempt the zone, by `ratelimit-for-domain`.
 
+**Cost.** That limit no longer slows a flood of questions on its way to halden.
+
 **Test.** `TestUnboundsRateLimitSparesHalden`, which failed before.
