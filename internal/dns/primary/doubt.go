@@ -147,7 +147,7 @@ func (c *counter) foundBy(t tally) *snapshot.Snapshot {
 func (f *Follower) isNew(now standing) bool {
 	o := now.order.Uncovered()
 	isSure := now.seen || now.last != nil && serialOf(now.last, f.Zone) == now.highest || now.highest == o.Highest && (o.Replaced == 0 || zone.Newer(o.Replaced, now.highest))
-	return isSure && (!o.Awaits || now.last != nil || now.sent != snapshot.Hash{} && o.Believed == writeapi.NoServer)
+	return isSure && (!o.Awaits || now.last != nil || now.sent != snapshot.Hash{} && now.sent != writeapi.NoZone && o.Believed == writeapi.NoServer)
 }
 
 // repeatOrder is for after a version was published. If the operator has set the highest serial while that was on its way,

@@ -25,7 +25,8 @@ import (
 //     For one that cannot read the log back to that order, the advanced serials count as taken: that can hold a version up, and never publishes one twice.
 //
 // A version with the highest serial itself is either the one that took it, or is passed over and must raise an alarm.
-// So if a zone by hand took that serial, its root is kept with it.
+// So if a zone by hand took that serial, its root is kept with it. The operator's order takes a serial for no zone,
+// unless the last change to take one took that very serial.
 
 const (
 	// An order is made at most once in noteEvery statements, since each goes to every witness. A pruned log keeps 600.
@@ -51,7 +52,7 @@ type tally struct {
 	number  uint64               // of the statement; 0 if nothing is counted yet
 	highest uint32
 	kept    uint32        // what an order must say: also the serials that were put back, or are about to be
-	sent    snapshot.Hash // the root of the zone that has taken highest; zero if that was a primary's version, or is not known
+	sent    snapshot.Hash // the root of the zone that has taken highest; zero if that was a primary's version, or is not known; or [writeapi.NoZone]
 	last    author        // of the last change
 	seen    bool          // a change was read that takes highest, so that is no advanced serial
 	pending bool          // highest may be too high, for want of statements that the replica is still fetching
@@ -88,6 +89,9 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 	t := c.last
 	if t.number == 0 || t.order.Resets != order.Resets || t.number < order.AsOf {
 		t = tally{number: order.AsOf, highest: order.Uncovered().Highest, sent: order.Sent}
+		if t.pending = t.sent == writeapi.NoZone; t.pending && t.number <= number {
+			t.sent, t.pending = c.lastTaker(t.highest, t.number)
+		}
 	}
 	if t.number < order.Until {
 		t = c.readOn(t, order.Uncovered(), order.Published, order.Until)
@@ -96,6 +100,28 @@ func (c *counter) count(ctx context.Context, published *snapshot.Snapshot, numbe
 		c.last = t
 	}
 	return t, nil
+}
+
+// lastTaker returns [tally.sent] if the last serial that was taken up to a statement is the given one, and otherwise [writeapi.NoZone].
+func (c *counter) lastTaker(serial uint32, number uint64) (sent snapshot.Hash, fetching bool) {
+	for n := number; n > 0 && number-n < lookBack; n-- {
+		changes, root, err := c.Changes(n)
+		if err != nil {
+			return writeapi.NoZone, errors.Is(err, ErrNotYet)
+		}
+		for _, change := range slices.Backward(changes) {
+			switch serials, _, by := serialsOf(change.Edits, c.Zone); {
+			case len(serials) == 0:
+			case !slices.Contains(serials, serial):
+				return writeapi.NoZone, false
+			case by == sender:
+				return root, false
+			default:
+				return snapshot.Hash{}, false
+			}
+		}
+	}
+	return writeapi.NoZone, false
 }
 
 // readOn adds the statements up to a number, whose zone has that serial. The order stands in for any that cannot be read.
@@ -137,7 +163,7 @@ func (c *counter) readOn(t tally, order writeapi.SerialOrder, serial uint32, num
 		}
 	}
 	if n > t.number || t.number == 0 && !t.order.Given {
-		if highest := t.order.AtLeast(before.serial); highest != t.highest || t.number == 0 {
+		if highest := t.order.AtLeast(before.serial); highest != t.highest || t.number == 0 || t.sent == writeapi.NoZone && highest == before.serial {
 			if t.highest, t.sent = highest, (snapshot.Hash{}); highest == before.serial {
 				t.sent = before.sent
 			}

@@ -24,6 +24,9 @@ const (
 	BothServers = orders.BothServers
 )
 
+// NoZone is [orders.NoZone].
+var NoZone = orders.NoZone
+
 // SourceAt returns the server with that address.
 func SourceAt(address string) Source { return orders.ServerAt(address) }
 

@@ -28,13 +28,16 @@ type SerialDetail struct {
 	Counted   bool
 	Taken     uint32
 
-	// Sent is the root of the zone by hand that took the highest serial up to AsOf, or zero.
+	// Sent is the root of the zone by hand that took the highest serial up to AsOf, or zero, or [NoZone].
 	Sent snapshot.Hash
 
 	Replaced uint32 // no serial from before the operator's order was published above this; 0 if that is not known
 	Believed Server // those that are known not to have the zone from before that order
 	Awaits   bool   // no version of such a server's is known to have been published since
 }
+
+// NoZone is the root of none. As [SerialDetail.Sent] it says that the highest serial is the operator's word, and no zone is known to have taken it.
+var NoZone = snapshot.Hash{0: 0xff}
 
 // A Server names a hidden primary, its standby, neither or both. Roles can be exchanged, so one is named by its address.
 type Server uint32
@@ -90,7 +93,7 @@ func (e *ResetSerial) Apply(o *Orders, _ uint64) (bool, error) {
 	s := &o.Serial
 	if s.Believed = e.From; e.Head != nil {
 		published, _ := zone.SerialOf(e.Head)
-		if s.Replaced, s.Awaits = old.highestEver(published), true; published == e.Highest {
+		if s.Replaced, s.Awaits, s.Sent = old.highestEver(published), true, NoZone; published == e.Highest {
 			s.Sent = e.Head.Root()
 		}
 		if e.From == NoServer && !zone.Newer(old.AtLeast(published), e.Highest) { // it lowers nothing, so it casts no doubt
