@@ -1,11 +1,13 @@
-# F2673: a broken head leaves an old disk's zone in service
+# F2673: a broken head left an old disk's zone in service
 
-**Found by** the author of the fix of [F2672](F2672-a-hold-served-an-old-disks-zone.md), looking for its siblings. It was shown in a test, and not with processes.
+**Found by** the author of the fix of [F2672](F2672-a-hold-served-an-old-disks-zone.md), looking for its siblings.
 
-**How it shows.** A name is removed, and later a broken zone is cosigned. A resolver starts on a disk from before both, which is over 600 statements behind but within `--max-age`. It serves that disk's zone, with the name, until the authority repairs its own. `/readyz` fails meanwhile.
+**How it showed.** A name was removed, and later a broken zone was cosigned. A resolver started on a disk from before both, which was over 600 statements behind but within `--max-age`. It served that disk's zone, and BIND had the name again, until the authority repaired its own. `/readyz` failed meanwhile.
 
-**Cause.** So far behind, it jumps to the head. It refuses that, and takes the stored zone for the last good one, though it has skipped the statements between.
+**Cause.** So far behind, it jumps to the head. It refused that, and took the stored zone for the last good one, though it had skipped the statements between.
 
-**Still open.** No fix has been tried. After such a jump it could replay the log from the stored zone before it serves, unless the mirror names that zone. It would then serve nothing if the servers lack those statements.
+**Fix** ([`skipped.go`](../../internal/dns/resolver/skipped.go)). After a start, a zone is shown only if each statement after it has been judged and refused. So the resolver reads what it has skipped, and serves the last sound zone, with that zone's own age. It looks at the head every 10 s meanwhile, and a repair ends the search. A disk that the mirror names is no old one, and is served at once, as before.
 
-**Test.** `TestBugABrokenHeadLeavesAnOldDisksZoneInService` is expected to fail.
+**Cost.** A resolver that boots under a broken head serves nothing until it has read the log since its disk's last statement. If no server has that, it waits for the repair.
+
+**Tests.** `TestUnderABrokenHeadAnOldDiskComesToTheLastGoodZone` and `TestUnderABrokenHeadAnOldDiskWaitsForTheHistoryOrTheRepair` failed before, and so did [a script with BIND](../../review/findings/scripts/a-broken-head-and-an-old-disk.sh), whose control passed. `TestUnderABrokenHeadADiskThatTheMirrorNamesNeedsNoHistory` guards the exception.

@@ -39,6 +39,7 @@ type follower struct {
 	at        position      // the last statement taken, sound or not; its snapshot is nil at first
 	good      *version      // of the last sound snapshot up to there, or nil
 	refused   *refusal      // nil unless the snapshot of at is broken
+	judged    position      // until a zone is shown, the statement up to which good is the last sound one: see skipped.go
 	stored    position      // from disk, while good is nil: see regain
 	regained  position      // how far regain has come from there
 	firstHead uint64        // the first head that this process was shown; 0 until then
@@ -62,8 +63,14 @@ func (f *follower) run(ctx context.Context) error {
 		if !isLie(err) { // the head may be sound, and then the last good zone is not needed
 			err = f.jump(ctx, !f.stuck)
 		}
+		if err == nil && f.refused != nil { // a repair must not wait for old statements, which the servers may lack
+			err = f.catchUp(ctx)
+		}
 		if err == nil {
 			err = f.regain(ctx)
+		}
+		if err == nil {
+			err = f.judgeSkipped(ctx)
 		}
 		if err == nil && f.config.Every > 0 {
 			err = f.poll(ctx)
@@ -133,7 +140,7 @@ func (f *follower) jump(ctx context.Context, replay bool) error {
 func (f *follower) follow(ctx context.Context) error {
 	statements := f.client.Follow(f.at.Checkpoint)
 	for old := 0; old <= maxReplay; old++ {
-		if err := f.advance(ctx, statements); err != nil {
+		if err := f.advance(ctx, statements); err != nil || f.hasSkipped() {
 			return err
 		}
 		if time.Since(f.at.time) < statementTimeout {
@@ -164,11 +171,8 @@ func (f *follower) longestReplay() uint64 { return maxReplay + uint64(f.config.E
 // poll goes to the head every so often. It reads the statements between only if the snapshot has changed.
 func (f *follower) poll(ctx context.Context) error {
 	for {
-		statements := f.client.Follow(f.at.Checkpoint)
-		for head := f.client.Mark().Number; f.at.Number < head; {
-			if err := f.advance(ctx, statements); err != nil {
-				return err
-			}
+		if err := f.catchUp(ctx); err != nil || f.hasSkipped() {
+			return err
 		}
 		if !f.rest(ctx) {
 			return nil
@@ -177,6 +181,17 @@ func (f *follower) poll(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// catchUp takes the statements up to the mark.
+func (f *follower) catchUp(ctx context.Context) error {
+	statements := f.client.Follow(f.at.Checkpoint)
+	for head := f.client.Mark().Number; f.at.Number < head; {
+		if err := f.advance(ctx, statements); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // step returns the position after at, where statements has come to.
@@ -198,18 +213,7 @@ func step(ctx context.Context, statements *client.Follower, at position) (positi
 // reach moves to a verified position, and offers it if it is a sound zone.
 func (f *follower) reach(at position) {
 	f.at = at
-	switch root, offered := at.snapshot.Root(), f.served.state().Offered; {
-	case at.Number < offered.Number && root != offered.Root: // an earlier process offered something newer
-	case f.stillRefuses(root):
-	case f.good != nil && f.good.snapshot.Root() == root:
-		v := *f.good
-		v.position = at
-		f.good, f.refused = &v, nil
-	default:
-		if v := f.admit(at, f.good); v != nil {
-			f.good, f.refused = v, nil
-		}
-	}
+	f.judge(at)
 	if f.good != nil {
 		f.stored, f.regained = position{}, position{}
 	}
@@ -220,10 +224,31 @@ func (f *follower) reach(at position) {
 	}
 }
 
+// judge makes a position the good one if it is a sound zone, and otherwise refuses it. While the disk fails, it does neither.
+func (f *follower) judge(at position) {
+	switch root, offered := at.snapshot.Root(), f.served.state().Offered; {
+	case at.Number < offered.Number && root != offered.Root: // an earlier process offered something newer
+	case f.stillRefuses(root):
+	case f.good != nil && f.good.snapshot.Root() == root:
+		v := *f.good
+		v.position = at
+		f.good, f.refused = &v, nil
+	default:
+		if v := f.admit(at, f.good); v != nil {
+			f.good, f.refused = v, nil
+		} else if f.refused == nil || f.refused.stated != at.stated() {
+			return
+		}
+	}
+	if f.good != nil && f.current.Load() == nil && (at.Number == f.good.Number || at.Number == f.judged.Number+1) {
+		f.judged = at
+	}
+}
+
 // publish shows the other half what the follower has found, once it has caught up. On the way,
 // it shows each newer zone to those who are answered from the one that the last process served.
 func (f *follower) publish() {
-	if f.firstHead != 0 && f.at.Number >= f.firstHead {
+	if f.firstHead != 0 && f.at.Number >= f.firstHead && !f.hasSkipped() {
 		f.show()
 	} else if f.kept.Load() != nil && f.good != nil && f.vouch() {
 		f.kept.Store(f.good)
@@ -254,6 +279,7 @@ func (f *follower) show() {
 	if f.current.Store(v); v != nil {
 		f.kept.Store(nil)
 		f.doubt.Store(nil)
+		f.judged = position{}
 	}
 	f.broken.Store(f.refused)
 	if f.serving() == nil || was != nil && was.snapshot.Root() == v.snapshot.Root() {

@@ -5,10 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 )
 
@@ -124,12 +124,11 @@ func TestTheLastGoodZoneOutlastsACrashAndALongAbsence(t *testing.T) {
 	r.want(0, "4 a b 4")
 }
 
-func TestBugABrokenHeadLeavesAnOldDisksZoneInService(t *testing.T) {
-	if knownbug.Open(t, "F2673", "the removed name is back") {
-		return
-	}
+// afterARemoval returns a log whose statement 3 removes a name, and a resolver that has served that, and now has a disk from before.
+func afterARemoval(t *testing.T) (*testlog.Log, Config) {
 	l := newLog()
 	config := configFor(t, l, l.Serve(t))
+	config.Mirror = t.TempDir()
 	r := run(t, config)
 	r.reaches(l.Publish("add revoked. TXT x", "advance .").Number)
 	r.stop()
@@ -137,13 +136,114 @@ func TestBugABrokenHeadLeavesAnOldDisksZoneInService(t *testing.T) {
 	r = run(t, config)
 	r.reaches(l.Publish("remove revoked.", "advance .").Number)
 	r.stop()
-
-	l.Publish("add x. SOA a. b. 9 9 9 9 9", "advance .")
-	l.Grow(maxReplay + 10)
 	config.Data = backup
-	r = run(t, config)
-	eventually(t, "the alarm", func() bool { return strings.Contains(r.get("/readyz"), string(broken)) })
-	if got := r.transfer(0); strings.Contains(got, "revoked") {
-		t.Errorf("the removed name is back: %q", got)
+	return l, config
+}
+
+// breakZone publishes a second SOA record, and more statements than a resolver replays.
+func breakZone(l *testlog.Log) {
+	l.Grow(l.Publish("add x. SOA a. b. 9 9 9 9 9", "advance .").Number + maxReplay + 10)
+}
+
+// withoutHistory serves a log whose old statements are missing while lacks is set.
+func withoutHistory(t *testing.T, l *testlog.Log) (servers []string, lacks *atomic.Bool) {
+	honest, lacks := testlog.Handler(l.Config()), new(atomic.Bool)
+	lacks.Store(true)
+	return []string{testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if lacks.Load() && (strings.HasPrefix(r.URL.Path, "/entries/") || r.URL.Path == "/entry/2") {
+			http.NotFound(w, r)
+		} else {
+			honest.ServeHTTP(w, r)
+		}
+	}))}, lacks
+}
+
+// F2673
+func TestUnderABrokenHeadAnOldDiskComesToTheLastGoodZone(t *testing.T) {
+	for _, every := range []time.Duration{0, time.Second} {
+		l, config := afterARemoval(t)
+		l.Publish("add y. SOA a. b. 9 9 9 9 9", "advance .")
+		l.Publish("remove y.", "add b. TXT x", "advance .")
+		l.Publish()
+		breakZone(l)
+		config.Every = every
+		r := run(t, config)
+		r.reaches(1)
+		r.want(0, "5 a b 5")
+		if r.refuses(); r.current.Load().Number != 6 {
+			t.Errorf("the zone was last the newest in statement 6, not %d", r.current.Load().Number)
+		}
+		r.reaches(l.Publish("remove x.", "advance .").Number)
+		r.want(0, "7 a b 7")
 	}
+}
+
+// F2673
+func TestUnderABrokenHeadAnOldDiskWaitsForTheHistoryOrTheRepair(t *testing.T) {
+	for end, want := range map[string]string{"history": "3 a 3", "repair": "5 a 5"} {
+		t.Run(end, func(t *testing.T) {
+			l, config := afterARemoval(t)
+			breakZone(l)
+			var lacks *atomic.Bool
+			config.Servers, lacks = withoutHistory(t, l)
+			r := run(t, config)
+			r.refuses()
+			r.want(0, notServing)
+			r.wantReady("NOT SERVING: " + broken)
+			if end == "history" {
+				lacks.Store(false)
+			} else {
+				l.Publish("remove x.", "advance .")
+			}
+			r.reaches(3)
+			r.want(0, want)
+		})
+	}
+}
+
+func TestUnderABrokenHeadADiskThatTheMirrorNamesNeedsNoHistory(t *testing.T) {
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	config.Mirror = t.TempDir()
+	r := run(t, config)
+	r.reaches(1)
+	r.stop()
+	breakZone(l)
+	config.Servers, _ = withoutHistory(t, l)
+	r = run(t, config)
+	r.refuses()
+	r.want(0, "1 a 1")
+}
+
+// F2820: the zone that has replaced the disk's cannot be recorded. Later the head breaks, and then the disk has room.
+func TestAnOldDiskThatTakesNoWriteIsNotServed(t *testing.T) {
+	l, config := afterARemoval(t)
+	obstacle := filepath.Join(config.Data, servedFile+".new")
+	must(0, os.MkdirAll(filepath.Join(obstacle, "in the way"), 0o700))
+	r := run(t, config)
+	for _, edits := range [][]string{nil, {"add x. SOA a. b. 9 9 9 9 9", "advance ."}} {
+		head := l.Publish(edits...).Number
+		eventually(t, "the head", func() bool { return r.client.Mark().Number == head })
+		time.Sleep(300 * time.Millisecond)
+		r.want(0, notServing)
+	}
+	must(0, os.RemoveAll(obstacle))
+	r.reaches(1)
+	r.want(0, "3 a 3")
+}
+
+// F2821: after a crash, the zone that was last offered has to come from the log.
+func TestARepairIsTakenThoughTheLastGoodZoneCannotBeHad(t *testing.T) {
+	l := newLog()
+	config := configFor(t, l, l.Serve(t))
+	r := run(t, config)
+	r.stores()
+	r.reaches(l.Publish("add b. TXT x", "advance .").Number)
+	config.Data = r.crash()
+	breakZone(l)
+	config.Servers, _ = withoutHistory(t, l)
+	r = run(t, config)
+	r.refuses()
+	r.reaches(l.Publish("remove x.", "advance .").Number)
+	r.want(0, "4 a b 4")
 }

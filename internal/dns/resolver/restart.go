@@ -84,7 +84,7 @@ func (f *follower) regain(ctx context.Context) (err error) {
 		return nil
 	}
 	refused := f.refused // of the head, to which a jump has led meanwhile
-	f.good = f.admit(at, nil)
+	f.good, f.judged = f.admit(at, nil), at
 	f.refused, f.stored, f.regained = refused, position{}, position{}
 	f.publish()
 	f.save()
