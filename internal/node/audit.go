@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"halden.example/halden/internal/store/disk"
 )
 
 // An auditLog is the file in which a witness has a line for each piece.
@@ -44,6 +46,20 @@ func (a *auditLog) add(line string) error {
 		err = errors.Join(err, a.file.Truncate(size))
 	}
 	return err
+}
+
+// checkRoom returns an error if the file cannot be opened, or its disk is full. A pipe needs no room.
+func (a *auditLog) checkRoom() error {
+	if _, err := a.open(); err != nil {
+		return err
+	}
+	if info, err := a.file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if free, err := disk.Free(a.path); err == nil && free == 0 {
+		return fmt.Errorf("the disk of the audit log %s is full", a.path)
+	}
+	return nil
 }
 
 // isTornAt reports whether the file ends within a line, as it may after a power cut.

@@ -61,6 +61,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 		}
 		defer log.close()
 		machine.Audit = func(r witness.AuditEntry) error { return log.add(r.String() + "\n") }
+		machine.AuditRoom = log.checkRoom
 	}
 
 	n, err := open(&c.Node, transport.Config{Self: core.Peer(key.Name), Keys: keys}, hooks)

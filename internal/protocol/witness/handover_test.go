@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -105,6 +106,20 @@ func TestARetiredWitnessThatRestartsIsStranded(t *testing.T) {
 	}
 	if n.Run(strandedAfter + time.Second); !w.Stranded() || w.Serving() || w.head.Number != head.Number {
 		t.Errorf("stranded = %v, %+v", w.Stranded(), w.Status())
+	}
+}
+
+// F2841.
+func TestANewcomerWhoseAuditLogHasNoRoomIsNotReady(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	later, failure := testnet.Generation(3, 9, 7), errors.New("no space")
+	w := n.add(core.Witness(later.Roster, 8), Config{Signer: later.Keys[8], TransportKey: later.TransportKeys[8], AuditRoom: func() error { return failure }})
+	if n.RunUntil(time.Minute, func() bool { return w.hindrance() != DiskFailed }) || w.Status().Trouble != "no space" {
+		t.Errorf("it passes for ready: %+v", w.Status())
+	}
+	failure = nil
+	if n.Run(3 * time.Second); w.hindrance() != "" {
+		t.Errorf("with room, it is held up by %q", w.hindrance())
 	}
 }
 

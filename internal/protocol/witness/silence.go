@@ -74,6 +74,9 @@ func (w *Witness) Ready() bool { return w.Serving() && !w.cutOff() }
 // newsLasts is how long a head that has just moved counts as the newest.
 const newsLasts = 2500 * time.Millisecond
 
+// A deadline has passed once either clock says so. The steady one stands still while the machine is suspended.
+type deadline struct{ steady, wall time.Time }
+
 // noteNews counts from the head's stamp if the roster does not list the witness. Nobody tells
 // such a one of a new statement, so the one that it has fetched may be seconds old.
 func (w *Witness) noteNews() {
@@ -81,7 +84,7 @@ func (w *Witness) noteNews() {
 	if _, listed := w.head.Roster.Index(string(w.env.Self)); !listed {
 		lasts -= min(max(0, w.headAge()), newsLasts)
 	}
-	w.sureUntil.Store(new(w.env.Clock.Now().Add(lasts)))
+	w.sureUntil.Store(&deadline{w.env.Clock.Now().Add(lasts), w.env.Clock.Wall().Add(lasts)})
 }
 
 // headIsFresh tells news from the old certificates that wait for a witness which was paused.
@@ -101,5 +104,5 @@ func (w *Witness) headAge() time.Duration {
 // safe for concurrent use, and reads the clock, since a witness that was paused is asked before its next step.
 func (w *Witness) Sure() bool {
 	until := w.sureUntil.Load()
-	return until != nil && w.env.Clock.Now().Before(*until)
+	return until != nil && w.env.Clock.Now().Before(until.steady) && w.env.Clock.Wall().Before(until.wall)
 }

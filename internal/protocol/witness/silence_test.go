@@ -69,6 +69,19 @@ func TestWitnessesThatAreCutOffTogetherDenyNothing(t *testing.T) {
 	}
 }
 
+// F2840. Its steady clock has stood still, and its date has gone on.
+func TestAWitnessThatWasSuspendedIsNotSureOfItsHead(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	if w.skew = 15 * time.Second; w.Sure() {
+		t.Error("it is sure of a head from before the suspend")
+	}
+	w.skew = 0
+	if n.advance(head, 1, n.nodes...); !w.Sure() {
+		t.Error("it is not sure of a new head")
+	}
+}
+
 func TestAnOldCertificateThatComesLateIsNoNews(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, tip := n.nodes[0], after(n.advance(n.genesis, 2, n.nodes...), "a")

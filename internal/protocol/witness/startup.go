@@ -322,7 +322,7 @@ func (w *Witness) hindrance() Refusal {
 	if w.signer != nil {
 		return ""
 	}
-	return cmp.Or(when(w.counters.trouble != nil, DiskFailed), when(w.record.inDoubt(), Starting), notSittingOut(&request{head: w.head, record: w.record}))
+	return cmp.Or(when(w.counters.trouble != nil || w.counters.cramped != nil, DiskFailed), when(w.record.inDoubt(), Starting), notSittingOut(&request{head: w.head, record: w.record}))
 }
 
 // maxLag is how far a certificate may overtake its statement before the witness

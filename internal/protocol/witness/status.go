@@ -114,6 +114,7 @@ type counters struct {
 
 	trouble     error       // the last failure to write, until a write succeeds
 	unaudited   *AuditEntry // the line that the audit log last refused, until it takes one
+	cramped     error       // of [Config.AuditRoom], at the last turn of the chores
 	failure     error       // the last of any write; nil once that is over
 	lastFailure time.Time   // when that was
 	alarm       bool        // a statement has been pending for alarmAfter
@@ -193,6 +194,14 @@ func (w *Witness) complain(err error) {
 	w.counters.failure, w.counters.lastFailure = err, w.env.Clock.Now()
 }
 
+// checkAuditRoom is for a newcomer, which writes its first line only when the log depends on it.
+func (w *Witness) checkAuditRoom() {
+	if w.counters.cramped = nil; w.signer == nil && w.config.AuditRoom != nil {
+		w.counters.cramped = w.config.AuditRoom()
+		w.complain(w.counters.cramped)
+	}
+}
+
 // retryDisk lets a witness that is not asked to sign find out that it could again.
 func (w *Witness) retryDisk(now time.Time) {
 	c := &w.counters
@@ -204,6 +213,7 @@ func (w *Witness) retryDisk(now time.Time) {
 		w.noteWrite(err)
 	}
 	w.complain(w.ledger.Flush())
+	w.checkAuditRoom()
 	if c.failure != nil && now.Sub(c.lastFailure) > 3*time.Second {
 		c.failure = nil
 		w.env.Log.Info("the disk takes writes again")

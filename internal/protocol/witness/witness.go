@@ -80,6 +80,8 @@ type Config struct {
 	//
 	// What it gains, and when to set it, is at Witness.AuditLog in package config.
 	Audit func(AuditEntry) error
+	// AuditRoom, if not nil, returns an error if Audit would fail for want of room. It is asked only while no roster lists the witness.
+	AuditRoom func() error
 
 	// InOffice, if not nil, is told of the roster of the ledger's head: at the start, and after each
 	// handover. It must not block.
@@ -181,7 +183,7 @@ type Witness struct {
 	stranded atomic.Bool   // see [Witness.Stranded]
 	highest  atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
 
-	sureUntil atomic.Pointer[time.Time] // see [Witness.Sure]; nil before the first news
+	sureUntil atomic.Pointer[deadline] // see [Witness.Sure]; nil before the first news
 }
 
 // New opens a witness's data folder. If that has no signing record, or a damaged
@@ -236,6 +238,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 		w.checkMemory(c) // the record may be older than the ledger
 	}
 	w.reviewSitOut()
+	w.checkAuditRoom()
 	for _, v := range w.record.votes {
 		if v.Stamp.Number > w.head.Number {
 			w.admit("", &wire.Proposal{Stamp: v.Stamp, Statement: v.Statement, Changes: v.Changes})
