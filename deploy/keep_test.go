@@ -37,6 +37,7 @@ func TestAWitnessThatKeepsLittle(t *testing.T) {
 	syscall.Kill(witness.Pid, syscall.SIGKILL)
 	awaitText(t, "has ended", n.log)
 	write(t, file, fmt.Sprintf("%s\n[keep]\ngb = 0.0001\narchive = %q\n", must(os.ReadFile(file)), n.urls("authority")[0]))
+	t.Setenv(config.PruneRecentVariable, "1")
 	pruning := start(t, witness.Argv...)
 	n.follow(n.urls("authority")[0], 700)
 	eventually(t, func() error {

@@ -71,6 +71,9 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
+	if !config.PrunesRecent() {
+		machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
+	}
 	mirror, err := openMirror(c, n.roster, key.Name, n.env.Log)
 	if err != nil {
 		return err

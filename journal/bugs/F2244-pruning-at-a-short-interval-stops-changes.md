@@ -9,10 +9,10 @@
 **Fix.** A replica keeps ten minutes by the certificates' times, and one older statement, whose certificate shows that nothing recent is gone. Neither a jump nor a hole makes it give those up.
 A leader goes by that certificate, also where its present interval would call for more statements: `TestTenMinutesOfTheLogAreEnoughAtAnyInterval`.
 
-**Cost.** Ten minutes of the log may pass a replica's `[keep]`.
+Witnesses keep ten minutes too, for replicas that have all lost their disks. A model testing the first fix showed that those may be lost one at a time, since a replica with a new disk fetches only about 600 statements.
 
-**Tests.** `TestNoLimitPrunesWhatIsRecent` and the script `pruning-at-a-short-interval` fail without the fix.
+**Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway.
+No test can wait that long, so `HALDEN_PRUNE_RECENT` lets a witness prune sooner. `TestAWitnessThatKeepsLittle`, `review/operate` and the checks of pruning set it. The checks `power-cuts`, `operate` and `pruned-rebuild` have no replica that prunes in their time.
+Moving those processes' clocks instead would need a patch of their memory, since Go reads the time without the C library.
 
-**Still open.** Witnesses keep only 600 statements. If all of them prune within ten minutes, and all replicas lose their disks, changes wait for up to ten minutes. `TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned` shows it, and `TestBugReplicasThatLoseTheirDisksInTurnWaitForKeysThatWitnessesHavePruned`.
-With `LeastAge` of ten minutes at the witnesses, both pass. That is one line in `internal/node/witness.go`. It is left out because no test or script could then see a real witness prune in under ten minutes: two tests of `deploy`, and several checks of full disks and power cuts, would need another build than the one that is shipped.
-A model testing the fix showed that the disks may be lost one at a time, since a replica with a new disk fetches only about 600 statements. Its two patches failed. The checks `power-cuts`, `operate` and `pruned-rebuild` no longer have a replica that prunes in their time.
+**Tests.** `TestNoLimitPrunesWhatIsRecent`, and the scripts `pruning-at-a-short-interval` and `an-empty-replica-among-pruning-witnesses`, fail without the fix. `TestEmptyReplicasFindTheKeysAtWitnessesThatPrune` and `TestReplicasThatLoseTheirDisksInTurnFindTheKeysAtWitnessesThatPrune` failed while their witnesses kept 600 statements.

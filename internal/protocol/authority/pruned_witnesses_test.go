@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/lab/fakebls"
 )
 
-// Every witness keeps 600 statements, which are a minute's, and the replica loses its disk.
-func TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned(t *testing.T) {
-	if long(t); knownbug.Open(t, "F2244", `^@r0: .*Problem:it is catching up|^waited 1m0s for a change`) {
-		return
-	}
+// F2244. Every witness's limit allows for only 600 statements, which are a minute's, and the replica loses its disk.
+func TestEmptyReplicasFindTheKeysAtWitnessesThatPrune(t *testing.T) {
+	long(t)
 	n := prunedByWitnesses(t, 1)
 	n.rebuild()
 	c := n.change("a")
@@ -21,10 +18,8 @@ func TestBugEmptyReplicasWaitForKeysThatWitnessesHavePruned(t *testing.T) {
 }
 
 // Likewise, but the replicas have limits too, and get new disks one after the other. The last leader then restarts.
-func TestBugReplicasThatLoseTheirDisksInTurnWaitForKeysThatWitnessesHavePruned(t *testing.T) {
-	if long(t); knownbug.Open(t, "F2244", `^@r.: .*Problem:it is catching up|^waited 1m0s for a change`) {
-		return
-	}
+func TestReplicasThatLoseTheirDisksInTurnFindTheKeysAtWitnessesThatPrune(t *testing.T) {
+	long(t)
 	n := prunedByWitnesses(t, 2)
 	for _, r := range n.replicas {
 		n.wipe(r)
@@ -40,9 +35,9 @@ func TestBugReplicasThatLoseTheirDisksInTurnWaitForKeysThatWitnessesHavePruned(t
 func prunedByWitnesses(t *testing.T, replicas int) *network {
 	n := newNetwork(t, replicas, func(n *network) {
 		n.config.Interval, n.keys, n.unaudited = 100*time.Millisecond, fakebls.NewNetwork(3, 3), true
-		n.ledgers = ledger.Config{Limits: ledger.Limits{Bytes: 20_000}}
+		n.ledgers = ledger.Config{Limits: ledger.Limits{Bytes: 20_000}, LeastAge: 10 * time.Minute}
 		if replicas > 1 {
-			n.config.Ledger = ledger.Config{Limits: ledger.Limits{Bytes: 20_000}, LeastAge: 10 * time.Minute}
+			n.config.Ledger = n.ledgers
 		}
 	})
 	n.publishes(1500, 3*time.Minute)

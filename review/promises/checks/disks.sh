@@ -95,7 +95,7 @@ damaged() {
 damaged-witness() { damaged w3; }
 damaged-replica() { damaged r2; }
 
-keep_little() { printf '\n[keep]\ngb = 0.0001\narchive = "http://archive.invalid"\n' >>"$(config "$1")"; }
+keep_little() { export HALDEN_PRUNE_RECENT=1 && printf '\n[keep]\ngb = 0.0001\narchive = "http://archive.invalid"\n' >>"$(config "$1")"; }
 
 # power-cuts gives a witness and a replica that prune a file system each, and shuts those down at random moments,
 # so that all is lost that was not synced. It needs root, for the loop devices.
