@@ -1,6 +1,6 @@
 # F2820: an old disk that took no write was served as up to date
 
-**Found by** the author of the fix of [F2673](F2673-a-broken-head-leaves-an-old-disks-zone.md), looking for its siblings.
+**Found by** the author of the fix of [F2673](F2673-a-broken-head-leaves-an-old-disks-zone.md), looking for its siblings. A model testing the clients found it too, with Unbound.
 
 **How it showed.** A name was removed. The resolver booted on a backup from before that, and could write no file. BIND had the name again, and `/readyz` said `serving` for as long as the backup was under a minute old.
 

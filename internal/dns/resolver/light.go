@@ -36,7 +36,6 @@ type Light struct {
 // OpenLight is like [Open]. A data folder may serve the two in turn.
 func OpenLight(config Config) (*Light, error) {
 	config.http = lightHTTP()
-	config.store = client.Folder(config.Data)
 	base, err := open(config, func(r *Resolver) error { return r.mirror.clear() })
 	if err != nil {
 		return nil, err
@@ -55,6 +54,7 @@ func (l *Light) Addr() string { return l.base.Addr() }
 func (l *Light) Run(ctx context.Context) error {
 	defer l.base.folder.Close()
 	defer l.base.mirror.close()
+	defer l.base.overflow.close()
 	l.base.config.Log.Info("listening for questions", "address", l.Addr())
 	serving, stopServing := context.WithCancel(ctx)
 	var group errgroup.Group

@@ -57,7 +57,7 @@ type Config struct {
 	Log *slog.Logger
 
 	http  *http.Client // nil for the client's own
-	store client.Store // for the client, in the data folder
+	store client.Store // for the client, in the data folder; nil for a [Light], which has an overflow
 	pages pages.Config // zero but in tests
 }
 
@@ -70,6 +70,8 @@ type Resolver struct {
 	mark   *client.HeldStore // the client's store; nil in a [Light], which acts on every statement that it sees
 	mirror *mirror           // may be nil
 	port   *dnsserver.Port
+
+	overflow *overflow // the client's store in a [Light], and otherwise nil
 
 	current atomic.Pointer[version] // nil until there is one
 	kept    atomic.Pointer[version] // until then, the one that the last process served, if the mirror vouches for it
@@ -125,6 +127,7 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 		if err != nil {
 			r.folder.Close()
 			r.mirror.close()
+			r.overflow.close()
 		}
 	}()
 	if err := disk.Claim(r.folder, config.Roster.Origin, "resolver"); err != nil {
@@ -141,6 +144,12 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 		config.pages.Damaged = pages.Exit(config.Log)
 	}
 	r.pages = pages.Open(r.folder, names, config.pages)
+	if config.store == nil {
+		if r.overflow, err = openOverflow(r.folder, config); err != nil {
+			return nil, err
+		}
+		config.store = r.overflow
+	}
 	if r.client, err = r.openClient(client.Config{
 		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: config.store, MaxAge: config.MaxAge,
 		Log: slog.New(&quiet{Handler: config.Log.Handler()}), HTTP: config.http, Pager: r.pages.Pager,

@@ -1,0 +1,122 @@
+package resolver
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"sync"
+
+	"halden.example/halden/client"
+	"halden.example/halden/internal/store/disk"
+)
+
+// A light resolver stores its mark before each answer from a new statement, so that no restart can take it back.
+// A full disk must not stop that. So what the folder refuses goes to room that was taken beforehand, and is written in place.
+
+const (
+	overflowLog = "overflow"
+	// overflowSize is for the mark and a handover's statement. A roster of twice the pinned one's size comes on top.
+	overflowSize = 128 << 10
+)
+
+// An overflow is a [client.Store] for one process.
+type overflow struct {
+	folder client.Store
+	fsys   *disk.Folder
+	room   *disk.Log // each record is a name, a newline and the data
+	size   int       // of each of its two files
+	log    *slog.Logger
+
+	mu    sync.Mutex
+	held  map[string][]byte // what the room has. It is newer than the folder's
+	used  bool              // this process has tried to put something there
+	empty bool              // the room is known to be there, and empty
+}
+
+// openOverflow takes a room that is damaged for empty. The folder is then as good as an old one.
+func openOverflow(fsys *disk.Folder, config Config) (*overflow, error) {
+	size := overflowSize + 2*len(config.Roster.Bytes())
+	room, records, err := disk.OpenLog(fsys, overflowLog, size)
+	if room == nil {
+		return nil, err
+	}
+	o := &overflow{folder: client.Folder(config.Data), fsys: fsys, room: room, size: size, log: config.Log, held: map[string][]byte{}}
+	for _, record := range records {
+		name, data, _ := bytes.Cut(record, []byte("\n"))
+		o.held[string(name)] = data
+	}
+	if err != nil {
+		clear(o.held)
+	}
+	o.drain() // the first save tries again
+	return o, nil
+}
+
+func (o *overflow) close() {
+	if o != nil {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.room.Close()
+		o.room = nil
+	}
+}
+
+func (o *overflow) Load(name string) ([]byte, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if data, ok := o.held[name]; ok {
+		return data, nil
+	}
+	return o.folder.Load(name)
+}
+
+func (o *overflow) Save(name string, data []byte) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.room == nil {
+		return os.ErrClosed
+	}
+	refusal := o.drain()
+	if len(o.held) == 0 {
+		if refusal = o.folder.Save(name, data); refusal == nil {
+			return nil
+		}
+	}
+	held := maps.Clone(o.held)
+	held[name], o.empty, o.used = data, false, true
+	var records [][]byte
+	for name, data := range held {
+		records = append(records, append([]byte(name+"\n"), data...))
+	}
+	if err := o.room.Rewrite(records...); err != nil {
+		return errors.Join(refusal, err)
+	}
+	if len(o.held) == 0 {
+		o.log.Warn("the data folder takes no file; going on in the room that was set aside", "reason", refusal)
+	}
+	o.held = held
+	return nil
+}
+
+// drain moves what is held to the folder, and empties the room. Until that has worked, all of it stays held.
+func (o *overflow) drain() error {
+	if o.empty {
+		return nil
+	}
+	if free, err := o.fsys.Free(); len(o.held) == 0 && !o.used && err == nil && free < 3*int64(o.size) {
+		return nil // to make the room might take the last from the folder
+	}
+	for name, data := range o.held {
+		if err := o.folder.Save(name, data); err != nil {
+			return err
+		}
+	}
+	if err := o.room.Rewrite(); err != nil {
+		return err
+	}
+	clear(o.held)
+	o.empty = true
+	return nil
+}

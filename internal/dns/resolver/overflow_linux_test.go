@@ -1,0 +1,109 @@
+package resolver
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// smallDisk runs the test again in a process that has a disk of 1 MiB, and returns "". In that process, it returns the disk.
+func smallDisk(t *testing.T) string {
+	const variable = "HALDEN_TEST_SMALL_DISK"
+	if dir := os.Getenv(variable); dir != "" {
+		return dir
+	}
+	run := func(argv ...string) ([]byte, error) {
+		cmd := exec.Command("unshare", append([]string{"-rm", "sh", "-ec", `mount -t tmpfs -o size=1m none "$` + variable + `"; exec "$@"`, "sh"}, argv...)...)
+		cmd.Env = append(os.Environ(), variable+"="+t.TempDir())
+		return cmd.CombinedOutput()
+	}
+	if out, err := run("true"); err != nil {
+		prereq.Missing(t, "this machine gives no mount namespaces: %v: %s", err, out)
+	}
+	if out, err := run(os.Args[0], "-test.run=^"+t.Name()+"$"); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return ""
+}
+
+// fill takes all but so many bytes of a disk.
+func fill(t *testing.T, dir string, spare int64) (filler string) {
+	filler = filepath.Join(dir, "filler")
+	if err := os.WriteFile(filler, make([]byte, 2<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	must(0, os.Truncate(filler, must(os.Stat(filler)).Size()-spare))
+	return filler
+}
+
+// F2823
+func TestALightResolverAnswersOnAFullDiskAndNeverGoesBack(t *testing.T) {
+	dir := smallDisk(t)
+	if dir == "" {
+		return
+	}
+	log := newLog()
+	config := configFor(t, log, log.Serve(t))
+	config.Data = filepath.Join(dir, "data")
+	l := runLight(t, config)
+	l.want(t, "a.", "x")
+	// change has a new name answered, and then restarts, first beside a server that replays its absence.
+	change := func(name string) {
+		honest := testlog.Handler(log.Config())
+		absent := bodyOf(honest, "/answer/0/"+name)
+		log.Publish("add " + name + ". TXT new")
+		l.want(t, name+".", "new")
+		l.stop()
+		lied := config
+		lied.Servers = []string{testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(absent) }))}
+		l = runLight(t, lied)
+		l.want(t, name+".", "SERVFAIL")
+		l.stop()
+		l = runLight(t, config)
+		l.want(t, name+".", "new")
+	}
+	filler := fill(t, dir, 0)
+	change("b")
+	log.HandOver(testnet.Generation(2, 5, 4))
+	log.Publish()
+	change("c")
+	must(0, os.Remove(filler))
+	change("d")
+	change("e")
+
+	// The folder alone has it all again, as another release would read it.
+	l.stop()
+	for _, file := range must(filepath.Glob(filepath.Join(config.Data, overflowLog+".*"))) {
+		must(0, os.Remove(file))
+	}
+	if mark := runLight(t, config).base.client.Mark(); mark.Number != log.Ledger.Head().Number || mark.Roster().Generation != 2 {
+		t.Errorf("the folder's mark is %d", mark.Number)
+	}
+}
+
+func TestALightResolverSetsNoRoomAsideThatItsMarkNeeds(t *testing.T) {
+	dir := smallDisk(t)
+	if dir == "" {
+		return
+	}
+	log := newLog()
+	config := configFor(t, log, log.Serve(t))
+	config.Data = filepath.Join(dir, "data")
+	filler := fill(t, dir, 64<<10)
+	l := runLight(t, config)
+	l.want(t, "a.", "x")
+	must(0, os.Remove(filler))
+	log.Publish("add b. TXT new")
+	l.want(t, "b.", "new")
+	fill(t, dir, 0)
+	log.Publish("add c. TXT new")
+	l.want(t, "c.", "new")
+}
