@@ -143,7 +143,21 @@ func Write[C Witness | Replica](path string, c *C) error {
 	if err := toml.NewEncoder(&text).Encode(c); err != nil {
 		return err
 	}
-	return WritePublic(path, text.Bytes())
+	return WritePublic(path, bytes.Replace(text.Bytes(), fmt.Appendln(nil, "removal_percent =", noRemovals), []byte("removal_percent = 0\n"), 1))
+}
+
+// noRemovals stands for a file's removal_percent of 0. To the gate, 0 is the default.
+const noRemovals = math.SmallestNonzeroFloat64
+
+// Decode is the inverse of [Write]. It checks no setting, and leaves the paths as they are.
+func Decode(text string, whole any) (toml.MetaData, error) {
+	meta, err := toml.Decode(text, whole)
+	if c, ok := whole.(*Replica); ok && c.Policy.RemovalPercent == 0 && slices.ContainsFunc(meta.Keys(), func(key toml.Key) bool {
+		return strings.EqualFold(key.String(), "policy.removal_percent") // the decoder ignores case too
+	}) {
+		c.Policy.RemovalPercent = noRemovals
+	}
+	return meta, err
 }
 
 func read[C any](path string, parse func(text, dir string) (*C, error)) (*C, error) {
@@ -174,16 +188,8 @@ func parseWitness(text, dir string) (*Witness, error) {
 }
 
 func parseReplica(text, dir string) (*Replica, error) {
-	const unsetPercent = -math.MaxFloat64
 	c := &Replica{Interval: time.Second}
-	c.Policy.RemovalPercent = unsetPercent
 	err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.Primary.TLSRoots, &c.HTTPS.Certificate, &c.HTTPS.Key)
-	switch percent := &c.Policy.RemovalPercent; *percent { // to the gate, 0 is the default
-	case unsetPercent:
-		*percent = 0
-	case 0:
-		*percent = math.SmallestNonzeroFloat64
-	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -210,7 +216,7 @@ func parseReplica(text, dir string) (*Replica, error) {
 // parse decodes text into whole, of which n is a part, and checks that part.
 // It makes n's paths, and the further ones given, absolute.
 func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
-	meta, err := toml.Decode(text, whole)
+	meta, err := Decode(text, whole)
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/BurntSushi/toml"
-
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
@@ -179,7 +177,11 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if _, err := io.Copy(io.Discard, export); err != nil {
 		return err
 	}
-	if _, err := toml.NewDecoder(userfile.Decode(bytes.NewReader(files[replicaConfig]))).Decode(&c); err != nil {
+	text, err := io.ReadAll(userfile.Decode(bytes.NewReader(files[replicaConfig])))
+	if err == nil {
+		_, err = config.Decode(string(text), &c)
+	}
+	if err != nil {
 		return err
 	}
 	if _, sure := files[bySetting]; !sure && (c.Key != "authority.key" || c.Token != "token" || c.Roster != "roster") {
@@ -209,7 +211,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 		m.say(`%s is not one of %v. Add it with "halden replica add", unless you have already.`, address, c.Authorities)
 		c.Authorities = append(c.Authorities, address)
 	}
-	err := m.asService("authority", func(dir string) error {
+	err = m.asService("authority", func(dir string) error {
 		// The configuration comes last, so a run that was cut short can be made again with the same key.
 		key, err := os.ReadFile(filepath.Join(dir, "authority.key"))
 		if exists(filepath.Join(dir, replicaConfig)) || !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(key, files["authority.key"]) {

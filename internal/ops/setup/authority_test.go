@@ -82,6 +82,22 @@ func TestAConfigurationInUTF16CanBeExported(t *testing.T) {
 	}
 }
 
+// F2822
+func TestAFurtherReplicaAllowsNoRemovalsIfTheOriginalDoes(t *testing.T) {
+	for _, policy := range []string{"", "[policy]\n  removal_percent = 0\n", "[policy]\n  removal_percent = 2.5\n"} {
+		first, second := replicaMachine(t), Machine{Root: t.TempDir(), Log: io.Discard}
+		original, further := filepath.Join(first.Dir("authority"), replicaConfig), filepath.Join(second.Dir("authority"), replicaConfig)
+		testnet.Must(0, os.WriteFile(original, append(testnet.Must(os.ReadFile(original)), policy...), 0o600))
+		var export bytes.Buffer
+		testnet.Must(0, first.Export(&export))
+		testnet.Must(0, second.Replica(t.Context(), &export, "b.example:7400", ""))
+		text := string(testnet.Must(os.ReadFile(further)))
+		if !strings.Contains(text, policy) || testnet.Must(config.ReadReplica(further)).Policy != testnet.Must(config.ReadReplica(original)).Policy {
+			t.Errorf("for %q, it has %s", policy, text)
+		}
+	}
+}
+
 // F2252
 func TestAWitnessTakesNoPortOfAReplica(t *testing.T) {
 	m, n := replicaMachine(t), config.Node{Listen: ":7401", HTTP: "127.0.0.1:7480"}
