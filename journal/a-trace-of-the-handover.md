@@ -2,6 +2,7 @@
 
 With 2,000 processes, the run `handover` is [late, and does not end](the-ninth-results.md#with-the-recorder). We traced one run at 8ebfa58f.
 **One cause is measured and cut: an approval takes 40 ms of CPU, and took 142. The handover now mostly ends, but as many ticks are late.** [F550](bugs/F550-less-room-on-a-crowded-machine.md) stays open.
+[A second trace](#a-second-trace), at fa524527, found the load that was left unexplained here: the next roster itself, which goes to every witness at once.
 
 The run had the recorder, 32 cores to itself and `perf` at 49 Hz. The host took at most 1% while it was played. The recorder's record was not checked.
 39 of 70 ticks were late, from the 17th on. The p50 was 3,339 ms and the worst 7,718. So the trouble need not begin at 55 s.
@@ -108,3 +109,94 @@ Ticks come first, so **that change is only in the history,** as 7f64aa8c.
 
 An earlier run was on a shared machine, whose host took 49%. All 70 ticks were late, and 3 were published.
 Its check found 95 violations: 71 of time, 20 of durability, 2 of full certificates, 1 of a policy and 1 of coverage. The 8 of durability that we read were replicas that answered 503 for 15 to 45 s.
+
+**The other twelve cannot be read any more.** The check prints only the first eight of each promise, and the record is in no commit and in none of the files that were kept.
+The checker's code at 8ebfa58f narrows them down, since it prints in the order of its checks.
+
+| check, in that order | its verdicts of durability | among the twelve? |
+| --- | --- | --- |
+| the replay, the lab's reads, the recorder's answers | a published statement could not be fetched after the run | no: it would have been among the eight |
+| `checkServing` | 503 for over 15 s, counted anew for each server and path, and after every 15 s; or 404 for a published statement | the eight are of the first kind |
+| pruning, and full disks | | no: the scenario has neither |
+| the followers' certificates | one lies beyond the log that could be fetched | possible |
+| `checkChanges` | a good change refused, a bad one taken, a wrong receipt, a change published twice or altered, or "is lost" | possible |
+
+"Is lost" needs eleven later statements, and the 70 s had three. After them it could also be said of a change with an early receipt that was still waiting when the lab gave up.
+More of the 503s are the likeliest: three replicas that refuse three paths for over 45 s can give 27. That is a guess. **A loss in that run is neither shown nor ruled out.**
+
+## A second trace
+
+A model that wrote none of the code traced two plays of `review/promises/check OUT '^larger/handover@2000$'` at fa524527, and read every violation of both. **None is of safety or durability, and it found no wrong decision.** Nothing was changed, so there is no cost.
+
+| | on 32 cores, otherwise nearly idle | on 16, at first beside a small build |
+| --- | --- | --- |
+| late ticks of 70 | 3, at 58 to 60 s | 56, from 5 s on |
+| p50 and worst, in ms | 647; 3,766 | 3,980; 12,645 |
+| full certificates that came late | 3 | 10 |
+| witnesses left out of four in a row | 0 | 52 |
+| the handover | not before the run ended, at 74 s | statement 78, at 98 s |
+| witnesses' stalls after time 0 | 5,614, up to 3.3 s | 15,666, up to 19 s |
+
+The lab's "21 violations" in the second are 20 of the late ticks, and a line that says that there are more.
+
+### The last load is the roster
+
+At the 1,400th approval the leader offers the next roster to the witnesses, as it does any batch. It has 525 KB, and each witness receives it with half as much parity, forwards its share, checks it and syncs it.
+The simulator plays no approvals in a scenario, so [a patch](a-trace-of-the-handover.patch) adds them, at 27 a second:
+
+    APPROVALS=27 go run ./cmd/halden-lab simulate review/scenarios/handover.json --data DATA --duration 80 --out OUT
+
+| the second that ends at | packets | MB that witnesses send | cores that they use | the handover |
+| --- | --: | --: | --: | --- |
+| 1 to 52 s, the mean | 70,000 | 48 | 7 | waits for approvals |
+| 53 s | 231,000 | 241 | 12 | has 1,404, and waits for the witnesses to fetch the roster |
+| 54 s | **1,358,000** | **1,628** | **58** | the same |
+| 55 s | 163,000 | 119 | 25 | the same |
+| 56 to 58 s | 57,000 to 68,000 | 27 to 48 | 7 | waits for the orders, and is drafted |
+| 59 s | 425,000 | 198 | 32 | is published, and the leader claims again |
+
+| simulated, once each | late ticks of 80 | p50 and worst, in ms | from the threshold to the handover |
+| --- | --: | --- | --: |
+| a core for each witness | 0 | 387; 1,287 | 6 s |
+| `--cores 16` for them all | 0 | 495; 2,104 | 12 s |
+
+**With a core each, the busiest second costs a witness 34 ms and 1 MB, and no tick is late.** One machine is asked for twenty times its usual packets and 58 cores.
+That leaves out the emulator and the shared disk, and the simulator charges 4.2 ms a statement where the processes took 7.7. So even with shared cores it shows only the direction.
+
+### The quiet run
+
+Replicas do not log approvals. Their times come from the order of the commands' output, and from the recorder's tokens, which become safe in the same writes.
+
+| s | what happened |
+| --- | --- |
+| to 53 | Each statement is served within 0.9 s of its stamp, through two deaths of the leader and 500 restarts |
+| 52.3 | 1,723 commands have begun, at most 354 of them repeats, and 50 more begin each second. So the 1,400th approval comes at about 53 s |
+| 54 to 56 | 903 witnesses log a stall, of up to 2.9 s, though no fault falls here. No statement is served from 53.6 to 56.2 s |
+| 58.1 | 100 witnesses start again, as they do every ten seconds. By 62 s, 738 stalls are logged, and two replicas stall for 0.39 s at the same moment |
+| 62.0 | The leader has had no threshold for statement 70 for 1.5 s, and resigns since it "cannot reach the witnesses". Its successor serves that statement 0.6 s later, and no later tick is late |
+| 68.9 and 73.6 | The successor's first and second writes of the orders are safe |
+
+The emulator was 113 ms late at p99 and 30,176 packets met full sockets. Its figures have no times.
+
+- **The three late ticks** are those that the roster's burst and the restarts met together.
+- **The three late full certificates,** 67 to 69, were still open when the leader resigned. A successor must search for such, and it served them 5.2 to 7.8 s after their statements. They were served from then on.
+- **"The record lacks handovers"** is true: the run ended first. The threshold came 20 s before its end. The new leader then had to offer the roster again and have its own orders kept, and each write of those took about 5 s or more.
+  Replicas do not log what a handover waits for, so that it waited for the second write is inferred from the code and the simulation.
+- **The recorder's silence of 3.6 s** began 11.9 s before time 0, in the set-up. During the run none was over 0.45 s, in either play.
+
+The runs with cheaper approvals were late from 41 to 49 s on, and handed over in statements 63 to 79. That fits the same cause, but their records are gone.
+
+### The starved run
+
+The lab's "49% busy" is of the whole machine of 32 cores: 15.7, where the run had 16. The witnesses took 6.5 ms a statement, so at one a second 1,800 need 11.7 cores. They run only when nothing else wants to, and 3,555 approving commands did.
+They logged stalls in every second from 0 to 109. The recorder's median answer from a witness took 100 to 300 ms in most spans of 2 s, against 1 to 7 ms in the quiet run.
+
+- **The late ticks.** A round took 1 to 2.5 s with no change of leader, and longer at the two deaths. The lead moved once without a fault, at 33 s, just after two replicas had stalled for 0.53 s together. It did not pass round.
+- **The ten late full certificates** are 35 to 39, which were open at that move and at the leader's death 2 s later, and 58 to 62, under a steady leader. All came.
+- **The 52 witnesses that were left out** did sign. 41 logged a stall of 2 to 13 s during those statements. The other 11 had logged one in the 10 s before, and a node logs at most one in 10 s.
+- All 646 refusals to sign were of stamps that had grown stale. The backlog of 178 changes drained, and none was lost.
+
+### What is left
+
+The window of a batch follows the witnesses' links, and does not know that they share processors. A slower offer would spare one machine, and delay every batch on separate ones. That was not tried.
+The handover among 2,000 has never been played on separate machines, so that it is on time there rests on the simulator.
