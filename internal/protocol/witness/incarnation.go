@@ -22,7 +22,7 @@ import (
 const (
 	// An announcement asks so many peers in each round of [sampleRetry]. Each new peer costs a key, so it takes
 	// its time unless the witness waits for nothing else.
-	hurriedCalls, calmCalls = 400, 64
+	hurriedCalls, calmCalls = 1000, 64
 	// maxLookups is how many addresses it looks up in a round.
 	maxLookups = 3 * wire.MaxWhere
 )

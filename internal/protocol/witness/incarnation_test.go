@@ -283,11 +283,8 @@ func TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice(t *testing.T) {
 	}
 }
 
-// The folder is set aside, and a copy runs in its place with the same mirror. After a boot the folder is put back.
-func TestBugAFolderThatComesBackAfterItsCopyHasRunSignsTwice(t *testing.T) {
-	if knownbug.Open(t, "F2622", "w0 signs a second statement|w0 should refuse .* signed = true") {
-		return
-	}
+// F2622. The folder is set aside, and a copy runs in its place with the same mirror. After a boot the folder is put back.
+func TestAFolderThatComesBackAfterItsCopyHasRunSitsOut(t *testing.T) {
 	m := newMachine(t)
 	m.shell("mv data aside; cp -a aside data")
 	m.run()

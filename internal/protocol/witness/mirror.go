@@ -57,6 +57,7 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	if ahead {
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
 		r.unsaved = true
+		r.owner.renew() // the folder whose place it has taken may come back after a boot
 	} else if err := log.Rewrite(r.entries()...); err != nil {
 		r.unsaved = true
 		w.noteWrite(mirrorError(err))
