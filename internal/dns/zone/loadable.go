@@ -86,6 +86,11 @@ func CheckForKnot(old, next *snapshot.Snapshot) error {
 		if (has(d.New, dns.TypeMD) || has(d.New, dns.TypeMF)) && (has(d.Added(), dns.TypeMD) || has(d.Added(), dns.TypeMF)) {
 			return fmt.Errorf("%v would have an MD or MF record, and BIND loads no such zone from a file: use MX", d.Name)
 		}
+		for _, rrtype := range []uint16{dns.TypeCDS, dns.TypeCDNSKEY} {
+			if d.Name == apex && !fitsKeys(d.New, rrtype) && fitsKeys(d.Old, rrtype) {
+				return fmt.Errorf("the zone's %v records would name an algorithm that none of its keys has, and BIND loads no such zone from a file: remove them too", dns.Type(rrtype))
+			}
+		}
 		if has(d.New, dns.TypeDNAME) && !has(d.Old, dns.TypeDNAME) {
 			mu.Lock()
 			redirected[d.Name] = true

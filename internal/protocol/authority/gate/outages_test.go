@@ -105,6 +105,22 @@ func TestAnExportWithoutItsGlueIsRefused(t *testing.T) {
 	}
 }
 
+// F2843.
+func TestAnEditLeavesNothingThatItCouldNotAdd(t *testing.T) {
+	t.Parallel()
+	on := testzone.Edit(testzone.New(1), "replace test. NS a.nic.test.", "add test. NS b.nic.test.", "add a.nic.test. A 192.0.2.1", "add b.nic.test. A 192.0.2.1")
+	for _, edits := range []string{"remove a.nic.test.", "remove a.nic.test.\nadd a.nic.test. CNAME x.", "remove a.nic.test.\nremove b.nic.test.\nremove test. NS b.nic.test.\nadd test. NS x."} {
+		wantForcible(t, Policy{}, on, parse(edits), "a.nic.test. would have no address")
+	}
+	wantForcible(t, Policy{}, on, parse("remove a.nic.test.", "remove test. NS a.nic.test."), "")
+	lame := testzone.Edit(on, "remove a.nic.test.", "add c.test. A 192.0.2.1")
+	wantForcible(t, Policy{}, lame, parse("remove c.test."), "")
+
+	keyed := testzone.Edit(on, "add test. DNSKEY 257 3 15 "+strings.Repeat("A", 43)+"=", "add test. CDS 1 15 2 "+strings.Repeat("0", 64))
+	wantForcible(t, Policy{}, keyed, parse("remove test. DNSKEY"), "none of its keys")
+	wantForcible(t, Policy{}, keyed, parse("remove test. DNSKEY", "remove test. CDS"), "")
+}
+
 func TestAFaultThatAZoneHasHoldsUpNothingElse(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ fault, refusal, other, mend string }{
