@@ -157,6 +157,36 @@ func TestARestoreIsNotDeclaredForAnEmptyMountPoint(t *testing.T) {
 	n.refused("not mounted", "witness", "restored", n.as("ann"))
 }
 
+// F2844. The witness has moved to a disk that is mounted over its old folder, and at the declaration that disk is away.
+func TestARestoreThatIsDeclaredUnderAMountPointReachesTheDisk(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 3, "ann", "bob", "cat")
+	ann := n.hosts["ann"]
+	swap := func(away, back string) {
+		n.check(os.Rename(ann.path("data"), ann.path(away)))
+		n.check(os.Rename(ann.path(back), ann.path("data")))
+	}
+	n.awaitSigning("ann")
+	n.stop("ann")
+	n.halden("witness", "export", "ann.record", n.as("ann"))
+	n.check(os.Mkdir(ann.path("volume"), 0o700))
+	swap("beneath", "volume")
+	n.halden("witness", "import", "ann.record", n.as("ann"))
+	n.start("ann")
+	n.awaitSigning("ann")
+	n.stop("ann")
+
+	swap("volume", "beneath")
+	n.halden("witness", "restored", n.as("ann"))
+	swap("beneath", "volume")
+	n.start("ann")
+	n.awaitObstacle("ann", "sitting_out")
+	n.stop("ann")
+	n.halden("witness", "end-sit-out", "--accept-the-risk", n.as("ann"))
+	n.start("ann")
+	n.awaitSigning("ann")
+}
+
 // F2900. The backup has all but the signing record.
 func TestARestoreIsDeclaredForAFolderThatHasLostItsRecord(t *testing.T) {
 	t.Parallel()

@@ -161,7 +161,21 @@ the log has passed all that it could have signed: about 35 s.`,
 			} else if blank {
 				return errors.New("the data folder holds no record of any signature: if the restored data is on a disk that is not mounted, mount it and run this again; otherwise start the witness, which will sit out")
 			}
-			return witness.DeclareRestore(folder)
+			leftOver, err := witness.MayBeLeftOver(folder)
+			if err != nil {
+				return err
+			}
+			if err := witness.DeclareRestore(folder); err != nil || !leftOver {
+				return err
+			}
+			c, err := config.ReadWitness(witnessConfigFile)
+			if err != nil {
+				return err
+			}
+			if err := node.DeclareRestoreBeside(c.Data, folder); err != nil {
+				return fmt.Errorf("this folder will sit out, but a disk that is mounted at %s later would not: if there is one, mount it and run this again: %w", c.Data, err)
+			}
+			return nil
 		})
 }
 

@@ -84,6 +84,9 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	if err := switchMirror(n.folder, mirror, n.env.Log); err != nil {
 		return err
 	}
+	if err := heedRestore(c.Data, n.folder); err != nil {
+		return err
+	}
 	later := &laterRoster{config: &c.Node, log: n.env.Log}
 	defer later.writes.Wait()
 	machine.InOffice = later.keep

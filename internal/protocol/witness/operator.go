@@ -91,6 +91,23 @@ func IsBlank(fsys disk.FS) (bool, error) {
 	return r.SittingOut && neverUsed(r) && !r.Exported, r.log.Close()
 }
 
+// MayBeLeftOver reports whether a folder's record was exported, or has no signature, as may one that lies under a mount point.
+func MayBeLeftOver(fsys disk.FS) (bool, error) {
+	r, err := openRecord(fsys, time.Time{})
+	if r == nil {
+		return false, err
+	}
+	return err == nil && (r.Exported || neverUsed(r)), r.log.Close()
+}
+
+// OweSitOut is [DeclareRestore], but a record that was exported stays so.
+func OweSitOut(fsys disk.FS) error {
+	return amend(fsys, func(r *record) error {
+		r.sitOut()
+		return nil
+	})
+}
+
 // DeclareRestore says that the folder was restored from a backup, and so may
 // have forgotten signatures. The witness will sit out as if its disk were empty.
 func DeclareRestore(fsys disk.FS) error {
