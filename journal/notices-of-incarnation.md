@@ -4,7 +4,7 @@
 Nothing on a disk can show that. The witness asked its peers whether the log had gone on, which is neither proof of a second record nor needed for one.
 
 **The rule.** A record that takes another's place is a new incarnation. It signs nothing until a threshold of the witnesses have its signed notice on disk. Peers show a witness that notice at each start, and a record that it does not name sits out.
-A record is new after a sit-out, after an import, and when it runs without the mirror that it had in this boot. The code is [`incarnation.go`](../internal/protocol/witness/incarnation.go) and [`notices.go`](../internal/protocol/witness/notices.go).
+A record is new after a sit-out, after an import, when its mirror has had to mend it, and when it runs without the mirror that it had in this boot. The code is [`incarnation.go`](../internal/protocol/witness/incarnation.go) and [`notices.go`](../internal/protocol/witness/notices.go).
 
 | question | chosen | not chosen |
 | --- | --- | --- |
@@ -23,4 +23,4 @@ All but the two that are marked as built were only reasoned out.
 
 **What is left.** A notice may reach nobody who is asked later: [F2622](bugs/F2622-earlier-releases-leave-no-notice.md). A snapshot from within one incarnation is not noticed: [F36](bugs/F36-an-old-disk-signs-twice.md). The Spin model has no notices.
 
-**Cost.** One exchange with each peer for each new record, at 160 a second, or at 1,000 if the witness waits for nothing else. Each peer keeps about 100 bytes, and writes its file in the background at most four times a second.
+**Cost.** One exchange with each peer for each new record, at 160 a second, or at 2,500 if the witness waits for nothing else. Each peer keeps about 100 bytes, and writes its file in the background at most four times a second.

@@ -9,6 +9,7 @@
 **Fix.** `record-owner` lists the keys: the one of `keygen`, and each that the witness has since been started with as its next. With any other it sits out.
 
 **Cost.** Next keys that replace the old before the witness has once been started with both cost a sit-out.
+Founders whose keys an earlier release made wait for seven in eight of the witnesses before the log begins, where a threshold used to do. A model testing the operator's tools showed that with 8 of 10.
 
 **Test.** `TestAKeyBesideTheRecordOfAnotherSitsOut`.
 

@@ -4,14 +4,25 @@
 
 **How it shows.** A key runs from a second folder, and signs a statement that nobody sees. It then goes back to its first folder, or its export is imported again. No peer shows a notice, and it signs a rival.
 
-| no notice is shown, because | what was weighed |
-| --- | --- |
-| the second folder or the peers ran an earlier release | To wait for peers that *keep* it: no sit-out would end until 70% had upgraded |
-| the peers that have it lie, have lost their disks, or do not answer. Two thresholds share 2t − n − 1 peers, which is none for 3 of 5 | To tell one peer more: a log that needs the witness would stop |
-| the second folder was a copy that the mirror spared its sit-out, and so gave none | A notice for each such restore: among 2,000 that is 1,400 exchanges before it signs, where a restore now costs none |
+| no notice was shown, because | remedy | outcome |
+| --- | --- | --- |
+| the second folder was a copy that the mirror spared its sit-out, and so gave none | A notice for each folder that the mirror mends | **Kept** |
+| the peers that have it lie, have lost their disks, or do not answer. Two thresholds share 2t − n − 1 peers, which is none for 3 of 5 | To tell one peer more | [Built](../telling-one-peer-more.patch), and not kept. It closes the case of 3 of 5. But with two of the five down, a witness that has moved or was restored then never signs, and the log stands still. It does nothing against liars or lost disks |
+| the second folder or the peers ran an earlier release | To wait for peers that *keep* it | Not built: no sit-out would end until 70% had upgraded |
 
-None of the three was built.
+**Cost.** A witness that is restored within a boot has an exchange with a threshold before it signs. In the simulator, 500 of 2,000 were dead, and others were restored at once, so that the log waited for those. This is when it resumed after their start, in one run each:
 
-**What guards it.** Each peer shows a starting witness the newest certificate that lists it, from at most 3,600 before the peer's own start. An import sits out if the log has gone on.
+| restored | before | asking 400 peers a round | asking 1,000, as now |
+| --: | --: | --: | --: |
+| 300 | 1.4 s | 3.4 s | 2.2 s |
+| 500 | 1.7 s | | 2.5 s |
+| 1,500 | 2.7 s | | 3.8 s |
 
-**Still open.** In those three cases a witness can sign twice, if no certificate shows that its key ran elsewhere. `TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice` and `TestBugAFolderThatComesBackAfterItsCopyHasRunSignsTwice` show the first and the last.
+No covered tick was late. The median witness signs about a second later than before. The slowest took 9 s among 300, and in the larger runs had not signed when they ended after 12 s, where it took 4 to 7 s before: in the run of 500, one still lacked eight answers.
+Each restore costs about 2,000 keys for new peers at either end, which is felt where all witnesses share one machine. That was not measured.
+
+**Test.** `TestAFolderThatComesBackAfterItsCopyHasRunSitsOut` fails without the fix.
+
+**What guards the rest.** Each peer shows a starting witness the newest certificate that lists it, from at most 3,600 before the peer's own start. An import sits out if the log has gone on.
+
+**Still open.** In the last two cases a witness can sign twice, if no certificate shows that its key ran elsewhere. `TestBugASecondImportAmongOtherPeersSignsTwice` and `TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice` show them.

@@ -283,6 +283,29 @@ func TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice(t *testing.T) {
 	}
 }
 
+// Three of five. The first import tells two peers, and the second hears only the other two.
+func TestBugASecondImportAmongOtherPeersSignsTwice(t *testing.T) {
+	if knownbug.Open(t, "F2622", "w0 signs a second statement|w0 should refuse .* signed = true") {
+		return
+	}
+	n := newNetwork(t, 5, 3)
+	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
+	n.Kill(n.nodes[3].name)
+	n.Kill(n.nodes[4].name)
+	file := testnet.Must(Export(w.disk))
+	n.restart(w, n.imported(file))
+	n.Run(5 * time.Second)
+	n.propose(after(head, "a"), w)
+	for _, node := range n.nodes[:3] {
+		n.Kill(node.name)
+	}
+	n.start(n.nodes[3])
+	n.start(n.nodes[4])
+	n.restart(w, n.imported(file))
+	n.Run(5 * time.Second)
+	n.propose(after(head, "b"), w)
+}
+
 // F2622. The folder is set aside, and a copy runs in its place with the same mirror. After a boot the folder is put back.
 func TestAFolderThatComesBackAfterItsCopyHasRunSitsOut(t *testing.T) {
 	m := newMachine(t)

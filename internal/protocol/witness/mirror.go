@@ -11,7 +11,7 @@ import (
 // The mirror is a second copy of the signing record, in a folder that no backup holds: one
 // in the machine's memory, which outlasts the process. Whatever goes into the record goes
 // there next, and only then may a piece leave. So a data folder that is restored while the
-// machine stays up has forgotten nothing that binds the witness.
+// machine stays up has forgotten nothing that binds the witness. It is a new incarnation all the same.
 //
 // The mirror only ever adds to the record. The one sit-out that it spares is that of restored
 // files, and only if its own mark shows that it was not restored with them. Whoever uses the
