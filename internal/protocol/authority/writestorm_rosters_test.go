@@ -60,6 +60,8 @@ type proposal struct {
 	from      *cosign.Roster
 	confirmed bool
 	approved  []string // as has been confirmed
+	contested bool     // a withdrawal or another proposal has been sent since, which may take effect without an answer
+	repeats   int      // since then. Each may begin it anew, without approvals
 	voidedBy  string   // the answer by which it never takes office
 }
 
@@ -97,16 +99,30 @@ func (s *storm) propose(from *cosign.Roster, limit time.Duration) *proposal {
 
 func (s *storm) orderProposal(p *proposal, limit time.Duration) {
 	earlier := slices.DeleteFunc(slices.Clone(s.rosters.proposals), func(other *proposal) bool { return other == p })
+	contest(earlier)
+	p.mayBeginAnew()
 	s.order("propose "+p.name+" as the next", "roster", limit, func(r *replica, done func(error)) { r.ProposeRoster(p.Roster, done) },
 		func(r *replica) bool {
 			h, _, err := r.Handover()
 			return err != nil || h != nil && h.Roster == p.ID() || h == nil && s.mayHaveHandedOver(p)
 		}, func(err error) {
-			if err == nil {
+			if p.mayBeginAnew(); err == nil {
 				p.confirmed = true
 				void(earlier, p.Generation, "another was confirmed in its place")
 			}
 		})
+}
+
+func contest(proposals []*proposal) {
+	for _, p := range proposals {
+		p.contested = true
+	}
+}
+
+func (p *proposal) mayBeginAnew() {
+	if p.contested {
+		p.approved, p.repeats = nil, p.repeats+1
+	}
 }
 
 // mayHaveHandedOver allows for a ledger that is behind the plan.
@@ -118,6 +134,7 @@ func (s *storm) mayHaveHandedOver(p *proposal) bool {
 
 func (s *storm) withdraw(limit time.Duration) {
 	earlier, generation := s.rosters.proposals, uint64(0)
+	contest(earlier)
 	s.order("withdraw the", "roster", limit, func(r *replica, done func(error)) {
 		r.ProposeRoster(nil, func(err error) {
 			if err == nil {
@@ -187,9 +204,9 @@ func (s *storm) probeApprovals(r *replica) {
 		return
 	}
 	p := s.rosters.proposals[len(s.rosters.proposals)-1]
-	before := p.approved
+	before, repeats := p.approved, p.repeats
 	r.CatchUp(func(err error) {
-		if h, _, _ := r.Handover(); err == nil && h != nil && h.Roster == p.ID() {
+		if h, _, _ := r.Handover(); err == nil && h != nil && h.Roster == p.ID() && p.repeats == repeats {
 			if slices.ContainsFunc(before, func(name string) bool { return !slices.Contains(h.Approved, name) }) {
 				s.t.Errorf("%s was approved by %v, and %s lists %v at %s", p.name, before, r.peer, h.Approved, s.Now().Format("04:05.000"))
 			}

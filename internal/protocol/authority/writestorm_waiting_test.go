@@ -80,7 +80,7 @@ func (s *storm) noteWaiting() {
 			c.excuse = "full disks"
 		}
 		if c.dropped = have == 0 && len(running) == len(s.replicas); have > 0 {
-			c.firstHeld, c.lastHeld = cmp.Or(c.firstHeld, top), top
+			c.firstHeld, c.lastHeld = cmp.Or(c.firstHeld, top), max(c.lastHeld, top) // a ledger can go back in a power cut
 		}
 	}
 }
