@@ -15,7 +15,7 @@
 
 To remove repeats by their IDs would have mended only the first story. To drop all later changes to the same names would have undone [F2020](F2020-an-add-without-a-ttl-is-refused-after-a-fail-over.md).
 
-**Cost.** If a leader drops a change and dies before it has judged the rest, those are dropped too. No format changes.
+**Cost.** If a leader dropped a change and died before it had judged the rest, those were dropped too: see [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md). No format changes.
 
 **Tests.** `TestADroppedChangeDoesNotComeBackFromAShorterBacklog`, `TestADroppedChangeDoesNotComeBackUnderALaterLeader` and `TestADroppedChangeDoesNotFollowAnAdoptedDraft`. The rule on gaps comes from reading, and `TestAChangeAfterAGapIsNotInherited` holds it without a network.
 

@@ -2,12 +2,17 @@
 
 **Found by** [a parted storm](../storms-behind-the-losses.md), seed 4001006 at d3044d57. It has not been played with processes.
 
-**How it shows.** Changes had a 202, and the leader died. Its heir dropped one whose token was revoked, and took the rest. The heir died when its plan had reached the third replica, and its feed had not. The other two went on, and one of them had all the changes on disk. None was published. No confirmed change is lost.
+**How it showed.** Changes had a 202, and the leader died. Its heir dropped one whose token was revoked, and took the rest. The heir died when its plan had reached the third replica, and its feed had not. The other two went on, and one of them had all the changes on disk. None was published. No confirmed change is lost.
 
-**Cause.** Since [F2550](F2550-a-dropped-change-comes-back.md), a leader that drops a change says at once that only its own feed counts. That feed may be on no other disk yet. That page names a narrower case as its cost.
+**Cause.** Since [F2550](F2550-a-dropped-change-comes-back.md), a leader that dropped a change said at once that only its own feed counts. That feed might be on no other disk yet, or lack what the leader had yet to judge.
 
-**Not tried.** To say so only once most replicas have stored the feed, and to draft no later change until then.
+**Fix.** [`legacy.go`](../../internal/protocol/authority/legacy.go). A leader that drops a change drafts no later one until it has judged the rest, and most of its set have stored them. Only then does it disown the older feeds.
+Its successor may never meet the dropped change, since a replica forgets that once it is fed the next. So the successor of a leader that had not finished holds back all changes in the same way. Without that rule the dropped change came back, and undid a published one.
 
-**Tests.** `TestBugALeaderThatDropsAChangeAndDiesTakesTheLaterOnesWithIt` is expected to fail. It passes if the feed arrives. The storms have no excuse for this, so a parted one may fail for it.
+**Cost.** After a drop, or two fail-overs in a row, inherited changes wait for one sync at the standbys, and for the examination of any inherited batch ([F1701](F1701-an-inherited-batch-holds-up-every-change.md)). If most disks refuse writes, they wait 3 s more. No format changes.
 
-**Still open.** If two leaders fail in a row, and the second has dropped a waiting change, the changes behind that can be dropped too, though they had a 202. Send them again.
+**Tests.** `TestALeaderThatDropsAChangeAndDiesLeavesTheLaterOnes`, `TestALeaderThatDropsAChangeAndDiesLeavesThoseThatItHasNotJudged` and `TestADroppedChangeDoesNotComeBackAfterALeaderThatNeverHadIt`.
+`TestBugALeaderThatDropsAChangeAndPutsOffAnotherTakesThatWithIt` is expected to fail.
+
+**Still open.** A leader still disowns the older feeds before it has judged them in two cases. The gate lets an inherited change wait, perhaps for one that is held back. Or the leader cannot rule out a rival's changes, as when a replica was away at the last renewal ([F2710](F2710-a-hand-down-outranked-a-renewed-leader.md), [F2800](F2800-a-leader-in-between-hid-a-rivals-draft.md), [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md)).
+If that leader fails too, what it had not judged is dropped, though it had a 202. Send it again. A cure would have the leader feed the standbys what it has yet to judge, which takes a new message. That was not built.

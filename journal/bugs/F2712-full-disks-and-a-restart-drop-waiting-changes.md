@@ -1,13 +1,15 @@
-# F2712: full disks and a restart drop the changes that wait
+# F2712: full disks and a restart dropped the changes that waited
 
 **Found by** a model that judged the storms' excuses, in [the parted storm](../storms-behind-the-losses.md) 4000075 at ec06fc22. It has not been played with processes.
 
-**How it shows.** A change had a 202. Then the disks of all replicas refused writes, a statement was drafted, and all restarted with their disks whole. The change was never published, and no log said so. No confirmed change is lost.
+**How it showed.** A change had a 202. Then the disks of all replicas refused writes, a statement was drafted, and all restarted with their disks whole. The change was never published, and no log said so. No confirmed change is lost.
 
-**Cause.** No disk has a plan with that draft. A new leader takes a draft that no plan knows for a rival's, which may have overtaken what waits, and so inherits nothing (`findBacklogs`).
+**Cause.** No disk had a plan with that draft. A new leader took a statement that no plan knows for a rival's, which may have overtaken what waits, and so inherited nothing.
 
-**Not tried.** To inherit the changes that touch no name of the unplanned statements, as is done for [strays](F2710-a-hand-down-outranked-a-renewed-leader.md).
+**Fix.** [`strays.go`](../../internal/protocol/authority/strays.go). If nothing shows another leader since the newest plan, its feed counts as [stray](F2710-a-hand-down-outranked-a-renewed-leader.md): a change is inherited unless it edits a name that the log has edited since.
+To inherit by names alone was not enough. A rival may have told a sender that its change is gone, or have confirmed a whole zone whose difference lacks that name.
 
-**Test.** `TestBugFullDisksAndARestartDropAChangeThatAllHave` is expected to fail. It passes if the disks take the writes.
+**Cost.** A new leader reads up to 600 statements or 16 MiB. As [the manual](../../docs/zones.md#changes) says, changes are still dropped if the log goes on without their disks: for longer than that, under another ballot, or with a change to their names.
+A rival that has published, but got its orders to no witness, passes for the same leader. Changes to other names than its own are then inherited.
 
-**Still open.** Such changes are dropped, and their senders must send them again after the 404.
+**Tests.** `TestFullDisksAndARestartDropNoChangeThatAllHave`, and `TestAChangeThatTheLogHasOutrunUndoesNoOther`, which fails without either guard.

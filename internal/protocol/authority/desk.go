@@ -82,9 +82,7 @@ func (r *Replica) tendDesk() {
 	if d.settled == 0 && r.gatherHeirloom() {
 		r.judgeHeirloom()
 	}
-	if d.settled != 0 && d.ancestor != r.backlog.Feed && g.term.Stored()+1 >= d.settled {
-		d.ancestor, g.dirty = r.backlog.Feed, true
-	}
+	r.tendLegacy()
 	if d.gate.Wake() {
 		r.again()
 	}
@@ -177,6 +175,9 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	}
 	if d.average = average; r.isWholeZone(&c.Change) {
 		d.turn.served(r.head.Number)
+	}
+	if d.settled == 0 && d.heirloom[0].rival && d.missed != nil {
+		d.missed[c.ID] = c.Surveyed()
 	}
 	r.backlog.Take(c)
 	r.noteTaken(c)

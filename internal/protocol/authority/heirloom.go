@@ -40,7 +40,7 @@ type inheritance struct {
 	trusted         bool        // the orders are those of the newest plan
 	feed            wire.Ballot // of that plan
 	oldest, newFrom uint64      // its [wire.Plan.Oldest] and [wire.Plan.Settled]
-	ancestor        wire.Ballot // see [wire.Plan.Since]
+	disowned        bool        // it leaves only its own feed
 	lodged          uint64      // the last statement that the claim has shown to be stamped
 
 	// unplanned has the changes of adopted drafts that this plan lacks, by ID, each until its turn among the inherited ones.
@@ -48,6 +48,7 @@ type inheritance struct {
 	unplanned map[[16]byte]*intake.Survey
 
 	strays
+	legacy
 
 	heirloom []heirloom // what is left to judge again
 	offerAt  time.Time  // when the first is next offered
@@ -59,6 +60,7 @@ type heirloom struct {
 	wire.Change
 	vetted bool // that leader knew of every refusal in the orders. A deposed one did not
 	stray  bool // see [strays]
+	rival  bool // it may have been taken after a stray one that is judged after it
 }
 
 // heirloomsOf returns the changes of a replica's backlog.
@@ -74,31 +76,29 @@ func (d *desk) heirloomsOf(m *wire.Taken) (all []heirloom) {
 		if d.feed.IsOld() && m.Feed.IsOld() && c.AsOf < d.lodged {
 			continue // the log has gone on without the imported folder
 		}
-		all = append(all, heirloom{c, d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld()), d.isStray(m.Feed)})
+		all = append(all, heirloom{Change: c, vetted: d.trusted && m.Feed == d.feed && (c.Seq != 0 || d.feed.IsOld()), stray: d.isStray(m.Feed)})
 	}
 	return all
 }
 
-// findBacklogs chooses the backlogs to inherit: those of the feeds that the newest plan names, if the log has kept to that plan.
+// findBacklogs chooses the backlogs to inherit: those of the feeds that the newest plan names, if the log has kept to that plan or to its leader.
 func (r *Replica) findBacklogs(f *paxos.Findings) {
 	d, plan := &r.leading.desk, &f.Newest.Plan
-	d.inheritance = inheritance{since: r.now, imports: plan.Unranked, trusted: f.OwnOrders, feed: plan.Feed, oldest: plan.Oldest, newFrom: plan.Settled, ancestor: r.leading.term.Ballot, lodged: f.Lodged}
+	d.inheritance = inheritance{since: r.now, imports: plan.Unranked, trusted: f.OwnOrders, feed: plan.Feed, oldest: plan.Oldest, newFrom: plan.Settled, lodged: f.Lodged}
+	d.disowned, d.ancestor = plan.Since == plan.Feed, r.leading.term.Ballot
 	stamped, imported := r.head, plan.Ballot.IsOld()
 	if l := r.pendingAt(f.Lodged); l != nil {
 		stamped = l.tip
 	}
-	if !isPlanned(stamped, plan) && !(imported && f.Edition.Ballot.IsOld()) {
+	if d.outrun = !isPlanned(stamped, plan) && !(imported && f.Edition.Ballot.IsOld()); d.outrun && !keptItsLeader(f, stamped.Number) {
 		return
 	}
-	// A replica that a renewal has not heard may have a stray feed, which no plan of this leader's could tell from the others.
-	mayStray := !imported && plan.Ballot != plan.Feed && len(plan.Set) < len(f.Orders.Replicas)
-	if d.gathered = (map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}); !imported && !mayStray || d.imports {
-		d.ancestor = plan.Since
-	}
+	d.gathered = map[core.Peer]*wire.Taken{r.env.Self: r.backlog.Whole()}
 	d.backlogs = slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 		return s.Backlog.Size == 0 && s.Peer != r.env.Self || plan.Since.Above(s.Feed.Ballot) || imported && s.Peer != f.Newest.Peer
 	})
 	d.findStrays(plan)
+	d.bequeath(f)
 	for _, s := range f.Standings {
 		if slices.Contains(plan.Set, wire.Member{Name: string(s.Peer), Life: s.Life}) && slices.Contains(f.Orders.Replicas, s.Peer) {
 			d.unbroken = append(d.unbroken, s.Peer)
@@ -139,7 +139,7 @@ func (d *desk) mayUndo(c *intake.Change) bool {
 // hasAllInherited reports whether all that the last leader inherited is published, or in a backlog of its own feed.
 // Whatever else the older feeds have, that leader has gone on without.
 func (d *desk) hasAllInherited() bool {
-	if d.ancestor == d.feed && !d.feed.IsOld() {
+	if d.disowned && !d.feed.IsOld() {
 		return true
 	}
 	found := d.oldest >= d.newFrom
@@ -181,8 +181,11 @@ func (r *Replica) gatherHeirloom() bool {
 			waiting := slices.DeleteFunc(d.heirloomsOf(m), func(h heirloom) bool {
 				return r.hasTaken(h.ID) && d.unplanned[h.ID] == nil && !(h.stray && d.missed[h.ID] != nil)
 			})
+			if d.isStray(m.Feed) {
+				r.findRivals(waiting)
+			}
 			if !d.extendHeirloom(waiting, m.Feed.Above(d.feed)) {
-				r.disown()
+				r.passOver()
 			}
 		}
 	}
@@ -205,14 +208,6 @@ func (d *desk) extendHeirloom(backlog []heirloom, later bool) (whole bool) {
 	whole = !slices.ContainsFunc(backlog[:from], func(h heirloom) bool { return !listed[h.ID] })
 	d.heirloom = append(d.heirloom, slices.DeleteFunc(backlog[from:], func(h heirloom) bool { return listed[h.ID] })...)
 	return whole
-}
-
-// disown leaves the leader's successors only its own feed. Once a later change is published, nothing
-// in the older feeds shows that one was passed over. What version 5 acknowledged must stay to be found.
-func (r *Replica) disown() {
-	if g := r.leading; !g.desk.imports {
-		g.desk.ancestor, g.dirty = r.backlog.Feed, true
-	}
 }
 
 // awaitsBacklogs fetches them. A change that was said to be waiting is at most of the replicas. So once
@@ -248,6 +243,7 @@ func (r *Replica) judgeHeirloom() {
 		if len(d.heirloom) == 0 {
 			d.settled, d.unplanned, d.strays, g.dirty = r.backlog.Fed+1, nil, strays{}, true
 			r.backlog.Settle()
+			d.settledAt = r.now
 			return
 		}
 		c, vetted := &intake.Change{Change: d.heirloom[0].Change}, d.heirloom[0].vetted || d.heirloom[0].Promised
@@ -260,7 +256,7 @@ func (r *Replica) judgeHeirloom() {
 			}
 			d.nextHeirloom()
 		case (gated{r}).Decided(c) || r.obstacleTo(c, vetted) != nil || d.binding(c) != nil && !vetted:
-			r.disown()
+			r.passOver()
 			d.nextHeirloom()
 		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
 			if !r.isLost(c.Stored, inheritFor) {
@@ -291,7 +287,7 @@ func (d *desk) nextHeirloom() {
 func (r *Replica) dropHeirloom(because string) {
 	d := &r.leading.desk
 	r.env.Log.Error("a waiting change is dropped, because "+because+": submit it again", "id", hex.EncodeToString(d.heirloom[0].ID[:]))
-	r.disown()
+	r.passOver()
 	d.nextHeirloom()
 }
 
@@ -303,7 +299,11 @@ type putOff struct {
 
 // putOffHeirloom bounds a wait that holds up all changes. The time does not count while earlier ones are on their way, which it may be waiting for.
 func (r *Replica) putOffHeirloom(reason error) {
-	p, head := &r.leading.desk.putOff, r.head.Number
+	d := &r.leading.desk
+	if reason != gate.ErrNotAllowed && d.withholds(r.backlog.Fed) {
+		r.disown()
+	}
+	p, head := &d.putOff, r.head.Number
 	switch {
 	case reason == gate.ErrNotAllowed:
 		r.dropHeirloom(reason.Error())

@@ -147,9 +147,10 @@ func (r *Replica) firstDraftAt() time.Time {
 	return r.now.Add(trip + judging)
 }
 
-// queue returns the changes that no statement has taken.
+// queue returns the changes that the leader's next statements may take.
 func (r *Replica) queue() intake.Queue {
 	q := intake.Queue{Changes: r.backlog.Waiting(), Load: r.blobs.get}
+	q.Changes = slices.DeleteFunc(q.Changes, func(c *intake.Change) bool { return r.leading.desk.withholds(c.Seq) })
 	// The gate has verified the zone after each change, and no other that their order could give.
 	q.InOrder = !r.config.Policy.Off && (zone.SealsOf(r.top().Snapshot).Any() || q.Signs())
 	return q

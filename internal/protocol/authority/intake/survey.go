@@ -86,9 +86,10 @@ func SurveysOf(lists [][]byte) map[[16]byte]*Survey {
 }
 
 // Meets reports whether the order of c and another change matters to some name. If c is a batch, it must have its survey.
-func (c *Change) Meets(other *Survey) bool {
-	return Queue{}.survey(c).meets(other)
-}
+func (c *Change) Meets(other *Survey) bool { return c.Surveyed().meets(other) }
+
+// Surveyed returns what c touches. If c is a batch, it must have its survey.
+func (c *Change) Surveyed() *Survey { return Queue{}.survey(c) }
 
 func (q Queue) survey(c *Change) *Survey {
 	if c.Survey == nil {
