@@ -12,7 +12,7 @@
 //
 //	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
 //	desk.go       the leader's gate takes it, or refusals.go remembers why not, with standin.go; turn.go gets a whole zone in
-//	heirloom.go   a new leader judges it again if it was waiting, and strays.go if that was beyond a cut
+//	heirloom.go   a new leader judges it again if it was waiting, and strays.go if that was beyond a cut; legacy.go is for when that leader fails too
 //	secured.go    it is said to be waiting once most replicas have saved it
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
@@ -166,6 +166,8 @@ type Replica struct {
 	held      atomic.Uint64             // see [Replica.Held]
 	serving   tenure                    // see [Replica.Serving]
 	current   tenure                    // see [Replica.Current]
+	vigil     *core.Vigil               // ends both if the machine is suspended
+	wokeAt    time.Time                 // no word from before this counts
 	published atomic.Uint64             // known, for other threads
 	bearers   atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
 	counters  Counters                  // for the status; no decision reads them
@@ -188,7 +190,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	c.Ledger.Recall = recall(c.Interval, c.Ledger.Limits)
 	paced := pacer.New(env)
 	env.Net = paced.Net()
-	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env)}
+	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env), vigil: core.NewVigil(env.Clock)}
 	r.resignation.onsets = make([]onset, len(merits))
 	r.dnssec.watch.Check = c.Check
 	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
@@ -347,6 +349,8 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 		r.onPledged(from, m)
 	case *wire.Outbid:
 		r.onOutbid(from, m.Warrant)
+	case *wire.Forgot:
+		r.noteForgetful(from)
 	}
 	g := r.leading
 	if g == nil {
@@ -383,6 +387,7 @@ func (r *Replica) Wake() time.Time {
 }
 
 func (r *Replica) step() {
+	r.vigil.Woke(r.endLeases)
 	r.due(r.root.Wake())
 	r.due(r.directory.Wake())
 	r.due(r.fetcher.Wake())

@@ -36,6 +36,7 @@ const (
 type candidacy struct {
 	highest    wire.Ballot // that it has seen
 	promisedAt time.Time   // when it last promised another's claim
+	outrun     wire.Ballot // the last claim under which it has led, and met a certificate of another's statement
 	defeats    int         // how often it has lately been outbid
 	defeatAt   time.Time
 	notBefore  time.Time // it does not claim before this
@@ -194,7 +195,7 @@ func (r *Replica) mayHandDown() bool {
 		running += rank(m == r.member() || inTouch && n.Life == m.Life && !silent)
 	}
 	return len(s.plan.Set) > 1 && slices.Contains(s.plan.Set, r.member()) && paxos.IsMost(running, len(s.plan.Set)) &&
-		r.candidacy.highest.Claim() == s.plan.Ballot.Claim() && s.plan.Ballot.Generation == r.head.Roster.Generation
+		r.candidacy.highest.Claim() == s.plan.Ballot.Claim() && r.candidacy.outrun != s.plan.Ballot.Claim() && s.plan.Ballot.Generation == r.head.Roster.Generation
 }
 
 func (r *Replica) member() wire.Member {

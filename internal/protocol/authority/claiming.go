@@ -3,6 +3,8 @@ package authority
 import (
 	"bytes"
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +42,7 @@ type claiming struct {
 	doneAt    time.Time // since when only the replicas or the calm have been waited for; or zero
 	friendly  bool      // the next key has sealed the orders that it has found
 	labels    map[*wire.Label]*reading
+	forgetful map[int]bool // the witnesses that have said so
 	carrying
 }
 
@@ -63,7 +66,7 @@ func (r *Replica) beginClaim() {
 			candidates = append(candidates, n.Member())
 		}
 	}
-	r.claim = &claiming{Claim: paxos.NewClaim(b, renews, roster, candidates, s.plan.Edition.Recall, r.now), labels: map[*wire.Label]*reading{}}
+	r.claim = &claiming{Claim: paxos.NewClaim(b, renews, roster, candidates, s.plan.Edition.Recall, r.now), labels: map[*wire.Label]*reading{}, forgetful: map[int]bool{}}
 	r.claim.question = wire.Claim{Ballot: b, Renews: renews}
 	r.env.Log.Info("this replica claims the lead", "ballot", b, "renews", renews != wire.Ballot{})
 }
@@ -99,6 +102,7 @@ func (r *Replica) tendClaim() {
 		r.promise(r.standby.Claimed(c.Ballot, c.Renews))
 		r.askWitnesses(c)
 		r.sendCouriers(c)
+		r.blameForgetful(c)
 	}
 	r.summon(c)
 	if r.now.Before(c.resolveAt) {
@@ -110,6 +114,25 @@ func (r *Replica) tendClaim() {
 	if f := r.resolve(c); f != nil {
 		r.claim = nil
 		r.takeOver(c, f)
+	}
+}
+
+func (r *Replica) noteForgetful(from core.Peer) {
+	if c := r.claim; c != nil && !c.IsHandDown() {
+		if i, listed := c.Roster.Index(string(from)); listed {
+			c.forgetful[i] = true
+		}
+	}
+}
+
+// blameForgetful says so if the claim lacks only witnesses that no replica can readmit before it leads.
+func (r *Replica) blameForgetful(c *claiming) {
+	if r.leading != nil || r.now.Sub(c.Began) < carryAfter {
+		return
+	}
+	maps.DeleteFunc(c.forgetful, func(i int, _ bool) bool { return c.Answered.Has(i) })
+	if short := c.Roster.Threshold - c.Answered.Count(); short > 0 && len(c.forgetful) >= short {
+		r.complain(fmt.Sprintf(`no replica can lead, because %d witnesses are forgetful, and too few others answer: bring back any that are down, or else see "halden witness end-sit-out"`, len(c.forgetful)))
 	}
 }
 

@@ -184,3 +184,22 @@ func TestTwoBlindReplicasLetInTheOneThatReachesAll(t *testing.T) {
 		n.recovers()
 	}
 }
+
+// F2803: one replica is dead, and the leader reaches no witness. The third reaches too few for a threshold, but enough to go on by couriers.
+func TestABlindLeaderGivesWayToOneThatNeedsCouriers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		n := newSeeded(t, seed+1, 3)
+		blind, other := n.leader(), n.followers()[0]
+		n.kill(n.followers()[1])
+		n.Run(time.Duration(seed) * time.Second)
+		cut := func(a, b core.Peer) bool {
+			return a == blind.peer && !b.IsReplica() || a == other.peer && n.seated(b, 3, 7)
+		}
+		n.drop = func(from, to core.Peer, _ wire.Message) bool { return cut(from, to) || cut(to, from) }
+		n.publishes(3, 20*time.Second)
+		n.publishes(28, 30*time.Second)
+		n.drop = nil
+		n.recovers()
+	}
+}

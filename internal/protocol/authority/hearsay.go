@@ -60,7 +60,7 @@ func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
 	}
 	r.catchup.Offer(c.Number, from)
 	if r.poll.saw(r.now, c); l == nil {
-		r.stepDown("another leader has published")
+		r.yieldToCertificate()
 	}
 	switch r.keep(c); {
 	case r.leading != nil:
@@ -81,7 +81,7 @@ func (r *Replica) premature(c *cosign.Certificate) bool {
 		return false
 	}
 	if c.Roster().ID() != r.head.Roster.ID() || r.pendingFor(c.Checkpoint) == nil {
-		r.stepDown("another leader has published")
+		r.yieldToCertificate()
 	}
 	if r.seeks() {
 		r.stopServing()
@@ -93,6 +93,14 @@ func (r *Replica) premature(c *cosign.Certificate) bool {
 		r.again()
 	}
 	return true
+}
+
+// yieldToCertificate ends the lead for one of a statement that the chain lacks. A hand-down asks no witness, and so would only find that chain again.
+func (r *Replica) yieldToCertificate() {
+	if g := r.leading; g != nil {
+		r.candidacy.outrun = g.term.Ballot.Claim()
+		r.stepDown("another leader has published")
+	}
 }
 
 // safeHead returns the last statement in the ledger that may be shown.

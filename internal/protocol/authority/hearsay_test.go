@@ -143,3 +143,34 @@ func TestAClaimantFetchesACertifiedStatementThatOnlyItsHiddenPlanHas(t *testing.
 	n.drop = nil
 	n.await(20*time.Second, "the first leader to go on", func() bool { return first.head() > number })
 }
+
+// F2802: somebody with the key has a rival of the leader's draft certified, under no ballot. Every plan has the draft.
+func TestReplicasGoOnFromACertifiedRivalOfTheirDraft(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+	n.untilPhase(700 * time.Millisecond)
+	leader := n.leader()
+	rival := testnet.Must(leader.Ledger().Head().Next(nil, nil, nil))
+	n.silenceWitnesses()
+	n.offer(leader, n.change("a"))
+	n.untilPhase(300 * time.Millisecond)
+
+	stamp := &cosign.Stamp{Checkpoint: rival.Checkpoint, Statement: cosign.LeafHash(rival.Bytes), Roster: n.keys.Roster.ID(), Time: n.Now().UnixMilli()}
+	copy(stamp.Signature[:], n.stolenSignature(n.keys.Roster, stamp.Signed()))
+	var all []cosign.Signature
+	for _, w := range n.keys.Roster.Witnesses {
+		all = append(all, fakebls.SignerOf(w).Sign(stamp.Message()))
+	}
+	aggregate := cosign.Aggregate{Signers: cosign.Set(nil).Complement(len(all)), Signature: testnet.Must(n.crypto().Add(all))}
+	certificate := n.keys.Authority.Certify(n.keys.Roster, stamp, aggregate).Bytes()
+	for i := range n.keys.Roster.Witnesses {
+		w := core.Witness(n.keys.Roster, i)
+		for _, m := range []wire.Message{&wire.Proposal{Stamp: *stamp, Statement: rival.Bytes}, &wire.Published{Certificate: certificate, Hold: true}} {
+			n.witnesses[w].Receive(leader.peer, m)
+			n.Wake(w)
+			n.Run(10 * time.Millisecond)
+		}
+	}
+	n.drop = nil
+	n.publishes(4, 10*time.Second)
+	n.recovers()
+}

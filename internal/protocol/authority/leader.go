@@ -16,7 +16,7 @@ type leader struct {
 	term      *paxos.Term
 	refused   bool      // replicas have refused the term's ballot, and no leader has come of that
 	refusedAt time.Time // when one first did; or zero
-	strays    uint64    // no refusal or withdrawal is told before this statement is published
+	strays    uint64    // no refusal, proposal or withdrawal is told before this statement is published
 
 	inherited uint64 // the last statement that an earlier leader drafted
 	given     uint64 // the last of which a certificate may have left the authority

@@ -137,6 +137,8 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 	case *orders.Propose:
 		if d.file = e.Roster != present; r.blobs.get(e.File) == nil && d.file {
 			return false, errWaiting
+		} else if d.file {
+			d.after = r.leading.strays // it ends any other proposal, as a withdrawal does
 		}
 		return e.Roster == present, r.admitsProposal(e.From, e.Roster)
 	case *orders.Withdraw:

@@ -196,9 +196,25 @@ func (r *Replica) strangerLeads() bool {
 		min(r.now.Sub(r.siege.friendAt), r.now.Sub(r.standby.ledUntil)) > strangerAfter
 }
 
+const allOutbid = `every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key, so change it`
+
+// considerSurrender is for a leader whose renewals are all outbid. It takes the orders for a change of the key only while all the
+// replicas can vouch for its lead, since no witness does. Otherwise those take a siege, which none begins while it leads.
+func (r *Replica) considerSurrender() {
+	if r.poll.ballots < 2*siegeBallots || r.stalledFor() < strangerAfter || r.now.Sub(r.leading.term.Began) < strangerAfter || r.now.Sub(r.candidacy.defeatAt) > strangerAfter {
+		return
+	}
+	if r.complain(allOutbid); r.hasNextKey() && !r.Current() && r.approvedNext() == nil {
+		r.stepDown("every renewal is outbid")
+	}
+}
+
 // tendSiege is one of the chores.
 func (r *Replica) tendSiege() {
 	s := &r.siege
+	if r.leading != nil {
+		r.considerSurrender()
+	}
 	if r.now.Sub(r.poll.answeredAt) > 2*pollEvery && !r.Besieged() {
 		s.friendAt = r.now // it cannot tell
 	}
@@ -209,7 +225,7 @@ func (r *Replica) tendSiege() {
 		!slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led })
 	s.outbid = besieged && outbid && r.hasMajority()
 	if s.besieged.Store(besieged); besieged && outbid && r.now.After(r.complaints.until.Add(-complaintLasts/2)) { // any other problem is more telling
-		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key, so change it`)
+		r.complain(allOutbid)
 	}
 	if s.petition != nil && !r.now.Before(s.sendAt) {
 		s.sendAt = r.now.Add(petitionEvery)

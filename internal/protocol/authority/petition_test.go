@@ -196,3 +196,39 @@ func TestReplicasThatWereRemovedWhileTheyWereDownAreNotBesieged(t *testing.T) {
 		}
 	}
 }
+
+// F2805: the thief comes while a replica leads, which then keeps the lead through one failed renewal after another.
+func TestTheKeyChangesWhileALeaderOutlastsAThief(t *testing.T) {
+	prereq.Long(t)
+	for name, restarts := range map[string]bool{"no replica restarts": false, "a standby restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
+			n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
+			next, r, standby := n.successor(key), n.leader(), n.followers()[0]
+			n.must(n.addToken("alice"))
+			n.startEscrowThief(&escrowThief{every: 20 * time.Millisecond})
+			if n.Run(20 * time.Second); !r.Leads() || r.Besieged() {
+				t.Fatal("it has not kept the lead")
+			}
+			if problem := r.Status().Problem; !strings.Contains(problem, "outbid") {
+				t.Errorf("its problem is %q", problem)
+			}
+			if restarts {
+				n.kill(standby)
+				n.start(standby)
+				n.Run(10 * time.Second)
+			}
+			n.petition(r, next.Roster)
+			n.startWitness(next, 3)
+			n.startWitness(next, 4)
+			for i := range 3 {
+				n.await(time.Minute, "an approval", func() bool { // as in package writeapi
+					n.Run(time.Second)
+					return (r.Besieged() || n.call(r, r.CatchUp) == nil) && inEffect(n.approve(r, i, i, next.Roster)) == nil
+				})
+			}
+			n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+			n.keepsTokensWithTheNewKeyAlone(next, "alice")
+		})
+	}
+}

@@ -89,6 +89,9 @@ func honestAnswers(witnesses, threshold int) int {
 
 func (p *poll) answers() int { return max(len(p.offsets), p.earlier) }
 
+// overAQuarter reports whether so many answers show enough witnesses to hold a certificate.
+func (p *poll) overAQuarter(answers int) bool { return 4*answers > len(p.silent)+len(p.offsets) }
+
 // stuck reports whether the leader, whoever it is, is kept waiting by the witnesses.
 func (r *Replica) stuck() bool {
 	return r.stalledFor() > 500*time.Millisecond || r.claim != nil && !r.claim.IsHandDown() && r.now.Sub(r.claim.Began) > overdueAfter ||
@@ -170,7 +173,7 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	}
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
 	slices.Sort(all)
-	if p.offset = all[len(all)/2]; 4*len(p.offsets) > len(all) {
+	if p.offset = all[len(all)/2]; p.overAQuarter(len(p.offsets)) {
 		p.answeredAt = p.sentAt
 	}
 	return true

@@ -92,6 +92,9 @@ func answering(c contest) edge {
 	if own < enough/2 {
 		e.after = pollEvery + 2*choresEvery
 	}
+	if !e.better && heldUp && !c.poll.overAQuarter(own) && c.poll.overAQuarter(c.other.Answers) && c.other.Answers >= own+2 {
+		return edge{better: true, after: 3 * time.Second} // the other can go on by couriers
+	}
 	return e
 }
 

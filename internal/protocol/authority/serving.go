@@ -28,7 +28,7 @@ func (r *Replica) Held() uint64 { return r.held.Load() }
 
 // Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
 // last [lease]. It is safe for concurrent use.
-func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
+func (r *Replica) Serving() bool { return !r.vigil.Slept() && r.serving.holds(r.env.Clock) }
 
 // Current reports whether the replica may give its head as the newest, and deny what lies past it: it is
 // serving, and a [lease] ago no later certificate had left the authority. It is safe for concurrent use.
@@ -115,6 +115,14 @@ func (r *Replica) stopServing() {
 	r.current.end()
 }
 
+// endLeases is for when the machine has been suspended. By the steady clock, all that it heard before still seems recent.
+func (r *Replica) endLeases() {
+	r.wokeAt = r.env.Clock.Now()
+	r.serving.end()
+	r.current.end()
+	r.peers.Hurry()
+}
+
 // leadersWord returns what the leader has last said, and a time since which it has said that. Both are zero if there is none.
 func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 	if g := r.leading; g != nil {
@@ -129,7 +137,7 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 	}
 	s := &r.standby
 	// One that serves goes on through a change of leader. Any other may have orders from long ago, until it has that leader's plan.
-	if n, _ := r.peers.Last(s.leader); s.followed && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.plan.Ballot)) {
+	if n, _ := r.peers.Last(s.leader); s.followed && n.AsOf.After(r.wokeAt) && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.plan.Ballot)) {
 		return n.Keepalive, n.AsOf
 	}
 	return wire.Keepalive{}, time.Time{}
@@ -138,7 +146,12 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 // ownWord returns a leader's part of a keepalive.
 func (r *Replica) ownWord() wire.Keepalive {
 	g := r.leading
-	age := func(t time.Time) time.Duration { return min(max(r.now.Sub(t), 0), time.Hour) }
+	age := func(t time.Time) time.Duration {
+		if t.Before(r.wokeAt) {
+			return time.Hour
+		}
+		return min(max(r.now.Sub(t), 0), time.Hour)
+	}
 	if r.head.Number < r.known { // an earlier leader may have served that
 		return wire.Keepalive{Leads: g.term.Ballot, Backed: time.Hour, Checked: time.Hour}
 	}

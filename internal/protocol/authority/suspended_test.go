@@ -1,0 +1,40 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+)
+
+// F2801: the steady clock of a suspended machine stands still. The others go on meanwhile, and it hears nobody when it wakes.
+func TestAReplicaThatWasSuspendedDoesNotGiveItsOldHead(t *testing.T) {
+	for name, choose := range map[string]func(*network) *replica{"the leader": (*network).leader, "a standby": func(n *network) *replica { return n.followers()[0] }} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			r, since := choose(n), n.Now()
+			r.paused = true
+			n.cut(r)
+			n.publishes(5, 10*time.Second)
+			r.suspended, r.inbox = n.Now().Sub(since), nil
+			if r.Serving() {
+				t.Error("it serves before its first step")
+			}
+			n.resume(r)
+			for range 300 {
+				if n.Run(10 * time.Millisecond); r.Serving() {
+					t.Fatalf("it serves statement %d, and the log is at %d", r.head(), n.head())
+				}
+			}
+			n.drop = nil
+			n.recovers()
+		})
+	}
+}
+
+func TestADateThatIsSetForwardEndsALeaseOnlyForAMoment(t *testing.T) {
+	n := newNetwork(t, 3)
+	for _, r := range n.replicas {
+		r.skew += 100 * time.Millisecond
+		n.Run(10 * time.Millisecond)
+		n.await(700*time.Millisecond, "it to be current", r.Current)
+	}
+}
