@@ -157,6 +157,7 @@ type Replica struct {
 	evidence  evidence                  // against this authority; only what has been verified
 	keys      []*signer                 // Key, and NextKey if there is one
 	dnssec    dnssec                    // the zone's signatures
+	dated     dating                    // see [Replica.knowsDate]
 	version   directory.Switch          // of the protocol
 	others    []core.Peer               // the other replicas, as of the last chores
 	budget    *budget.Budget            // what each peer may still ask
@@ -192,7 +193,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	env.Net = paced.Net()
 	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env), vigil: core.NewVigil(env.Clock)}
 	r.resignation.onsets = make([]onset, len(merits))
-	r.dnssec.watch.Check = c.Check
+	r.dnssec.watch.Check, r.dated = c.Check, dating{r.now, env.Clock.Wall()}
 	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {

@@ -83,7 +83,7 @@ func (r *Replica) tendDesk() {
 		r.judgeHeirloom()
 	}
 	r.tendLegacy()
-	if d.gate.Wake() {
+	if r.wakeGate() {
 		r.again()
 	}
 }

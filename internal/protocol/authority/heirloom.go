@@ -274,7 +274,7 @@ func (r *Replica) judgeHeirloom() {
 		default:
 			d.offerAt = r.now.Add(choresEvery)
 			d.gate.Offer(&intake.Change{Change: intake.AsSent(c.Change)})
-			d.gate.Wake()
+			r.wakeGate()
 		}
 	}
 	r.again()
