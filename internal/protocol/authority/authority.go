@@ -13,6 +13,7 @@
 //	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
 //	desk.go       the leader's gate takes it, or refusals.go remembers why not, with standin.go; turn.go gets a whole zone in
 //	heirloom.go   a new leader judges it again if it was waiting, and strays.go if that was beyond a cut; legacy.go is for when that leader fails too
+//	date.go       the gate waits while the date is in doubt
 //	secured.go    it is said to be waiting once most replicas have saved it
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick

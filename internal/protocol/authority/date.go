@@ -20,9 +20,10 @@ const (
 type dating struct{ steady, wall time.Time }
 
 // knowsDate reports whether the date has not been set since a certificate agreed with it, and the witnesses do not find it wrong.
+// No certificate can come before the first zone has been judged.
 func (r *Replica) knowsDate() bool {
 	wall := r.env.Clock.Wall()
-	if wasSet := (wall.Sub(r.dated.wall) - r.now.Sub(r.dated.steady)).Abs() > dateTolerance; wasSet && !r.headIsOf(wall) {
+	if wasSet := (wall.Sub(r.dated.wall) - r.now.Sub(r.dated.steady)).Abs() > dateTolerance; wasSet && r.head.Number > 0 && !r.headIsOf(wall) {
 		return false
 	} else if wasSet {
 		r.dated = dating{r.now, wall}
