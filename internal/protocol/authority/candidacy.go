@@ -259,10 +259,13 @@ func (r *Replica) mayHaveRival() bool {
 	return r.candidacy.highest.Above(r.standby.Promised) && (!r.hasMajority() || slices.ContainsFunc(r.inTouch(), promised))
 }
 
-// setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip.
+// setIsSilent reports whether most of the leader's set have not answered for so long, and a round trip, or answer too late for a lease.
 func (r *Replica) setIsSilent(limit time.Duration) bool {
 	g, limit := r.leading, limit+r.quorumTrip()+r.patience()
-	return !r.hasStalled() && r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool { return r.now.Sub(c.HeardAt) < limit })
+	return !r.hasStalled() && r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool {
+		n, _ := r.peers.Last(c.Peer)
+		return r.now.Sub(c.HeardAt) < limit && !n.IsTooFar()
+	})
 }
 
 // setIsOutdated reports whether the set lacks a process that follows the leader, or has a replica that is no longer listed.

@@ -215,7 +215,7 @@ func (r *Replica) tendSiege() {
 	if r.leading != nil {
 		r.considerSurrender()
 	}
-	if r.now.Sub(r.poll.answeredAt) > 2*pollEvery && !r.Besieged() {
+	if !r.poll.isAnswered(r.now) && !r.Besieged() {
 		s.friendAt = r.now // it cannot tell
 	}
 	// A minority may just be cut off from a leader, unless the log stands still.

@@ -17,6 +17,8 @@ const (
 	pollEvery = time.Second
 	// watchEvery is the pace while the replica waits to see whether the log moves without it.
 	watchEvery = 300 * time.Millisecond
+	// The answers to so many polls that have ended with too few are still counted, to learn how long one must last.
+	maxLapsed = 4
 )
 
 // A poll asks a sample of witnesses for the time, while there is reason to wonder
@@ -47,6 +49,36 @@ type findings struct {
 	ballots    int       // how many the replica has seen since
 	movedAt    time.Time // when the replica last learned of a new certificate, or of another's claim
 	answeredAt time.Time // when the last poll was sent that over a quarter have answered: one is honest, and fewer could hold no certificate
+
+	trip   time.Duration // the least that has taken since it last outlasted a poll; or 0
+	lapsed []lapsedPoll  // oldest first
+}
+
+type lapsedPoll struct {
+	nonce  uint64
+	sentAt time.Time
+	silent []core.Peer
+	size   int
+}
+
+// period returns how long a poll lasts.
+func (p *findings) period() time.Duration { return max(pollEvery, p.trip*3/2) }
+
+// isAnswered reports whether one of the last two polls has been.
+func (p *findings) isAnswered(now time.Time) bool {
+	return now.Sub(p.answeredAt) <= p.period()+max(pollEvery, p.trip)
+}
+
+// hearLate takes an answer to a poll that has ended. Liars alone are too few to slow the polls down.
+func (p *findings) hearLate(from core.Peer, nonce uint64, now time.Time) {
+	i := slices.IndexFunc(p.lapsed, func(l lapsedPoll) bool { return l.nonce == nonce })
+	if i < 0 {
+		return
+	}
+	l := &p.lapsed[i]
+	if l.silent = slices.DeleteFunc(l.silent, func(w core.Peer) bool { return w == from }); 4*len(l.silent) < 3*l.size {
+		p.trip, p.lapsed = min(now.Sub(l.sentAt), maxLapsed*pollEvery), nil
+	}
 }
 
 func (p *findings) moved(now time.Time) {
@@ -73,7 +105,7 @@ func (p *findings) published(now time.Time, head *ledger.Tip, wall time.Time) {
 
 // stillFor returns for how long the witnesses have shown nothing new.
 func (p *findings) stillFor(now time.Time) time.Duration {
-	if now.Sub(p.answeredAt) > 2*pollEvery {
+	if !p.isAnswered(now) {
 		return 0
 	}
 	return p.answeredAt.Sub(p.movedAt)
@@ -106,7 +138,7 @@ func (r *Replica) pollWitnesses() {
 	watches := (r.claim == nil || r.claim.IsHandDown()) && (!r.led() || r.leading != nil && r.lacksSet())
 	// A leader whose statement is overdue may have turned slow since its last poll.
 	hurries := watches && len(p.offsets) >= p.enough/2 || r.leading != nil && r.stuck() && len(p.offsets) >= p.enough && p.reach < watchEvery
-	if age := r.now.Sub(p.sentAt); age < pollEvery && (!hurries || age < watchEvery) {
+	if age := r.now.Sub(p.sentAt); age < p.period() && (!hurries || age < watchEvery) {
 		return
 	}
 	wrong := p.offset.Abs() > clockTolerance
@@ -121,6 +153,8 @@ func (r *Replica) pollWitnesses() {
 	}
 	if !p.sentAt.IsZero() && p.answeredAt != p.sentAt {
 		p.moved(r.now.Add(pollEvery)) // after an outage, a leader gets the time to make a stamp
+		p.trip = 0
+		p.lapsed = append(p.lapsed[max(0, len(p.lapsed)+1-maxLapsed):], lapsedPoll{p.nonce, p.sentAt, p.silent, len(p.silent) + len(p.offsets)})
 	}
 	if len(p.offsets) < p.honest {
 		p.reach = 0
@@ -157,6 +191,7 @@ func (r *Replica) onPolled(from core.Peer, m *wire.Pending) {
 func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	i := slices.Index(p.silent, from)
 	if m.Nonce != p.nonce || i < 0 {
+		p.hearLate(from, m.Nonce, clock.Now())
 		return false
 	}
 	p.silent = slices.Delete(p.silent, i, i+1)
@@ -173,8 +208,8 @@ func (p *poll) hear(from core.Peer, m *wire.Pending, clock core.Clock) bool {
 	}
 	all := append(slices.Repeat([]time.Duration{p.offset}, len(p.silent)), p.offsets...)
 	slices.Sort(all)
-	if p.offset = all[len(all)/2]; p.overAQuarter(len(p.offsets)) {
-		p.answeredAt = p.sentAt
+	if p.offset = all[len(all)/2]; p.overAQuarter(len(p.offsets)) && p.answeredAt != p.sentAt {
+		p.answeredAt, p.lapsed, p.trip = p.sentAt, nil, min(p.trip, clock.Now().Sub(p.sentAt))
 	}
 	return true
 }

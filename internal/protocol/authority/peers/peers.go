@@ -19,6 +19,8 @@ const (
 	// liveFor is how long a keepalive counts, and maxTrip how old its echo may be.
 	liveFor = time.Second
 	maxTrip = 3 * time.Second
+	// Over a round trip of farthest, every word is too old for a lease when it comes.
+	farthest = 1900 * time.Millisecond
 	// Small messages go twice over a round trip of longTrip, where more are lost and a repeat takes longer.
 	longTrip = 100 * time.Millisecond
 	// A link counts as mended once so many keepalives in a row have come.
@@ -64,6 +66,9 @@ func (n Neighbour) Fresh(now time.Time) bool {
 	return now.Sub(n.HeardAt) < 2*keepaliveEvery+keepaliveLeaderless
 }
 
+// IsTooFar reports whether it counts as out of touch, however much is heard of it.
+func (n Neighbour) IsTooFar() bool { return n.Trip > farthest }
+
 // IsOld reports whether it has been heard, and runs a release that does not number its keepalives.
 func (n Neighbour) IsOld() bool { return n.Life != 0 && n.Number == 0 }
 
@@ -94,7 +99,7 @@ func (p *Peers) find(name core.Peer) *peer {
 }
 
 func (p *Peers) isLive(o *peer) bool {
-	return o != nil && len(o.trips) > 0 && p.env.Clock.Now().Sub(o.confirmed) < liveFor
+	return o != nil && len(o.trips) > 0 && !o.IsTooFar() && p.env.Clock.Now().Sub(o.confirmed) < liveFor
 }
 
 // Last returns what a replica last said, which is zero if it has not been heard since this one started.
