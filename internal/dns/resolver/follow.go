@@ -63,7 +63,7 @@ func (f *follower) run(ctx context.Context) error {
 		if !isLie(err) { // the head may be sound, and then the last good zone is not needed
 			err = f.jump(ctx, !f.stuck)
 		}
-		if err == nil && f.refused != nil { // a repair must not wait for old statements, which the servers may lack
+		if err == nil && (f.refused != nil || f.hasSkipped()) { // a sound head must not wait for old statements, which the servers may lack
 			err = f.catchUp(ctx)
 		}
 		if err == nil {

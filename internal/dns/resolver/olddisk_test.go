@@ -232,6 +232,22 @@ func TestAnOldDiskThatTakesNoWriteIsNotServed(t *testing.T) {
 	r.want(0, "3 a 3")
 }
 
+// F2820
+func TestOnceTheDiskHasRoomASoundHeadDoesNotWaitForOldStatements(t *testing.T) {
+	l, config := afterARemoval(t)
+	l.Grow(maxReplay + 10)
+	config.Servers, _ = withoutHistory(t, l)
+	obstacle := filepath.Join(config.Data, servedFile+".new")
+	must(0, os.MkdirAll(filepath.Join(obstacle, "in the way"), 0o700))
+	r := run(t, config)
+	eventually(t, "the head", func() bool { return r.client.Mark().Number == maxReplay+10 })
+	time.Sleep(time.Second)
+	l.Publish("add b. TXT x", "advance .")
+	must(0, os.RemoveAll(obstacle))
+	r.reaches(l.Publish("add c. TXT x", "advance .").Number)
+	r.want(0, "5 a b c 5")
+}
+
 // F2821: after a crash, the zone that was last offered has to come from the log.
 func TestARepairIsTakenThoughTheLastGoodZoneCannotBeHad(t *testing.T) {
 	l := newLog()
