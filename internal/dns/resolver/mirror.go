@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -123,4 +125,20 @@ func (m *mirror) clear() error {
 		return nil
 	}
 	return m.folder.Remove(mirrorFile)
+}
+
+// supersede is for a start. A resolver whose mirror names nothing may take the place of one at another address, as a light one
+// does for BIND. So it clears those in dir that no running resolver holds.
+func (m *mirror) supersede(dir string) error {
+	if m == nil || m.load(mirrorFile, mirrorFormat) != nil {
+		return nil
+	}
+	others, err := fs.Glob(os.DirFS(dir), "*/"+mirrorFile)
+	for _, file := range others {
+		if folder, held := disk.OpenVolatile(filepath.Join(dir, filepath.Dir(file))); held == nil {
+			err = errors.Join(err, folder.Remove(mirrorFile))
+			folder.Close()
+		}
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -76,6 +77,40 @@ func TestAMirrorDoesNotVouchForAnOldDisk(t *testing.T) {
 			}
 			if v := startAfterAChange(t, l, config); v != nil {
 				t.Errorf("it had served statement 2, and now serves %d", v.Number)
+			}
+		})
+	}
+}
+
+// F2824: for BIND, a light resolver listens at another address than the whole copy did.
+func TestAResolverAtAnotherAddressClearsTheMirrorOfOneThatHasStopped(t *testing.T) {
+	for _, second := range []string{"light", "whole", "beside it"} {
+		t.Run(second, func(t *testing.T) {
+			l, config := mirrored(t)
+			r := run(t, config)
+			r.reaches(1)
+			moved := config
+			moved.Data, moved.Listen = t.TempDir(), netip.MustParseAddrPort("127.0.0.153:0")
+			if second == "beside it" {
+				runLight(t, moved).want(t, "a.", "x")
+				if r.stop(); startAfterAChange(t, l, config) == nil {
+					t.Error("the mirror of a resolver that ran was cleared")
+				}
+				return
+			}
+			r.stop()
+			l.Publish("remove a.", "advance .")
+			if l.Close(0, 4); second == "light" {
+				light := runLight(t, moved)
+				light.want(t, "a.", "NOERROR")
+				light.stop()
+			} else {
+				r = run(t, moved)
+				r.reaches(2)
+				r.stop()
+			}
+			if v := startAfterAChange(t, l, config); v != nil {
+				t.Errorf("statement 2 has been served, and now %d is", v.Number)
 			}
 		})
 	}

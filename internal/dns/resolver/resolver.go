@@ -162,6 +162,9 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 	if err := prepare(r); err != nil {
 		return nil, err
 	}
+	if err := r.mirror.supersede(config.Mirror); err != nil {
+		return nil, err
+	}
 	if r.port, err = dnsserver.Listen(config.Listen.String()); err != nil {
 		return nil, err
 	}
