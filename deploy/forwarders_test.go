@@ -99,8 +99,19 @@ func TestNotReadyWhileBINDTriesAForwarderFirst(t *testing.T) {
 		file := s.path("etc/halden/bind.conf")
 		write(t, file, adapt(t, file, "forward only; forwarders { };", s.startPartialForwarder()))
 		s.serve("", "")
+		// Only the pauses after a success count, so a slow start or a slow test adds nothing.
+		const pause = 100 * time.Millisecond
+		var ready time.Duration
+		for end, said := time.Now().Add(time.Minute), ""; !strings.Contains(said, "sends questions around it"); time.Sleep(pause) {
+			if said = s.ready(); strings.HasPrefix(said, "serving") {
+				ready += pause
+			}
+			if ready > 5*time.Second || time.Now().After(end) {
+				t.Fatalf("after %v of success, /readyz says: %s", ready, said)
+			}
+		}
+		t.Log("/readyz succeeded for ", ready)
 		awaitText(t, "forwarded", s.askChild)
-		awaitText(t, "sends questions around it", s.ready)
 		s.neverReadyFor(7 * time.Second)
 	})
 }

@@ -1,5 +1,7 @@
 # F1254: `/readyz` did not see a view's forwarder that answers only for some names
 
+**Found by.** That was not recorded. It is what the fix of [F1252](F1252-a-forwarders-failure-passed-for-unbounds.md) left.
+
 **How it showed.** A forwarder took the place of the view's `forwarders { };`. It served one TLD and refused all else. BIND gave its answers for that TLD, and `/readyz` succeeded.
 
 **Cause.** Without `forward only`, BIND asks the copy once a forwarder has refused. So the question about the empty zone gets the right answer. And operators with views of their own copied our lines by hand.
@@ -18,7 +20,9 @@ BIND now logs at each start that it has seen no forwarders.
 
 **Not chosen.** With the line inside the root's zone statement, BIND does not start if the options have forwarders, which is the common case. BIND's configuration on disk need not be what it runs, and the unit cannot read it.
 
-**Second fix** ([`tracer.go`](../../internal/dns/resolver/tracer.go)). BIND stops minimising a question once it has tried a forwarder. So a name on the way to the answer is then not cached, which its TTL shows 3 s later. A second empty zone, which no forwarder covers, shows whether BIND minimises at all: if it does not, nothing is seen, and there is no false alarm. That costs four more questions every 3 s.
+**Second fix** ([`tracer.go`](../../internal/dns/resolver/tracer.go)). BIND stops minimising a question once it has tried a forwarder. So a name on the way to the answer is then not cached, which its TTL shows 3 s later. A second empty zone, which no forwarder covers, shows whether BIND minimises at all: if it does not, nothing is seen, and there is no false alarm.
+
+**Cost.** Four more questions to BIND every 3 s.
 
 **Tried,** by hand: to ask the DNS server for a delegation's DS and NS records, and compare them with the copy. With the line deleted, BIND failed for the DS record. But an Unbound with a forward zone gave both rightly, and forwarded the rest.
 At one question a second, a million names would also take 12 days.
@@ -27,4 +31,4 @@ To ask for a new name below each delegation would send the children's servers on
 
 **Still open.** A forward zone, a local zone or a response policy for some names is not seen, nor the deleted line where BIND does not minimise. That is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
 
-**Tests.** Those in `deploy/forwarders_test.go`. `TestNotReadyWhileBINDTriesAForwarderFirst` failed before the second fix. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` is marked.
+**Tests.** Those in `deploy/forwarders_test.go`. `TestNotReadyWhileBINDTriesAForwarderFirst` failed before the second fix, and allows `/readyz` 5 s of success. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` is marked.
