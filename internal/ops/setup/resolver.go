@@ -68,6 +68,9 @@ func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, 
 	if err := m.checkNoRootHints(ctx, s); err != nil {
 		return err
 	}
+	if err := m.checkKeepsPolicy(s); err != nil {
+		return err
+	}
 	all := append(others, s)
 	if err := m.checkFindable(trust.Servers, all); err != nil {
 		return err
