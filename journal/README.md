@@ -27,6 +27,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
 | [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |
 | [A trace of the handover](a-trace-of-the-handover.md) | Where the cores go in a handover of 2,000 processes. Cheaper approvals let it end, and its ticks are still late |
+| [Runs that were late once](late-once.md) | Eight of them, traced: five are late on crowded cores, and none in the simulator |
 | [The eighth results](the-eighth-results.md) | The shorter wait, with 2,000 processes |
 | [The seventh results](the-seventh-results.md) â€  | With Raft and three holders, `steady` took 260 ms |
 | [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |

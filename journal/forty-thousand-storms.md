@@ -84,4 +84,4 @@ The check counted its 16 statements from the leader's start, though the wait for
 ## With jobs that give way
 
 At 8734b6c2, 14,579 storms from new seeds were played: 7,000 plain ones from 140,000, 3,000 with a gang from 840,000, 2,000 paged from 150,000, 1,500 busy from 21,400,000, and 1,079 within one boot from 170,000. The authority that thinks played 6,000 more, from 160,000.
-One failed: [840313](seen-without-a-test.md). The paged ones first crashed the simulator, whose client read a damaged page outside its node's guard, and were played again once that was mended.
+One failed: [840313](bugs/F2802-hand-downs-never-took-a-certified-rival.md). The paged ones first crashed the simulator, whose client read a damaged page outside its node's guard, and were played again once that was mended.

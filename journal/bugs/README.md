@@ -674,7 +674,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2241](F2241-a-dead-next-key-stopped-the-log.md) | a proposed key that did not sign kept old disks from leading | fixed |
 | [F2242](F2242-a-slow-agent-kept-the-lead.md) | a leader whose agent could not keep up kept the lead | fixed |
 | [F2243](F2243-a-byte-order-mark-hid-an-impostor.md) | a byte-order mark hid an impostor | fixed |
-| [F2244](F2244-pruning-at-a-short-interval-stops-changes.md) | pruning at a short interval stops all changes | **open** |
+| [F2244](F2244-pruning-at-a-short-interval-stops-changes.md) | pruning at a short interval stops all changes | fixed |
 | [F2245](F2245-the-doctor-passed-an-open-tls-key.md) | the doctor passed a TLS key that stops the next start | fixed |
 | [F2246](F2246-a-stalled-tls-reader-held-megabytes.md) | a stalled reader over TLS held megabytes | fixed |
 | [F2247](F2247-a-torn-audit-line.md) | after a full disk, an audit line was glued to a torn one | fixed |
@@ -806,7 +806,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2651](F2651-an-expired-first-zone-stopped-a-rebuild.md) | an expired first zone stopped a rebuild | fixed |
 | [F2652](F2652-a-hosters-spare-address-held-up-every-change.md) | a hoster's spare address held up every change | **open** |
 | [F2653](F2653-the-advised-order-believed-the-other-server-too.md) | the advised order believed the other server too | fixed |
-| [F2654](F2654-a-version-between-the-two-commands-stays.md) | a version between the two commands stays without an alarm | **open** |
+| [F2654](F2654-a-version-between-the-two-commands-stays.md) | a version between the two commands stays without an alarm | fixed |
 | [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | **open** |
 | [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) | Unbound fails for the zone's own NS records | **open** |
 | [F2662](F2662-a-parent-planted-an-address-in-knot-resolver.md) | a parent planted a child's address in Knot Resolver | fixed |
@@ -820,7 +820,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2670](F2670-a-restart-stalled-a-large-signed-zone.md) | a restart stalled the denials of a large signed zone | fixed |
 | [F2671](F2671-unbounds-rate-limit-counted-halden.md) | Unbound's rate limit counted its questions to halden | fixed |
 | [F2672](F2672-a-hold-served-an-old-disks-zone.md) | a version that was held back left an old disk's zone in service | fixed |
-| [F2673](F2673-a-broken-head-leaves-an-old-disks-zone.md) | a broken head leaves an old disk's zone in service | **open** |
+| [F2673](F2673-a-broken-head-leaves-an-old-disks-zone.md) | a broken head left an old disk's zone in service | fixed |
 | [F2680](F2680-a-programs-http-client-follows-any-redirection.md) | a program's own HTTP client followed any redirection | fixed |
 | [F2681](F2681-one-lying-server-stops-history.md) | under a later roster, one lying server stopped `history` | fixed |
 | [F2682](F2682-a-servers-password-is-shown.md) | a server's password was in logs and at `/readyz` | fixed |
@@ -829,5 +829,26 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
 | [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
-| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | **open** |
+| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart dropped the changes that waited | fixed |
+| [F2800](F2800-a-leader-in-between-hid-a-rivals-draft.md) | a leader in between hid a rival's draft, and an earlier change undid it | fixed |
+| [F2801](F2801-a-suspended-replica-gave-its-old-head.md) | a replica whose machine was suspended gave its old head as the newest | fixed |
+| [F2802](F2802-hand-downs-never-took-a-certified-rival.md) | the replicas handed the lead round, and never took a certified rival of their draft | fixed |
+| [F2803](F2803-a-blind-leader-kept-out-one-with-couriers.md) | a leader that reached no witness kept out one that could go on by couriers | fixed |
+| [F2804](F2804-a-proposal-did-not-wait-for-hidden-stamps.md) | a proposal did not wait for the stamps that a claim may have missed | fixed |
+| [F2805](F2805-a-leader-that-outlasted-a-thief-took-no-approval.md) | a leader that outlasted a thief reported nothing, and took no approval | fixed |
+| [F2806](F2806-a-stray-change-undid-one-that-still-waited.md) | a hand-down's change undid a later one that still waited | fixed |
+| [F2807](F2807-no-replica-named-the-forgetful-witnesses.md) | no replica said that forgetful witnesses kept it from the lead | fixed |
+| [F2808](F2808-a-lone-replica-on-a-slow-link-never-led.md) | a lone replica on a slow link never led | fixed |
+| [F2809](F2809-replicas-on-a-slow-link-served-nothing.md) | replicas with a round trip of 2 to 3 s served nothing | fixed |
+| [F2820](F2820-an-old-disk-that-was-full-was-served.md) | an old disk that took no write was served as up to date | fixed |
+| [F2821](F2821-a-repair-waited-for-old-statements.md) | a repaired zone waited for old statements | fixed |
+| [F2822](F2822-a-further-replica-lost-a-removal-percent-of-zero.md) | a further replica lost `removal_percent = 0` | fixed |
+| [F2823](F2823-a-full-disk-stopped-a-light-resolver.md) | a full disk failed every question at a light resolver | fixed |
+| [F2824](F2824-a-light-resolver-for-bind-left-the-mirror.md) | a light resolver for BIND left the whole copy's mirror | fixed |
+| [F2825](F2825-setup-dropped-a-resolvers-policy.md) | `setup` dropped a resolver's policy | fixed |
+| [F2840](F2840-a-suspended-witness-is-sure-of-its-head.md) | a witness that was suspended is sure of its old head | fixed |
+| [F2841](F2841-a-handover-to-witnesses-without-room-for-their-audit-logs.md) | a handover counted on witnesses that could not write their audit logs | fixed |
+| [F2842](F2842-the-gate-judged-by-a-wrong-date.md) | the gate judged changes by a wrong date | fixed |
+| [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | fixed |
+| [F2844](F2844-a-restore-is-declared-for-the-folder-under-a-mount-point.md) | a restore was declared for the folder under a mount point | fixed |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
