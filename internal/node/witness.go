@@ -14,6 +14,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
 )
 
@@ -73,6 +74,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
 	if !config.PrunesRecent() {
 		machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
+		machine.Ledger.Free = func() (int64, error) { return disk.Free(c.Data) }
 	}
 	mirror, err := openMirror(c, n.roster, key.Name, n.env.Log)
 	if err != nil {

@@ -9,7 +9,7 @@
 **Fix.** A replica keeps ten minutes by the certificates' times, and one older statement, whose certificate shows that nothing recent is gone. Neither a jump nor a hole makes it give those up.
 A leader goes by that certificate, also where its present interval would call for more statements: `TestTenMinutesOfTheLogAreEnoughAtAnyInterval`.
 
-Witnesses keep ten minutes too, for replicas that have all lost their disks. A model testing the first fix showed that those may be lost one at a time, since a replica with a new disk fetches only about 600 statements.
+Witnesses keep ten minutes too, [if they have the room](F2845-ten-minutes-filled-small-disks.md), for replicas that have all lost their disks. A model testing the first fix showed that those may be lost one at a time, since a replica with a new disk fetches only about 600 statements.
 
 **Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway.
 No test can wait that long, so `HALDEN_PRUNE_RECENT` lets a witness prune sooner. `TestAWitnessThatKeepsLittle`, `review/operate` and the checks of pruning set it. The checks `power-cuts`, `operate` and `pruned-rebuild` have no replica that prunes in their time.

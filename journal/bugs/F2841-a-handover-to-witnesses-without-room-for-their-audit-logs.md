@@ -7,6 +7,7 @@
 **Cause.** The file is first written with a signature, and a newcomer signs nothing before the handover.
 
 **Fix.** A witness that no roster lists looks at its start, and every second or two, whether the file can be opened and its disk has room. If not, it is not ready, and its status says why.
+The first form took a file system that reports no size for a full one, as a model that tried to break it showed.
 
 **Cost.** One more look at that disk each second, for such a witness. A disk that is full but for the reserve of root counts as full, also for a witness that runs as root.
 

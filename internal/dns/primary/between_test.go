@@ -25,6 +25,20 @@ func TestAVersionBetweenTheTwoCommandsRaisesAnAlarm(t *testing.T) {
 	})
 }
 
+func TestAVersionOnItsWayAtTheOrderRaisesAnAlarm(t *testing.T) {
+	live(t, "100 old", func(t *testing.T, p *livePrimary) {
+		f := p.start(true)
+		must(0, p.publish("1 new", false))
+		p.before = func() { p.locked(func() { p.setHighest(1) }) }
+		p.load("101 old")
+		p.after(pollEvery, "101 old")
+		p.load("1 new")
+		if pass(time.Hour); !strings.Contains(f.Status().Problem, `"halden serial 0"`) {
+			t.Errorf("the old zone stays, and the status is %+v", f.Status())
+		}
+	})
+}
+
 func TestAnOrderTakesItsSerialOnlyForTheZoneThatHadIt(t *testing.T) {
 	playStories(t, map[string]string{
 		"a version between":        "offer 100 old, send 1 new, offer 101 old, order 1, refuse 1 new, hand x, refuse 1 new, offer 2 next, want 103 next",

@@ -159,7 +159,7 @@ func (f *Follower) repeatOrder(ctx context.Context, number uint64) {
 			return
 		} else if err == nil {
 			next := writeapi.SerialOrder{Given: true, Highest: old.Uncovered().Highest, AsOf: number, Resets: old.Resets + 1}
-			next.Replaced, next.Believed, next.Awaits = old.Replaced, old.Believed, true
+			next.Replaced, next.Believed, next.Awaits, next.Sent = old.Replaced, old.Believed, true, writeapi.NoZone
 			f.Orders.NoteSerial(ctx, old, next) // the next turn tells
 		}
 	}

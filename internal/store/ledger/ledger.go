@@ -59,6 +59,8 @@ type Config struct {
 	Limits Limits
 	// LeastAge is how long each statement is kept whatever those say, by the times in certificates.
 	LeastAge time.Duration
+	// Free, if not nil, says how many bytes the disk has left. LeastAge then holds only while that is more than the ledger takes.
+	Free func() (int64, error)
 	// Recall is how many statements a ledger with limits fetches behind a jump, as far as
 	// [Limits.Bytes] leaves room. It fetches SaveEvery whatever this says.
 	Recall uint64

@@ -106,7 +106,16 @@ func (l *Ledger) prune(g segments) (segments, error) {
 
 // isRecent reports whether a statement of that age must stay.
 func (l *Ledger) isRecent(ageMS int64) bool {
-	return max(ageMS, -ageMS) < l.config.LeastAge.Milliseconds()
+	return max(ageMS, -ageMS) < l.config.LeastAge.Milliseconds() && !l.isCramped()
+}
+
+// isCramped reports whether recent statements must go too. On a full disk the log could stop, and they would never grow old.
+func (l *Ledger) isCramped() bool {
+	if l.config.Free == nil {
+		return false
+	}
+	free, err := l.config.Free()
+	return err == nil && free < l.size(l.segments, l.store.floor) || len(l.store.unwritten) > 0 && isFull(l.store.refused)
 }
 
 func (m Limits) exceeded(bytes, ageMS int64) bool {

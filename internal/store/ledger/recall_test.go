@@ -47,6 +47,23 @@ func TestRecallingStopsAtTheLimitOfBytes(t *testing.T) {
 	}
 }
 
+// F2845.
+func TestWhatIsRecentIsPrunedBeforeItFillsTheDisk(t *testing.T) {
+	g := long()
+	for free, keeps := range map[int64]bool{1000: false, 1 << 30: true} {
+		m := new(disk.Memory)
+		l := testnet.Must(ledger.Open(m, g.Tips[0].Roster, ledger.Config{
+			SaveEvery: 8, Limits: ledger.Limits{Bytes: 1}, LeastAge: time.Hour, Free: func() (int64, error) { return free, nil },
+		}))
+		for n := uint64(1); n <= 150; n++ {
+			publishWithFiles(t, m, l, n)
+		}
+		if keeps && l.Floor() != 1 || !keeps && l.Floor() < 130 {
+			t.Errorf("with %d bytes free, it keeps the statements from %d to 150", free, l.Floor())
+		}
+	}
+}
+
 // F2244: the limits allow for far less than the last 50 ms. The ledger misses 20 statements, or none.
 func TestNoLimitPrunesWhatIsRecent(t *testing.T) {
 	g := long()
