@@ -49,7 +49,7 @@ So a change of leader turns a stall of half a second into a wait of several, as 
 
 The mark "starved" is weak evidence either way. It takes the mean over a run, and here one run held at 92% while another was late at 89%.
 
-## A busy zone, since every draft is lodged on a threshold
+## A busy zone is late sooner
 
 With 2,000 processes on 32 quiet cores, 25 s of `harder/busy` had no late tick in two runs at 2b0540e1, and 5, 8 and 13 at 8f930717. The guess was that repeated asks feed on lateness.
 They do, since all are asked twice after a slow lodging. **But they are not the cause.** These are 12 simulated seconds, once each.
@@ -63,5 +63,7 @@ They do, since all are asked twice after a slow lodging. **But they are not the 
 | without the second ask | the same | 1,089; 1,603 | 9,857; 402 |
 | with no repeat to over 400 for 2 s | the same | 1,091; 1,546 | 9,775; 403 |
 
-A witness sends 100 to 103 KiB a statement in all six, so no payload travels twice. What is left is the price of [F2260](bugs/F2260-over-500-liars-hide-a-draft.md): a stamp waits for the 1,400th keeper, and every witness syncs the changes twice, in its draft and in its vote.
-Among ten real witnesses, which all keep drafts, each wrote 490 KB a second. For 1,900 that is 930 MB, and [such a disk wrote 325 to 850](why-a-busy-zone-is-late.md#the-disk). So the disk is the suspect for the rest, but it was not measured with 2,000.
+A witness sends 100 to 103 KiB a statement in all six, so no payload travels twice. We then blamed [F2260](bugs/F2260-over-500-liars-hide-a-draft.md): a stamp waits for the 1,400th keeper, and every witness syncs the changes twice, in its draft and in its vote.
+Among ten real witnesses, which all keep drafts, each wrote 490 KB a second. For 1,900 that is 930 MB, and [such a disk wrote 325 to 850](why-a-busy-zone-is-late.md#the-disk). The disk was not measured with 2,000.
+
+**That guess does not hold either.** With processes, the commit just before that fix (97c7745a) had 11, 6 and 12 late ticks, and the one just after (f7e35c55) 11, 4 and 0. If the loss is real, it came earlier, and its cause is not known.
