@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"halden.example/halden/client"
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -47,11 +48,29 @@ func openOverflow(fsys *disk.Folder, config Config) (*overflow, error) {
 		name, data, _ := bytes.Cut(record, []byte("\n"))
 		o.held[string(name)] = data
 	}
-	if err != nil {
+	// An earlier release knows no room, and may have gone on in the folder.
+	if stored, _ := o.folder.Load(markFile); err != nil || numberOf(stored) > numberOf(o.held[markFile]) && o.held[markFile] != nil {
 		clear(o.held)
 	}
 	o.drain() // the first save tries again
 	return o, nil
+}
+
+// numberOf returns the statement of a stored mark, or 0.
+func numberOf(mark []byte) uint64 {
+	_, certificate, _ := bytes.Cut(mark, []byte("\n"))
+	checkpoint, _ := cosign.PeekCheckpoint(certificate)
+	return checkpoint.Number
+}
+
+// drainOverflow gives a whole copy what a light resolver has left in the room, if the folder takes it.
+func drainOverflow(fsys *disk.Folder, names []string, config Config) error {
+	if len(disk.Numbered(names, overflowLog+".")) == 0 {
+		return nil
+	}
+	o, err := openOverflow(fsys, config)
+	o.close()
+	return err
 }
 
 func (o *overflow) close() {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -106,4 +107,36 @@ func TestALightResolverSetsNoRoomAsideThatItsMarkNeeds(t *testing.T) {
 	fill(t, dir, 0)
 	log.Publish("add c. TXT new")
 	l.want(t, "c.", "new")
+}
+
+// A light resolver is stopped while its disk is full, and another program has the folder next.
+func TestTheHigherOfTheRoomsMarkAndTheFoldersCounts(t *testing.T) {
+	dir := smallDisk(t)
+	if dir == "" {
+		return
+	}
+	for _, next := range []string{"a whole copy", "an earlier release"} {
+		log := newLog()
+		config := configFor(t, log, log.Serve(t))
+		config.Data = filepath.Join(dir, next)
+		l := runLight(t, config)
+		l.want(t, "a.", "x")
+		filler := fill(t, dir, 0)
+		want := log.Publish("add b. TXT new").Number
+		l.want(t, "b.", "new")
+		l.stop()
+		must(0, os.Remove(filler))
+		var r *Resolver
+		if next == "a whole copy" {
+			config.Servers = []string{"http://127.0.0.1:1"}
+			r = run(t, config).Resolver
+		} else {
+			want = log.Publish().Number
+			must(must(client.New(client.Config{Roster: config.Roster, Servers: config.Servers, Store: client.Folder(config.Data)})).Head(t.Context()))
+			r = runLight(t, config).base
+		}
+		if got := r.client.Mark().Number; got != want {
+			t.Errorf("with %s, the mark is %d, not %d", next, got, want)
+		}
+	}
 }

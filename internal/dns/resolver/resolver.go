@@ -145,10 +145,13 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 	}
 	r.pages = pages.Open(r.folder, names, config.pages)
 	if config.store == nil {
-		if r.overflow, err = openOverflow(r.folder, config); err != nil {
-			return nil, err
-		}
+		r.overflow, err = openOverflow(r.folder, config)
 		config.store = r.overflow
+	} else {
+		err = drainOverflow(r.folder, names, config)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if r.client, err = r.openClient(client.Config{
 		Roster: config.Roster, Policy: config.Policy, Servers: config.Servers, Store: config.store, MaxAge: config.MaxAge,
