@@ -14,4 +14,10 @@
 
 **Still open.** A file without the marks that is cut before its first reading, or is read without a folder, is byte for byte a policy of release 7. To demand the marks would stop every reader that has a policy at its upgrade, and with a resolver all its DNS.
 
+**Tried.** A build that demands the marks passed the finder's script. It refused the policy of another tester's script, which is the one line that release 7's guide writes. No command writes a policy, so nothing of ours could add the marks at an upgrade. These were only thought through:
+
+- To demand them only of a file that is newer than the program. A script that writes its policy as that guide did would still stop.
+- To refuse a policy that asks for no more than the threshold. That would pass the finder's script, whose rest is `signers 3` of 4, and miss nearly every other cut.
+- To remember policies in the home folder for a reader without `--state`. The first reading would stay open, and `lookup` would begin to write files.
+
 **Tests.** `TestAReaderRefusesTheBeginningOfThePolicyThatItLastRead` and `TestNoBeginningOfAPolicyIsOne` failed before. `TestBugAPolicyThatHasLostItsLastLineIsTaken` is expected to fail.

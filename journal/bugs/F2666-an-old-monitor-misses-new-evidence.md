@@ -6,6 +6,18 @@
 
 **Cause.** A monitor passes over evidence that it cannot check, or any server could raise its alarm.
 
-**Still open.** That program cannot be changed, and no form that it knows fits such a rival. It exits with 1 only if every server breaks off `/evidence`, or if a file of a hidden change with a true stamp is cut short. A server would have to make up the second, and the first would hide the evidence from `curl` too. Neither was built. Upgrade monitors first.
+**Still open.** That program cannot be changed, and no form that it knows fits such a rival. Upgrade monitors first.
+
+**Tried,** with both real monitors and a test's server ([the patch](../alarming-an-old-monitor.patch)). The server sends its evidence, then the beginning of another file, and breaks off.
+
+| that beginning has | version 7's monitor exits with | and beside a server that shows no evidence | this release's |
+| --- | --- | --- | --- |
+| only the first line | 1 | 0 | 3 |
+| a made-up hidden change, with the rival's stamp | 1 | 0 | 3 |
+| that, and the rival's statement | 1 | 1 | 3 |
+
+An authority that cheats shows no evidence, so only the last would help. But this form of evidence has no statement, and a node that got it from a peer has never seen one. And all three broke the guides' way to publish evidence: `curl` exited with 18, and `halden verify` refused its file. So none was kept.
+
+**Cost.** None, since nothing has changed.
 
 **Test.** `TestBugVersion7sMonitorMissesEvidenceAgainstALaterCertificate` is expected to fail.
