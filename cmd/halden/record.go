@@ -165,14 +165,14 @@ the log has passed all that it could have signed: about 35 s.`,
 			if err != nil {
 				return err
 			}
-			if err := witness.DeclareRestore(folder); err != nil || !leftOver {
+			if err := witness.DeclareRestore(folder); err != nil {
 				return err
 			}
 			c, err := config.ReadWitness(witnessConfigFile)
 			if err != nil {
 				return err
 			}
-			if err := node.DeclareRestoreBeside(c.Data, folder); err != nil {
+			if err := node.DeclareRestoreBeside(c.Data, folder); err != nil && leftOver {
 				return fmt.Errorf("this folder will sit out, but a disk that is mounted at %s later would not: if there is one, mount it and run this again: %w", c.Data, err)
 			}
 			return nil

@@ -6,7 +6,7 @@
 
 **Cause.** Those rules looked only at the NS and CDS records that a change adds.
 
-**Fix.** They also look at what an edit takes away. A whole zone is exempt, as from all that only BIND's files refuse, so that a primary's zone goes on for the servers that take it by transfer.
+**Fix.** They also look at what an edit takes away, which may be the delegation above such a server. A whole zone is exempt, as from all that only BIND's files refuse, so that a primary's zone goes on for the servers that take it by transfer.
 
 **Cost.** Such an edit must also remove the NS or CDS record, or be forced.
 

@@ -6,8 +6,9 @@
 
 **Cause.** The declaration went only into the folder at hand. To refuse such a folder would not do: the same command takes an exported record back.
 
-**Fix.** For a record that was exported or has no signature, the command also writes `data.restored` beside the folder. Each folder that starts in that place sits out once.
+**Fix.** The command also writes `data.restored` beside the folder. Each folder that starts in that place sits out once.
+The first form did so only for those two kinds of record, and a model that tried to break it left a used folder under the mount point.
 
-**Cost.** A later import into that place sits out too, unless the file is deleted. If the file cannot be written, the command fails and says why, though the folder at hand has been told.
+**Cost.** A later import into that place sits out too, and so does a backup from before the declaration, whatever the mirror has. If the file cannot be written, only the folder at hand is told. The command then fails if that was exported or has never signed.
 
 **Tests.** `TestARestoreThatIsDeclaredUnderAMountPointReachesTheDisk`, and the tester's script with real mounts.

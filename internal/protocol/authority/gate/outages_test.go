@@ -116,6 +116,8 @@ func TestAnEditLeavesNothingThatItCouldNotAdd(t *testing.T) {
 	lame := testzone.Edit(on, "remove a.nic.test.", "add c.test. A 192.0.2.1")
 	wantForcible(t, Policy{}, lame, parse("remove c.test."), "")
 
+	wantForcible(t, Policy{}, testzone.Edit(on, "add test. NS ns.d0.test."), parse("remove d0.test."), "ns.d0.test. would have no address")
+
 	keyed := testzone.Edit(on, "add test. DNSKEY 257 3 15 "+strings.Repeat("A", 43)+"=", "add test. CDS 1 15 2 "+strings.Repeat("0", 64))
 	wantForcible(t, Policy{}, keyed, parse("remove test. DNSKEY"), "none of its keys")
 	wantForcible(t, Policy{}, keyed, parse("remove test. DNSKEY", "remove test. CDS"), "")
