@@ -1,6 +1,8 @@
 package readapi_test
 
 import (
+	"context"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -42,6 +44,21 @@ func TestNoNumberIsDeniedWithoutNews(t *testing.T) {
 				status(t, testlog.Handler(config), path, 503)
 			})
 		}
+	}
+}
+
+// F2826: a node that stops ends the requests that are waiting for the leader's word.
+func TestARequestThatIsEndedGetsNoDenial(t *testing.T) {
+	for _, path := range strings.Fields("/statement/13 /certificate/13 /full/certificate/13 /roster/2 /entries/13/14 /entry/13") {
+		synctest.Test(t, func(t *testing.T) {
+			_, config := ticking(time.Second)
+			time.Sleep(time.Millisecond)
+			ctx, stop := context.WithCancel(t.Context())
+			time.AfterFunc(300*time.Millisecond, stop)
+			status(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				testlog.Handler(config).ServeHTTP(w, r.WithContext(ctx))
+			}), path, 503)
+		})
 	}
 }
 

@@ -93,7 +93,7 @@ func awaitAt[T any](a *api, r *request, at func() uint64, askAfter, limit time.D
 		case <-changed:
 		case <-time.After(min(pause, limit-waited)):
 		case <-r.Context().Done():
-			return value, err
+			return value, r.Context().Err() // a node that stops knows no more than it did
 		}
 		a.owe(readCost)
 	}
