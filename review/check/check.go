@@ -51,10 +51,10 @@ func (r *Result) Print(w io.Writer) {
 	if n := len(r.Waits); n > 0 {
 		fmt.Fprintf(w, "waits of covered ticks: p50 %s, p99 %s, max %s\n", wait(r.Waits[(n-1)/2]), wait(r.Waits[(99*n+99)/100-1]), wait(r.Waits[n-1]))
 	}
-	const shown = 8
+	const shown = 8 // of promise 5, which one stall breaks at every tick
 	times := map[string]int{}
 	for _, v := range r.Violations {
-		if times[v.Promise]++; times[v.Promise] <= shown {
+		if times[v.Promise]++; times[v.Promise] <= shown || v.Promise != OnTime {
 			fmt.Fprintf(w, "VIOLATION of promise %s: %s\n", v.Promise, v.Detail)
 		}
 	}
