@@ -96,6 +96,16 @@ damaged-witness() { damaged w3; }
 damaged-replica() { damaged r2; }
 
 keep_little() { export HALDEN_PRUNE_RECENT=1 && printf '\n[keep]\ngb = 0.0001\narchive = "http://archive.invalid"\n' >>"$(config "$1")"; }
+tick_every() { crash "${replicas[@]}" && sed -i "s/^interval = .*/interval = \"$1\"/" "$net"/authority-*/authority.toml && start "${replicas[@]}" && must 30 all_vote; }
+# prune NODE… returns once those nodes have deleted statement 200. A replica keeps ten minutes of the log,
+# and they pass at one statement a second, so that the log stays short enough for a newcomer to fetch within a check's limit.
+prune() {
+	local node
+	for node; do keep_little "$node"; done
+	crash "$@" && start "$@"
+	must 400 past r0 900 && tick_every 1s
+	for node; do must 900 is 307 ask "$node" /statement/200; done
+}
 
 # power-cuts gives a witness and a replica that prune a file system each, and shuts those down at random moments,
 # so that all is lost that was not synced. It needs root, for the loop devices.

@@ -55,15 +55,20 @@ forged-ballot() { robbed ballot before; }
 forged-pages() { robbed unreadable before; }
 forged-orders() { robbed token after; }
 
-# siege changes the key as the guide says, while a thief outbids every claim. So the replicas restart with the next key in the midst of that.
-siege() {
+# A replica can win a claim between two of the thief's. It then keeps the lead, and reports no siege, so besieged restarts the replicas.
+outbid() { grep -q 'every claim of the lead is outbid' "$net"/authority-*/log; }
+besieged() { anew crash && within 15 outbid; }
+
+# under_siege FIRST changes the key as the guide says, while a thief outbids every claim. So the replicas restart with the next key
+# in the midst of that. FIRST then brings about the state in which the roster is proposed.
+under_siege() {
 	network && token r0 add thief && give_orders r0 && publish r0 before 'add before. 60 TXT "x"'
 	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
 	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
 	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log || give_up keygen
 	local node approvers=()
 	for node in "${replicas[@]}"; do crash "$node" && start "$node" && sleep 4; done
-	within 30 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log || give_up "the thief does not keep the replicas from leading"
+	$1
 	"$halden" roster fetch "${reading[@]}" $(servers "${replicas[@]}") --stopped >roster.now 2>>tools.log &&
 		"$halden" roster next roster.now authority.line >roster.next 2>>tools.log || give_up "see tools.log"
 	id=$(openssl dgst -sha256 -binary roster.next | base64)
@@ -78,6 +83,17 @@ siege() {
 	handed_over r0 || return
 	expect "B28 D320" "no change is lost, and the next is published, though the thief runs on" eval 'published r1 after "add after. 60 TXT x" && has r1 before. TXT'
 	orders_stand D320 "after the siege" r0
+}
+siege() {
+	nobody_leads() { within 30 outbid || within 90 besieged || give_up "the thief does not keep the replicas from leading"; }
+	under_siege nobody_leads
+}
+siege-of-a-leader() {
+	one_leads() {
+		pause forger && elect "${replicas[@]}" && resume forger && sleep 8
+		not past w0 "$(tip w0 && sleep 4)" && find_leader "${replicas[@]}" || give_up "the log moves, or no replica leads"
+	}
+	under_siege one_leads
 }
 
 # new-key-and-no-thief changes the key to a roster that needs a newcomer, whose disk refuses writes.
@@ -107,8 +123,6 @@ siege-and-a-sum() {
 	network && offer_key && confirm r0 w7 w8 w9 && anew wipe && all_name w7 w8 w9 && must 30 all_vote || give_up "the approvals did not come back"
 	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
 	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
-	# A replica can win a claim between two of the thief's.
-	besieged() { anew crash && within 15 grep -q 'every claim of the lead is outbid' "$net"/authority-*/log; }
 	within 90 besieged || give_up "the thief does not keep the replicas from leading"
 	approved() {
 		senders=()

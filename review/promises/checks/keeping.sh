@@ -28,7 +28,9 @@ old-exports() {
 	start w1
 	expect "B6 D92" "a witness sits out after importing a second export" within 10 sits_out w1
 	crash w2 && record w2 export came && cp -p came kept && forget w2 && record w2 import came && start w2 || give_up "see tools.log"
-	must 20 eval '(($(field w2 highest_signed) >= $(tip r0)))' 2>/dev/null && moves r0
+	signs_again() { (($(field w2 highest_signed) >= $(tip r0))); } 2>/dev/null
+	expect D50 "a witness that has moved signs again within 20 s" within 20 signs_again
+	must 60 signs_again && moves r0
 	crash w2 && record w2 export left && rm -rf "$(home w2)"/mirror/* || give_up "see tools.log"
 	record w2 import kept && start w2 || give_up "see tools.log"
 	expect "B6 D92" "and so does a folder that is given back an earlier record" within 10 sits_out w2

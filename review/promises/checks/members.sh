@@ -112,10 +112,8 @@ two-lost-disks() {
 # last_with_history THEN replaces the only node that keeps everything, as the guide says. That befalls the newcomer first.
 last_with_history() {
 	network --interval 30ms && recruit r3
-	local node n sum pruning=(r1 r2 w{0..9})
-	for node in "${pruning[@]}"; do keep_little "$node"; done
-	crash "${pruning[@]}" && start "${pruning[@]}"
-	for node in "${pruning[@]}"; do must 900 is 307 ask "$node" /statement/200; done
+	local n sum
+	prune r1 r2 w{0..9} && tick_every 30ms
 	n=$(tip r0) && sum=$(log_of r0 "$n")
 	lists r{0..3} && admit r1 r3 && start r3 && settled r{0..3} && $1
 	may_destroy() {

@@ -183,12 +183,8 @@ further-replica() {
 # far-keeper adds a replica that is 200 ms from the only node with the oldest history, and near all the others. FAR=0 is the control.
 far-keeper() {
 	network --interval 30ms --witnesses 16
-	local node port detour=19500 pruning=(r1 r2 w{0..15})
-	for node in "${pruning[@]}"; do keep_little "$node"; done
-	crash "${pruning[@]}" && start "${pruning[@]}"
-	must 400 past r0 900
-	crash "${replicas[@]}" && sed -i 's/^interval = .*/interval = "1s"/' "$net"/authority-*/authority.toml && start "${replicas[@]}" && must 30 all_vote
-	for node in "${pruning[@]}"; do must 900 is 307 ask "$node" /statement/200; done
+	local port detour=19500
+	prune r1 r2 w{0..15}
 	recruit r3 && port=$(address r0 | cut -d: -f2)
 	while ss -Hlun "sport = $detour" | grep -q .; do ((detour++)); done # halden dev may have given it to a node
 	"$here/detour" "$detour" 19003 "$port" "${FAR:-200}" 2>detour.log &
