@@ -433,6 +433,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
+	r.full.Unaided = r.isUnaided()
 	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
 	r.full.GiveTo(r.now, r.approvedNext())
 	r.noteRefusedWrites()
@@ -474,6 +475,12 @@ func (r *Replica) keepers() []core.Peer {
 		return r.neighbours()
 	}
 	return r.others
+}
+
+// isUnaided reports whether the replica leads, and the disks of all in touch refuse writes. It then waits for them no more than for the dead.
+func (r *Replica) isUnaided() bool {
+	others := r.inTouch()
+	return r.leading != nil && len(others) > 0 && r.Current() && !slices.ContainsFunc(others, func(n peers.Neighbour) bool { return !n.Cramped })
 }
 
 // inTouch returns the other listed replicas that hear this one, and are heard by it.

@@ -119,12 +119,17 @@ func (r *Replica) considerStanding() {
 		r.beginHandDown()
 		return
 	}
-	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led || n.Claims }) || r.isMeeting() || !r.mayBegin() {
+	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led && !r.followsInVain(n) || n.Claims }) || r.isMeeting() || !r.mayBegin() {
 		return
 	}
 	if listed && r.hasMajority() && !r.mayBeOutdone() || r.mayBreakSiege() || r.standsStill(stillFor) {
 		r.beginClaim()
 	}
+}
+
+// followsInVain reports whether the log stands still, and another replica could not succeed its leader as well as this one. That leader cannot resign to one that it does not hear.
+func (r *Replica) followsInVain(n peers.Neighbour) bool {
+	return n.Answers < r.poll.enough && r.poll.answers() >= r.poll.enough && r.standsStill(2*stillFor)
 }
 
 // turn returns how many replicas stand before this one. One that has just started knows few addresses, and its claim would take seconds.

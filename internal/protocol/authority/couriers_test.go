@@ -203,3 +203,20 @@ func TestABlindLeaderGivesWayToOneThatNeedsCouriers(t *testing.T) {
 		n.recovers()
 	}
 }
+
+// F2810: the leader and a standby reach no witness. The third reaches them all and that standby, but not the leader.
+func TestABlindStandbyDoesNotKeepABlindLeaderInOffice(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		n := newSeeded(t, seed+1, 3)
+		leader, sound := n.leader(), n.followers()[seed%2]
+		cut := func(a, b core.Peer) bool {
+			return a.IsReplica() && a != sound.peer && !b.IsReplica() || a == sound.peer && b == leader.peer
+		}
+		n.drop = func(from, to core.Peer, _ wire.Message) bool { return cut(from, to) || cut(to, from) }
+		n.publishes(3, 10*time.Second)
+		n.publishes(28, 30*time.Second)
+		n.drop = nil
+		n.recovers()
+	}
+}

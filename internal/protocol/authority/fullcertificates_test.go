@@ -151,3 +151,26 @@ func TestFullCertificatesOutlastTheWitnessesThatFirstKeptThem(t *testing.T) {
 	n.servesAgain(served, 2*time.Minute)
 	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
 }
+
+// F2811: no standby that runs can save one.
+func TestFullCertificatesComeThoughTheStandbysDisksAreFull(t *testing.T) {
+	for name, dead := range map[string]int{"both are full": 0, "one is full, and one dead": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			leader, standbys := n.leader(), n.followers()
+			n.kill(standbys[:dead]...)
+			for _, r := range standbys[dead:] {
+				r.refuse("write", "")
+			}
+			n.Run(6 * time.Second)
+			for range 10 {
+				number := n.head()
+				n.await(3*time.Second, "a full certificate", func() bool { return leader.Full().Certificate(number) != nil })
+				n.publishes(1, 2*time.Second)
+			}
+			served := n.servedFulls()
+			n.loseAllReplicas()
+			n.servesAgain(served, time.Minute)
+		})
+	}
+}

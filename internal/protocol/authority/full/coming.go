@@ -21,7 +21,7 @@ const (
 )
 
 // A coming certificate is served once it is chosen, and on the disks of this replica and
-// another. So it outlasts a crash of them all, and the loss of all the replicas' disks.
+// another, if any can save it. So it outlasts a crash of them all, and the loss of all the replicas' disks.
 type coming struct {
 	*held
 	closed    bool // this replica has made it from its own round
@@ -61,7 +61,7 @@ func (k *Keeper) release(now time.Time) time.Time {
 	k.endSaving(now)
 	var unshared []*coming
 	k.coming = slices.DeleteFunc(k.coming, func(c *coming) bool {
-		safe := c.saved && (c.shared || k.alone)
+		safe := c.saved && (c.shared || k.alone || k.Unaided)
 		if safe {
 			k.insert(c.held)
 		} else if c.saved {

@@ -51,6 +51,8 @@ const (
 // A Keeper is the part of a replica's machine that fills its [Store].
 type Keeper struct {
 	*Store
+	// Unaided says that no other replica can save a certificate.
+	Unaided bool
 	// Keyless, if not nil, reports whether a witness may have none of the keys that the roster in office lists.
 	Keyless func(p core.Peer, nextKey []byte) bool
 	// Sign returns the signature of a roster's authority, or nil until that is ready.

@@ -1,0 +1,13 @@
+# F2810: a blind standby kept a blind leader in office
+
+**Found by** a model checking a record of the core, with processes. Release 2b0540e1 does the same.
+
+**How it showed.** The leader and one standby lost the witnesses. The third replica reached them all and that standby, but not the leader. No statement came in 80 s.
+
+**Cause.** A leader cannot resign to a replica that it does not hear, and no replica claimed while one in touch had a leader.
+
+**Fix.** `followsInVain` in [`candidacy.go`](../../internal/protocol/authority/candidacy.go). A replica that hears a threshold, and has seen the log stand still for 2.6 s, is not held back by a standby that hears fewer.
+
+**Cost.** Such a fail-over takes some seconds.
+
+**Test.** `TestABlindStandbyDoesNotKeepABlindLeaderInOffice`.
