@@ -8,7 +8,8 @@
 
 **Fix.** [`core.Vigil`](../../internal/protocol/core/vigil.go) notices that the date has moved further than the steady clock. That ends the lease, and no word from before it renews one.
 To add the gap to the steady clock would be simpler, but a date that is set forward would then shorten every wait.
+The first fix still trusted a keepalive that had waited in a queue, as a model attacking it showed: an echo includes the time for which the leader has held it. So the stamps between replicas do move on by the gap.
 
 **Cost.** A date that is set forward by over 10 ms costs a replica's clients 503 for up to a keepalive. A pause that stops both clocks cannot be noticed until the date is set.
 
-**Tests.** `TestAReplicaThatWasSuspendedDoesNotGiveItsOldHead`, and `TestADateThatIsSetForwardEndsALeaseOnlyForAMoment` for the cost.
+**Tests.** `TestAReplicaThatWasSuspendedDoesNotGiveItsOldHead`, `TestAStandbyThatWasSuspendedTrustsNoQueuedKeepalive`, and `TestADateThatIsSetForwardEndsALeaseOnlyForAMoment` for the cost.

@@ -194,7 +194,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	env.Net = paced.Net()
 	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env), vigil: core.NewVigil(env.Clock)}
 	r.resignation.onsets = make([]onset, len(merits))
-	r.dnssec.watch.Check, r.dated = c.Check, dating{r.now, env.Clock.Wall()}
+	r.dnssec.watch.Check, r.dated = c.Check, dating{steady: r.now, wall: env.Clock.Wall()}
 	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
 	var err error
 	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
@@ -439,6 +439,7 @@ func (r *Replica) chores() {
 	r.noteRefusedWrites()
 	r.judgeServing()
 	r.tendVersion()
+	r.noteDate()
 	r.watchDNSSEC()
 	if r.leading != nil {
 		r.tendOffers()

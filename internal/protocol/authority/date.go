@@ -1,10 +1,6 @@
 package authority
 
-import (
-	"time"
-
-	"halden.example/halden/cosign"
-)
+import "time"
 
 // The gate judges signatures and the last hour's removals by the date. Drafts are lodged without any clock, so
 // a verdict from a wrong date would stand. The gate therefore waits while anything speaks against the date.
@@ -16,29 +12,47 @@ const (
 	vouchesFor = 3 * time.Second
 )
 
-// A dating is of both clocks: at the start, or when a certificate last bore out a date that had been set.
-type dating struct{ steady, wall time.Time }
-
-// knowsDate reports whether the date has not been set since a certificate agreed with it, and the witnesses do not find it wrong.
-// No certificate can come before the first zone has been judged.
-func (r *Replica) knowsDate() bool {
-	wall := r.env.Clock.Wall()
-	if wasSet := (wall.Sub(r.dated.wall) - r.now.Sub(r.dated.steady)).Abs() > dateTolerance; wasSet && r.head.Number > 0 && !r.headIsOf(wall) {
-		return false
-	} else if wasSet {
-		r.dated = dating{r.now, wall}
-	}
-	return r.poll.offset.Abs() <= dateTolerance || r.now.Sub(r.movedAt) < vouchesFor && r.headIsOf(wall)
+// A dating is what a replica can hold its date against.
+type dating struct {
+	steady, wall time.Time // at the start, or when a certificate last bore out a date that had been set
+	number       uint64    // of the head, when it last looked
+	stamped      time.Time // the time in that one's certificate; or zero
 }
 
-// headIsOf reports whether the newest certificate was stamped at about that time.
-func (r *Replica) headIsOf(wall time.Time) bool {
-	roster, err := r.ledger.RosterAt(r.ledger.Head().Number)
-	if err != nil {
-		return false
+// noteDate reports whether the date has not been set since a certificate agreed with it. It is one of the chores.
+// No certificate can come before the first zone has been judged.
+func (r *Replica) noteDate() (steady bool) {
+	d, wall := &r.dated, r.env.Clock.Wall()
+	if d.number != r.head.Number {
+		if age, known := r.ageOf(r.head.Number); known {
+			d.number, d.stamped = r.head.Number, wall.Add(-age)
+		}
 	}
-	c, err := cosign.ParseCertificate(roster, r.ledger.Certificate())
-	return err == nil && wall.Sub(time.UnixMilli(c.Time)).Abs() <= dateTolerance
+	if (wall.Sub(d.wall) - r.now.Sub(d.steady)).Abs() > dateTolerance {
+		if r.head.Number > 0 && !r.headIsOfNow() {
+			return false
+		}
+		d.steady, d.wall = r.now, wall
+	}
+	return true
+}
+
+// knowsDate reports whether that is so, and the witnesses do not find it wrong.
+func (r *Replica) knowsDate() bool {
+	return r.noteDate() && (r.poll.offset.Abs() <= dateTolerance || r.now.Sub(r.movedAt) < vouchesFor && r.headIsOfNow())
+}
+
+func (r *Replica) headIsOfNow() bool {
+	return r.env.Clock.Wall().Sub(r.dated.stamped).Abs() <= dateTolerance
+}
+
+// dateOfHead returns the date, unless the head's certificate shows that to be behind.
+func (r *Replica) dateOfHead() time.Time {
+	wall := r.env.Clock.Wall()
+	if r.dated.stamped.Sub(wall) > dateTolerance {
+		return r.dated.stamped
+	}
+	return wall
 }
 
 // wakeGate is [gate.Gate.Wake], unless the date is in doubt.

@@ -3,6 +3,7 @@ package authority_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,41 @@ func TestALogBeginsAfterTheDateHasBeenSet(t *testing.T) {
 		n.replicas[0].skew = -time.Hour
 		n.meddle = func() { n.replicas[0].skew = 0 }
 	})
+}
+
+// Certificates have agreed with the date since it was set. The first change comes when the last is over a minute old.
+func TestADateThatWasSetLongAgoHoldsUpNoChangeInAnOutage(t *testing.T) {
+	n := newNetwork(t, 3)
+	for _, r := range n.replicas {
+		n.kill(r)
+		r.skew = -time.Hour
+		n.start(r)
+		r.skew = 0
+		n.recovers()
+	}
+	n.Run(5 * time.Second)
+	n.silenceWitnesses()
+	n.Run(70 * time.Second)
+	n.must(n.offerWith(n.leader(), nil, n.change("a")))
+	n.drop, n.unaudited = nil, true
+}
+
+// F2812: a standby's date is two days behind while a key is published. It is set right, and that replica leads.
+func TestAWrongDateMakesNoKeyOlder(t *testing.T) {
+	n := newNetwork(t, 3)
+	key, signed := zoneKey(1)
+	nextKey, signedAnew := zoneKey(2)
+	const servers = "test. 3600 NS ns.test."
+	n.wantVerdict("", "signing", signed(key)+signed(servers)+
+		signed("test. 3600 SOA ns.test. admin.test. 2 1800 900 604800 86400")+signed("test. 3600 NSEC test. NS SOA RRSIG NSEC DNSKEY"), false)
+	wrong := n.followers()[0]
+	wrong.skew = -48 * time.Hour
+	n.Run(3 * time.Second)
+	n.wantVerdict("", "new key", signed(key, nextKey), false)
+	n.Run(3 * time.Second)
+	wrong.skew = 0
+	n.Run(3 * time.Second)
+	n.kill(slices.DeleteFunc(n.running(), func(r *replica) bool { return r == wrong })...)
+	n.publishes(3, time.Minute)
+	n.wantVerdict("which some resolvers lack", "too soon", signedAnew(servers), false)
 }

@@ -11,7 +11,7 @@ import (
 // followRecent keeps up what a gate must know of the zone's recent changes, and asks the other replicas for what this one has missed.
 func (r *Replica) followRecent() {
 	past := &r.dnssec.watch.Past
-	past.Tend(r.config.FS, followed{r}, r.head.Number, r.head.Snapshot, r.env.Clock.Wall())
+	past.Tend(r.config.FS, followed{r}, r.head.Number, r.head.Snapshot, r.dateOfHead())
 	if until := past.OldKeysUntil(r.orders().OldKeysUntil); r.leading != nil && until > max(r.orders().OldKeysUntil, r.env.Clock.Wall().Unix()) {
 		o := r.orders().Clone()
 		o.OldKeysUntil = until

@@ -116,7 +116,8 @@ func (r *Replica) stopServing() {
 }
 
 // endLeases is for when the machine has been suspended. By the steady clock, all that it heard before still seems recent.
-func (r *Replica) endLeases() {
+func (r *Replica) endLeases(slept time.Duration) {
+	r.peers.Slept(slept)
 	r.wokeAt = r.env.Clock.Now()
 	r.serving.end()
 	r.current.end()

@@ -38,3 +38,26 @@ func TestADateThatIsSetForwardEndsALeaseOnlyForAMoment(t *testing.T) {
 		n.await(700*time.Millisecond, "it to be current", r.Current)
 	}
 }
+
+// What the leader sent in the suspend's first moments has waited in a queue, and comes half a second after the wake.
+func TestAStandbyThatWasSuspendedTrustsNoQueuedKeepalive(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, since := n.followers()[0], n.Now()
+	r.paused = true
+	n.Run(400 * time.Millisecond)
+	n.cut(r)
+	n.publishes(5, 10*time.Second)
+	queued := r.inbox
+	r.suspended, r.inbox = n.Now().Sub(since), nil
+	n.resume(r)
+	n.Run(500 * time.Millisecond)
+	r.inbox = queued
+	n.resume(r)
+	for range 300 {
+		if n.Run(10 * time.Millisecond); r.Serving() {
+			t.Fatalf("it serves statement %d, and the log is at %d", r.head(), n.head())
+		}
+	}
+	n.drop = nil
+	n.recovers()
+}

@@ -25,13 +25,13 @@ func (v *Vigil) Slept() bool {
 	return v.clock.Wall().Sub(v.wall)-v.clock.Now().Sub(v.steady) > before+leastSleep
 }
 
-// Woke calls forget if the machine has slept, and only then begins anew. It is for the start of each step.
-func (v *Vigil) Woke(forget func()) {
+// Woke tells forget for how long the machine has slept, if it has, and only then begins anew. It is for the start of each step.
+func (v *Vigil) Woke(forget func(time.Duration)) {
 	// The clocks are read in the other order here, so that a wait between two readings is never taken for sleep.
 	steady := v.clock.Now().Sub(v.steady)
 	ahead := v.clock.Wall().Sub(v.wall) - steady
 	if v.Slept() {
-		forget()
+		forget(max(ahead-time.Duration(v.ahead.Load()), leastSleep))
 	}
 	v.ahead.Store(int64(ahead))
 }
