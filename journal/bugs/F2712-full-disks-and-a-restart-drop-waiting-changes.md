@@ -1,4 +1,4 @@
-# F2712: full disks and a restart dropped the changes that waited
+# F2712: full disks and a restart drop the changes that wait
 
 **Found by** a model that judged the storms' excuses, in [the parted storm](../storms-behind-the-losses.md) 4000075 at ec06fc22. It has not been played with processes.
 
@@ -6,10 +6,15 @@
 
 **Cause.** No disk had a plan with that draft. A new leader took a statement that no plan knows for a rival's, which may have overtaken what waits, and so inherited nothing.
 
-**Fix.** [`strays.go`](../../internal/protocol/authority/strays.go). If nothing shows another leader since the newest plan, its feed counts as [stray](F2710-a-hand-down-outranked-a-renewed-leader.md): a change is inherited unless it edits a name that the log has edited since.
+**Fix, in part.** [`strays.go`](../../internal/protocol/authority/strays.go). If nothing shows another leader since the newest plan, its feed counts as [stray](F2710-a-hand-down-outranked-a-renewed-leader.md): a change is inherited unless it edits a name that the log has edited since.
 To inherit by names alone was not enough. A rival may have told a sender that its change is gone, or have confirmed a whole zone whose difference lacks that name.
 
-**Cost.** A new leader reads up to 600 statements or 16 MiB. As [the manual](../../docs/zones.md#changes) says, changes are still dropped if the log goes on without their disks: for longer than that, under another ballot, or with a change to their names.
+**Cost.** A new leader reads up to 600 statements or 16 MiB. As [the manual](../../docs/zones.md#changes) says, changes are still dropped if the log goes on without their disks: for longer than that, or with a change to their names.
 A rival that has published, but got its orders to no witness, passes for the same leader. Changes to other names than its own are then inherited.
 
 **Tests.** `TestFullDisksAndARestartDropNoChangeThatAllHave`, and `TestAChangeThatTheLogHasOutrunUndoesNoOther`, which fails without either guard.
+`TestBugFullDisksANewLeaderAndARestartDropAChangeThatAllHave` is expected to fail.
+
+**Still open.** If the lead changes while the disks are full, the changes are still dropped, and their senders must send them again after the 404. A full disk can itself bring that about, since the leader resigns to a replica that has not yet found its own to be full.
+So the storm that first showed the bug still does, as a model judging the fix found by taking out the storms' excuse for full disks: 2 of 150 parted storms then fail. The excuse stays.
+No disk shows whether that new leader had inherited the changes or was a rival that went on without them. Its orders could say so, which takes a change of their format. That was not built.
