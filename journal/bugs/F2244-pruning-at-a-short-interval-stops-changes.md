@@ -12,7 +12,7 @@ A leader goes by that certificate, also where its present interval would call fo
 Witnesses keep ten minutes too, [if they have the room](F2845-ten-minutes-filled-small-disks.md), for replicas that have all lost their disks. A model testing the first fix showed that those may be lost one at a time, since a replica with a new disk fetches only about 600 statements.
 
 **Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway.
-No test can wait that long, so `HALDEN_PRUNE_RECENT` lets a witness prune sooner. `TestAWitnessThatKeepsLittle`, `review/operate` and the checks of pruning set it. The checks `power-cuts`, `operate` and `pruned-rebuild` have no replica that prunes in their time.
+No test can wait that long, so `HALDEN_PRUNE_RECENT` lets a witness prune sooner. `TestAWitnessThatKeepsLittle`, `review/operate` and the checks of pruning set it, but for `first-limit-on-a-full-disk`. The checks `power-cuts`, `operate` and `pruned-rebuild` have no replica that prunes in their time.
 Moving those processes' clocks instead would need a patch of their memory, since Go reads the time without the C library.
 
-**Tests.** `TestNoLimitPrunesWhatIsRecent`, and the scripts `pruning-at-a-short-interval` and `an-empty-replica-among-pruning-witnesses`, fail without the fix. `TestEmptyReplicasFindTheKeysAtWitnessesThatPrune` and `TestReplicasThatLoseTheirDisksInTurnFindTheKeysAtWitnessesThatPrune` failed while their witnesses kept 600 statements.
+**Tests.** `TestNoLimitPrunesWhatIsRecent`, and the scripts `pruning-at-a-short-interval` and `an-empty-replica-among-pruning-witnesses`, fail without the fix. `TestEmptyReplicasFindTheKeysAtWitnessesThatPrune` and `TestReplicasThatLoseTheirDisksInTurnFindTheKeysAtWitnessesThatPrune` show only that ten minutes at the witnesses are enough, since they set that themselves.

@@ -11,4 +11,4 @@ The first form took a file system that reports no size for a full one, as a mode
 
 **Cost.** One more look at that disk each second, for such a witness. A disk that is full but for the reserve of root counts as full, also for a witness that runs as root.
 
-**Tests.** `TestANewcomerWhoseAuditLogHasNoRoomIsNotReady`. With the tester's script the handover waits, and in its control it happens.
+**Tests.** `TestANewcomerWhoseAuditLogHasNoRoomIsNotReady`. With the script `an-audit-log-without-room-holds-a-handover-back` the handover waits, and in its control it happens.

@@ -10,4 +10,4 @@
 
 **Cost.** One look at the free space for each statement, at a witness with limits. If all witnesses have such disks, replicas that all lose theirs wait up to ten minutes before they take a change.
 
-**Tests.** `TestWhatIsRecentIsPrunedBeforeItFillsTheDisk`, and the tester's script on disks of 16 MB.
+**Tests.** `TestWhatIsRecentIsPrunedBeforeItFillsTheDisk`, `TestWhatIsRecentIsPrunedOnceAQuotaIsFull`, the check `first-limit-on-a-full-disk`, and the tester's script on disks of 16 MB.

@@ -97,6 +97,19 @@ func TestAFullDiskCanBePruned(t *testing.T) {
 	}
 }
 
+// F2845. The disk says that it has room, as under a quota.
+func TestWhatIsRecentIsPrunedOnceAQuotaIsFull(t *testing.T) {
+	g, d := long(), &smallDisk{new(disk.Memory), 1 << 30}
+	l := testnet.Must(ledger.Open(d, g.Tips[0].Roster, ledger.Config{
+		SaveEvery: 8, Limits: ledger.Limits{Age: 20 * time.Millisecond}, LeastAge: time.Hour, Free: func() (int64, error) { return 1 << 30, nil },
+	}))
+	check(t, errors.Join(g.Publish(l, 100), l.Sync()))
+	d.room = d.used()
+	if check(t, errors.Join(g.Publish(l, 150), l.Sync())); l.Floor() == 1 {
+		t.Error("it has pruned nothing")
+	}
+}
+
 // The ledger has pruned before, so the saved state finds its roster among the copies that were made then.
 func TestMakingRoomLeavesWhatTheSavedStateOpensWith(t *testing.T) {
 	prereq.Long(t)
