@@ -10,4 +10,4 @@
 
 **Cost.** On such a link a poll lasts up to 6 s. Beyond a round trip of about 4 s, a minority still does not claim.
 
-**Test.** `TestALoneReplicaOnASlowLinkLeads`.
+**Tests.** `TestALoneReplicaOnASlowLinkLeads` and `TestALoneReplicaOnASlowLinkToItsOnlyWitnessLeads`.

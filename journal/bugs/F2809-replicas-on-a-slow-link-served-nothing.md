@@ -6,8 +6,11 @@
 
 **Cause.** The set's answers were always older than the lease of 2 s. They kept coming, and replicas stay in touch up to 3 s, so the leader never renewed without them.
 
-**Fix.** A replica whose last four round trips have all taken over 1.9 s is out of touch, and counts as silent in the set: `IsTooFar` in [`peers.go`](../../internal/protocol/authority/peers/peers.go).
+**Fix.** A replica whose last four round trips have all taken over 1.9 s is out of touch, and counts as silent in the set: `TooFar` in [`peers.go`](../../internal/protocol/authority/peers/peers.go).
+That holds only once a replica has led. At first it did not, and one far replica kept a new log from beginning, as a model attacking the fix showed.
 
 **Cost.** A leader goes on alone over such a link, so it gives no 202, and only it serves.
 
-**Test.** `TestReplicasThatAreTooFarApartForALeaseGoOnAsIfCutOff`.
+**Tests.** `TestReplicasThatAreTooFarApartForALeaseGoOnAsIfCutOff` and `TestALogBeginsThoughAReplicaIsTooFarForALease`. `TestBugReplicasThatAreNearlyTooFarApartGiveNoHead` is expected to fail.
+
+**Still open.** With a round trip of about 1.6 to 1.9 s between all replicas, they take changes, but seldom or never give a head. Witnesses still do. A lower bound was not tried: it would also part replicas that are only starved of processors.

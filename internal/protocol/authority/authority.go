@@ -445,7 +445,7 @@ func (r *Replica) chores() {
 		r.tendOffers()
 		r.tendPause()
 	}
-	r.peers.Alert = r.stuck()
+	r.peers.Alert, r.peers.Begun = r.stuck(), !r.standby.plan.Ballot.IsOld()
 	r.tendUnrest()
 	r.considerResigning()
 	r.compactJournal()

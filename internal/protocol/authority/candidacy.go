@@ -129,7 +129,7 @@ func (r *Replica) considerStanding() {
 
 // followsInVain reports whether the log stands still, and another replica could not succeed its leader as well as this one. That leader cannot resign to one that it does not hear.
 func (r *Replica) followsInVain(n peers.Neighbour) bool {
-	return n.Answers < r.poll.enough && r.poll.answers() >= r.poll.enough && r.standsStill(2*stillFor)
+	return n.Answers < r.poll.enough && r.poll.answers() >= r.poll.enough && r.standsStill(r.config.Interval+2*stillFor)
 }
 
 // turn returns how many replicas stand before this one. One that has just started knows few addresses, and its claim would take seconds.
@@ -269,7 +269,7 @@ func (r *Replica) setIsSilent(limit time.Duration) bool {
 	g, limit := r.leading, limit+r.quorumTrip()+r.patience()
 	return !r.hasStalled() && r.now.Sub(g.busyUntil) > limit && !g.term.MostOfSet(func(c *paxos.Copy) bool {
 		n, _ := r.peers.Last(c.Peer)
-		return r.now.Sub(c.HeardAt) < limit && !n.IsTooFar()
+		return r.now.Sub(c.HeardAt) < limit && !n.TooFar
 	})
 }
 

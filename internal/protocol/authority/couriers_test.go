@@ -220,3 +220,16 @@ func TestABlindStandbyDoesNotKeepABlindLeaderInOffice(t *testing.T) {
 		n.recovers()
 	}
 }
+
+// The time between two ticks is no sign that the log stands still.
+func TestOneCutLinkLeavesTheLeadAloneAtALongInterval(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.config.Interval = 4 * time.Second })
+	leader, far := n.leader(), n.followers()[0]
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return from == leader.peer && to == far.peer || from == far.peer && to == leader.peer
+	}
+	if n.Run(time.Minute); far.Status().Counters.TermsLed != 0 {
+		t.Errorf("the standby has led %d times", far.Status().Counters.TermsLed)
+	}
+	n.unaudited = true // the audit takes more statements than come in its time
+}

@@ -137,7 +137,7 @@ func (r *Replica) pollWitnesses() {
 	}
 	watches := (r.claim == nil || r.claim.IsHandDown()) && (!r.led() || r.leading != nil && r.lacksSet())
 	// A leader whose statement is overdue may have turned slow since its last poll.
-	hurries := watches && len(p.offsets) >= p.enough/2 || r.leading != nil && r.stuck() && len(p.offsets) >= p.enough && p.reach < watchEvery
+	hurries := watches && len(p.offsets) >= max(p.enough/2, 1) || r.leading != nil && r.stuck() && len(p.offsets) >= p.enough && p.reach < watchEvery
 	if age := r.now.Sub(p.sentAt); age < p.period() && (!hurries || age < watchEvery) {
 		return
 	}

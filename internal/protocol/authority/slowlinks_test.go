@@ -8,6 +8,8 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/lab/fakebls"
 )
 
 // F2808: the last replica's round trip to the witnesses is longer than a poll.
@@ -53,4 +55,46 @@ func TestReplicasThatAreTooFarApartForALeaseGoOnAsIfCutOff(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALoneReplicaOnASlowLinkToItsOnlyWitnessLeads(t *testing.T) {
+	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(1, 1) })
+	last := n.followers()[0]
+	n.kill(n.followers()[1], n.leader())
+	last.delay = time.Second
+	n.publishes(3, 30*time.Second)
+	last.delay = 0
+	n.recovers()
+}
+
+// The first claim waits for every replica.
+func TestALogBeginsThoughAReplicaIsTooFarForALease(t *testing.T) {
+	newNetwork(t, 3, func(n *network) {
+		n.meddle = func() {
+			n.replicas[2].delay = 1100 * time.Millisecond
+			n.publishes(3, 30*time.Second)
+			n.replicas[2].delay = 0
+		}
+	})
+}
+
+// F2809: the round trip between the replicas is just under the lease.
+func TestBugReplicasThatAreNearlyTooFarApartGiveNoHead(t *testing.T) {
+	if knownbug.Open(t, "F2809", "a replica gives its head in") {
+		return
+	}
+	n := newNetwork(t, 3)
+	n.trip = 1850 * time.Millisecond
+	n.Run(20 * time.Second)
+	given := 0
+	for range 100 {
+		if n.Run(100 * time.Millisecond); slices.ContainsFunc(n.running(), (*replica).Current) {
+			given++
+		}
+	}
+	if given < 90 {
+		t.Errorf("a replica gives its head in %d of 100 looks", given)
+	}
+	n.trip = 10 * time.Millisecond
+	n.Run(5 * time.Second)
 }

@@ -32,6 +32,8 @@ type Peers struct {
 	Life uint64 // names this process
 	// Alert has keepalives go as fast as without a leader, so that a lossy link shows before the tick is late.
 	Alert bool
+	// Begun says that a replica has led. The first claim needs every replica, however far.
+	Begun bool
 
 	env    core.Env
 	epoch  time.Time // of the steady clock in messages; random, so that no echo fits another run
@@ -54,6 +56,7 @@ type Neighbour struct {
 	Peer    core.Peer
 	HeardAt time.Time     // when that came
 	Trip    time.Duration // the least of the last four round trips, which leaves out its busy moments
+	TooFar  bool          // it counts as out of touch, however much is heard of it
 	Offset  time.Duration // how far its clock is ahead
 	AsOf    time.Time     // what it last said was so no earlier than this
 	Missed  int           // of its last 16 keepalives; 0 once the link is mended
@@ -65,9 +68,6 @@ type Neighbour struct {
 func (n Neighbour) Fresh(now time.Time) bool {
 	return now.Sub(n.HeardAt) < 2*keepaliveEvery+keepaliveLeaderless
 }
-
-// IsTooFar reports whether it counts as out of touch, however much is heard of it.
-func (n Neighbour) IsTooFar() bool { return n.Trip > farthest }
 
 // IsOld reports whether it has been heard, and runs a release that does not number its keepalives.
 func (n Neighbour) IsOld() bool { return n.Life != 0 && n.Number == 0 }
@@ -102,7 +102,7 @@ func (p *Peers) find(name core.Peer) *peer {
 }
 
 func (p *Peers) isLive(o *peer) bool {
-	return o != nil && len(o.trips) > 0 && !o.IsTooFar() && p.env.Clock.Now().Sub(o.confirmed) < liveFor
+	return o != nil && len(o.trips) > 0 && !o.TooFar && p.env.Clock.Now().Sub(o.confirmed) < liveFor
 }
 
 // Last returns what a replica last said, which is zero if it has not been heard since this one started.
@@ -250,5 +250,6 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	// Each copy counts, since only one copy of a beat does.
 	o.Missed = bits.OnesCount16(uint16(o.missed)) + bits.OnesCount16(o.halved&^1)/2
 	o.confirmed, o.Trip, o.AsOf = now, slices.Min(o.trips), sent
+	o.TooFar = p.Begun && o.Trip > farthest
 	o.Offset = time.UnixMilli(m.Wall).Add(o.Trip / 2).Sub(p.env.Clock.Wall())
 }
