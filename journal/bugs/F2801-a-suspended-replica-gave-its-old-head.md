@@ -10,6 +10,9 @@
 To add the gap to the steady clock would be simpler, but a date that is set forward would then shorten every wait.
 The first fix still trusted a keepalive that had waited in a queue, as a model attacking it showed: an echo includes the time for which the leader has held it. So the stamps between replicas do move on by the gap.
 
-**Cost.** A date that is set forward by over 10 ms costs a replica's clients 503 for up to a keepalive. A pause that stops both clocks cannot be noticed until the date is set.
+**Cost.** A date that is set forward by over 10 ms costs a replica's clients 503 for up to a keepalive.
 
 **Tests.** `TestAReplicaThatWasSuspendedDoesNotGiveItsOldHead`, `TestAStandbyThatWasSuspendedTrustsNoQueuedKeepalive`, and `TestADateThatIsSetForwardEndsALeaseOnlyForAMoment` for the cost.
+`TestBugAReplicaThatWasPausedWithItsDateGivesItsOldHead` is expected to fail.
+
+**Still open.** A virtual machine that is paused with both of its clocks still gives its old head for up to 2 s. No clock of its own can show that. A cure would ask the leader for each head, at a round trip for every reader. That was not built.

@@ -12,3 +12,6 @@ The first fix left out the interval. A model attacking it cut one link at an int
 **Cost.** Such a fail-over takes an interval and some seconds.
 
 **Tests.** `TestABlindStandbyDoesNotKeepABlindLeaderInOffice` and `TestOneCutLinkLeavesTheLeadAloneAtALongInterval`.
+`TestBugABlindLeaderThatIsStillHeardKeepsTheLead` is expected to fail.
+
+**Still open.** If the sound replica still hears the leader, and only the way back is cut, it goes on following, and the log stands still. Stop that leader. No fix was tried.

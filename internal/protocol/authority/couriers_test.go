@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 )
 
@@ -232,4 +233,23 @@ func TestOneCutLinkLeavesTheLeadAloneAtALongInterval(t *testing.T) {
 		t.Errorf("the standby has led %d times", far.Status().Counters.TermsLed)
 	}
 	n.unaudited = true // the audit takes more statements than come in its time
+}
+
+// F2810: as with the blind standby above, but the sound replica still hears the leader, which does not hear it.
+func TestBugABlindLeaderThatIsStillHeardKeepsTheLead(t *testing.T) {
+	if knownbug.Open(t, "F2810", "the log has stood still") {
+		return
+	}
+	n := newNetwork(t, 3)
+	leader, sound := n.leader(), n.followers()[0]
+	blind := func(a, b core.Peer) bool { return a.IsReplica() && a != sound.peer && !b.IsReplica() }
+	n.drop = func(from, to core.Peer, _ wire.Message) bool {
+		return blind(from, to) || blind(to, from) || from == sound.peer && to == leader.peer
+	}
+	head := n.head()
+	if n.Run(30 * time.Second); n.head() < head+3 {
+		t.Error("the log has stood still for 30 s, though a replica reaches every witness")
+	}
+	n.drop = nil
+	n.recovers()
 }

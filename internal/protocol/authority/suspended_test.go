@@ -3,6 +3,8 @@ package authority_test
 import (
 	"testing"
 	"time"
+
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // F2801: the steady clock of a suspended machine stands still. The others go on meanwhile, and it hears nobody when it wakes.
@@ -59,5 +61,23 @@ func TestAStandbyThatWasSuspendedTrustsNoQueuedKeepalive(t *testing.T) {
 		}
 	}
 	n.drop = nil
+	n.recovers()
+}
+
+// F2801: a virtual machine is paused with both of its clocks.
+func TestBugAReplicaThatWasPausedWithItsDateGivesItsOldHead(t *testing.T) {
+	if knownbug.Open(t, "F2801", "it gives statement") {
+		return
+	}
+	n := newNetwork(t, 3)
+	r, since := n.followers()[0], n.Now()
+	r.paused = true
+	n.publishes(5, 10*time.Second)
+	r.suspended, r.skew, r.inbox = n.Now().Sub(since), since.Sub(n.Now()), nil
+	if r.Current() {
+		t.Errorf("it gives statement %d as the newest, and the log is at %d", r.head(), n.head())
+	}
+	r.skew = 0
+	n.resume(r)
 	n.recovers()
 }
