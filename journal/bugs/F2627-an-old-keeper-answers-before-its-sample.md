@@ -5,9 +5,21 @@
 **How it showed.** On real processes, with five witnesses and a threshold of three, a key went back to its first folder. That heard a stale replica 4 s before its peers, and promised from its old keeper.
 The stale replica led, the honest authority stamped twice, all witnesses held evidence, and the log stood still. No witness signed twice.
 
-**Cause.** A witness waits for its sample before it signs, but not before it keeps. Until a peer answers, such a folder is a witness whose loss has gone unnoticed, and counts among the liars.
+**Cause.** A witness waited for its sample before it signed, but not before it kept. Until a peer answered, such a folder was a witness whose loss had gone unnoticed.
 
-**What was tried.** To keep nothing, and answer no claim, until the first sample is complete was built. Five tests then failed. In two, a restarted witness that reaches no peer must still show a leader its drafts, since it may be the only one that has them.
-In two more the first claim went unanswered, and one fail-over was late. It was not kept.
+**Fix.** A listed witness promises, keeps and admits nothing until its first sample is complete. It holds the last claim, and answers that at once then. It cannot sign without a sample either, so the wait stops no log.
+It still tells a replica that is outbid or behind, and still follows one that is ahead. A newcomer that has followed the log up to its own listing does not wait, so a handover takes no longer.
 
-**Still open.** Such a folder speaks for its keeper until a peer shows it the notice. `TestBugAFirstFolderAnswersAClaimBeforeItHearsItsNotice` shows it.
+**What else was tried.** The first attempt dropped the claim, which delayed a fail-over and the start of a log, and failed five tests. Holding the claim mends three of those.
+The other two had a restarted witness that reaches no peer show its drafts, which is the very input of this bug. They now let it hear its sample, and nothing else.
+To show drafts without being counted was weighed, and not built. A draft that may have been stamped is with a threshold, so every claim meets it among those that do count. A time-out for the sample would bring the bug back after a longer cut.
+
+**Cost.** After a restart, a witness is absent for claims, drafts and orders for one exchange with its sample. One that reaches the replicas and too few peers stays so. Leaders of version 6 are served as before.
+A model that tried to break the fix killed a leader as all the live witnesses restarted, with just a threshold alive. On a busy machine the log then resumed about 0.3 to 0.5 s later than before: with 80 witnesses after 2.6 to 3.4 s, against 2.1 to 2.5.
+
+**Test.** `TestAFirstFolderAnswersNoClaimBeforeItHearsItsNotice` fails without the fix.
+
+**Still open.** A folder that has never signed and has no log does not wait with a ballot whose count is 1, so that a log begins as it did. `TestBugAnUnusedFolderAnswersTheFirstBallotBeforeItHearsItsNotice` shows it. To do harm it needs a replica that is still at that first ballot, or has lost its disk.
+The rule was also built without that exception. That moves the start of every simulated log, and two tests of the authority then failed at their fixed seeds, for faults that are there without it:
+`TestOldDisksThatHaveReadTheListLeaveTheLeadAlone` fails at 19 of 60 seeds without the rule and at 14 with it, and `TestBugBusyReplicasAreNeverLate` at one of 400 further seeds without it. In the one case that was traced, a follower took over by hand-down under a ballot that was already outbid, and renewed it.
+Those were not mended, so the exception stays. To take it out, delete the last term of `speaksForKeeper`.

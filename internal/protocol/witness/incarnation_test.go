@@ -159,15 +159,33 @@ func TestAMoveDoesNotHideASecondImport(t *testing.T) {
 	n.wantObstacle(w, SittingOut)
 }
 
-// Its key has run elsewhere, and may have promised or kept more there. All peers have the notice, but are slow to answer.
-func TestBugAFirstFolderAnswersAClaimBeforeItHearsItsNotice(t *testing.T) {
-	if knownbug.Open(t, "F2627", "it answers from an old keeper") {
-		return
-	}
+// F2627. Its key has run elsewhere, and may have promised or kept more there. All peers have the notice, but are slow to answer.
+func TestAFirstFolderAnswersNoClaimBeforeItHearsItsNotice(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
 	home := w.disk.Clone()
 	n.sitOutElsewhere(head)
+	n.isolate(w)
+	n.restart(w, home)
+	n.Run(time.Minute)
+	if n.claim(w, 1) != nil || n.lodges(w, after(head, "a"), 1) || n.escrows(w, 1, 1, 0) || answer[*wire.Lodged](n, w, &wire.AskAdmits{Ballot: counted(1)}) != nil {
+		t.Error("it answers from an old keeper")
+	}
+	n.lose = nil
+	n.Run(5 * time.Second)
+	if n.wantForgetful(w); len(received[*wire.Promise](n, w)) > 0 {
+		t.Error("it answers the claim that has waited")
+	}
+}
+
+// Likewise, but the first folder has never signed, and the ballot is the log's first.
+func TestBugAnUnusedFolderAnswersTheFirstBallotBeforeItHearsItsNotice(t *testing.T) {
+	if knownbug.Open(t, "F2627", "it answers from an old keeper") {
+		return
+	}
+	n := newNetwork(t, 4, 3)
+	w, home := n.nodes[0], n.nodes[0].disk.Clone()
+	n.sitOutElsewhere(n.advance(n.genesis, 2, n.nodes...))
 	n.isolate(w)
 	if n.restart(w, home); n.claim(w, 1) != nil {
 		t.Error("it answers from an old keeper")

@@ -190,6 +190,7 @@ func TestADraftOutlastsACertificateThatIsNotSynced(t *testing.T) {
 				}
 				w.disk.OnWrite(fault)
 				l.drafts(n, w) // which in version 6 rewrites the store
+				n.isolateButForItsSample(w)
 				n.restart(w, w.disk)
 				if len(l.drafts(n, w)) == 0 && w.head.Number == 0 {
 					t.Error("after a power cut it shows neither the draft nor the certificate")

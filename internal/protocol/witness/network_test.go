@@ -337,3 +337,14 @@ func (n *network) isolate(w *node) {
 		return (from == w.name || to == w.name) && !from.IsReplica() && !to.IsReplica()
 	}
 }
+
+// isolateButForItsSample is [network.isolate], but w hears what its peers have signed.
+func (n *network) isolateButForItsSample(w *node) {
+	n.isolate(w)
+	isolated := n.lose
+	n.lose = func(from, to core.Peer, m wire.Message) bool {
+		_, asks := m.(*wire.AskPending)
+		_, answers := m.(*wire.Pending)
+		return isolated(from, to, m) && !(asks && from == w.name) && !(answers && to == w.name)
+	}
+}

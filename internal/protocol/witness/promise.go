@@ -74,6 +74,10 @@ type promiseStore struct {
 	remindAt time.Time
 	writ     wire.Writ // the last whose signature was checked
 	oldLead  bool      // since its sit-out, a leader of version 6 has itself lodged a draft with it
+
+	vetted   bool        // see [Witness.speaksForKeeper]; never false again
+	held     *wire.Claim // the last that came before that, or nil
+	heldFrom core.Peer
 }
 
 func openPromise(folder disk.Mirrored) (*promiseStore, error) {
@@ -177,7 +181,7 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	case b.IsOld():
 		return s.Promised.IsOld() && !s.unsaved // no answer: that leader would count even a refusal
 	case !from.IsReplica():
-		return b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
+		return w.speaksForKeeper(b) && b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
 	case b.Generation > w.roster.Generation:
 		w.catchup.Hint(w.head.Number+1, from)
 	case b.Generation < w.roster.Generation:
@@ -185,9 +189,26 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	case !s.Admits(b):
 		w.env.Net.Send(&wire.Outbid{Warrant: s.warrant}, from)
 	default:
-		return ballot.Possible(b, w.env.Clock.Wall())
+		return w.speaksForKeeper(b) && ballot.Possible(b, w.env.Clock.Wall())
 	}
 	return false
+}
+
+// speaksForKeeper reports whether the witness may promise and keep. Only its first sample can show that its key has
+// promised more from another folder. It cannot sign without that either, so the wait stops no log. One whose keys are not listed has none.
+// Nor does a founder wait with the first ballot of a log.
+func (w *Witness) speaksForKeeper(b wire.Ballot) bool {
+	return w.promise.vetted || w.signer == nil || b.Count == 1 && w.head.Number == 0 && neverUsed(w.record)
+}
+
+// vetKeeper notes that the first sample has answered, and answers the claim that has waited for it.
+// A newcomer needs none if it has followed the log up to its own listing, since no claim has counted it before.
+func (w *Witness) vetKeeper() {
+	s := w.promise
+	if s.vetted = s.vetted || w.sampled() || w.signer == nil && w.serving.Load(); s.vetted && s.held != nil {
+		w.receiveClaim(s.heldFrom, s.held)
+		s.held = nil
+	}
 }
 
 // undertake reports whether next is on disk. warrant is of what has brought it about.
@@ -211,6 +232,9 @@ func (w *Witness) undertake(next ballot.Promise, warrant wire.Warrant) bool {
 }
 
 func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
+	if !w.speaksForKeeper(m.Ballot) {
+		w.promise.held, w.promise.heldFrom = m, from
+	}
 	if answer := w.promiseTo(from, m); answer != nil {
 		w.env.Net.Send(answer, from)
 	}

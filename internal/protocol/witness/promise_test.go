@@ -302,6 +302,7 @@ func TestAWitnessThatLacksTheCertificateForADraftAnswersNoClaim(t *testing.T) {
 	if n.propose(tip, w); !n.lodges(w, tip, 1) {
 		t.Fatal("the certificate should stand for the draft")
 	}
+	n.isolateButForItsSample(w)
 	n.move(w, bytes.Clone)
 	if p := n.claim(w, 2); p != nil {
 		t.Errorf("it shows neither the draft nor the certificate: %+v", p)

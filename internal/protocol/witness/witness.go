@@ -406,6 +406,7 @@ func (w *Witness) Wake() time.Time {
 	next = core.Earliest(next, w.announce(now), w.saveNotices(now))
 	w.updateServing()
 	w.reviewDoubt()
+	w.vetKeeper()
 	w.reviewNextKey()
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
