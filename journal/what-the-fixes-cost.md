@@ -49,3 +49,35 @@ The race sets `believe_ixfr`, so for the default that line of `lab/race/field.go
 So at 440,000 records the default costs an update 1.4 s, and a replica eight times the CPU. Both sides served the same records in all twelve runs.
 
 Not measured: the rate of changes, and larger zones by default.
+
+## With all the fixes
+
+2b0540e1 and a4db75f5 played `steady` and `failover` as above. No tick was late. The host took 3% and 1% of the last two runs, and nothing of the others. Only the fix of F2627 and two small repairs came later.
+
+| scenario | build | p50 | worst | a change's p99 | CPU a statement: a witness | the leader |
+| --- | --- | --- | --- | --- | --- | --- |
+| `steady` | before | 322, 318, 316 | 374, 413, 373 | 1,692, 1,689, 1,683 | 4.74, 4.50, 4.40 | 127, 106, 103 |
+| | after | 348, 331, 401 | 514, 422, 541 | 1,841, 1,693, 1,745 | 5.40, 5.07, 6.26 | 206, 179, 286 |
+| `failover` | before | 427, 404, 425 | 1,108, 942, 941 | 2,031, 1,957, 2,037 | 4.41, 4.05, 4.35 | 108, 88, 105 |
+| | after | 443, 434, 464 | 1,350, 1,238, 1,375 | 2,448, 2,044, 2,508 | 4.72, 4.50, 5.47 | 136, 124, 177 |
+
+The race against Knot was played by 2b0540e1 and b83d2c5f. Times are in seconds, and both sides served the same records in all twelve runs.
+
+| build | first load | an update's p50 | its p99 | re-signing |
+| --- | --- | --- | --- | --- |
+| before | 9.8, 9.3, 10.4 | 1.98, 1.98, 2.02 | 3.00, 2.97, 3.00 | 8.4, 9.1, 9.1 |
+| after, with `believe_ixfr` | 9.6, 10.0, 9.9 | 2.00, 2.01, 1.99 | 2.99, 3.00, 2.98 | 8.4, 10.2, 9.4 |
+| before | 9.8, 9.5, 10.0 | 1.99, 1.98, 1.99 | 2.99, 2.98, 2.97 | 8.1, 9.2, 9.1 |
+| after, by default | 9.4, 9.9, 9.6 | 3.03, 3.44, 2.86 | 4.01, 4.98, 3.94 | 9.4, 9.4, 9.4 |
+
+**A busy zone on one machine is late more often, and the cause was not found.** These are two trials of `harder/busy` for 25 s, each on a machine of its own. The host took 53% of the very first run, and up to 2% of the others.
+
+| build | late ticks of 25 | p50 | worst | a change's p50, s | the leader's CPU | cores busy, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2b0540e1 | 25, 0, 0 | 10,981, 1,164, 1,275 | 18,504, 2,374, 2,803 | 76, 6.2, 5.8 | 873, 603, 555 | 87, 83, 84 |
+| 8f930717 | 13, 5, 8 | 3,036, 2,002, 2,766 | 4,103, 3,297, 3,379 | 17.7, 12.2, 13.6 | 662, 671, 756 | 73, 75, 77 |
+| 97c7745a, just before F2260's fix | 11, 6, 12 | 2,710, 2,823, 2,913 | 4,352, 3,286, 4,117 | 11.6, 10.3, 11.4 | 773, 624, 721 | 85, 80, 80 |
+| f7e35c55, just after it | 11, 4, 0 | 2,944, 2,315, 1,443 | 4,414, 3,937, 2,815 | 14.5, 13.4, 9.7 | 806, 783, 628 | 76, 78, 80 |
+
+The guess was that lodging on a threshold had done it. The second trial speaks against that, though it had no run of 2b0540e1 as a control. In the simulator no payload travels twice, and leaving out the repeated asks gains nothing.
+The one disk of all 2,000 is the next suspect, since the lab counts waiting for it as idle. That was not measured. It is part of [F84](bugs/F84-late-ticks-with-2000-processes-on-one-machine.md).

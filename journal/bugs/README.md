@@ -829,9 +829,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
 | [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
-| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart dropped the changes that waited | fixed |
+| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | **open** |
 | [F2800](F2800-a-leader-in-between-hid-a-rivals-draft.md) | a leader in between hid a rival's draft, and an earlier change undid it | fixed |
-| [F2801](F2801-a-suspended-replica-gave-its-old-head.md) | a replica whose machine was suspended gave its old head as the newest | fixed |
+| [F2801](F2801-a-suspended-replica-gave-its-old-head.md) | a replica whose machine was suspended gave its old head as the newest | **open** |
 | [F2802](F2802-hand-downs-never-took-a-certified-rival.md) | the replicas handed the lead round, and never took a certified rival of their draft | fixed |
 | [F2803](F2803-a-blind-leader-kept-out-one-with-couriers.md) | a leader that reached no witness kept out one that could go on by couriers | fixed |
 | [F2804](F2804-a-proposal-did-not-wait-for-hidden-stamps.md) | a proposal did not wait for the stamps that a claim may have missed | fixed |
@@ -839,16 +839,25 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2806](F2806-a-stray-change-undid-one-that-still-waited.md) | a hand-down's change undid a later one that still waited | fixed |
 | [F2807](F2807-no-replica-named-the-forgetful-witnesses.md) | no replica said that forgetful witnesses kept it from the lead | fixed |
 | [F2808](F2808-a-lone-replica-on-a-slow-link-never-led.md) | a lone replica on a slow link never led | fixed |
-| [F2809](F2809-replicas-on-a-slow-link-served-nothing.md) | replicas with a round trip of 2 to 3 s served nothing | fixed |
+| [F2809](F2809-replicas-on-a-slow-link-served-nothing.md) | replicas with a round trip of 2 to 3 s served nothing | **open** |
+| [F2810](F2810-a-blind-standby-kept-a-blind-leader-in-office.md) | a blind standby kept a blind leader in office | **open** |
+| [F2811](F2811-full-standbys-stopped-the-full-certificates.md) | standbys with full disks stopped the full certificates | fixed |
+| [F2812](F2812-a-wrong-date-made-a-new-key-old.md) | a standby's wrong date made a new key old | fixed |
 | [F2820](F2820-an-old-disk-that-was-full-was-served.md) | an old disk that took no write was served as up to date | fixed |
 | [F2821](F2821-a-repair-waited-for-old-statements.md) | a repaired zone waited for old statements | fixed |
 | [F2822](F2822-a-further-replica-lost-a-removal-percent-of-zero.md) | a further replica lost `removal_percent = 0` | fixed |
 | [F2823](F2823-a-full-disk-stopped-a-light-resolver.md) | a full disk failed every question at a light resolver | fixed |
 | [F2824](F2824-a-light-resolver-for-bind-left-the-mirror.md) | a light resolver for BIND left the whole copy's mirror | fixed |
 | [F2825](F2825-setup-dropped-a-resolvers-policy.md) | `setup` dropped a resolver's policy | fixed |
+| [F2826](F2826-a-replica-that-stopped-denied-a-statement.md) | a replica that was stopped denied a published statement | fixed |
 | [F2840](F2840-a-suspended-witness-is-sure-of-its-head.md) | a witness that was suspended is sure of its old head | fixed |
 | [F2841](F2841-a-handover-to-witnesses-without-room-for-their-audit-logs.md) | a handover counted on witnesses that could not write their audit logs | fixed |
 | [F2842](F2842-the-gate-judged-by-a-wrong-date.md) | the gate judged changes by a wrong date | fixed |
 | [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | fixed |
 | [F2844](F2844-a-restore-is-declared-for-the-folder-under-a-mount-point.md) | a restore was declared for the folder under a mount point | fixed |
+| [F2845](F2845-ten-minutes-filled-small-disks.md) | ten minutes of the log filled the witnesses' small disks | fixed |
+| [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | **open** |
+| [F2847](F2847-imports-from-version-6-are-forgetful.md) | witnesses that version 5 or 6 exported keep a stopped log from going on | **open** |
+| [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | **open** |
+| [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | **open** |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
