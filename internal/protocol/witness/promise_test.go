@@ -361,7 +361,9 @@ func TestAWitnessWithMoreDraftsThanAPromiseHoldsCatchesUpFirst(t *testing.T) {
 		tip = n.advance(tip, 1, n.nodes...)
 	}
 	n.isolate(w)
-	if n.move(w, bytes.Clone); n.claim(w, 2) != nil {
+	n.move(w, bytes.Clone)
+	w.promise.vetted = true // as if peers that lack the log had answered its sample
+	if n.claim(w, 2) != nil {
 		t.Error("it answers, and hides a draft")
 	}
 	n.lose = nil
