@@ -60,3 +60,16 @@ Those about elections went with Raft. These have tests of their own, which were 
 | 42996 | `TestALostLedgerIsFetchedThoughNoPeerIsAhead` |
 | 65382 | `TestALateHelloDoesNotUndoALaterOne` |
 | 9210279, 9219743 | `TestABatchThatGivesWayToItsOwnStatementIsFetched` |
+
+## Four seeds with no excuse
+
+These storms report a waiting change that is dropped with no excuse. One is a bug. In the other three the check misses an excuse that it means to give, and it has not been mended.
+
+| seed | fails at | what happened |
+| --- | --- | --- |
+| 4101374 | 0eaf791e | [F2920](bugs/F2920-a-standby-with-a-feed-and-no-plan.md) |
+| 4102215 | 0eaf791e | A replica that was cut off led alone for 245 ms, and the log kept its statement. The check looks every 250 ms, and missed that minority. If it looks every 25 ms, the seed passes. Both leaders that inherited nothing had found their plans outrun, which is decided before `legacy.go` is asked |
+| 4200508 | 0eaf791e | Both replicas that had the change were down, and the third led. Two unlisted replicas were of its set, so `leadsAMinority` did not count it as one |
+| 4101049 | fa524527 | A sole replica restarted during a revocation, went on without that token's change and one that needed it, and was killed 55 ms after it began to lead. The check did not look in between. This was read from the storm's log alone. The seed passes at 0eaf791e |
+
+In 4102215 the replica that led alone had the changes on its own disk, with a plan that a later leader had outrun. The storms excuse any minority, which is more than [the manual](../docs/zones.md#changes) says. That case has no test.
