@@ -66,3 +66,18 @@ Fixes landed meanwhile. So 179 runs were played again at a4db75f5, in 13 lanes: 
 | `tempest-and-bundles` | Too few orders were confirmed, and one change was passed by later ones. Nothing was lost or wrong | held |
 | `slow-readers` | Its shell did not open 600 connections in 30 s | held, in 13 s |
 | `no-space` | A killed node's process number was still in use after 10 s. Another process may have got that number; that was not shown | held |
+
+## With 2,000 processes
+
+The group `large` and two runs of `larger` were played once each at 0eaf791e, on an Intel Xeon of 32 cores. Single tests ran beside them at the lowest priority. **All six were late.** Every violation was of time or of a full certificate that came late or left a witness out. None was of safety or durability.
+
+| run | late ticks | p50, ms | worst | other violations | cause |
+| --- | --: | --: | --: | --: | --- |
+| `bursts` | 1 of 120 | 574 | 3,027 | 2 | fits F84 |
+| `busy` | 7 of 70 | 1,730 | 3,567 | 21 | F84, and [worse than before](what-the-fixes-cost.md#with-all-the-fixes) |
+| `failover` with a handover | 6 of 150 | 468 | 6,823 | 0 | fits [the handover's burst](a-trace-of-the-handover.md) |
+| `schemers` | 8 of 125 | 531 | 4,275 | 11 | fits F84 |
+| `amnesia-in-one-boot` | 32 of 143 | 508 | 19,211 | 43 | [F2901](bugs/F2901-notices-starve-a-crowded-machine.md) |
+| `upgrade`, with 100 restarts a second | 33 of 64 | 3,034 | 7,202 | 0 | fits F91 |
+
+Only `busy` and `amnesia` have a control at 2b0540e1. The others were not traced, so a regression is not ruled out for them. The other runs of `larger`, but for the handover, and the groups `files` and `hour` were not played.

@@ -81,3 +81,5 @@ The race against Knot was played by 2b0540e1 and b83d2c5f. Times are in seconds,
 
 The guess was that lodging on a threshold had done it. The second trial speaks against that, though it had no run of 2b0540e1 as a control. In the simulator no payload travels twice, and leaving out the repeated asks gains nothing.
 The one disk of all 2,000 is the next suspect, since the lab counts waiting for it as idle. That was not measured. It is part of [F84](bugs/F84-late-ticks-with-2000-processes-on-one-machine.md).
+
+Many lost or restored disks among 2,000 processes now make ticks late: [F2901](bugs/F2901-notices-starve-a-crowded-machine.md) has the runs.

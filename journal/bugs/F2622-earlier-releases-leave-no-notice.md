@@ -18,7 +18,7 @@
 | 500 | 1.7 s | | 2.5 s |
 | 1,500 | 2.7 s | | 3.8 s |
 
-No covered tick was late. The median witness signs about a second later than before. The slowest took 9 s among 300, and in the larger runs had not signed when they ended after 12 s, where it took 4 to 7 s before: in the run of 500, one still lacked eight answers.
+No covered tick was late, but on shared cores many are: [F2901](F2901-notices-starve-a-crowded-machine.md). The median witness signs about a second later than before. The slowest took 9 s among 300, and in the larger runs had not signed when they ended after 12 s, where it took 4 to 7 s before: in the run of 500, one still lacked eight answers.
 Each restore costs about 2,000 keys for new peers at either end, which is felt where all witnesses share one machine. That was not measured.
 
 **Test.** `TestAFolderThatComesBackAfterItsCopyHasRunSitsOut` fails without the fix.

@@ -1,0 +1,25 @@
+# F2901: the notices of many restored witnesses starve a crowded machine
+
+**Found by** a model that played `amnesia` with 2,000 processes. It came with [the notices](../notices-of-incarnation.md), and grew with the fix of [F2622](F2622-earlier-releases-leave-no-notice.md). Release 2b0540e1 does not have it.
+
+**How it shows.** 300 witnesses are wiped, and later 300 are restored within a boot. These runs of 70 s were played in turn, on a quiet AMD EPYC of 32 cores. Times are in ms.
+
+| build | late ticks of 63 | p50 | worst | a witness's CPU a statement |
+| --- | --- | --- | --- | --- |
+| 2b0540e1 | 0, 0, 0 | 373, 361, 367 | 1,422, 908, 1,733 | 6.0, 5.5, 5.7 |
+| 0eaf791e | 30, 29, 27 | 2,664, 1,574, 2,242 | 22,925, 27,593, 21,420 | 11.1, 11.8, 10.9 |
+
+Ticks were late from about 35 to 47 s, as the sit-outs neared their end. From 55 s, after the restores, the log stood still for over 20 s. It went on by itself. In a run with the recorder nothing was lost or wrong.
+
+**Cause.** Each of those witnesses tells 1,400 peers, and each new peer costs both ends a key. That is 420,000 exchanges for either fault, on cores that all share.
+The simulator shows the second spell with 800 witnesses, of which 160 are restored. On four cores 8 ticks of 16 are late. None is late with a core for each, or with restarts in place of restores, or at fa524527. The first spell was not isolated.
+
+**Why the fix stays.** Without it a witness can sign twice, which cannot be taken back. This passes by itself, and takes hundreds of witnesses on the same cores.
+
+**Not tried.** To ask slowly while the log goes on. A starved log stands still too, so that alone would not do.
+
+**Cost.** Nothing was changed.
+
+**Test.** `many-restores-on-few-cores` in `review/findings` is expected to fail.
+
+**Still open.** All of it. Where many witnesses share a machine, restore a few at a time.
