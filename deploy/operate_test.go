@@ -187,17 +187,23 @@ func TestARestoreThatIsDeclaredUnderAMountPointReachesTheDisk(t *testing.T) {
 	n.awaitSigning("ann")
 }
 
-// F2900. The backup has all but the signing record.
+// F2900. The backup has all but the signing record, and then lacks the promise too.
 func TestARestoreIsDeclaredForAFolderThatHasLostItsRecord(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 2, "ann", "bob", "cat")
 	n.awaitSigning("ann")
 	n.stop("ann")
-	files, err := filepath.Glob(n.hosts["ann"].path("data/record*"))
-	n.check(err)
-	for _, file := range files {
-		n.check(os.Remove(file))
+	lose := func(pattern string) {
+		files, err := filepath.Glob(n.hosts["ann"].path(pattern))
+		n.check(err)
+		for _, file := range files {
+			n.check(os.Remove(file))
+		}
 	}
+	lose("data/record*")
+	n.halden("witness", "restored", n.as("ann"))
+	lose("data/record*")
+	lose("data/promise*")
 	n.halden("witness", "restored", n.as("ann"))
 	n.halden("witness", "end-sit-out", "--accept-the-risk", n.as("ann"))
 	n.start("ann")

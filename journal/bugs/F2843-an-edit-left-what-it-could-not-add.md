@@ -6,8 +6,13 @@
 
 **Cause.** Those rules looked only at the NS and CDS records that a change adds.
 
-**Fix.** They also look at what an edit takes away, which may be the delegation above such a server. A whole zone is exempt, as from all that only BIND's files refuse, so that a primary's zone goes on for the servers that take it by transfer.
+**Fix.** The rule for CDS and CDNSKEY also looks at what an edit takes away. A whole zone is exempt, as from all that only BIND's files refuse, so that a primary's zone goes on for the servers that take it by transfer.
 
-**Cost.** Such an edit must also remove the NS or CDS record, or be forced.
+**Cost.** Such an edit must also remove the CDS record, or be forced.
 
-**Tests.** `TestAnEditLeavesNothingThatItCouldNotAdd`, and the tester's script with `named-checkzone`.
+**Built, and undone.** [The same rule for addresses](../refusing-a-lame-own-server.patch) passed the finder's script. But it refused edits that release 2b0540e1 takes and that harm no resolver, such as to take down one of two servers, or the child zone above one.
+The script of an earlier bug makes just that edit, and could no longer be played.
+
+**Tests.** `TestAnEditLeavesNoCDSRecordWithoutItsKey`. `TestBugAnEditLeavesAnOwnServerWithoutAnAddress` is expected to fail.
+
+**Still open.** An edit may leave one of the zone's own servers without an address, and BIND then loads no export from a file.

@@ -6,7 +6,7 @@
 
 **Cause.** Any folder without a readable record counted as an empty mount point.
 
-**Fix.** One that has a promise does not: only a witness's own folder has that without a record.
+**Fix.** One that has a promise or a log does not: only a witness's own folder has those without a record.
 
 **Cost.** None is known.
 

@@ -853,7 +853,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2840](F2840-a-suspended-witness-is-sure-of-its-head.md) | a witness that was suspended is sure of its old head | fixed |
 | [F2841](F2841-a-handover-to-witnesses-without-room-for-their-audit-logs.md) | a handover counted on witnesses that could not write their audit logs | fixed |
 | [F2842](F2842-the-gate-judged-by-a-wrong-date.md) | the gate judged changes by a wrong date | fixed |
-| [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | fixed |
+| [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | **open** |
 | [F2844](F2844-a-restore-is-declared-for-the-folder-under-a-mount-point.md) | a restore was declared for the folder under a mount point | fixed |
 | [F2845](F2845-ten-minutes-filled-small-disks.md) | ten minutes of the log filled the witnesses' small disks | fixed |
 | [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | **open** |

@@ -75,7 +75,7 @@ func amend(fsys disk.FS, change func(*record) error) error {
 }
 
 // IsBlank reports whether a folder is empty, or has only the record that a start from an empty folder makes.
-// One that has lost its record and kept its promise is not.
+// One that has lost its record, and kept its promise or its log, is not.
 func IsBlank(fsys disk.FS) (bool, error) {
 	names, err := fsys.List()
 	if err != nil {
@@ -86,7 +86,10 @@ func IsBlank(fsys disk.FS) (bool, error) {
 		return false, err
 	}
 	if errors.Is(err, errNoRecord) {
-		return !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, promiseName) }), r.log.Close()
+		isKept := func(name string) bool {
+			return strings.HasPrefix(name, promiseName) || strings.HasPrefix(name, "ledger.")
+		}
+		return !slices.ContainsFunc(names, isKept), r.log.Close()
 	}
 	return r.SittingOut && neverUsed(r) && !r.Exported, r.log.Close()
 }

@@ -192,22 +192,13 @@ func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
 }
 
 // checkGlue refuses a zone whose export has dropped the addresses of all its own name servers. See also [Policy.checkServed].
-// An edit may not drop those of even one, since BIND loads no such zone from a file.
 func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
-	if lost.bare == nil && lost.gone == nil {
+	if lost.bare == nil {
 		return nil
 	}
 	apex := zone.FindApex(old)
-	if lost.bare != nil && len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
+	if len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
 		return errors.New("none of the zone's own name servers would have an address: keep one, or name other servers" + orForce)
-	}
-	if len(apex) <= 1 || p.wholeZone {
-		return nil
-	}
-	for _, server := range serversOf(next, apex) {
-		if isLost(next, apex, server) && !isLost(old, apex, server) {
-			return fmt.Errorf("the zone's own name server %v would have no address, and BIND loads no such zone from a file: remove its NS record too"+orForce, server)
-		}
 	}
 	return nil
 }
