@@ -11,7 +11,7 @@ A leader goes by that certificate, also where its present interval would call fo
 
 Witnesses keep ten minutes too, [if they have the room](F2845-ten-minutes-filled-small-disks.md), for replicas that have all lost their disks. A model testing the first fix showed that those may be lost one at a time, since a replica with a new disk fetches only about 600 statements.
 
-**Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway.
+**Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway. The script `one-unreadable-file-ends-all-pruning` waits only 150 s for a witness to prune, so it comes to a verdict only with `HALDEN_PRUNE_RECENT` set. It is then right.
 No test can wait that long, so `HALDEN_PRUNE_RECENT` lets a witness prune sooner. `TestAWitnessThatKeepsLittle`, `review/operate` and the checks of pruning set it, but for `first-limit-on-a-full-disk`. The checks `power-cuts`, `operate` and `pruned-rebuild` have no replica that prunes in their time.
 Moving those processes' clocks instead would need a patch of their memory, since Go reads the time without the C library.
 

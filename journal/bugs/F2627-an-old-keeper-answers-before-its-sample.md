@@ -14,7 +14,7 @@ It still tells a replica that is outbid or behind, and still follows one that is
 The other two had a restarted witness that reaches no peer show its drafts, which is the very input of this bug. They now let it hear its sample, and nothing else.
 To show drafts without being counted was weighed, and not built. A draft that may have been stamped is with a threshold, so every claim meets it among those that do count. A time-out for the sample would bring the bug back after a longer cut.
 
-**Cost.** After a restart, a witness is absent for claims, drafts and orders for one exchange with its sample. One that reaches the replicas and too few peers stays so. Leaders of version 6 are served as before.
+**Cost.** After a restart, a witness is absent for claims, drafts and orders for one exchange with its sample. One that reaches the replicas and too few peers stays so. Leaders of version 6 are served as before. The script `deleted-drafts-go-unnoticed-and-a-number-is-stamped-twice` needs such witnesses to keep a draft, and can no longer be played. `TestAKeeperThatIsDeletedOrPutBackIsNoticed` still guards its bug.
 A model that tried to break the fix killed a leader as all the live witnesses restarted, with just a threshold alive. On a busy machine the log then resumed about 0.3 to 0.5 s later than before: with 80 witnesses after 2.6 to 3.4 s, against 2.1 to 2.5.
 
 **Test.** `TestAFirstFolderAnswersNoClaimBeforeItHearsItsNotice` fails without the fix.

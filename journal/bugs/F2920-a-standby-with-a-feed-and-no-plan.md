@@ -10,5 +10,7 @@ It cannot tell the feed from one that a rival has gone on without, so it inherit
 
 **Tests.** `TestBugAStandbyWithoutTheLeadersPlanDropsAChange` is expected to fail, and fails at fa524527 too. `TestAStandbyWithTheLeadersPlanKeepsAChange` is its control.
 
+**Cost.** Nothing was changed.
+
 **Still open.** If a leader fails just after a standby has joined it, and no other replica has its plan, changes that had a 202 can be dropped. Send them again after the 404.
 No fix was tried. A standby could count for a 202 only once it has saved a plan of that feed, which would delay the first 202 after a join.

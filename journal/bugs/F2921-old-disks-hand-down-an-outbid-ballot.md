@@ -11,5 +11,7 @@ A leader by hand-down then renews its claim. A minority's fresh claim would have
 
 **Test.** `TestBugOldDisksHandDownNoBallotThatIsOutbid` is expected to fail. It plays up to 100 seeds, until one does.
 
+**Cost.** Nothing was changed.
+
 **Still open.** Replicas with disks from before the list grew, cut off from the rest, can take the lead back from the majority. Stop them, or end the cut.
 No fix was tried. A leader that steps down for a higher ballot could pass its warrant to its set.
