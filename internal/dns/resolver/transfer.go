@@ -14,9 +14,22 @@ import (
 // messageSize is how far a name can be from the start and still be compressed.
 const messageSize = 16 << 10
 
-// answer serves the three requests of a secondary: SOA, AXFR and IXFR. Unbound's stub zone may ask anything else.
+// fromSecondary reports whether a request is for a transfer, or is the SOA question by which a secondary refreshes its
+// copy. That question must fail when transfers do, or the copy would never expire. Only a resolver sets DO in it.
+func (r *Resolver) fromSecondary(request *dns.Msg) bool {
+	if len(request.Question) != 1 || fromUnbound(request) {
+		return false
+	}
+	q, edns := request.Question[0], request.IsEdns0()
+	if q.Qtype != dns.TypeSOA {
+		return q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR
+	}
+	return (edns == nil || !edns.Do()) && r.serving() == nil
+}
+
+// answer serves a secondary its transfers, and answers every other question as the zone's authoritative server.
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
-	if fromUnbound(request) {
+	if !r.fromSecondary(request) {
 		r.desk.ServeDNS(w, request)
 		return
 	}
