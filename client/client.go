@@ -89,6 +89,7 @@ type Client struct {
 	noLaterHead, noFullerCertificate excuses
 
 	unjoined atomic.Pointer[cosign.Certificate] // see [Client.settleUnjoined]
+	apex     atomic.Pointer[snapshot.Name]      // the name of the log's zone, once it is proved
 
 	// writing is held by the one goroutine that has, or waits for, the store's lock. It is
 	// taken before mu, so a process that is paused with that lock keeps no call past its deadline.
@@ -196,7 +197,20 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 }
 
 // Lookup returns the records of exactly this name in the snapshot of a fresh head.
+// For a name that is not in the log's zone, it returns an [*OutsideError].
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
+	answer, err := c.lookup(ctx, name)
+	if err == nil && len(answer.Records) == 0 {
+		err = c.checkInZone(ctx, name, answer.Head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// lookup returns what the snapshot holds, wherever the name lies.
+func (c *Client) lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	if !name.Valid() {
 		return nil, errNotCanonical
 	}

@@ -37,7 +37,7 @@ func (c *Client) Cover(ctx context.Context, a *Answer) (*Answer, error) {
 			return cover, nil
 		}
 		// Asking until all the heads agree could take for ever: a cache keeps each lookup for its own second.
-		later, err := c.Lookup(ctx, a.Name)
+		later, err := c.lookup(ctx, a.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -59,14 +59,14 @@ func (c *Client) Cover(ctx context.Context, a *Answer) (*Answer, error) {
 func (c *Client) findCover(ctx context.Context, a *Answer) (cover *Answer, above []*Answer, err error) {
 	var cut, wildcard *Answer
 	for absent := a.role().absent; !a.role().apex && a.Name != a.Name.Parent(); {
-		if a, err = c.Lookup(ctx, a.Name.Parent()); err != nil {
+		if a, err = c.lookup(ctx, a.Name.Parent()); err != nil {
 			return nil, nil, err
 		}
 		if above = append(above, a); a.role().cut {
 			cut = a
 		}
 		if absent && cut == nil && wildcard == nil {
-			if wildcard, err = c.Lookup(ctx, "\x01*"+a.Name); err != nil {
+			if wildcard, err = c.lookup(ctx, "\x01*"+a.Name); err != nil {
 				return nil, nil, err
 			}
 			if above = append(above, wildcard); wildcard.role().absent {

@@ -19,8 +19,16 @@ const (
 var errName = errors.New("a name is not in canonical wire form")
 
 // ParseName reads a name as a zone file spells it, such as "example.org." or
-// "a\.b\032c". Case and the final dot make no difference.
+// "a\.b\032c". Case and the final dot make no difference. Unicode means what it does to a
+// browser, so "рф" is "xn--p1ai.". Other bytes above 127 are written as escapes.
 func ParseName(text string) (Name, error) {
+	if !isASCII(text) {
+		ascii, err := toASCII(text)
+		if err != nil {
+			return "", err
+		}
+		text = ascii
+	}
 	if text == "." {
 		return "\x00", nil
 	}

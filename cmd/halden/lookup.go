@@ -18,7 +18,8 @@ func init() {
 		Short: "Look up a name, with proof",
 		Long: `Print the records that the newest statement holds for this name, having checked
 the statement's certificate and the proof that they are all. A name without
-records is proved absent, which is not an error. If the name lies under a
+records is proved absent, which is not an error. A name outside the log's zone
+is an error, since the log knows nothing of it. If the name lies under a
 delegation, a DNAME or a wildcard, that is proved and printed too. DNS ignores a
 wildcard if this name, or one between the two, has names below it.`,
 		Example: `  halden lookup example. --roster roster.txt --server https://cache.example`,

@@ -70,13 +70,17 @@ func restedOn(records []snapshot.Record, watcher func(snapshot.Record) snapshot.
 }
 
 // reportRecords reports the records of some of the watched names, those below them, and those that they rest on.
-func (m *Monitor) reportRecords(names []snapshot.Name, made time.Time) {
+func (m *Monitor) reportRecords(ctx context.Context, names []snapshot.Name, made time.Time) {
 	event, of := Event{Kind: Records, Time: made.UTC()}, m.view.dependencies
 	if len(names) < len(m.Names) {
 		of = newDependencies(m.view.Snapshot, names)
 	}
 	shown := make(map[snapshot.Name]bool, len(names))
+	apex := m.findApex(ctx)
 	for _, name := range names {
+		if isBeside(name, apex) { // the pass will fail for it
+			continue
+		}
 		event.Number, shown[name] = m.knownAt(name), true
 		event.Name, event.Added = name.String(), zone.Lines(name, m.view.Lookup(name))
 		m.Report(event)

@@ -34,6 +34,9 @@ func (h History) List(ctx context.Context) (first, last uint64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
+	if err := h.Client.CheckInZone(ctx, h.Name); err != nil {
+		return 0, 0, err
+	}
 	report := h.Report
 	h.Report = func(e Event) error {
 		inner = span{min(inner.first, e.Number), max(inner.last, e.Number)}

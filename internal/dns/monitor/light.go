@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -91,7 +92,7 @@ func (m *Monitor) startLight(ctx context.Context) (err error) {
 		m.view = nil
 		return err
 	}
-	m.reportRecords(m.Names, time.Time{})
+	m.reportRecords(ctx, m.Names, time.Time{})
 	return m.save()
 }
 
@@ -122,10 +123,14 @@ func (m *Monitor) fetch(ctx context.Context, names []snapshot.Name) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookups)
 	for i, name := range names {
-		group.Go(func() (err error) {
-			if answers[i], err = m.Client.Lookup(ctx, name); err != nil {
+		group.Go(func() error {
+			answer, err := m.Client.Lookup(ctx, name)
+			if outside, ok := errors.AsType[*client.OutsideError](err); ok { // a watched name may rest on it
+				answer = &client.Answer{Name: name, Head: outside.Head}
+			} else if err != nil {
 				return fmt.Errorf("looking up %v: %w", name, err)
 			}
+			answers[i] = answer
 			return nil
 		})
 	}

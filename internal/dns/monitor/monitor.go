@@ -209,7 +209,7 @@ func (m *Monitor) start(ctx context.Context) error {
 	}
 	m.at, m.view = head.Checkpoint, newView(s, m.Names)
 	m.date(head)
-	m.reportRecords(m.Names, head.Time())
+	m.reportRecords(ctx, m.Names, head.Time())
 	return m.save()
 }
 

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/net/idna"
 
-	"halden.example/halden/internal/dns/resolver"
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
@@ -57,12 +58,17 @@ func (m *Monitor) checkInZone(ctx context.Context) error {
 	}
 	apex := m.findApex(ctx)
 	for _, name := range m.Names {
-		if apex != "" && !name.Within(apex) && !apex.Within(name) {
+		if isBeside(name, apex) {
 			return fmt.Errorf("%v is not in the log's zone, %v, so nothing of it is watched: write it in full, or leave it out with --forget", name, apex)
 		}
 	}
 	m.inZone = apex != ""
 	return nil
+}
+
+// isBeside reports whether neither a name nor any below it is in the zone, if there is one.
+func isBeside(name, apex snapshot.Name) bool {
+	return apex != "" && !name.Within(apex) && !apex.Within(name)
 }
 
 // findApex returns "" if the log shows none. A light monitor has the apex if any of its names is in the zone.
@@ -75,10 +81,13 @@ func (m *Monitor) findApex(ctx context.Context) (apex snapshot.Name) {
 			apex = name
 		}
 	}
-	if apex == "" {
-		apex, _ = resolver.ProveApex(ctx, m.Client)
+	if apex != "" {
+		return apex
 	}
-	return apex
+	if outside, ok := errors.AsType[*client.OutsideError](m.Client.CheckInZone(ctx, "\x00")); ok {
+		return outside.Zone
+	}
+	return ""
 }
 
 // ReadNames returns the names in a file that has one on each line. A # or ; begins a comment.

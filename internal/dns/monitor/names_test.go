@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -28,7 +29,11 @@ func TestANameBesideTheZoneIsNotAllWell(t *testing.T) {
 	url := log.Serve(t)
 	for names, good := range map[string]bool{"shop": false, "shop.tld shop": false, "shop.tld free.tld": true, ".": true} {
 		for _, light := range []bool{false, true} {
-			m := Monitor{Client: testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: []string{url}})), Light: light, Report: func(Event) {}}
+			m := Monitor{Client: testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: []string{url}})), Light: light, Report: func(e Event) {
+				if e.Name == "shop." {
+					t.Errorf("%s, light %v: it reports %+v", names, light, e)
+				}
+			}}
 			for _, name := range strings.Fields(names) {
 				m.Names = append(m.Names, testnet.Must(ParseName(name)))
 			}
@@ -36,5 +41,15 @@ func TestANameBesideTheZoneIsNotAllWell(t *testing.T) {
 				t.Errorf("%s, light %v: %v", names, light, err)
 			}
 		}
+	}
+}
+
+// F3007
+func TestANameOutsideTheZoneHasNoHistory(t *testing.T) {
+	log := testlog.New(network)
+	log.Publish("add tld. SOA a. b. 1 1 1 1 1")
+	_, err := list(t, History{Replay: true}, log.Serve(t))
+	if _, ok := errors.AsType[*client.OutsideError](err); !ok {
+		t.Errorf("the history of a. in tld. ends with %v", err)
 	}
 }

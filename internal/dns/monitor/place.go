@@ -148,7 +148,7 @@ func (m *Monitor) takeNames(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	m.reportRecords(shown, time.Time{})
+	m.reportRecords(ctx, shown, time.Time{})
 	return m.save()
 }
 

@@ -20,6 +20,7 @@ import (
 	"strings"
 	"time"
 
+	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
@@ -118,6 +119,9 @@ func (p *Page) name(r *http.Request) (any, error) {
 	head := p.Replica.Ledger().Head()
 	if head.Number == 0 {
 		return nil, errors.New("this replica has no statement yet")
+	}
+	if apex := zone.FindApex(head.Snapshot); apex != "" && !name.Within(apex) {
+		return nil, notFound{&client.OutsideError{Name: name, Zone: apex}}
 	}
 	records := head.Snapshot.Lookup(name)
 	shown := min(len(records), maxRecords)
