@@ -97,8 +97,7 @@ func runCheck(args []string) error {
 	flags.Func("need", "fail unless checks of these `kinds` were made, with commas, and hyphens for spaces", record.List(&needs))
 	// It spares a run with two releases false alarms. It is off because it excuses answers that this release must not
 	// give. Give it only for a run of an upgrade. The gain was not measured, and there is no journal entry.
-	mixed := flags.Bool("mixed", false, "replicas also ran the release before, which confirms a change ahead of its statement")
-	healedEarly := flags.Duration("healed-early", 0, "how long before its written end a cut on real machines may have been over")
+	mixed := flags.Bool("mixed", false, "replicas also ran the release before")
 	flags.Parse(args)
 
 	s, err := check.Load(*roster, *history, *recorded, *audits)
@@ -114,7 +113,7 @@ func runCheck(args []string) error {
 	if err != nil {
 		return err
 	}
-	s.HealedEarly, s.Mixed = healedEarly.Milliseconds(), *mixed
+	s.Mixed = *mixed
 	r, err := check.Check(s)
 	if err != nil {
 		return err

@@ -62,7 +62,7 @@ func (s *senders) dispatch() {
 // write has each submission sent as it comes due, until playing ends. The senders go on until sending does.
 func (l *Load) write(playing, sending context.Context, senders *senders, start time.Time, say func(string, ...any)) {
 	writer := &writeapi.Client{Servers: l.replicas(), Token: l.Token, PlainHTTP: true, HTTP: l.road}
-	writer.Taken = func(key string) { l.Recorder.Taken(key, now()) }
+	writer.Queued = func(key string) { l.Recorder.Taken(key, now()) }
 	submissions := l.traffic.Submissions()
 	outbox := scenario.NewOutbox(submissions)
 	var turn sync.Mutex // at the outbox
@@ -96,6 +96,7 @@ func (l *Load) submit(ctx context.Context, writer *writeapi.Client, r *scenario.
 	l.Recorder.Sent(r.Key, r.Bytes(), now(), r.Riders)
 	receipt, err := writer.Submit(ctx, r.Key, r.Edits)
 	if err == nil {
+		l.Recorder.Taken(r.Key, now())
 		l.Recorder.Confirmed(r.Key, receipt.Number)
 		l.mu.Lock()
 		defer l.mu.Unlock()

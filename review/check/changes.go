@@ -78,7 +78,7 @@ func (c *checker) ownSubmissions() (all []*Submission) {
 		var receipt struct{ Number uint64 }
 		if e.Status/100 == 2 && json.Unmarshal(e.Body, &receipt) == nil {
 			s.Acked = min(cmp.Or(s.Acked, never), e.Ended)
-			c.checkConfirmation(s.Key, s.Sent, e.Ended, receipt.Number)
+			c.require("confirmations", e.Status == http.StatusOK && receipt.Number != 0, Confirmed, "change %q was confirmed at %s, with no receipt", key, clock(e.Ended))
 			c.noteReceipt(s, receipt.Number)
 		} else if e.Status/100 == 2 {
 			c.violate(Durable, "%s gave a bad receipt for %q", e.Server, key)
@@ -111,12 +111,8 @@ func (c *checker) noteReceipt(s *Submission, number uint64) {
 func (c *checker) checkChanges() {
 	own := c.ownSubmissions()
 	all, byID := slices.Clone(own), map[[16]byte]*Submission{}
-	for i, s := range c.Submissions {
-		// The lab also asks to be told when a change is waiting. That confirms nothing, but it then sends
-		// the change until it is published. Only the release before means more by it.
-		if s.Acked != 0 && c.Mixed {
-			c.checkConfirmation(s.Key, s.Sent, s.Acked, s.Number)
-		}
+	// The lab counts a change as taken once it is said to be queued. That confirms nothing, but the lab then sends it until it is published.
+	for i := range c.Submissions {
 		all = append(all, &c.Submissions[i])
 	}
 	for _, s := range all {

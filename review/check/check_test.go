@@ -94,20 +94,12 @@ func TestPlanted(t *testing.T) {
 		{"a named token's change lost", Durable, "is lost", tale{}, func(t *tale) { t.post("c5", at(5), 202, "{}"); t.last().Token = "new" }},
 		{"a redirection elsewhere", Durable, "sent a reader", tale{}, func(t *tale) { t.serve("w1", "/statement/3", 20, 307, nil); t.last().Location = "http://a/statement/4" }},
 		{"a 404 that may be cached", Caching, "Cache-Control", tale{}, func(t *tale) { t.serve("w1", "/statement/40", 20, 404, nil); t.last().Cache = "max-age=1" }},
-		{"a wrong receipt", Durable, "is not in it", tale{early: true}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 4}`) }},
-		{"two receipts", Durable, "3 and 4", tale{early: true}, func(t *tale) { t.post("c3", at(20), 200, `{"number": 3}`); t.post("c3", at(21), 200, `{"number": 4}`) }},
-		{"a wrong receipt, fetched", Durable, "is not in it", tale{early: true}, func(t *tale) { t.afterthought("", 200, `{"number": 4}`) }},
+		{"a wrong receipt", Durable, "is not in it", tale{}, func(t *tale) { t.post("x", at(20), 200, `{"number": 4}`) }},
+		{"two receipts", Durable, "3 and 4", tale{}, func(t *tale) { t.post("c3", at(21), 200, `{"number": 4}`) }},
+		{"a wrong receipt, fetched", Durable, "3 and 4", tale{}, func(t *tale) { t.afterthought("", 200, `{"number": 4}`) }},
 		{"an empty receipt", Durable, "bad receipt", tale{}, func(t *tale) { t.afterthought("", 200, "{}") }},
 		{"a key taken twice", Durable, "another change under", tale{}, func(t *tale) { t.afterthought("remove guest.", 202, "{}") }},
 		{"a key refused", "", "", tale{}, func(t *tale) { t.afterthought("remove guest.", 409, "") }},
-		{"no margin", Durable, `"c9" was acknowledged`, tale{early: true}, func(t *tale) { t.strike("kill", "r2", 5, 10) }},
-		{"no margin for the lab", Durable, `"m9" was acknowledged`, tale{early: true}, func(t *tale) { t.strike("cut", "r2", 5, 10) }},
-		{"no margin as a cut ends", Durable, `"c9" was acknowledged`, tale{early: true}, func(t *tale) { t.strike("cut", "r2", 5, 9) }},
-		{"a margin", "", "", tale{early: true}, func(t *tale) { t.Run.Replicas = 5; t.strike("kill", "r2", 5, 10) }},
-		{"no margin among three members of five", Durable, `"c9" was acknowledged`, tale{early: true}, func(t *tale) {
-			t.Run.Replicas, t.Faults = 5, []Fault{{Do: "no member", Victims: []string{"r3", "r4"}}}
-			t.strike("kill", "r2", 5, 10)
-		}},
 		{"a signer forgets", Durable, "with 404", tale{}, func(t *tale) { t.serve("w2", "/certificate/3", 20, 404, nil) }},
 		{"a signer is cut off", Durable, "with 404", tale{}, func(t *tale) {
 			t.serve("w2", "/certificate/3", 20, 404, nil)
@@ -128,7 +120,7 @@ func TestPlanted(t *testing.T) {
 			t.serve("w1", "/entry/6", 20, 200, t.excerpt(6, nil))
 		}},
 		{"a change passed over", InOrder, "is not in the log, though", tale{}, func(t *tale) { t.post("passed", at(28), 202, "{}") }},
-		{"a change still waiting", "", "", tale{early: true}, func(t *tale) { t.post("last", at(30), 202, "{}") }},
+		{"a change still waiting", "", "", tale{}, func(t *tale) { t.take("last", at(30)) }},
 		{"changes swapped", InOrder, "follows one", adding("early"), func(t *tale) { t.post("early", at(3), 202, "{}") }},
 
 		{"a late tick", OnTime, "3001 ms", tale{}, func(t *tale) { t.Reads[8].At = at(9) + 3001 }},
@@ -219,7 +211,7 @@ func TestPlanted(t *testing.T) {
 // drainFrom ends the load as a statement is due, and makes the rest a wait for the backlog.
 func (t *tale) drainFrom(number int) { t.Run.End, t.Run.Drained = at(number)-deadline, at(length) }
 
-// take has the lab get an early receipt for a change.
+// take has the lab hear that a change is queued.
 func (t *tale) take(key string, when int64) {
 	t.Submissions = slices.DeleteFunc(t.Submissions, func(s Submission) bool { return s.Key == key })
 	t.Submissions = append(t.Submissions, Submission{Key: key, Change: change(key), Sent: when, Acked: when})

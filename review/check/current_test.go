@@ -61,6 +61,7 @@ func TestPlantedInDoubt(t *testing.T) {
 	}
 	checkPlanted(t, []planted{
 		{"confirmed too soon", Confirmed, `"x" was confirmed`, adding("x"), func(t *tale) { t.post("x", at(9)-400, 202, "{}") }},
+		{"confirmed too soon during an upgrade", Confirmed, `"x" was confirmed`, adding("x"), func(t *tale) { t.Mixed = true; t.post("x", at(9)-400, 202, "{}") }},
 		{"said to the lab to be waiting", "", "", tale{}, func(t *tale) { t.Submissions[8].Number = 0 }},
 		{"confirmed to the lab too soon", Durable, "receipt for statement 8", tale{}, func(t *tale) { t.Submissions[8].Number = 8 }},
 		{"confirmed in the last moment, and lost", Durable, "is not in it", tale{}, func(t *tale) { t.post("x", at(30), 200, `{"number": 30}`) }},

@@ -14,32 +14,6 @@ const (
 	copying = second     // how far from its age the lab may copy a folder for a rollback
 )
 
-// checkConfirmation requires that a change is confirmed only with the number of its statement. The release
-// before may do so sooner, but only if every majority of the replicas can include two that have it.
-func (c *checker) checkConfirmation(key string, sent, acked int64, number uint64) {
-	if !c.Mixed {
-		c.require("confirmations", number != 0, Confirmed, "change %q was confirmed at %s, with no statement named", key, clock(acked))
-		return
-	}
-	members, away := c.Run.Replicas, 0
-	for r := range c.Run.Replicas {
-		faults := c.faultsOf[fmt.Sprint("r", r)]
-		if slices.ContainsFunc(faults, func(f Fault) bool { return f.Do == "no member" && f.during(sent, acked) }) {
-			members--
-		} else if slices.ContainsFunc(faults, func(f Fault) bool {
-			if f.Do == "cut" {
-				return 2*len(f.Victims) < c.Run.Replicas && f.throughout(sent, acked+c.HealedEarly)
-			}
-			return f.stops() && f.throughout(sent, acked)
-		}) {
-			away++
-		}
-	}
-	if away > max(0, members/2-1) {
-		c.require("acknowledgements that had to wait for publication", number != 0, Durable, "change %q was acknowledged at %s, unpublished, with %d of the replicas away", key, clock(acked), away)
-	}
-}
-
 // checkAbstentions holds each honest witness's pieces against its faults. An audit
 // log has only the stamp's time, so the piece may have left up to 5 s later.
 func (c *checker) checkAbstentions() {

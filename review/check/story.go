@@ -17,10 +17,8 @@ type Story struct {
 	Exchanges []record.Exchange
 	Releases  []Release
 	Audited   bool // the releases are all that there were
-	// HealedEarly is how long before its written end a cut may have been over.
-	HealedEarly int64
-	// Mixed means that replicas run the release before for a part of the time. That confirms a change ahead of its
-	// statement, and may take a moment to learn of a token, or to save a full certificate.
+	// Mixed means that replicas run the release before for a part of the time. That may
+	// take a moment to learn of a token, or to save a full certificate.
 	Mixed   bool
 	Policy  format.Policy // the resolver's, if it has one
 	Clients []Client
@@ -142,10 +140,6 @@ func (f Fault) during(from, until int64) bool {
 // throughout reports whether the fault was surely in force all that time.
 func (f Fault) throughout(from, until int64) bool {
 	return f.From+onset <= from && (f.Until == 0 || f.Until > until)
-}
-
-func (f Fault) stops() bool {
-	return slices.Contains([]string{"kill", "pause", "wipe", "rollback"}, f.Do)
 }
 
 func (f Fault) byAuthority() bool { return f.Do == "lie" && f.Victims[0][0] == 'r' }

@@ -101,7 +101,6 @@ type tale struct {
 	payload   func([]byte) []byte
 	statement func(string) string
 	serials   bool   // statement n also sets the serial to n
-	early     bool   // the replicas are of the release before, whose acknowledgements name no statement
 	next      []byte // the roster of a handover, if it has other witnesses
 
 	before       [length + 1]format.Frontier
@@ -110,7 +109,7 @@ type tale struct {
 }
 
 func (t *tale) tell() {
-	t.Roster, t.Audited, t.Mixed = rosterFile, true, t.early
+	t.Roster, t.Audited = rosterFile, true
 	t.Run = Run{Replicas: 3, Interval: second, End: at(length)}
 	var log format.Frontier
 	var snapshot *format.Trie
@@ -139,13 +138,9 @@ func (t *tale) tell() {
 		t.Entries = append(t.Entries, Entry{[]byte(statement), payload})
 		t.Releases = append(t.Releases, Release{uint64(n), at(n), leaf[:], t.roots[n][:], []byte{7}})
 		t.Ticks = append(t.Ticks, Tick{at(n), true, marker})
-		named := uint64(n)
-		if t.early {
-			named = 0
-		}
-		t.Submissions = append(t.Submissions, Submission{Key: marker, Change: change(marker), Sent: at(n) - 500, Acked: at(n) - 400, Number: named})
+		t.Submissions = append(t.Submissions, Submission{Key: marker, Change: change(marker), Sent: at(n) - 500, Acked: at(n) - 400, Number: uint64(n)})
 		t.Reads = append(t.Reads, Read{Kind: "follow", Client: "probe", At: at(n) + 200, Number: uint64(n), Certificate: t.document(t.certificates[n]), Statement: leaf[:]})
-		t.post(key, at(n)-300, 202, fmt.Sprintf(`{"number": %d}`, named))
+		t.post(key, at(n)-300, 200, fmt.Sprintf(`{"number": %d}`, n))
 		t.serve("r0", fmt.Sprint("/entry/", n), n, 200, t.excerpt(n, payload))
 	}
 	t.serve("w1", "/checkpoint", 12, 200, t.certificates[12])

@@ -58,11 +58,11 @@ class Verdict:
                 answers[mark].append(status)
                 self.require(status != 200 or json.loads(said).get("number", 0) == self.published.get(mark), "a receipt names the statement", *details)
                 self.require(status not in (409, 422) or mark not in self.published, "what was refused is never published", *details)
-                self.require(status in (0, 200, 202, 409, 422, 429, 503) or status == 401 and event["secret"], "no other status", *details)
+                self.require(status in (0, 200, 409, 422, 429, 503) or status == 401 and event["secret"], "no other status", *details)
                 self.require(status != 422 or "CNAME" in said, "a good change is not refused", *details)
                 if event["secret"] and (stands := self.stands(event["secret"], event)) is not None:
                     self.counts["uses of tokens"] += 1
-                    self.require(status != 401 if stands else status not in (200, 202) and mark not in self.published, "a token's orders stand", stands, *details)
+                    self.require(status != 401 if stands else status != 200 and mark not in self.published, "a token's orders stand", stands, *details)
         for key, rivals in marks.items():
             self.require(len(rivals & self.published.keys()) <= 1, "one change a key", key)
             self.require(len(rivals) > 1 or 409 not in answers[min(rivals)], "409 takes a rival", key)

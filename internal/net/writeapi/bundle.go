@@ -35,7 +35,7 @@ type item struct {
 	Binary    []byte `json:"binary,omitempty"` // or as [binaryType]
 	Force     bool   `json:"force,omitempty"`
 	Serial    string `json:"serial,omitempty"`
-	Async     bool   `json:"async,omitempty"`
+	Async     bool   `json:"async,omitempty"`      // allowed, and has no effect
 	Sent      *int64 `json:"sent,omitempty"`       // [sentHeader]
 	FirstSent *int64 `json:"first_sent,omitempty"` // [firstSentHeader]
 
@@ -49,6 +49,7 @@ type reply struct {
 	Status int `json:"status"`
 	Receipt
 	Error string `json:"error,omitempty"`
+	Sum   string `json:"sum,omitempty"` // [queuedHeader]
 }
 
 // parseBundle refuses all of a bundle in which it cannot tell what each item asks for.
@@ -84,7 +85,7 @@ func (it *item) size() int { return len(it.Edits) + len(it.Binary) }
 
 // change reads an item that does not ask.
 func (it *item) change(by bearer, from string) (c *change, err error) {
-	c = &change{by: by, from: from, key: trimKey(it.Key), force: it.Force, early: it.Async, keepSerial: it.Serial == "keep"}
+	c = &change{by: by, from: from, key: trimKey(it.Key), force: it.Force, keepSerial: it.Serial == "keep"}
 	if err = checkKey(c.key); err == nil && it.Sent != nil {
 		c.sent, err = timeAt(*it.Sent, sentHeader)
 	}
@@ -179,7 +180,7 @@ func (b *bundle) begin(ctx context.Context, from string, verdicts chan<- *taken)
 	for i, it := range b.items {
 		if !it.Ask {
 			changes = append(changes, i)
-		} else if q, err := b.by.asks(Receipt{Key: it.Key, Sum: it.Sum}); err != nil {
+		} else if q, err := b.by.asks(it.Key, it.Sum); err != nil {
 			b.answer(i, Receipt{}, err)
 		} else {
 			b.waiting = append(b.waiting, asked{index: i, question: q})
@@ -290,8 +291,7 @@ func (b *bundle) review(ctx context.Context, wait bool) {
 	}
 	o := b.newOutlook(ctx)
 	for _, a := range doubtful {
-		it := &b.items[a.index]
-		receipt, err := b.lookUp(ctx, b.by, Receipt{Key: it.Key, Sum: it.Sum}, false, o)
+		receipt, err := b.lookUp(ctx, a.question, false, o)
 		b.answer(a.index, receipt, err)
 	}
 }
@@ -302,6 +302,9 @@ func (b *bundle) answer(index int, receipt Receipt, err error) {
 		r = reply{Index: index, Status: statusOf(err), Error: err.Error()}
 	} else if receipt.Number == 0 {
 		r.Status = http.StatusAccepted
+	}
+	if queued, ok := errors.AsType[*queuedError](err); ok {
+		r.Sum = queued.sum
 	}
 	r.Key = b.items[index].Key
 	b.answered[index], b.open = true, b.open-1

@@ -64,7 +64,7 @@ func (s Server) postChange(r *http.Request, by bearer) (any, error) {
 	query := r.URL.Query()
 	c := &change{
 		by: by, from: r.RemoteAddr, key: trimKey(r.Header.Get(keyHeader)),
-		force: query.Get("force") == "1", early: r.Header.Get("Prefer") == respondAsync, keepSerial: query.Get("serial") == "keep",
+		force: query.Get("force") == "1", keepSerial: query.Get("serial") == "keep",
 	}
 	if err := s.readChange(r, c); err != nil {
 		s.logRefusal(c, err)
@@ -92,6 +92,7 @@ func (s Server) readChange(r *http.Request, c *change) (err error) {
 	} else if err != nil {
 		return err
 	}
+	c.large = isLarge(int64(len(body)))
 	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body, limit); err != nil {
 		return err
 	}
@@ -118,7 +119,7 @@ type change struct {
 	sent       time.Time // zero if it does not say
 	firstSent  time.Time // likewise: see [firstSentHeader]
 	force      bool
-	early      bool // the sender asks for a receipt without a number, and will ask for that
+	large      bool // its request ends once the leader has queued it, and [queuedWait] has passed
 	keepSerial bool // the sender wants no serial advanced for it
 
 	encoded *bulk.Piece // if not nil, the whole change, and edits has only its first
@@ -154,6 +155,9 @@ func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
 		case <-ctx.Done():
 			v.err = ctx.Err()
 		}
+	}
+	if c.large && errors.Is(v.err, authority.ErrPending) {
+		v = s.awaitQueued(ctx, c)
 	}
 	return s.conclude(c, v)
 }
@@ -197,10 +201,8 @@ func (s Server) conclude(c *change, v verdict) (Receipt, error) {
 	if err == nil {
 		receipt.Number = v.number
 	}
-	if c.early && errors.Is(err, authority.ErrPending) {
-		sum := c.prepared.Sum()
-		receipt.Sum = hex.EncodeToString(sum[:])
-		return receipt, nil
+	if errors.Is(err, authority.ErrPending) {
+		err = &queuedError{hex.EncodeToString(c.question().sum)}
 	}
 	s.logRefusal(c, err)
 	return receipt, err
@@ -227,7 +229,8 @@ func (c *change) submission() (*authority.Submission, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.Early = c.early; c.by.token != nil {
+	s.Early = c.large
+	if c.by.token != nil {
 		s.SentWith(c.by.token)
 	}
 	if base, named := c.base(); named {
@@ -294,7 +297,12 @@ func expiryOf(edits []snapshot.Edit) (first time.Time) {
 }
 
 func (s Server) getChange(r *http.Request, by bearer) (any, error) {
-	return s.lookUp(r.Context(), by, Receipt{Key: r.PathValue("key"), Sum: r.URL.Query().Get("sum")}, r.URL.Query().Get("wait") == "1", s.newOutlook(r.Context()))
+	query := r.URL.Query()
+	q, err := by.asks(r.PathValue("key"), query.Get("sum"))
+	if err != nil {
+		return nil, err
+	}
+	return s.lookUp(r.Context(), q, query.Get("wait") == "1", s.newOutlook(r.Context()))
 }
 
 var (
@@ -303,18 +311,17 @@ var (
 )
 
 // lookUp says that there is no such change only if that was so at some time after the outlook was made.
-func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool, o *outlook) (Receipt, error) {
-	receipt, known, err := s.receipt(ctx, by, of, wait)
+func (s Server) lookUp(ctx context.Context, q question, wait bool, o *outlook) (Receipt, error) {
+	receipt, known, err := s.receipt(ctx, q, wait)
 	if err != nil || receipt.Number != 0 || known && s.Replica.Serving() {
 		return receipt, err
 	}
 	if err := o.catchUp(); err != nil {
 		return receipt, err
 	}
-	if receipt, known, err = s.receipt(ctx, by, of, wait && !known); err != nil || known {
+	if receipt, known, err = s.receipt(ctx, q, wait && !known); err != nil || known {
 		return receipt, err
 	}
-	q, _ := by.asks(of)
 	denial, err := ask(ctx, s, func() error {
 		if s.standing(q).supplanted {
 			return cmp.Or(s.Replica.KnowsAllKeys(), error(errSupplanted))
@@ -326,16 +333,23 @@ func (s Server) lookUp(ctx context.Context, by bearer, of Receipt, wait bool, o 
 
 // A question is about the change with an ID, and with a sum if that is not empty.
 type question struct {
+	key string // as the sender spelled it
 	id  [16]byte
 	sum []byte
 }
 
-func (b bearer) asks(of Receipt) (question, error) {
-	sum, err := hex.DecodeString(of.Sum)
+func (b bearer) asks(key, hexSum string) (question, error) {
+	sum, err := hex.DecodeString(hexSum)
 	if err != nil || len(sum) != 0 && len(sum) != 16 {
-		return question{}, &Refusal{http.StatusBadRequest, "a sum is 32 hexadecimal digits, from the change's receipt"}
+		return question{}, &Refusal{http.StatusBadRequest, "a sum is 32 hexadecimal digits, from the header " + queuedHeader}
 	}
-	return question{b.changeID(trimKey(of.Key)), sum}, nil
+	return question{key, b.changeID(trimKey(key)), sum}, nil
+}
+
+// question returns the one about exactly c, which has been prepared.
+func (c *change) question() question {
+	sum := c.prepared.Sum()
+	return question{c.key, c.id, sum[:]}
 }
 
 // A standing is what the replica knows of a change.
@@ -352,11 +366,7 @@ func (s Server) standing(q question) (a standing) {
 }
 
 // receipt looks up a change by its key, and its sum if that is given. With wait, it waits up to waitLimit for its number.
-func (s Server) receipt(ctx context.Context, by bearer, of Receipt, wait bool) (receipt Receipt, known bool, err error) {
-	q, err := by.asks(of)
-	if err != nil {
-		return receipt, false, err
-	}
+func (s Server) receipt(ctx context.Context, q question, wait bool) (receipt Receipt, known bool, err error) {
 	for limit := time.After(waitLimit); ; {
 		changed := s.Replica.Ledger().Changed()
 		a, err := ask(ctx, s, func() standing { return s.standing(q) })
@@ -364,7 +374,7 @@ func (s Server) receipt(ctx context.Context, by bearer, of Receipt, wait bool) (
 			return Receipt{}, false, errSupplanted
 		}
 		a.known = a.known && !a.supplanted // the other may have been dropped long ago
-		receipt = Receipt{Key: of.Key, Number: a.number}
+		receipt = Receipt{Key: q.key, Number: a.number}
 		if err != nil || a.number != 0 || !a.known || !wait {
 			return receipt, a.known, err
 		}
@@ -397,31 +407,21 @@ func (p Primary) SubmitDelta(ctx context.Context, key string, d zone.Delta) (Rec
 }
 
 func (p Primary) send(ctx context.Context, c *change) (Receipt, error) {
-	c.by, c.from, c.early, c.keepSerial = hiddenPrimary, p.Address, true, true
+	c.by = hiddenPrimary
+	c.from = p.Address
+	c.large = true
+	c.keepSerial = true
 	receipt, err := p.Server.submit(ctx, c)
 	if status := statusOf(err); status/100 == 4 && status != http.StatusTooManyRequests {
 		err = &Refusal{status, err.Error()}
 	}
-	if err == nil && receipt.Number == 0 {
-		receipt, err = p.wait(ctx, receipt)
+	if _, queued := errors.AsType[*queuedError](err); queued {
+		receipt.Number, err = p.Server.awaitNumber(ctx, c.question())
 	}
 	return receipt, err
 }
 
 // Wait is like [Client.Wait].
 func (p Primary) Wait(ctx context.Context, key string) (uint64, error) {
-	receipt, err := p.wait(ctx, Receipt{Key: key})
-	return receipt.Number, err
-}
-
-func (p Primary) wait(ctx context.Context, of Receipt) (Receipt, error) {
-	for {
-		receipt, known, err := p.Server.receipt(ctx, hiddenPrimary, of, true)
-		if err == errSupplanted || err == nil && !known {
-			err = fmt.Errorf("%w: this replica no longer knows the change", authority.ErrUnavailable)
-		}
-		if err != nil || receipt.Number != 0 {
-			return receipt, err
-		}
-	}
+	return p.Server.awaitNumber(ctx, question{key: key, id: hiddenPrimary.changeID(key)})
 }

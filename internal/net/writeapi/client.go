@@ -21,16 +21,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/snapshot"
 )
 
 const (
-	// A replica that takes this much longer than changes have lately taken may be paused or
+	// A replica that takes this much longer than probes have lately taken may be paused or
 	// cut off, so the next is asked as well. Every request is idempotent, so that is safe.
 	hedgeAfter = 150 * time.Millisecond
 	// lately spans two statements. To hedge each change while all are slow would double the load just
-	// when the authority is weakest. It is also how long one replica gets to confirm a change that waits.
+	// when the authority is weakest. It is also how long one replica gets to answer a question about a queued change.
 	lately = 2 * time.Second
 	// hedgePerByte allows for copying a large request to the other replicas.
 	hedgePerByte = 4 * time.Microsecond
@@ -55,8 +56,8 @@ type Client struct {
 	OpenSerial bool
 	// Waiting, if not nil, is told each time that the authority asks the client to wait.
 	Waiting func(*Busy)
-	// Taken, if not nil, is told each time that a change is found to have passed the gate.
-	Taken func(key string)
+	// Queued, if not nil, is told each time that a change is said to be queued, and not yet published.
+	Queued func(key string)
 	// PlainHTTP lets the token go unencrypted to another host.
 	//
 	// That saves setting up TLS. It is off because whoever reads the token can change the zone. Set it only on a network
@@ -66,7 +67,7 @@ type Client struct {
 	favourite atomic.Int32 // the server that answered last
 	down      sync.Map     // by server, the last [dialFailure]
 	lanes     sync.Map     // by server, its *lane
-	slowest   peak         // of the times that a replica took to take a change
+	slowest   peak         // of the times that a replica took to answer a probe: see probe.go
 	clocks    clocks
 }
 
@@ -135,58 +136,78 @@ func (c *Client) Submit(ctx context.Context, key string, edits []snapshot.Edit) 
 		query.Set("serial", "keep")
 	}
 	if len(req.body) > 0 && len(req.body) <= maxBundled {
-		req.item = &item{Key: key, Binary: req.body, Force: c.Force, Serial: query.Get("serial"), Async: true}
+		req.item = &item{Key: key, Binary: req.body, Force: c.Force, Serial: query.Get("serial")}
 	}
 	if len(query) > 0 {
 		req.path += "?" + query.Encode()
 	}
 	for {
 		var receipt Receipt
-		if err := c.call(ctx, req, &receipt); err != nil {
-			return receipt, err
+		err := c.call(ctx, req, &receipt)
+		queued, isQueued := errors.AsType[*queuedError](err)
+		if !isQueued {
+			return confirmed(receipt, err)
 		}
-		if c.Taken != nil {
-			c.Taken(key)
+		if c.Queued != nil {
+			c.Queued(key)
 		}
-		var err error
-		if receipt.Number == 0 {
-			receipt.Number, err = c.wait(ctx, key, receipt.Sum)
-			if receipt.Sum = ""; err == nil && mayMiss(key, edits) {
-				return c.finalReceipt(ctx, req, receipt), nil
-			}
-		}
-		if _, refused := errors.AsType[*Refusal](err); !refused {
-			return receipt, err
-		}
-		// It was lost with the replicas' disks, or its token is no longer taken.
 		req.mayBeTaken = true
+		number, err := c.wait(ctx, key, queued.sum, req.copies)
+		if _, refused := errors.AsType[*Refusal](err); refused {
+			continue // it was dropped with its leader, or its token is no longer taken
+		}
+		if err != nil {
+			return Receipt{}, err
+		}
+		return c.finalReceipt(ctx, req, edits, number), nil
 	}
 }
 
-// finalReceipt repeats a change that is published. Its early receipt knew nothing of the changes just before it.
-func (c *Client) finalReceipt(ctx context.Context, req request, early Receipt) Receipt {
-	for req.mayBeTaken = true; ; time.Sleep(retryPause) {
+// confirmed lets no answer to a change pass for a yes but a receipt with a number.
+func confirmed(receipt Receipt, err error) (Receipt, error) {
+	if err == nil && receipt.Number == 0 {
+		return Receipt{}, errors.New("the answer to the change is not a Halden replica's: it names no statement")
+	}
+	return receipt, err
+}
+
+// finalReceipt returns that of a change whose number a question has found. Only a repeat is told which removals found nothing.
+func (c *Client) finalReceipt(ctx context.Context, req request, edits []snapshot.Edit, number uint64) Receipt {
+	receipt := Receipt{Key: req.key, Number: number, Warning: zone.ExpiryWarning(expiryOf(edits), time.Now())}
+	if !mayMiss(req.key, edits) {
+		return receipt
+	}
+	for ; ; time.Sleep(retryPause) {
 		var final Receipt
-		if c.call(ctx, req, &final) != nil {
-			early.warn(cannotTell)
-			return early
-		} else if final.Number != 0 {
+		err := c.call(ctx, req, &final)
+		if _, behind := errors.AsType[*queuedError](err); behind {
+			continue
+		}
+		if err == nil && final.Number != 0 {
 			return final
 		}
+		receipt.warn(cannotTell)
+		return receipt
 	}
 }
 
 // Wait returns the number of the statement that publishes a change with that key, whichever it is.
-func (c *Client) Wait(ctx context.Context, key string) (uint64, error) { return c.wait(ctx, key, "") }
+func (c *Client) Wait(ctx context.Context, key string) (uint64, error) {
+	return c.wait(ctx, key, "", new(copies))
+}
 
-func (c *Client) wait(ctx context.Context, key, sum string) (uint64, error) {
+func (c *Client) wait(ctx context.Context, key, sum string, sent *copies) (uint64, error) {
 	// Dots are escaped too, or the keys "." and ".." would be cleaned out of the path.
 	path := "/changes/" + strings.ReplaceAll(url.PathEscape(key), ".", "%2E") + "?wait=1&sum=" + url.QueryEscape(sum)
+	req := request{method: "GET", path: path, patience: lately, item: &item{Key: key, Ask: true, Sum: sum}}
 	for {
 		var receipt Receipt
-		if err := c.call(ctx, request{method: "GET", path: path, patience: lately, item: &item{Key: key, Ask: true, Sum: sum}}, &receipt); err != nil || receipt.Number != 0 {
+		asked := time.Now()
+		err := c.call(ctx, req, &receipt)
+		if err != nil || receipt.Number != 0 {
 			return receipt.Number, err
 		}
+		sent.unpublishedAt(asked)
 	}
 }
 
@@ -260,9 +281,6 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if didNothing(err) {
 				open.Add(-1)
 			}
-			if err == nil && req.key != "" {
-				c.slowest.note(time.Since(began) - copying)
-			}
 			select {
 			case answers <- answer{server, body, err}:
 				if req.isLocal(err) {
@@ -282,6 +300,8 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	}
 
 	first, asked, turnedAway := int(c.favourite.Load()), 0, 0
+	var awaits *prober // of the server that was asked last, while only its silence would have the next one asked
+	var askedAt time.Time
 	next := time.NewTimer(0)
 	defer next.Stop()
 	failure := errors.New("the answer had not come")
@@ -293,21 +313,37 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			}
 			return nil, fmt.Errorf("%w: %w", ctx.Err(), failure)
 		case <-next.C:
-			if asked < n {
-				go persist((first + asked) % n)
-				asked++
-				next.Reset(c.slowest.get() + hedgeAfter + copying + req.patience)
+			if asked == n {
+				continue
 			}
+			if awaits != nil {
+				// One probe may have to end before the next can vouch for the change.
+				left := time.Until(awaits.trustedUntil(askedAt)) + 2*c.slowest.get() + copying
+				if left > 0 {
+					next.Reset(left)
+					continue
+				}
+			}
+			server := (first + asked) % n
+			asked++
+			askedAt = time.Now()
+			go persist(server)
+			if req.key != "" && asked < n {
+				defer c.watch(c.Servers[server])()
+				awaits = &c.lane(c.Servers[server]).prober
+			}
+			next.Reset(c.slowest.get() + hedgeAfter + copying + req.patience)
 		case a := <-answers:
 			if req.isLocal(a.err) && req.method != "GET" && (req.mayBeTaken || !open.CompareAndSwap(0, math.MinInt32)) {
 				if turnedAway++; turnedAway == n {
 					return nil, fmt.Errorf("an earlier copy of the request may take effect, but now: %v", a.err)
 				}
 				failure = errors.New(a.err.Error()) // and no longer a refusal
+				awaits = nil
 				next.Reset(0)
 				continue
 			}
-			if _, refused := errors.AsType[*Refusal](a.err); refused || a.err == nil || a.err == ErrNotSafe {
+			if endsRace(a.err) {
 				c.favourite.Store(int32(a.server))
 				return a.body, a.err
 			}
@@ -315,12 +351,20 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 				failure = a.err
 			}
 			if busy, ok := errors.AsType[*Busy](a.err); !ok {
+				awaits = nil
 				next.Reset(0)
 			} else if next.Stop(); c.Waiting != nil { // the other replicas would say the same
 				c.Waiting(busy)
 			}
 		}
 	}
+}
+
+// endsRace reports whether no other server need be asked after an attempt that ended so.
+func endsRace(err error) bool {
+	_, refused := errors.AsType[*Refusal](err)
+	_, queued := errors.AsType[*queuedError](err)
+	return err == nil || refused || queued || err == ErrNotSafe
 }
 
 // isLocal reports whether err is a refusal that another server might not give. Only those of
@@ -340,7 +384,11 @@ func didNothing(err error) bool {
 
 // limitOfAttempt is how long a server gets to answer a request with a body of that size.
 func limitOfAttempt(size int) time.Duration {
-	return attemptLimit + 10*time.Duration(size)*hedgePerByte
+	limit := attemptLimit + 10*time.Duration(size)*hedgePerByte
+	if isLarge(int64(size)) {
+		limit += queuedWait
+	}
+	return limit
 }
 
 func (c *Client) attempt(ctx context.Context, server string, req request, sent time.Time) (_ []byte, err error) {
@@ -367,7 +415,6 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 		r.Header.Set(keyHeader, req.key)
 		r.GetBody = nil // or net/http would repeat it, and a failure to dial for that copy would pass for the first one's
 		r.Header.Set("Content-Type", binaryType)
-		r.Header.Set("Prefer", respondAsync) // or a slow replica could not be told from a slow statement
 	}
 	if req.method != "GET" {
 		if err := c.readClock(ctx, server); err != nil {
@@ -405,6 +452,9 @@ func (c *Client) attempt(ctx context.Context, server string, req request, sent t
 	}
 	if response.StatusCode == http.StatusTooManyRequests {
 		return nil, busy(response, reason)
+	}
+	if sum := response.Header.Get(queuedHeader); sum != "" {
+		return nil, &queuedError{sum}
 	}
 	if response.Header.Get(orderHeader) == inEffect {
 		return nil, ErrNotSafe

@@ -106,6 +106,9 @@ func TestOnlyAChangeThatIsSlowerThanTheOthersIsHedged(t *testing.T) {
 				wait += (now + 1400*time.Millisecond).Truncate(time.Second) - now
 			}
 			time.Sleep(wait)
+			if isProbe(r) {
+				return answerWith(http.StatusNotFound, ""), nil
+			}
 			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"number": 1}`))}, nil
 		})}
 		for i := range 1400 {
@@ -189,20 +192,31 @@ func TestAnOldSlowAnswerDoesNotPutOffAHedge(t *testing.T) {
 	})
 }
 
-// A fake answers each request with the next of its answers, and then with the last. One is a status and a body.
+// A fake answers each request but a probe with the next of its answers, and then with the last. One is a status and a body.
 func fake(t *testing.T, delay time.Duration, answers ...string) string {
 	var asked atomic.Int32
-	return serve(t, func(w http.ResponseWriter, _ *http.Request) {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if isProbe(r) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		code, body, _ := strings.Cut(answers[min(int(asked.Add(1)), len(answers))-1], " ")
 		time.Sleep(delay)
+		if body == "queued" {
+			w.Header().Set(queuedHeader, "00")
+		}
 		w.WriteHeader(testnet.Must(strconv.Atoi(code)))
 		fmt.Fprint(w, body)
 	})
 }
 
+func isProbe(r *http.Request) bool {
+	return strings.HasPrefix(r.URL.Path, "/changes/") && r.URL.RawQuery == ""
+}
+
 func TestSubmitSaysOnlyWhatIsTrue(t *testing.T) {
 	const published, refused, unknown = "published", "refused", "not known"
-	const waiting, done = "202 {}", `200 {"number": 7}`
+	const queued, waiting, done = "503 queued", "202 {}", `200 {"number": 7}`
 	for name, c := range map[string]struct {
 		servers []string
 		want    string
@@ -210,10 +224,11 @@ func TestSubmitSaysOnlyWhatIsTrue(t *testing.T) {
 		"one has another main token": {[]string{fake(t, 4*hedgeAfter, done), fake(t, 0, "401 no")}, published},
 		"all have":                   {[]string{fake(t, 4*hedgeAfter, "401 no"), fake(t, 0, "401 no")}, refused},
 		"the token ends under way":   {[]string{fake(t, 0, "503 slow", "401 no")}, unknown},
-		"it ends while it waits":     {[]string{fake(t, 0, waiting, "401 no")}, unknown},
+		"it ends while it waits":     {[]string{fake(t, 0, queued, "401 no")}, unknown},
 		"the gate refuses":           {[]string{fake(t, 0, "503 slow", "422 no")}, refused},
-		"it is lost while it waits":  {[]string{fake(t, 0, waiting, "404 lost", waiting, waiting, done)}, published},
-		"it is lost, and refused":    {[]string{fake(t, 0, waiting, "404 lost", "422 no")}, refused},
+		"it is lost while it waits":  {[]string{fake(t, 0, queued, "404 lost", queued, waiting, done)}, published},
+		"it is lost, and refused":    {[]string{fake(t, 0, queued, "404 lost", "422 no")}, refused},
+		"a yes without a number":     {[]string{fake(t, 0, waiting)}, unknown},
 	} {
 		receipt, err := (&Client{Servers: c.servers}).Submit(t.Context(), "k", nil)
 		got := unknown
@@ -221,6 +236,8 @@ func TestSubmitSaysOnlyWhatIsTrue(t *testing.T) {
 			got = refused
 		} else if err == nil && receipt.Number == 7 {
 			got = published
+		} else if err == nil {
+			got = fmt.Sprint(receipt)
 		}
 		if got != c.want {
 			t.Errorf("%s: %s (%v), want %s", name, got, err, c.want)
@@ -248,7 +265,7 @@ func TestAChangeIsNotConfirmedByAnotherThatGotItsKey(t *testing.T) {
 		if asked.Swap(true) {
 			return http.DefaultTransport.RoundTrip(r)
 		}
-		return &http.Response{StatusCode: http.StatusAccepted, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"key": "k", "sum": "%x"}`, sum)))}, nil
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{queuedHeader: {fmt.Sprintf("%x", sum)}}, Body: http.NoBody}, nil
 	})}
 	if receipt, err := c.Submit(t.Context(), "k", lost); status(err) != http.StatusConflict {
 		t.Errorf("%+v, %v", receipt, err)
@@ -261,6 +278,9 @@ func TestACopyCountsAsSentWithTheOldestThatIsUnanswered(t *testing.T) {
 		began := strconv.FormatInt(time.Now().UnixMilli(), 10)
 		c := &Client{Servers: []string{"http://slow", "http://quick"}}
 		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if isProbe(r) {
+				return answerWith(http.StatusServiceUnavailable, ""), nil
+			}
 			if sent := r.Header.Get(sentHeader); sent != began {
 				t.Errorf("a copy to %s was sent at %s, and the first at %s", r.Host, sent, began)
 			}

@@ -164,11 +164,14 @@ func TestARemovalFindsWhatTheSameStatementAdds(t *testing.T) {
 	p := newPoster(t)
 	edits := func(text string) []snapshot.Edit { return testnet.Must(zone.ParseEdits(strings.NewReader(text))) }
 	for i := 0; ; i++ {
-		var removal Receipt
-		adder := Client{Servers: p.Servers, Token: p.Token, Taken: func(string) {
-			removal = testnet.Must(p.Submit(t.Context(), fmt.Sprint("remove", i), edits("remove a.test.\nremove typo.test.")))
-		}}
-		addition := testnet.Must(adder.Submit(t.Context(), fmt.Sprint("add", i), edits("add a.test. TXT x")))
+		added := make(chan Receipt)
+		go func() { added <- testnet.Must(p.Submit(t.Context(), fmt.Sprint("add", i), edits("add a.test. TXT x"))) }()
+		for known := false; !known; {
+			_, err := p.Read(t.Context(), fmt.Sprint("/changes/add", i))
+			known = err == nil
+		}
+		removal := testnet.Must(p.Submit(t.Context(), fmt.Sprint("remove", i), edits("remove a.test.\nremove typo.test.")))
+		addition := <-added
 		if fmt.Sprint(removal.Unmatched) != "[remove typo.test.]" {
 			t.Fatalf("%q are said to have found nothing", removal.Unmatched)
 		} else if removal.Number == addition.Number {

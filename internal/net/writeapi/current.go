@@ -90,6 +90,13 @@ func (c *copies) add() (first time.Time) {
 	return time.Time{}
 }
 
+// unpublishedAt notes that no copy had been published by some time, so that only a later statement can have the key.
+func (c *copies) unpublishedAt(t time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.first = t
+}
+
 // remove is for one that did nothing.
 func (c *copies) remove() {
 	c.mu.Lock()

@@ -143,7 +143,7 @@ func TestAReplicaDeniesNoSumBeforeItHasCaughtUp(t *testing.T) {
 		}
 		s.Do = func(_ context.Context, f func()) error { f(); return nil }
 		cutOff := &outlook{catchUp: func() error { return authority.ErrUnavailable }}
-		if _, err := s.lookUp(t.Context(), mainToken, Receipt{Key: "k", Sum: strings.Repeat("1", 32)}, false, cutOff); statusOf(err) != http.StatusServiceUnavailable {
+		if _, err := s.lookUp(t.Context(), testnet.Must(mainToken.asks("k", strings.Repeat("1", 32))), false, cutOff); statusOf(err) != http.StatusServiceUnavailable {
 			t.Errorf("it says %v", err)
 		}
 	})

@@ -37,6 +37,7 @@ const (
 type lane struct {
 	underWay atomic.Int64 // requests that could be bundled
 	askers   chan struct{}
+	prober   prober
 
 	mu                 sync.Mutex
 	changes, questions *parcel   // the bundles that are gathering, or nil
@@ -68,6 +69,7 @@ type rider struct {
 type result struct {
 	status int
 	body   []byte
+	sum    string // [queuedHeader]
 	err    error
 }
 
@@ -100,8 +102,17 @@ func (c *Client) carry(r *http.Request, server string, it *item) (*http.Response
 		} else if got.err != nil {
 			return nil, got.err
 		}
-		return &http.Response{StatusCode: got.status, Status: http.StatusText(got.status), Body: io.NopCloser(bytes.NewReader(got.body))}, nil
+		return got.response(), nil
 	}
+}
+
+// response returns the answer as it would have come alone.
+func (r result) response() *http.Response {
+	response := &http.Response{StatusCode: r.status, Status: http.StatusText(r.status), Body: io.NopCloser(bytes.NewReader(r.body))}
+	if r.sum != "" {
+		response.Header = http.Header{queuedHeader: {r.sum}}
+	}
+	return response
 }
 
 func millisecondsIn(r *http.Request, header string) *int64 {
@@ -202,7 +213,7 @@ func (c *Client) exchange(body []byte, server string, each func(index int, got r
 		} else if got.Status/100 == 2 {
 			each(got.Index, result{status: got.Status, body: bytes.Clone(lines.Bytes())})
 		} else {
-			each(got.Index, result{status: got.Status, body: []byte(got.Error)})
+			each(got.Index, result{status: got.Status, body: []byte(got.Error), sum: got.Sum})
 		}
 	}
 	return result{err: fmt.Errorf("%s: the answer to a bundle broke off: %w", server, cmp.Or(lines.Err(), io.ErrUnexpectedEOF))}

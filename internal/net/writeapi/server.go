@@ -46,7 +46,7 @@ func Register(mux *http.ServeMux, s Server) {
 	s.replays = new(replays)
 	mux.HandleFunc("POST /bundle", s.postBundle)
 	for pattern, h := range map[string]handler{
-		"POST /changes":               s.forBearers(s.postChange),
+		"POST /changes":               s.withToken(s.unlessQueued(s.withRoom(s.postChange))),
 		"GET /changes/{key...}":       s.forBearers(s.getChange),
 		"GET /time":                   getTime,
 		"GET /tree":                   paced(s.getTree),
@@ -88,7 +88,9 @@ func fail(w http.ResponseWriter, err error) {
 	if status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	} else if status == http.StatusTooManyRequests {
-		w.Header().Set("Retry-After", "1") // the next statement makes room
+		w.Header().Set("Retry-After", retryAfter)
+	} else if queued, ok := errors.AsType[*queuedError](err); ok {
+		w.Header().Set(queuedHeader, queued.sum)
 	} else if errors.Is(err, authority.ErrNotSafe) {
 		w.Header().Set(orderHeader, inEffect)
 	}
@@ -97,7 +99,12 @@ func fail(w http.ResponseWriter, err error) {
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer, err := h(r)
-	if beginAnswer(w); err != nil {
+	beginAnswer(w)
+	if err == errKeyQueued {
+		refuseUnread(w, r, errKeyQueued)
+		return
+	}
+	if err != nil {
 		fail(w, err)
 		return
 	}
@@ -134,8 +141,14 @@ func statusOf(err error) int {
 // heavyBody is a request, such as a zone or a roster, that takes long to read and check.
 const heavyBody = 32 << 10
 
-// forBearers lets in any valid token.
-func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
+// A bearerHandler is a [handler] that is told whose the request is.
+type bearerHandler func(*http.Request, bearer) (any, error)
+
+// forBearers lets in any valid token, once there is room for the request's body.
+func (s Server) forBearers(h bearerHandler) handler { return s.withToken(s.withRoom(h)) }
+
+// withToken lets in any valid token.
+func (s Server) withToken(h bearerHandler) handler {
 	return func(r *http.Request) (any, error) {
 		by, err := s.bearerOf(r)
 		if err == errBadToken { // it may have been added a moment ago
@@ -146,6 +159,14 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 		if err != nil {
 			return nil, err
 		}
+		answer, err := h(r, by)
+		return answer, s.confirmRights(by, s.newOutlook(r.Context()), err)
+	}
+}
+
+// withRoom waits for memory for the request's body.
+func (s Server) withRoom(h bearerHandler) bearerHandler {
+	return func(r *http.Request, by bearer) (any, error) {
 		r = r.WithContext(r.Context()) // a copy: the server still needs its own body
 		release, err := s.reserve(r, by)
 		if err != nil {
@@ -158,8 +179,7 @@ func (s Server) forBearers(h func(*http.Request, bearer) (any, error)) handler {
 		if by == mainToken {
 			r.Body = authorizedBody{r.Body, func() error { return s.stillMain(r) }}
 		}
-		answer, err := h(r, by)
-		return answer, s.confirmRights(by, s.newOutlook(r.Context()), err)
+		return h(r, by)
 	}
 }
 

@@ -53,6 +53,11 @@ func newMux(t *testing.T, log slog.Handler, token func() (string, error)) (*http
 }
 
 func newServer(t *testing.T, log slog.Handler, token func() (string, error)) (Server, *testnet.Network) {
+	return newServerWhile(t, log, token, func(Server) bool { return true })
+}
+
+// newServerWhile lets time pass only while runs says so, which is asked on the machine's thread.
+func newServerWhile(t *testing.T, log slog.Handler, token func() (string, error), runs func(Server) bool) (Server, *testnet.Network) {
 	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
 	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
 	var replica *authority.Replica
@@ -82,12 +87,19 @@ func newServer(t *testing.T, log slog.Handler, token func() (string, error)) (Se
 		w.Wake("@r")
 		return nil
 	}
-	go func() {
+	s := Server{Token: token, Log: slog.New(log), Replica: replica, Do: do}
+	var passing sync.WaitGroup
+	t.Cleanup(passing.Wait)
+	passing.Go(func() {
 		for ctx := t.Context(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			_ = do(ctx, func() { w.Run(20 * time.Millisecond) })
+			_ = do(ctx, func() {
+				if runs(s) {
+					w.Run(20 * time.Millisecond)
+				}
+			})
 		}
-	}()
-	return Server{Token: token, Log: slog.New(log), Replica: replica, Do: do}, keys
+	})
+	return s, keys
 }
 
 func status(err error) int {
@@ -275,7 +287,8 @@ func (b watchedBody) Read([]byte) (int, error) {
 func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mux, read, end := http.NewServeMux(), make(chan struct{}, 10), make(chan struct{})
-		Register(mux, Server{Token: func() (string, error) { return "secret", nil }, Log: slog.New(slog.DiscardHandler)})
+		s, _ := newServer(t, slog.DiscardHandler, mainSecret)
+		Register(mux, s)
 		for _, length := range []int64{cosign.MaxBatch / 2, cosign.MaxBatch / 2, cosign.MaxBatch, -1, heavyBody} {
 			r := httptest.NewRequest("POST", "/changes", watchedBody{read, end})
 			if length < 0 { // so much is read to learn its length

@@ -23,15 +23,13 @@ func (r *Receipt) warn(warning string) { r.Warning = strings.Trim(r.Warning+"; "
 // noteUnmatched tells in a receipt of the removals that found nothing. It goes by the zone just before
 // the change, so a repeat of a removal that did find something is not blamed.
 func (s Server) noteUnmatched(receipt *Receipt, c *change) {
-	known, log := true, s.Replica.Ledger()
-	switch {
-	case !mayMiss(c.key, c.edits):
-	case receipt.Number == 0:
-		receipt.Unmatched = zone.Unmatched(log.Head().Snapshot, c.edits)
-	default:
-		receipt.Unmatched, known = s.replays.unmatched(log, receipt.Number, c)
+	if !mayMiss(c.key, c.edits) {
+		return
 	}
-	if receipt.warn(zone.UnmatchedWarning(receipt.Unmatched)); !known {
+	var known bool
+	receipt.Unmatched, known = s.replays.unmatched(s.Replica.Ledger(), receipt.Number, c)
+	receipt.warn(zone.UnmatchedWarning(receipt.Unmatched))
+	if !known {
 		receipt.warn("this replica no longer has the zone from before the change, so it cannot tell whether each removal found something: check their spelling")
 	}
 }

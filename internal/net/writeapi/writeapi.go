@@ -2,7 +2,7 @@
 // log, and its client. Any replica answers.
 //
 //	POST   /changes            + make a change, and wait for its statement
-//	GET    /changes/KEY        + what became of a change; with ?wait=1, wait for its statement; ?sum= is from its [Receipt]
+//	GET    /changes/KEY        + what became of a change; with ?wait=1, wait for its statement; ?sum= is from Halden-Queued
 //	POST   /bundle             + many of those two, each with its own answer, as lines of JSON
 //	GET    /time                 nothing but the header Halden-Time, which every answer has
 //	GET    /tree                 the groups, relays and witnesses as this replica sees them
@@ -29,25 +29,22 @@
 // means that the gate has refused it; ?force=1 overrides the gate's policy.
 //
 // Answers are JSON, and errors are one line of text. The status 429 means that changes
-// are coming faster than they can be published: send it again after Retry-After. Any other
+// are coming faster than they can be published, or that a large one's key is queued: send it again after Retry-After. Any other
 // from 400 to 499 means that nothing was done and that asking again is no use. After any
 // other failure the request may or may not have taken effect, and is safe to repeat.
 //
-// A change is confirmed only by a [Receipt] with a number. With "Prefer: respond-async" the answer
-// comes as soon as the change has passed the gate and most replicas have it, with the status 202, which promises nothing.
+// The only yes to a change is a [Receipt] with a number. A change that is queued and not yet published gets 503: see queued.go.
 //
 // Begin with server.go, which has the routes, or with [Client].
 package writeapi
 
 import "errors"
 
-// A Receipt with a number confirms a change. One without says only that it is waiting.
+// A Receipt with a number confirms a change. One without answers a question, and says only that the change is queued.
 type Receipt struct {
 	Key string `json:"key"`
 	// Number is the statement that published it, or 0 while it waits.
 	Number uint64 `json:"number,omitempty"`
-	// Sum comes in place of the number, and is for asking: another change may yet get the key.
-	Sum string `json:"sum,omitempty"`
 	// Warning says if the change has DNSSEC signatures that have expired, or soon will, or has Unmatched edits.
 	Warning string `json:"warning,omitempty"`
 	// Unmatched lists up to ten removals that found nothing to remove. The change is made all the same.
@@ -80,7 +77,8 @@ const (
 	keyHeader  = "Idempotency-Key"
 	binaryType = "application/octet-stream"
 
-	respondAsync = "respond-async" // as in RFC 7240
+	// retryAfter is in seconds. The next statement makes room.
+	retryAfter = "1"
 
 	// With the status 503, this header stands for [ErrNotSafe].
 	orderHeader, inEffect = "Halden-Order", "in-effect"

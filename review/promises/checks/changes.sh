@@ -88,12 +88,12 @@ sudden-flood() {
 	expect "B13 D25" "a small change is still taken" not is 429 post "$leader" small 'add small. 60 TXT "x"'
 }
 
-# lossy-hand-downs has four clients that each send a change as soon as the last has an early answer. Leader after leader loses 60% of its packets.
+# lossy-hand-downs has four clients that each send a change as soon as the last has its receipt. Leader after leader loses 60% of its packets.
 lossy-hand-downs() {
 	local client round port clients=()
 	network
-	early() { is 20 ask "$(anyone)" /changes -H "$(bearer)" -H 'Prefer: respond-async' -H "Idempotency-Key: $1$2" --data-binary "replace $1. 60 TXT mark-$1-$2"; }
-	chain() { local i; for ((i = 1; ; i++)); do until WAIT=1 early "$1" $i; do sleep 0.05; done; echo "mark-$1-$i" >>"$1.waiting"; [ ! -e ending ] || return; sleep 0.05; done; }
+	send() { is 200 ask "$(anyone)" /changes -H "$(bearer)" -H 'Prefer: respond-async' -H "Idempotency-Key: $1$2" --data-binary "replace $1. 60 TXT mark-$1-$2"; }
+	chain() { local i; for ((i = 1; ; i++)); do until WAIT=1 send "$1" $i; do sleep 0.05; done; echo "mark-$1-$i" >>"$1.waiting"; [ ! -e ending ] || return; sleep 0.05; done; }
 	for client in a b c d; do chain $client & clients+=($!); done
 	for round in {1..6}; do
 		must 60 all_vote && sleep 5 && elect "${replicas[@]}" && port=$(port_of "$leader")

@@ -57,8 +57,8 @@ refusal-in-an-outage() {
 lost-receipt() {
 	network && pause w{6..9} && sleep 12 # the window of pending statements fills, so that no witness learns of the change
 	local answer sum
-	answer=$(ask r0 /changes -H "$(bearer)" -H 'Idempotency-Key: shared' -H 'Prefer: respond-async' --data-binary 'add first. 60 TXT "mark-first"')
-	[[ $answer == 202* ]] && sum=$(cut -d' ' -f2- <<<"$answer" | jq -r '.sum | @uri') || give_up "no early receipt: $answer"
+	answer=$(ask r0 /changes -H "$(bearer)" -H 'Idempotency-Key: shared' --data-binary 'add first. 60 TXT "mark-first"')
+	[[ $answer =~ ^503.*sum=([0-9a-f]{32}) ]] && sum=${BASH_REMATCH[1]} || give_up "it is not queued: $answer"
 	lost_disks && resume w{6..9} && moves r0 90 || give_up "the rebuild"
 	published r1 shared 'add second. 60 TXT "mark-second"' || give_up "the first change was not lost"
 	expect "D27 D88" "the receipt of the lost one is 404, and not the other's number" within 10 is 404 ask r2 "/changes/shared?wait=1&sum=$sum" -H "$(bearer)"

@@ -1,0 +1,89 @@
+package writeapi
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// A change gets no answer until its statement is published, so silence may mean a slow statement or a replica that
+// is paused or cut off. To tell them apart, a client with changes under way asks the replica for a key that nobody
+// has used. A replica says 404 to that only after a word with a leader, to whom it also keeps sending its changes.
+// All of a client's changes share one such probe at a time.
+
+const (
+	probeEvery = 100 * time.Millisecond
+	// trustFor is how long an answered probe vouches for the changes that were sent before it. It spans several
+	// probes, since one that is late would otherwise have thousands of changes sent twice.
+	trustFor = 600 * time.Millisecond
+)
+
+// A prober is what a client knows of one replica's touch with the leader.
+type prober struct {
+	mu       sync.Mutex
+	watchers int                // changes that are under way to the replica
+	stop     context.CancelFunc // ends the probes; nil while there is no watcher
+	proved   time.Time          // when the last probe that got its 404 was sent
+}
+
+// watch has a server probed until the function that it returns is called.
+func (c *Client) watch(server string) (unwatch func()) {
+	p := &c.lane(server).prober
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watchers++
+	if p.watchers == 1 {
+		ctx, cancel := context.WithCancel(context.Background())
+		p.stop = cancel
+		go c.probe(ctx, server, p)
+	}
+	return p.unwatch
+}
+
+func (p *prober) unwatch() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watchers--
+	if p.watchers == 0 {
+		p.stop()
+		p.stop = nil
+	}
+}
+
+func (c *Client) probe(ctx context.Context, server string, p *prober) {
+	unused := request{method: "GET", path: "/changes/" + rand.Text()}
+	ticker := time.NewTicker(probeEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		began := time.Now()
+		_, err := c.attempt(ctx, server, unused, began)
+		refusal, refused := errors.AsType[*Refusal](err)
+		if refused && refusal.Status == http.StatusNotFound {
+			c.slowest.note(time.Since(began))
+			p.prove(began)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *prober) prove(at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.proved = at
+}
+
+// trustedUntil returns when a change that was sent at some time should go to another replica too, if probes took no time.
+func (p *prober) trustedUntil(sent time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.proved.Before(sent) {
+		return sent.Add(probeEvery + hedgeAfter)
+	}
+	return p.proved.Add(trustFor)
+}
