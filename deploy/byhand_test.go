@@ -60,6 +60,16 @@ func setUp(t *testing.T, replicas string, threshold int, witnesses ...string) *b
 }
 
 func setUpWith(t *testing.T, program, replicas string, threshold int, witnesses ...string) *byHand {
+	n := layOut(t, program, replicas, threshold, witnesses...)
+	for name := range n.hosts {
+		n.start(name)
+	}
+	n.awaitSigning(witnesses...)
+	return n
+}
+
+// layOut makes the keys and folders of a network, and starts nothing.
+func layOut(t *testing.T, program, replicas string, threshold int, witnesses ...string) *byHand {
 	if prereq.Long(t); testing.Short() {
 		t.Skip("it runs a network of processes for up to a minute")
 	}
@@ -81,10 +91,6 @@ func setUpWith(t *testing.T, program, replicas string, threshold int, witnesses 
 			n.cloneReplica(first, h)
 		}
 	}
-	for name := range n.hosts {
-		n.start(name)
-	}
-	n.awaitSigning(witnesses...)
 	return n
 }
 

@@ -19,7 +19,12 @@ import (
 
 // In these tests an earlier commit's programs write their folders and are killed, and this
 // tree's go on from there.
-var earlierBuilds = map[string]func() (string, error){"8b69e1c": buildOf("8b69e1c"), "a1858023": buildOf("a1858023")}
+var earlierBuilds = map[string]func() (string, error){
+	"8b69e1c": buildOf("8b69e1c"), "a1858023": buildOf("a1858023"), "2b0540e1": buildOf("2b0540e1"), lastRelease: buildOf(lastRelease),
+}
+
+// lastRelease is the oldest commit that can share a network with this tree.
+const lastRelease = "cb358474"
 
 func buildOf(commit string) func() (string, error) {
 	return sync.OnceValues(func() (string, error) {
@@ -28,14 +33,20 @@ func buildOf(commit string) func() (string, error) {
 	})
 }
 
-func fromEachEarlierCommit(t *testing.T, test func(t *testing.T, earlierCommit string)) {
+// fromVersions5And6 is for what those do otherwise than later ones, such as not to notice a restore.
+func fromVersions5And6(t *testing.T, test func(t *testing.T, earlierCommit string)) {
 	t.Parallel()
-	for commit := range earlierBuilds {
+	for _, commit := range []string{"8b69e1c", "a1858023"} {
 		t.Run(commit, func(t *testing.T) { test(t, commit) })
 	}
 }
 
 func setUpEarlier(t *testing.T, earlierCommit, replicas string, threshold int, witnesses ...string) *byHand {
+	return setUpWith(t, buildEarlier(t, earlierCommit), replicas, threshold, witnesses...)
+}
+
+// buildEarlier returns the path of that commit's program.
+func buildEarlier(t *testing.T, earlierCommit string) string {
 	if prereq.Long(t); testing.Short() {
 		t.Skip("it builds an earlier commit")
 	}
@@ -47,7 +58,7 @@ func setUpEarlier(t *testing.T, earlierCommit, replicas string, threshold int, w
 	if out, err := earlierBuilds[earlierCommit](); err != nil {
 		t.Fatalf("building %s: %v\n%s", earlierCommit, err, out)
 	}
-	return setUpWith(t, filepath.Join(scratch, "halden-"+earlierCommit), replicas, threshold, witnesses...)
+	return filepath.Join(scratch, "halden-"+earlierCommit)
 }
 
 func (n *byHand) kill(names ...string) {
@@ -107,7 +118,10 @@ func (n *byHand) awaitFiles(name, pattern string, some bool) {
 }
 
 func TestTheFoldersOfAnEarlierCommitOpenWithNothingLost(t *testing.T) {
-	fromEachEarlierCommit(t, openEarlierFolders)
+	t.Parallel()
+	for commit := range earlierBuilds {
+		t.Run(commit, func(t *testing.T) { openEarlierFolders(t, commit) })
+	}
 }
 
 func openEarlierFolders(t *testing.T, earlierCommit string) {
@@ -199,6 +213,10 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 
 	t.Log("this tree starts on those folders, each node alone at first")
 	n.program = ""
+	if earlierCommit != lastRelease {
+		n.declareNewest("ann", "bob", "dan")
+	}
+	n.refused("nothing to declare", "witness", "newest", n.as("cat"))
 	for name, was := range before {
 		n.start(name)
 		eventually(t, func() error {
@@ -270,7 +288,7 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 }
 
 func TestWhatAnEarlierCommitKnewOfAForkIsKept(t *testing.T) {
-	fromEachEarlierCommit(t, keepAnEarlierFork)
+	fromVersions5And6(t, keepAnEarlierFork)
 }
 
 func keepAnEarlierFork(t *testing.T, earlierCommit string) {

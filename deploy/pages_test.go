@@ -11,7 +11,7 @@ import (
 
 // An earlier commit has written a snapshot of 36 MB whole.
 func TestALargeSnapshotMovesToTheDiskAndOutlastsDamage(t *testing.T) {
-	fromEachEarlierCommit(t, func(t *testing.T, earlierCommit string) {
+	fromVersions5And6(t, func(t *testing.T, earlierCommit string) {
 		witnesses := []string{"ann", "bob", "cat"}
 		n := setUpEarlier(t, earlierCommit, "a", 3, witnesses...)
 		submit := func(args ...string) {
@@ -36,6 +36,7 @@ func TestALargeSnapshotMovesToTheDiskAndOutlastsDamage(t *testing.T) {
 		n.stop(n.all()...)
 
 		n.program = ""
+		n.declareNewest(witnesses...)
 		for _, name := range n.all() {
 			n.start(name)
 		}

@@ -29,6 +29,16 @@ func (n *byHand) restartAs(commit string, names ...string) {
 	n.program = was
 }
 
+// upgradeWitnesses is for those of a commit before the last release, whose replicas have stopped.
+func (n *byHand) upgradeWitnesses(names ...string) {
+	for _, name := range names {
+		n.stop(name)
+		n.declareNewest(name)
+		n.start(name)
+		awaitPort(n.t, n.hosts[name].http)
+	}
+}
+
 func (n *byHand) use(commit string) {
 	if n.program = ""; commit != "" {
 		if out, err := earlierBuilds[commit](); err != nil {
@@ -68,66 +78,29 @@ func (n *byHand) keepSubmitting(token string) (stop func() []string) {
 	}
 }
 
-// The operators do it in the worst order, while clients of the earlier release submit changes.
-func TestTheSwitchFromVersion6LosesNothingAndWaitsForTheWitnesses(t *testing.T) {
-	const old = "a1858023"
-	n := setUpEarlier(t, old, "abc", 3, "ann", "bob", "cat", "dan")
+// Clients of the last release submit changes meanwhile.
+func TestAnUpgradeNodeByNodeAndARollbackLoseNothing(t *testing.T) {
+	n := setUpEarlier(t, lastRelease, "abc", 3, "ann", "bob", "cat", "dan")
 	n.halden("token", "add", "load", "--only", "load.", n.server())
 	n.halden("token", "add", "revoked", n.server())
 	n.copy(n.path("revoked.token"), n.path("stolen.token"))
 	proposed := n.propose("--threshold", "3")
 	stop := n.keepSubmitting("load.token")
-	doctor := func(replica, want string) {
-		t.Helper()
-		n.use("")
-		n.await(want, "doctor", n.as(replica))
-		n.use(old)
-	}
 
-	t.Log("two witnesses are upgraded, and then one replica, which disturbs nobody")
-	for _, name := range []string{"ann", "bob"} {
-		n.restartAs("", name)
-		n.awaitSigning(name)
-	}
-	doctor("b", "must not switch to version 7 yet: 2 more witnesses")
-	n.restartAs("", "a")
-	doctor("a", "must not switch to version 7 yet: 2 more witnesses")
+	t.Log("two witnesses and two replicas are upgraded, and orders are given")
+	n.restartAs("", "ann", "a", "bob", "b")
 	n.awaitSigning("ann", "bob", "cat", "dan")
+	n.halden("token", "revoke", "revoked", n.server())
+	n.halden("token", "add", "late", n.server())
+	n.approve(proposed, "ann", "cat")
 
-	t.Log("orders are given that its folder lacks")
-	others := "--server=" + strings.Join(n.servers[1:], ",")
-	order := func(args ...string) { // with a replica away, version 6 calls none safe
-		t.Helper()
-		if said, err := onceCurrent(func() (string, error) {
-			_, said, err := n.try(append(args, others)...)
-			return said, err
-		}); err != nil && !strings.Contains(said, "it is in effect") {
-			t.Fatalf("%v: %v\n%s", args, err, said)
-		}
-	}
-	order("token", "revoke", "revoked")
-	order("token", "add", "late")
-	order("roster", "approve", proposed, n.as("ann"))
-	order("roster", "approve", proposed, n.as("cat"))
-
-	t.Log("the other replicas are upgraded too early as well, and can go back")
-	n.restartAs("", "b", "c")
-	for _, name := range []string{"a", "b", "c"} {
-		doctor(name, `waits for 1 more witnesses that speak version 7: start or upgrade those that "halden status --releases" names`+"\n")
-	}
-	if list, _, _ := n.try("status", "--releases", "--server", n.servers[1]); !strings.Contains(list, "protocol 6: 2\n  cat\n  dan\n") {
-		t.Errorf("the status does not name the witnesses:\n%s", list)
-	}
-	n.restartAs(old, "b", "c")
+	t.Log("they are rolled back")
+	n.restartAs(lastRelease, "b", "bob", "a", "ann")
 	n.awaitSigning("ann", "bob", "cat", "dan")
-	order("token", "add", "later")
+	n.halden("token", "add", "later", n.server())
 
-	t.Log("with a third witness they switch, one by one")
-	n.restartAs("", "cat")
-	n.awaitSigning("cat")
-	n.restartAs("", "b")
-	doctor("b", "start or upgrade "+n.hosts["c"].address)
-	n.restartAs("", "c")
+	t.Log("all are upgraded")
+	n.restartAs("", "c", "cat", "b", "bob", "a", "ann")
 	n.use("")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	n.restartAs("", "dan")
@@ -192,7 +165,7 @@ func TestAnImportThatIsAtOddsWithTheEscrowStopsAndAsks(t *testing.T) {
 			n.check(os.Rename(a.path("backup"), a.path("data")))
 
 			n.use("")
-			n.restartAs("", "ann", "cat")
+			n.upgradeWitnesses("ann", "cat")
 			signed := must(n.hosts["ann"].status()).HighestSigned
 			n.start("a")
 			n.await("only the folder has the token bob", "doctor", n.as("a"))
@@ -236,7 +209,8 @@ func TestAnImportThatHasGoneOnFromTheEscrowAsksNothing(t *testing.T) {
 	n.halden("token", "revoke", "alice", n.server())
 	n.use("")
 	n.stop("a")
-	n.restartAs("", "ann", "cat", "a")
+	n.upgradeWitnesses("ann", "cat")
+	n.start("a")
 	n.awaitSigning("ann")
 	n.hasOnlyToken("")
 }

@@ -42,6 +42,7 @@ var mayImport = map[string]string{
 	"internal/node/slack": "",
 	"internal/net":        "snapshot cosign internal/bulk internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
 	"internal/dns":        "snapshot cosign client internal/bulk internal/store/disk internal/store/pages internal/net/writeapi internal/userfile",
+	"internal/migrate":    "snapshot cosign internal/bulk internal/protocol internal/store",
 	"internal/node":       product,
 	"internal/ops":        product + " deploy",
 	"cmd/halden":          product,
@@ -55,7 +56,7 @@ var mayImport = map[string]string{
 
 const (
 	tuning  = "internal/node/procs internal/node/slack"
-	product = "snapshot cosign client internal/bulk internal/protocol internal/store internal/net internal/dns internal/node internal/ops internal/userfile"
+	product = "snapshot cosign client internal/bulk internal/protocol internal/store internal/net internal/dns internal/migrate internal/node internal/ops internal/userfile"
 )
 
 func under(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }

@@ -133,6 +133,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Who keeps the history through a handover](who-keeps-the-history.md) | A replica must have it all, or an operator give it up. A wait for the newcomers that time-outs ended failed |
 | [Two thousand new keys](two-thousand-new-keys.md) | They are checked ahead of the handover, 16 at a time |
 | [Who is op8?](who-is-op8.md) | A witness's domain vouches for its line in the roster |
+| [Old programs go](old-programs-go.md) | A network has only the last release and later, and an older folder signs on its operator's word |
 | [Upgrades without a halt](upgrades-without-a-halt.md) | The leader takes up a version once nearly all have it, and can give it up again |
 | [From a clean system](from-a-clean-system.md) | A package and `halden setup` replace 10 to 18 commands for each role |
 | [The guides, on machines of their own](the-guides-on-machines-of-their-own.md) | Every block of the guides was run under systemd, and what failed was mended |

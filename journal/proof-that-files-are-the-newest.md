@@ -16,7 +16,8 @@ Now a witness asks for proof, and sits out without it. The proofs are in [`trust
 **What is left.**
 
 - A snapshot of the disk: [F36](bugs/F36-an-old-disk-signs-twice.md).
-- A record of version 5 or 6 that was overwritten without its times before the upgrade, in a log that has not moved: [F2002](bugs/F2002-a-backup-without-a-mark.md).
+
+Files without a mark are [no longer judged by their times](old-programs-go.md).
 
 A key that has run elsewhere, a second import, and a run while the mirror's disk is unmounted were left too. [Notices](notices-of-incarnation.md) now meet those.
 

@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/escrow"
@@ -17,7 +19,7 @@ import (
 )
 
 func init() {
-	witnessCommand.AddCommand(witnessExport(), witnessImport(), witnessRestored(), witnessEndSitOut())
+	witnessCommand.AddCommand(witnessExport(), witnessImport(), witnessRestored(), witnessNewest(), witnessEndSitOut())
 }
 
 // onRecord makes cmd one that works on the data folder of a witness that is not running.
@@ -34,6 +36,9 @@ func onRecord(cmd *cobra.Command, done string, run func(folder disk.FS, args []s
 			return err
 		}
 		defer folder.Close()
+		if err := migrate.Witness(folder, slog.New(slog.DiscardHandler)); err != nil {
+			return err
+		}
 		if err := run(folder, args); err != nil {
 			return err
 		}
@@ -84,17 +89,21 @@ const escrowSuffix = ".escrow"
 // maxExport bounds an exported record or escrow, with room to spare.
 const maxExport = 8 * escrow.MaxBytes
 
-func importEscrow(folder disk.FS, name string) error {
-	data, err := userfile.Bytes(name, maxExport)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// readExport returns an exported record in the present format.
+func readExport(name string) ([]byte, error) {
+	record, err := userfile.Bytes(name, maxExport)
+	if err != nil {
+		return nil, err
 	}
-	if err := escrow.Import(folder, data); err != nil {
-		return err
+	orders, err := userfile.Bytes(name+escrowSuffix, maxExport)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
 	}
-	return os.Remove(name)
+	record, err = migrate.Export(record, orders)
+	if err != nil {
+		return nil, fmt.Errorf("%s%s: %w: copy it again, or delete it", name, escrowSuffix, err)
+	}
+	return record, nil
 }
 
 // checkExport refuses the wrong file while that is still easy to mend. If the key or the roster has yet to come, the start does.
@@ -125,7 +134,7 @@ import it a second time: start with an empty data folder instead.`,
 		Args:    cobra.ExactArgs(1),
 	}, "Imported, and the file is deleted. Delete its copies too, and start the witness.",
 		func(folder disk.FS, args []string) error {
-			record, err := userfile.Bytes(args[0], maxExport)
+			record, err := readExport(args[0])
 			if err != nil {
 				return err
 			}
@@ -135,11 +144,15 @@ import it a second time: start with an empty data folder instead.`,
 			if err := witness.Import(folder, record); err != nil {
 				return err
 			}
+			if err := migrate.ForbidNewest(folder); err != nil { // that right was the last record's
+				return err
+			}
 			if err := os.Remove(args[0]); err != nil {
 				return fmt.Errorf("the record is imported, but you must delete its file yourself: %w", err)
 			}
-			if err := importEscrow(folder, args[0]+escrowSuffix); err != nil {
-				return fmt.Errorf("the record is imported, but not the escrow, which the witness will get from a leader: %w", err)
+			err = os.Remove(args[0] + escrowSuffix)
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				return fmt.Errorf("the record is imported, but you must delete its escrow yourself: %w", err)
 			}
 			return config.SyncFolder(filepath.Dir(args[0]))
 		})
@@ -165,6 +178,9 @@ the log has passed all that it could have signed: about 35 s.`,
 			if err != nil {
 				return err
 			}
+			if err := migrate.ForbidNewest(folder); err != nil {
+				return err
+			}
 			if err := witness.DeclareRestore(folder); err != nil {
 				return err
 			}
@@ -177,6 +193,22 @@ the log has passed all that it could have signed: about 35 s.`,
 			}
 			return nil
 		})
+}
+
+func witnessNewest() *cobra.Command {
+	return onRecord(&cobra.Command{
+		Use:   "newest",
+		Short: "Declare that the data of a release before cb358474 is the newest of its key",
+		Long: `A folder or an export of such a release cannot prove that it is no backup, so the
+witness sits out until the log has gone on. If the log waits for this witness,
+declare that its key has signed nothing that this folder lacks.
+
+Never declare a folder that was restored, or whose key has run elsewhere since.
+The witness might then sign two statements at one number.`,
+		Example: "  halden witness newest --config witness.toml",
+		Args:    cobra.NoArgs,
+	}, "Declared. Start the witness.",
+		func(folder disk.FS, _ []string) error { return migrate.DeclareNewest(folder) })
 }
 
 func witnessEndSitOut() *cobra.Command {

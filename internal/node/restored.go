@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
 )
@@ -42,6 +43,9 @@ func heedRestore(path string, data disk.FS) error {
 	}
 	if own, _ := disk.ReadFile(data, restoredNote); len(own) > 0 && bytes.Equal(own, word) || len(word) == 0 {
 		return nil
+	}
+	if err := migrate.ForbidNewest(data); err != nil {
+		return err
 	}
 	if err := witness.OweSitOut(data); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/ops/config"
@@ -75,6 +76,9 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	if !config.PrunesRecent() {
 		machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
 		machine.Ledger.Free = func() (int64, error) { return disk.Free(c.Data) }
+	}
+	if err := migrate.Witness(n.folder, n.env.Log); err != nil {
+		return err
 	}
 	mirror, err := openMirror(c, n.roster, key.Name, n.env.Log)
 	if err != nil {

@@ -20,4 +20,4 @@ A model testing that fix overwrote only the record, and kept no times. That look
 **A further attempt.** A sit-out after any such late write was built, and played with processes. The tester's restore by `rsync -rc --inplace` then signed nothing twice. But four witnesses of version 5 that were restarted 7 s into an outage, and then upgraded, all sat out, and the log stood still. It was not kept.
 A start of version 5 was seen to write the record's two files and nothing else, just as a copy of those does. A late write to the ledger would give most other restores away, but catching up in an outage makes one too. That was not built.
 
-**Still open.** Such a restore passes if no sampled peer knows of a certificate past the backup. To sit out then too would stop for good a log whose witnesses were restarted in an outage, and then upgraded. `TestBugARestoreWithoutTimesBeforeTheUpgradeSignsTwiceInALogThatStandsStill` shows it.
+**Ended** by [Old programs go](../old-programs-go.md). Until then such a restore passed if no sampled peer knew of a certificate past the backup. Now no rule looks at the times of inodes, and every folder without a mark sits out unless its operator declares it the newest. `TestFilesWithoutAMarkOrAnOwnerSitOut` has taken the place of the tests of times.

@@ -16,5 +16,4 @@ Founders whose keys an earlier release made wait for seven in eight of the witne
 **With notices.** A first record could give [a notice](../notices-of-incarnation.md) too. Two forms were built. Given at the first start, it passes the marked test, but a founder that starts twice from an image then sits out, which is [F2084](F2084-witnesses-from-images.md) again.
 Given at the first proposal, it delays the first statement of every log, and 105 of the witness's 220 tests failed. Either has every founder call a threshold, and neither reaches a key that first ran under an earlier release. They were not kept.
 
-**Still open.** A first record that an earlier release made names no key. It counts as [an image](F2084-witnesses-from-images.md) does, and so passes while the log has no certificate. `TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice` shows it.
-A sit-out for every such record was built in a copy, and passes that test. But only a certificate ends a sit-out, so a log whose founders made their keys with an earlier release could never begin. It was not kept.
+**Ended** by [Old programs go](../old-programs-go.md). A first record of an earlier release names no key, and passed while the log had no certificate. Now it sits out, and a log whose founders have such records begins once they have declared them. `TestAKeyBesideAFirstRecordThatNamesNoKeySitsOut` shows it.

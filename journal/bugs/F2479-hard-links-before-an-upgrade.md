@@ -18,5 +18,4 @@ An inode keeps only the time of its last change, so a link or a `chown` erases t
 
 The mirror of version 6 could vouch for such files. But it has no mark either, so one that is stale or was copied back would vouch for a backup ([F2001](F2001-a-stale-mirror-vouches-for-a-backup.md)). And version 5, whose nodes all stop for the upgrade, has none. That was not built, and no other rule is known.
 
-**Still open.** A witness of version 5 or 6 sits out at its upgrade if its files were linked, or given an owner or mode, after its last signature. If the rest are no threshold, the log stands still until operators [end the sit-outs](../../docs/witness.md#in-an-outage), as in [F78](F78-sit-outs-stop-the-log.md).
-`TestBugFilesThatWereLinkedOrChownedBeforeTheUpgradeSitOut` shows the sit-out.
+**Ended** by [Old programs go](../old-programs-go.md). No rule looks at the times of inodes. The operator of such a folder declares it the newest, whatever has been linked or given an owner. `TestWitnessesOfAnEarlierCommitSitOutUntilTheyAreDeclared` plays that.

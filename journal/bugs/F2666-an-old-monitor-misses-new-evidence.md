@@ -6,7 +6,7 @@
 
 **Cause.** A monitor passes over evidence that it cannot check, or any server could raise its alarm.
 
-**Still open.** That program cannot be changed, and no form that it knows fits such a rival. Upgrade monitors first.
+**Why no fix was kept.** That program cannot be changed, and no form that it knows fits such a rival. Upgrade monitors first.
 
 **Tried,** with both real monitors and a test's server ([the patch](../alarming-an-old-monitor.patch)). The server sends its evidence, then the beginning of another file, and breaks off.
 
@@ -20,4 +20,4 @@ An authority that cheats shows no evidence, so only the last would help. But thi
 
 **Cost.** None, since nothing has changed.
 
-**Test.** `TestBugVersion7sMonitorMissesEvidenceAgainstALaterCertificate` is expected to fail.
+**Ended** by [Old programs go](../old-programs-go.md). That program is no longer supported, so its test is deleted. Upgrade monitors.

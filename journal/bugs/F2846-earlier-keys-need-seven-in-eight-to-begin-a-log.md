@@ -6,6 +6,4 @@
 
 **Cause.** Such a first record names no key, so it counts as an image. An image must hear seven in eight of its peers say that the log has not begun.
 
-**Still open.** No fix was built. To go by an ordinary sample would let a key beside such a record sign twice whenever that sample is behind, so safety was chosen. The script `keys-of-the-last-release-need-nine-in-ten-to-begin-a-log` shows it.
-
-**Cost.** The log waits until so many run, once.
+**Ended** by [Old programs go](../old-programs-go.md). Each founder declares its record with `halden witness newest`, and the log begins with a threshold. `TestKeysOfAnEarlierCommitBeginALogOnceTheyAreDeclared` plays that.

@@ -6,6 +6,4 @@
 
 **Cause.** Those exports lack the drafts and orders. Only a leader readmits a witness that has lost those, and a claim needs a threshold that have not.
 
-**Still open.** No fix was built, since what the file lacks may be the only copy of a stamped draft. To export with this release avoids it. The script `an-import-of-version-6-does-not-end-the-wait-for-it` shows it.
-
-**Cost.** The log stands still until enough of the operators run `halden witness end-sit-out`.
+**Ended** by [Old programs go](../old-programs-go.md). The importer declares the export with `halden witness newest`, and is then not forgetful. An export of version 6 never had the drafts, so the guide has the replicas stop first. `TestWitnessesOfAnEarlierCommitSitOutUntilTheyAreDeclared` plays that.

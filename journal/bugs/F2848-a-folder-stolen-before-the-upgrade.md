@@ -6,6 +6,4 @@
 
 **Cause.** Only a replica's disk remembers that its peer has a newer credential. An empty one takes the old credential.
 
-**Still open.** No fix was built. To refuse the earlier release's credentials would stop an upgrade node by node. The script `a-folder-stolen-before-the-upgrade-gives-orders-after-lost-disks` shows it.
-
-**Cost.** It lasts for at most a week from the theft, when the credential expires.
+**Ended** by [Old programs go](../old-programs-go.md), with no code. A credential of 2b0540e1 expires within a week, and that release can no longer be part of a network. The changelog has the step for a network that has left it less than a week ago. The script that showed it ran 2b0540e1 beside this release, and is deleted.

@@ -537,9 +537,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
 | [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
 | [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
-| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | **open** |
+| [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | fixed |
 | [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
-| [F2004](F2004-a-key-beside-anothers-record.md) | a key beside the fresh record of another signed twice | **open** |
+| [F2004](F2004-a-key-beside-anothers-record.md) | a key beside the fresh record of another signed twice | fixed |
 | [F2005](F2005-a-record-of-another-log.md) | the record of another log could be imported | fixed |
 | [F2006](F2006-an-old-or-deleted-keeper.md) | a promise, drafts and orders that were deleted or put back went unnoticed | fixed |
 | [F2007](F2007-an-inherited-change-undoes-a-later-one.md) | an inherited change undoes a later, confirmed one | fixed |
@@ -649,7 +649,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2111](F2111-the-margin-counts-old-witnesses.md) | the margin counted witnesses of version 6 | fixed |
 | [F2112](F2112-a-set-aside-record-blocks-force.md) | one set-aside record made `submit --zone --force` fail | fixed |
 | [F2113](F2113-the-advice-for-a-restored-signer.md) | the advice for a restored signer published nothing | fixed |
-| [F2114](F2114-serial-keep-of-version-6.md) | version 6's `--serial keep` advances the serial | **open** |
+| [F2114](F2114-serial-keep-of-version-6.md) | version 6's `--serial keep` advances the serial | ended with old programs |
 | [F2115](F2115-bind-cannot-load-a-cert-record.md) | BIND could not load an export with some CERT records | fixed |
 | [F2116](F2116-a-policy-cut-between-lines.md) | a policy that has lost its last line asks for less | **open** |
 | [F2200](F2200-a-tick-was-served-twice.md) | the log ran ahead of the clock, and a cut-off node denied a confirmed statement | fixed |
@@ -746,7 +746,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2476](F2476-more-drafts-than-a-promise-holds.md) | a witness had more drafts than a promise holds | fixed |
 | [F2477](F2477-a-held-back-resolver-piled-up-pages.md) | a resolver that held a zone back piled up pages | fixed |
 | [F2478](F2478-a-contact-from-a-clock-that-was-ahead.md) | peers kept the address from a start with a clock ahead | fixed |
-| [F2479](F2479-hard-links-before-an-upgrade.md) | hard links or a chown before an upgrade stop the log | **open** |
+| [F2479](F2479-hard-links-before-an-upgrade.md) | hard links or a chown before an upgrade stop the log | fixed |
 | [F2480](F2480-a-move-counts-as-a-lost-disk.md) | a witness that moves in a running log sits out | **open** |
 | [F2490](F2490-submit-cut-a-record-at-its-semicolon.md) | `halden submit` cut a record at its semicolon | fixed |
 | [F2491](F2491-a-limited-token-filled-the-zone.md) | a token for one name filled the zone | fixed |
@@ -813,7 +813,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2663](F2663-the-library-took-a-policy-that-was-cut-short.md) | the library took a policy that was cut short | fixed |
 | [F2664](F2664-a-monitor-watched-a-name-beside-the-zone.md) | a monitor watched a name beside the zone | fixed |
 | [F2665](F2665-the-doctor-passed-a-bad-tsig-key.md) | the doctor passed a replica with a bad TSIG key | fixed |
-| [F2666](F2666-an-old-monitor-misses-new-evidence.md) | version 7's monitor exits with 0 beside the new form of evidence | **open** |
+| [F2666](F2666-an-old-monitor-misses-new-evidence.md) | version 7's monitor exits with 0 beside the new form of evidence | ended with old programs |
 | [F2667](F2667-unbound-was-slow-to-ask-again.md) | Unbound failed for over a minute after halden was back | fixed |
 | [F2668](F2668-no-critical-alert-when-every-replica-was-dead.md) | no critical alert fired when every replica was dead | fixed |
 | [F2669](F2669-setup-replica-refused-utf-16.md) | `setup replica` refused a configuration in UTF-16 | fixed |
@@ -856,9 +856,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | **open** |
 | [F2844](F2844-a-restore-is-declared-for-the-folder-under-a-mount-point.md) | a restore was declared for the folder under a mount point | fixed |
 | [F2845](F2845-ten-minutes-filled-small-disks.md) | ten minutes of the log filled the witnesses' small disks | fixed |
-| [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | **open** |
-| [F2847](F2847-imports-from-version-6-are-forgetful.md) | witnesses that version 5 or 6 exported keep a stopped log from going on | **open** |
-| [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | **open** |
+| [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | fixed |
+| [F2847](F2847-imports-from-version-6-are-forgetful.md) | witnesses that version 5 or 6 exported keep a stopped log from going on | fixed |
+| [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | ended with old programs |
 | [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | **open** |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
 | [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | **open** |

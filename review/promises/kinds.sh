@@ -51,14 +51,12 @@ releases() {
 	[ "$(speaks new)" != "$(speaks old)" ] || lab/upgrade/next "$out/bin/new"
 }
 
-# upgrade FOLDER WITNESSES is CI's run, and rolling the same with the recorder. The version must rise, fall and rise,
-# but from version 6 there is no way back.
+# upgrade FOLDER WITNESSES is CI's run, and rolling the same with the recorder. The version must rise, fall and rise.
 upgrade() { alone lab/upgrade/run "$1" --witnesses "$2" --force; }
 rolling() {
-	local old new steps=rolling wanted
+	local old new wanted
 	old=$(speaks old) new=$(speaks new) wanted="$old $new $old $new"
-	[ "$old" != 6 ] || steps=switch wanted="$old $new"
-	CHECK=--mixed HALDEN=$out/bin/old play "$1" $steps --witnesses "$2" --new-halden "$out/bin/new" || return
+	CHECK=--mixed HALDEN=$out/bin/old play "$1" rolling --witnesses "$2" --new-halden "$out/bin/new" || return
 	[ "$(jq '.versions[]?.version' "$1/report.json" | grep -x -e "$old" -e "$new" | uniq | xargs)" = "$wanted" ] ||
 		broken "the versions in use were not $wanted"
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/net/writeapi"
-	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -60,27 +59,6 @@ func TestForecast(t *testing.T) {
 	} {
 		if _, got := forecast(c.usage, c.keep, 10e9); got != c.want {
 			t.Errorf("got %q, want %q", got, c.want)
-		}
-	}
-}
-
-func TestAReplicaIsToldWhenItMaySwitch(t *testing.T) {
-	const old = `"name":"@a:1","leader":"@a:1","term":3,"replicas":[{"address":"a:1","release":{"version":6}}]`
-	const early = `"name":"@a:1","replicas":[{"address":"a:1","release":{"version":7}}]`
-	for fields, want := range map[string]string{
-		old + `,"versions":{"6":51,"7":1949}`:   "must not switch to version 7 yet: 1 more",
-		old + `,"versions":{"7":1300}`:          "must not switch to version 7 yet: 100 more",
-		old + `,"versions":{"6":50,"7":1450}`:   "may switch",
-		early + `,"versions":{"6":600,"7":900}`: "must not switch to version 7 yet: 550 more",
-		early + `,"versions":{"7":2000}`:        "may switch",
-		early + `,"leader":"@a:1","term":1`:     "",
-	} {
-		var s node.ReplicaStatus
-		if err := json.Unmarshal([]byte(`{"head":9,"threshold":1400,"reachable":1500,"may_lack":50,`+fields+`}`), &s); err != nil {
-			t.Fatal(err)
-		}
-		if f := judgeReplica(&s); !strings.Contains(f.Fix, want) || want == "" && f.Verdict != Good {
-			t.Errorf("%s: %+v", fields, f)
 		}
 	}
 }

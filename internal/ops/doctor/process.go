@@ -108,8 +108,6 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 	switch {
 	case s.Evidence > 0:
 		return found(Bad, "it holds evidence against the authority").fix("%s; the key may be stolen", onEvidence)
-	case s.Leader == "" && s.Term == 0 && isBeforeTheSwitch(s):
-		return found(Bad, "it takes no part yet: %s", cmp.Or(s.Problem, "it has just started")).fix("%s", adviseOnTheSwitch(s))
 	case s.Leader == "":
 		return found(Bad, "no replica leads, and this one reaches %d witnesses of the %d that it needs", s.Reachable, s.Threshold).
 			fix("%s", cmp.Or(s.Problem, "one replica that a threshold of witnesses answer is enough; only the first start takes all in authorities"))
@@ -122,8 +120,6 @@ func judgeReplica(s *node.ReplicaStatus) Finding {
 			fix("too few of the witnesses that it reaches can sign: ask the operators to run \"halden doctor\"")
 	case s.Primary != nil && s.Primary.Problem != "":
 		return found(Bad, "the log is up to %d s behind the hidden primary, and %s", s.Primary.BehindMS/1000, s.Primary.Problem)
-	case isBeforeTheSwitch(s):
-		return found(Note, "it is at statement %d, and runs an earlier release", s.Head).fix("%s", adviseOnTheSwitch(s))
 	}
 	return found(Good, "it is at statement %d, and reaches %d witnesses, of which it needs %d", s.Head, s.Reachable, s.Threshold)
 }

@@ -4,27 +4,7 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 )
-
-func TestTheMarginCountsOnlyWitnessesThatKeepDrafts(t *testing.T) {
-	n := newNetwork(t, 1, func(n *network) {
-		n.drop = func(from, _ core.Peer, m wire.Message) bool {
-			if hello, ok := m.(*wire.Hello); ok {
-				if i, _ := n.keys.Roster.Index(string(from)); i < 2 {
-					hello.Release.Version = 6
-				}
-			}
-			return false
-		}
-	})
-	n.publishes(10, time.Minute)
-	if able := n.leader().Status().Witnesses.Able; able != len(n.keys.Roster.Witnesses)-2 {
-		t.Errorf("%d witnesses count, though two of %d run version 6", able, len(n.keys.Roster.Witnesses))
-	}
-}
 
 func TestTicksThatGotNoStatementShowInTheWait(t *testing.T) {
 	for name, stop := range map[string]func(*network, *replica) (goOn func()){

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -46,8 +47,12 @@ type Box struct {
 type file []wire.Deposit
 
 func (f *file) Code(c *wire.Codec) {
-	wire.List(c, (*[]wire.Deposit)(f), perFile, func(d *wire.Deposit) { (*wire.OldDeposit)(d).Code(c) })
-	// The seals come last, so that version 6 can read all that its own leaders have given.
+	wire.List(c, (*[]wire.Deposit)(f), perFile, func(d *wire.Deposit) {
+		wire.Number(c, &d.Minute)
+		wire.Number(c, &d.Grade.Number)
+		wire.Number(c, &d.Grade.Signers)
+		c.Bytes(&d.Certificate, cosign.MaxCertificate)
+	})
 	if c.More(slices.ContainsFunc(*f, func(d wire.Deposit) bool { return d.Seal != wire.Seal{} })) {
 		for i := range *f {
 			(*f)[i].Seal.Code(c)
@@ -90,7 +95,7 @@ func Open(env core.Env, fsys disk.FS, names []string) *Box {
 	log, records, err := disk.OpenLog(fsys, logName, logSize+int(disk.Checksum([]byte(env.Self))%logSize))
 	b.log, b.unsound = log, err != nil
 	for _, record := range records {
-		// A release that has no log may have used the file again since.
+		// The file may have been used again since, if a crash came before the log was emptied.
 		var d wire.Deposit
 		if wire.Unmarshal(record, &d) == nil && (b.stale[d.Minute%fileCount] || !b.files[d.Minute%fileCount].outdates(d)) {
 			b.keep(d)
@@ -110,18 +115,8 @@ func (b *Box) Receive(from core.Peer, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Deposit:
 		b.take(from, *m)
-	case *wire.OldDeposit:
-		b.take(from, wire.Deposit(*m))
 	case *wire.Search:
 		b.net.Send(b.answer(m.Nonce, m.Above), from)
-	case *wire.AskDeposits:
-		var above []wire.Merit
-		for _, g := range m.Above {
-			above = append(above, wire.Merit{Grade: g})
-		}
-		answer := b.answer(m.Nonce, above)
-		answer.Seals = nil
-		b.net.Send(answer, from)
 	default:
 		return false
 	}

@@ -20,10 +20,15 @@ type outbox struct {
 
 func (o *outbox) Send(m wire.Message, _ ...core.Peer) { o.sent = append(o.sent, m) }
 
-// give reports whether the box confirms a deposit of that size.
+func merit(number, ballot uint64) wire.Merit {
+	return wire.Merit{Grade: wire.Grade{Number: number}, Rank: wire.Ballot{Generation: 1, Count: ballot}}
+}
+
+// give reports whether the box confirms a deposit of that size, under the ballot 2.
 func give(b *deposit.Box, o *outbox, minute, number uint64, size int) bool {
+	seal := wire.Seal{Writ: wire.Writ{Ballot: merit(number, 2).Rank}}
 	o.sent = nil
-	b.Receive("@r", &wire.Deposit{Minute: minute, Grade: wire.Grade{Number: number, Signers: 5}, Certificate: bytes.Repeat([]byte{byte(number)}, size)})
+	b.Receive("@r", &wire.Deposit{Minute: minute, Grade: wire.Grade{Number: number}, Seal: seal, Certificate: bytes.Repeat([]byte{byte(number)}, size)})
 	b.Wake()
 	return len(o.sent) == 1
 }
@@ -44,7 +49,7 @@ func TestWhatIsConfirmedOutlastsAPowerCutAndAnHour(t *testing.T) {
 	fs.OnWrite(nil)
 	fs.Crash(nil)
 	b, o.sent = deposit.Open(core.Env{Net: o}, fs, testnet.Must(fs.List())), nil
-	b.Receive("@r", &wire.AskDeposits{Above: []wire.Grade{{Number: 59, Signers: 4}, {Number: 60, Signers: 5}, {Number: 59 + hour, Signers: 4}}})
+	b.Receive("@r", &wire.Search{Above: []wire.Merit{merit(59, 1), merit(60, 2), merit(59+hour, 1)}})
 	if got := bytes.Join(o.sent[0].(*wire.Deposits).Certificates, nil); !bytes.Equal(got, []byte{59, byte(59 + hour)}) {
 		t.Errorf("it gave %v", got)
 	}
@@ -75,10 +80,10 @@ func TestNoFaultOfAWriteLosesWhatIsConfirmed(t *testing.T) {
 			}
 			return disk.Works
 		})
-		ask := new(wire.AskDeposits)
+		ask := new(wire.Search)
 		for n := range uint64(40) {
 			if give(b, o, n/15, n, 3000) {
-				ask.Above = append(ask.Above, wire.Grade{Number: n})
+				ask.Above = append(ask.Above, merit(n, 1))
 			}
 		}
 		fs.OnWrite(nil)

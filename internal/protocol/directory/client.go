@@ -42,7 +42,7 @@ func NewClient(env core.Env, config Config) *Client {
 	c := &Client{env: env, config: config, asked: env.Clock.Now()}
 	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
-	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release), Keeps: true}
+	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
 	for _, p := range config.Replicas {
 		c.replicas = append(c.replicas, &replica{peer: p})
 	}

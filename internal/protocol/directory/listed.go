@@ -11,6 +11,9 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
+// recountEvery bounds the work of going through the roster while witnesses keep saying hello.
+const recountEvery = 100 * time.Millisecond
+
 // A witness signs only once it has the addresses of a threshold. It takes them from a replica's book, and then asks for the
 // signatures of some, and needs every one. So the book has no forged contact, and no witness can keep changing its own.
 

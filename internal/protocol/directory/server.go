@@ -27,7 +27,6 @@ type Server struct {
 	roster, next *cosign.Roster       // next is nil unless a handover is being prepared
 	entries      []*Entry             // by index in roster
 	byPeer       map[core.Peer]*Entry // the witnesses of both rosters
-	censuses     [2]census            // of roster and of next
 	editions     [2]edition           // likewise
 	books        *budget.Share        // the pages that witnesses may still have
 
@@ -171,8 +170,6 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 		}
 	case *wire.AskBook:
 		s.onAskBook(from, m)
-	case *wire.AskLocated:
-		s.onAskLocated(from, m)
 	case *wire.Rally:
 		if from.IsReplica() && m.Replica == "" {
 			s.introduce(from)

@@ -19,7 +19,6 @@ const (
 	// The escrow is the one record of a log, which is overwritten in place. Every order makes every
 	// witness write it, and to replace a file takes two syncs of metadata, which a vote on that disk waits for.
 	keptFormat = "halden-escrow/v2"
-	oldFormat  = "halden-escrow/v1" // while all that it has is of version 6
 
 	// A witness fetches for so long after it was last asked to.
 	fetchFor = 30 * time.Second
@@ -29,43 +28,23 @@ const (
 
 // kept is what a witness has on its disk. Once it has been made it does not change.
 type kept struct {
-	promised wire.Label // of version 6: the first that it saw of the highest such ballot
-	held     wire.Label // of its escrow; zero if it has none
-	blobs    blobs      // all of that escrow, and perhaps the roster that it names
+	held  wire.Label // of its escrow; zero if it has none
+	blobs blobs      // all of that escrow, and perhaps the roster that it names
 }
 
-// A record is the encoding of what is kept, in one of the two formats.
-type record struct {
-	*kept
-	old bool
-}
-
-func (k *kept) bytes() []byte {
-	if k.held.Ballot.IsOld() {
-		return disk.Seal(oldFormat, wire.Marshal(record{k, true}))
-	}
-	return disk.Seal(keptFormat, wire.Marshal(record{k, false}))
-}
+func (k *kept) bytes() []byte { return disk.Seal(keptFormat, wire.Marshal(k)) }
 
 func parseKept(sealed []byte) (*kept, error) {
-	r := record{kept: new(kept)}
 	data, err := disk.Unseal(keptFormat, sealed)
-	if r.old = err != nil; r.old {
-		data, err = disk.Unseal(oldFormat, sealed)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return r.kept, wire.Unmarshal(data, r)
+	k := new(kept)
+	return k, wire.Unmarshal(data, k)
 }
 
-func (k record) Code(c *wire.Codec) {
-	if k.old {
-		(*wire.OldLabel)(&k.promised).Code(c)
-		(*wire.OldLabel)(&k.held).Code(c)
-	} else {
-		k.held.Code(c)
-	}
+func (k *kept) Code(c *wire.Codec) {
+	k.held.Code(c)
 	var all [][]byte
 	for _, data := range k.blobs {
 		all = append(all, data)
@@ -172,35 +151,13 @@ func (k *Keeper) Receive(from core.Peer, m *wire.Escrow) {
 	}
 }
 
-// ReceiveOld is [Keeper.Receive] for a leader of version 6, whose ballots are promised here.
-func (k *Keeper) ReceiveOld(from core.Peer, m *wire.OldEscrow) {
-	l := wire.Label(m.Label)
-	if k.latest.promised.Ballot.Above(l.Ballot) {
-		k.env.Net.Send(&wire.OldEscrowed{Ballot: l.Ballot.Random, Other: []wire.OldLabel{wire.OldLabel(k.latest.promised)}}, from)
-		return
-	}
-	if l.Ballot.Above(k.latest.promised.Ballot) {
-		k.latest = &kept{l, k.latest.held, k.latest.blobs}
-	}
-	if k.Receive(from, &wire.Escrow{Label: l, File: m.File}); displaces(&k.asked.Label, &l) {
-		k.env.Net.Send(&wire.OldEscrowed{Ballot: l.Ballot.Random, Other: []wire.OldLabel{wire.OldLabel(k.asked.Label)}}, from)
-	}
-}
-
 // answer returns what to say of the escrow on disk, or nil if that is of no use to the asker yet.
 func (k *kept) answer(asked *wire.Label) wire.Message {
-	own, file := k.held.Ballot == asked.Ballot, k.blobs[k.held.File] != nil
-	switch {
-	case own && asked.Ballot.IsOld():
-		return &wire.OldEscrowed{Ballot: asked.Ballot.Random, Serial: k.held.Serial, File: file}
-	case own && (k.held.Serial != asked.Serial || k.held.Signature == asked.Signature):
-		return &wire.Escrowed{Rank: k.held.Rank, File: file}
-	case asked.Serial > 0:
+	isRival := k.held.Serial == asked.Serial && k.held.Signature != asked.Signature
+	if k.held.Ballot != asked.Ballot || isRival {
 		return nil
-	case k.held.Serial == 0:
-		return &wire.OldEscrowed{Ballot: asked.Ballot.Random}
 	}
-	return &wire.OldEscrowed{Ballot: asked.Ballot.Random, Other: []wire.OldLabel{wire.OldLabel(k.held)}}
+	return &wire.Escrowed{Rank: k.held.Rank, File: k.blobs[k.held.File] != nil}
 }
 
 // Wake does what is due, and returns when there will be more.
@@ -241,7 +198,7 @@ func (k *Keeper) dismiss() {
 
 // fetchEscrow reports whether the witness has the escrow that it was asked to keep, or a later one.
 func (k *Keeper) fetchEscrow(now time.Time) bool {
-	for l := k.asked.Label; l.Serial > 0 && l.Rank.Above(k.latest.held.Rank); {
+	for l := k.asked.Label; l.Rank.Above(k.latest.held.Rank); {
 		if k.coming == nil || k.coming.label.Serial < l.Serial && now.Sub(k.comingSince) > finishFor {
 			k.coming, k.comingSince = newDownload(l, k.coming), now
 		}
@@ -254,7 +211,7 @@ func (k *Keeper) fetchEscrow(now time.Time) bool {
 		if file := k.latest.blobs[d.label.File]; file != nil {
 			d.got[d.label.File] = file
 		}
-		k.latest, k.coming = &kept{k.latest.promised, d.label, d.got}, nil
+		k.latest, k.coming = &kept{d.label, d.got}, nil
 	}
 	return true
 }
@@ -273,7 +230,7 @@ func (k *Keeper) fetchFile(now time.Time) bool {
 		}
 		return false
 	}
-	k.latest = &kept{k.latest.promised, k.latest.held, maps.Clone(k.latest.blobs)}
+	k.latest = &kept{k.latest.held, maps.Clone(k.latest.blobs)}
 	k.latest.blobs[d] = file
 	return true
 }

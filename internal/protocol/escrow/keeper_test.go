@@ -36,8 +36,7 @@ func (b *bench) Now() time.Time  { return time.Unix(1e9, 0) }
 func (b *bench) Wall() time.Time { return b.Now() }
 
 func (b *bench) Send(m wire.Message, _ ...core.Peer) {
-	switch m.(type) {
-	case *wire.Escrowed, *wire.OldEscrowed:
+	if _, is := m.(*wire.Escrowed); is {
 		b.answers = append(b.answers, m)
 	}
 }
@@ -72,10 +71,6 @@ func (b *bench) label(count, serial uint64) wire.Label {
 	return b.labelOf(wire.Ballot{Generation: 1, Count: count}, serial)
 }
 
-func (b *bench) oldLabel(ballot, serial uint64) wire.Label {
-	return b.labelOf(wire.Ballot{Count: 1, Random: ballot}, serial)
-}
-
 func answerOf[M wire.Message](b *bench, receive func()) (m M) {
 	b.answers = nil
 	receive()
@@ -88,10 +83,6 @@ func answerOf[M wire.Message](b *bench, receive func()) (m M) {
 // ask returns the answer, or nil.
 func (b *bench) ask(l wire.Label) *wire.Escrowed {
 	return answerOf[*wire.Escrowed](b, func() { b.keeper.Receive("@r", &wire.Escrow{Label: l}) })
-}
-
-func (b *bench) askOld(l wire.Label) *wire.OldEscrowed {
-	return answerOf[*wire.OldEscrowed](b, func() { b.keeper.ReceiveOld("@r", &wire.OldEscrow{Label: wire.OldLabel(l)}) })
 }
 
 // outbid is what the witness does when it promises another ballot.
@@ -126,25 +117,6 @@ func TestAKeeperSaysNothingOfWhatItsDiskRefuses(t *testing.T) {
 	b.disk.OnWrite(nil)
 	if a := b.ask(b.label(1, 6)); a == nil || a.Rank.Serial != 6 {
 		t.Errorf("with room again: %+v", a)
-	}
-}
-
-func TestAKeeperStandsByItsWordToLeadersOfVersion6(t *testing.T) {
-	b := newBench()
-	first := b.oldLabel(1, 5)
-	if a := b.askOld(first); a == nil || a.Serial != 5 {
-		t.Fatalf("the first escrow: %+v", a)
-	}
-	b.restart()
-	if a := b.askOld(b.oldLabel(1, 4)); a == nil || a.Serial != 5 {
-		t.Errorf("an older one: %+v", a)
-	}
-	if a := b.askOld(b.oldLabel(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
-		t.Errorf("a claim: %+v", a)
-	}
-	b.restart()
-	if a := b.askOld(b.oldLabel(1, 6)); a == nil || a.Serial != 0 || len(a.Other) != 1 || a.Other[0].Ballot.Random != 2 {
-		t.Errorf("the leader that was outbid: %+v", a)
 	}
 }
 
@@ -194,31 +166,14 @@ func TestAKeeperThatGivesUpLeavesTheFetchOfAProposedRosterAlone(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatHasMovedFromVersion6StandsByItsWord(t *testing.T) {
-	b := newBench()
-	first := b.oldLabel(1, 5)
-	b.askOld(first)
-	file := b.keeper.saved.bytes()
-	if b.disk = new(disk.Memory); Import(b.disk, file[1:]) == nil || Import(b.disk, file) != nil {
-		t.Fatal("it takes a damaged file, or not a whole one")
-	}
-	b.restart()
-	if a := b.askOld(b.oldLabel(2, 0)); a == nil || len(a.Other) != 1 || a.Other[0].Serial != 5 || b.keeper.Find(first.Contents) == nil {
-		t.Errorf("a claim: %+v", a)
-	}
-}
-
 func FuzzKept(f *testing.F) {
 	b := newBench()
-	b.askOld(b.oldLabel(1, 5))
-	f.Add(wire.Marshal(record{b.keeper.saved, true}), true)
 	b.ask(b.label(1, 5))
-	f.Add(wire.Marshal(record{b.keeper.saved, false}), false)
-	f.Fuzz(func(t *testing.T, data []byte, old bool) {
-		format := map[bool]string{true: oldFormat, false: keptFormat}[old]
+	f.Add(wire.Marshal(b.keeper.saved))
+	f.Fuzz(func(t *testing.T, data []byte) {
 		parseContents(data)
-		k, err := parseKept(disk.Seal(format, data))
-		if err != nil || k.held.Ballot.IsOld() != old {
+		k, err := parseKept(disk.Seal(keptFormat, data))
+		if err != nil {
 			return
 		}
 		if again, err := parseKept(k.bytes()); err != nil || !bytes.Equal(again.bytes(), k.bytes()) {

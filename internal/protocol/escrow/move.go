@@ -1,7 +1,5 @@
 package escrow
 
-import "halden.example/halden/internal/store/disk"
-
 // LogName and LogSize are those of the [disk.Log] that holds a witness's escrow. Its room grows with the orders.
 const LogName, LogSize = "escrow", 16 << 10
 
@@ -15,21 +13,5 @@ func Merge(own, mirrored [][]byte) [][]byte {
 	if b.held.Above(a.held.Rank) || b.held.Rank == a.held.Rank && len(b.blobs) > len(a.blobs) {
 		a.held, a.blobs = b.held, b.blobs
 	}
-	if b.promised.Ballot.Above(a.promised.Ballot) {
-		a.promised = b.promised
-	}
 	return [][]byte{a.bytes()}
-}
-
-// Import takes the file in which a witness of version 6 has exported its escrow.
-func Import(fsys disk.FS, file []byte) error {
-	if _, err := parseKept(file); err != nil {
-		return err
-	}
-	log, _, err := disk.OpenLog(fsys, LogName, LogSize)
-	if log == nil {
-		return err
-	}
-	defer log.Close()
-	return log.Rewrite(file)
 }

@@ -69,7 +69,7 @@ func (r *Root) Census() Census {
 	now := r.env.Clock.Now()
 	for _, w := range r.witnesses {
 		state, able := r.shown(w, now)
-		if able && !w.KeepsNoDrafts() {
+		if able {
 			c.Able++
 		}
 		if c.States != nil {

@@ -62,8 +62,8 @@ type Hello struct {
 
 	RoundTrip time.Duration // to this replica; 0 until measured
 	Release   Release
-	Keeps     bool // always set: without it, a replica of version 6 would not count on its [Deposit], [Lodge] or [Escrow]
-	Deaf      bool // the replica has answered none of its last several hellos. Likewise
+	Keeps     bool // the format has this flag, and nothing reads it
+	Deaf      bool // the replica has answered none of its last several hellos
 
 	WholeTo  uint64 // up to here it has every statement and certificate
 	KeepsAll bool   // it has pruned nothing, and will not
@@ -79,20 +79,14 @@ func (m *Hello) Code(c *Codec) {
 	c.Bytes(&m.NextKey, ed25519.PublicKeySize)
 	Number(c, &m.RoundTrip)
 	m.Release.code(c)
-	if !c.decoding || len(c.data) > 0 {
-		c.Bool(&m.Keeps)
-	}
-	if !c.decoding || len(c.data) > 0 {
-		c.Bool(&m.Deaf)
-	}
-	if !c.decoding || len(c.data) > 0 { // version 6 ends here
-		Number(c, &m.WholeTo)
-		c.Bool(&m.KeepsAll)
-	}
+	c.Bool(&m.Keeps)
+	c.Bool(&m.Deaf)
+	Number(c, &m.WholeTo)
+	c.Bool(&m.KeepsAll)
 }
 
 // Keyless follows each [Hello] of a witness none of whose keys is in the roster in office. Such a one
-// signs nothing, so no round shows whether its clock is right. Earlier builds do not send it.
+// signs nothing, so no round shows whether its clock is right.
 type Keyless struct {
 	Boot uint64 // as in the hello
 	Wall int64  // its clock, in Unix milliseconds
@@ -116,7 +110,7 @@ type Rally struct{ Replica string }
 func (m *Rally) Code(c *Codec) { c.String(&m.Replica, MaxName) }
 
 // Unheard tells another replica which witnesses in office have not lately said hello to the sender.
-// It sends a [Rally] in the sender's name to those of them that it hears. Earlier builds drop it.
+// It sends a [Rally] in the sender's name to those of them that it hears.
 type Unheard struct {
 	Generation uint64 // of the roster
 	Witnesses  cosign.Set

@@ -23,7 +23,7 @@ func (w *Witness) receiveSearch(from core.Peer, m *wire.Search) {
 
 // obeys reports whether the witness admits the ballot of a writ, and has promised it.
 func (w *Witness) obeys(from core.Peer, writ *wire.Writ) bool {
-	return !w.promise.forgetful && !writ.Ballot.IsOld() && w.admits(from, writ.Ballot) && w.believes(writ) && w.undertake(w.promise.Kept(writ.Ballot), writ.Warrant())
+	return !w.promise.forgetful && w.admits(from, writ.Ballot) && w.believes(writ) && w.undertake(w.promise.Kept(writ.Ballot), writ.Warrant())
 }
 
 // believes reports whether the authority in office has signed a writ.

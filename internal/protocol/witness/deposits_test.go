@@ -34,11 +34,6 @@ func TestDepositsGoUnderThePromise(t *testing.T) {
 			t.Errorf("want %s, and it shows %+v", want, d)
 		}
 	}
-	old := &wire.OldDeposit{Grade: wire.Grade{Number: 1, Signers: 1}, Certificate: []byte("old")}
-	if !keeps(old) {
-		t.Error("it does not serve a leader of version 6")
-	}
-	shows(1, "old")
 	if !keeps(n.depositOf(2, "a", false)) {
 		t.Error("it does not serve the leader")
 	}
@@ -46,7 +41,7 @@ func TestDepositsGoUnderThePromise(t *testing.T) {
 	n.restart(w, w.disk)
 	altered, unvouched := n.depositOf(4, "b", false), n.depositOf(4, "b", true)
 	altered.Certificate, unvouched.Seal.Writ.Ballot.Sub = []byte("c"), 1
-	if keeps(n.depositOf(3, "b", false)) || search(3) != nil || keeps(old) || keeps(altered) || keeps(unvouched) {
+	if keeps(n.depositOf(3, "b", false)) || search(3) != nil || keeps(altered) || keeps(unvouched) {
 		t.Error("it serves a lower ballot, or one who lacks the key")
 	}
 	shows(4, "a")

@@ -35,9 +35,7 @@ func (d *draft) Code(c *wire.Codec) {
 	wire.Number(c, &d.Ballot.Count)
 	c.Fixed(d.Signature[:])
 	c.Bytes(&d.Changes, math.MaxInt)
-	if c.More(!d.Ballot.IsOld()) {
-		d.Ballot.Code(c)
-	}
+	d.Ballot.Code(c)
 }
 
 // hasChanges is false only for a draft that has come back from the mirror: see [maxMirrored].
@@ -45,12 +43,12 @@ func (d *draft) hasChanges() bool { return len(d.Changes) == d.statement.Changes
 
 // A draftsHeader is the first entry of a draftStore.
 type draftsHeader struct {
-	Inquired uint64 // the highest term of a leader of version 6 that has asked for the drafts
-	Settled  uint64 // up to this number, the ledger stands for drafts that the witness has said that it keeps
+	Unused  uint64 // the format has this number, and nothing reads it
+	Settled uint64 // up to this number, the ledger stands for drafts that the witness has said that it keeps
 }
 
 func (h *draftsHeader) Code(c *wire.Codec) {
-	wire.Number(c, &h.Inquired)
+	wire.Number(c, &h.Unused)
 	c.Optional(&h.Settled)
 }
 
@@ -71,7 +69,7 @@ func mergeDrafts(own, mirrored [][]byte) [][]byte {
 	if err != nil || mirrorErr != nil {
 		return own
 	}
-	all := append([][]byte{draftsHeader{max(a.Inquired, b.Inquired), max(a.Settled, b.Settled)}.entry()}, own[1:]...)
+	all := append([][]byte{draftsHeader{Settled: max(a.Settled, b.Settled)}.entry()}, own[1:]...)
 	known := func(entry []byte) bool {
 		return slices.ContainsFunc(own, func(o []byte) bool {
 			return bytes.Equal(o, entry) || len(o) > len(entry) && bytes.Equal(abridgeDraft(o), entry)
@@ -164,15 +162,6 @@ func (s *draftStore) keep(d *draft) (err error) {
 	return err
 }
 
-// noteInquiry remembers the highest term in which a leader has asked for the drafts.
-func (s *draftStore) noteInquiry(term uint64) error {
-	if term <= s.Inquired {
-		return nil
-	}
-	s.Inquired, s.kept = term, s.unsettled(s.kept)
-	return s.rewrite(s.kept)
-}
-
 func (s *draftStore) rewrite(drafts []*draft) error {
 	entries := [][]byte{s.entry()}
 	for _, d := range drafts {
@@ -205,7 +194,7 @@ func (s *draftStore) holds(d *wire.Draft) bool {
 
 // rivals reports whether another draft is kept under d's ballot, at that number. No leader makes two.
 func (s *draftStore) rivals(d *wire.Draft, number uint64) bool {
-	return !d.Ballot.IsOld() && slices.ContainsFunc(s.kept, func(o *draft) bool {
+	return slices.ContainsFunc(s.kept, func(o *draft) bool {
 		return o.Ballot == d.Ballot && o.statement.Number == number && !bytes.Equal(o.Statement, d.Statement)
 	})
 }

@@ -77,7 +77,7 @@ func (w *Witness) isGuarded() bool {
 
 // shutsOut reports whether there are guards, and none names that ballot.
 func (w *Witness) shutsOut(b wire.Ballot) bool {
-	return w.isGuarded() && !slices.ContainsFunc(w.guards.all, func(m *wire.Guard) bool { return !b.IsOld() && (b == m.Leads || b == m.Claims) })
+	return w.isGuarded() && !slices.ContainsFunc(w.guards.all, func(m *wire.Guard) bool { return b == m.Leads || b == m.Claims })
 }
 
 // shutsOutOrders is the same for a label, since a thief can use the leader's own ballot.

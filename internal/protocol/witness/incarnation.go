@@ -32,12 +32,11 @@ type announcement struct {
 	roster *cosign.Roster
 	ask    *wire.AskPending // with the notice
 
-	silent []int32            // the indexes of those who have yet to answer, in the order of asking
-	cursor int                // in silent
-	laps   int                // how often the cursor has begun anew
-	next   time.Time          // of the next round
-	kept   map[core.Peer]bool // by each that has answered, whether it keeps the notice. An earlier release does not
-	keeper int                // how many do
+	silent  []int32            // the indexes of those who have yet to keep the notice, in the order of asking
+	cursor  int                // in silent
+	laps    int                // how often the cursor has begun anew
+	next    time.Time          // of the next round
+	keepers map[core.Peer]bool // those that have answered with the notice
 }
 
 // renew makes the record a new incarnation. That gets its nonce only once its sample has shown no rival, and no
@@ -126,14 +125,14 @@ func (w *Witness) announce(now time.Time) time.Time {
 		if ask == nil {
 			return core.Never
 		}
-		w.announcement = &announcement{roster: w.roster, ask: ask, silent: shuffledPeers(w.env, w.roster), kept: map[core.Peer]bool{}}
+		w.announcement = &announcement{roster: w.roster, ask: ask, silent: shuffledPeers(w.env, w.roster), keepers: map[core.Peer]bool{}}
 	}
 	a := w.announcement
 	if !now.Before(a.next) {
 		a.next = now.Add(sampleRetry)
 		w.callSilent(a)
 	}
-	if !announcementSuffices(a.roster, a.keeper, len(a.kept), a.laps) && (r.owner.Unannounced || a.laps < 3) {
+	if !announcementSuffices(a.roster, len(a.keepers)) && (r.owner.Unannounced || a.laps < 3) {
 		return a.next
 	}
 	if w.announcement, w.announcedTo = nil, a.roster.Generation; r.owner.Unannounced {
@@ -146,7 +145,7 @@ func (w *Witness) announce(now time.Time) time.Time {
 // callSilent is one round of an announcement.
 func (w *Witness) callSilent(a *announcement) {
 	if a.cursor == len(a.silent) {
-		a.silent = slices.DeleteFunc(a.silent, func(i int32) bool { _, answered := a.kept[core.Witness(a.roster, int(i))]; return answered })
+		a.silent = slices.DeleteFunc(a.silent, func(i int32) bool { return a.keepers[core.Witness(a.roster, int(i))] })
 		a.cursor, a.laps = 0, a.laps+1
 	}
 	waits, calls := w.record.owner.Unannounced, calmCalls
@@ -180,10 +179,8 @@ func (w *Witness) noteAnswer(from core.Peer, m *wire.Pending) bool {
 		return false
 	}
 	_, listed := a.roster.Index(string(from))
-	if _, answered := a.kept[from]; listed && !answered {
-		if a.kept[from] = m.Notice.Incarnation == a.ask.Notice.Incarnation; a.kept[from] {
-			a.keeper++
-		}
+	if listed && m.Notice.Incarnation == a.ask.Notice.Incarnation {
+		a.keepers[from] = true
 	}
 	return true
 }

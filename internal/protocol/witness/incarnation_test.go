@@ -3,7 +3,6 @@ package witness
 import (
 	"crypto/ed25519"
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,11 +16,11 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// keepNoNotices has those peers answer as an earlier release does.
-func (n *network) keepNoNotices(peers ...*node) {
+// hideNotices has all peers keep from a witness that starts what they were told of its key.
+func (n *network) hideNotices() {
 	path := n.Path
 	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		if ask, ok := m.(*wire.AskPending); ok && slices.ContainsFunc(peers, func(p *node) bool { return p.name == to }) {
+		if ask, ok := m.(*wire.AskPending); ok && ask.Notice.Number == 0 {
 			m = &wire.AskPending{Nonce: ask.Nonce, Published: ask.Published, Uptime: ask.Uptime}
 		}
 		return path(from, to, m)
@@ -81,20 +80,6 @@ func TestAPeerThatHasLostANoticeIsToldAgain(t *testing.T) {
 		}
 		n.lose = nil
 	})
-}
-
-func TestASitOutEndsAmongEarlierReleases(t *testing.T) {
-	n := newNetwork(t, 4, 3)
-	n.keepNoNotices(n.nodes[2:]...)
-	w := n.nodes[0]
-	head := n.advance(n.genesis, 2, n.nodes...)
-	file := testnet.Must(Export(w.disk))
-	n.leftOut = 1
-	n.Kill(w.name)
-	head = n.advance(head, 1, n.nodes...)
-	n.restart(w, n.imported(file))
-	n.wantObstacle(w, SittingOut)
-	n.wantSitOut(w, head)
 }
 
 // F2626. Those who were told of the first import are away, or have lost their notices.
@@ -274,13 +259,13 @@ func TestPeersShowAWitnessThatItsKeyHasRunElsewhere(t *testing.T) {
 	}
 }
 
-// Nobody has a notice, as if an earlier release had run elsewhere. One certificate lists the key.
+// Nobody shows a notice. One certificate lists the key.
 func TestPeersShowAWitnessThatItsKeyHasSignedElsewhere(t *testing.T) {
 	t.Parallel()
 	for _, peersRestart := range []bool{false, true} {
 		for _, handsOver := range []bool{false, true} {
 			n := newNetwork(t, 4, 3)
-			n.keepNoNotices(n.nodes...)
+			n.hideNotices()
 			n.runElsewhere(func(head *ledger.Tip) *ledger.Tip {
 				n.leftOut = 0
 				head = n.advance(head, 1, n.nodes...)
@@ -293,10 +278,10 @@ func TestPeersShowAWitnessThatItsKeyHasSignedElsewhere(t *testing.T) {
 	}
 }
 
-func TestBugAKeyThatRanElsewhereAmongEarlierReleasesSignsTwice(t *testing.T) {
+func TestBugAKeyWhoseNoticeNoPeerShowsSignsTwice(t *testing.T) {
 	if !knownbug.Open(t, "F2622", "w0 signs a second statement|w0 should refuse .* signed = true") {
 		n := newNetwork(t, 4, 3)
-		n.keepNoNotices(n.nodes...)
+		n.hideNotices()
 		n.runElsewhere(func(head *ledger.Tip) *ledger.Tip { return head }, false)
 	}
 }

@@ -25,7 +25,7 @@ type keeperLog struct {
 }
 
 // keeperMayBeOld reports whether any of the keeper's logs may have been put back, or deleted. Each has a mark,
-// even while it is empty, from the first start with this release on.
+// even while it is empty, from the first start on.
 func keeperMayBeOld(fsys disk.FS, o *owner) (bool, error) {
 	for _, l := range keeperLogs {
 		log, _, origin, err := disk.OpenMarked(fsys, l.name, l.size)
@@ -100,6 +100,11 @@ func readKeeper(fsys disk.FS, o *owner) (*keeperFile, error) {
 	if old, err := keeperMayBeOld(fsys, o); old || err != nil {
 		return nil, err
 	}
+	return readKeeperLogs(fsys)
+}
+
+// readKeeperLogs returns nil if any is damaged.
+func readKeeperLogs(fsys disk.FS) (*keeperFile, error) {
 	k := new(keeperFile)
 	for i, l := range keeperLogs {
 		log, records, err := disk.OpenLog(fsys, l.name, l.size)
@@ -112,6 +117,14 @@ func readKeeper(fsys disk.FS, o *owner) (*keeperFile, error) {
 		k[i] = records
 	}
 	return k, nil
+}
+
+// isForgetful reports whether the promise says that something has been lost, or cannot be read.
+func (k *keeperFile) isForgetful() bool {
+	return slices.ContainsFunc(k[len(k)-1], func(record []byte) bool {
+		p, err := parsePledge(record)
+		return err != nil || p.forgetful
+	})
 }
 
 // lostKeeper returns that of a forgetful witness.

@@ -30,7 +30,7 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 	switch {
 	case err != nil || s.Changes.Size > maxDraftChanges:
 		return
-	case s.Number <= w.published && m.Ballot.IsOld() || s.Number <= w.head.Number:
+	case s.Number <= w.head.Number:
 		w.lodgePublished(from, m, s.Number)
 		return
 	case s.Roster != w.roster.ID() || s.Number > w.head.Number+wire.MaxDrafts:
@@ -74,7 +74,7 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 }
 
 func (w *Witness) mayKeep(from core.Peer, d *wire.Draft, number uint64) bool {
-	return (!w.promise.forgetful || d.Ballot.IsOld()) && w.admits(from, d.Ballot) && !w.drafts.rivals(d, number)
+	return !w.promise.forgetful && w.admits(from, d.Ballot) && !w.drafts.rivals(d, number)
 }
 
 // lodgePublished answers for a number that has a certificate. If that is synced and of this very statement, it stands for the draft.
@@ -83,7 +83,7 @@ func (w *Witness) lodgePublished(from core.Peer, m *wire.Lodge, number uint64) {
 		return
 	}
 	w.sendCertificate(from, number)
-	if own, err := w.ledger.Statement(number); err == nil && !m.Ballot.IsOld() && bytes.Equal(own, m.Statement) && w.mayKeep(from, &m.Draft, number) &&
+	if own, err := w.ledger.Statement(number); err == nil && bytes.Equal(own, m.Statement) && w.mayKeep(from, &m.Draft, number) &&
 		m.SignedBy(w.roster) && w.drafts.settle(number) == nil && w.undertake(w.promise.Kept(m.Ballot), m.Warrant()) {
 		w.sayKept(m, number, from)
 	}
@@ -102,8 +102,6 @@ func (w *Witness) tendLodgings(now time.Time) {
 		if !w.mayKeep(c.from, &l.Draft, c.number()) || !w.undertake(w.promise.Kept(l.Ballot), l.Warrant()) {
 			return true
 		}
-		// A witness could pass on a draft of a leader that is long gone.
-		w.promise.oldLead = w.promise.oldLead || l.Ballot.IsOld() && c.from.IsReplica() && notSittingOut(&request{head: w.head, record: w.record}) == ""
 		d := &draft{l.Draft, c.statement, now}
 		d.Parts, d.Changes = nil, c.Changes
 		if !w.drafts.holds(&d.Draft) {
@@ -121,9 +119,6 @@ func (w *Witness) tendLodgings(now time.Time) {
 
 func (w *Witness) sayKept(l *wire.Lodge, number uint64, to core.Peer) {
 	lodged := wire.Lodged{Number: number, Tag: l.Tag(), Nonce: l.Nonce}
-	if l.Ballot.IsOld() {
-		lodged.Nonce = w.drafts.Inquired
-	}
 	if to.IsReplica() {
 		w.env.Net.Send(&lodged, to)
 	} else if i, listed := w.roster.Index(string(w.env.Self)); listed {

@@ -4,13 +4,10 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
-func TestBugAKeyBesideAFirstRecordOfAnEarlierReleaseSignsTwice(t *testing.T) {
-	if knownbug.Open(t, "F2004", "w0 signs a second statement|w0 should refuse .* signed = true") {
-		return
-	}
+// F2004.
+func TestAKeyBesideAFirstRecordThatNamesNoKeySitsOut(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, fresh := n.nodes[0], new(disk.Memory)
 	n.wantPiece(w, n.propose(after(n.genesis, "a"), w))

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
@@ -33,7 +32,7 @@ func CreateSettled(fsys disk.FS, name string, settled uint64) error {
 
 // install puts r in a folder that has no record in use, after its keeper and its notices.
 func install(fsys disk.FS, r *record, keeper *keeperFile, notices noticeFile) error {
-	old, err := openRecord(fsys, time.Time{})
+	old, err := openRecord(fsys)
 	if old == nil {
 		return err
 	}
@@ -63,7 +62,7 @@ func install(fsys disk.FS, r *record, keeper *keeperFile, notices noticeFile) er
 
 // amend changes the signing record on disk.
 func amend(fsys disk.FS, change func(*record) error) error {
-	r, err := openRecord(fsys, time.Time{})
+	r, err := openRecord(fsys)
 	if r == nil {
 		return err
 	}
@@ -81,7 +80,7 @@ func IsBlank(fsys disk.FS) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	r, err := openRecord(fsys, time.Time{})
+	r, err := openRecord(fsys)
 	if r == nil {
 		return false, err
 	}
@@ -96,11 +95,41 @@ func IsBlank(fsys disk.FS) (bool, error) {
 
 // MayBeLeftOver reports whether a folder's record was exported, or has no signature, as may one that lies under a mount point.
 func MayBeLeftOver(fsys disk.FS) (bool, error) {
-	r, err := openRecord(fsys, time.Time{})
+	r, err := openRecord(fsys)
 	if r == nil {
 		return false, err
 	}
 	return err == nil && (r.Exported || neverUsed(r)), r.log.Close()
+}
+
+// A Summary is what a folder's files say of its signing record, taken at their word.
+type Summary struct {
+	// Anonymous says that there is a record which names no key, and which no start or command has dealt with.
+	Anonymous bool
+	// SittingOut says that the record waits for the log to go on.
+	SittingOut bool
+	// Whole says that nothing in the folder shows a loss: of votes, drafts, orders or the promise.
+	Whole bool
+}
+
+// Summarize reads a folder.
+func Summarize(fsys disk.FS) (Summary, error) {
+	r, _, err := readRecord(fsys)
+	if r == nil {
+		return Summary{}, err
+	}
+	defer r.log.Close()
+	if errors.Is(err, errNoRecord) {
+		return Summary{}, nil
+	}
+	s := Summary{SittingOut: r.SittingOut}
+	s.Anonymous = r.savedOwner == nil || len(r.owner.Keys) == 0 && !r.forgets()
+	if r.SittingOut || r.Barred > r.reach() || r.Exported {
+		return s, nil
+	}
+	keeper, err := readKeeperLogs(fsys)
+	s.Whole = keeper != nil && !keeper.isForgetful()
+	return s, err
 }
 
 // OweSitOut is [DeclareRestore], but a record that was exported stays so.
@@ -166,22 +195,19 @@ const exportFormat = "halden-signing-record-export/v2"
 // An export is a signing record as one file.
 type export struct {
 	record  entries
-	keeper  *keeperFile // nil if it was damaged under an earlier release, or the witness of version 6
-	owner   owner       // zero if an earlier release wrote the file
-	notices noticeFile  // of its peers
+	keeper  keeperFile
+	owner   owner
+	notices noticeFile // of its peers
 }
 
 func (e *export) Code(c *wire.Codec) {
-	if e.record.Code(c); c.More(e.keeper != nil) {
-		e.keeper = cmp.Or(e.keeper, new(keeperFile))
-		for i := range e.keeper {
-			e.keeper[i].Code(c)
-		}
-		if c.More(true) {
-			if e.owner.Code(c); c.More(len(e.notices) > 0) {
-				e.notices.Code(c)
-			}
-		}
+	e.record.Code(c)
+	for i := range e.keeper {
+		e.keeper[i].Code(c)
+	}
+	e.owner.Code(c)
+	if c.More(len(e.notices) > 0) {
+		e.notices.Code(c)
 	}
 }
 
@@ -198,7 +224,7 @@ func (e *entries) Code(c *wire.Codec) {
 // Export can be repeated, but nothing here shows whether the first file was lost or
 // was used. So the second is a backup, and whoever imports it sits out.
 func Export(fsys disk.FS) ([]byte, error) {
-	r, err := openRecord(fsys, time.Time{})
+	r, err := openRecord(fsys)
 	if r != nil {
 		defer r.log.Close()
 	}
@@ -216,7 +242,7 @@ func Export(fsys disk.FS) ([]byte, error) {
 	}
 	heir := r.owner
 	heir.renew() // which also has every field of the owner written, before the notices
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), cmp.Or(keeper, lostKeeper()), heir, notices}))
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), *cmp.Or(keeper, lostKeeper()), heir, notices}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
@@ -232,13 +258,13 @@ func Import(fsys disk.FS, file []byte) error {
 		return err
 	}
 	// A record that comes back no further on than it left may be a copy of one that has been in use.
-	if left, err := openRecord(fsys, time.Time{}); left != nil {
+	if left, err := openRecord(fsys); left != nil {
 		r.SittingOut = r.SittingOut || err == nil && r.reach() <= left.reach()
 		left.log.Close()
 	}
 	r.doubtMildly()
 	r.owner.renew()
-	return install(fsys, r, cmp.Or(e.keeper, lostKeeper()), e.notices)
+	return install(fsys, r, &e.keeper, e.notices)
 }
 
 // CheckExport returns an error if a file for [Import] is known to be of another witness, key or log.
@@ -265,8 +291,6 @@ func parseExport(file []byte) (r *record, e *export, _ error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("not a whole exported signing record: %w", err)
 	}
-	if r.owner = e.owner; r.origin() == "" && !neverUsed(r) {
-		r.sitOut() // it may be of any log
-	}
+	r.owner = e.owner
 	return r, e, nil
 }

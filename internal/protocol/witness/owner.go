@@ -12,10 +12,9 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// The owner has a file of its own, since the release before would take a longer header of the record for damage.
 const ownerName, ownerFormat = recordName + "-owner", "halden-record-owner/v1"
 
-// An owner says whose a signing record is. That of an earlier release has none.
+// An owner says whose a signing record is. It has a file of its own, beside the record.
 type owner struct {
 	// Keys are those of which the record has every signature. None is ever dropped.
 	Keys []cosign.PublicKey
@@ -23,7 +22,7 @@ type owner struct {
 	Origin string
 	// Unless, if not 0, says that the record is the newest unless the log has reached that number: see [vouchedUnless].
 	Unless uint64
-	// Mild says that the files are most likely the newest, as after an import or an upgrade: see [heardEnough].
+	// Mild says that the files are most likely the newest, as after an import: see [heardEnough].
 	Mild bool
 
 	// Incarnation is the record's: see incarnation.go. Unannounced says that too few peers know of it.
@@ -78,12 +77,6 @@ func (r *record) saveOwnerOnDisk() error {
 	data := wire.Marshal(&r.owner)
 	if slices.Equal(data, r.savedOwner) {
 		return nil
-	}
-	if r.savedOwner == nil {
-		// From here on, a backup without an owner must not pass for the original: see [bornBeforeItsContents].
-		if err := disk.RenewClaim(r.fsys); err != nil {
-			return err
-		}
 	}
 	r.savedOwner = []byte{} // a write that fails may have happened
 	err := writeOwner(r.fsys, &r.owner)

@@ -73,7 +73,6 @@ type promiseStore struct {
 	recall   wire.Rank // the orders that readmit it once they are on its disk; or zero
 	remindAt time.Time
 	writ     wire.Writ // the last whose signature was checked
-	oldLead  bool      // since its sit-out, a leader of version 6 has itself lodged a draft with it
 
 	vetted   bool        // see [Witness.speaksForKeeper]; never false again
 	held     *wire.Claim // the last that came before that, or nil
@@ -115,14 +114,12 @@ func (s *promiseStore) save(p pledge) error {
 func (w *Witness) forget() {
 	s := w.promise
 	s.unsaved, s.forgetful, s.nonce, s.recall = s.unsaved || !s.forgetful, true, w.env.Rand.Uint64()|1, wire.Rank{}
-	s.oldLead = false
 	if w.complain(s.save(s.pledge)); w.escrow != nil {
 		w.escrow.Forbid(func(b wire.Ballot) bool { return false })
 	}
 }
 
-// tendPromise asks for a recall, and ends the forgetting once one is on disk. A leader of version 6 writes
-// none: under that, the end of the sit-out does.
+// tendPromise asks for a recall, and ends the forgetting once one is on disk.
 func (w *Witness) tendPromise(now time.Time) time.Time {
 	s := w.promise
 	if !s.forgetful {
@@ -134,7 +131,7 @@ func (w *Witness) tendPromise(now time.Time) time.Time {
 	}
 	next := s.pledge
 	recalled := s.recall != wire.Rank{} && !s.recall.Above(w.escrow.Saved())
-	next.forgetful = !recalled && !(s.oldLead && s.Promised.IsOld())
+	next.forgetful = !recalled
 	next.hasDrafts, next.hasOrders = w.drafts.written, w.escrow.Saved().Serial > 0
 	if w.complain(s.save(next)); !s.forgetful {
 		w.env.Log.Info("this witness keeps the authority's drafts and orders again")
@@ -178,8 +175,6 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	switch {
 	case w.record.inDoubt():
 	case w.shutsOut(b) && b.Generation <= w.roster.Generation:
-	case b.IsOld():
-		return s.Promised.IsOld() && !s.unsaved // no answer: that leader would count even a refusal
 	case !from.IsReplica():
 		return w.speaksForKeeper(b) && b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
 	case b.Generation > w.roster.Generation:
@@ -214,9 +209,6 @@ func (w *Witness) vetKeeper() {
 // undertake reports whether next is on disk. warrant is of what has brought it about.
 func (w *Witness) undertake(next ballot.Promise, warrant wire.Warrant) bool {
 	p := w.promise.pledge
-	if warrant.Ballot.IsOld() {
-		return true
-	}
 	// Without the handover's certificate, it could show no claimant why it refuses the last roster's ballots.
 	if next.Promised.Generation > max(p.Promised.Generation, 1) && w.ledger.Sync() != nil {
 		return false
@@ -243,7 +235,7 @@ func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
 // promiseTo returns the answer to a claim once that is on disk, or nil.
 func (w *Witness) promiseTo(from core.Peer, m *wire.Claim) *wire.Promise {
 	warrant := m.Warrant()
-	if w.promise.forgetful || m.Ballot.IsOld() || !w.admits(from, m.Ballot) || warrant != w.promise.warrant && !warrant.SignedBy(w.roster) ||
+	if w.promise.forgetful || !w.admits(from, m.Ballot) || warrant != w.promise.warrant && !warrant.SignedBy(w.roster) ||
 		!w.undertake(w.promise.Claimed(m.Ballot, m.Renews), warrant) {
 		return nil
 	}
@@ -252,7 +244,7 @@ func (w *Witness) promiseTo(from core.Peer, m *wire.Claim) *wire.Promise {
 		return nil
 	}
 	answer := &wire.Promise{Nonce: m.Nonce, Stamped: enclosing(w.pendingAfter(m.Published, true), false)}
-	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews && !d.Ballot.IsOld() })
+	answer.Drafts = slices.DeleteFunc(w.draftsAfter(max(m.Published, w.head.Number)), func(d wire.Draft) bool { return d.Ballot == m.Renews })
 	if len(answer.Drafts) > 2*wire.MaxDrafts { // so its head was once further on. To leave any out could hide one
 		w.catchup.Hint(w.head.Number+1, from)
 		return nil
@@ -267,14 +259,14 @@ func (w *Witness) promiseTo(from core.Peer, m *wire.Claim) *wire.Promise {
 }
 
 func (w *Witness) receiveAskAdmits(from core.Peer, m *wire.AskAdmits) {
-	if !w.promise.forgetful && !m.Ballot.IsOld() && w.admits(from, m.Ballot) {
+	if !w.promise.forgetful && w.admits(from, m.Ballot) {
 		w.env.Net.Send(&wire.Lodged{Nonce: m.Nonce}, from)
 	}
 }
 
 func (w *Witness) receiveEscrow(from core.Peer, m *wire.Escrow) {
 	s, l := w.promise, &m.Label
-	if s.forgetful && m.Readmits != s.nonce || l.Ballot.IsOld() || l.Serial == 0 || !w.admits(from, l.Ballot) || w.shutsOutOrders(l) || !l.SignedBy(w.roster) ||
+	if s.forgetful && m.Readmits != s.nonce || l.Serial == 0 || !w.admits(from, l.Ballot) || w.shutsOutOrders(l) || !l.SignedBy(w.roster) ||
 		!w.undertake(s.Kept(l.Ballot), l.Warrant()) {
 		return
 	}
@@ -282,12 +274,4 @@ func (w *Witness) receiveEscrow(from core.Peer, m *wire.Escrow) {
 		s.recall = l.Rank
 	}
 	w.escrow.Receive(from, m)
-}
-
-func (w *Witness) receiveOldEscrow(from core.Peer, m *wire.OldEscrow) {
-	if m.Label.Ballot.Count > w.roster.Generation {
-		w.catchup.Hint(w.head.Number+1, from) // a leader in doubt proposes nothing that would show the handover
-	} else if w.admits(from, m.Label.Ballot) && (*wire.Label)(&m.Label).SignedBy(w.roster) {
-		w.escrow.ReceiveOld(from, m)
-	}
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -99,28 +98,17 @@ func TestWhatNoLeaderCouldSendIsNotKept(t *testing.T) {
 	if forged.Ballot.Count = 9; answer[*wire.Promise](n, w, forged) != nil {
 		t.Error("it answers a forged claim")
 	}
-	if answer[*wire.Escrowed](n, w, &wire.Escrow{Label: wire.Label{Edition: wire.Edition{Rank: wire.Rank{Ballot: counted(9), Serial: 1}}, Contents: w.fetcher.Put([]byte{0})}}) != nil ||
-		answer[*wire.OldEscrowed](n, w, &wire.OldEscrow{Label: wire.OldLabel{Edition: wire.Edition{Rank: wire.Rank{Ballot: wire.Ballot{Count: 1, Random: 9}}}}}) != nil {
+	if answer[*wire.Escrowed](n, w, &wire.Escrow{Label: wire.Label{Edition: wire.Edition{Rank: wire.Rank{Ballot: counted(9), Serial: 1}}, Contents: w.fetcher.Put([]byte{0})}}) != nil {
 		t.Error("it answers a label that the authority has not signed")
+	}
+	if answer[*wire.Lodged](n, w, n.lodging(after(n.genesis, "a"), wire.Ballot{Count: 1})) != nil {
+		t.Error("it keeps a draft whose ballot is of no roster")
 	}
 	if n.claim(w, ahead) != nil || n.lodges(w, after(n.genesis, "a"), ahead) || n.escrows(w, ahead, 1, 0) {
 		t.Error("it takes a count that is above its clock")
 	}
 	if !n.lodges(w, after(n.genesis, "a"), 1) || n.lodges(w, after(n.genesis, "b"), 1) {
 		t.Error("it keeps no draft, or two under one ballot and number")
-	}
-}
-
-func TestALeaderOfVersion6GetsNoAnswerAfterAClaim(t *testing.T) {
-	n := newNetwork(t, 1, 1)
-	w, tip := n.nodes[0], after(n.genesis, "a")
-	n.send(n.draft(tip, 1<<40), w)
-	if p := n.claim(w, 1); p == nil || len(p.Drafts) != 1 {
-		t.Fatalf("the claim gets %+v", p)
-	}
-	n.restart(w, w.disk)
-	if answer[*wire.Lodged](n, w, n.draft(tip, 1<<41)) != nil || answer[*wire.Pending](n, w, &wire.AskPending{Nonce: 1, Term: 7}) != nil {
-		t.Error("it still serves that leader")
 	}
 }
 
@@ -263,10 +251,10 @@ func TestAnOperatorsWordOutranksTheMirror(t *testing.T) {
 	}
 }
 
-func (n *network) move(w *node, change func(file []byte) []byte) {
+func (n *network) move(w *node) {
 	n.Kill(w.name)
 	file, moved := testnet.Must(Export(w.disk)), new(disk.Memory)
-	n.check(Import(moved, change(file)))
+	n.check(Import(moved, file))
 	n.check(amend(moved, func(r *record) error { r.owner.Unless = 0; return nil })) // as if its sample had answered
 	n.restart(w, moved)
 }
@@ -274,23 +262,17 @@ func (n *network) move(w *node, change func(file []byte) []byte) {
 func TestAWitnessThatMovesTakesItsKeeperAlong(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	n.entrust(n.nodes[0])
-	n.move(n.nodes[0], bytes.Clone)
+	n.move(n.nodes[0])
 	n.wantKept(n.nodes[0])
 }
 
 func TestAWitnessThatMovesWithoutItsKeeperIsForgetful(t *testing.T) {
 	n := newNetwork(t, 2, 2)
-	damaged, old := n.nodes[0], n.nodes[1]
+	damaged := n.nodes[0]
 	n.entrust(damaged)
 	spoil(n, damaged.disk, draftsName, "damaged")
-	n.move(damaged, bytes.Clone)
+	n.move(damaged)
 	n.wantForgetful(damaged)
-	n.move(old, func(file []byte) []byte {
-		r, _, err := parseExport(file)
-		n.check(err)
-		return disk.Seal(exportFormat, wire.Marshal(&export{record: r.entries()}))
-	})
-	n.wantForgetful(old)
 }
 
 // It has not signed the statement, so no vote shows it.
@@ -303,30 +285,13 @@ func TestAWitnessThatLacksTheCertificateForADraftAnswersNoClaim(t *testing.T) {
 		t.Fatal("the certificate should stand for the draft")
 	}
 	n.isolateButForItsSample(w)
-	n.move(w, bytes.Clone)
+	n.move(w)
 	if p := n.claim(w, 2); p != nil {
 		t.Errorf("it shows neither the draft nor the certificate: %+v", p)
 	}
 	informed := n.claimOf(2)
 	if informed.Published = 1; answer[*wire.Promise](n, w, informed) == nil {
 		t.Error("it does not answer a claimant that has the certificate")
-	}
-}
-
-func TestOnlyALiveLeaderOfVersion6EndsTheForgetting(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 4, 3)
-	w, liar := n.nodes[3], n.nodes[0]
-	n.restart(w, new(disk.Memory))
-	liar.env.Net.Send(n.draft(after(n.genesis, "a"), 1), w.name)
-	n.Run(sitOutMargin + time.Second)
-	tip := n.advance(n.genesis, 2*cosign.Window+3, n.nodes...)
-	n.wantObstacle(w, "")
-	liar.env.Net.Send(n.draft(after(tip, "a"), 1), w.name)
-	n.wantForgetful(w)
-	n.send(n.draft(after(tip, "a"), 2), w)
-	if n.Run(2 * remindEvery); n.claim(w, 5) == nil {
-		t.Error("it stays forgetful under a leader that writes no recall")
 	}
 }
 
@@ -361,7 +326,7 @@ func TestAWitnessWithMoreDraftsThanAPromiseHoldsCatchesUpFirst(t *testing.T) {
 		tip = n.advance(tip, 1, n.nodes...)
 	}
 	n.isolate(w)
-	n.move(w, bytes.Clone)
+	n.move(w)
 	w.promise.vetted = true // as if peers that lack the log had answered its sample
 	if n.claim(w, 2) != nil {
 		t.Error("it answers, and hides a draft")

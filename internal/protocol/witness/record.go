@@ -104,15 +104,28 @@ var errNoRecord = errors.New("the data folder has no usable signing record")
 
 // openRecord reads the signing record. If it is missing or damaged, the error is errNoRecord, and the record
 // returned is an unsaved one that sits out. One that was restored from a backup is unsaved too, and sits
-// out or is in doubt. certified is the time of the newest certificate in the folder, if the caller knows it.
-func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
-	placed, written, err := disk.PlacedAt(fsys, recordName)
-	if err != nil {
-		return nil, fmt.Errorf("signing record: %w", err)
+// out or is in doubt.
+func openRecord(fsys disk.FS) (*record, error) {
+	r, origin, err := readRecord(fsys)
+	switch {
+	case r == nil || r.SittingOut:
+	case r.savedOwner == nil: // nothing says of which key it is
+		r.sitOut()
+	case mayBeOld(origin):
+		r.sitOut()
+		r.restored = true
+		if neverUsed(r) {
+			r.spare(vouchedUnless(r, 0))
+		}
 	}
+	return r, err
+}
+
+// readRecord is [openRecord], but takes the files at their word.
+func readRecord(fsys disk.FS) (*record, disk.Origin, error) {
 	log, entries, origin, damage := disk.OpenMarked(fsys, recordName, recordSize)
 	if log == nil {
-		return nil, fmt.Errorf("signing record: %w", damage)
+		return nil, 0, fmt.Errorf("signing record: %w", damage)
 	}
 	var r *record
 	if damage == nil {
@@ -127,31 +140,15 @@ func openRecord(fsys disk.FS, certified time.Time) (*record, error) {
 	} else if damage != nil {
 		r, damage = emptyDiskRecord(), fmt.Errorf("%w: %w", errNoRecord, damage)
 	}
-	proven := !mayBeOld(origin)
-	if err == nil && origin == disk.Unmarked && o == nil {
-		proven = bornBeforeItsContents(placed, r, certified)
-	}
-	if err == nil && o == nil && neverUsed(r) {
-		proven = false // nothing says for which key it was made
-	}
 	if err != nil {
 		log.Close()
-		return nil, err
+		return nil, 0, err
 	}
 	r.fsys, r.log = fsys, log
 	if o != nil {
 		r.owner, r.savedOwner = *o, wire.Marshal(o)
 	}
-	if !proven && !r.SittingOut {
-		r.sitOut()
-		if r.restored = true; neverUsed(r) {
-			r.spare(vouchedUnless(r, 0))
-		}
-	}
-	if origin == disk.Unmarked && o == nil && !writtenWithItsContents(written, r, certified) {
-		r.doubtMildly()
-	}
-	return r, damage
+	return r, origin, damage
 }
 
 // doubtMildly has the witness sit out if its sample shows that the log has gone on without it.

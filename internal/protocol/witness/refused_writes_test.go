@@ -14,7 +14,7 @@ func TestAWitnessTellsOfEveryWriteThatItsDiskRefuses(t *testing.T) {
 	for file, cause := range map[string]func(*network, *node){
 		"batch": func(n *network, w *node) { n.send(&wire.Offer{Batch: w.fetcher.Put(manyChanges(300))}, w) },
 		"deposits": func(n *network, w *node) {
-			n.send(&wire.OldDeposit{Grade: wire.Grade{Number: 1, Signers: 1}, Certificate: []byte("c")}, w)
+			n.send(n.depositOf(1, "c", false), w)
 		},
 		"evidence": func(n *network, w *node) { n.send(twoStamps(n), w) },
 	} {

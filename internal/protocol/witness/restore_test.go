@@ -16,18 +16,16 @@ import (
 // A machine is a witness with real folders, data and mirror, among three that run in memory.
 type machine struct {
 	*network
-	w         *node
-	dir       string
-	folders   []*disk.Folder
-	head      *ledger.Tip
-	seen      map[string]time.Time // by the network's clock, when each of a file's real times was first seen
-	birthless bool                 // the file system keeps no such times
+	w       *node
+	dir     string
+	folders []*disk.Folder
+	head    *ledger.Tip
 }
 
 // newIdleMachine returns one that has never run.
 func newIdleMachine(t *testing.T) *machine {
 	n := newNetwork(t, 4, 3)
-	m := &machine{network: n, w: n.nodes[0], dir: t.TempDir(), seen: map[string]time.Time{}}
+	m := &machine{network: n, w: n.nodes[0], dir: t.TempDir()}
 	t.Cleanup(m.stop)
 	n.check(Create(m.open(disk.OpenFolder, "data"), string(m.w.name)))
 	m.stop()
@@ -53,29 +51,7 @@ func (m *machine) open(how func(string) (*disk.Folder, error), name string) *dis
 }
 
 // A folder that is inStep works only while the simulated time runs, and so holds still for a backup.
-type inStep struct {
-	*disk.Folder
-	m *machine
-}
-
-func (f inStep) Identity(name string) (disk.Identity, error) {
-	id, err := f.Folder.Identity(name)
-	if err != nil {
-		return id, err
-	}
-	setBack := id.Changed.Sub(id.Written)
-	for _, t := range []*time.Time{&id.Born, &id.Changed} {
-		event := id.Word + t.String()
-		if f.m.seen[event].IsZero() {
-			f.m.seen[event] = f.m.Wall()
-		}
-		*t = f.m.seen[event]
-	}
-	if id.Written = id.Changed.Add(-setBack); f.m.birthless {
-		id.Born = time.Time{}
-	}
-	return id, nil
-}
+type inStep struct{ *disk.Folder }
 
 func (inStep) Background(work func()) *disk.Job {
 	job := new(disk.Job)
@@ -85,11 +61,8 @@ func (inStep) Background(work func()) *disk.Job {
 }
 
 func (m *machine) run() {
-	m.w.config.FS, m.w.config.Mirror = inStep{m.open(disk.OpenFolder, "data"), m}, inStep{m.open(disk.OpenVolatile, "mirror"), m}
+	m.w.config.FS, m.w.config.Mirror = inStep{m.open(disk.OpenFolder, "data")}, inStep{m.open(disk.OpenVolatile, "mirror")}
 	m.start(m.w)
-	for _, name := range testnet.Must(m.w.config.FS.List()) {
-		testnet.Must(m.w.config.FS.Identity(name))
-	}
 	m.Run(time.Second)
 }
 
@@ -172,8 +145,7 @@ func TestWhatIsNoRestoreBeginsNoSitOut(t *testing.T) {
 	for name, do := range map[string]func(*machine){
 		"chown, chmod and touch": shell(`chown -R "$(id -u)" data; chmod -R g+rX data; touch data/*`),
 		"a rename":               shell("mv data elsewhere; ln -s elsewhere data"),
-		"an upgrade":             shell(asVersion6("data")),
-		"a release that keeps no mark has run": func(m *machine) {
+		"a crash has left the mark behind": func(m *machine) {
 			log, entries, err := disk.OpenLog(m.open(disk.OpenFolder, "data"), recordName, recordSize)
 			m.check(err)
 			m.check(log.Rewrite(entries...))

@@ -20,7 +20,7 @@ const (
 	rivalsName, rivalsFormat = "rivals", "halden-rivals/v1"
 	maxSuspects              = 2 * maxCandidates
 
-	// awaitCertificate is how long a rival waits for the plainer evidence, which the release before can check too.
+	// awaitCertificate is how long a rival waits for the plainer evidence, which is the certificate of its own number.
 	awaitCertificate = 5 * time.Second
 )
 

@@ -132,10 +132,9 @@ func announced(r *request) Refusal {
 	return when(r.record.owner.Unannounced, Starting)
 }
 
-// ...until a threshold keep its notice, itself included. Peers of an earlier release keep none. Their
-// answers count too, once all have been asked twice, or no sit-out would end during an upgrade.
-func announcementSuffices(roster *cosign.Roster, keepers, answers, laps int) bool {
-	return keepers >= roster.Threshold-1 || answers >= roster.Threshold-1 && laps >= 2
+// ...until a threshold keep its notice, itself included.
+func announcementSuffices(roster *cosign.Roster, keepers int) bool {
+	return keepers >= roster.Threshold-1
 }
 
 // So the notice of any other record, unless that is an earlier one, shows that the witness has forgotten.

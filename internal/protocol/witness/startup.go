@@ -91,19 +91,10 @@ func (w *Witness) answerAskPending(from core.Peer, m *wire.AskPending) {
 	if !covered && !from.IsReplica() {
 		return
 	}
-	inquiry := m.Term != 0 && from.IsReplica()
-	if inquiry && !w.promise.Promised.IsOld() {
-		return // a leader of version 6 has been replaced
-	}
 	// A sample would get the same changes 32 times, and its answers should fit a packet.
-	signed := enclosing(w.pendingAfter(m.Published, inquiry), m.Nonce != 0 && !inquiry)
-	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed, Escrow: w.escrow.Held() != nil}
-	if inquiry {
-		// It answers even if it cannot note the term on disk, since it may be the only one that knows a statement.
-		w.complain(w.drafts.noteInquiry(m.Term))
-		drafts := w.draftsAfter(w.head.Number)
-		answer.Drafts = drafts[:min(len(drafts), wire.MaxDrafts)]
-	} else if from.IsReplica() {
+	signed := enclosing(w.pendingAfter(m.Published, false), m.Nonce != 0)
+	answer := &wire.Pending{Nonce: m.Nonce, Uptime: m.Uptime, Wall: w.env.Clock.Wall().UnixMilli(), Signed: signed}
+	if from.IsReplica() {
 		answer.Promised = w.promise.warrant
 	}
 	if w.head.Number > m.Published {
@@ -143,7 +134,7 @@ func enclosing(signed []wire.Proposal, bare bool) []wire.Proposal {
 // there is room for beside them. With those, an asker learns of an equivocation from any
 // peer that saw it, and not only from those on its own side. A leader's claim also gets
 // the valid ones that the witness could not sign, or it might stamp others in their place.
-func (w *Witness) pendingAfter(number uint64, inquiry bool) (pending []wire.Proposal) {
+func (w *Witness) pendingAfter(number uint64, forClaim bool) (pending []wire.Proposal) {
 	past, room := w.pool[w.pool.upTo(number):], wire.MaxPending
 	for _, c := range past {
 		if w.votedFor(c) {
@@ -153,7 +144,7 @@ func (w *Witness) pendingAfter(number uint64, inquiry bool) (pending []wire.Prop
 	for _, c := range past {
 		if w.votedFor(c) {
 			pending = append(pending, c.Proposal)
-		} else if room > 0 && c.tip != nil && (inquiry || c.live && len(w.pool.at(c.number())) > 1) {
+		} else if room > 0 && c.tip != nil && (forClaim || c.live && len(w.pool.at(c.number())) > 1) {
 			pending, room = append(pending, c.Proposal), room-1
 		}
 	}

@@ -17,7 +17,7 @@ const sitsOut = "sitting out until the log has passed all that this key may have
 
 // openTrusted opens the record and the promise. By its end the witness sits out, or is forgetful, if it must.
 func (w *Witness) openTrusted() (err error) {
-	if w.record, err = openRecord(w.config.FS, w.certifiedAt()); errors.Is(err, errNoRecord) {
+	if w.record, err = openRecord(w.config.FS); errors.Is(err, errNoRecord) {
 		w.env.Log.Warn(sitsOut, "because", err)
 	} else if err != nil {
 		return err
@@ -67,11 +67,11 @@ func (w *Witness) takeOwnership(keys []cosign.PublicKey) error {
 		return err
 	}
 	r.owner.Origin = w.config.Roster.Origin
-	legacy := len(r.owner.Keys) == 0
+	keyless := len(r.owner.Keys) == 0
 	for i, key := range keys {
 		switch {
 		case slices.Contains(r.owner.Keys, key):
-		case i > 0 && neverUsed(r) && !legacy:
+		case i > 0 && neverUsed(r) && !keyless:
 			w.unownedKey = &key
 		default:
 			r.owner.Keys = append(r.owner.Keys, key)

@@ -7,7 +7,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -27,6 +26,8 @@ func TestABackupFromBeforeTheUpgradeSitsOut(t *testing.T) {
 			t.Parallel()
 			m := newMachine(t)
 			m.shell(asVersion6("backup") + ";" + asVersion6("data"))
+			m.check(EndSitOut(m.open(disk.OpenFolder, "data")))
+			m.stop()
 			m.boot()
 			m.wantObstacle(m.w, "")
 			m.stop()
@@ -167,14 +168,14 @@ func TestAFirstRecordFromAnImageSignsTheFirstStatement(t *testing.T) {
 	m.shell("rm -r data; mv unused data")
 	m.isolate(m.w)
 	m.boot()
-	if m.w.admits(replica, wire.Ballot{}) {
+	if m.w.admits(replica, counted(1)) {
 		t.Error("it keeps drafts before it knows that the log has not begun")
 	}
 	m.stop()
 	m.lose = nil
 	m.boot()
 	m.wantPiece(m.w, m.propose(after(m.genesis, "a"), m.w))
-	if m.w.promise.forgetful || !m.w.admits(replica, wire.Ballot{}) {
+	if m.w.promise.forgetful || !m.w.admits(replica, counted(1)) {
 		t.Error("it keeps no drafts")
 	}
 }
@@ -205,22 +206,6 @@ func TestANextKeyThatIsInOfficeBesideAFirstRecordSitsOut(t *testing.T) {
 	w.config.Signer, w.config.NextSigner = made, n.keys.Keys[0]
 	n.restart(w, fresh)
 	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SittingOut)
-}
-
-// There the release before named only the inode in its mark.
-func TestAnUpgradeWithoutTimesOfBirthBeginsNoSitOutButARestoreDoes(t *testing.T) {
-	t.Parallel()
-	m := newMachine(t)
-	m.birthless = true
-	for _, folder := range []string{"data", "backup"} {
-		m.shell("cd " + folder + "; mark=$(echo record-mark-*); rm *-mark* record-owner; touch record-mark record-mark-c-0-0-${mark##*-}")
-	}
-	m.boot()
-	m.wantObstacle(m.w, "")
-	m.stop()
-	m.shell("rsync -aI --inplace --delete backup/ data")
-	m.boot()
-	m.wantObstacle(m.w, SittingOut)
 }
 
 // The witness may have run while the mirror's disk was not mounted, and only the peer that is away would know.

@@ -9,16 +9,6 @@ import (
 
 // This file is the rules that say whose newest files a folder holds, where [mayBeOld] alone would not. They only look.
 
-// Files of a release that kept no mark are the originals if they are older than what they hold, as no copy is, and have not been touched since.
-func bornBeforeItsContents(placed time.Time, r *record, certified time.Time) bool {
-	return !placed.IsZero() && placed.Before(r.lastStamped(certified))
-}
-
-// A write long after their newest stamp may be that of a restart, or of a restore that kept no times.
-func writtenWithItsContents(written time.Time, r *record, certified time.Time) bool {
-	return written.Sub(r.lastStamped(certified)) <= cosign.Freshness
-}
-
 // A record speaks only for the key that it was made for, and those that it has seen as the next ones.
 func ofAnotherKey(o *owner, key cosign.PublicKey) bool {
 	return len(o.Keys) > 0 && !slices.Contains(o.Keys, key)

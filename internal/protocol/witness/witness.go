@@ -351,22 +351,14 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveClaim(from, m)
 	case *wire.Deposit:
 		w.receiveDeposit(from, m)
-	case *wire.OldDeposit:
-		if w.admits(from, wire.Ballot{}) {
-			w.deposits.Receive(from, m)
-		}
 	case *wire.Search:
 		w.receiveSearch(from, m)
-	case *wire.AskDeposits:
-		w.deposits.Receive(from, m)
 	case *wire.Guard:
 		w.receiveGuard(from, m)
 	case *wire.AskAdmits:
 		w.receiveAskAdmits(from, m)
 	case *wire.Escrow:
 		w.receiveEscrow(from, m)
-	case *wire.OldEscrow:
-		w.receiveOldEscrow(from, m)
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
 	case *wire.BookPage:

@@ -20,7 +20,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 )
 
@@ -58,12 +57,7 @@ type FS interface {
 
 // An Identity outlasts a rename, a boot, and any change of owner, mode or times. No copy of the file has
 // it, but a snapshot of the whole file system does. What a file system cannot tell is zero.
-type Identity struct {
-	Word string
-	Born time.Time
-	// These do not last. Changed is when the inode last changed. Written is when the contents did, unless a tool has set it.
-	Changed, Written time.Time
-}
+type Identity struct{ Word string }
 
 // A Job is some work in the background. Until it is done, all that the work writes
 // to belongs to it.

@@ -135,17 +135,6 @@ const (
 	identityFormat = "halden-data/v1"
 )
 
-// RenewClaim gives a folder that has been claimed a new time of birth: see [Log.BornBefore].
-func RenewClaim(fsys FS) error {
-	data, err := ReadFile(fsys, identityFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return WriteFile(fsys, identityFile, data)
-}
-
 // Claim makes sure that a folder holds the data of this owner (such as
 // "witness alice" or "authority") in this log. It marks a new folder as theirs.
 func Claim(fsys FS, origin, owner string) error {

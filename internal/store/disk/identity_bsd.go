@@ -5,7 +5,6 @@ package disk
 import (
 	"fmt"
 	"io/fs"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,8 +18,5 @@ func (d *Folder) Identity(name string) (Identity, error) {
 	if s.Btim.Sec <= 0 {
 		return Identity{}, nil
 	}
-	return Identity{
-		Word: fmt.Sprintf("%x-%x-%x", s.Ino, s.Btim.Sec, s.Btim.Nsec),
-		Born: time.Unix(s.Btim.Unix()), Changed: time.Unix(s.Ctim.Unix()), Written: time.Unix(s.Mtim.Unix()),
-	}, nil
+	return Identity{Word: fmt.Sprintf("%x-%x-%x", s.Ino, s.Btim.Sec, s.Btim.Nsec)}, nil
 }

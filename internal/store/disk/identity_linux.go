@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,10 +15,8 @@ func (d *Folder) Identity(name string) (Identity, error) {
 	if err := unix.Statx(int(d.dir.Fd()), name, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s); err != nil {
 		return Identity{}, &fs.PathError{Op: "statx", Path: d.path(name), Err: err}
 	}
-	id := Identity{Changed: time.Unix(s.Ctime.Sec, int64(s.Ctime.Nsec)), Written: time.Unix(s.Mtime.Sec, int64(s.Mtime.Nsec))}
 	if s.Mask&unix.STATX_BTIME != 0 && s.Btime.Sec > 0 {
-		id.Word, id.Born = fmt.Sprintf("%x-%x-%x", s.Ino, s.Btime.Sec, s.Btime.Nsec), time.Unix(s.Btime.Sec, int64(s.Btime.Nsec))
-		return id, nil
+		return Identity{Word: fmt.Sprintf("%x-%x-%x", s.Ino, s.Btime.Sec, s.Btime.Nsec)}, nil
 	}
 	switch handle, _, err := unix.NameToHandleAt(int(d.dir.Fd()), name, 0); {
 	case errors.Is(err, errors.ErrUnsupported) || err == unix.EPERM: // the second is a sandbox's answer
@@ -27,7 +24,6 @@ func (d *Folder) Identity(name string) (Identity, error) {
 	case err != nil:
 		return Identity{}, &fs.PathError{Op: "name_to_handle_at", Path: d.path(name), Err: err}
 	default:
-		id.Word = fmt.Sprintf("%x-%08x", s.Ino, Checksum(handle.Bytes()))
-		return id, nil
+		return Identity{Word: fmt.Sprintf("%x-%08x", s.Ino, Checksum(handle.Bytes()))}, nil
 	}
 }

@@ -4,18 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
-	"time"
 )
 
 // A mark shows whether a log's files have been put back from a backup. It is an empty file whose name holds its
 // own [FS.Identity], and how far the log has got. After each write to the log it is renamed, with no sync.
 //
 // A restore that brings back an earlier name makes a new file, whose identity is not the one in that name. One that
-// leaves the present name leaves it ahead of the log. A crash can only leave the mark behind the log, and so does a
-// release that keeps none. And no change of owner, mode, times or device number alters a name or an identity.
+// leaves the present name leaves it ahead of the log. A crash can only leave the mark behind the log.
+// And no change of owner, mode, times or device number alters a name or an identity.
 type mark struct {
 	prefix string // of the names of marks; the file of just this name says that there must be one
 	file   string // the mark's name, or "" if the next write must make a new mark
@@ -34,7 +32,7 @@ const (
 )
 
 // A log that is made anew begins at an epoch of its own, so that the files of an earlier one are not merely ahead of
-// its mark. maxLead is how many epochs a crash, or a release that keeps no mark, may have left a mark behind.
+// its mark. maxLead is how many epochs a crash may have left a mark behind.
 const maxLead = 1 << 18
 
 // firstEpoch returns an odd number for a log whose files have just been made.
@@ -119,10 +117,6 @@ func (l *Log) readMark() (Origin, error) {
 	if len(marks) == 0 && !expected {
 		return Unmarked, nil
 	}
-	// Without a time of birth, the release before made a mark that shows nothing but the position.
-	if _, position, bare := strings.Cut(strings.Join(marks, " "), "-0-0-"); bare && len(marks) == 1 && l.hasPassed(position) {
-		return Unmarked, nil
-	}
 	origin := Restored // a backup that is made during a rename can miss the mark
 	for _, name := range marks {
 		stem, err := m.stemOf(l.fsys, name)
@@ -148,27 +142,6 @@ func (l *Log) Remark() error {
 		return nil
 	}
 	return l.moveMark()
-}
-
-// PlacedAt returns when a log's files and their folder's claim were last made, or overwritten by a tool. Nothing writes
-// to the claim, and the log's own writes set both of a file's times. To open the log is such a write, so this comes first.
-// written is the time of the last such write, which a plain copy may have made too. Both are zero if the file system cannot tell.
-func PlacedAt(fsys FS, log string) (placed, written time.Time, err error) {
-	var times []time.Time
-	for _, name := range []string{logFile(log, 0), logFile(log, 1), identityFile} {
-		id, err := fsys.Identity(name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return placed, written, err
-		} else if id.Word == "" {
-			return placed, written, nil
-		}
-		if times = append(times, id.Born); name == identityFile || !id.Changed.Equal(id.Written) {
-			times = append(times, id.Changed)
-		} else if id.Written.After(written) {
-			written = id.Written
-		}
-	}
-	return slices.MaxFunc(times, time.Time.Compare), written, nil
 }
 
 // hasPassed reports whether the log can have got to where it is from that position.

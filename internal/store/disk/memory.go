@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 )
 
 // Memory is an [FS] for tests and the simulator. It does the worst that the
@@ -294,7 +293,7 @@ func (m *Memory) List() ([]string, error) {
 
 // Identity implements [FS]. A Memory is only ever copied whole, by [Memory.Clone], so one identity does for all files.
 func (m *Memory) Identity(string) (Identity, error) {
-	return Identity{Word: "0", Born: time.Unix(0, 0)}, nil
+	return Identity{Word: "0"}, nil
 }
 
 // Lock implements [FS].

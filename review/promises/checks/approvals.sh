@@ -54,7 +54,7 @@ summed-approvals-of-a-key() {
 	orders_stand D34 "with the new key" r0
 }
 
-# upgrade-with-approvals switches from version 6 with a roster proposed, which the guide advises against.
+# upgrade-with-approvals upgrades from the last release with a roster proposed.
 upgrade-with-approvals() {
 	local new=$halden node
 	halden=${new%/*}/old
@@ -62,7 +62,7 @@ upgrade-with-approvals() {
 	network && propose r0 && confirm r0 w7 w8 w9 && halden=$new
 	for node in w{0..9}; do crash "$node" && start "$node" && must 30 is 200 ask "$node" /readyz; done
 	confirm r1 w0 && anew crash
-	expect "D18 D400" "the replicas import the approvals" all_name w0 w7 w8 w9
+	expect "D18 D400" "the replicas keep the approvals" all_name w0 w7 w8 w9
 	confirm r2 w0 w1 && anew wipe
 	expect "D18 D400" "and those outlast their disks" all_name w0 w1 w7 w8 w9
 	confirm r0 w2 w3

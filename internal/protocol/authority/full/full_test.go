@@ -369,18 +369,6 @@ func TestALeaderThatRenewsItsBallotKeepsWhatItHasClosed(t *testing.T) {
 	}
 }
 
-// A leader of version 6 has given its deposit to the witnesses, and the replicas are upgraded with empty disks.
-func TestADepositOfVersion6ComesBack(t *testing.T) {
-	p := newPair()
-	served := network.CertifyBy(p.publish().Checkpoint, 1, 0, 9).Bytes()
-	for i := range 6 {
-		p.replicas[leader].env.Net.Send(&wire.OldDeposit{Grade: wire.Grade{Number: 1, Signers: 9}, Certificate: served}, core.Witness(network.Roster, i))
-	}
-	if p.Run(15 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), served) {
-		t.Error("it has not")
-	}
-}
-
 func TestOnlyTheStampThatWasPublishedIsClosed(t *testing.T) {
 	for _, signers := range []int{7, 10} {
 		p := newPair()
