@@ -117,6 +117,29 @@ func (n *byHand) awaitFiles(name, pattern string, some bool) {
 	})
 }
 
+// pruneAnn runs a quick log until ann has deleted her oldest statements.
+func (n *byHand) pruneAnn(replicas, witnesses []string) {
+	n.stop(append(replicas, "ann")...)
+	settings := map[string]string{}
+	for _, name := range replicas {
+		settings[name] = adapt(n.t, n.hosts[name].config())
+		write(n.t, n.hosts[name].config(), "interval = \"10ms\"\n"+settings[name])
+		n.start(name)
+	}
+	write(n.t, n.hosts["ann"].config(), adapt(n.t, n.hosts["ann"].config())+"[keep]\ngb = 0.0001\narchive = \"http://127.0.0.1:1\"\n")
+	n.start("ann")
+	for n.awaitSigning("ann"); n.head() < 600; {
+		n.awaitSigning("ann")
+	}
+	n.awaitFiles("ann", "data/ledger.history.0", false)
+	n.stop(replicas...)
+	for _, name := range replicas {
+		write(n.t, n.hosts[name].config(), settings[name])
+		n.start(name)
+	}
+	n.awaitSigning(witnesses...)
+}
+
 func TestTheFoldersOfAnEarlierCommitOpenWithNothingLost(t *testing.T) {
 	t.Parallel()
 	for commit := range earlierBuilds {
@@ -149,26 +172,10 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 	n.handOver(witnesses[:3], "--threshold", "3")
 	receipt := submit("kept.token", "published", "--wait", "add kept. TXT published")
 
-	t.Log("ann prunes, which takes a quick log")
-	n.stop(append(replicas, "ann")...)
-	settings := map[string]string{}
-	for _, name := range replicas {
-		settings[name] = adapt(t, n.hosts[name].config())
-		write(t, n.hosts[name].config(), "interval = \"10ms\"\n"+settings[name])
-		n.start(name)
+	if earlierCommit != lastRelease { // which keeps ten minutes, whatever the limit
+		t.Log("ann prunes")
+		n.pruneAnn(replicas, witnesses)
 	}
-	write(t, n.hosts["ann"].config(), adapt(t, n.hosts["ann"].config())+"[keep]\ngb = 0.0001\narchive = \"http://127.0.0.1:1\"\n")
-	n.start("ann")
-	for n.awaitSigning("ann"); n.head() < 600; {
-		n.awaitSigning("ann")
-	}
-	n.awaitFiles("ann", "data/ledger.history.0", false)
-	n.stop(replicas...)
-	for _, name := range replicas {
-		write(t, n.hosts[name].config(), settings[name])
-		n.start(name)
-	}
-	n.awaitSigning(witnesses...)
 
 	t.Log("a roster is proposed, and clients remember where they are")
 	proposed := n.propose("--threshold", "3")
