@@ -16,5 +16,5 @@ func (p peek) Open(name string) (disk.File, error) {
 type peekedFile struct{ disk.File }
 
 func (peekedFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
-func (peekedFile) WriteSectors([]byte, int64) error { return nil }
+func (peekedFile) WriteSectors([]byte, int64) error          { return nil }
 func (peekedFile) Sync() error                               { return nil }
