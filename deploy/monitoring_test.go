@@ -115,7 +115,7 @@ func TestAnOutageCanBeSeen(t *testing.T) {
 	})
 	onEveryReplica("/", "<title>Halden</title>")
 	onEveryReplica("/page/live", `"leading":true`)
-	onEveryReplica("/metrics", "halden_authority_margin 1\n")
+	awaitText(t, "halden_authority_margin 1\n", func() string { return strings.Join(n.scrape(), "") })
 
 	// Three of the four must sign.
 	witnesses := n.nodes[len(n.nodes)-4:]
@@ -127,6 +127,11 @@ func TestAnOutageCanBeSeen(t *testing.T) {
 	}
 	onEveryReplica("/page/live", `"states":"ssaa"`)
 	awaitText(t, "halden_authority_margin -1\n", func() string { return strings.Join(n.scrape(), "") })
+	for _, page := range n.scrape() {
+		if strings.Contains(page, "halden_authority_leading 0\n") && strings.Contains(page, "halden_authority_margin") {
+			t.Error("a standby gives a margin, which can be a minute old")
+		}
+	}
 	awaitText(t, "has waited", status(n.nodes[0].URL))
 	awaitText(t, "halden_witness_pending_alarm 1", func() string { return fetch(witnesses[0].URL + "/metrics") })
 	awaitText(t, "has had no certificate", status(witnesses[0].URL))

@@ -94,9 +94,10 @@ groups:
   - name: halden-authority
     rules:
       # A replica that is down has no series, and counts as one that does not lead.
+      # The replicas may differ in any label, so give each authority a job of its own.
       - alert: HaldenNoLeader
         expr: >
-          max without (instance) (
+          max by (job) (
             halden_authority_leading or (0 * last_over_time(halden_authority_leading[7d]) and on (job, instance) up == 0)
           ) == 0
         for: 30s
@@ -120,6 +121,12 @@ groups:
         annotations:
           summary: A statement took over three seconds.
           action: Look at the margin, at replaced relays and at changes of leader.
+      - alert: HaldenChangesOverdue
+        expr: avg_over_time(clamp_max(halden_authority_overdue_changes, 1)[5m:]) > 0.5 and halden_authority_leading == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Changes have waited over three seconds for most of five minutes, though ticks may be on time.
+          action: They come faster than they reach the witnesses, or wait behind large ones. See halden status, and check the leader's link.
       # 100 at a threshold of 1,400.
       - alert: HaldenThinMargin
         expr: halden_authority_margin < halden_authority_threshold / 14 and halden_authority_leading == 1

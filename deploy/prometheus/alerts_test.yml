@@ -75,6 +75,7 @@ tests:
       - {series: 'halden_authority_pending_seconds{instance="ill"}', values: 0x79 12}
       - {series: 'halden_authority_wait_seconds_count{instance="ill"}', values: 0+15x80}
       - {series: 'halden_authority_wait_seconds_bucket{instance="ill", le="3"}', values: 0+15x78 1184 1199}
+      - {series: 'halden_authority_overdue_changes{instance="ill"}', values: 0x60 5+100x19}
       - {series: 'halden_authority_replicas{instance="ill"}', values: 3x80}
       - {series: 'halden_authority_replicas_in_touch{instance="ill"}', values: 2x80}
       - {series: 'halden_authority_zone_broken{instance="ill"}', values: 1x80}
@@ -97,6 +98,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="HaldenStalled", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenLateStatements", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenChangesOverdue", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenThinMargin", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenReplicaMissing", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenReplicaUnfit", instance="ill"}', value: 1}
@@ -117,6 +119,7 @@ tests:
       - {series: 'halden_authority_wait_seconds_count{instance="well"}', values: 0+15x80}
       - {series: 'halden_authority_wait_seconds_bucket{instance="well", le="3"}', values: 0+15x80}
       - {series: 'halden_authority_wait_seconds_bucket{instance="well", le="0.3"}', values: 0+5x80}
+      - {series: 'halden_authority_overdue_changes{instance="well"}', values: 0x76 9000x3}
       - {series: 'halden_authority_replicas{instance="well"}', values: 3x80}
       - {series: 'halden_authority_replicas_in_touch{instance="well"}', values: 3x80}
       - {series: 'halden_authority_zone_broken{instance="well"}', values: 0x80}
@@ -128,6 +131,18 @@ tests:
       - {expr: *firing, eval_time: 20m, exp_samples: []}
       - expr: *firing
         eval_time: 22m
+        exp_samples:
+          - {labels: '{alertname="HaldenNoLeader"}', value: 1}
+
+  - name: each replica has a label of its own; one leads, and then none
+    interval: 15s
+    input_series:
+      - {series: 'halden_authority_leading{job="halden", instance="a", site="oslo"}', values: 1x20 0x20}
+      - {series: 'halden_authority_leading{job="halden", instance="b", site="bern"}', values: 0x41}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - expr: *firing
+        eval_time: 8m
         exp_samples:
           - {labels: '{alertname="HaldenNoLeader"}', value: 1}
 

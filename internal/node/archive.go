@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +25,7 @@ func RunArchive(ctx context.Context, c archive.Config, address string) (err erro
 	c.Log.Info("listening for readers", "address", listener.Addr())
 	group, running := errgroup.WithContext(ctx)
 	server := newServer(running, a.Handler(), c.Log)
-	server.ConnState = newReaderLimiter(archive.Limits.Requests, math.MaxInt32, nil).note // only connections are limited
+	server.ConnState = newGuestLimiter(archive.Limits).note
 	group.Go(func() error {
 		a.Run(running)
 		return server.Close()

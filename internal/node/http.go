@@ -98,15 +98,22 @@ func (n *node) newMux(serving func() bool, status func() metrics.Source) *http.S
 
 // A meteredListener shares a budget of work among all its connections, so that
 // readers can never take the processor away from signing. It meters sockets, not
-// requests, and so also counts those that never reach a handler. An accept, a
-// read, a write, and each 8 KiB that they carry cost one unit.
+// requests, and so also counts those that never reach a handler. A read, a write,
+// and each 8 KiB that they carry cost one unit.
 type meteredListener struct {
 	net.Listener
 	budget *rate.Limiter
+	// accepts is apart, or each new connection, a health check's too, would wait for a turn of all that are open.
+	accepts *rate.Limiter
 }
 
 func meter(l net.Listener, unitsPerSecond int) net.Listener {
-	return &meteredListener{l, rate.NewLimiter(rate.Limit(unitsPerSecond), unitsPerSecond/8)}
+	eighth := unitsPerSecond / 8
+	return &meteredListener{
+		Listener: l,
+		budget:   rate.NewLimiter(rate.Limit(unitsPerSecond), eighth),
+		accepts:  rate.NewLimiter(rate.Limit(eighth), eighth),
+	}
 }
 
 func (l *meteredListener) pay(bytes int) {
@@ -120,7 +127,7 @@ func (l *meteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.pay(0)
+	time.Sleep(l.accepts.Reserve().Delay())
 	return meteredConn{c, l}, nil
 }
 

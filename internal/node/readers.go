@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"halden.example/halden/internal/net/readapi"
 )
 
 // A readerLimiter keeps a replica's readers out of the way of its ticks and its submitters,
@@ -45,6 +48,11 @@ func newReaderLimiter(most, requestsPerSecond int, isSubmitter func(*http.Reques
 		readers: newConnections(), tokens: map[string]int{}, holders: map[net.Conn]string{},
 		turns: rate.NewLimiter(rate.Limit(requestsPerSecond), 1+requestsPerSecond/20),
 	}
+}
+
+// newGuestLimiter is for a node that has no submitters. It limits only the connections.
+func newGuestLimiter(limits readapi.Limits) *readerLimiter {
+	return newReaderLimiter(limits.Connections(), math.MaxInt32, func(*http.Request) bool { return false })
 }
 
 type connKey struct{}

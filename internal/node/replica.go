@@ -134,7 +134,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)
 	writeapi.Register(mux, writes)
-	n.readers = newReaderLimiter(readapi.ReplicaLimits.Requests, readerRequests, writes.Authorized)
+	n.readers = newReaderLimiter(readapi.ReplicaLimits.Connections(), readerRequests, writes.Authorized)
 	err = n.run(ctx, mux, listeners...)
 	return errors.Join(err, unbegun(), r.Ledger().Close())
 }

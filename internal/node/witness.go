@@ -5,8 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 
-	"golang.org/x/net/netutil"
-
 	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
@@ -121,6 +119,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 		Want:    func(number uint64) { n.driver.post(func() { w.Want(number) }) },
 		Durable: true, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
 	})
-	err = n.run(ctx, mux, meter(netutil.LimitListener(n.listener, readapi.WitnessLimits.Requests), 8000))
+	n.readers = newGuestLimiter(readapi.WitnessLimits)
+	err = n.run(ctx, mux, meter(n.listener, 8000))
 	return errors.Join(err, w.Close())
 }

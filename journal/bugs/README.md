@@ -864,3 +864,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | **open** |
 | [F2920](F2920-a-standby-with-a-feed-and-no-plan.md) | a standby that has a change and no plan drops it | **open** |
 | [F2921](F2921-old-disks-hand-down-an-outbid-ballot.md) | replicas with old disks hand down a ballot that is outbid | **open** |
+| [F3008](F3008-the-status-said-what-it-did-not-know.md) | a standby showed a margin while the log stood still | fixed |
+| [F3012](F3008-the-status-said-what-it-did-not-know.md) | a label on each replica made the alert for no leader fire | fixed |
+| [F3019](F3019-readers-shut-out-health-checks.md) | 300 followers shut out a witness's health checks | fixed |

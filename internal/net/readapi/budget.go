@@ -13,11 +13,17 @@ import (
 // Limits keep readers from taking the time and the memory that signing needs.
 type Limits struct {
 	// Requests bounds those in progress, most of which are followers that wait.
-	// The server should accept no more connections than that.
+	// One more gets 503.
 	Requests int
 	// Cores is the processor time that readers may have, by an estimate.
 	Cores float64
 }
+
+// spareConnections are for the readers who are being told that there are too many, and for health checks.
+const spareConnections = 768
+
+// Connections returns how many the server should keep open.
+func (l Limits) Connections() int { return l.Requests + spareConnections }
 
 // A witness's readers are guests. A replica is there to be read.
 var (

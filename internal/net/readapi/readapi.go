@@ -250,6 +250,9 @@ func (a *api) handle(e endpoint) http.HandlerFunc {
 		}
 		header := w.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
+		if err == errBusy {
+			header.Set("Connection", "close") // the spare connections must stay free
+		}
 		if errors.Is(err, ledger.ErrPruned) && a.Archive != "" {
 			// It is not for keeping, since the operator may name another archive.
 			header.Set("Cache-Control", never)

@@ -79,9 +79,12 @@ func (m Sheet) Replica(s authority.Status) {
 	gauge(m, "authority_pending_seconds", "How long the oldest of them has waited.", seconds(s.StalledMS))
 	gauge(m, "authority_backlog_changes", "Changes taken and in no statement yet.", s.Backlog)
 	gauge(m, "authority_backlog_bytes", "The size of those changes.", s.BacklogBytes)
+	gauge(m, "authority_overdue_changes", "Those of them that have waited over three seconds, less one batch.", s.Overdue)
 
 	gauge(m, "authority_threshold", "Witnesses that must sign.", s.Threshold)
-	gauge(m, "authority_margin", "Witnesses able to sign, less the threshold. A standby's figure can lag by most of a minute.", s.Witnesses.Able-s.Threshold)
+	if s.Leading {
+		gauge(m, "authority_margin", "Witnesses able to sign, less the threshold. Only the leader knows it.", s.Witnesses.Able-s.Threshold)
+	}
 	labelled(m, prometheus.GaugeValue, "authority_witnesses", "Witnesses by their part in the last round, on the leader.", "state", s.Witnesses.States)
 
 	gauge(m, "authority_full_head", "Number of the newest full certificate.", s.Full.Number)

@@ -181,12 +181,14 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 		s.line("wait", "median %.0f ms, worst %.0f ms of the last %d", waits[len(waits)/2], waits[len(waits)-1], len(waits))
 	}
 	margin := r.Witnesses.Able - r.Threshold
-	s.line("margin", "%+d: %d witnesses can sign, and it takes %d", margin, r.Witnesses.Able, r.Threshold)
-	if states := r.Witnesses.States; r.Leading {
+	if r.Leading {
+		states := r.Witnesses.States
+		s.line("margin", "%+d: %d witnesses can sign, and it takes %d", margin, r.Witnesses.Able, r.Threshold)
 		s.line("witnesses", "%d signed, %d answered after the threshold, %d absent, %d caught lying",
 			states[tree.Signed], states[tree.Late], states[tree.Absent], states[tree.Lying])
 		s.line("tree", "%d relays replaced in %d rounds", r.Tree.RelaysRelieved, r.Tree.Rounds)
 	} else {
+		s.line("margin", "known only to a leader. Within the last minute, %d witnesses said that they can sign, and it takes %d", r.Witnesses.Able, r.Threshold)
 		s.line("leader", "%s", cmp.Or(strings.TrimPrefix(string(r.Leader), "@"), "none"))
 	}
 	if p := r.Primary; p != nil {
@@ -201,6 +203,7 @@ func (s *Summary) replica(r node.ReplicaStatus) {
 	s.troubleIf(r.Leader == "", "There is no leader: it takes one replica that a threshold of witnesses answer.")
 	s.troubleIf(!r.Serving, "It serves no readers, for it has not caught up or is no member. If all replicas say so, the log has stopped: see their logs.")
 	s.troubleIf(r.StalledMS > 3000, "Statement %d has waited %d s.", r.Head+1, r.StalledMS/1000)
+	s.troubleIf(r.Overdue > 0, "Changes are falling behind: %d of the %d that wait have done so for over 3 s. They come faster than they reach the witnesses, or wait behind a large one.", r.Overdue, r.Backlog)
 	expiry := zone.ExpiryWarning(r.SignaturesExpire, time.Now())
 	s.troubleIf(expiry != "", "In the published zone, %s.", expiry)
 	s.troubleIf(r.ZoneFault != "", "The published zone does not verify: %s. Send the signer's whole zone.", r.ZoneFault)

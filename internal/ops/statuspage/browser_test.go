@@ -183,6 +183,7 @@ func TestInABrowser(t *testing.T) {
 	t.Log("the leader goes, then the standby, and the banner stays")
 	p.change(func() { p.cut = true })
 	b.sees("#health", "No leader")
+	b.sees("#margin", "–")
 	b.await(`document.querySelectorAll(".cells .unknown").length`, "20")
 	down.Store(true)
 	b.sees("#health", "No answer")

@@ -30,6 +30,7 @@ type Status struct {
 	StalledMS    int64          `json:"stalled_ms"`
 	Backlog      int            `json:"backlog"` // changes taken and in no statement yet
 	BacklogBytes int            `json:"backlog_bytes"`
+	Overdue      int            `json:"overdue,omitempty"`  // of the backlog: see [Replica.overdue]
 	Unjudged     int            `json:"unjudged,omitempty"` // on the leader, changes that wait for the gate's verdict
 	Batch        *BatchProgress `json:"batch,omitempty"`    // on the leader, while one is on its way
 	// ClockOffsetMS is how far this clock was ahead of the witnesses', when last in question.
@@ -155,6 +156,26 @@ func (r *Replica) orderOverdue() bool {
 	return r.leading != nil && r.leading.book.waited(r.now) > EscrowTimeout
 }
 
+// overdue counts the changes that were queued over 3 s ago, and are in no statement yet. A batch takes
+// longer than that by nature, so one of them does not count.
+func (r *Replica) overdue() int {
+	queued := r.lately[0].taken
+	if queued.Ballot != r.backlog.Feed {
+		return 0
+	}
+	small, batches := 0, 0
+	for _, c := range r.backlog.Waiting() {
+		switch {
+		case c.Seq > queued.Serial:
+		case c.IsBatch():
+			batches++
+		default:
+			small++
+		}
+	}
+	return small + max(0, batches-1)
+}
+
 // Status returns the replica's state.
 func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
@@ -167,7 +188,7 @@ func (r *Replica) Status() Status {
 		Problem: r.problem(), Inquiring: r.leading == nil && r.claim != nil && !r.claim.IsHandDown(),
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
-		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Unjudged: unjudged, Batch: r.batchProgress(),
+		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Overdue: r.overdue(), Unjudged: unjudged, Batch: r.batchProgress(),
 		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(), ZoneFault: r.dnssec.watch.Fault(),
 		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(), Handover: r.obstacles(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),

@@ -59,6 +59,8 @@ function showHealth({status, evidence, primary}) {
     say("bad", "Zone broken", `The published zone does not verify: ${status.zone_fault}.`);
   } else if (primary?.problem) {
     say("bad", "Behind the primary", `The hidden primary is not followed as it should be: ${primary.problem}.`);
+  } else if (status.overdue) {
+    say("warn", "Falling behind", `${count(status.overdue)} changes have waited for over 3 s.`);
   } else if (missing >= 0) {
     say("warn", "Publishing", "There is no margin: the log stops if one more witness does.");
   } else {

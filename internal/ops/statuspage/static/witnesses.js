@@ -38,11 +38,11 @@ export function showWitnesses({status, states: letters}, roster) {
   showMargin(status, totals);
 }
 
-function showMargin({witnesses: {able}, threshold}, totals) {
+function showMargin({witnesses: {able}, threshold, leading}, totals) {
   const margin = able - threshold, most = cells.length - threshold;
-  $("margin").textContent = (margin < 0 ? "−" : "+") + count(Math.abs(margin));
+  $("margin").textContent = !leading ? "–" : (margin < 0 ? "−" : "+") + count(Math.abs(margin));
   $("margin").className = "figure " + (margin < 0 ? "bad" : margin * 4 < most ? "warn" : "");
-  $("margin-note").textContent = `${count(able)} of ${count(cells.length)} able to sign · a statement takes ${count(threshold)}`;
+  $("margin-note").textContent = `${count(able)} of ${count(cells.length)} ${leading ? "able to sign" : "heard within a minute"} · a statement takes ${count(threshold)}`;
   $("gauge").replaceChildren(...["s", "l"].map(letter => {
     const part = el("i", {className: states[letter].className});
     part.style.width = `${100 * totals[letter] / cells.length}%`;
