@@ -1,0 +1,102 @@
+# Seats
+
+**The rules are modelled, and are not in the product yet.**
+
+## The problem
+
+A witness that has lost its disk must not sign a number that its key may have signed before. Today it waits for a certificate that is stamped 15 s after its start, and for 16 statements more: some 33 in all.
+It then gives [a notice](notices-of-incarnation.md) to a threshold of its peers, one by one. So does a copy that its mirror has mended.
+
+- 300 such witnesses of 2,000 make 420,000 exchanges, which starve a crowded machine ([F2901](bugs/F2901-notices-starve-a-crowded-machine.md)).
+- Disks that are lost in turn stop the log once 601 sit out together ([F130](bugs/F130-restored-disks-stop-the-log.md)). At 33 statements that takes 18 disks a second, and at 10 it takes 60.
+- Notices rest on peers, who may lie or forget ([F2622](bugs/F2622-earlier-releases-leave-no-notice.md), [F2627](bugs/F2627-an-old-keeper-answers-before-its-sample.md)).
+
+## The first design, and what broke it
+
+> Every signing record has a name. A record signs number N only if certified statement N − 8 gives that name the witness's seat.
+
+That is Lamport's reconfiguration with a lag. The log was to hold a table of seats, with its differences and its new root in each statement that changed it. Witnesses would check each request before they signed,
+and every answer would name its record. An import, or a mended copy, would sign on under its old name while it asked for a new one. Notices, the clocks and the sit-out were to go, and all three bugs to end.
+
+The rule itself holds. [The model](../model/seats) breaks the rest in three places. Each name is a case that `model/check NAME` tells step by step.
+
+| the design said | what happens | case |
+| --- | --- | --- |
+| A mended copy or an import signs on under its name | Two folders then have one name, and the authority need never enter the request for a new one. The copy signs, the machine boots, the first folder is put back, and signs a rival. **Today's notices stop that, so the design was weaker than today.** To make such a record wait for a seat stops a log that needs it | `a-mended-copy-signs-at-once`, `an-import-signs-at-once`, `a-mended-copy-waits-for-a-seat`, `an-import-waits-for-a-seat` |
+| Only a statement that changes seats has the root | A witness that jumps cannot tell the newest root from an earlier one. It is exact only with a root in every statement | `a-jump-that-no-peer-corrects`, `root-in-every-statement` |
+| The sit-out by the clock goes | A leader of cb358474 enters no request, so a witness would never sign again under it. While that sit-out exists, a dishonest leader can choose it | `only-a-seat-ends-a-sit-out`, `a-sit-out-by-the-clock-that-no-peer-shows` |
+
+So **no table ends F2622.** Two imports of one export differ only in their random numbers. Something must choose between them before either signs: the log, which may be waiting for that very witness,
+or the peers, who may lie. `a-second-import-that-no-peer-shows` breaks with a root in every statement too.
+
+## The rules that hold
+
+A record's name is its incarnation, and its request is its notice. The log carries that to a threshold in one statement, and proves by its number how far the key can have signed.
+[`rules.go`](../model/seats/rules.go) has the rules under these numbers.
+
+1. A record that is empty, damaged or a copy sits out, and takes a new name. So does one that is restarted while it sits out.
+2. It asks for the seat once its sample has answered, and it has seen the log go on. So a mistaken start cannot unseat a folder that the log needs.
+3. If certified statement K has its request, it signs once its head is K + 7. No other record can have signed K + 8 without passing K.
+4. A record sits out once a statement or a peer shows it another's request, unless that is an earlier one, or its key has not signed it. So nobody need check a request before signing, and neither a forgery nor a replay can unseat anyone.
+5. Whoever signs a statement keeps its requests, and shows each to any folder of that key that starts.
+6. An import, or a mended copy, is an **heir**. It has every vote and needs no wait, but takes a new name. It signs once a threshold keep that: by a certified statement and a second answer of its sample, or else by its own notices.
+   A mirror mends no copy of a later record than its own.
+7. No record promises or keeps anything for the authority until a threshold keep its name.
+8. The statement after a handover has no request. A handover counts only on witnesses that could sign.
+9. While no leader enters a request, today's sit-out ends by the clock. No file changes its format, so a witness can be rolled back at any time.
+
+The model found three of these. Each was missing from the first draft of the rules.
+
+| what was missing | the story | case |
+| --- | --- | --- |
+| the second answer, in rule 6 | Two imports take names of one rank. The second jumps over the first's request, reads its own, and signs. The first returns, reads its own, and signs | `an-heir-does-not-ask-again` |
+| the mirror's name, in rule 6 | The first folder starts after a boot, and leaves a mirror. That vouches for a backup of the second. Today a mirror that has been idle for 15 s is doubted, which is less than a sit-out and more than a seat takes | `an-earlier-mirror-vouches` |
+| rule 7 | A new record keeps a draft. The first folder returns, no peer has a notice yet, and it answers a claim without that draft. An honest authority stamps twice. **Today's keeper has no such rule** | `keeps-before-it-is-seated`, `an-heir-keeps-at-once` |
+
+## What they cannot do
+
+All of these are so today as well. Each takes a second folder of the key, or a snapshot, and has a case that must fail.
+
+| a key can sign twice, or a keeper forget, if | case |
+| --- | --- |
+| a snapshot is restored and nothing shows it ([F36](bugs/F36-an-old-disk-signs-twice.md)) | `a-silent-snapshot` |
+| no sampled peer shows an heir's name | `a-second-import-that-no-peer-shows`, `a-mended-copy-that-no-peer-shows` |
+| none shows a new record's, and the first folder jumps over the request, or the sit-out ended by the clock, or the folder answers a claim | `a-jump-that-no-peer-corrects`, `a-sit-out-by-the-clock-that-no-peer-shows`, `a-displaced-keeper-that-no-peer-corrects` |
+| a second folder is stopped before a threshold know it, the first runs, and the second returns | `a-folder-that-stopped-before-it-was-known`, `a-sit-out-that-stopped-before-it-was-known` |
+
+## What was weighed
+
+| option | gains | costs | |
+| --- | --- | --- | --- |
+| **requests in statements, and no table** | 10 statements in place of 33, and no exchanges. A folder that reads every statement needs no peer's word | It deletes nothing until the clock's sit-out can go | **chosen** |
+| a table, with its root in every statement | The third line above, for signing, once the clock's sit-out has gone. The model holds | No statement is ever empty again, and today's `halden follow` counts changes in each. Every node must keep and fetch the table, and no log goes on without it. A leader could not be rolled back | not before the clock's sit-out has gone |
+| answers that name their record | The third line above, for the keeper. The model holds, with the present seat alone: the recall makes a lag needless | It needs the table at the leader, and a field in five messages | with the table |
+| notices to a fixed circle of peers | 64 exchanges in place of 1,400 | The authority hands out the addresses, and can keep a witness from its circle | only reasoned |
+
+## The model
+
+It follows one key through up to four folders, a backup, an export and the mirror. The authority enters any request at any time or never, and forges and replays them. In every state it checks that no two folders sign at one number,
+that two honest leaders stamp one statement, that a log which needs the witness can go on unless its disk has failed, and that the witness signs again after a window and one statement more.
+[Its page](../model/README.md#seats) says what it leaves out.
+
+CI searches 16 worlds of up to 390,000 states, 24 mutants and 8 limits, in 11 s of one core. These were searched once, by `go test ./model/seats -run Hold -vast`, and all hold:
+
+| world | window | statements | states | seconds |
+| --- | --: | --: | --: | --: |
+| `window-of-four` | 4 | 6 | 352,437 | 1 |
+| `two-lost-disks` | 2 | 4 | 1,654,633 | 5 |
+| `long-theft` | 3 | 5 | 2,985,674 | 10 |
+| `three-together` | 2 | 4 | 606,375 | 2 |
+| `two-mendings` | 2 | 2 | 2,393,164 | 7 |
+| `mirror-and-seat` | 2 | 3 | 17,209,141 | 54 |
+| `export-and-lost-disk` | 2 | 3 | 137,661 | 0 |
+| `handover-and-exports` | 2 | 4 | 75,419 | 0 |
+| `restore-and-rollback` | 2 | 3 | 1,733,164 | 4 |
+| `keeper-and-seat` | 1 | 2 | 1,113,052 | 4 |
+| `keeper-and-restore` | 1 | 2 | 1,078,508 | 4 |
+| `keeper-and-mended-seat` | 1 | 1 | 2,147,138 | 8 |
+| `window-of-eight` | 8 | 10 | 1,040,114 | 2 |
+| `back-and-forth-at-length` | 2 | 4 | 647,094 | 2 |
+| `keeper-and-exports` | 1 | 1 | 228,264 | 1 |
+
+`export-and-lost-disk` first had the clock's sit-out too. It then broke as the last limit above does, with an export in place of a stop.
