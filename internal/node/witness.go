@@ -115,7 +115,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 		return page(s), nil
 	})))
 	readapi.Register(mux, readapi.Config{
-		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
+		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Interval: w.Interval, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want:    func(number uint64) { n.driver.post(func() { w.Want(number) }) },
 		Durable: true, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
 	})

@@ -6,12 +6,11 @@
 
 **Cause.** The fix of [F2201](F2201-a-cut-off-witness-says-keep-waiting.md) took 2.5 s without a statement for being cut off.
 
-**Fix.** A witness says 503 there only once the statement is 3 s overdue, by the median of the last three gaps between stamps.
+**A first fix** had the witness say 503 only once the statement was 3 s overdue, by the median of the last three gaps between stamps. At an interval over 9 s it still said 503 until it held three certificates in a row.
+A single gap may be an outage, so no guess could do better.
 
-It looks back over up to eight statements for those, past the short gaps that follow an outage.
+**Fix.** Each replica names its interval in the answer to a witness's hello, and the guess is deleted. A witness asks for that answer at its start, and whenever the log has been silent for 2.5 s.
 
-**Cost.** A gap that it cannot find counts as 6 s. So a witness that is cut off just then may say 204 for 9 s.
+**Cost.** Up to ten bytes in that answer. A replica of cb358474 names none, so until one is upgraded a witness takes the interval for a second.
 
-**Still open.** At an interval over 9 s, a healthy witness may say 503 until it holds three statements' certificates in a row. Nothing tells it the interval, and a single gap may be an outage: to trust that would keep followers at a witness that is cut off.
-
-**Tests.** `TestAWitnessKeepsFollowersUntilAStatementIsOverdue` and `TestAWitnessKnowsALongIntervalAfterAnOutage`, which failed before. `TestBugAWitnessDoesNotKnowALongIntervalAtFirst` is expected to fail.
+**Tests.** `TestAWitnessKeepsFollowersUntilAStatementIsOverdue`, `TestAWitnessIsToldTheInterval`, and with real processes `TestAWitnessKeepsFollowersAtALongInterval`.

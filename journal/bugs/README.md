@@ -714,7 +714,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | **open** |
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
 | [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | fixed |
-| [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | **open** |
+| [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
 | [F2368](F2368-a-follower-asked-for-the-head-twice.md) | a follower asked a slow server for its head twice | fixed |
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
 | [F2381](F2381-old-evidence-is-called-false.md) | evidence from before the pinned roster was called false | fixed |

@@ -1,7 +1,6 @@
 package readapi
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -40,27 +39,13 @@ func (a *api) headIsTooOldFor(r *request) bool {
 	return err == nil && a.Sure != nil && a.Wall != nil && a.Wall().Sub(a.datedHead().stamped) > time.Duration(seconds)*time.Second
 }
 
-// nextIsOverdue reports whether the statement after the head should have come. A witness is not told the interval, so
-// it takes the median of the last three gaps, which one outage does not move. That is a guess, and no ground for a denial.
+// longestRound is the time from a tick within which its statement is published.
+const longestRound = 3 * time.Second
+
+// nextIsOverdue reports whether the statement after the head should have come. That is no ground for a denial.
 func (a *api) nextIsOverdue() bool {
-	const (
-		round    = 3 * time.Second
-		burst    = time.Second / 2 // a leader that makes up for ticks leaves shorter gaps, which say nothing
-		unknown  = 6 * time.Second // a gap that is not found, so that the head is given up before it lags for a client
-		lookBack = 8               // statements
-	)
-	head, gaps := a.datedHead(), []time.Duration{unknown, unknown, unknown}
-	for number, later, i := head.number, head.stamped, 0; i < len(gaps) && number > 1 && head.number-number < lookBack; number-- {
-		certificate, _ := a.Ledger.CertificateAt(number - 1) // it may lack one
-		earlier := a.stampOf(number-1, certificate)
-		if earlier.IsZero() {
-			break
-		}
-		if gap := later.Sub(earlier); gap >= burst {
-			gaps[i], i = gap, i+1
-		}
-		later = earlier
+	if a.Wall == nil || a.Interval == nil {
+		return true
 	}
-	slices.Sort(gaps)
-	return a.Wall == nil || a.Wall().Sub(head.stamped) >= gaps[1]+round
+	return a.Wall().Sub(a.datedHead().stamped)-longestRound >= a.Interval()
 }

@@ -1,6 +1,7 @@
 package readapi_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,24 +9,31 @@ import (
 	"halden.example/halden/internal/testkit/testlog"
 )
 
+// F2367. The gaps between its statements say nothing of the interval. Each request waits for 4 s.
 func TestAWitnessKeepsFollowersUntilAStatementIsOverdue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		log := someLog()
-		config := log.Config()
-		config.Full, config.Wall, config.Sure = nil, time.Now, func() bool { return false }
-		witness := testlog.Handler(config)
-		status(t, witness, "/entry/6", 204)                                                // the first five came in a burst
-		for _, gap := range []time.Duration{4 * time.Second, 8 * time.Second, time.Hour} { // the last is an outage
-			time.Sleep(gap)
-			log.Publish()
+	for interval, answers := range map[time.Duration][]int{
+		time.Second:      {503},
+		8 * time.Second:  {204, 204, 503},
+		15 * time.Second: {204, 204, 204, 204, 503},
+	} {
+		for _, gaps := range [][]time.Duration{nil, {interval}, {interval, interval, time.Hour, time.Millisecond, 2 * time.Second}} {
+			synctest.Test(t, func(t *testing.T) {
+				log := testlog.New(network)
+				log.Publish()
+				for _, gap := range gaps {
+					time.Sleep(gap)
+					log.Publish()
+				}
+				config := log.Config()
+				config.Full = nil
+				config.Wall = time.Now
+				config.Sure = func() bool { return false }
+				config.Interval = func() time.Duration { return interval }
+				witness := testlog.Handler(config)
+				for _, want := range answers {
+					status(t, witness, fmt.Sprint("/entry/", len(gaps)+2), want)
+				}
+			})
 		}
-		status(t, witness, "/entry/9", 204) // after 4 s
-		status(t, witness, "/entry/9", 204)
-		status(t, witness, "/entry/9", 503)
-		for range 3 {
-			time.Sleep(time.Second)
-			log.Publish()
-		}
-		status(t, witness, "/entry/12", 503)
-	})
+	}
 }

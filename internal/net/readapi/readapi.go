@@ -48,6 +48,8 @@ type Config struct {
 	Durable bool
 	// Wall, which may be nil, is the node's clock. It shows when those followers have waited enough.
 	Wall func() time.Time
+	// Interval, which may be nil, returns the time between statements. A witness without news keeps followers waiting that long, and 3 s more.
+	Interval func() time.Duration
 	// Untold, which may be nil, returns how long ago the leader last knew that nothing past the head was published.
 	// A number is denied only if that was after the request for it.
 	Untold func() time.Duration

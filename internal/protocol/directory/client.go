@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -31,15 +32,16 @@ type Client struct {
 	hindered bool               // see [Client.SetHindered]
 	keyless  bool               // see [Client.SetKeyless]
 
-	replicas []*replica  // never empty; those of the configuration first
-	gossip   []core.Peer // the peers that the witness gossips with
-	asked    time.Time   // when the last new proposal came
+	replicas []*replica    // never empty; those of the configuration first
+	gossip   []core.Peer   // the peers that the witness gossips with
+	asked    time.Time     // when the last new proposal came
+	interval time.Duration // see [Client.Interval]
 	book
 }
 
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
-	c := &Client{env: env, config: config, asked: env.Clock.Now()}
+	c := &Client{env: env, config: config, asked: env.Clock.Now(), interval: time.Second}
 	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
@@ -129,6 +131,9 @@ func (c *Client) RoundTrip() (least time.Duration) {
 	return least
 }
 
+// Interval returns the time between statements that a replica has last named, or until then the default of a second.
+func (c *Client) Interval() time.Duration { return c.interval }
+
 // Asked notes that a new proposal has come, and so that the leader knows of this witness. One that
 // is keyless cannot answer it, and has only its hellos to show that it lives.
 func (c *Client) Asked() {
@@ -162,6 +167,7 @@ func (c *Client) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Echo:
 		r.measured(m.RoundTrip)
 	case *wire.Welcome:
+		c.interval = cmp.Or(m.Interval, c.interval)
 		c.onWelcome(r)
 	case *wire.Rally:
 		c.onRally(core.Peer(m.Replica))

@@ -81,6 +81,22 @@ func TestRestartedReplicaHearsFromEveryoneAgain(t *testing.T) {
 	}
 }
 
+// F2367. A replica of the last release names no interval.
+func TestAWitnessIsToldTheInterval(t *testing.T) {
+	n := newNetwork(4, "somewhere")
+	if got := n.clients[0].Interval(); got != time.Second {
+		t.Errorf("untold, it takes the interval for %v", got)
+	}
+	for _, interval := range []time.Duration{15 * time.Second, 2 * time.Second} {
+		n.startServer(0)
+		n.servers[0].SetHead(0, interval)
+		n.Run(2 * longSilence)
+		if got := n.clients[0].Interval(); got != interval {
+			t.Errorf("it takes an interval of %v for %v", interval, got)
+		}
+	}
+}
+
 // The witnesses hear proposals all the while, so only the leader's call tells them.
 func TestRestartedStandbyRalliesTheWitnesses(t *testing.T) {
 	n := newNetwork(40, "somewhere")

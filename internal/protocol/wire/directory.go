@@ -10,7 +10,7 @@ import (
 
 func init() {
 	register(10, Datagram, new(Hello), Rule{From: Witnesses, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
-	register(11, Datagram, new(Welcome), Rule{From: Replicas, Size: 1, Work: Lookup})
+	register(11, Datagram, new(Welcome), Rule{From: Replicas, Size: 16, Work: Lookup})
 	register(12, Datagram, new(Rally), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
 	register(13, Datagram, new(Where), Rule{From: Witnesses, Size: OnePacket, Work: Lookup, Rate: Rate{Sure: 2, Each: 20, All: 2000}})
 	register(14, Datagram, new(Addresses), Rule{From: Anyone, Size: OnePacket, Work: Signature, Rate: Rate{Sure: 1, Each: 2, All: 100}})
@@ -98,9 +98,15 @@ func (m *Keyless) Code(c *Codec) {
 }
 
 // A Welcome answers a [Hello] that asks for it.
-type Welcome struct{}
+type Welcome struct {
+	Interval time.Duration // between statements, as the sender is configured; 0 if it does not say
+}
 
-func (*Welcome) Code(*Codec) {}
+func (m *Welcome) Code(c *Codec) {
+	if c.More(true) {
+		Number(c, &m.Interval)
+	}
+}
 
 // A Rally asks every witness to say hello to a replica that has lost touch with
 // them. That replica sends it to the leader, which tells the witnesses. One that

@@ -343,6 +343,7 @@ func (w *Witness) updateServing() {
 	if serving && !was {
 		w.noteNews() // it has just heard its peers
 	}
+	w.interval.Store(int64(w.directory.Interval()))
 	w.serving.Store(serving)
 	w.stranded.Store(!w.serving.Load() && w.sinceStart() > strandedAfter)
 }

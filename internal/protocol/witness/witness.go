@@ -183,6 +183,7 @@ type Witness struct {
 	stranded atomic.Bool   // see [Witness.Stranded]
 	highest  atomic.Uint64 // see [Witness.MayHaveSigned]; never falls
 
+	interval  atomic.Int64             // see [Witness.Interval]
 	sureUntil atomic.Pointer[deadline] // see [Witness.Sure]; nil before the first news
 }
 
@@ -420,6 +421,9 @@ func (w *Witness) Serving() bool { return w.serving.Load() }
 // Stranded reports whether the witness has run for 10 s and is not serving. One that has left the
 // roster stays so, since no node listens to it any more. It is safe for concurrent use.
 func (w *Witness) Stranded() bool { return w.stranded.Load() }
+
+// Interval returns the time between statements, as the replicas have told the witness. It is safe for concurrent use.
+func (w *Witness) Interval() time.Duration { return time.Duration(w.interval.Load()) }
 
 // Evidence returns what the witness holds against the authority. It is safe for
 // concurrent use.
