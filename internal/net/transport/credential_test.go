@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -311,18 +310,19 @@ func TestANewKeyFromAWrongClockIsSoonBelieved(t *testing.T) {
 func TestAStrangerDrawsFewSignatures(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		signer, saves := &absent{Signer: network.Authority.PrivateKey()}, 0
+		signer := &absent{Signer: network.Authority.PrivateKey()}
 		signer.back.Store(true)
 		r := &Transport{closed: make(chan struct{})}
 		defer close(r.closed)
 		r.credential.Store(&credential{endorsements: make([]endorsement, 1)})
-		go r.keepEndorsed(0, signer, func() { saves++ })
+		go r.keepEndorsed(0, signer)
 		for range 2500 {
 			r.refusals.Add(1)
 			time.Sleep(100 * time.Millisecond)
 		}
-		if synctest.Wait(); saves != 1 || signer.asked.Load() > 26 {
-			t.Errorf("%d signatures and %d saves in 250 s", signer.asked.Load(), saves)
+		synctest.Wait()
+		if asked := signer.asked.Load(); asked == 0 || asked > 26 {
+			t.Errorf("%d signatures in 250 s", asked)
 		}
 	})
 }
@@ -348,8 +348,8 @@ func TestAnUpgradeWaitsForTheSigner(t *testing.T) {
 	w.keyring.offer(old, time.Now())
 	r := startIn(t, dir, Config{Self: old.peer(), Listen: address, Authority: []crypto.Signer{signer}})
 	eventually(t, "it says what it waits for", func() bool { return r.hasLogged("cannot vouch") })
-	if !bytes.HasPrefix(r.readFile(keyFile), seed) {
-		t.Error("the earlier release could no longer start without the signer")
+	if holdsSeedOf(dir, old.key) {
+		t.Error("the earlier key is still in the folder")
 	}
 	signer.back.Store(true)
 	w.insist(t, r, datagram(1))
@@ -369,7 +369,6 @@ func (a *absent) Sign(r io.Reader, text []byte, o crypto.SignerOpts) ([]byte, er
 	return a.Signer.Sign(r, text, o)
 }
 
-// An earlier release would start with it after a rollback, and peers that know the newer key would refuse it for a day.
 func TestAKeyThatWasGivenUpIsNotLeftInTheFolder(t *testing.T) {
 	t.Parallel()
 	address, dir := freeAddress(), t.TempDir()

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"halden.example/halden/internal/protocol/wire"
@@ -19,7 +18,7 @@ import (
 // The transport's files spare a restarted node a round trip. They hold no secret. Whatever is in them
 // is verified, and can be made or fetched again, so they are not synced and a failure to write them is ignored.
 const (
-	keyFile         = "transport.key" // a replica's salt. Earlier releases kept the key itself there
+	keyFile         = "transport.key" // a replica's salt.
 	credentialsFile = "credentials"   // of other replicas
 
 	saltSize = 16
@@ -62,9 +61,9 @@ func (m *credentials) Code(c *wire.Codec) {
 // start, or a thief of both the folder and the old key could make one that the next has vouched for.
 func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 	salt := t.readFile(keyFile)
-	saved := len(salt) == saltSize
-	if !saved {
+	if len(salt) != saltSize {
 		salt = random(saltSize)
+		t.writeFile(keyFile, func() []byte { return salt })
 	}
 	seed := random(ed25519.SeedSize)
 	if len(signers) == 1 {
@@ -74,14 +73,8 @@ func (t *Transport) takeIdentity(signers []crypto.Signer) ed25519.PrivateKey {
 		}
 	}
 	t.credential.Store(&credential{string(t.self), publicOf(seed), make([]endorsement, len(signers))})
-	// An earlier release's key stays until peers may have learned of this one, so that a rollback needs no signer.
-	save := sync.OnceFunc(func() {
-		if !saved {
-			t.writeFile(keyFile, func() []byte { return salt })
-		}
-	})
 	for i, signer := range signers {
-		go t.keepEndorsed(i, signer, save) // each on its own, for one may hang
+		go t.keepEndorsed(i, signer) // each on its own, for one may hang
 	}
 	return ed25519.NewKeyFromSeed(seed)
 }
@@ -113,7 +106,7 @@ func publicOf(seed []byte) [ed25519.PublicKeySize]byte {
 // keepEndorsed looks every second, for the date may be set at any time, and no timer notices that.
 // It also renews when a peer has refused the credential: that may have been dated by a wrong clock, and peers
 // change keys only on a newer word. Anyone can claim a refusal, so that draws one signature in renewRefusedAfter.
-func (t *Transport) keepEndorsed(i int, signer crypto.Signer, save func()) {
+func (t *Transport) keepEndorsed(i int, signer crypto.Signer) {
 	var answered uint64 // of t.refusals
 	for {
 		now, e, refusals := time.Now(), t.credential.Load().endorsements[i], t.refusals.Load()
@@ -121,8 +114,8 @@ func (t *Transport) keepEndorsed(i int, signer crypto.Signer, save func()) {
 		if due || refusals != answered && !e.madeWithin(renewRefusedAfter, now) {
 			if err := t.endorse(i, signer, now); err != nil {
 				t.warn("the authority's key cannot vouch for this replica's transport key", "error", err, "time_left", max(e.left(now), 0).Round(time.Hour))
-			} else if answered = refusals; due {
-				save()
+			} else {
+				answered = refusals
 			}
 		}
 		select {

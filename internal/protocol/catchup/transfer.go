@@ -154,7 +154,7 @@ func (t *transfer) take(env core.Env, p *part, s *source, m message) error {
 			t.refusing[s.peer] = true
 		}
 		return errUseless
-	case len(answer.Data) == 0: // from a release that knows no pieces
+	case len(answer.Data) == 0:
 		return errUseless
 	}
 	data := fetch.Unpack(env.Work, answer.Data, answer.Packed, wire.MaxPart)
