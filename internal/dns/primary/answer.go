@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// silenceLimit is how long the primary may take for each message.
+	// silenceLimit is how long the primary may take to say which serial it has.
 	silenceLimit = 10 * time.Second
+	// pauseLimit is how long it may take for any other message of a transfer. PowerDNS first reads
+	// the whole zone from its database, which takes over 10 s for a million delegations.
+	pauseLimit = 10 * time.Minute
 	// A transfer's names and data may take answerTimes the log's limit. An IXFR can hold a zone twice, and repeats the names.
 	answerTimes = 3
 	headerSize  = 12
@@ -31,6 +34,7 @@ type answer struct {
 	count    int               // of the records in all messages so far
 	size     int64             // of those
 	limit    snapshot.Limit    // the log's
+	patience time.Duration     // for the next message
 }
 
 // A denial is an error that another key might not meet.
@@ -43,7 +47,11 @@ func send(conn net.Conn, key Key, m *dns.Msg) (*answer, error) {
 	}
 	conn.SetDeadline(time.Now().Add(silenceLimit))
 	_, err = conn.Write(append(be.AppendUint16(nil, uint16(len(packed))), packed...))
-	return &answer{conn: conn, apex: m.Question[0].Name, key: key, verifier: v}, err
+	a := &answer{conn: conn, apex: m.Question[0].Name, key: key, verifier: v, patience: silenceLimit}
+	if m.Question[0].Qtype == dns.TypeAXFR {
+		a.patience = pauseLimit
+	}
+	return a, err
 }
 
 // next returns the next record.
@@ -73,7 +81,8 @@ func (a *answer) end() error {
 }
 
 func (a *answer) readMessage() error {
-	a.conn.SetDeadline(time.Now().Add(silenceLimit))
+	a.conn.SetDeadline(time.Now().Add(a.patience))
+	a.patience = pauseLimit
 	message := make([]byte, 2)
 	_, err := io.ReadFull(a.conn, message)
 	if err == nil {

@@ -69,7 +69,7 @@ func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 	if whole, err = f.servers[from].transfer(ctx, whole, &serial); err != nil || serialOf(whole, f.Zone) != serial {
 		return whole, err // the primary has merged its steps
 	}
-	isFalse := whole.Root() != believed.Root()
+	isFalse := !sameVersion(believed, whole)
 	if f.health.compared(isFalse); isFalse {
 		// Without a step, this is another zone under a serial that is taken, and may be an old version.
 		if trimmed, err := zone.Publishable(believed, nil); err == nil && f.stepped {

@@ -13,7 +13,7 @@ import (
 
 // A server that hangs must not hold up the move to the other, and one that is sending a large zone must not be left.
 // So once the other is ahead, a transfer is cut short by a silence of hungAfter. That is never done twice in a row,
-// or two slow servers would cut each other short for ever.
+// or two slow servers would cut each other short for ever. A server that does not even give its serial is not waited for either.
 
 const hungAfter = 2 * time.Second
 
@@ -22,6 +22,7 @@ var errHung = errors.New("the primary is silent, and the other one is ahead")
 // An attempt is a transfer that is under way.
 type attempt struct {
 	cancel context.CancelCauseFunc
+	spared bool                      // the last one was cut short, so this one is not
 	since  atomic.Pointer[time.Time] // it has waited for the server since then; nil while it does not wait
 }
 
@@ -55,14 +56,15 @@ func (w watched) Read(p []byte) (int, error) {
 func (f *Follower) fetchUnlessHung(ctx context.Context) (*snapshot.Snapshot, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	a := &attempt{cancel: cancel}
-	if !f.wasCut {
-		f.looking.Store(a)
-		defer f.looking.Store(nil)
-	}
+	a := &attempt{cancel: cancel, spared: f.wasCut}
+	f.looking.Store(a)
+	defer f.looking.Store(nil)
 	version, err := f.fetch(context.WithValue(ctx, attemptKey{}, a))
 	if f.wasCut = err != nil && context.Cause(ctx) == errHung; f.wasCut {
 		return nil, errHung
+	}
+	if err != nil && context.Cause(ctx) == errSilent {
+		return nil, errSilent
 	}
 	return version, err
 }
@@ -70,10 +72,22 @@ func (f *Follower) fetchUnlessHung(ctx context.Context) (*snapshot.Snapshot, err
 // cutShort ends a silent transfer if the other server, which may be nil, is to be followed.
 func (f *Follower) cutShort(other *probed) {
 	a, t := f.looking.Load(), f.counted.Load()
-	if a == nil || t == nil || other == nil || other.mayBeOld || other.from == f.followed.Load() || !zone.Newer(other.value, t.highest) {
+	if a == nil || a.spared || t == nil || other == nil || other.mayBeOld || other.from == f.followed.Load() || !zone.Newer(other.value, t.highest) {
 		return
 	}
-	if since := a.since.Load(); since != nil && time.Since(*since) >= hungAfter {
+	if a.isSilentFor(hungAfter) {
 		a.cancel(errHung)
 	}
+}
+
+// giveUp ends a silent transfer from a server that has just failed to give its serial.
+func (f *Follower) giveUp() {
+	if a := f.looking.Load(); a != nil && a.isSilentFor(silenceLimit) {
+		a.cancel(errSilent)
+	}
+}
+
+func (a *attempt) isSilentFor(d time.Duration) bool {
+	since := a.since.Load()
+	return since != nil && time.Since(*since) >= d
 }

@@ -8,7 +8,7 @@
 // Begin at primary.go.
 //
 //   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
-//   - version.go says whether to publish it, by the rule of serial.go, and publish.go submits it;
+//   - version.go says whether to publish it, by the rules of serial.go and resigned.go, and publish.go submits it;
 //   - compare.go and unchecked.go find an IXFR that was false, standby.go and hung.go choose between two servers, doubt.go says which of them to believe, and status.go says how far the log is behind.
 package primary
 
@@ -79,7 +79,7 @@ type Follower struct {
 	otherSerial atomic.Pointer[probed]  // see [Follower.probe]; nil while that server does not answer
 	resets      atomic.Uint64           // of the order, as read before the copy was transferred
 	counted     atomic.Pointer[tally]   // at the last look; nil before the first
-	looking     atomic.Pointer[attempt] // the transfer that [Follower.probe] may cut short, or nil
+	looking     atomic.Pointer[attempt] // the transfer that is under way, which [Follower.probe] may end; or nil
 	port        *dnsserver.Port
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy

@@ -108,7 +108,8 @@ func (r remote) ask(ctx context.Context, request *dns.Msg, take func(recordReade
 func (r remote) askWith(ctx context.Context, key Key, request *dns.Msg, take func(recordReader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, transferLimit)
 	defer cancel()
-	plain := &net.Dialer{Timeout: silenceLimit}
+	// Keepalives tell a machine that is gone from a server that pauses, within 25 s.
+	plain := &net.Dialer{Timeout: silenceLimit, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 10}}
 	dial := plain.DialContext
 	if r.TLS != nil {
 		dial = (&tls.Dialer{NetDialer: plain, Config: r.TLS}).DialContext

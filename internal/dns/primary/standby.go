@@ -41,6 +41,9 @@ func (f *Follower) probe(ctx context.Context, server int32) {
 		serial, err := f.servers[server].serial(ctx)
 		changed := f.sight(server, serial, err == nil)
 		if server == f.followed.Load() {
+			if err != nil {
+				f.giveUp()
+			}
 			recent = nil
 			continue
 		}

@@ -63,7 +63,7 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot, wasD
 			if err := CheckSerial(published, version, apex); err != nil && isSigned(version) && published.Root() != version.Root() {
 				return nil, serialError{err}
 			}
-		case own == t.highest && (sameRecords(published, version, apex) || sameRecords(published, f.copy, apex)): // it may have been published with its spares
+		case own == t.highest && (isPublished(published, version, apex) || isPublished(published, f.copy, apex)): // it may have been published with its spares
 			f.trails = false
 			return nil, nil
 		case own == t.highest && !zone.Newer(own, was) && t.last == follower && f.believed != nil && recordsOf(published, apex) == *f.believed:
@@ -115,6 +115,11 @@ func versionEdits(published, version *snapshot.Snapshot, apex snapshot.Name) *zo
 		serial++
 	}
 	return &zone.Delta{Old: published, New: version, Then: []snapshot.Edit{soaEdit(version, apex, own), soaEdit(version, apex, serial)}}
+}
+
+// isPublished allows for another serial, and for a signer that signs each transfer anew.
+func isPublished(published, version *snapshot.Snapshot, apex snapshot.Name) bool {
+	return sameRecords(published, version, apex) || sameVersion(published, version)
 }
 
 func isSigned(s *snapshot.Snapshot) bool { return zone.SealsOf(s).Any() }

@@ -1,0 +1,128 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// F3020
+func TestATransferMayPause(t *testing.T) {
+	for _, c := range []struct {
+		question      uint16
+		before, after time.Duration // its first message
+		want          error
+	}{
+		{dns.TypeAXFR, 0, 5 * time.Minute, nil},
+		{dns.TypeAXFR, 5 * time.Minute, 0, nil},
+		{dns.TypeIXFR, 0, 5 * time.Minute, nil},
+		{dns.TypeAXFR, 0, time.Hour, os.ErrDeadlineExceeded},
+		{dns.TypeIXFR, time.Minute, 0, os.ErrDeadlineExceeded}, // the next look asks for an AXFR
+		{dns.TypeSOA, time.Minute, 0, os.ErrDeadlineExceeded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ours, theirs := net.Pipe()
+			defer ours.Close()
+			go func() {
+				conn, request := &dns.Conn{Conn: theirs}, new(dns.Msg)
+				must(0, request.Unpack(must(conn.ReadMsgHeader(nil))))
+				mac := request.IsTsig().MAC
+				for i, pause := range []time.Duration{c.before, c.after} {
+					sleep(t.Context(), pause)
+					reply := new(dns.Msg).SetReply(request)
+					reply.Answer = records("1")
+					key.sign(reply)
+					var packed []byte
+					packed, mac, _ = dns.TsigGenerate(reply, key.secret, mac, i > 0)
+					conn.Write(packed)
+				}
+				io.Copy(io.Discard, theirs)
+			}()
+			a := must(send(ours, key, new(dns.Msg).SetQuestion(".", c.question)))
+			_, err := a.next()
+			if err == nil {
+				_, err = a.next()
+			}
+			if !errors.Is(err, c.want) {
+				t.Errorf("%+v: %v", c, err)
+			}
+		})
+	}
+}
+
+// A frozen server answers nothing.
+type frozen struct{ halting }
+
+func (frozen) serial(ctx context.Context) (uint32, error) {
+	sleep(ctx, silenceLimit)
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestAFrozenPrimaryIsNotWaitedForIfThereIsAStandby(t *testing.T) {
+	live(t, "1 first", func(t *testing.T, p *livePrimary) {
+		f := p.follower(Config{}, frozen{halting{p, pauseLimit, 1}})
+		f.servers = append(f.servers, newStandby("1 first"))
+		for _, job := range f.jobs() {
+			go job(t.Context())
+		}
+		pass(2*silenceLimit + time.Second)
+		if f.followed.Load() != 1 {
+			t.Error("the transfer still waits")
+		}
+	})
+}
+
+// A resigning server gives each transfer another signature, which expires at that date.
+type resigning struct {
+	*livePrimary
+	expiry *string
+}
+
+func (r resigning) transfer(_ context.Context, base *snapshot.Snapshot, _ *uint32) (*snapshot.Snapshot, error) {
+	if base != nil {
+		return base, nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wholes++
+	signature := must(dns.NewRR(fmt.Sprintf("a. 60 RRSIG TXT 13 1 60 %s 20000101000000 1 . %04d", *r.expiry, r.wholes)))
+	return collect(append(records("2 a"), signature))
+}
+
+// F3011. New dates under the old serial are a fault, since the published signatures will expire.
+func TestOtherSignaturesOfTheSameDatesAreTheSameVersion(t *testing.T) {
+	live(t, "1 a", func(t *testing.T, p *livePrimary) {
+		expiry := "20300101000000"
+		var followers []*Follower
+		for range 2 {
+			f := p.follower(Config{}, resigning{p, &expiry})
+			for _, job := range f.jobs() {
+				go job(t.Context())
+			}
+			pass(3 * compareEvery)
+			followers = append(followers, f)
+		}
+		for _, f := range followers {
+			if s := f.Status(); *s != (Status{Serial: 2}) || len(p.history) != 2 {
+				t.Errorf("after %d statements: %+v", len(p.history), s)
+			}
+		}
+		p.mu.Lock()
+		expiry = "20300108000000"
+		p.mu.Unlock()
+		pass(3 * compareEvery)
+		if followers[0].Status().Problem == "" {
+			t.Error("nobody hears of the new dates")
+		}
+	})
+}
