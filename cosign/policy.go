@@ -32,9 +32,10 @@ const MaxPolicy = 1 << 20
 // of its members do, or "any" or "all" of them. A member is a witness, an earlier
 // group, or a country, which stands for each of its witnesses. A quorum names a
 // witness that must sign, or a group that must count. The lines "begin" and "end"
-// may both be left out, but then nothing shows if the file loses its last lines.
+// may both be left out of a text in a program. A file needs them: see [Policy.HasEnd].
 type Policy struct {
 	rules []rule
+	ended bool // its text has "begin" and "end"
 	// fitted is the policy as it reads for the roster that was last used with it.
 	fitted atomic.Pointer[fitted]
 }
@@ -112,8 +113,12 @@ func ParsePolicy(data []byte) (*Policy, error) {
 	if data[len(data)-1] != '\n' { // "signers 180" asks for less than "signers 1800"
 		return nil, errors.New("invalid policy: the last line has no newline at its end, so the text may have been cut short: if it is whole, add the newline")
 	}
-	return &Policy{rules: parser.rules}, nil
+	return &Policy{rules: parser.rules, ended: ended}, nil
 }
+
+// HasEnd reports whether the text had the lines "begin" and "end". Refuse a file without
+// them, since it may have lost its last rules, and would then ask for less than its owner meant.
+func (p *Policy) HasEnd() bool { return p.ended }
 
 // ID is the same for two policies with the same rules in the same order, however they are laid out.
 func (p *Policy) ID() Hash {

@@ -23,7 +23,7 @@ func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
 	t.Parallel()
 	n, unbound, health := startNetwork(t), testport.Free(), testport.Free()
 	ours := must(config.ReadRoster(n.roster())).Witnesses[3].Name
-	policy := write(t, filepath.Join(t.TempDir(), "policy"), "quorum "+ours+"\n")
+	policy := write(t, filepath.Join(t.TempDir(), "policy"), "begin\nquorum "+ours+"\nend\n")
 	cache := startNginx(t, n.urls("authority"))
 	s := n.startResolver(testport.Free(), []string{cache}, "--notify", unbound, "--policy", policy, "--http", health)
 	startUnbound(t, unbound, s.address, "")
@@ -33,7 +33,7 @@ func TestUnboundStopsAndResumesWithOneWitness(t *testing.T) {
 	n.replace(witness3)
 	setAnswer(n, "unwitnessed")
 	n.awaitAtEachReplica("*.halden.", "unwitnessed")
-	missing := "line 1 asks for " + ours + ", which is absent"
+	missing := "line 2 asks for " + ours + ", which is absent"
 	out, err := onceCurrent(func() (string, error) {
 		return output("halden", "lookup", "*.halden.", "--roster", n.roster(), "--server", cache, "--policy", policy)
 	})
@@ -57,7 +57,7 @@ func TestEveryReplicaServesFullCertificates(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	roster, dir := must(config.ReadRoster(n.roster())), t.TempDir()
-	everyone := write(t, filepath.Join(dir, "policy"), "signers 4\n")
+	everyone := write(t, filepath.Join(dir, "policy"), "begin\nsigners 4\nend\n")
 	reading := []string{"--roster", n.roster(), "--policy", everyone}
 	var number uint64
 	var file string
@@ -112,7 +112,7 @@ func TestPoliciesAcrossAHandover(t *testing.T) {
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	follow := func(policy string) *process {
-		p := start(t, "halden", "follow", "--roster", n.path("roster"), n.server(), "--policy", write(t, filepath.Join(t.TempDir(), "policy"), policy+"\n"))
+		p := start(t, "halden", "follow", "--roster", n.path("roster"), n.server(), "--policy", write(t, filepath.Join(t.TempDir(), "policy"), "begin\n"+policy+"\nend\n"))
 		awaitText(t, " signers ", p.log)
 		return p
 	}

@@ -31,7 +31,7 @@ last_hop=(--resolver "http://127.0.0.1:$((port + 1))" --dns "127.0.0.1:$((port +
 # shellcheck disable=SC2046
 resolver() {
 	await
-	[ -z "${SIGNERS:-}" ] || echo "signers $SIGNERS" >"$out/policy"
+	[ -z "${SIGNERS:-}" ] || printf '%s\n' begin "signers $SIGNERS" end >"$out/policy"
 	exec "$(program)" resolver --roster "$(beside roster)" --data "$out/resolver" ${liar:+"--server=http://$liar"} $(servers) $(nodes witness '"--server=" + .url' | sed -n 1,5p) \
 		--listen "127.0.0.1:$port" --http "127.0.0.1:$((port + 1))" --notify "127.0.0.1:$((port + 2))" \
 		${SIGNERS:+--policy "$out/policy"} >>"$out/resolver.log" 2>&1
@@ -82,7 +82,7 @@ client() {
 follow() {
 	await
 	mkdir -p "$out/clients"
-	[ -z "$2" ] || tr ';' '\n' <<<"$2" >"$out/clients/$1.policy"
+	[ -z "$2" ] || tr ';' '\n' <<<"begin;$2;end" >"$out/clients/$1.policy"
 	client "$1" follow --from=1 "${@:3}" $(servers)
 }
 

@@ -41,26 +41,21 @@ func (f *policyFlag) Set(path string) error {
 	return err
 }
 
-// unlessCut opens a reader, unless the file has lost its last rules since it was read with this store, which may be nil.
-// A reading counts only if the policy fits the pinned roster, or a later one that the reader knows.
-func (f *policyFlag) unlessCut(store client.Store, pinned *cosign.Roster, open func() error) error {
-	if f.Policy == nil || store == nil {
-		return open()
+// checkWhole refuses a file that may have lost its last rules. One without an end mark
+// is taken only if an earlier release has left the very same text in the store, which may be nil.
+func (f *policyFlag) checkWhole(store client.Store) error {
+	if f.Policy == nil || f.HasEnd() {
+		return nil
 	}
 	path, err := filepath.Abs(f.path)
 	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("policy-%.8x", sha256.Sum256([]byte(path)))
-	last, _ := store.Load(name) // without it, this is a first reading
-	if bytes.Equal(last, f.text) {
-		return open()
+	if store != nil {
+		last, _ := store.Load(fmt.Sprintf("policy-%.8x", sha256.Sum256([]byte(path))))
+		if bytes.Equal(last, f.text) {
+			return nil
+		}
 	}
-	if whole, err := cosign.ParsePolicy(last); err == nil && whole.ID() != f.ID() && bytes.HasPrefix(last, f.text) {
-		return fmt.Errorf("%s has lost its last lines since it was last read: restore them, or if you meant that, end the file with a comment", f.path)
-	}
-	if err = open(); err == nil || f.Fits(pinned) == nil {
-		_ = store.Save(name, f.text) // a full disk must not keep a reader from starting
-	}
-	return err
+	return fmt.Errorf(`nothing shows that %s is whole: check that it has all your rules, and add the line "begin" before them and the line "end" after them`, f.path)
 }

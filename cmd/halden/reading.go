@@ -85,12 +85,10 @@ func (f *readingFlags) client(log *slog.Logger) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	var c *client.Client
-	err = f.policy.unlessCut(f.store(), roster, func() (err error) {
-		c, err = client.New(client.Config{Roster: roster, Policy: f.policy.Policy, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
-		return err
-	})
-	return c, err
+	if err := f.policy.checkWhole(f.store()); err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Roster: roster, Policy: f.policy.Policy, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
 }
 
 // show prints a result as a line of JSON, or else in its own words.

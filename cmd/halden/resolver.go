@@ -100,11 +100,10 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	}
 	f.Policy, f.Mirror = f.policy.Policy, os.Getenv(config.MirrorVariable)
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	var r service
-	err = f.policy.unlessCut(client.Folder(f.Data), f.Roster, func() (err error) {
-		r, err = f.open(cmd)
+	if err := f.policy.checkWhole(client.Folder(f.Data)); err != nil {
 		return err
-	})
+	}
+	r, err := f.open(cmd)
 	if err != nil {
 		return err
 	}

@@ -73,6 +73,9 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if v.roster, err = config.ReadRoster(v.rosterFile); err != nil {
 		return err
 	}
+	if err := v.policy.checkWhole(nil); err != nil {
+		return err
+	}
 	if v.policy.Policy != nil {
 		if err := v.policy.Fits(v.roster); err != nil {
 			return err

@@ -41,7 +41,7 @@ func TestAPolicyHidesNoConflict(t *testing.T) {
 	certificate := func(root byte) string {
 		return string(network.CertifyBy(cosign.Checkpoint{Origin: network.Roster.Origin, Number: 1, Root: cosign.Hash{root}}, 1, 0, 3).Bytes())
 	}
-	for name, text := range map[string]string{"roster": string(network.Roster.Bytes()), "policy": "quorum w3\n", "ours": certificate(1), "theirs": certificate(2)} {
+	for name, text := range map[string]string{"roster": string(network.Roster.Bytes()), "policy": "begin\nquorum w3\nend\n", "ours": certificate(1), "theirs": certificate(2)} {
 		testnet.Must(0, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o644))
 	}
 	verify := exec.CommandContext(t.Context(), "halden", "verify", "--roster", "roster", "--policy", "policy", "ours", "theirs")

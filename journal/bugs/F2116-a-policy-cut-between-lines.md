@@ -6,18 +6,16 @@
 
 **Cause.** The format has no end mark.
 
-**Fix.** A resolver, and a reader with `--state`, keeps the text of the policy that it last read from each file. It refuses a file that is only the beginning of that text, and has fewer rules.
+**First fixes.** A resolver, and a reader with `--state`, kept the text of the policy that it last read, and refused a file that was only the beginning of that. And a policy that starts with `begin` must finish with `end`. A file without the marks that was cut before its first reading still passed.
 
-**Second fix.** A policy that starts with `begin` must finish with `end`, and the guide writes it so. No beginning of such a file is a policy.
+**Fix.** Every command demands the marks. The one exception is a text that equals the one that an earlier release has stored, so no resolver stops at its upgrade. Nothing is stored or compared any more.
 
-**Cost.** Whoever removes the last rules of a file without those marks must end it with a comment, as the error says. An earlier release refuses the marks.
+**Cost.** Any other file without the marks needs two lines, as the error says. `cosign.ParsePolicy` still takes such a text, for programs have theirs in their source. One that reads a file must ask `HasEnd`.
 
-**Still open.** A file without the marks that is cut before its first reading, or is read without a folder, is byte for byte a policy of release 7. To demand the marks would stop every reader that has a policy at its upgrade, and with a resolver all its DNS.
+**Tried.** These were only thought through:
 
-**Tried.** A build that demands the marks passed the finder's script. It refused the policy of another tester's script, which is the one line that release 7's guide writes. No command writes a policy, so nothing of ours could add the marks at an upgrade. These were only thought through:
-
-- To demand them only of a file that is newer than the program. A script that writes its policy as that guide did would still stop.
-- To refuse a policy that asks for no more than the threshold. That would pass the finder's script, whose rest is `signers 3` of 4, and miss nearly every other cut.
+- To demand the marks only of a file that is newer than the program. A script that writes its policy without them would still stop.
+- To refuse a policy that asks for no more than the threshold. That would miss nearly every cut.
 - To remember policies in the home folder for a reader without `--state`. The first reading would stay open, and `lookup` would begin to write files.
 
-**Tests.** `TestAReaderRefusesTheBeginningOfThePolicyThatItLastRead` and `TestNoBeginningOfAPolicyIsOne` failed before. `TestBugAPolicyThatHasLostItsLastLineIsTaken` is expected to fail.
+**Tests.** `TestAPolicyWithoutItsEndIsRefusedUnlessItWasInForce` and `TestNoBeginningOfAPolicyIsOne`.

@@ -6,6 +6,6 @@
 
 **Cause.** The reader kept the text before it knew whether the policy fitted a roster.
 
-**Fix.** It keeps only a policy that fits. That costs nothing.
+**Fix.** It kept only a policy that fitted. Now that [every file has an end mark](F2116-a-policy-cut-between-lines.md), it keeps none.
 
 **Test.** `TestARuleThatWasRefusedCanBeTakenOutAgain`, which failed before.

@@ -13,7 +13,7 @@ shared-mark() {
 
 # shared-handover gives w0's name to a key that w0 has not approved. A client without a policy stores that handover.
 shared-handover() {
-	network && echo "quorum witness-0" >policy.txt
+	network && printf '%s\n' begin 'quorum witness-0' end >policy.txt
 	look() { exits 0 timeout 30 "$halden" lookup x. "${reading[@]}" $(servers r0) --state shared "$@"; }
 	must 20 look --policy policy.txt
 	"$halden" keygen next --config "$(config w0)" >witness.line 2>>tools.log && crash w0 && start w0 || give_up keygen

@@ -2,7 +2,7 @@
 
 # forged-stamps has a cache serve an old head, which all but the witness of the policy have stamped anew.
 forged-stamps() {
-	network && echo "quorum witness-0" >policy.txt && publish r0 here 'add gone. 60 TXT "here"' && moves r0
+	network && printf '%s\n' begin 'quorum witness-0' end >policy.txt && publish r0 here 'add gone. 60 TXT "here"' && moves r0
 	"$FORGER" cache "$net" 127.0.0.1:6000 "${url[r0]}" 2>forger.log &
 	pid[forger]=$! url[own]=http://127.0.0.1:6000 url[later]=http://127.0.0.1:6000/later && disown
 	look() { timeout 40 "$halden" lookup gone. "${reading[@]}" $(servers "$1") "${@:2}" 2>>tools.log; }

@@ -37,7 +37,7 @@ evidence-in-a-mirror() {
 }
 
 resolver-with-a-mirror() {
-	network && echo "quorum witness-0" >policy.txt && mkdir resolver.mirror
+	network && printf '%s\n' begin 'quorum witness-0' end >policy.txt && mkdir resolver.mirror
 	change() { put "replace moved. 60 TXT \"$1\"" || give_up "$(cat said)"; }
 	mirrored() { HALDEN_MIRROR=$out/resolver.mirror feed strict --policy policy.txt; }
 	change zeroth && mirrored && must 20 fed zeroth && sleep 1 && crash resolver && cp -a strict strict.old

@@ -61,7 +61,7 @@ unsigned-zones() {
 }
 
 restarts-under-a-policy() {
-	network && echo "quorum witness-0" >policy.txt
+	network && printf '%s\n' begin 'quorum witness-0' end >policy.txt
 	change() { put "replace moved. 60 TXT \"$1\"" || give_up "$(cat said)"; }
 	change first && feed strict --policy policy.txt && must 20 fed first && crash w0 && sleep 3
 	feed strict --policy policy.txt

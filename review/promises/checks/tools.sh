@@ -59,7 +59,7 @@ tools() {
 
 policy() {
 	network
-	echo "quorum witness-0" >policy.txt
+	printf '%s\n' begin 'quorum witness-0' end >policy.txt
 	"$halden" follow "${reading[@]}" $(servers r0 r1 r2) --policy policy.txt --json >followed 2>follow.log &
 	must 20 test -s followed
 	crash w0
