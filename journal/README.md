@@ -109,6 +109,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [Previews](previews.md) † | Sending changes ahead of the tick paid, but still loaded the relays |
 | [A busy zone on a thin link](a-busy-zone-on-a-thin-link.md) † | A large proposal cannot be sent to everyone directly |
 | [One identity for a request](one-identity-for-a-request.md) | Only the leader's gate refuses, and a request keeps its identity up to its receipt |
+| [As strict as the strictest of four validators](as-strict-as-four-validators.md) | Four stock validators judge zones on both sides of each limit. Five kinds that the gate passed fail one of them |
 | [Judging as a validator would](judging-as-a-validator-would.md) | The gate goes by the keys that a cache could still hold |
 
 ## The authority's replicas

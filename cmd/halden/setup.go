@@ -120,6 +120,8 @@ machine is the first of --authorities. For the others, see "halden setup replica
 	var log setup.Log
 	place.addAddressFlags(cmd)
 	cmd.Flags().StringVar(&log.Zone, "zone", "", "the zone `file` of the first snapshot")
+	// Off by default: Replica.Replay in package config says why, and when to give it.
+	cmd.Flags().BoolVar(&log.Replay, "replay", false, "for a trial, let the zone be a root zone whose signatures have expired")
 	cmd.Flags().IntVar(&log.Threshold, "threshold", 0, "how many witnesses must sign (default 70%, rounded up)")
 	addKeySource(cmd, &log.Key)
 	cmd.MarkFlagRequired("zone")

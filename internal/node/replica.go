@@ -157,7 +157,7 @@ const keysLast = 10 * time.Minute
 
 // replicaConfig reads the files that c names for the machine.
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
-	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy
+	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy.Replaying(c.Replay)
 	m.Limit, m.Ledger.LeastAge = c.Limit(), keysLast
 	m.Orders = authority.OrderSource(c.Orders)
 	keys, err := config.ReadKeys(&c.Node, config.ReadAuthoritySigner)

@@ -12,6 +12,8 @@ A first zone whose SOA record has a current signature is no replay, and may have
 
 Only old root zones are public and get replayed. So any other first zone is refused if its signatures have expired, as is one that displaces an unsigned placeholder.
 
-**Still open.** A root zone still passes in those two places if the signature of its SOA record has expired. A replay and a slip have the very same bytes. To refuse it unless a setting says otherwise would keep every published root zone from beginning a log, a few weeks after its date. The status and the doctor raise an alarm at once.
+**Second fix.** A root zone still passed in those two places, since a replay and a slip have the very same bytes. The gate no longer guesses. Such a zone passes only with `replay = true`, which `halden setup authority --replay` and a new `halden dev` write.
 
-**Test.** `TestTheFirstSignedVersionIsJudgedLikeAnyOther`, `TestOnlyAnOldFirstZoneMayHaveExpiredSignatures`, `TestOnlyARootZoneMayBeReplayed`, and `TestBugARootsLogMayBeginWithExpiredSignatures` for what is left.
+**Cost.** Whoever begins a log with a root zone of the past must say so.
+
+**Tests.** `TestTheFirstSignedVersionIsJudgedLikeAnyOther`, `TestOnlyAnOldFirstZoneMayHaveExpiredSignatures`, `TestOnlyARootZoneMayBeReplayed` and `TestAnExpiredRootZoneBeginsOnlyAReplay`.

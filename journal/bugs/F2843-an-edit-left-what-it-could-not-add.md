@@ -6,13 +6,8 @@
 
 **Cause.** Those rules looked only at the NS and CDS records that a change adds.
 
-**Fix.** The rule for CDS and CDNSKEY also looks at what an edit takes away. A whole zone is exempt, as from all that only BIND's files refuse, so that a primary's zone goes on for the servers that take it by transfer.
+**Fix.** The rules for CDS and CDNSKEY, and for the addresses of the zone's own servers, also look at what an edit takes away. A whole zone is exempt, as from all that only BIND's files refuse, so that a primary's zone goes on for the servers that take it by transfer.
 
-**Cost.** Such an edit must also remove the CDS record, or be forced.
+**Cost.** Such an edit must also remove the CDS or NS record, or be forced. The rule for addresses was once undone for that reason: it refuses edits that harm no resolver, such as to take down one of two servers. But an export that BIND does not load is the greater harm, and the refusal says what to add.
 
-**Built, and undone.** [The same rule for addresses](../refusing-a-lame-own-server.patch) passed the finder's script. But it refused edits that release 2b0540e1 takes and that harm no resolver, such as to take down one of two servers, or the child zone above one.
-The script of an earlier bug makes just that edit, and could no longer be played.
-
-**Tests.** `TestAnEditLeavesNoCDSRecordWithoutItsKey`. `TestBugAnEditLeavesAnOwnServerWithoutAnAddress` is expected to fail.
-
-**Still open.** An edit may leave one of the zone's own servers without an address, and BIND then loads no export from a file.
+**Tests.** `TestAnEditLeavesNoCDSRecordWithoutItsKey` and `TestAnEditLeavesNoOwnServerWithoutAnAddress`.

@@ -7,415 +7,13 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | --- | --- | --- |
 | [F1](F1-a-large-change-on-no-disk.md) | a large change was acknowledged while on no disk | fixed |
 | [F2](F2-two-whole-zones-mix.md) | two whole zones could mix | fixed |
-| [F3](F3-a-late-copy-is-published.md) | a late copy published a change twice, or one that had been refused | fixed |
-| [F4](F4-a-repeat-is-published-twice.md) | a change that was sent again was published twice | fixed |
-| [F5](F5-a-lagging-replica-confirms-orders.md) | a lagging replica confirmed orders that were never carried out | fixed |
-| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | fixed |
-| [F7](F7-a-removed-replica-was-heard.md) | a removed replica could erase the others' logs, or change the zone | fixed |
-| [F8](F8-an-old-disk-led-alone.md) | a disk from when a replica was alone made it a second leader | fixed |
-| [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
-| [F10](F10-abandoned-while-two-disks-have-it.md) | a change was abandoned while two disks held it | fixed |
-| [F11](F11-a-large-change-on-a-bare-majority.md) | a large change was acknowledged with its bytes on a bare majority | fixed |
-| [F12](F12-a-change-taken-in-doubt.md) | a leader in doubt took a change, and then dropped it | fixed |
-| [F13](F13-old-disks-lose-a-confirmed-change.md) | old disks, or a rebuild, lost acknowledged changes | fixed |
-| [F14](F14-an-old-backlog-is-published-again.md) | an old disk published its backlog again | fixed |
-| [F15](F15-a-sync-after-a-failed-one.md) | a sync after a failed one confirmed history that was gone | fixed |
-| [F16](F16-one-failed-read-gives-up-history.md) | one failed read at the start made a node give up its history | fixed |
-| [F17](F17-pruning-drops-a-handover.md) | a shortage of files made pruning drop a handover for good | fixed |
-| [F18](F18-an-honest-authority-stamped-two-statements.md) | an honest authority stamped two statements at one number | fixed |
-| [F19](F19-an-old-disk-followed-a-deposed-leader.md) | an old disk caught up with a deposed leader | fixed |
-| [F20](F20-a-cut-off-replica-answers-as-if-current.md) | a woken or cut-off replica answered as if it were current | fixed |
-| [F21](F21-nothing-was-changed-and-it-was.md) | `submit` said "nothing was changed" of a change that was published | fixed |
-| [F22](F22-a-change-overtakes-its-key.md) | a small change overtook the batch that brought its key | fixed |
-| [F23](F23-setup-on-a-full-disk.md) | `setup` replaced good files by empty ones, and reported success with nothing synced | fixed |
-| [F24](F24-only-liars-held-a-certificate.md) | three liars could be all of a served certificate's holders | fixed |
-| [F25](F25-a-signer-does-not-serve-what-it-signed.md) | a signer did not serve what it had signed | fixed |
-| [F26](F26-full-certificates-were-lost.md) | full certificates were lost in a crash, or never made | fixed |
-| [F27](F27-a-jump-keeps-no-handover.md) | a node with limits that joined after a handover never held it | fixed |
-| [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
-| [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
-| [F30](F30-a-hijack-unseen-by-the-monitor.md) | the authority could hijack a name unseen by the monitor | fixed |
-| [F31](F31-the-past-passes-as-fresh.md) | under a policy, the past passed as fresh | fixed |
-| [F32](F32-clocks-end-a-sit-out-early.md) | clocks within 5 s of the true time could end a sit-out early | fixed |
-| [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
-| [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
-| [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
-| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | **open**, L1 |
-| [F37](F37-a-retired-roster-makes-an-old-head-fresh.md) | a retired roster made an old head fresh | fixed |
-| [F38](F38-a-resolver-on-an-old-disk.md) | a resolver on an old folder handed out an old zone, or one that nobody cosigned | fixed |
-| [F39](F39-ready-without-a-dns-server.md) | the resolver's /readyz was green while the DNS server was dead, or had no zone | fixed |
-| [F40](F40-a-restart-served-the-hidden-change.md) | a restarted resolver served the hidden change that had stopped it | fixed |
-| [F41](F41-the-monitor-uses-changes-up.md) | the monitor used changes up without reporting them | fixed |
-| [F42](F42-a-second-process-turns-the-mark-back.md) | two processes with one state folder turned the mark back | fixed |
-| [F43](F43-records-altered-in-silence.md) | records were altered in silence | fixed |
-| [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | fixed |
-| [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
-| [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
-| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | fixed |
-| [F48](F48-a-stale-server-chooses-the-roster.md) | one stale server made a retired roster pass for the one in office | fixed |
-| [F49](F49-status-said-all-is-well.md) | halden status said "All is well." of a replica that served nothing | fixed |
-| [F50](F50-half-a-snapshot-passed-for-whole.md) | a stopping node ended half a snapshot as a complete answer | fixed |
-| [F51](F51-a-late-pong-reopened-an-old-life.md) | one late pong let a recording be played again between replicas | fixed |
-| [F52](F52-keys-that-cancel.md) | two liars with keys that cancel got honest relays marked as liars | fixed |
-| [F53](F53-pinning-the-next-roster-costs-the-mark.md) | pinning the next roster stopped a client until its mark was deleted | fixed |
-| [F54](F54-false-receipts-stopped-the-log.md) | one witness stopped the log with false receipts | fixed |
-| [F55](F55-one-greedy-witness-stopped-every-batch.md) | one witness, within its budget, kept every batch from being published | fixed |
-| [F56](F56-one-liar-stopped-the-inquiry.md) | one liar stopped a new leader's inquiry for good | fixed |
-| [F57](F57-a-statement-was-forgotten-before-its-certificate-was-safe.md) | a liar's certificate, and then a power cut, stopped the log | fixed |
-| [F58](F58-a-paused-signer-never-caught-up.md) | after one pause of a slow ssh-agent, the log did not resume | fixed |
-| [F59](F59-a-rebuild-never-ends.md) | a rebuild never ended if nodes had limits on their disks | fixed |
-| [F60](F60-a-fork-just-after-catching-up.md) | a fork just after catching up made a witness panic | fixed |
-| [F61](F61-no-bound-on-a-witnesss-memory.md) | a witness's memory had no bound in bytes | fixed |
-| [F62](F62-a-valid-statement-keeps-the-ledger-shut.md) | a valid statement left a folder that would not open | fixed |
-| [F63](F63-a-limited-token-took-gigabytes.md) | a token for one name took gigabytes of a replica's memory, and any number of connections | fixed |
-| [F64](F64-one-server-fills-the-clients-memory.md) | any server could take 1 GiB of a client's memory with an answer of 1.2 MB | fixed |
-| [F65](F65-a-handover-to-a-key-that-does-not-sign.md) | a lone replica handed the log to a key that does not sign | fixed |
-| [F66](F66-liars-that-take-turns.md) | liars that took turns kept a witness from catching up | fixed |
-| [F67](F67-three-liars-held-a-jump.md) | three quick liars stretched a jump from 0.1 s to 7 minutes | fixed |
-| [F68](F68-a-follower-never-catches-up.md) | with honest servers, a follower on a thin link never caught up | fixed |
-| [F69](F69-a-cache-holds-a-follower-back.md) | one slow cache held a follower with a policy ever further back | fixed |
-| [F70](F70-an-old-disk-took-an-hour-to-catch-up.md) | a disk from before the leader joined took 59 minutes to catch up | fixed |
-| [F71](F71-the-guides-rebuild-fails.md) | the guide's rebuild failed as written, and an export lacked files | fixed |
-| [F72](F72-liars-shut-out-large-messages.md) | a few liars shut out every witness's large messages | fixed |
-| [F73](F73-a-ledger-that-never-writes-again.md) | a ledger whose saves had failed for days never wrote again | fixed |
-| [F74](F74-unreachable-after-the-clock-is-set.md) | a replica stayed unreachable for an hour after its clock was set right | fixed |
-| [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | fixed |
-| [F76](F76-the-proposed-roster-was-not-paced.md) | strangers could take the protocol's thread at /handover/roster | fixed |
-| [F77](F77-systemd-gives-up-on-the-resolver.md) | systemd would give up on the resolver | fixed |
-| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | **open**, L2 |
-| [F79](F79-liars-deposed-a-leader.md) | liars deposed a healthy leader with a false time | fixed |
-| [F80](F80-detours-took-the-leaders-link.md) | liars' detours took most of a replica's link | fixed |
-| [F81](F81-chunks-were-undercharged.md) | the pacer undercharged chunks, so one witness overfilled the link | fixed |
-| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | **open** |
-| [F83](F83-witnesses-that-return-on-slow-paths.md) | witnesses that return on the worst paths are too slow to sign | **open** |
-| [F84](F84-late-ticks-with-2000-processes-on-one-machine.md) | with 2,000 processes on one machine, load makes ticks late | **open** |
-| [F85](F85-batches-were-fetched-one-after-another.md) | missed batches were fetched one after another | fixed |
-| [F86](F86-tiny-chunks-held-up-every-fetch.md) | with 500 liars asking, 2,000 bytes from a witness took 9 s | fixed |
-| [F87](F87-the-first-busy-statements-at-the-edge.md) | the first busy statements on the worst paths were late | fixed |
-| [F88](F88-liars-who-choose-their-seats.md) | liars who choose their seats make ticks late | fixed |
-| [F89](F89-replicas-at-the-edge.md) | replicas that are far apart make ticks late | **open** |
-| [F90](F90-witnesses-that-return-to-a-large-zone.md) | witnesses that return to a large, busy zone are too slow to sign | **open** |
-| [F91](F91-many-restarts-on-few-cores.md) | many witnesses that restart on few cores make ticks late | **open** |
-| [F92](F92-liars-fill-a-thin-link.md) | liars can fill a leader's thin link | **open** |
-| [F93](F93-a-free-port-was-in-use.md) | a port that a test had found free was in use | fixed |
-| [F94](F94-a-fuzzer-failed-at-its-deadline.md) | a fuzzer failed at its own deadline | fixed |
-| [F95](F95-two-networks-took-each-others-ports.md) | two `halden dev` at once took each other's ports | fixed |
-| [F96](F96-a-stranger-was-stopped-before-it-logged.md) | a test stopped a node before that had logged | fixed |
-| [F97](F97-a-test-assumed-that-a-replica-was-current.md) | a test took it for granted that a replica was current | fixed |
-| [F98](F98-state-leaked-between-tests.md) | one test's clock leaked into the next | fixed |
-| [F99](F99-ci-could-pass-without-checking.md) | CI could pass without having checked | fixed |
-| [F100](F100-the-lab-reported-false-losses-after-a-handover.md) | the lab reported false losses after a handover | fixed |
-| [F101](F101-a-test-missed-its-premise.md) | a test's premise held only for some seeds | fixed |
-| [F120](F120-a-full-disk-cannot-be-pruned.md) | a disk that was quite full could not be pruned | fixed |
-| [F121](F121-a-damaged-state-gives-up-history.md) | a damaged state made a node with limits give up its history | fixed |
-| [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
-| [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
-| [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
-| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | fixed |
-| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open**, L2 |
-| [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
-| [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
-| [F161](F161-asking-what-is-pending-filled-a-link.md) | liars filled a witness's link by asking what was pending | fixed |
-| [F162](F162-pongs-and-receipts-were-free.md) | pongs, receipts and repeats filled a replica's link | fixed |
-| [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | fixed |
-| [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | fixed |
-| [F173](F173-changes-wait-too-long-at-the-edge.md) | on the worst paths, changes that were taken can wait for over 16 statements | **open** |
-| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | fixed |
-| [F181](F181-a-sudden-flood-passes-the-backlogs-limit.md) | changes that come all at once pass the limit on the backlog, and then shut everybody out | fixed |
-| [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
-| [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served were lost with the replicas' disks | fixed |
-| [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
-| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | **open**, L12 |
-| [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
-| [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
-| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
-| [F189](F189-no-change-is-taken-after-a-rebuild.md) | after a rebuild from a surviving replica the log moves, but no change is taken | fixed |
-| [F190](F190-a-refusal-is-lost-with-old-disks.md) | a refused change was published after old disks had lost its refusal | fixed |
-| [F191](F191-one-replica-refuses-what-another-publishes.md) | one replica refused a request that another published | fixed |
-| [F192](F192-a-difference-outlives-a-dropped-change.md) | a whole zone's difference was published without a change that had led to its zone | fixed |
-| [F193](F193-confirmed-by-another-change.md) | a lost change was confirmed by another that had got its key | fixed |
-| [F194](F194-an-order-was-refused-and-carried-out.md) | an order was reported as refused, and was carried out | fixed |
-| [F195](F195-a-rebuild-waited-for-a-voter-that-had-left.md) | a second rebuild never began | fixed |
-| [F196](F196-a-removal-left-no-majority.md) | a removal left no majority, and the log stopped | fixed |
-| [F197](F197-a-later-term-was-lower.md) | one old disk undid a confirmed order, through a term that nobody remembered | fixed |
-| [F198](F198-a-stamp-that-nobody-had-signed.md) | a rebuilt authority contradicted a stamp that witnesses had seen, and none had signed | fixed |
-| [F199](F199-a-removed-replica-and-an-old-disk.md) | a removed replica that runs on and one old disk undid confirmed orders | fixed |
-| [F200](F200-held-back-answers-filled-the-link.md) | liars held long answers back, and let them go together | fixed |
-| [F201](F201-strangers-drew-credentials-unpaced.md) | a stranger drew a third of a replica's link in credentials | fixed |
-| [F202](F202-a-busy-detour-passed-no-whole-answer.md) | a busy detour passed no answer whole | fixed |
-| [F203](F203-the-lab-overlooked-a-batch-kept-out.md) | the lab overlooked a batch that was kept out | fixed |
-| [F210](F210-an-earlier-export-revives-its-folder.md) | an earlier export revived its folder | fixed |
-| [F211](F211-answers-about-addresses-are-not-charged.md) | a witness's answers about addresses were not charged | fixed |
-| [F212](F212-the-models-check-fails-now-and-then.md) | the model's check failed now and then | fixed |
-| [F230](F230-making-room-deletes-the-roster.md) | making room on a full disk left a ledger that opened with nothing | fixed |
-| [F231](F231-a-failed-read-shortens-a-kept-hash.md) | one failed read made a handover unprovable for good | fixed |
-| [F232](F232-a-jump-loses-handovers-when-segments-end.md) | a jump lost its handovers if the head moved meanwhile | fixed |
-| [F233](F233-a-stolen-replica-cannot-be-removed.md) | a stolen replica could keep itself from being removed | fixed |
-| [F240](F240-an-old-disk-split-a-group-of-two-or-four.md) | an old disk split a group that had grown to two, or to four | fixed |
-| [F241](F241-a-credential-was-enough-to-be-heard.md) | a credential was enough for a stranger to lead a replica, or erase its log | fixed |
-| [F242](F242-a-third-replica-could-not-be-added-first.md) | adding a third replica failed unless it ran already | fixed |
-| [F243](F243-a-wait-for-replicas-that-never-ran.md) | a restarted replica waited for ever for newcomers that had never run | fixed |
-| [F244](F244-an-old-disk-never-heard-those-added-back.md) | a sole replica's old disk never heard those that had been added back | fixed |
-| [F260](F260-a-zone-was-not-sent-during-a-stall.md) | `halden submit --zone` gave up after a second and a half, whatever its `--timeout` | fixed |
-| [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
-| [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | fixed |
-| [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | fixed |
-| [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas denied a statement that only its holders served, if those went unheard or the leader had died | fixed |
-| [F274](F274-a-full-certificate-that-others-serve.md) | a replica said 404 of a full certificate that others served, until it had got it from them | fixed |
-| [F275](F275-tokens-go-with-the-replicas-disks.md) | named tokens and a proposed roster were lost with the disks of all the replicas | fixed |
-| [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
-| [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
-| [F282](F282-evidence-found-at-a-start-is-not-synced.md) | evidence that a witness found at its start could still be lost | fixed |
-| [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | fixed |
-| [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
-| [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | fixed |
-| [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
-| [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | fixed |
-| [F301](F301-a-power-cut-during-a-replacement.md) | a power cut just after one of two replicas is removed stops the log until the newcomer runs | fixed |
-| [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | fixed |
-| [F310](F310-a-sole-old-disk-heard-nobody.md) | a sole old disk that learned of the others heard none of them | fixed |
-| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | **open** |
-| [F380](F380-busy-replicas-pass-the-lead-round.md) | when all replicas are busy, the lead goes round, and the log waits longer than if it had stayed | fixed, but for F1790 |
-| [F390](F390-a-copy-from-a-lost-log.md) | a refused change was published, by a copy from before the replicas lost their logs | fixed |
-| [F391](F391-a-draft-dropped-the-waiting-changes.md) | a draft that was never committed made the next leader drop the waiting changes | fixed |
-| [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md) | a change that was refused was published, if its sender did not say when it had sent it | fixed |
-| [F393](F393-a-failed-read-refused-the-main-token.md) | a read that failed became a final 401 for the good main token | fixed |
-| [F394](F394-a-draft-needed-a-direct-path.md) | a draft needed a direct path from the leader, so a partial cut made ticks late or stopped the log | fixed |
-| [F395](F395-a-leader-that-hears-too-few-for-a-batch.md) | a leader that was cut off from a third of the witnesses kept the lead, and published no batch | fixed |
-| [F396](F396-a-leader-whose-large-packets-are-lost.md) | a leader whose large packets were lost kept the lead, and the log stopped | fixed |
-| [F397](F397-lodged-behind-a-statement-that-was-not.md) | a statement counted as lodged though the one before it was not | fixed |
-| [F398](F398-the-last-replica-with-the-past-could-leave.md) | the last replica with the whole log could be removed before its successor had fetched it | fixed |
-| [F399](F399-a-bundle-was-in-no-blob.md) | a bundle of batches could be stranded, or stop the log | fixed |
-| [F400](F400-slow-readers-keep-old-versions.md) | slow readers keep every old version in memory | fixed |
-| [F401](F401-readers-that-hang-up-delay-all.md) | readers that hang up delay all answers | fixed |
-| [F410](F410-a-payload-passed-for-records.md) | bytes of a payload passed for records of history | fixed |
-| [F411](F411-peers-refused-a-replicas-new-key-for-a-day.md) | peers refused a replica's new key for a day | fixed |
-| [F412](F412-a-jump-broke-the-trail.md) | after a jump, a replica could not prove from its trail | fixed |
-| [F420](F420-deposits-stalled-in-an-upgrade.md) | full certificates stalled while the witnesses were being upgraded | fixed |
-| [F421](F421-32-chosen-witnesses-stopped-the-deposits.md) | 32 chosen witnesses could stop all full certificates | fixed |
-| [F422](F422-a-search-believed-too-soon.md) | a full certificate that a search had found could be lost, and a search could end too soon | fixed |
-| [F423](F423-hearsay-without-its-mark.md) | a liar's certificate went into a ledger whose folder was not marked | fixed |
-| [F424](F424-no-roster-from-replicas-in-an-outage.md) | `roster fetch --stopped` failed at replicas in an outage | fixed |
-| [F425](F425-earlier-builds-stopped-the-log.md) | nodes of an earlier build of version 6 could stop the log, and hold up orders | fixed |
-| [F430](F430-a-late-copy-passed-after-an-outage.md) | after an outage, a late copy of a refused change was published | fixed |
-| [F431](F431-a-flood-of-refusals-undid-one.md) | after 4,096 other refusals, one replica refused a request that another published | fixed |
-| [F432](F432-a-dropped-change-was-published-twice.md) | a change that was being dropped was published, and then published again | fixed |
-| [F433](F433-a-change-that-signs-stranded-a-bundle.md) | a change that brought a key stopped all changes | fixed |
-| [F440](F440-a-forgotten-draft-held-a-refused-change.md) | a forgotten draft published a change that had been refused | fixed |
-| [F441](F441-ballots-rested-on-the-leaders-clock.md) | a wrong clock ranked a forgotten draft above the one that was stamped | fixed |
-| [F442](F442-one-silent-witness-stopped-a-sole-replica.md) | one silent witness stopped a sole replica with an old disk | fixed |
-| [F443](F443-a-restart-on-the-worst-paths.md) | after a restart of a sole replica on the worst paths, ticks are late | **open** |
-| [F450](F450-two-old-disks-made-a-second-leader.md) | disks from before the group grew still made a second leader | fixed |
-| [F451](F451-a-leader-that-waited-used-old-answers.md) | an old disk that waited for the others undid a revocation | fixed |
-| [F452](F452-one-survivor-of-five-rebuilt-by-itself.md) | one survivor of five rebuilt by itself, and stamped a second statement | fixed |
-| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | fixed |
-| [F460](F460-a-draft-that-only-a-panel-keeps.md) | in a large roster, an inquiry ignored a draft that had been lodged | fixed |
-| [F470](F470-approvals-swamped-the-escrow.md) | approvals that trickled in swamped the escrow | fixed |
-| [F471](F471-a-thief-could-keep-the-key-from-changing.md) | with one message, a thief could keep the authority's key from ever changing | fixed |
-| [F480](F480-a-lagging-replica-told-an-old-refusal.md) | a replica that lagged refused a request that another published | fixed |
-| [F481](F481-a-forged-approval-stopped-the-log.md) | a forged approval was confirmed, and could stop the log | fixed |
-| [F482](F482-a-refusal-from-a-lost-log-was-told.md) | a refusal from a log that was lost was told, and the change was published | fixed |
-| [F490](F490-a-slow-panel-was-replaced-for-ever.md) | no full certificate came while deposits took over 2 s | fixed |
-| [F491](F491-a-search-did-not-outlast-a-handover.md) | a search that was under way at a handover might never end | fixed |
-| [F492](F492-a-damaged-trail-was-handed-on.md) | damage to a trail stayed for good, and was handed on | fixed |
-| [F500](F500-answers-overfill-a-thin-link.md) | liars' questions overfilled a thin link now and then | fixed |
-| [F501](F501-a-stale-mirror-overrules-a-vote.md) | a stale mirror overruled a vote, and the witness signed twice | fixed |
-| [F502](F502-a-strangers-folder-named-mirror.md) | any folder named `mirror` beside the data could keep a witness from starting | fixed |
-| [F503](F503-questions-for-shards-shut-out-the-rest.md) | questions for shards shut out all others | fixed |
-| [F504](F504-a-witness-that-gets-no-shards-cannot-replay.md) | a witness that gets too few shards could not replay | fixed |
-| [F530](F530-an-outage-showed-nobody-absent.md) | in an outage the leader showed every witness as present | fixed |
-| [F531](F531-no-alarm-while-a-draft-waits.md) | no witness raised its alarm in an outage | fixed |
-| [F532](F532-no-witness-could-be-set-up-in-an-outage.md) | `setup witness --server` failed at replicas in an outage | fixed |
-| [F533](F533-dev-named-replicas-that-were-not-ready.md) | `halden dev` named replicas that were not ready, and tests took a head for granted | fixed |
-| [F534](F534-a-test-took-a-wait-for-a-round-trip.md) | a test forbade a resignation that is meant | fixed |
-| [F535](F535-a-test-judged-a-stall-for-its-outage.md) | a test judged an earlier stall in place of its own outage | fixed |
-| [F550](F550-less-room-on-a-crowded-machine.md) | since statements are lodged, a crowded machine is late sooner | **open** |
-| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | fixed |
-| [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) | witnesses went on fetching an escrow whose leader had lost it | fixed |
-| [F560](F560-an-old-version-undid-a-confirmed-change.md) | a replica that restarted or woke undid a confirmed change with an old version of the primary's | fixed |
-| [F561](F561-a-new-serial-was-never-published.md) | a new serial of the primary's was never published, and a change by hand stayed for good | fixed |
-| [F562](F562-a-broken-nsec3-chain-passed.md) | a broken chain of NSEC3 records passed | fixed |
-| [F563](F563-ed448-signatures-were-never-checked.md) | Ed448 signatures were never checked | fixed |
-| [F564](F564-a-false-signature-of-the-keys-passed.md) | a false signature by the key-signing key passed | fixed |
-| [F565](F565-two-txt-records-stopped-bind.md) | a token for one name made BIND refuse the whole zone | fixed |
-| [F566](F566-a-crash-lost-the-last-good-zone.md) | after a crash, the resolver had lost the last good zone | fixed |
-| [F567](F567-lookups-through-nginx-failed.md) | lookups through the shipped nginx cache often failed | fixed |
-| [F568](F568-a-shared-state-was-called-damaged.md) | a shared state was called damaged once one client had the next roster pinned | fixed |
-| [F569](F569-a-slow-cache-kept-a-policy-behind.md) | under a policy, a slow cache kept the resolver 10 to 22 s behind | fixed |
-| [F580](F580-a-rebuild-took-the-replicas-out-of-the-escrow.md) | after a rebuild from nothing, a restore undid confirmed changes of the replicas | fixed |
-| [F581](F581-a-disk-from-before-a-rebuild-never-rejoined.md) | a disk from before a rebuild never rejoined, if the replicas had also changed | fixed |
-| [F582](F582-an-old-disk-never-heard-one-that-was-added-back.md) | an old disk never heard a replica that was added back, once its other voters were gone | fixed |
-| [F583](F583-a-newcomer-crawled-through-the-log.md) | once a log had had a handover, a joining witness replayed it from the start | fixed |
-| [F584](F584-a-cut-off-witness-said-all-is-well.md) | a witness that was cut off, or had no authority, said "All is well." | fixed |
-| [F600](F600-a-refused-write-is-dropped-in-silence.md) | a leader whose disk refuses only some writes keeps the lead, and calls itself well | fixed |
-| [F601](F601-an-old-full-certificate-is-given-as-the-newest.md) | a replica gives an ever older full certificate as the newest | fixed |
-| [F602](F602-a-signer-denies-tiles-and-snapshots.md) | a signer says 404 of the tiles and the snapshot of a published statement that it signed | fixed |
-| [F621](F621-a-newcomer-far-behind-is-called-ready.md) | a newcomer that was far behind was called ready | fixed |
-| [F622](F622-a-witness-that-is-cut-off-says-404.md) | a witness that was cut off said 404 of published statements | fixed |
-| [F623](F623-a-witness-without-its-ledger-finds-nobody.md) | after all keys had changed, a witness whose ledger was deleted found nobody | fixed |
-| [F624](F624-setup-puts-an-older-roster-in-place.md) | `setup witness` at a stale server replaced `roster.now` by an older roster | fixed |
-| [F625](F625-the-doctor-crashes-on-a-later-roster.md) | `halden doctor` crashed on a witness that had a `roster.now` | fixed |
-| [F640](F640-far-replicas-lodged-only-after-the-commit.md) | among far replicas a statement was lodged only after its commit | fixed |
-| [F641](F641-a-round-that-is-cut-off-from-its-relays.md) | a round that was cut off from its relays waited for a second stamp | fixed |
-| [F642](F642-a-successor-with-the-lesser-log.md) | a successor with the lesser log spoiled the election | fixed |
-| [F643](F643-answers-to-appends-hide-a-leaders-loss.md) | answers to appends hide a leader's loss | fixed |
-| [F660](F660-a-new-secret-was-told-that-it-was-revoked.md) | a valid token was told that it had been revoked | fixed |
-| [F661](F661-a-transfer-to-a-far-replica-came-straight-back.md) | a leader that was short of room gave the lead to a far replica, and took it straight back | fixed |
-| [F662](F662-a-test-of-the-pesterers-rested-on-one-seed.md) | a test of the lab's pesterers rested on one seed's luck | fixed |
-| [F663](F663-nginx-took-every-origin-for-dead.md) | after a 503 from every origin, the shipped nginx said 502 to everybody for 10 s | fixed |
-| [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | fixed |
-| [F671](F671-after-a-crash-a-broken-zone-was-fed.md) | after a crash, the resolver fed a broken zone that it would have held back | fixed |
-| [F672](F672-after-a-crash-a-quiet-zone-seemed-old.md) | after a crash, the last good zone aged from its last change | fixed |
-| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | **open**, L13 |
-| [F674](F674-a-signer-denied-a-handover.md) | a signer of a handover said 404 of `/handover/G` and `/roster/G` | fixed |
-| [F675](F675-a-shared-mark-outran-the-cache.md) | with a shared `--state`, lookups through the shipped cache still failed | fixed |
-| [F676](F676-two-followers-shared-one-place.md) | two `halden follow` on one `--state` made each other skip statements | fixed |
-| [F690](F690-a-rebuild-preferred-an-empty-log.md) | a rebuild preferred the empty log of a start without disks, and undid a removal | fixed |
-| [F691](F691-intact-logs-gave-way-to-an-empty-one.md) | disks that were mounted one at a time threw their logs away | fixed |
-| [F692](F692-a-replica-removed-after-a-restore-was-heard.md) | a replica that was removed after a restore passed for one that was added back | fixed |
-| [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | fixed |
-| [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
-| [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | fixed |
-| [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | fixed |
-| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | fixed |
-| [F700](F700-a-withdrawal-that-came-too-late-succeeded.md) | a withdrawal succeeded, although the roster had taken office meanwhile | fixed |
-| [F701](F701-a-signer-whose-signatures-vary-lost-orders.md) | with an agent whose signatures vary, confirmed orders were lost | fixed |
-| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | fixed |
-| [F703](F703-a-rebuild-confirmed-a-statement-that-was-never-published.md) | after a rebuild, changes were confirmed that are in no statement | fixed |
-| [F704](F704-a-handover-counted-newcomers-that-sit-out.md) | a handover counted newcomers that could not sign, and stopped the log for good | fixed |
-| [F705](F705-the-key-changed-while-a-replica-lacked-it.md) | the authority's key was changed although a replica did not have it | fixed |
-| [F706](F706-a-withdrawal-in-doubt-was-confirmed.md) | a leader in doubt confirmed a withdrawal, and then took over the handover | fixed |
-| [F707](F707-newcomers-never-heard-of-a-new-replica.md) | no handover came while a replica led that was added after the newcomers had started | fixed |
-| [F708](F708-an-upgrade-undoes-orders-after-a-restore.md) | an upgrade undoes what version 5 ordered after a restore | fixed |
-| [F720](F720-ci-missed-tests.md) | CI missed some tests without saying so | fixed |
-| [F730](F730-a-change-of-the-key-left-orders-behind.md) | a change of the key could leave confirmed orders behind | fixed |
-| [F731](F731-a-new-leader-cut-the-approvals-anew.md) | a new leader made every witness fetch all the approvals again | fixed |
-| [F740](F740-a-new-resolver-took-a-broken-zone.md) | a resolver with an empty folder fed a broken zone that a running one held back | fixed |
-| [F741](F741-a-retired-witness-withheld-its-tiles.md) | a witness that had left the roster said 503 for tiles that it had | fixed |
-| [F742](F742-a-dead-newcomer-was-ready.md) | a new witness of a proposed roster counted as ready for 50 s after it had died | fixed |
-| [F743](F743-a-replica-that-was-added-again-held-up-orders.md) | a replica that was removed and at once added again made every order "not yet safe" | fixed |
-| [F744](F744-the-leader-was-well-while-no-witness-had-an-inode.md) | the leader said "All is well" while no witness could make a file | fixed |
-| [F745](F745-a-quoted-x25-address-was-refused.md) | `X25 "3110"` was refused | fixed |
-| [F760](F760-a-stored-zone-escaped-a-new-policy.md) | a resolver that was restarted with a new policy served a zone that had never met it | fixed |
-| [F761](F761-gauges-hid-why-there-was-no-zone.md) | a resolver without a zone did not say why in its metrics | fixed |
-| [F762](F762-a-lookup-mixed-two-statements.md) | `halden lookup` proved a name absent that no statement lacked | fixed |
-| [F763](F763-no-start-after-the-main-token-was-revoked.md) | after the main token was revoked, no replica could start again | fixed |
-| [F764](F764-the-threshold-crept-up.md) | the threshold crept up with each change of the roster | fixed |
-| [F780](F780-a-replica-with-a-limit-gave-up-the-last-hour.md) | a replica with any limit gave up most of the last hour when it jumped | fixed |
-| [F781](F781-an-rrset-with-two-ttls-was-misread.md) | a zone file's RRset with two TTLs was not read as BIND reads it | fixed |
-| [F782](F782-a-false-signature-passed-beside-a-true-one.md) | a false signature passed if a true one was beside it | fixed |
-| [F783](F783-a-zonemd-of-an-unknown-algorithm.md) | a ZONEMD record of an unknown algorithm passed with any serial | fixed |
-| [F784](F784-a-transfer-into-a-closed-connection-counted.md) | a transfer into a closed connection counted, and the resolver was ready with an old zone | fixed |
-| [F785](F785-the-front-refused-an-order-that-was-in-effect.md) | through the shipped front, an order got 401 and was in effect | fixed |
-| [F786](F786-one-submit-published-its-change-twice.md) | one run of `halden submit` published its change twice | fixed |
-| [F800](F800-a-stuck-witness-stayed-ready.md) | a witness whose disk hung stayed ready | fixed |
-| [F801](F801-the-last-whole-history-could-be-removed.md) | the last replica that kept everything was removed without a word | fixed |
-| [F802](F802-a-fast-clock-misdated-the-first-copy.md) | a client whose clock was ahead misdated its first copy | fixed |
-| [F803](F803-a-name-in-unicode-had-two-meanings.md) | a name in Unicode had two meanings | fixed |
-| [F804](F804-a-newcomer-saved-no-peers.md) | a witness that had joined saved no peers | fixed |
-| [F805](F805-a-lost-index-was-mended-a-record-at-a-time.md) | a lost index was mended one record at a time | fixed |
-| [F806](F806-a-limit-frees-nothing-of-the-newest-segment.md) | a limit frees nothing of the newest segment | fixed |
-| [F807](F807-a-damaged-identity-blamed-another-log.md) | a damaged `identity` blamed another log | fixed |
-| [F820](F820-a-rebuild-took-the-next-keys-seal-off-the-escrow.md) | a rebuild took the next key's seal off the escrow, and confirmed orders were lost | fixed |
-| [F821](F821-a-thief-could-hide-behind-a-claim.md) | a thief who overtook the leader's claim held up a change of the key without a limit | fixed |
-| [F822](F822-a-thiefs-orders-withdrew-a-change-of-the-key.md) | a thief's orders withdrew the change of the key, as often as it liked | fixed |
-| [F830](F830-a-handover-counts-witnesses-that-would-not-sign.md) | a handover counted witnesses that would not sign, and stopped the log | fixed |
-| [F831](F831-nine-of-ten-creeps-to-ten.md) | a threshold of 9 of 10 still crept to 10 of 10 | fixed |
-| [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md) | replicas that could elect nobody did not say so, and one asked for a key that it had | fixed |
-| [F833](F833-an-unreadable-token-file-gives-401.md) | a main token that could not be read was called wrong | fixed |
-| [F834](F834-a-revoked-secret-is-left-behind.md) | `token revoke` could leave the secret behind, for `token add` to bring back | fixed |
-| [F840](F840-the-tag-was-not-renewed-under-a-refused-version.md) | the tag was not renewed while the primary's version was refused, or it had gone back | fixed |
-| [F841](F841-a-replica-that-stayed-up-ignored-the-tag.md) | replicas that stayed up through an outage of the primary never published its next version | fixed |
-| [F842](F842-a-version-sent-by-hand-had-no-tag.md) | a version of the primary's that was sent by hand had no tag, and could undo a later change | fixed |
-| [F843](F843-halden-dev-did-not-resume-without-its-token.md) | `halden dev` did not resume once its token had been revoked | fixed |
-| [F844](F844-a-primary-that-came-back-undid-a-change.md) | in a log without a tag, a primary that went back and returned undid a confirmed change | fixed |
-| [F850](F850-a-forced-version-was-published-again.md) | a version that was forced by hand was published again, over a confirmed change | fixed |
-| [F851](F851-a-running-replica-refused-a-good-version.md) | after a version was forced under a higher serial, replicas that stayed up refused the next | fixed |
-| [F860](F860-a-version-undid-a-zone-with-a-lower-serial.md) | an old version of the primary's undid a zone that was sent by hand with a lower serial | fixed |
-| [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md) | a version that was sent by hand under the published serial was published again | fixed |
-| [F862](F862-a-void-tag-counted-again.md) | a tag that had been made void counted again, and held up the primary's new serials | fixed |
-| [F863](F863-an-unsigned-version-after-a-signed-one.md) | an unsigned version of the primary's after a signed one was refused | fixed |
-| [F864](F864-the-gate-refused-a-tag.md) | the gate refused the tag of a signed zone that had been broken by force, and a version that was taken back returned | fixed |
-| [F865](F865-a-version-by-hand-undid-a-lower-serial.md) | a version that had been sent by hand undid a zone with a lower serial | fixed |
-| [F866](F866-an-unknown-zone-held-up-new-serials.md) | a high serial that had been taken back held up the primary's versions for good | fixed |
-| [F867](F867-a-version-that-was-taken-back-got-a-tag.md) | a version that had been taken back got a tag, and the repaired one was refused | fixed |
-| [F868](F868-a-repaired-version-was-never-fetched.md) | a repaired version under the serial of a refused one was never fetched | fixed |
-| [F869](F869-a-signed-zone-had-no-recent-tag.md) | a replica that started just after a signed zone was put back published the old version | fixed |
-| [F870](F870-damage-that-nobody-had-read-counted-as-history.md) | damage that nobody had read counted as history that a replica held | fixed |
-| [F871](F871-a-removal-waited-for-history-that-nobody-had.md) | a removal waited for history that nobody had | fixed |
-| [F880](F880-a-leader-stepped-down-before-a-slow-path-could-answer.md) | a leader stepped down before a path that had turned slow could answer | fixed |
-| [F881](F881-bad-changes-kept-orders-waiting.md) | with 2,000 witnesses, a stream of bad changes kept orders and refusals waiting | fixed |
-| [F882](F882-renewed-refusals-shut-out-good-changes.md) | refusals renewed each other, and good changes were told to wait | fixed |
-| [F883](F883-equal-loss-on-long-paths-deposed-leaders.md) | on long paths that all lost alike, the followers deposed one leader after another | fixed |
-| [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
-| [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
-| [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |
-| [F893](F893-one-slow-clock-stopped-every-write.md) | one replica with a slow clock, behind a front, stopped every write | fixed |
-| [F894](F894-a-late-joiner-served-old-heads.md) | a witness that joined at a later handover answered before it had caught up | fixed |
-| [F895](F895-version-5-was-taken-to-have-the-past.md) | during an upgrade, `replica remove` dropped the only copy of old statements | fixed |
-| [F896](F896-badly-signed-zones-passed.md) | five kinds of badly signed zone passed the gate | fixed |
-| [F897](F897-a-rebuild-stopped-reading-back.md) | after a rebuild, a repeat from the last hour was published twice | fixed |
-| [F898](F898-a-restart-forgot-keys-that-were-read-late.md) | after a rebuild, a restart forgot keys of the last 600 statements | fixed |
-| [F899](F899-rolled-back-witnesses-hid-their-escrow.md) | a restore while the witnesses were rolled back undid orders for good | fixed |
-| [F900](F900-a-paused-replica-stopped-whole-zones.md) | with one replica paused, no whole zone got through the shipped front | fixed |
-| [F901](F901-a-damaged-place-accused-the-authority.md) | one wrong bit in a client's place accused an honest authority | fixed |
-| [F902](F902-a-replaced-main-token-still-worked.md) | a main token that had been replaced still worked for five minutes | fixed |
-| [F903](F903-an-adopted-statement-confirmed-another-change.md) | after two restores, a change was confirmed by a statement that had another under its key | fixed |
-| [F904](F904-remove-any-removed-nothing.md) | `remove NAME ANY` was confirmed, and removed nothing | fixed |
-| [F905](F905-a-restored-sole-replica-said-nothing.md) | a sole replica that was restored from before a removal waited, and did not say why | fixed |
-| [F906](F906-a-revocation-left-the-secret.md) | `token revoke` left the token's file if no replica answered | fixed |
-| [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | fixed |
-| [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
-| [F909](F909-an-old-hole-kept-newer-ones-waiting.md) | a hole that nobody could fill kept newer ones from being filled | fixed |
-| [F910](F910-full-certificates-went-with-the-retired-witnesses.md) | full certificates went with the retired witnesses | fixed |
-| [F911](F911-a-handover-does-not-wait-for-history.md) | a handover does not wait until the newcomers have the log's history | fixed |
-| [F912](F912-retired-witnesses-vouched-for-an-old-head.md) | retired witnesses made a restored one serve an old head | fixed |
-| [F913](F913-a-newcomer-can-ask-only-the-replicas.md) | a newcomer that fell behind can ask only the replicas for a proof | fixed |
-| [F914](F914-new-full-certificates-waited-for-old-ones.md) | after a rebuild, new full certificates waited for old ones | fixed |
-| [F915](F915-a-new-replica-listened-at-the-originals-addresses.md) | `halden setup replica` copied addresses that only the original has | fixed |
-| [F916](F916-a-monitor-that-checked-nothing-exited-0.md) | `halden monitor --every` exited with 0 though it had checked nothing | fixed |
-| [F917](F917-advice-that-the-gate-refuses.md) | `halden submit` gave advice that the gate refuses | fixed |
-| [F918](F918-a-leader-that-had-stopped-showed-no-problem.md) | a leader that had stopped showed no problem | fixed |
-| [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md) | a rebuild took a batch that its disk refused for one that every node had pruned | fixed |
-| [F921](F921-a-rebuild-asked-only-the-nearest-witnesses.md) | a rebuild asked only the nearest witnesses for the last hour | fixed |
-| [F930](F930-a-zone-repaired-under-the-tags-serial.md) | a zone that was repaired under the tag's own serial was never fetched, and the next version was late or refused | fixed |
-| [F931](F931-a-timeout-hid-the-reason.md) | `submit --zone` sometimes said only that time had run out | fixed |
-| [F940](F940-a-restart-kept-the-earlier-of-two-refusals.md) | a restart kept only the earlier of two refusals of one change | fixed |
-| [F941](F941-submit-gave-advice-that-stops-resolvers.md) | `halden submit` gave advice that stops every resolver | fixed |
-| [F942](F942-concurrent-lookups-failed-through-a-cache.md) | concurrent lookups on one client failed through the shipped cache | fixed |
-| [F943](F943-a-removal-in-other-capitals-removed-nothing.md) | a removal in other capitals was confirmed, and removed nothing | fixed |
-| [F944](F944-an-edit-of-the-owner-at.md) | an edit of `@` was confirmed, and made a new name | fixed |
-| [F945](F945-a-full-certificate-on-one-disk.md) | a former leader served a full certificate that no other replica had | fixed |
-| [F946](F946-an-added-replica-never-heard-of-evidence.md) | a replica that was added never heard of evidence | fixed |
-| [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
-| [F948](F948-history-that-only-a-far-witness-kept-was-never-fetched.md) | history that only a far witness kept was never fetched | fixed |
-| [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
-| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
-| [F951](F951-witnesses-that-were-away-never-heard-of-a-new-replica.md) | witnesses that were away when a replica was added never learned of it | fixed |
-| [F952](F952-a-rebuild-needed-the-first-statement.md) | with the first roster gone, a rebuild needed the first statement | fixed |
-| [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |
-| [F954](F954-the-cache-gave-an-old-head.md) | the shipped cache gave a head of any age to readers who came together | fixed |
-| [F955](F955-lookup-named-a-wildcard-that-dns-ignores.md) | `halden lookup` named a wildcard that DNS may ignore, as if that were proved | fixed |
-| [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
-| [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
-| [F958](F958-history-that-only-a-far-replica-kept.md) | history that only a far replica kept was hardly ever fetched | fixed |
-| [F959](F959-too-many-token-names-for-an-escrow.md) | version 5 takes more names in its tokens than an escrow holds | fixed |
-| [F960](F960-the-first-tag-invented-a-version.md) | a tag from before the primary's first version held up the primary | fixed |
-| [F961](F961-the-log-was-not-searched-for-an-old-version.md) | an old version that the log still had undid a confirmed put-back | fixed |
-| [F962](F962-the-way-out-of-a-refusal-failed.md) | the ways out of a refused version failed | fixed |
-| [F965](F965-changes-of-leader-held-up-a-handover.md) | changes of leader held up a handover of most witnesses | fixed |
-| [F966](F966-a-name-counted-as-a-keeper.md) | a new machine under an old name counted as a witness that stays | fixed |
-| [F970](F970-a-long-hole-kept-newer-ones-waiting.md) | a long hole that was being filled kept newer ones waiting | fixed |
-| [F976](F976-a-leader-skipped-a-stamped-statement.md) | a leader skipped a stamped statement, and stamped another at its number | fixed |
-| [F977](F977-a-takeover-drops-waiting-changes.md) | a takeover can drop waiting changes, though no disk was lost | fixed |
-| [F978](F978-a-new-leader-gave-up-a-change-at-once.md) | a new leader gave up a large change without having asked for it | fixed |
-| [F980](F980-keys-lasted-600-statements.md) | at a short interval, a repeat was published twice | fixed |
-| [F981](F981-any-token-could-force.md) | any token for the whole zone could replace the zone's keys | fixed |
 | [F1000](F1000-relative-names-were-the-roots.md) | relative names were completed with the root | fixed |
 | [F1001](F1001-a-file-that-was-cut-short-was-published.md) | a file that was cut short was published | fixed |
 | [F1002](F1002-records-were-misread-or-refused.md) | some records were misread, and valid ones were refused | fixed |
 | [F1003](F1003-files-as-people-save-them.md) | files as people save them were misread, or refused without the cause | fixed |
 | [F1004](F1004-a-removal-of-nothing-looked-like-success.md) | a removal of nothing looked like success | fixed |
+| [F100](F100-the-lab-reported-false-losses-after-a-handover.md) | the lab reported false losses after a handover | fixed |
+| [F101](F101-a-test-missed-its-premise.md) | a test's premise held only for some seeds | fixed |
 | [F1020](F1020-the-gate-passed-what-servers-refuse.md) | the gate passed what DNS servers refuse, and refused what they take | fixed |
 | [F1021](F1021-the-gate-passed-known-outages.md) | the gate passed expired signatures, a swapped key and a bad export | fixed |
 | [F1022](F1022-cosigned-and-not-served.md) | an RRset got two TTLs, and a change without a serial reached no DNS server | fixed |
@@ -438,6 +36,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1089](F1089-the-front-sent-tokens-in-the-clear.md) | the shipped front sent tokens to the replicas in the clear | fixed |
 | [F1090](F1090-evidence-one-reader-at-a-time.md) | the cache served `/evidence` to one reader at a time | fixed |
 | [F1091](F1091-the-monitor-was-quadratic.md) | a monitor's run grew with the square of its names | fixed |
+| [F10](F10-abandoned-while-two-disks-have-it.md) | a change was abandoned while two disks held it | fixed |
 | [F1100](F1100-a-node-just-cut-off-denies-a-statement.md) | a node that had just been cut off denied a confirmed statement | fixed |
 | [F1101](F1101-gossip-forgot-the-stamps-that-it-heard.md) | a witness that was told of two rival stamps made no evidence | fixed |
 | [F1102](F1102-a-draft-went-before-its-certificate-was-synced.md) | a witness deleted a draft before its certificate was synced | fixed |
@@ -452,17 +51,24 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1164](F1164-a-policy-that-was-cut-short.md) | a policy that was cut short asked for less | fixed |
 | [F1165](F1165-uncacheable-answers-pass-one-at-a-time.md) | the cache passed answers that it may not keep to one reader at a time | **open**, L17 |
 | [F1180](F1180-an-old-replica-dropped-the-right-to-force.md) | a replica of version 6 dropped a token's right to force | fixed |
+| [F11](F11-a-large-change-on-a-bare-majority.md) | a large change was acknowledged with its bytes on a bare majority | fixed |
 | [F1200](F1200-the-replicas-had-the-only-copy.md) | after a handover, the replicas had the only copy of the history | fixed |
 | [F1201](F1201-a-power-cut-undid-a-handover.md) | after a power cut, the replicas waited for a roster that had retired | fixed |
 | [F1202](F1202-an-order-for-the-wrong-roster-succeeded.md) | `roster abandon-history` succeeded for the roster in office, and did nothing | fixed |
 | [F1203](F1203-newcomers-asked-those-that-do-not-listen.md) | newcomers asked for the history those that do not listen to them | fixed |
+| [F120](F120-a-full-disk-cannot-be-pruned.md) | a disk that was quite full could not be pruned | fixed |
+| [F121](F121-a-damaged-state-gives-up-history.md) | a damaged state made a node with limits give up its history | fixed |
+| [F122](F122-replacing-replicas-loses-history.md) | replacing replicas as the guide says lost old statements | fixed |
 | [F1230](F1230-the-lab-blamed-a-replica-for-its-own-burst.md) | the simulator blamed a replica for a burst that was too large | fixed |
 | [F1231](F1231-the-lab-grew-with-its-backlog.md) | the lab grew to 18 GiB at 6,000 changes a second | fixed |
+| [F123](F123-a-restored-witness-starts-at-boot.md) | a restored machine started its witness before the restore could be declared | fixed |
+| [F124](F124-new-keys-were-not-backed-up.md) | the guide had a witness's old backups destroyed, and never said to back up its new keys | fixed |
 | [F1250](F1250-records-without-data.md) | a valid record without data stopped the zone | fixed |
 | [F1251](F1251-a-large-change-reset-a-ttl.md) | in a large change, an add without a TTL reset the RRset's | fixed |
 | [F1252](F1252-a-forwarders-failure-passed-for-unbounds.md) | a forwarder's SERVFAIL passed for Unbound's | fixed |
 | [F1253](F1253-a-crowd-queued-for-a-redirection.md) | a crowd queued at the cache for a redirection | fixed |
 | [F1254](F1254-a-forwarder-for-some-names-is-not-seen.md) | `/readyz` did not see a view's forwarder that answers only for some names | **open**, L15 |
+| [F125](F125-away-longer-than-anybody-keeps.md) | a node that was away longer than anybody keeps never catches up | fixed |
 | [F1270](F1270-the-resolver-left-records-out.md) | a DNS server was given less than was cosigned | fixed |
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |
@@ -470,15 +76,19 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | fixed |
 | [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
 | [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
+| [F12](F12-a-change-taken-in-doubt.md) | a leader in doubt took a change, and then dropped it | fixed |
+| [F130](F130-restored-disks-stop-the-log.md) | many restored disks at once stop the log | **open**, L2 |
 | [F1330](F1330-a-long-name-took-a-witness.md) | proofs of long names took a whole core of a witness | fixed |
 | [F1331](F1331-an-idle-resolver-wrote-every-second.md) | an idle resolver wrote to its disk every second | fixed |
 | [F1350](F1350-receipts-were-cut-off.md) | requests that waited for their receipts were cut off | fixed |
+| [F13](F13-old-disks-lose-a-confirmed-change.md) | old disks, or a rebuild, lost acknowledged changes | fixed |
 | [F1400](F1400-a-replica-served-orders-from-long-ago.md) | a replica that had been away served before it had the leader's orders | fixed |
 | [F1401](F1401-a-proof-outlasted-a-removal.md) | a proof of the key outlasted a removal | fixed |
 | [F1402](F1402-a-voter-lacked-the-waiting-changes.md) | a replica was shown as a voter before it had the waiting changes | fixed |
 | [F1403](F1403-a-rival-never-took-the-feed.md) | a replica that had led for a moment never took the leader's feed again | fixed |
 | [F1404](F1404-a-claimant-without-witnesses-stopped-the-log.md) | an old disk that reached no witness stopped the log | fixed |
 | [F1405](F1405-a-leader-with-half-of-its-set-never-served.md) | a leader with half of its set published, and never served again | fixed |
+| [F140](F140-a-stored-handover-gets-around-a-policy.md) | a client without a policy could lead one with a policy through a handover | fixed |
 | [F1420](F1420-a-thief-who-outbids-leaves-no-leader.md) | a thief who never stops outbidding keeps the key from being changed | fixed |
 | [F1421](F1421-no-claim-got-past-a-handover.md) | no claim got past a handover that only the witnesses had taken | fixed |
 | [F1440](F1440-a-refused-change-was-inherited.md) | a refused change was inherited from a deposed leader, and published | fixed |
@@ -496,6 +106,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1482](F1482-bundles-queued-without-bound.md) | bundles queued without bound, and got no 429 | fixed |
 | [F1483](F1483-one-token-starved-the-others.md) | one token's short changes kept all others out | fixed |
 | [F1484](F1484-a-flood-passed-the-lead-round.md) | a flood of changes made every leader resign | fixed |
+| [F14](F14-an-old-backlog-is-published-again.md) | an old disk published its backlog again | fixed |
 | [F1500](F1500-leaders-in-quick-succession-drop-waiting-changes.md) | leaders in quick succession dropped waiting changes | fixed |
 | [F1501](F1501-a-claim-takes-no-courier.md) | a claim takes no courier | fixed |
 | [F1502](F1502-the-last-replica-never-claimed.md) | the last replica never claimed the lead | fixed |
@@ -503,11 +114,19 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1520](F1520-a-leader-that-was-cut-off-deposited-too-late.md) | a leader that was cut off deposited a second full certificate | fixed |
 | [F1580](F1580-a-stray-draft-outlived-a-revocation.md) | a stray draft could outlive a revocation that was in effect | fixed |
 | [F1581](F1581-liars-could-pass-the-lead-round.md) | a few quick answers made a leader on slow paths resign | fixed |
+| [F15](F15-a-sync-after-a-failed-one.md) | a sync after a failed one confirmed history that was gone | fixed |
+| [F160](F160-every-candidate-held-a-batch.md) | each of a witness's 64 candidates could hold a batch | fixed |
+| [F161](F161-asking-what-is-pending-filled-a-link.md) | liars filled a witness's link by asking what was pending | fixed |
 | [F1620](F1620-a-slow-leader-threw-away-its-round.md) | a slow leader resigned one round trip before it would have published | fixed |
+| [F162](F162-pongs-and-receipts-were-free.md) | pongs, receipts and repeats filled a replica's link | fixed |
 | [F1660](F1660-a-large-zone-was-fetched-for-a-few-minutes.md) | a large zone was fetched again for a few minutes' absence | fixed |
 | [F1661](F1661-a-new-witness-held-the-first-zone-in-memory.md) | a new witness held the first zone in memory, twice | fixed |
+| [F16](F16-one-failed-read-gives-up-history.md) | one failed read at the start made a node give up its history | fixed |
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |
 | [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited holds up every change | **open** |
+| [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | fixed |
+| [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | fixed |
+| [F173](F173-changes-wait-too-long-at-the-edge.md) | on the worst paths, changes that were taken can wait for over 16 statements | **open** |
 | [F1760](F1760-a-holder-of-a-larger-roster.md) | a witness of a larger roster could crash the leader | fixed |
 | [F1761](F1761-a-large-zone-was-refused-without-advice.md) | a zone over the limit was refused without the way out | fixed |
 | [F1763](F1763-a-passing-change-was-dropped.md) | a change that had passed an inherited batch was dropped by two fail-overs | fixed |
@@ -525,7 +144,12 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1797](F1797-a-restart-in-an-outage-served-nothing.md) | a replica that restarted in an outage served nothing | fixed |
 | [F1798](F1798-returning-replicas-deposed-a-sole-leader.md) | replicas that returned deposed a sole leader | fixed |
 | [F1799](F1799-a-returning-leader-deposed-its-successor.md) | a leader that had been cut off deposed its successor | fixed |
+| [F17](F17-pruning-drops-a-handover.md) | a shortage of files made pruning drop a handover for good | fixed |
+| [F180](F180-a-stolen-data-folder-outlasts-a-change-of-key.md) | whoever has copied a replica's data folder can still speak as that replica after the authority's key is changed | fixed |
+| [F181](F181-a-sudden-flood-passes-the-backlogs-limit.md) | changes that come all at once pass the limit on the backlog, and then shut everybody out | fixed |
+| [F182](F182-one-wrong-time-drops-the-full-certificates.md) | one certificate with a time far ahead makes every replica drop its hour of full certificates | fixed |
 | [F1830](F1830-a-short-change-was-turned-away.md) | a short change was turned away with the long ones | fixed |
+| [F183](F183-full-certificates-go-with-the-replicas-disks.md) | full certificates that were served were lost with the replicas' disks | fixed |
 | [F1840](F1840-approvals-filled-the-leaders-link.md) | a roster's approvals filled the leader's link | fixed |
 | [F1841](F1841-a-short-answer-halved-the-filling.md) | a short answer halved the pace of filling holes | fixed |
 | [F1842](F1842-silent-sources-kept-the-holder-from-being-asked.md) | silent sources kept the only holder from being asked | fixed |
@@ -534,8 +158,26 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1845](F1845-a-claim-waited-for-its-own-statement.md) | a claim waited for its own statement, and the log stopped | fixed |
 | [F1846](F1846-a-draft-confirmed-an-approval.md) | a drafted handover confirmed an approval that was not yet safe | fixed |
 | [F1847](F1847-a-202-for-a-digest.md) | a batch got a 202 while most replicas had only its digest | fixed |
+| [F184](F184-in-an-outage-a-replica-denies-the-newest-full-certificates.md) | while the log waits, a replica that lacks the newest full certificates never gets them, and says 404 | fixed |
 | [F1850](F1850-each-signed-change-walked-all-recent-ones.md) | each signed change walked all the recent ones | fixed |
+| [F185](F185-evidence-is-served-before-it-is-saved.md) | evidence that a witness has served is gone if it crashes within a moment | **open**, L12 |
+| [F186](F186-a-stale-replica-still-says-404.md) | a replica that knows that it is not current still says 404 of published statements | fixed |
+| [F187](F187-a-replica-counts-as-current-while-it-lags.md) | a replica that hears a majority counts as current, though it lacks a published statement | fixed |
 | [F1880](F1880-a-siege-after-the-proposal.md) | a siege that began after the proposal refused all approvals, and named no way out | fixed |
+| [F188](F188-a-retired-roster-for-ten-seconds.md) | for 10 s after a handover, one server that is cut off still makes the retired roster pass for the one in office | fixed |
+| [F189](F189-no-change-is-taken-after-a-rebuild.md) | after a rebuild from a surviving replica the log moves, but no change is taken | fixed |
+| [F18](F18-an-honest-authority-stamped-two-statements.md) | an honest authority stamped two statements at one number | fixed |
+| [F190](F190-a-refusal-is-lost-with-old-disks.md) | a refused change was published after old disks had lost its refusal | fixed |
+| [F191](F191-one-replica-refuses-what-another-publishes.md) | one replica refused a request that another published | fixed |
+| [F192](F192-a-difference-outlives-a-dropped-change.md) | a whole zone's difference was published without a change that had led to its zone | fixed |
+| [F193](F193-confirmed-by-another-change.md) | a lost change was confirmed by another that had got its key | fixed |
+| [F194](F194-an-order-was-refused-and-carried-out.md) | an order was reported as refused, and was carried out | fixed |
+| [F195](F195-a-rebuild-waited-for-a-voter-that-had-left.md) | a second rebuild never began | fixed |
+| [F196](F196-a-removal-left-no-majority.md) | a removal left no majority, and the log stopped | fixed |
+| [F197](F197-a-later-term-was-lower.md) | one old disk undid a confirmed order, through a term that nobody remembered | fixed |
+| [F198](F198-a-stamp-that-nobody-had-signed.md) | a rebuilt authority contradicted a stamp that witnesses had seen, and none had signed | fixed |
+| [F199](F199-a-removed-replica-and-an-old-disk.md) | a removed replica that runs on and one old disk undid confirmed orders | fixed |
+| [F19](F19-an-old-disk-followed-a-deposed-leader.md) | an old disk caught up with a deposed leader | fixed |
 | [F2001](F2001-a-stale-mirror-vouches-for-a-backup.md) | a stale mirror vouched for a backup | fixed |
 | [F2002](F2002-a-backup-without-a-mark.md) | a backup of version 6 passed for the original | fixed |
 | [F2003](F2003-no-times-of-birth.md) | restored files passed on a file system without times of birth | fixed |
@@ -545,6 +187,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2007](F2007-an-inherited-change-undoes-a-later-one.md) | an inherited change undoes a later, confirmed one | fixed |
 | [F2008](F2008-old-orders-took-confirmed-ones-for-a-thiefs.md) | a replica's old orders made confirmed ones look like a thief's | fixed |
 | [F2009](F2009-a-failed-order-undid-a-later-one.md) | an order that failed at a cut-off leader undid a later, confirmed one | fixed |
+| [F200](F200-held-back-answers-filled-the-link.md) | liars held long answers back, and let them go together | fixed |
 | [F2010](F2010-a-held-up-withdrawal-undid-a-later-proposal.md) | a withdrawal that was held up undid a later proposal | fixed |
 | [F2011](F2011-a-longer-interval-shortens-the-memory-of-keys.md) | a repeat is published twice by an empty replica with a longer interval | fixed |
 | [F2012](F2012-an-import-dropped-an-acknowledged-change.md) | an upgrade from version 5 dropped an acknowledged change | fixed |
@@ -555,6 +198,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2017](F2017-a-refused-difference-is-published.md) | a difference gets 422, and is then published | fixed |
 | [F2018](F2018-a-removal-that-found-nothing-is-not-reported.md) | a takedown that removed nothing is confirmed without a word | fixed |
 | [F2019](F2019-a-change-in-a-handover-gets-no-receipt.md) | a change in a handover gets no receipt | fixed |
+| [F201](F201-strangers-drew-credentials-unpaced.md) | a stranger drew a third of a replica's link in credentials | fixed |
 | [F2020](F2020-an-add-without-a-ttl-is-refused-after-a-fail-over.md) | an add without a TTL is refused after a fail-over | fixed |
 | [F2021](F2021-submit-calls-a-replaced-zone-published.md) | `submit --zone` calls a replaced zone published already | fixed |
 | [F2022](F2022-a-removal-made-cut-off-replicas-current.md) | a removal that was not safe made cut-off replicas deny confirmed changes | fixed |
@@ -565,6 +209,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2027](F2027-a-plan-without-its-orders.md) | a plan was saved without its orders, and dropped with the waiting changes | fixed |
 | [F2028](F2028-a-202-for-a-batch-in-memory.md) | a batch that no disk took got 202 | fixed |
 | [F2029](F2029-a-witnesss-head-goes-back.md) | a witness's head went back after a kill on full disks | fixed |
+| [F202](F202-a-busy-detour-passed-no-whole-answer.md) | a busy detour passed no answer whole | fixed |
 | [F2030](F2030-a-panel-without-a-margin.md) | under a bare majority, an honest authority stamped twice | fixed |
 | [F2031](F2031-a-rival-is-dropped-in-catching-up.md) | a witness dropped a rival stamp as it caught up | fixed |
 | [F2032](F2032-a-fork-behind-the-mark-goes-unseen.md) | a monitor missed a fork whose rival side was behind its mark | fixed |
@@ -575,6 +220,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2037](F2037-a-damaged-place-passes-for-checked.md) | a monitor with a damaged place said that all was well | fixed |
 | [F2038](F2038-an-archive-trusts-a-damaged-index.md) | an archive answered from a damaged index, or died of it at every start | fixed |
 | [F2039](F2039-a-comment-becomes-part-of-a-name.md) | `shop.tld#ours` in a list of names watched another name | fixed |
+| [F203](F203-the-lab-overlooked-a-batch-kept-out.md) | the lab overlooked a batch that was kept out | fixed |
 | [F2040](F2040-a-first-run-leaves-out-the-owners-glue.md) | a monitor's first run left out the owner's own glue | fixed |
 | [F2041](F2041-history-assumes-that-stamps-rise.md) | `history --replay` missed an edit where stamps go back | fixed |
 | [F2042](F2042-history-drops-a-lagging-archives-list.md) | `history` dropped the list of an honest archive that lagged | fixed |
@@ -635,23 +281,28 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | fixed |
 | [F2098](F2098-a-change-overtakes-the-batch-that-let-it-pass.md) | a small change overtakes the batch that let it pass | fixed |
 | [F2099](F2099-a-difference-is-applied-to-another-snapshot.md) | a difference is applied to another snapshot | fixed |
+| [F20](F20-a-cut-off-replica-answers-as-if-current.md) | a woken or cut-off replica answered as if it were current | fixed |
 | [F2100](F2100-a-batch-and-a-small-change-pass-together.md) | a batch and a small change pass the gate together | fixed |
 | [F2101](F2101-the-key-signing-keys-dates-are-ignored.md) | the key-signing key's signature could be expired | fixed |
 | [F2102](F2102-a-key-signing-key-is-swapped-in-seconds.md) | a key-signing key could be swapped within seconds | fixed |
 | [F2103](F2103-a-lowered-ttl-lets-a-key-sign-at-once.md) | a lowered TTL let a new key sign at once | fixed |
-| [F2104](F2104-the-first-signed-version-escapes-two-rules.md) | the first signed version escaped two rules | **open** |
+| [F2104](F2104-the-first-signed-version-escapes-two-rules.md) | the first signed version escaped two rules | fixed |
 | [F2105](F2105-an-export-without-glue-passes.md) | an export without any glue passed | fixed |
 | [F2106](F2106-one-cut-hides-most-delegations.md) | one new cut hid 90% of the delegations | fixed |
 | [F2107](F2107-resinfo-and-soa-times.md) | two RESINFO records stopped BIND, and an expire time of 0 stopped Unbound | fixed |
 | [F2108](F2108-an-empty-replica-judges-without-the-past.md) | a replica with an empty disk judged without the zone's past | fixed |
 | [F2109](F2109-all-is-well-with-expired-signatures.md) | "All is well" once every signature had expired | fixed |
+| [F210](F210-an-earlier-export-revives-its-folder.md) | an earlier export revived its folder | fixed |
 | [F2110](F2110-a-stall-shows-in-no-wait.md) | a stall of 25 s showed in no wait | fixed |
 | [F2111](F2111-the-margin-counts-old-witnesses.md) | the margin counted witnesses of version 6 | fixed |
 | [F2112](F2112-a-set-aside-record-blocks-force.md) | one set-aside record made `submit --zone --force` fail | fixed |
 | [F2113](F2113-the-advice-for-a-restored-signer.md) | the advice for a restored signer published nothing | fixed |
 | [F2114](F2114-serial-keep-of-version-6.md) | version 6's `--serial keep` advances the serial | ended with old programs |
 | [F2115](F2115-bind-cannot-load-a-cert-record.md) | BIND could not load an export with some CERT records | fixed |
-| [F2116](F2116-a-policy-cut-between-lines.md) | a policy that has lost its last line asks for less | **open** |
+| [F2116](F2116-a-policy-cut-between-lines.md) | a policy that has lost its last line asks for less | fixed |
+| [F211](F211-answers-about-addresses-are-not-charged.md) | a witness's answers about addresses were not charged | fixed |
+| [F212](F212-the-models-check-fails-now-and-then.md) | the model's check failed now and then | fixed |
+| [F21](F21-nothing-was-changed-and-it-was.md) | `submit` said "nothing was changed" of a change that was published | fixed |
 | [F2200](F2200-a-tick-was-served-twice.md) | the log ran ahead of the clock, and a cut-off node denied a confirmed statement | fixed |
 | [F2201](F2201-a-cut-off-witness-says-keep-waiting.md) | a witness that was cut off told followers to keep waiting | fixed |
 | [F2202](F2202-cut-off-together.md) | two witnesses that were cut off together stayed ready | fixed |
@@ -689,10 +340,13 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2261](F2261-a-thiefs-orders-across-a-restart.md) | after a restart, a thief's orders withdraw the change of the key | **open** |
 | [F2280](F2280-proof-against-one-key-displaces-anothers.md) | at a witness, proof against one key could displace that against another | fixed |
 | [F2290](F2290-a-repeat-shifted-the-imported-changes.md) | a repeat in an old log made the import lose a waiting change | fixed |
+| [F22](F22-a-change-overtakes-its-key.md) | a small change overtook the batch that brought its key | fixed |
 | [F2300](F2300-a-monitor-shows-only-the-retired-keys-proof.md) | a monitor printed only the proof against a retired key | fixed |
 | [F2301](F2301-a-zone-is-fetched-from-all-servers-at-once.md) | a large zone was fetched from all servers at once | fixed |
 | [F2302](F2302-a-policy-hides-a-conflict.md) | `verify --policy` did not name the signers of two conflicting certificates | fixed |
+| [F230](F230-making-room-deletes-the-roster.md) | making room on a full disk left a ledger that opened with nothing | fixed |
 | [F2310](F2310-all-is-well-with-a-broken-zone.md) | "All is well" with a zone that was broken by force | fixed |
+| [F231](F231-a-failed-read-shortens-a-kept-hash.md) | one failed read made a handover unprovable for good | fixed |
 | [F2320](F2320-a-founders-first-backup.md) | a founder's first backup signed twice | fixed |
 | [F2321](F2321-a-next-key-beside-a-first-record.md) | a next key beside a fresh record signed twice | fixed |
 | [F2322](F2322-an-export-after-an-upgrade.md) | an export right after an upgrade left the mirror alive | fixed |
@@ -700,6 +354,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2324](F2324-an-audit-log-in-a-pipe.md) | an audit log in a pipe lost every line | fixed |
 | [F2325](F2325-an-upgrade-without-times-of-birth.md) | an upgrade on file systems without times of birth stopped the log | fixed |
 | [F2326](F2326-a-mirror-that-was-not-mounted.md) | a mirror that had missed a run vouched for a backup | fixed |
+| [F232](F232-a-jump-loses-handovers-when-segments-end.md) | a jump lost its handovers if the head moved meanwhile | fixed |
+| [F233](F233-a-stolen-replica-cannot-be-removed.md) | a stolen replica could keep itself from being removed | fixed |
 | [F2340](F2340-four-tests-were-overwritten.md) | four fault tests were lost | fixed |
 | [F2341](F2341-a-refusal-binds-no-copy-at-the-last-release.md) | a refused difference is published through a replica of the last release | fixed |
 | [F2342](F2342-the-last-release-denies-a-new-sum.md) | a replica of the last release denies a change by the sum of its 202 | fixed |
@@ -719,6 +375,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2380](F2380-a-late-server-keeps-a-slow-one-from-the-mark.md) | a late server kept a slow one from the mark | fixed |
 | [F2381](F2381-old-evidence-is-called-false.md) | evidence from before the pinned roster was called false | fixed |
 | [F2390](F2390-a-version-is-passed-over-in-silence.md) | a version whose serial a zone by hand has taken is passed over in silence | fixed |
+| [F23](F23-setup-on-a-full-disk.md) | `setup` replaced good files by empty ones, and reported success with nothing synced | fixed |
 | [F2400](F2400-a-first-key-signing-key-is-refused.md) | a zone with one key could not gain a key-signing key | fixed |
 | [F2401](F2401-a-low-limit-has-each-change-read-the-zone.md) | under a low limit, each change read the whole zone | fixed |
 | [F2402](F2402-a-second-key-silences-the-warning.md) | a second key-signing key silenced the warning of expiry | fixed |
@@ -727,9 +384,14 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2405](F2405-a-replica-got-the-witnesss-port.md) | setup gave a replica the witness's port | fixed |
 | [F2406](F2406-beginning-anew-after-the-primary-moved-on.md) | beginning anew failed if the primary had moved on | fixed |
 | [F2408](F2408-a-hoster-without-glue-is-removed.md) | the removal of a hoster without glue passed | fixed |
+| [F240](F240-an-old-disk-split-a-group-of-two-or-four.md) | an old disk split a group that had grown to two, or to four | fixed |
+| [F241](F241-a-credential-was-enough-to-be-heard.md) | a credential was enough for a stranger to lead a replica, or erase its log | fixed |
+| [F242](F242-a-third-replica-could-not-be-added-first.md) | adding a third replica failed unless it ran already | fixed |
+| [F243](F243-a-wait-for-replicas-that-never-ran.md) | a restarted replica waited for ever for newcomers that had never run | fixed |
 | [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
 | [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | fixed |
 | [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | fixed |
+| [F244](F244-an-old-disk-never-heard-those-added-back.md) | a sole replica's old disk never heard those that had been added back | fixed |
 | [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | fixed |
 | [F2451](F2451-a-removed-leader-removed-the-last-replica.md) | a leader that was removed let the last replica be removed | fixed |
 | [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | fixed |
@@ -758,6 +420,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2497](F2497-an-old-zone-came-back-after-an-order.md) | an old zone came back after `halden serial` | fixed |
 | [F2498](F2498-an-old-zone-among-the-new-serials.md) | an old zone among the new serials is believed | fixed |
 | [F2499](F2499-a-primary-that-moved-on-is-held-back.md) | a primary that moved on before `halden serial` is held back | fixed |
+| [F24](F24-only-liars-held-a-certificate.md) | three liars could be all of a served certificate's holders | fixed |
 | [F2500](F2500-a-true-private-record-stops-a-zone.md) | a true record of a private type stops a signed zone | fixed |
 | [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
 | [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
@@ -776,6 +439,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
 | [F2551](F2551-a-stale-replica-refuses-a-good-roster.md) | a replica that is just cut off refuses a good roster | fixed |
 | [F2552](F2552-a-published-change-is-denied-by-its-sum.md) | a published change is denied by the sum of its 202 | fixed |
+| [F25](F25-a-signer-does-not-serve-what-it-signed.md) | a signer did not serve what it had signed | fixed |
 | [F2600](F2600-a-leader-that-cannot-publish-kept-the-lead.md) | a leader that could not publish kept the lead while the standbys lacked the next key | fixed |
 | [F2601](F2601-the-last-replica-that-signed-was-removed.md) | the last replica that could sign was removed | fixed |
 | [F2602](F2602-the-key-slash-was-denied.md) | a change with the key `/` was denied | fixed |
@@ -783,6 +447,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2604](F2604-replicas-disagreed-on-a-forced-changes-attempt.md) | a forced copy escaped its refusal at a replica that had not met a dead one | fixed |
 | [F2605](F2605-two-blind-replicas-kept-out-the-third.md) | two replicas that reached no witness kept out the one that reached all | fixed |
 | [F2606](F2606-a-repeat-got-the-stand-ins-reason.md) | a repeat of a refused forced change got the stand-in's reason | fixed |
+| [F260](F260-a-zone-was-not-sent-during-a-stall.md) | `halden submit --zone` gave up after a second and a half, whatever its `--timeout` | fixed |
 | [F2620](F2620-evidence-came-back-by-chance.md) | a witness that had lost its disk got its evidence back only by chance | fixed |
 | [F2621](F2621-a-witness-misses-a-change-of-the-authoritys-key.md) | a witness that missed a change of the authority's key never returned | fixed |
 | [F2622](F2622-earlier-releases-leave-no-notice.md) | a second folder of which no peer shows a notice | **open** |
@@ -825,11 +490,19 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2681](F2681-one-lying-server-stops-history.md) | under a later roster, one lying server stopped `history` | fixed |
 | [F2682](F2682-a-servers-password-is-shown.md) | a server's password was in logs and at `/readyz` | fixed |
 | [F2683](F2683-one-cut-off-witness-behind-the-cache.md) | one cut-off witness behind the cache failed a third of its readers | fixed |
+| [F26](F26-full-certificates-were-lost.md) | full certificates were lost in a crash, or never made | fixed |
 | [F2700](F2700-peers-were-blamed-for-a-handover.md) | a node that catches up blamed its peers for a handover | fixed |
 | [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
+| [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
 | [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
 | [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | **open** |
+| [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | fixed |
+| [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | fixed |
+| [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas denied a statement that only its holders served, if those went unheard or the leader had died | fixed |
+| [F274](F274-a-full-certificate-that-others-serve.md) | a replica said 404 of a full certificate that others served, until it had got it from them | fixed |
+| [F275](F275-tokens-go-with-the-replicas-disks.md) | named tokens and a proposed roster were lost with the disks of all the replicas | fixed |
+| [F27](F27-a-jump-keeps-no-handover.md) | a node with limits that joined after a handover never held it | fixed |
 | [F2800](F2800-a-leader-in-between-hid-a-rivals-draft.md) | a leader in between hid a rival's draft, and an earlier change undid it | fixed |
 | [F2801](F2801-a-suspended-replica-gave-its-old-head.md) | a replica whose machine was suspended gave its old head as the newest | **open** |
 | [F2802](F2802-hand-downs-never-took-a-certified-rival.md) | the replicas handed the lead round, and never took a certified rival of their draft | fixed |
@@ -840,9 +513,11 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2807](F2807-no-replica-named-the-forgetful-witnesses.md) | no replica said that forgetful witnesses kept it from the lead | fixed |
 | [F2808](F2808-a-lone-replica-on-a-slow-link-never-led.md) | a lone replica on a slow link never led | fixed |
 | [F2809](F2809-replicas-on-a-slow-link-served-nothing.md) | replicas with a round trip of 2 to 3 s served nothing | **open** |
+| [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
 | [F2810](F2810-a-blind-standby-kept-a-blind-leader-in-office.md) | a blind standby kept a blind leader in office | **open** |
 | [F2811](F2811-full-standbys-stopped-the-full-certificates.md) | standbys with full disks stopped the full certificates | fixed |
 | [F2812](F2812-a-wrong-date-made-a-new-key-old.md) | a standby's wrong date made a new key old | fixed |
+| [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
 | [F2820](F2820-an-old-disk-that-was-full-was-served.md) | an old disk that took no write was served as up to date | fixed |
 | [F2821](F2821-a-repair-waited-for-old-statements.md) | a repaired zone waited for old statements | fixed |
 | [F2822](F2822-a-further-replica-lost-a-removal-percent-of-zero.md) | a further replica lost `removal_percent = 0` | fixed |
@@ -850,20 +525,348 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2824](F2824-a-light-resolver-for-bind-left-the-mirror.md) | a light resolver for BIND left the whole copy's mirror | fixed |
 | [F2825](F2825-setup-dropped-a-resolvers-policy.md) | `setup` dropped a resolver's policy | fixed |
 | [F2826](F2826-a-replica-that-stopped-denied-a-statement.md) | a replica that was stopped denied a published statement | fixed |
+| [F282](F282-evidence-found-at-a-start-is-not-synced.md) | evidence that a witness found at its start could still be lost | fixed |
 | [F2840](F2840-a-suspended-witness-is-sure-of-its-head.md) | a witness that was suspended is sure of its old head | fixed |
 | [F2841](F2841-a-handover-to-witnesses-without-room-for-their-audit-logs.md) | a handover counted on witnesses that could not write their audit logs | fixed |
 | [F2842](F2842-the-gate-judged-by-a-wrong-date.md) | the gate judged changes by a wrong date | fixed |
-| [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | **open** |
+| [F2843](F2843-an-edit-left-what-it-could-not-add.md) | an edit could leave a zone that BIND does not load | fixed |
 | [F2844](F2844-a-restore-is-declared-for-the-folder-under-a-mount-point.md) | a restore was declared for the folder under a mount point | fixed |
 | [F2845](F2845-ten-minutes-filled-small-disks.md) | ten minutes of the log filled the witnesses' small disks | fixed |
 | [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | fixed |
 | [F2847](F2847-imports-from-version-6-are-forgetful.md) | witnesses that version 5 or 6 exported keep a stopped log from going on | fixed |
 | [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | ended with old programs |
 | [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | **open** |
+| [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
 | [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | **open** |
+| [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | fixed |
+| [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
 | [F2920](F2920-a-standby-with-a-feed-and-no-plan.md) | a standby that has a change and no plan drops it | **open** |
 | [F2921](F2921-old-disks-hand-down-an-outbid-ballot.md) | replicas with old disks hand down a ballot that is outbid | **open** |
+| [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | fixed |
+| [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
+| [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
+| [F3006, F3007](F3006-names-and-zones.md) | a name meant another domain, or was "proved absent" from another zone | fixed |
 | [F3008](F3008-the-status-said-what-it-did-not-know.md) | a standby showed a margin while the log stood still | fixed |
+| [F3009, F3010](F3009-the-gate-passed-what-bind-fails.md) | the gate passed zones that BIND fails | fixed |
+| [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | fixed |
+| [F3011, F3020](F3011-powerdns-was-not-followed.md) | PowerDNS was not followed | fixed |
 | [F3012](F3008-the-status-said-what-it-did-not-know.md) | a label on each replica made the alert for no leader fire | fixed |
 | [F3019](F3019-readers-shut-out-health-checks.md) | 300 followers shut out a witness's health checks | fixed |
+| [F301](F301-a-power-cut-during-a-replacement.md) | a power cut just after one of two replicas is removed stops the log until the newcomer runs | fixed |
+| [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | fixed |
+| [F30](F30-a-hijack-unseen-by-the-monitor.md) | the authority could hijack a name unseen by the monitor | fixed |
+| [F310](F310-a-sole-old-disk-heard-nobody.md) | a sole old disk that learned of the others heard none of them | fixed |
+| [F31](F31-the-past-passes-as-fresh.md) | under a policy, the past passed as fresh | fixed |
+| [F32](F32-clocks-end-a-sit-out-early.md) | clocks within 5 s of the true time could end a sit-out early | fixed |
+| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | **open** |
+| [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
+| [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
+| [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
+| [F36](F36-an-old-disk-signs-twice.md) | a witness whose disk was silently restored signs twice | **open**, L1 |
+| [F37](F37-a-retired-roster-makes-an-old-head-fresh.md) | a retired roster made an old head fresh | fixed |
+| [F380](F380-busy-replicas-pass-the-lead-round.md) | when all replicas are busy, the lead goes round, and the log waits longer than if it had stayed | fixed, but for F1790 |
+| [F38](F38-a-resolver-on-an-old-disk.md) | a resolver on an old folder handed out an old zone, or one that nobody cosigned | fixed |
+| [F390](F390-a-copy-from-a-lost-log.md) | a refused change was published, by a copy from before the replicas lost their logs | fixed |
+| [F391](F391-a-draft-dropped-the-waiting-changes.md) | a draft that was never committed made the next leader drop the waiting changes | fixed |
+| [F392](F392-a-refusal-and-a-sender-that-gives-no-time.md) | a change that was refused was published, if its sender did not say when it had sent it | fixed |
+| [F393](F393-a-failed-read-refused-the-main-token.md) | a read that failed became a final 401 for the good main token | fixed |
+| [F394](F394-a-draft-needed-a-direct-path.md) | a draft needed a direct path from the leader, so a partial cut made ticks late or stopped the log | fixed |
+| [F395](F395-a-leader-that-hears-too-few-for-a-batch.md) | a leader that was cut off from a third of the witnesses kept the lead, and published no batch | fixed |
+| [F396](F396-a-leader-whose-large-packets-are-lost.md) | a leader whose large packets were lost kept the lead, and the log stopped | fixed |
+| [F397](F397-lodged-behind-a-statement-that-was-not.md) | a statement counted as lodged though the one before it was not | fixed |
+| [F398](F398-the-last-replica-with-the-past-could-leave.md) | the last replica with the whole log could be removed before its successor had fetched it | fixed |
+| [F399](F399-a-bundle-was-in-no-blob.md) | a bundle of batches could be stranded, or stop the log | fixed |
+| [F39](F39-ready-without-a-dns-server.md) | the resolver's /readyz was green while the DNS server was dead, or had no zone | fixed |
+| [F3](F3-a-late-copy-is-published.md) | a late copy published a change twice, or one that had been refused | fixed |
+| [F400](F400-slow-readers-keep-old-versions.md) | slow readers keep every old version in memory | fixed |
+| [F401](F401-readers-that-hang-up-delay-all.md) | readers that hang up delay all answers | fixed |
+| [F40](F40-a-restart-served-the-hidden-change.md) | a restarted resolver served the hidden change that had stopped it | fixed |
+| [F410](F410-a-payload-passed-for-records.md) | bytes of a payload passed for records of history | fixed |
+| [F411](F411-peers-refused-a-replicas-new-key-for-a-day.md) | peers refused a replica's new key for a day | fixed |
+| [F412](F412-a-jump-broke-the-trail.md) | after a jump, a replica could not prove from its trail | fixed |
+| [F41](F41-the-monitor-uses-changes-up.md) | the monitor used changes up without reporting them | fixed |
+| [F420](F420-deposits-stalled-in-an-upgrade.md) | full certificates stalled while the witnesses were being upgraded | fixed |
+| [F421](F421-32-chosen-witnesses-stopped-the-deposits.md) | 32 chosen witnesses could stop all full certificates | fixed |
+| [F422](F422-a-search-believed-too-soon.md) | a full certificate that a search had found could be lost, and a search could end too soon | fixed |
+| [F423](F423-hearsay-without-its-mark.md) | a liar's certificate went into a ledger whose folder was not marked | fixed |
+| [F424](F424-no-roster-from-replicas-in-an-outage.md) | `roster fetch --stopped` failed at replicas in an outage | fixed |
+| [F425](F425-earlier-builds-stopped-the-log.md) | nodes of an earlier build of version 6 could stop the log, and hold up orders | fixed |
+| [F42](F42-a-second-process-turns-the-mark-back.md) | two processes with one state folder turned the mark back | fixed |
+| [F430](F430-a-late-copy-passed-after-an-outage.md) | after an outage, a late copy of a refused change was published | fixed |
+| [F431](F431-a-flood-of-refusals-undid-one.md) | after 4,096 other refusals, one replica refused a request that another published | fixed |
+| [F432](F432-a-dropped-change-was-published-twice.md) | a change that was being dropped was published, and then published again | fixed |
+| [F433](F433-a-change-that-signs-stranded-a-bundle.md) | a change that brought a key stopped all changes | fixed |
+| [F43](F43-records-altered-in-silence.md) | records were altered in silence | fixed |
+| [F440](F440-a-forgotten-draft-held-a-refused-change.md) | a forgotten draft published a change that had been refused | fixed |
+| [F441](F441-ballots-rested-on-the-leaders-clock.md) | a wrong clock ranked a forgotten draft above the one that was stamped | fixed |
+| [F442](F442-one-silent-witness-stopped-a-sole-replica.md) | one silent witness stopped a sole replica with an old disk | fixed |
+| [F443](F443-a-restart-on-the-worst-paths.md) | after a restart of a sole replica on the worst paths, ticks are late | **open** |
+| [F44](F44-the-primarys-serials.md) | after a serial was used twice, the published zone was not the primary's | fixed |
+| [F450](F450-two-old-disks-made-a-second-leader.md) | disks from before the group grew still made a second leader | fixed |
+| [F451](F451-a-leader-that-waited-used-old-answers.md) | an old disk that waited for the others undid a revocation | fixed |
+| [F452](F452-one-survivor-of-five-rebuilt-by-itself.md) | one survivor of five rebuilt by itself, and stamped a second statement | fixed |
+| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | fixed |
+| [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
+| [F460](F460-a-draft-that-only-a-panel-keeps.md) | in a large roster, an inquiry ignored a draft that had been lodged | fixed |
+| [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
+| [F470](F470-approvals-swamped-the-escrow.md) | approvals that trickled in swamped the escrow | fixed |
+| [F471](F471-a-thief-could-keep-the-key-from-changing.md) | with one message, a thief could keep the authority's key from ever changing | fixed |
+| [F47](F47-the-authority-keeps-two-views-apart.md) | by keeping back addresses, the authority keeps two views apart | fixed |
+| [F480](F480-a-lagging-replica-told-an-old-refusal.md) | a replica that lagged refused a request that another published | fixed |
+| [F481](F481-a-forged-approval-stopped-the-log.md) | a forged approval was confirmed, and could stop the log | fixed |
+| [F482](F482-a-refusal-from-a-lost-log-was-told.md) | a refusal from a log that was lost was told, and the change was published | fixed |
+| [F48](F48-a-stale-server-chooses-the-roster.md) | one stale server made a retired roster pass for the one in office | fixed |
+| [F490](F490-a-slow-panel-was-replaced-for-ever.md) | no full certificate came while deposits took over 2 s | fixed |
+| [F491](F491-a-search-did-not-outlast-a-handover.md) | a search that was under way at a handover might never end | fixed |
+| [F492](F492-a-damaged-trail-was-handed-on.md) | damage to a trail stayed for good, and was handed on | fixed |
+| [F49](F49-status-said-all-is-well.md) | halden status said "All is well." of a replica that served nothing | fixed |
+| [F4](F4-a-repeat-is-published-twice.md) | a change that was sent again was published twice | fixed |
+| [F500](F500-answers-overfill-a-thin-link.md) | liars' questions overfilled a thin link now and then | fixed |
+| [F501](F501-a-stale-mirror-overrules-a-vote.md) | a stale mirror overruled a vote, and the witness signed twice | fixed |
+| [F502](F502-a-strangers-folder-named-mirror.md) | any folder named `mirror` beside the data could keep a witness from starting | fixed |
+| [F503](F503-questions-for-shards-shut-out-the-rest.md) | questions for shards shut out all others | fixed |
+| [F504](F504-a-witness-that-gets-no-shards-cannot-replay.md) | a witness that gets too few shards could not replay | fixed |
+| [F50](F50-half-a-snapshot-passed-for-whole.md) | a stopping node ended half a snapshot as a complete answer | fixed |
+| [F51](F51-a-late-pong-reopened-an-old-life.md) | one late pong let a recording be played again between replicas | fixed |
+| [F52](F52-keys-that-cancel.md) | two liars with keys that cancel got honest relays marked as liars | fixed |
+| [F530](F530-an-outage-showed-nobody-absent.md) | in an outage the leader showed every witness as present | fixed |
+| [F531](F531-no-alarm-while-a-draft-waits.md) | no witness raised its alarm in an outage | fixed |
+| [F532](F532-no-witness-could-be-set-up-in-an-outage.md) | `setup witness --server` failed at replicas in an outage | fixed |
+| [F533](F533-dev-named-replicas-that-were-not-ready.md) | `halden dev` named replicas that were not ready, and tests took a head for granted | fixed |
+| [F534](F534-a-test-took-a-wait-for-a-round-trip.md) | a test forbade a resignation that is meant | fixed |
+| [F535](F535-a-test-judged-a-stall-for-its-outage.md) | a test judged an earlier stall in place of its own outage | fixed |
+| [F53](F53-pinning-the-next-roster-costs-the-mark.md) | pinning the next roster stopped a client until its mark was deleted | fixed |
+| [F54](F54-false-receipts-stopped-the-log.md) | one witness stopped the log with false receipts | fixed |
+| [F550](F550-less-room-on-a-crowded-machine.md) | since statements are lodged, a crowded machine is late sooner | **open** |
+| [F551](F551-a-stream-of-orders-held-up-a-handover.md) | a stream of orders held up a handover for as long as it lasted | fixed |
+| [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) | witnesses went on fetching an escrow whose leader had lost it | fixed |
+| [F55](F55-one-greedy-witness-stopped-every-batch.md) | one witness, within its budget, kept every batch from being published | fixed |
+| [F560](F560-an-old-version-undid-a-confirmed-change.md) | a replica that restarted or woke undid a confirmed change with an old version of the primary's | fixed |
+| [F561](F561-a-new-serial-was-never-published.md) | a new serial of the primary's was never published, and a change by hand stayed for good | fixed |
+| [F562](F562-a-broken-nsec3-chain-passed.md) | a broken chain of NSEC3 records passed | fixed |
+| [F563](F563-ed448-signatures-were-never-checked.md) | Ed448 signatures were never checked | fixed |
+| [F564](F564-a-false-signature-of-the-keys-passed.md) | a false signature by the key-signing key passed | fixed |
+| [F565](F565-two-txt-records-stopped-bind.md) | a token for one name made BIND refuse the whole zone | fixed |
+| [F566](F566-a-crash-lost-the-last-good-zone.md) | after a crash, the resolver had lost the last good zone | fixed |
+| [F567](F567-lookups-through-nginx-failed.md) | lookups through the shipped nginx cache often failed | fixed |
+| [F568](F568-a-shared-state-was-called-damaged.md) | a shared state was called damaged once one client had the next roster pinned | fixed |
+| [F569](F569-a-slow-cache-kept-a-policy-behind.md) | under a policy, a slow cache kept the resolver 10 to 22 s behind | fixed |
+| [F56](F56-one-liar-stopped-the-inquiry.md) | one liar stopped a new leader's inquiry for good | fixed |
+| [F57](F57-a-statement-was-forgotten-before-its-certificate-was-safe.md) | a liar's certificate, and then a power cut, stopped the log | fixed |
+| [F580](F580-a-rebuild-took-the-replicas-out-of-the-escrow.md) | after a rebuild from nothing, a restore undid confirmed changes of the replicas | fixed |
+| [F581](F581-a-disk-from-before-a-rebuild-never-rejoined.md) | a disk from before a rebuild never rejoined, if the replicas had also changed | fixed |
+| [F582](F582-an-old-disk-never-heard-one-that-was-added-back.md) | an old disk never heard a replica that was added back, once its other voters were gone | fixed |
+| [F583](F583-a-newcomer-crawled-through-the-log.md) | once a log had had a handover, a joining witness replayed it from the start | fixed |
+| [F584](F584-a-cut-off-witness-said-all-is-well.md) | a witness that was cut off, or had no authority, said "All is well." | fixed |
+| [F58](F58-a-paused-signer-never-caught-up.md) | after one pause of a slow ssh-agent, the log did not resume | fixed |
+| [F59](F59-a-rebuild-never-ends.md) | a rebuild never ended if nodes had limits on their disks | fixed |
+| [F5](F5-a-lagging-replica-confirms-orders.md) | a lagging replica confirmed orders that were never carried out | fixed |
+| [F600](F600-a-refused-write-is-dropped-in-silence.md) | a leader whose disk refuses only some writes keeps the lead, and calls itself well | fixed |
+| [F601](F601-an-old-full-certificate-is-given-as-the-newest.md) | a replica gives an ever older full certificate as the newest | fixed |
+| [F602](F602-a-signer-denies-tiles-and-snapshots.md) | a signer says 404 of the tiles and the snapshot of a published statement that it signed | fixed |
+| [F60](F60-a-fork-just-after-catching-up.md) | a fork just after catching up made a witness panic | fixed |
+| [F61](F61-no-bound-on-a-witnesss-memory.md) | a witness's memory had no bound in bytes | fixed |
+| [F621](F621-a-newcomer-far-behind-is-called-ready.md) | a newcomer that was far behind was called ready | fixed |
+| [F622](F622-a-witness-that-is-cut-off-says-404.md) | a witness that was cut off said 404 of published statements | fixed |
+| [F623](F623-a-witness-without-its-ledger-finds-nobody.md) | after all keys had changed, a witness whose ledger was deleted found nobody | fixed |
+| [F624](F624-setup-puts-an-older-roster-in-place.md) | `setup witness` at a stale server replaced `roster.now` by an older roster | fixed |
+| [F625](F625-the-doctor-crashes-on-a-later-roster.md) | `halden doctor` crashed on a witness that had a `roster.now` | fixed |
+| [F62](F62-a-valid-statement-keeps-the-ledger-shut.md) | a valid statement left a folder that would not open | fixed |
+| [F63](F63-a-limited-token-took-gigabytes.md) | a token for one name took gigabytes of a replica's memory, and any number of connections | fixed |
+| [F640](F640-far-replicas-lodged-only-after-the-commit.md) | among far replicas a statement was lodged only after its commit | fixed |
+| [F641](F641-a-round-that-is-cut-off-from-its-relays.md) | a round that was cut off from its relays waited for a second stamp | fixed |
+| [F642](F642-a-successor-with-the-lesser-log.md) | a successor with the lesser log spoiled the election | fixed |
+| [F643](F643-answers-to-appends-hide-a-leaders-loss.md) | answers to appends hide a leader's loss | fixed |
+| [F64](F64-one-server-fills-the-clients-memory.md) | any server could take 1 GiB of a client's memory with an answer of 1.2 MB | fixed |
+| [F65](F65-a-handover-to-a-key-that-does-not-sign.md) | a lone replica handed the log to a key that does not sign | fixed |
+| [F660](F660-a-new-secret-was-told-that-it-was-revoked.md) | a valid token was told that it had been revoked | fixed |
+| [F661](F661-a-transfer-to-a-far-replica-came-straight-back.md) | a leader that was short of room gave the lead to a far replica, and took it straight back | fixed |
+| [F662](F662-a-test-of-the-pesterers-rested-on-one-seed.md) | a test of the lab's pesterers rested on one seed's luck | fixed |
+| [F663](F663-nginx-took-every-origin-for-dead.md) | after a 503 from every origin, the shipped nginx said 502 to everybody for 10 s | fixed |
+| [F66](F66-liars-that-take-turns.md) | liars that took turns kept a witness from catching up | fixed |
+| [F670](F670-the-front-sent-an-order-twice.md) | the shipped front sent an order twice, and the late copy revoked a new token | fixed |
+| [F671](F671-after-a-crash-a-broken-zone-was-fed.md) | after a crash, the resolver fed a broken zone that it would have held back | fixed |
+| [F672](F672-after-a-crash-a-quiet-zone-seemed-old.md) | after a crash, the last good zone aged from its last change | fixed |
+| [F673](F673-a-restart-under-an-unmet-policy-served-nothing.md) | a resolver that restarted while its policy was unmet served nothing | **open**, L13 |
+| [F674](F674-a-signer-denied-a-handover.md) | a signer of a handover said 404 of `/handover/G` and `/roster/G` | fixed |
+| [F675](F675-a-shared-mark-outran-the-cache.md) | with a shared `--state`, lookups through the shipped cache still failed | fixed |
+| [F676](F676-two-followers-shared-one-place.md) | two `halden follow` on one `--state` made each other skip statements | fixed |
+| [F67](F67-three-liars-held-a-jump.md) | three quick liars stretched a jump from 0.1 s to 7 minutes | fixed |
+| [F68](F68-a-follower-never-catches-up.md) | with honest servers, a follower on a thin link never caught up | fixed |
+| [F690](F690-a-rebuild-preferred-an-empty-log.md) | a rebuild preferred the empty log of a start without disks, and undid a removal | fixed |
+| [F691](F691-intact-logs-gave-way-to-an-empty-one.md) | disks that were mounted one at a time threw their logs away | fixed |
+| [F692](F692-a-replica-removed-after-a-restore-was-heard.md) | a replica that was removed after a restore passed for one that was added back | fixed |
+| [F693](F693-an-upgrade-threw-out-rebuilt-replicas.md) | after a rebuild by version 5 on other machines, the upgrade threw out the live replicas | fixed |
+| [F694](F694-stopping-a-removed-leader-stopped-the-log.md) | stopping the removed leader of two, as the command said to, stopped the log | fixed |
+| [F695](F695-without-orders-old-disks-bring-back-old-replicas.md) | in an authority that has never given an order, a restore brings back the replicas from before a rebuild | fixed |
+| [F696](F696-a-rebuild-waits-for-a-dead-replica.md) | after a start without disks, a rebuild waits for a dead replica that is no longer configured | fixed |
+| [F697](F697-a-removed-replica-founds-a-group-with-empty-disks.md) | a removed replica that still ran took over after the others had started without their disks | fixed |
+| [F69](F69-a-cache-holds-a-follower-back.md) | one slow cache held a follower with a policy ever further back | fixed |
+| [F6](F6-an-old-disk-undoes-an-order.md) | one old disk undid a confirmed revocation | fixed |
+| [F700](F700-a-withdrawal-that-came-too-late-succeeded.md) | a withdrawal succeeded, although the roster had taken office meanwhile | fixed |
+| [F701](F701-a-signer-whose-signatures-vary-lost-orders.md) | with an agent whose signatures vary, confirmed orders were lost | fixed |
+| [F702](F702-a-rebuild-waited-for-dead-machines.md) | a rebuild never ended if a surviving disk listed machines that were gone | fixed |
+| [F703](F703-a-rebuild-confirmed-a-statement-that-was-never-published.md) | after a rebuild, changes were confirmed that are in no statement | fixed |
+| [F704](F704-a-handover-counted-newcomers-that-sit-out.md) | a handover counted newcomers that could not sign, and stopped the log for good | fixed |
+| [F705](F705-the-key-changed-while-a-replica-lacked-it.md) | the authority's key was changed although a replica did not have it | fixed |
+| [F706](F706-a-withdrawal-in-doubt-was-confirmed.md) | a leader in doubt confirmed a withdrawal, and then took over the handover | fixed |
+| [F707](F707-newcomers-never-heard-of-a-new-replica.md) | no handover came while a replica led that was added after the newcomers had started | fixed |
+| [F708](F708-an-upgrade-undoes-orders-after-a-restore.md) | an upgrade undoes what version 5 ordered after a restore | fixed |
+| [F70](F70-an-old-disk-took-an-hour-to-catch-up.md) | a disk from before the leader joined took 59 minutes to catch up | fixed |
+| [F71](F71-the-guides-rebuild-fails.md) | the guide's rebuild failed as written, and an export lacked files | fixed |
+| [F720](F720-ci-missed-tests.md) | CI missed some tests without saying so | fixed |
+| [F72](F72-liars-shut-out-large-messages.md) | a few liars shut out every witness's large messages | fixed |
+| [F730](F730-a-change-of-the-key-left-orders-behind.md) | a change of the key could leave confirmed orders behind | fixed |
+| [F731](F731-a-new-leader-cut-the-approvals-anew.md) | a new leader made every witness fetch all the approvals again | fixed |
+| [F73](F73-a-ledger-that-never-writes-again.md) | a ledger whose saves had failed for days never wrote again | fixed |
+| [F740](F740-a-new-resolver-took-a-broken-zone.md) | a resolver with an empty folder fed a broken zone that a running one held back | fixed |
+| [F741](F741-a-retired-witness-withheld-its-tiles.md) | a witness that had left the roster said 503 for tiles that it had | fixed |
+| [F742](F742-a-dead-newcomer-was-ready.md) | a new witness of a proposed roster counted as ready for 50 s after it had died | fixed |
+| [F743](F743-a-replica-that-was-added-again-held-up-orders.md) | a replica that was removed and at once added again made every order "not yet safe" | fixed |
+| [F744](F744-the-leader-was-well-while-no-witness-had-an-inode.md) | the leader said "All is well" while no witness could make a file | fixed |
+| [F745](F745-a-quoted-x25-address-was-refused.md) | `X25 "3110"` was refused | fixed |
+| [F74](F74-unreachable-after-the-clock-is-set.md) | a replica stayed unreachable for an hour after its clock was set right | fixed |
+| [F75](F75-readers-that-read-nothing.md) | strangers who read nothing shut others out of large answers | fixed |
+| [F760](F760-a-stored-zone-escaped-a-new-policy.md) | a resolver that was restarted with a new policy served a zone that had never met it | fixed |
+| [F761](F761-gauges-hid-why-there-was-no-zone.md) | a resolver without a zone did not say why in its metrics | fixed |
+| [F762](F762-a-lookup-mixed-two-statements.md) | `halden lookup` proved a name absent that no statement lacked | fixed |
+| [F763](F763-no-start-after-the-main-token-was-revoked.md) | after the main token was revoked, no replica could start again | fixed |
+| [F764](F764-the-threshold-crept-up.md) | the threshold crept up with each change of the roster | fixed |
+| [F76](F76-the-proposed-roster-was-not-paced.md) | strangers could take the protocol's thread at /handover/roster | fixed |
+| [F77](F77-systemd-gives-up-on-the-resolver.md) | systemd would give up on the resolver | fixed |
+| [F780](F780-a-replica-with-a-limit-gave-up-the-last-hour.md) | a replica with any limit gave up most of the last hour when it jumped | fixed |
+| [F781](F781-an-rrset-with-two-ttls-was-misread.md) | a zone file's RRset with two TTLs was not read as BIND reads it | fixed |
+| [F782](F782-a-false-signature-passed-beside-a-true-one.md) | a false signature passed if a true one was beside it | fixed |
+| [F783](F783-a-zonemd-of-an-unknown-algorithm.md) | a ZONEMD record of an unknown algorithm passed with any serial | fixed |
+| [F784](F784-a-transfer-into-a-closed-connection-counted.md) | a transfer into a closed connection counted, and the resolver was ready with an old zone | fixed |
+| [F785](F785-the-front-refused-an-order-that-was-in-effect.md) | through the shipped front, an order got 401 and was in effect | fixed |
+| [F786](F786-one-submit-published-its-change-twice.md) | one run of `halden submit` published its change twice | fixed |
+| [F78](F78-sit-outs-stop-the-log.md) | too many sit-outs stop the log until operators act | **open**, L2 |
+| [F79](F79-liars-deposed-a-leader.md) | liars deposed a healthy leader with a false time | fixed |
+| [F7](F7-a-removed-replica-was-heard.md) | a removed replica could erase the others' logs, or change the zone | fixed |
+| [F800](F800-a-stuck-witness-stayed-ready.md) | a witness whose disk hung stayed ready | fixed |
+| [F801](F801-the-last-whole-history-could-be-removed.md) | the last replica that kept everything was removed without a word | fixed |
+| [F802](F802-a-fast-clock-misdated-the-first-copy.md) | a client whose clock was ahead misdated its first copy | fixed |
+| [F803](F803-a-name-in-unicode-had-two-meanings.md) | a name in Unicode had two meanings | fixed |
+| [F804](F804-a-newcomer-saved-no-peers.md) | a witness that had joined saved no peers | fixed |
+| [F805](F805-a-lost-index-was-mended-a-record-at-a-time.md) | a lost index was mended one record at a time | fixed |
+| [F806](F806-a-limit-frees-nothing-of-the-newest-segment.md) | a limit frees nothing of the newest segment | fixed |
+| [F807](F807-a-damaged-identity-blamed-another-log.md) | a damaged `identity` blamed another log | fixed |
+| [F80](F80-detours-took-the-leaders-link.md) | liars' detours took most of a replica's link | fixed |
+| [F81](F81-chunks-were-undercharged.md) | the pacer undercharged chunks, so one witness overfilled the link | fixed |
+| [F820](F820-a-rebuild-took-the-next-keys-seal-off-the-escrow.md) | a rebuild took the next key's seal off the escrow, and confirmed orders were lost | fixed |
+| [F821](F821-a-thief-could-hide-behind-a-claim.md) | a thief who overtook the leader's claim held up a change of the key without a limit | fixed |
+| [F822](F822-a-thiefs-orders-withdrew-a-change-of-the-key.md) | a thief's orders withdrew the change of the key, as often as it liked | fixed |
+| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | **open** |
+| [F830](F830-a-handover-counts-witnesses-that-would-not-sign.md) | a handover counted witnesses that would not sign, and stopped the log | fixed |
+| [F831](F831-nine-of-ten-creeps-to-ten.md) | a threshold of 9 of 10 still crept to 10 of 10 | fixed |
+| [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md) | replicas that could elect nobody did not say so, and one asked for a key that it had | fixed |
+| [F833](F833-an-unreadable-token-file-gives-401.md) | a main token that could not be read was called wrong | fixed |
+| [F834](F834-a-revoked-secret-is-left-behind.md) | `token revoke` could leave the secret behind, for `token add` to bring back | fixed |
+| [F83](F83-witnesses-that-return-on-slow-paths.md) | witnesses that return on the worst paths are too slow to sign | **open** |
+| [F840](F840-the-tag-was-not-renewed-under-a-refused-version.md) | the tag was not renewed while the primary's version was refused, or it had gone back | fixed |
+| [F841](F841-a-replica-that-stayed-up-ignored-the-tag.md) | replicas that stayed up through an outage of the primary never published its next version | fixed |
+| [F842](F842-a-version-sent-by-hand-had-no-tag.md) | a version of the primary's that was sent by hand had no tag, and could undo a later change | fixed |
+| [F843](F843-halden-dev-did-not-resume-without-its-token.md) | `halden dev` did not resume once its token had been revoked | fixed |
+| [F844](F844-a-primary-that-came-back-undid-a-change.md) | in a log without a tag, a primary that went back and returned undid a confirmed change | fixed |
+| [F84](F84-late-ticks-with-2000-processes-on-one-machine.md) | with 2,000 processes on one machine, load makes ticks late | **open** |
+| [F850](F850-a-forced-version-was-published-again.md) | a version that was forced by hand was published again, over a confirmed change | fixed |
+| [F851](F851-a-running-replica-refused-a-good-version.md) | after a version was forced under a higher serial, replicas that stayed up refused the next | fixed |
+| [F85](F85-batches-were-fetched-one-after-another.md) | missed batches were fetched one after another | fixed |
+| [F860](F860-a-version-undid-a-zone-with-a-lower-serial.md) | an old version of the primary's undid a zone that was sent by hand with a lower serial | fixed |
+| [F861](F861-a-zone-that-kept-its-serial-was-not-noted.md) | a version that was sent by hand under the published serial was published again | fixed |
+| [F862](F862-a-void-tag-counted-again.md) | a tag that had been made void counted again, and held up the primary's new serials | fixed |
+| [F863](F863-an-unsigned-version-after-a-signed-one.md) | an unsigned version of the primary's after a signed one was refused | fixed |
+| [F864](F864-the-gate-refused-a-tag.md) | the gate refused the tag of a signed zone that had been broken by force, and a version that was taken back returned | fixed |
+| [F865](F865-a-version-by-hand-undid-a-lower-serial.md) | a version that had been sent by hand undid a zone with a lower serial | fixed |
+| [F866](F866-an-unknown-zone-held-up-new-serials.md) | a high serial that had been taken back held up the primary's versions for good | fixed |
+| [F867](F867-a-version-that-was-taken-back-got-a-tag.md) | a version that had been taken back got a tag, and the repaired one was refused | fixed |
+| [F868](F868-a-repaired-version-was-never-fetched.md) | a repaired version under the serial of a refused one was never fetched | fixed |
+| [F869](F869-a-signed-zone-had-no-recent-tag.md) | a replica that started just after a signed zone was put back published the old version | fixed |
+| [F86](F86-tiny-chunks-held-up-every-fetch.md) | with 500 liars asking, 2,000 bytes from a witness took 9 s | fixed |
+| [F870](F870-damage-that-nobody-had-read-counted-as-history.md) | damage that nobody had read counted as history that a replica held | fixed |
+| [F871](F871-a-removal-waited-for-history-that-nobody-had.md) | a removal waited for history that nobody had | fixed |
+| [F87](F87-the-first-busy-statements-at-the-edge.md) | the first busy statements on the worst paths were late | fixed |
+| [F880](F880-a-leader-stepped-down-before-a-slow-path-could-answer.md) | a leader stepped down before a path that had turned slow could answer | fixed |
+| [F881](F881-bad-changes-kept-orders-waiting.md) | with 2,000 witnesses, a stream of bad changes kept orders and refusals waiting | fixed |
+| [F882](F882-renewed-refusals-shut-out-good-changes.md) | refusals renewed each other, and good changes were told to wait | fixed |
+| [F883](F883-equal-loss-on-long-paths-deposed-leaders.md) | on long paths that all lost alike, the followers deposed one leader after another | fixed |
+| [F88](F88-liars-who-choose-their-seats.md) | liars who choose their seats make ticks late | fixed |
+| [F890](F890-follow-skipped-statements-after-a-crash.md) | `halden follow --state` skipped statements after a crash | fixed |
+| [F891](F891-a-narrowed-token-kept-its-rights.md) | a token that was narrowed could still edit any name | fixed |
+| [F892](F892-a-repeat-after-signing-was-another-change.md) | `submit --key`, run again, said "nothing was changed" of a published change | fixed |
+| [F893](F893-one-slow-clock-stopped-every-write.md) | one replica with a slow clock, behind a front, stopped every write | fixed |
+| [F894](F894-a-late-joiner-served-old-heads.md) | a witness that joined at a later handover answered before it had caught up | fixed |
+| [F895](F895-version-5-was-taken-to-have-the-past.md) | during an upgrade, `replica remove` dropped the only copy of old statements | fixed |
+| [F896](F896-badly-signed-zones-passed.md) | five kinds of badly signed zone passed the gate | fixed |
+| [F897](F897-a-rebuild-stopped-reading-back.md) | after a rebuild, a repeat from the last hour was published twice | fixed |
+| [F898](F898-a-restart-forgot-keys-that-were-read-late.md) | after a rebuild, a restart forgot keys of the last 600 statements | fixed |
+| [F899](F899-rolled-back-witnesses-hid-their-escrow.md) | a restore while the witnesses were rolled back undid orders for good | fixed |
+| [F89](F89-replicas-at-the-edge.md) | replicas that are far apart make ticks late | **open** |
+| [F8](F8-an-old-disk-led-alone.md) | a disk from when a replica was alone made it a second leader | fixed |
+| [F900](F900-a-paused-replica-stopped-whole-zones.md) | with one replica paused, no whole zone got through the shipped front | fixed |
+| [F901](F901-a-damaged-place-accused-the-authority.md) | one wrong bit in a client's place accused an honest authority | fixed |
+| [F902](F902-a-replaced-main-token-still-worked.md) | a main token that had been replaced still worked for five minutes | fixed |
+| [F903](F903-an-adopted-statement-confirmed-another-change.md) | after two restores, a change was confirmed by a statement that had another under its key | fixed |
+| [F904](F904-remove-any-removed-nothing.md) | `remove NAME ANY` was confirmed, and removed nothing | fixed |
+| [F905](F905-a-restored-sole-replica-said-nothing.md) | a sole replica that was restored from before a removal waited, and did not say why | fixed |
+| [F906](F906-a-revocation-left-the-secret.md) | `token revoke` left the token's file if no replica answered | fixed |
+| [F907](F907-a-minority-does-not-fetch-the-last-certificate.md) | a replica without a majority says 503 of a certificate that witnesses serve | fixed |
+| [F908](F908-a-statement-overtook-its-segment.md) | on the slowest paths and a full link, a statement overtook its changes | fixed |
+| [F909](F909-an-old-hole-kept-newer-ones-waiting.md) | a hole that nobody could fill kept newer ones from being filled | fixed |
+| [F90](F90-witnesses-that-return-to-a-large-zone.md) | witnesses that return to a large, busy zone are too slow to sign | **open** |
+| [F910](F910-full-certificates-went-with-the-retired-witnesses.md) | full certificates went with the retired witnesses | fixed |
+| [F911](F911-a-handover-does-not-wait-for-history.md) | a handover does not wait until the newcomers have the log's history | fixed |
+| [F912](F912-retired-witnesses-vouched-for-an-old-head.md) | retired witnesses made a restored one serve an old head | fixed |
+| [F913](F913-a-newcomer-can-ask-only-the-replicas.md) | a newcomer that fell behind can ask only the replicas for a proof | fixed |
+| [F914](F914-new-full-certificates-waited-for-old-ones.md) | after a rebuild, new full certificates waited for old ones | fixed |
+| [F915](F915-a-new-replica-listened-at-the-originals-addresses.md) | `halden setup replica` copied addresses that only the original has | fixed |
+| [F916](F916-a-monitor-that-checked-nothing-exited-0.md) | `halden monitor --every` exited with 0 though it had checked nothing | fixed |
+| [F917](F917-advice-that-the-gate-refuses.md) | `halden submit` gave advice that the gate refuses | fixed |
+| [F918](F918-a-leader-that-had-stopped-showed-no-problem.md) | a leader that had stopped showed no problem | fixed |
+| [F91](F91-many-restarts-on-few-cores.md) | many witnesses that restart on few cores make ticks late | **open** |
+| [F920](F920-a-rebuild-took-a-refused-batch-for-a-pruned-one.md) | a rebuild took a batch that its disk refused for one that every node had pruned | fixed |
+| [F921](F921-a-rebuild-asked-only-the-nearest-witnesses.md) | a rebuild asked only the nearest witnesses for the last hour | fixed |
+| [F92](F92-liars-fill-a-thin-link.md) | liars can fill a leader's thin link | **open** |
+| [F930](F930-a-zone-repaired-under-the-tags-serial.md) | a zone that was repaired under the tag's own serial was never fetched, and the next version was late or refused | fixed |
+| [F931](F931-a-timeout-hid-the-reason.md) | `submit --zone` sometimes said only that time had run out | fixed |
+| [F93](F93-a-free-port-was-in-use.md) | a port that a test had found free was in use | fixed |
+| [F940](F940-a-restart-kept-the-earlier-of-two-refusals.md) | a restart kept only the earlier of two refusals of one change | fixed |
+| [F941](F941-submit-gave-advice-that-stops-resolvers.md) | `halden submit` gave advice that stops every resolver | fixed |
+| [F942](F942-concurrent-lookups-failed-through-a-cache.md) | concurrent lookups on one client failed through the shipped cache | fixed |
+| [F943](F943-a-removal-in-other-capitals-removed-nothing.md) | a removal in other capitals was confirmed, and removed nothing | fixed |
+| [F944](F944-an-edit-of-the-owner-at.md) | an edit of `@` was confirmed, and made a new name | fixed |
+| [F945](F945-a-full-certificate-on-one-disk.md) | a former leader served a full certificate that no other replica had | fixed |
+| [F946](F946-an-added-replica-never-heard-of-evidence.md) | a replica that was added never heard of evidence | fixed |
+| [F947](F947-a-large-change-waited-for-a-paused-replica.md) | through the front, a large change waited out its timeout for a paused replica | fixed |
+| [F948](F948-history-that-only-a-far-witness-kept-was-never-fetched.md) | history that only a far witness kept was never fetched | fixed |
+| [F949](F949-a-replica-on-the-backup-of-another.md) | a replica on the backup of another made the sound one crash, or was dropped | fixed |
+| [F94](F94-a-fuzzer-failed-at-its-deadline.md) | a fuzzer failed at its own deadline | fixed |
+| [F950](F950-a-rebuild-from-disks-at-new-addresses.md) | a rebuild never ended if an old disk was started at a new address | fixed |
+| [F951](F951-witnesses-that-were-away-never-heard-of-a-new-replica.md) | witnesses that were away when a replica was added never learned of it | fixed |
+| [F952](F952-a-rebuild-needed-the-first-statement.md) | with the first roster gone, a rebuild needed the first statement | fixed |
+| [F953](F953-witnesses-that-move-left-the-escrow-behind.md) | witnesses that moved were without the escrow for a minute | fixed |
+| [F954](F954-the-cache-gave-an-old-head.md) | the shipped cache gave a head of any age to readers who came together | fixed |
+| [F955](F955-lookup-named-a-wildcard-that-dns-ignores.md) | `halden lookup` named a wildcard that DNS may ignore, as if that were proved | fixed |
+| [F956](F956-a-lost-proposal-kept-replicas-from-voting.md) | a proposal whose file was lost kept every new disk from voting | fixed |
+| [F957](F957-an-unlisted-witness-denied-a-statement.md) | a witness that the roster does not list denied a statement that was 3 s old | fixed |
+| [F958](F958-history-that-only-a-far-replica-kept.md) | history that only a far replica kept was hardly ever fetched | fixed |
+| [F959](F959-too-many-token-names-for-an-escrow.md) | version 5 takes more names in its tokens than an escrow holds | fixed |
+| [F95](F95-two-networks-took-each-others-ports.md) | two `halden dev` at once took each other's ports | fixed |
+| [F960](F960-the-first-tag-invented-a-version.md) | a tag from before the primary's first version held up the primary | fixed |
+| [F961](F961-the-log-was-not-searched-for-an-old-version.md) | an old version that the log still had undid a confirmed put-back | fixed |
+| [F962](F962-the-way-out-of-a-refusal-failed.md) | the ways out of a refused version failed | fixed |
+| [F965](F965-changes-of-leader-held-up-a-handover.md) | changes of leader held up a handover of most witnesses | fixed |
+| [F966](F966-a-name-counted-as-a-keeper.md) | a new machine under an old name counted as a witness that stays | fixed |
+| [F96](F96-a-stranger-was-stopped-before-it-logged.md) | a test stopped a node before that had logged | fixed |
+| [F970](F970-a-long-hole-kept-newer-ones-waiting.md) | a long hole that was being filled kept newer ones waiting | fixed |
+| [F976](F976-a-leader-skipped-a-stamped-statement.md) | a leader skipped a stamped statement, and stamped another at its number | fixed |
+| [F977](F977-a-takeover-drops-waiting-changes.md) | a takeover can drop waiting changes, though no disk was lost | fixed |
+| [F978](F978-a-new-leader-gave-up-a-change-at-once.md) | a new leader gave up a large change without having asked for it | fixed |
+| [F97](F97-a-test-assumed-that-a-replica-was-current.md) | a test took it for granted that a replica was current | fixed |
+| [F980](F980-keys-lasted-600-statements.md) | at a short interval, a repeat was published twice | fixed |
+| [F981](F981-any-token-could-force.md) | any token for the whole zone could replace the zone's keys | fixed |
+| [F98](F98-state-leaked-between-tests.md) | one test's clock leaked into the next | fixed |
+| [F99](F99-ci-could-pass-without-checking.md) | CI could pass without having checked | fixed |
+| [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |

@@ -52,6 +52,8 @@ func (c chain) String() string {
 
 func (c chain) iterations() int { return int(c[2])<<8 | int(c[3]) }
 
+func (c chain) salt() string { return string(c[5:]) }
+
 func (c chain) check() error {
 	if c != nsec && c.iterations() > maxIterations {
 		return fmt.Errorf("NSEC3 has %d iterations, and resolvers take at most %d", c.iterations(), maxIterations)
@@ -61,7 +63,7 @@ func (c chain) check() error {
 
 // hash returns the NSEC3 hash of a name.
 func (c chain) hash(name snapshot.Name) string {
-	salt, buffer := c[5:], make([]byte, 0, 128)
+	salt, buffer := c.salt(), make([]byte, 0, 128)
 	hash := sha1.Sum(append(append(buffer, name...), salt...))
 	for range c.iterations() {
 		hash = sha1.Sum(append(append(buffer, hash[:]...), salt...))

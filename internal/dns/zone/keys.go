@@ -15,6 +15,8 @@ type keyID [3]byte
 
 func idOf(algorithm uint8, tag uint16) keyID { return keyID{algorithm, byte(tag >> 8), byte(tag)} }
 
+func (id keyID) algorithm() uint8 { return id[0] }
+
 func (id keyID) tag() uint16 { return be.Uint16(id[1:]) }
 
 type key struct {

@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -44,8 +45,17 @@ func (ring keyring) only(keys []key) keyring {
 	return part
 }
 
-// MaxEarly is how far a signer's clock may be ahead. Unbound allows that much.
-const MaxEarly = time.Hour
+// datesAt returns when a signature begins and ends. Validators read a date over 68 years ahead as one in the past (RFC 4034, section 3.1.5).
+func (s rrsig) datesAt(now time.Time) (inception, expiry time.Time) {
+	left := int32(s.expiry() - uint32(now.Unix()))
+	return time.Unix(int64(s.inception()), 0).UTC(), time.Unix(now.Unix()+int64(left), 0).UTC()
+}
+
+// isCurrent allows nothing for a signer's clock that is ahead, since neither BIND nor Knot Resolver does.
+func (s rrsig) isCurrent(now time.Time) bool {
+	inception, expiry := s.datesAt(now)
+	return !now.Before(inception) && !now.After(expiry)
+}
 
 // A signing is what the zone's keys have done for one RRset.
 type signing struct {
@@ -58,12 +68,11 @@ func (ring keyring) signing(records []snapshot.Record, rrtype uint16, now time.T
 		if ring[signature.keyID()] == nil {
 			continue
 		}
-		// Validators read a date over 68 years ahead as one in the past (RFC 4034, section 3.1.5).
-		expiry := time.Unix(now.Unix()+int64(int32(signature.expiry()-uint32(now.Unix()))), 0).UTC()
+		_, expiry := signature.datesAt(now)
 		if expiry.After(s.until) {
 			s.until = expiry
 		}
-		if !expiry.Before(now) && int64(signature.inception()) <= now.Add(MaxEarly).Unix() {
+		if signature.isCurrent(now) {
 			s.by = append(s.by, signature.keyID())
 		}
 	}
@@ -104,8 +113,23 @@ func (s succession) fault(d snapshot.Difference, rrtype uint16) string {
 		return fmt.Sprintf("would be signed only by the key %d, which some resolvers lack until %s: wait, or sign with the old key too", is.by[0].tag(), s.recent.cachedBy(s.old, is.by).UTC().Format(time.RFC3339))
 	case was.by != nil && !slices.ContainsFunc(was.by, s.inBoth):
 		return fmt.Sprintf("are in caches with a signature only by the key %d, which would be gone: keep a key for the zone's longest TTL after it has signed alone"+missedStep, was.by[0].tag())
+	case rrtype != dns.TypeDNSKEY && s.addsUntimely(d, rrtype):
+		return "would have a signature that has expired or is not valid yet, at which BIND gives up though another is current: remove it"
 	}
 	return ""
+}
+
+// addsUntimely reports whether an RRset gains a signature by one of the zone's keys that is not current.
+func (s succession) addsUntimely(d snapshot.Difference, rrtype uint16) bool {
+	for signature := range signaturesOf(d.New, rrtype) {
+		if s.next[signature.keyID()] == nil || signature.isCurrent(s.now) {
+			continue
+		}
+		if !slices.ContainsFunc(d.Old, func(r snapshot.Record) bool { return bytes.Equal(r.Data, signature) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkEntry holds the DNSKEY records to the same rules, by the keys that a trust anchor may name.
@@ -163,7 +187,7 @@ func HasLapsed(s *snapshot.Snapshot, now time.Time) bool {
 	return SealsOf(s).DNSSEC && keyringOf(s).signing(s.Lookup(FindApex(s)), dns.TypeSOA, now).by == nil
 }
 
-// IsOldRoot reports whether s is a root zone that has lapsed. Such zones are public, and are replayed.
+// IsOldRoot reports whether s is a root zone that has lapsed. Such zones are public, and may be replayed.
 func IsOldRoot(s *snapshot.Snapshot, now time.Time) bool {
 	return len(FindApex(s)) == 1 && HasLapsed(s, now)
 }

@@ -83,6 +83,12 @@ type Replica struct {
 	// open; there is no figure for that. It is off because it shuts out any other replica, which may be running. Turn it on
 	// when a replica's log asks for it, and off again afterwards. See journal/one-consensus.md.
 	Rebuild bool `toml:"rebuild,omitempty"`
+	// Replay lets a root zone whose signatures have expired begin the log, or take the place of an unsigned placeholder.
+	//
+	// It lets a trial use the root zones that were once published. It is off because validating resolvers fail for such a zone,
+	// and a signer's slip has the very same bytes. Turn it on only for a log that nobody resolves by. See
+	// journal/bugs/F2104-the-first-signed-version-escapes-two-rules.md.
+	Replay bool `toml:"replay,omitempty"`
 	// Orders is the answer to a question in the replica's log. It holds for one run, so no file has it.
 	Orders string `toml:"-"`
 

@@ -81,6 +81,7 @@ func Start(o Options) (_ *Network, err error) {
 		}
 	}
 	_, resumed := config.SitesIn(n.Dir)
+	plan.Replica.Replay = len(resumed) == 0 // a new network is a trial, and may begin with a root zone of the past
 	if err := n.lock.Remove(nodesFile); err != nil {
 		return nil, err
 	}

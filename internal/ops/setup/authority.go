@@ -47,6 +47,7 @@ func companions(c *config.Replica) map[string]string {
 type Log struct {
 	Origin    string
 	Zone      string // the path of a zone file
+	Replay    bool   // see [config.Replica]
 	Witnesses []cosign.Listing
 	Threshold int // by default, [config.DefaultThreshold]
 	Node      config.Node
@@ -99,7 +100,7 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 				secret = "the agent's key, which " + secret + " only names"
 			}
 			m.say("Back up %s: the log cannot go on without it.", secret)
-			return config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Node: log.Node, Token: "token", Zone: firstZone})
+			return config.Write(filepath.Join(dir, replicaConfig), &config.Replica{Node: log.Node, Token: "token", Zone: firstZone, Replay: log.Replay})
 		})
 	})
 	if err != nil {

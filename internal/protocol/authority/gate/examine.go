@@ -315,7 +315,7 @@ func (p Policy) ForWholeZones() Policy {
 	return p
 }
 
-// ErrOldFirstZone is wrapped by the refusal of a first zone for its dates.
+// ErrOldFirstZone is wrapped by the refusal of a first zone with which an earlier time or release could begin a log.
 var ErrOldFirstZone = errors.New("no log can begin with this zone now")
 
 // CheckZone returns why a log may not begin with these changes, if there is a reason.
@@ -347,13 +347,21 @@ func (p Policy) CheckZone(work core.Work, changes []byte, now time.Time) error {
 	if err := cmp.Or(err, zone.CheckEntry(s)); err != nil {
 		return fmt.Errorf("it is signed, and does not verify: %w. Use the file as its signer made it, or turn the policy off", err)
 	}
-	if validAt := verified.Inception(now); validAt.Sub(now) > zone.MaxEarly {
+	if err := zone.CheckForValidators(snapshot.Empty(), s); err != nil {
+		return fmt.Errorf("%w: %w", ErrOldFirstZone, err)
+	}
+	if validAt := verified.Inception(now); validAt.After(now) {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the clocks right, or turn the policy off", validAt.Format(time.RFC3339))
 	}
-	if !now.IsZero() && zone.SealsOf(s).DNSSEC && !zone.IsOldRoot(s, now) {
-		if err := zone.CheckSuccession(snapshot.Empty(), s, zone.RecentKeys{}, now); err != nil {
-			return fmt.Errorf("%w: %w", ErrOldFirstZone, err)
-		}
+	if now.IsZero() || !zone.SealsOf(s).DNSSEC || p.replay && zone.IsOldRoot(s, now) {
+		return nil
 	}
-	return nil
+	switch err := zone.CheckSuccession(snapshot.Empty(), s, zone.RecentKeys{}, now); {
+	case err == nil:
+		return nil
+	case zone.IsOldRoot(s, now):
+		return fmt.Errorf("%w: %w; or, to replay old root zones, put replay = true at the top of each replica's configuration", ErrOldFirstZone, err)
+	default:
+		return fmt.Errorf("%w: %w", ErrOldFirstZone, err)
+	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -114,12 +113,12 @@ func TestAnEditLeavesNoCDSRecordWithoutItsKey(t *testing.T) {
 	wantForcible(t, Policy{}, keyed, parse("remove test. DNSKEY", "remove test. CDS"), "")
 }
 
-func TestBugAnEditLeavesAnOwnServerWithoutAnAddress(t *testing.T) {
-	if knownbug.Open(t, "F2843", `got <nil>, want "no address"`) {
-		return
-	}
+// F2843
+func TestAnEditLeavesNoOwnServerWithoutAnAddress(t *testing.T) {
 	on := testzone.Edit(testzone.New(1), "replace test. NS a.nic.test.", "add test. NS b.nic.test.", "add a.nic.test. A 192.0.2.1", "add b.nic.test. A 192.0.2.1")
 	wantError(t, Policy{}.CheckAt(start, on, parse("remove a.nic.test.")), "no address")
+	wantForcible(t, Policy{}, on, parse("remove a.nic.test. A"), "no address")
+	wantForcible(t, Policy{}, on, parse("remove a.nic.test.", "remove test. NS a.nic.test."), "")
 }
 
 func TestAFaultThatAZoneHasHoldsUpNothingElse(t *testing.T) {

@@ -31,7 +31,8 @@ func (b *bench) overtakes() bool {
 func TestAChangeDoesNotOvertakeOneThatLetItPass(t *testing.T) {
 	on := withOwnServers("add alias.test. 60 DNAME example.", "add www.shop.test. 60 TXT x")
 	for _, c := range []struct{ first, second []string }{
-		{[]string{"add ns2.test. 60 A 192.0.2.2"}, []string{"remove ns1.test."}},
+		{[]string{"add ns2.test. 60 A 192.0.2.2"}, []string{"remove ns1.test.", "remove test. NS ns1.test."}},
+		{[]string{"add ns1.test. 60 AAAA ::1"}, []string{"remove ns1.test. A"}},
 		{[]string{"add ns3.test. 60 A 192.0.2.3"}, []string{"add test. 60 NS ns3.test."}},
 		{[]string{"remove alias.test. DNAME"}, []string{"add www.alias.test. 60 TXT x"}},
 		{[]string{"remove www.shop.test."}, []string{"add shop.test. 60 DNAME example."}},
@@ -71,7 +72,7 @@ func TestADifferenceKeepsItsPlace(t *testing.T) {
 func TestALargeChangeIsHeldToTheRulesAfterThoseThatHavePassedIt(t *testing.T) {
 	for _, size := range []int{2, 10} {
 		for large, small := range map[string]string{
-			"remove ns1.test.":                     "remove ns2.test.",
+			"remove ns3.test.":                     "add test. 60 NS ns3.test.",
 			"replace test. 60 SOA a. b. 2 1 1 1 1": "advance test.",
 			"add test. 60 NS ns3.test.":            "remove ns3.test.",
 		} {

@@ -33,6 +33,7 @@ type Policy struct {
 	// their DS records, their glue or their final dots. 0 means 10.
 	RemovalPercent float64 `toml:"removal_percent,omitzero"`
 
+	replay    bool           // a log may begin with a root zone that has expired
 	wholeZone bool           // the change at hand is the difference between two versions of the zone
 	anySerial bool           // and its sender has compared their serials
 	token     *orders.Token  // that of the change at hand, or nil
@@ -42,6 +43,12 @@ type Policy struct {
 // Within returns the policy as it is in a log with that limit.
 func (p Policy) Within(limit snapshot.Limit) Policy {
 	p.limit = limit
+	return p
+}
+
+// Replaying returns the policy of a log that replays old root zones, or of one that does not.
+func (p Policy) Replaying(replay bool) Policy {
+	p.replay = replay
 	return p
 }
 
@@ -192,13 +199,22 @@ func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
 }
 
 // checkGlue refuses a zone whose export has dropped the addresses of all its own name servers. See also [Policy.checkServed].
+// An edit may not drop those of even one, since BIND loads no such zone from a file.
 func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
-	if lost.bare == nil {
+	if lost.bare == nil && lost.gone == nil {
 		return nil
 	}
 	apex := zone.FindApex(old)
-	if len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
+	if lost.bare != nil && len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
 		return errors.New("none of the zone's own name servers would have an address: keep one, or name other servers" + orForce)
+	}
+	if len(apex) <= 1 || p.wholeZone {
+		return nil
+	}
+	for _, server := range serversOf(next, apex) {
+		if isLost(next, apex, server) && !isLost(old, apex, server) {
+			return fmt.Errorf("the zone's own name server %v would have no address, and BIND loads no such zone from a file: remove its NS record too"+orForce, server)
+		}
 	}
 	return nil
 }
@@ -219,10 +235,10 @@ func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately, unseen
 }
 
 // checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step or a wait,
-// unless the time is not known. A zone that takes the place of an unsigned placeholder may be an old root zone, as a log's first zone may.
+// unless the time is not known. In a replay, a zone that takes the place of an unsigned placeholder may be an old root zone, as the first zone may.
 func (p Policy) checkSuccession(old, next *snapshot.Snapshot, lost losses, recent zone.RecentKeys, now time.Time) error {
 	displaced := lost.removed > p.allowance(float64(old.Delegations())) // see [Policy.checkRemovals]
-	if now.IsZero() || displaced && !zone.SealsOf(old).DNSSEC && zone.IsOldRoot(next, now) {
+	if now.IsZero() || p.replay && displaced && !zone.SealsOf(old).DNSSEC && zone.IsOldRoot(next, now) {
 		return nil
 	}
 	return forcible(zone.CheckSuccession(old, next, recent, now))
@@ -270,7 +286,7 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verifi
 	if err != nil {
 		return nil, fmt.Errorf("the zone is signed, and would not verify: %w. Make the change in the zone's signer, and send all that it signs"+orForce, err)
 	}
-	if err := verified.CheckSpares(old); err != nil {
+	if err := cmp.Or(verified.CheckSpares(old), zone.CheckForValidators(old, next)); err != nil {
 		return nil, forcible(err)
 	}
 	if was.DNSSEC && !zone.Vouches(old, next) {
@@ -281,7 +297,7 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verifi
 
 // checkInception refuses signatures that are not valid yet, unless the time is not known.
 func checkInception(validAt, now time.Time) error {
-	if !now.IsZero() && validAt.Sub(now) > zone.MaxEarly {
+	if !now.IsZero() && validAt.After(now) {
 		return fmt.Errorf("some records have no signature that is valid before %s: set the signer's clock, and sign the zone again"+orForce, validAt.Format(time.RFC3339))
 	}
 	return nil

@@ -248,7 +248,8 @@ func TestSignaturesThatAreNotValidYetAreRefused(t *testing.T) {
 	made, change := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), encode(snapshot.Diff(inDSA(1), inDSA(2)))
 	s := state{snapshot: inDSA(1)}
 	wantError(t, s.take(Policy{}, change, made.Add(-2*time.Hour)), "valid before 2020-01-01")
-	wantError(t, s.take(Policy{}, change, made.Add(-time.Hour)), "")
+	wantError(t, s.take(Policy{}, change, made.Add(-time.Second)), "valid before 2020-01-01")
+	wantError(t, s.take(Policy{}, change, made), "")
 	s = state{snapshot: inDSA(1)}
 	wantError(t, s.take(forced, change, made.Add(-2*time.Hour)), "")
 
@@ -262,8 +263,8 @@ func TestSignaturesThatAreNotValidYetAreRefused(t *testing.T) {
 
 func TestAFirstZoneThatIsNotValidYetIsRefused(t *testing.T) {
 	first := zone.FirstChanges(load(readData(t, "root-zone/*.zone")[0]))
-	wantError(t, Policy{}.CheckZone(core.Work{}, first, start), "")
-	wantError(t, Policy{}.CheckZone(core.Work{}, first, time.Unix(1e9, 0)), "valid before")
+	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, first, start), "")
+	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, first, time.Unix(1e9, 0)), "valid before")
 }
 
 func TestARemovalThatLeavesTheRecordInOtherCapitalsIsRefused(t *testing.T) {

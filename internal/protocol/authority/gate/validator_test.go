@@ -14,7 +14,6 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -214,23 +213,26 @@ func TestAServersAddressDoesNotGoBeforeItsCustomersHaveMoved(t *testing.T) {
 
 // F2104: the zone is signed today, but the signature of its offline key has expired.
 func TestOnlyAnOldFirstZoneMayHaveExpiredSignatures(t *testing.T) {
-	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a")), start), "expired")
-	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K", "a")), start), "")
-	wantError(t, Policy{}.checkSuccession(testzone.New(20), apexWith(3600, "Ka", "K:expired", "a"), losses{removed: 20}, zone.RecentKeys{}, start), "expired")
+	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a")), start), "expired")
+	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K", "a")), start), "")
+	wantError(t, Policy{replay: true}.checkSuccession(testzone.New(20), apexWith(3600, "Ka", "K:expired", "a"), losses{removed: 20}, zone.RecentKeys{}, start), "expired")
 }
 
 // F2104
 func TestOnlyARootZoneMayBeReplayed(t *testing.T) {
 	expired := apexWith(3600, "Ka", "K:expired", "a:expired")
-	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(expired), start), "expired")
-	wantError(t, Policy{}.checkSuccession(testzone.New(20), expired, losses{removed: 20}, zone.RecentKeys{}, start), "expired")
+	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, zone.FirstChanges(expired), start), "expired")
+	wantError(t, Policy{replay: true}.checkSuccession(testzone.New(20), expired, losses{removed: 20}, zone.RecentKeys{}, start), "expired")
 }
 
-func TestBugARootsLogMayBeginWithExpiredSignatures(t *testing.T) {
-	if knownbug.Open(t, "F2104", `got <nil>, want "expired"`) {
-		return
+// F2104
+func TestAnExpiredRootZoneBeginsOnlyAReplay(t *testing.T) {
+	expired := apexAt(".", 3600, "Ka", "K:expired", "a:expired")
+	for replay, refusal := range map[bool]string{false: "expired", true: ""} {
+		policy := Policy{}.Replaying(replay)
+		wantError(t, policy.CheckZone(core.Work{}, zone.FirstChanges(expired), start), refusal)
+		wantError(t, policy.checkSuccession(testzone.New(20), expired, losses{removed: 20}, zone.RecentKeys{}, start), refusal)
 	}
-	wantError(t, Policy{}.CheckZone(core.Work{}, zone.FirstChanges(apexAt(".", 3600, "Ka", "K:expired", "a:expired")), start), "expired")
 }
 
 // F2106
