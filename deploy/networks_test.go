@@ -172,3 +172,64 @@ func TestWitnessesOnRealNetworks(t *testing.T) {
 		})
 	}
 }
+
+// F3015, F3016 and F3017. No node is restarted, and the threshold is all of the witnesses.
+func TestNodesTakeWhateverPathWorks(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	n := newInternet(t)
+	plan := config.Plan{Dir: filepath.Join(n.dir, "nodes"), Program: filepath.Join(scratch, "halden")}
+	plan.Replica.Zone = must(filepath.Abs("../internal/dns/zone/example.zone"))
+	replicas, witnesses := []string{"a", "b", "c"}, []string{"ann", "bob", "cat"}
+	for _, host := range replicas {
+		plan.Replicas = append(plan.Replicas, n.attach(host, 4, 6))
+	}
+	for _, host := range witnesses {
+		plan.Witnesses = append(plan.Witnesses, n.attach(host, 4, 6))
+	}
+	plan.Threshold = len(witnesses)
+	nodes := must(config.LayOut(plan))
+	// The file is mounted, so it must be changed in place.
+	rename := func(script string) { n.sh(`hosts=$(sed -E '%s' /etc/hosts); echo "$hosts" >/etc/hosts`, script) }
+	publish := func(name string) {
+		t.Helper()
+		file := write(t, filepath.Join(n.dir, name), "add "+name+". TXT here\n")
+		for _, host := range replicas {
+			eventually(t, func() error {
+				out, err := output(n.on(host, "halden", "submit", "--server", "http://127.0.0.1:7480", "--token-file", nodes.TokenFile, "--file", file)...)
+				if err != nil {
+					return fmt.Errorf("%w: %s", err, out)
+				}
+				return nil
+			})
+		}
+	}
+
+	t.Log("each replica is known by the second of its addresses, and ann's firewall lets in only answers")
+	for i, host := range replicas {
+		n.sh(`ip -n %s addr add 198.18.%d.3/24 dev eth0`, host, i+1)
+	}
+	rename(`s/^(198.18.[123]).2 /\1.3 /`)
+	n.sh(`nft add rule inet f pass oifname to-ann ct state != established drop
+		nft add rule inet f pass meta nfproto ipv6 drop`)
+	for i, host := range replicas {
+		start(t, n.on(host, nodes.Replicas[i].Argv...)...)
+	}
+	for i, host := range witnesses {
+		start(t, n.on(host, nodes.Witnesses[i].Argv...)...)
+	}
+	publish("floating")
+
+	t.Log("a replica and a witness get new addresses")
+	for link, host := range map[int]string{2: "b", 5: "bob"} {
+		n.sh(`ip -n %[1]s -4 addr flush dev eth0; ip -n %[1]s addr add 198.18.%[2]d.4/24 dev eth0; ip -n %[1]s route add default via 198.18.%[2]d.1`, host, link)
+	}
+	rename(`s/^(198.18.[25]).[23] /\1.4 /`)
+	publish("renumbered")
+
+	t.Log("IPv6 begins to work, and IPv4 fails")
+	n.sh(`nft flush chain inet f pass
+		nft add rule inet f pass oifname to-ann ct state != established drop
+		nft add rule inet f pass meta nfproto ipv4 drop`)
+	publish("six")
+}

@@ -20,7 +20,7 @@ const (
 
 func (p *peer) locate(address string, now time.Time) {
 	if address != p.announced {
-		p.announced, p.followed = address, false
+		p.announced, p.addresses, p.followed = address, nil, false
 		p.seekAtHome(now)
 	}
 }
@@ -29,7 +29,9 @@ func (p *peer) locate(address string, now time.Time) {
 // name. One that has fallen silent elsewhere may have restarted, and be waiting there.
 func (p *peer) seekAtHome(now time.Time) {
 	addr, err := netip.ParseAddrPort(p.announced)
-	if p.named = err != nil && p.announced != ""; err == nil {
+	p.named = err != nil && p.announced != ""
+	if err == nil {
+		p.addresses = []netip.AddrPort{unmap(addr)}
 		p.goHome(unmap(addr), now)
 	}
 }
@@ -38,18 +40,27 @@ func (p *peer) seekAtHome(now time.Time) {
 // may be behind a NAT, so it is asked there at once.
 func (p *peer) goHome(addr netip.AddrPort, now time.Time) {
 	p.followed = false
-	if p.moveTo(addr, now); p.heardFrom != addr && now.Sub(p.heard) < followFor {
+	p.moveTo(route{remote: addr}, now)
+	if p.heardFrom.remote != addr && now.Sub(p.heard) < followFor {
 		p.ping(p.heardFrom, forPath, now)
 	}
 }
 
-// resolve looks up the peer's host name, if it has one, and is not being heard from.
+// mayHaveLeft reports whether the peer has been silent for so long that its name counts for more than its last address.
+func (p *peer) mayHaveLeft(now time.Time) bool {
+	if p.followed {
+		return now.Sub(p.heard) >= followFor
+	}
+	return now.Sub(p.heard) >= resolveEvery
+}
+
+// resolve looks up the peer's host name, if it has one.
 func (p *peer) resolve(now time.Time) {
-	silence, address := now.Sub(p.heard), p.announced
-	if !p.named || now.Sub(p.resolved) < resolveEvery || silence < resolveEvery || p.followed && silence < followFor {
+	if !p.named || now.Sub(p.resolved) < resolveEvery {
 		return
 	}
 	p.resolved = now
+	address := p.announced
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), resolveEvery)
 		defer cancel()
@@ -59,9 +70,13 @@ func (p *peer) resolve(now time.Time) {
 			return
 		}
 		p.use(func(p *peer) {
-			// Until one of a name's addresses has answered, each lookup tries the next.
-			if i := slices.Index(all, p.addr); p.announced == address && (i < 0 || p.addr != p.heardFrom) {
-				p.goHome(all[(i+1)%len(all)], time.Now())
+			if p.announced != address {
+				return
+			}
+			now := time.Now()
+			p.addresses = all
+			if !slices.Contains(all, p.addr) && p.mayHaveLeft(now) {
+				p.goHome(all[0], now)
 			}
 		})
 	}()

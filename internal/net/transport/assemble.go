@@ -180,6 +180,6 @@ func (p *peer) sendReceipts(now time.Time) {
 
 func (p *peer) sendReceipt(serial uint32, has []byte, now time.Time) {
 	if frame := append(binary.BigEndian.AppendUint32([]byte{receiptFrame}, serial), has...); p.mayReply(len(frame), now) {
-		p.emit(p.addr, now, frame)
+		p.emit(p.route(), now, frame)
 	}
 }

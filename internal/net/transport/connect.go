@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"net"
-	"net/netip"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,15 +19,20 @@ func sharePort(c syscall.RawConn) (err error) {
 	return errors.Join(c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }), err)
 }
 
-// connect gives the peer a socket for its present address, if both ends are replicas.
+// connect gives the peer a socket for its present route, if both ends are replicas.
 // If that fails, its packets take the main socket.
 func (p *peer) connect() {
-	if p.disconnect(); !p.bothReplicas() {
+	p.disconnect()
+	if !p.bothReplicas() {
 		return
 	}
 	t := p.t
+	local := t.socket.local(t.socket.address.Port)
+	if p.source.IsValid() {
+		local.IP = p.source.AsSlice()
+	}
 	dialer := net.Dialer{
-		LocalAddr: t.socket.local(t.socket.address.Port),
+		LocalAddr: local,
 		Control:   func(_, _ string, c syscall.RawConn) error { return sharePort(c) },
 	}
 	c, err := dialer.Dial("udp", p.addr.String())
@@ -38,6 +42,10 @@ func (p *peer) connect() {
 	if err != nil {
 		t.warn("cannot give another replica a socket of its own", "peer", p.name, "error", err)
 		return
+	}
+	if t.socket.listensOnAll() {
+		p.source = unmap(p.socket.address.AddrPort()).Addr() // connecting has fixed it
+		p.socket.source = p.source
 	}
 	go func(s *socket) {
 		select {
@@ -62,8 +70,8 @@ func (p *peer) disconnect() {
 }
 
 // write sends packets that lie end to end and each have that size.
-func (p *peer) write(packets []byte, size int, to netip.AddrPort) {
-	if p.socket != nil && to == p.addr {
+func (p *peer) write(packets []byte, size int, to route) {
+	if p.socket != nil && to == p.route() {
 		p.socket.write(packets, size, to)
 	} else {
 		p.t.socket.write(packets, size, to)

@@ -58,7 +58,7 @@ func (t *Transport) sendByDetour(data []byte, to, via core.Peer, now time.Time) 
 			}
 		})
 	})
-	t.with(via, func(p *peer) { p.emit(p.addr, now, frames...) })
+	t.with(via, func(p *peer) { p.emit(p.route(), now, frames...) })
 }
 
 // anyReplica picks one at random of those that have spoken lately, or returns "".
@@ -118,7 +118,7 @@ func (t *Transport) passOn(from core.Peer, frame []byte, now time.Time) {
 	to, _ := t.keyring.lookUp(id(frame[1:]))
 	t.withKnown(to, func(p *peer) {
 		if frames := [][]byte{frame}; !to.IsReplica() && p.afford(frames, now) {
-			p.emit(p.addr, now, frames...)
+			p.emit(p.route(), now, frames...)
 			t.detoured.Add(1)
 		}
 	})

@@ -46,7 +46,7 @@ func TestAReplicaCannotForgeOrRepeatADetour(t *testing.T) {
 	frame := slices.Concat([]byte{detourFrame}, b.id[:], newTap(t).record(a, b.self, datagram(2)))
 	forged := slices.Clone(frame)
 	forged[len(forged)-1]++
-	r.inspect(b, func(p *peer) bool { p.emit(p.addr, time.Now(), forged, frame, frame); return true })
+	r.inspect(b, func(p *peer) bool { p.emit(p.route(), time.Now(), forged, frame, frame); return true })
 	b.await(t, a, datagram(2))
 	if newTap(t).play(b); len(b.Inbox()) > 0 {
 		t.Errorf("got %+v too", <-b.Inbox())

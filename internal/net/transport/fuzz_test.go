@@ -23,7 +23,7 @@ func FuzzPacket(f *testing.F) {
 	from := netip.MustParseAddrPort(other.LocalAddr().String())
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if len(packet) > 0 {
-			n.receive(n.socket, bytes.Clone(packet), from)
+			n.receive(n.socket, bytes.Clone(packet), route{remote: from})
 		}
 		if len(n.Inbox())+len(n.Urgent()) > 0 || n.known() > 0 {
 			t.Fatal("a packet without a key got through")
@@ -60,7 +60,7 @@ func FuzzFrames(f *testing.F) {
 			for len(frames) > 1 && frames[0] > 0 {
 				size := min(int(frames[0]), len(frames)-1)
 				nonce[len(nonce)-1]++
-				p.receive(sealed{nonce: nonce}, bytes.Clone(frames[1:1+size]), keyPair{}, from, now)
+				p.receive(sealed{nonce: nonce}, bytes.Clone(frames[1:1+size]), keyPair{}, route{remote: from}, now)
 				if frames = frames[1+size:]; len(p.partial) > wire.MaxInTransit || p.held > ampleRoom {
 					t.Fatalf("%d messages hold %d bytes", len(p.partial), p.held)
 				}

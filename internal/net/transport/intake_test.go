@@ -143,7 +143,7 @@ func TestPingsAndRepeatsAreRationed(t *testing.T) {
 		n.with("w1", func(p *peer) {
 			l := newLife(now)
 			for counter := range uint64(3 * witnessAllowance) {
-				p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], counter)}, slices.Clone(frame), keyPair{}, from, now)
+				p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], counter)}, slices.Clone(frame), keyPair{}, route{remote: from}, now)
 			}
 		})
 		if sent := n.Stats().PacketsSent; sent != witnessAllowance {

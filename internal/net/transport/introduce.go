@@ -50,7 +50,8 @@ func askPacket(nonce askNonce) []byte {
 
 // ask asks for the peer's credential, unless it has done so within that time.
 func (p *peer) ask(within time.Duration, now time.Time) {
-	if p.resolve(now); now.Sub(p.asked) < within || !p.addr.IsValid() {
+	p.search(now)
+	if now.Sub(p.asked) < within || !p.addr.IsValid() {
 		return
 	}
 	if p.asked = now; p.nonce == (askNonce{}) {
@@ -63,7 +64,10 @@ func (p *peer) ask(within time.Duration, now time.Time) {
 	if p.refused {
 		packet[refusedAt] = 1
 	}
-	p.write(packet, askSize, p.addr)
+	p.write(packet, askSize, p.route())
+	if p.trying.remote.IsValid() && p.trying != p.route() {
+		p.write(packet, askSize, p.trying)
+	}
 }
 
 func (p *peer) stopAsking() {
@@ -89,8 +93,8 @@ func (p *peer) tendCredential(now time.Time) {
 }
 
 // receiveAsk answers if this is a replica. Every witness may ask at once.
-func (s *socket) receiveAsk(packet []byte, from netip.AddrPort, own *credential) {
-	if own != nil && s.mayIntroduce(from.Addr()) && slices.ContainsFunc(own.endorsements, func(e endorsement) bool { return e.expires > 0 }) {
+func (s *socket) receiveAsk(packet []byte, from route, own *credential) {
+	if own != nil && s.mayIntroduce(from.remote.Addr()) && slices.ContainsFunc(own.endorsements, func(e endorsement) bool { return e.expires > 0 }) {
 		intro := slices.Concat([]byte{introByte}, packet[1:1+len(askNonce{})], wire.Marshal(own))
 		s.writeUnpaced(intro, from)
 	}
@@ -104,7 +108,7 @@ func (s *socket) mayIntroduce(to netip.Addr) bool {
 	return len(s.introsTo) > 0 && s.introsTo[maphash.Comparable(classSeed, network)%introClasses].Allow() || s.intros.Allow()
 }
 
-func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) {
+func (t *Transport) receiveIntro(s *socket, packet []byte, from route) {
 	nonce := askNonce(packet[1:])
 	t.mu.Lock()
 	name, asked := t.asks[nonce]
@@ -118,7 +122,7 @@ func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) 
 		return
 	}
 	if asked && c.peer() != name {
-		t.warn("cannot talk to a peer", "peer", name, "address", from, "because", "the node at that address calls itself "+strconv.Quote(c.name))
+		t.warn("cannot talk to a peer", "peer", name, "address", from.remote, "because", "the node at that address calls itself "+strconv.Quote(c.name))
 		return
 	}
 	old, now := t.keyring.heldFor(idOf(c.peer())), time.Now()
@@ -131,7 +135,7 @@ func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) 
 			t.noteStranger(from)
 		}
 		if t.refuse(s, len(packet), from); asked {
-			t.warn("cannot talk to a peer", "peer", c.name, "address", from, "because",
+			t.warn("cannot talk to a peer", "peer", c.name, "address", from.remote, "because",
 				"the authority in this node's roster does not vouch for it, or has since vouched for another key: check that both have the same roster, and both clocks")
 		}
 		return
@@ -139,7 +143,7 @@ func (t *Transport) receiveIntro(s *socket, packet []byte, from netip.AddrPort) 
 	go t.writeFile(credentialsFile, func() []byte { all := t.keyring.allCredentials(); return wire.Marshal(&all) })
 	t.withKnown(c.peer(), func(p *peer) {
 		if old.key != c.key && p.lastFrame != nil {
-			p.emit(p.addr, now, p.lastFrame)
+			p.emit(p.route(), now, p.lastFrame)
 		}
 		p.flush(now)
 	})

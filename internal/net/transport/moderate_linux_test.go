@@ -63,7 +63,7 @@ func TestAPauseEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.port.Close()
-	self := unmap(s.address.AddrPort())
+	self := route{remote: unmap(s.address.AddrPort())}
 	readAfter := func(wait time.Duration) {
 		time.AfterFunc(wait, func() { s.write([]byte{1}, 1, self) })
 		if _, _, err := s.port.read(); err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,7 +31,7 @@ const (
 // pages is a transport's state for that.
 type pages struct {
 	handover atomic.Pointer[func(generation uint64) []byte] // nil unless this node gives any
-	stranger atomic.Pointer[netip.AddrPort]                 // one that has called since the last was asked; or nil
+	stranger atomic.Pointer[route]                          // one that has called since the last was asked; or nil
 	arrived  chan []byte
 }
 
@@ -41,13 +40,13 @@ func (t *Transport) GiveHandovers(handover func(generation uint64) []byte) {
 	t.pages.handover.Store(&handover)
 }
 
-func (t *Transport) noteStranger(from netip.AddrPort) {
+func (t *Transport) noteStranger(from route) {
 	if t.pages.stranger.Load() == nil {
 		t.pages.stranger.Store(new(from))
 	}
 }
 
-func (t *Transport) receiveAskPage(in *socket, packet []byte, from netip.AddrPort) {
+func (t *Transport) receiveAskPage(in *socket, packet []byte, from route) {
 	handover := t.pages.handover.Load()
 	if handover == nil {
 		return

@@ -16,11 +16,11 @@ func TestAHandoverComesInPagesOrNotAtAll(t *testing.T) {
 		}
 		return handover
 	})
-	r.noteStranger(w.addr())
+	r.noteStranger(route{remote: w.addr()})
 	if got, err := r.AskStranger(t.Context(), 2, 1<<20); err != nil || !bytes.Equal(got, handover) {
 		t.Errorf("%d bytes, %v", len(got), err)
 	}
-	r.noteStranger(w.addr())
+	r.noteStranger(route{remote: w.addr()})
 	if got, err := r.AskStranger(t.Context(), 2, 100*pageSize); err == nil {
 		t.Errorf("it took %d bytes, which are too many", len(got))
 	}

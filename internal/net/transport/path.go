@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"net/netip"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	pingAfter     = 8 << 10 // of that burst; less is not worth two more packets
 
 	pingEvery = 200 * time.Millisecond
+	// settleFor is how long one of two replicas keeps to a new route: see [peer.mayFollow].
+	settleFor = 2 * time.Second
 	// The pings that may await a pong. A replica's pacer sends up to 1,200 a second to each other replica.
 	maxPings, maxReplicaPings = 16, 1024
 )
@@ -31,13 +34,17 @@ const (
 // another, as it is from behind a router, they go there once it has answered there.
 // A pong takes the way of all other packets, not the way that its ping came, so
 // whoever passes a ping on cannot answer it from the address that was asked.
+// Packets leave from the address at which the peer's own arrive.
 type path struct {
 	announced string
-	named     bool      // announced has a host name
-	resolved  time.Time // when that was last looked up
+	named     bool             // announced has a host name
+	resolved  time.Time        // when that was last looked up
+	addresses []netip.AddrPort // that announced stands for, as far as is known
 	addr      netip.AddrPort
-	followed  bool           // addr is where the peer has answered, and not what it announced
-	heardFrom netip.AddrPort // the source of its last packet
+	source    netip.Addr // this machine's end of the route to addr
+	movedAt   time.Time  // when the peer was last followed
+	followed  bool       // addr is where the peer has answered, and not what it announced
+	heardFrom route      // the source of its last packet
 	proven    bool
 	credit    *rate.Limiter // bytes, while addr is not proven
 
@@ -53,7 +60,7 @@ type path struct {
 // shows that the peer is alive, is at that address, and is no nearer than it seems.
 type ping struct {
 	nonce   [16]byte
-	to      netip.AddrPort
+	to      route
 	at      time.Time
 	purpose purpose
 	// outdated says that the peer's life has changed since. The pong may then be of an
@@ -75,23 +82,41 @@ func newPath() path { return path{credit: rate.NewLimiter(unprovenRate, unproven
 
 var forever = time.Unix(1<<33, 0)
 
-func (p *peer) moveTo(addr netip.AddrPort, now time.Time) {
-	if addr == p.addr {
+// route returns the way that the peer's packets take.
+func (p *path) route() route { return route{p.addr, p.source} }
+
+func (p *peer) moveTo(to route, now time.Time) {
+	if to.remote == p.addr {
 		return
 	}
-	// Only the authority could lie about where a replica is.
-	p.addr, p.proven = addr, p.name.IsReplica()
+	p.addr, p.source = to.remote, to.local
+	p.proven = p.name.IsReplica() // only the authority could lie about where a replica is
+	p.searcher = searcher{}
 	p.connect()
 	p.flush(now)
 }
 
 // cameFrom notes the source of a new packet.
-func (p *peer) cameFrom(from netip.AddrPort, now time.Time) {
-	if p.heardFrom = from; p.announced == "" && !p.proven || !p.addr.IsValid() {
+func (p *peer) cameFrom(from route, now time.Time) {
+	p.heardFrom = from
+	switch {
+	case from.remote == p.addr:
+		p.searcher = searcher{}
+		if from.local != p.source {
+			p.source = from.local
+			p.connect()
+		}
+	case p.announced == "" && !p.proven || !p.addr.IsValid():
 		p.moveTo(from, now)
-	} else if from != p.addr {
+	case p.mayFollow(now):
 		p.ping(from, forPath, now)
 	}
+}
+
+// mayFollow keeps two replicas that each use another route from swapping them for ever.
+// After a move, the one with the higher name waits for the other to come to it.
+func (p *peer) mayFollow(now time.Time) bool {
+	return !p.bothReplicas() || p.t.self < p.name || now.Sub(p.movedAt) >= settleFor
 }
 
 // afford reports whether frames, which are of one length, may go to the peer's address.
@@ -101,15 +126,16 @@ func (p *peer) afford(frames [][]byte, now time.Time) bool {
 	}
 	allowed := p.credit.AllowN(now, len(frames)*(len(frames[0])+overhead))
 	if !allowed || p.credit.TokensAt(now) < unprovenBurst-pingAfter {
-		p.ping(p.addr, forPath, now)
+		p.ping(p.route(), forPath, now)
 	}
 	return allowed
 }
 
-func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
-	if p.resolve(now); why == forPath {
+func (p *peer) ping(to route, why purpose, now time.Time) {
+	p.search(now)
+	if why == forPath {
 		last := &p.pingedElsewhere
-		if to == p.addr {
+		if to.remote == p.addr {
 			last = &p.pingedHere
 		}
 		if now.Sub(*last) < pingEvery || !p.mayReply(pingSize, now) {
@@ -117,6 +143,10 @@ func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
 		}
 		*last = now
 	}
+	p.sendPing(to, why, now)
+}
+
+func (p *peer) sendPing(to route, why purpose, now time.Time) {
 	sent := ping{to: to, at: now, purpose: why}
 	rand.Read(sent.nonce[:])
 	most := maxPings
@@ -131,6 +161,15 @@ func (p *peer) ping(to netip.AddrPort, why purpose, now time.Time) {
 		return
 	}
 	p.emit(to, now, frame)
+}
+
+// pong answers a ping. If that came from another address of the peer's own, the usual way may
+// have failed, and a copy goes back there. That shows nothing to whoever has passed the ping on.
+func (p *peer) pong(frame []byte, from route, now time.Time) {
+	p.emit(cmp.Or(p.route(), from), now, frame)
+	if from.remote != p.addr && slices.Contains(p.addresses, from.remote) && p.mayReply(len(frame), now) {
+		p.emit(from, now, frame)
+	}
 }
 
 func (p *peer) findPing(nonce []byte) int {
@@ -149,13 +188,13 @@ func (p *peer) outdatePings() {
 	}
 }
 
-func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
+func (p *peer) receivePong(nonce []byte, from route, now time.Time) {
 	i := p.findPing(nonce)
 	if i < 0 {
 		return
 	}
 	sent := p.pings[i]
-	if sent.purpose == forPath && sent.to != p.addr && sent.to != from {
+	if sent.purpose == forPath && sent.to.remote != p.addr && sent.to.remote != from.remote {
 		return
 	}
 	// A late answer to an earlier ping must not bring an old address back.
@@ -165,11 +204,11 @@ func (p *peer) receivePong(nonce []byte, from netip.AddrPort, now time.Time) {
 	p.measured(now.Sub(sent.at))
 	if sent.purpose == forMachine {
 		p.hand(&wire.Echo{Left: sent.at, RoundTrip: now.Sub(sent.at)}, 0)
-	} else if sent.to != p.addr {
-		p.followed = true
-		p.moveTo(sent.to, now)
+	} else if sent.to.remote != p.addr {
+		p.followed, p.movedAt = true, now
+		p.moveTo(from, now)
 	}
-	p.proven = p.proven || sent.to == p.addr
+	p.proven = p.proven || sent.to.remote == p.addr
 	p.pump(now)
 }
 

@@ -17,7 +17,7 @@ func TestRecordingsCannotKeepReplicasApart(t *testing.T) {
 	for _, at := range []time.Time{time.Now(), time.Now().Add(time.Hour)} {
 		b.inspect(a, func(p *peer) bool {
 			frame, key := recorded.open(nil, p.sharedKeys())
-			p.receive(recorded, frame, key, attacker.addr(), at)
+			p.receive(recorded, frame, key, route{remote: attacker.addr()}, at)
 			return true
 		})
 	}

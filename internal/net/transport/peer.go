@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"errors"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +32,7 @@ type peer struct {
 
 	asker
 	path
+	searcher
 	detour
 	outbox
 	assemblies
@@ -67,13 +67,14 @@ func (p *peer) use(f func(*peer)) bool {
 
 // send sends the frames of one message. It may keep them only if the lane resends.
 func (p *peer) send(lane wire.Lane, frames [][]byte, now time.Time) {
-	if p.resolve(now); lane.Resent() {
+	p.search(now)
+	if lane.Resent() {
 		p.enqueue(lane, frames, now)
 	} else if !p.reachable(now) {
 		own := slices.Collect(slices.Chunk(slices.Concat(frames...), len(frames[0])))
 		p.unsent = append(p.unsent[max(0, len(p.unsent)-3):], own)
 	} else if p.afford(frames, now) {
-		if p.emit(p.addr, now, frames...); p.name.IsReplica() && len(frames) == 1 {
+		if p.emit(p.route(), now, frames...); p.name.IsReplica() && len(frames) == 1 {
 			p.lastFrame = append(p.lastFrame[:0], frames[0]...)
 		}
 	}
@@ -98,7 +99,7 @@ func (p *peer) flush(now time.Time) {
 var errFrame = errors.New("a malformed frame")
 
 // receive takes the frame of a genuine packet, and reports whether it was new. It must not keep it.
-func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort, now time.Time) bool {
+func (p *peer) receive(s sealed, frame []byte, key keyPair, from route, now time.Time) bool {
 	kind, body := frame[0], frame[1:]
 	before := p.guard.life
 	if kind == pongFrame && s.life() != before && p.awaits(body) {
@@ -108,7 +109,7 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	if p.guard.life != before { // it has restarted, perhaps elsewhere
 		p.forgetAssemblies()
 		p.outdatePings()
-		p.proven = p.proven && (from == p.addr || p.announced != "")
+		p.proven = p.proven && (from.remote == p.addr || p.announced != "")
 	}
 	if fresh {
 		p.heard, p.lastKey, p.detour = now, key, detour{}
@@ -119,10 +120,10 @@ func (p *peer) receive(s sealed, frame []byte, key keyPair, from netip.AddrPort,
 	if kind == pingFrame && len(frame) <= pingSize && (fresh || doubt) && p.mayPong(len(frame), doubt, now) {
 		// Even in doubt, or two replicas would each wait for the other.
 		frame[0] = pongFrame
-		p.emit(cmp.Or(p.addr, from), now, frame)
+		p.pong(frame, from, now)
 	}
 	if doubt {
-		p.ping(cmp.Or(p.addr, from), forPath, now)
+		p.ping(cmp.Or(p.route(), from), forPath, now)
 		p.ping(from, forPath, now)
 	}
 	if !fresh {

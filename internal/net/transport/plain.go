@@ -25,7 +25,7 @@ const (
 )
 
 // receive runs on a socket's only reader, so it must not wait or keep packet.
-func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) {
+func (t *Transport) receive(in *socket, packet []byte, from route) {
 	switch kind := packet[0]; {
 	case kind == versionByte:
 		t.receiveSealed(in, packet, from)
@@ -35,7 +35,7 @@ func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) {
 		packet[0] = echoByte
 		in.reply(packet, from)
 	case kind == refusalByte && len(packet) >= 2:
-		t.receiveRefusal(packet[1], packet[2:], from)
+		t.receiveRefusal(packet[1], packet[2:], from.remote)
 	case kind == askByte && len(packet) == askSize:
 		if packet[refusedAt] == 1 {
 			t.refusals.Add(1)
@@ -50,7 +50,7 @@ func (t *Transport) receive(in *socket, packet []byte, from netip.AddrPort) {
 	}
 }
 
-func (t *Transport) refuse(in *socket, size int, to netip.AddrPort) {
+func (t *Transport) refuse(in *socket, size int, to route) {
 	t.refused.Add(1)
 	in.reply(t.refusal[:min(len(t.refusal), size)], to)
 }

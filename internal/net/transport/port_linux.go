@@ -28,12 +28,14 @@ type port struct {
 	epoll *epoll
 	fd    int
 	ipv4  bool // otherwise the socket speaks both versions, in IPv6's form
+	all   bool // it listens on all of the machine's addresses
 	Close func() error
 
 	// These belong to the reader.
 	headers        [readBatch]messageHeader
 	vectors        [readBatch]unix.Iovec
 	senders        [readBatch]sockaddr
+	infos          [readBatch]packetInfo
 	packets        [readBatch][maxPacket]byte
 	next, received int
 	moderator      moderator
@@ -51,10 +53,44 @@ type messageHeader struct {
 // port, then the IPv4 address at offset 4 or the IPv6 address at offset 8.
 type sockaddr [unix.SizeofSockaddrInet6]byte
 
+// A packetInfo is the kernel's control message that names this machine's end of a packet's route. Its data is an
+// in6_pktinfo, which begins with the address, or an in_pktinfo, which has it at offset 4.
+type packetInfo struct {
+	unix.Cmsghdr
+	data [24]byte
+}
+
+const packetInfoSize = uint64(unsafe.Sizeof(packetInfo{}))
+
+// infoOf returns the control message that sends a packet from that address.
+func (p *port) infoOf(local netip.Addr) (info packetInfo) {
+	if p.ipv4 {
+		info.Cmsghdr = unix.Cmsghdr{Len: unix.SizeofCmsghdr + unix.SizeofInet4Pktinfo, Level: unix.IPPROTO_IP, Type: unix.IP_PKTINFO}
+		*(*[4]byte)(info.data[4:]) = local.As4()
+	} else {
+		info.Cmsghdr = unix.Cmsghdr{Len: unix.SizeofCmsghdr + unix.SizeofInet6Pktinfo, Level: unix.IPPROTO_IPV6, Type: unix.IPV6_PKTINFO}
+		*(*[16]byte)(info.data[:]) = local.As16()
+	}
+	return info
+}
+
+// askForInfos has the kernel say at which address each packet has arrived.
+func (p *port) askForInfos() error {
+	for i := range p.headers {
+		p.headers[i].Control = (*byte)(unsafe.Pointer(&p.infos[i]))
+		p.headers[i].Controllen = packetInfoSize
+	}
+	if p.ipv4 {
+		return unix.SetsockoptInt(p.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return unix.SetsockoptInt(p.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // for IPv4's packets too
+}
+
 // openPort takes udp's socket away from Go's poller. replica says that it is a replica's main one.
 func openPort(udp *net.UDPConn, replica bool) (_ *port, err error) {
 	defer udp.Close()
-	p := &port{ipv4: udp.LocalAddr().(*net.UDPAddr).IP.To4() != nil, moderator: newModerator(replica)}
+	ip := udp.LocalAddr().(*net.UDPAddr).IP
+	p := &port{ipv4: ip.To4() != nil, all: ip.IsUnspecified(), moderator: newModerator(replica)}
 	raw, _ := udp.SyscallConn() // it fails only on a nil connection
 	raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil {
@@ -70,24 +106,39 @@ func openPort(udp *net.UDPConn, replica bool) (_ *port, err error) {
 		p.vectors[i] = unix.Iovec{Base: &p.packets[i][0], Len: maxPacket}
 		p.headers[i].Msghdr = unix.Msghdr{Name: &p.senders[i][0], Namelen: uint32(len(sockaddr{})), Iov: &p.vectors[i], Iovlen: 1}
 	}
+	if p.all {
+		err = p.askForInfos()
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
 	return p, nil
 }
 
 // read returns the next packet, which is good until the next call.
-func (p *port) read() (packet []byte, from netip.AddrPort, err error) {
+func (p *port) read() (packet []byte, from route, err error) {
 	for p.next == p.received {
 		p.next, p.received = 0, 0
 		if err := p.epoll.Read(p.receive); err != nil {
 			return nil, from, err
 		}
 	}
-	a, packet := &p.senders[p.next], p.packets[p.next][:p.headers[p.next].size]
+	header, sender, info := &p.headers[p.next], &p.senders[p.next], &p.infos[p.next]
+	packet = p.packets[p.next][:header.size]
 	p.next++
-	ip := netip.AddrFrom16([16]byte(a[8:]))
+	remote, local := netip.AddrFrom16([16]byte(sender[8:])), netip.AddrFrom16([16]byte(info.data[:]))
 	if p.ipv4 {
-		ip = netip.AddrFrom4([4]byte(a[4:]))
+		remote, local = netip.AddrFrom4([4]byte(sender[4:])), netip.AddrFrom4([4]byte(info.data[4:]))
 	}
-	return packet, netip.AddrPortFrom(ip, binary.BigEndian.Uint16(a[2:])), nil
+	from.remote = netip.AddrPortFrom(remote, binary.BigEndian.Uint16(sender[2:]))
+	if header.Controllen > 0 {
+		from.local = local
+	}
+	if p.all {
+		header.Controllen = packetInfoSize // the kernel has put the length that it used there
+	}
+	return packet, from, nil
 }
 
 // note tells the port, on its reader's goroutine, of a message that it has brought.
@@ -104,24 +155,39 @@ func (p *port) receive(uintptr) bool {
 }
 
 // write sends packets, which lie end to end and each have that size. It drops
-// them if the socket is full.
-func (p *port) write(packets []byte, size int, to netip.AddrPort) {
+// them if the socket is full. If the machine has lost the route's local address, the kernel picks another.
+func (p *port) write(packets []byte, size int, to route) {
 	var a sockaddr
-	binary.BigEndian.PutUint16(a[2:], to.Port())
+	binary.BigEndian.PutUint16(a[2:], to.remote.Port())
 	switch {
 	case !p.ipv4:
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
-		*(*[16]byte)(a[8:]) = to.Addr().As16()
-	case to.Addr().Is4():
+		*(*[16]byte)(a[8:]) = to.remote.Addr().As16()
+	case to.remote.Addr().Is4():
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
-		*(*[4]byte)(a[4:]) = to.Addr().As4()
+		*(*[4]byte)(a[4:]) = to.remote.Addr().As4()
 	default:
 		return
 	}
 	p.epoll.Control(func(uintptr) {
 		for packet := range slices.Chunk(packets, size) {
+			if p.all && to.local.IsValid() && p.sendFrom(to.local, packet, &a) {
+				continue
+			}
 			unix.RawSyscall6(unix.SYS_SENDTO, uintptr(p.fd), uintptr(unsafe.Pointer(&packet[0])), uintptr(len(packet)),
 				0, uintptr(unsafe.Pointer(&a)), uintptr(len(a)))
 		}
 	})
+}
+
+// sendFrom reports false if the kernel will not send the packet from that address.
+func (p *port) sendFrom(local netip.Addr, packet []byte, to *sockaddr) bool {
+	info := p.infoOf(local)
+	vector := unix.Iovec{Base: &packet[0], Len: uint64(len(packet))}
+	header := unix.Msghdr{
+		Name: &to[0], Namelen: uint32(len(to)), Iov: &vector, Iovlen: 1,
+		Control: (*byte)(unsafe.Pointer(&info)), Controllen: info.Len,
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&header)), 0)
+	return errno == 0 || errno == unix.EAGAIN
 }

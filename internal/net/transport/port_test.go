@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"net"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -11,13 +10,13 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-func testPort(t *testing.T) (*port, netip.AddrPort) {
+func testPort(t *testing.T) (*port, route) {
 	udp := testnet.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	udp.SetReadBuffer(socketBuffer)
 	address := unmap(udp.LocalAddr().(*net.UDPAddr).AddrPort())
 	p := testnet.Must(openPort(udp, false))
 	t.Cleanup(func() { p.Close() })
-	return p, address
+	return p, route{remote: address}
 }
 
 func TestOneWriteArrivesAsPackets(t *testing.T) {

@@ -179,7 +179,7 @@ func (p *peer) fill(q *queue, room int, now time.Time) {
 			}
 		}
 		if len(frames) > 0 && p.afford(frames, now) {
-			p.emit(p.addr, now, frames...)
+			p.emit(p.route(), now, frames...)
 		}
 	}
 }
@@ -236,7 +236,7 @@ func (p *peer) receiveReceipt(body []byte, now time.Time) error {
 		}
 		if c.resent {
 			// There is no telling which copy has arrived, and the path may have got longer.
-			p.ping(p.addr, forPath, now)
+			p.ping(p.route(), forPath, now)
 		} else if !newest.IsZero() {
 			p.measured(now.Sub(newest))
 		}

@@ -58,7 +58,7 @@ func FuzzSchemes(f *testing.F) {
 			for i := range int(lasts / s.every) {
 				frame := append([]byte{}, s.frames[i%len(s.frames)]...)
 				received += costOf(len(frame))
-				p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], uint64(i))}, frame, keyPair{}, from, start.Add(time.Duration(i)*s.every))
+				p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], uint64(i))}, frame, keyPair{}, route{remote: from}, start.Add(time.Duration(i)*s.every))
 			}
 			p.forgotten = true // so that no real timer acts
 		})

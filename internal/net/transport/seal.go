@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -46,8 +45,8 @@ const (
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // emit sends frames, which must be of one length.
-func (p *peer) emit(to netip.AddrPort, now time.Time, frames ...[]byte) {
-	if p.tendCredential(now); to.IsValid() && len(frames) > 0 {
+func (p *peer) emit(to route, now time.Time, frames ...[]byte) {
+	if p.tendCredential(now); to.remote.IsValid() && len(frames) > 0 {
 		p.seal(frames, now, func(packets []byte, size int) { p.write(packets, size, to) })
 		p.spoke = now
 	}
@@ -124,7 +123,7 @@ func (s sealed) open(buffer []byte, keys []sharedKey) ([]byte, keyPair) {
 //
 // A forgery costs a lookup and, if it claims an admitted name, the check of its seal. It
 // leaves nothing behind but that name's keys.
-func (t *Transport) receiveSealed(in *socket, packet []byte, from netip.AddrPort) {
+func (t *Transport) receiveSealed(in *socket, packet []byte, from route) {
 	s, ok := parseSealed(packet)
 	name, keys := t.keyring.lookUp(s.sender)
 	frame, key := s.open(in.scratch[:], keys)

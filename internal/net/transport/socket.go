@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -23,10 +24,18 @@ const (
 	rouseEvery = 256 // packets
 )
 
+// A route is the two ends of a packet's way. A NAT or a firewall lets an answer in only from the
+// address that was asked, and on a machine with several the kernel may pick another.
+type route struct {
+	remote netip.AddrPort
+	local  netip.Addr // zero leaves it to the kernel, and always is if the node listens on one address
+}
+
 // A socket is one of the node's UDP sockets: the main one, or one for another replica.
 type socket struct {
 	port    *port
 	address *net.UDPAddr
+	source  netip.Addr // the [route.local] of a socket for another replica
 	counts  *counts
 	scratch [packetSize]byte // its reader opens packets into this
 
@@ -67,16 +76,19 @@ func newSocket(udp *net.UDPConn, replica bool, counts *counts) (s *socket, err e
 	return s, nil
 }
 
+// listensOnAll reports whether the socket takes packets for every address of the machine.
+func (s *socket) listensOnAll() bool { return s.address.IP.IsUnspecified() }
+
 // local returns the address to which another socket binds, to have s's IP address and that port.
 func (s *socket) local(port int) *net.UDPAddr {
-	if s.address.IP.IsUnspecified() {
+	if s.listensOnAll() {
 		return &net.UDPAddr{Port: port}
 	}
 	return &net.UDPAddr{IP: s.address.IP, Zone: s.address.Zone, Port: port}
 }
 
 // serve hands each packet to receive, until the socket is closed.
-func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPort)) {
+func (s *socket) serve(receive func(in *socket, packet []byte, from route)) {
 	for count := 1; ; count++ {
 		packet, from, err := s.port.read()
 		if err != nil {
@@ -87,27 +99,27 @@ func (s *socket) serve(receive func(in *socket, packet []byte, from netip.AddrPo
 		}
 		s.counts.bytesReceived.Add(uint64(len(packet)))
 		if len(packet) > 0 {
-			receive(s, packet, unmap(from))
+			receive(s, packet, route{unmap(from.remote), cmp.Or(from.local.Unmap(), s.source)})
 		}
 	}
 }
 
 // reply answers a packet that could have come from anyone.
-func (s *socket) reply(packet []byte, to netip.AddrPort) {
+func (s *socket) reply(packet []byte, to route) {
 	if s.replies.Allow() {
 		s.writeUnpaced(packet, to)
 	}
 }
 
 // writeUnpaced sends a packet for a stranger, and counts it for the pacer.
-func (s *socket) writeUnpaced(packet []byte, to netip.AddrPort) {
+func (s *socket) writeUnpaced(packet []byte, to route) {
 	s.write(packet, len(packet), to)
 	s.counts.unpaced.Add(uint64(len(packet) + ipOverhead))
 }
 
 // write sends packets that lie end to end and each have that size. It treats an
 // error, such as a missing route or a firewall's refusal, as their loss.
-func (s *socket) write(packets []byte, size int, to netip.AddrPort) {
+func (s *socket) write(packets []byte, size int, to route) {
 	s.port.write(packets, size, to)
 	s.counts.packetsSent.Add(uint64(len(packets) / size))
 	s.counts.bytesSent.Add(uint64(len(packets)))

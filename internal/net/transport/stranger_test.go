@@ -34,7 +34,7 @@ func forgeries(t testing.TB) (*testNode, map[string][]byte) {
 	}
 }
 
-var discard = netip.MustParseAddrPort("127.0.0.1:9")
+var discard = route{remote: netip.MustParseAddrPort("127.0.0.1:9")}
 
 // Deriving a key or verifying a signature allocates, so this also shows that neither is done.
 func TestStrangersLeaveNothingBehind(t *testing.T) {

@@ -58,7 +58,7 @@ func (p *peer) keep(kept bool, now time.Time) {
 // replica has thousands of peers.
 func (p *peer) holdOpen(now time.Time) {
 	if !p.t.self.IsReplica() {
-		p.resolve(now)
-		p.emit(p.addr, now, []byte{keepFrame})
+		p.search(now)
+		p.emit(p.route(), now, []byte{keepFrame})
 	}
 }

@@ -11,6 +11,7 @@
 //   - seal.go wraps a frame in a packet that only the two ends can make or read;
 //   - replay.go tells a new packet from one that somebody has recorded;
 //   - address.go and path.go decide where a peer's packets go, and how many may;
+//   - search.go finds another route when that one fails;
 //   - detour.go goes by way of a replica where two witnesses have no path;
 //   - shard.go and assemble.go cut messages into frames, and put them together;
 //   - resend.go repeats what is lost, for the lanes that want that;
@@ -241,7 +242,7 @@ func (t *Transport) Keep(names []core.Peer) {
 
 // Probe implements [core.Net].
 func (t *Transport) Probe(name core.Peer) {
-	t.with(name, func(p *peer) { p.ping(p.addr, forMachine, time.Now()) })
+	t.with(name, func(p *peer) { p.ping(p.route(), forMachine, time.Now()) })
 }
 
 // Unpaced implements [core.Net].

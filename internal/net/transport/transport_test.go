@@ -115,7 +115,7 @@ func TestProbe(t *testing.T) {
 	(&link{delay: 20 * time.Millisecond}).join(t, a, b)
 	a.Probe(b.self)
 	b.inspect(a, func(p *peer) bool { // a guess, to seem near
-		p.emit(a.addr(), time.Now(), append([]byte{pongFrame}, make([]byte, len(ping{}.nonce))...))
+		p.emit(route{remote: a.addr()}, time.Now(), append([]byte{pongFrame}, make([]byte, len(ping{}.nonce))...))
 		return true
 	})
 	select {

@@ -40,7 +40,7 @@ func TestLiarsDrawLittleOfWhichNoMachineKnows(t *testing.T) {
 							p.timer, p.dueAt = time.NewTimer(time.Hour), start                             // so that no real timer acts
 							p.enqueue(wire.Bulk, answer, now)
 						}
-						p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], step)}, draw(7), keyPair{}, from, now)
+						p.receive(sealed{nonce: binary.BigEndian.AppendUint64(l[:], step)}, draw(7), keyPair{}, route{remote: from}, now)
 					})
 				}
 			}
