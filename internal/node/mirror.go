@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -96,6 +97,7 @@ func unmarkMirror(path string) error {
 }
 
 // switchMirror leaves the last mirror, unless it is this one, and notes this one. mirror may be nil.
+// After [witness.ErrNotRenewed] it has noted nothing, so the next start finds the last mirror missing too.
 func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
 	if mirror == nil {
 		return runWithoutLastMirror(data)
@@ -119,6 +121,9 @@ func switchMirror(data disk.FS, mirror *disk.Folder, log *slog.Logger) error {
 		err = runWithoutLastMirror(data)
 	} else if noteOf(mirror) != note && bootID() != "" {
 		err = witness.MirrorIsMissing(data) // it may be on a disk that is not mounted
+	}
+	if errors.Is(err, witness.ErrNotRenewed) {
+		return cmp.Or(mirror.Remove(mirrorNote), err) // no export could find this mirror
 	}
 	if err != nil {
 		return err

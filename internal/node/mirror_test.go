@@ -195,3 +195,23 @@ func TestARunWithoutTheMirrorOfThisBootIsANewIncarnation(t *testing.T) {
 		}
 	}
 }
+
+// F3014.
+func TestEveryStartFindsTheMirrorMissingUntilTheDiskHasNotedThat(t *testing.T) {
+	if bootID() == "" {
+		prereq.Missing(t, "the system does not name its boots")
+	}
+	data, dir := new(disk.Memory), filepath.Join(t.TempDir(), "mirror")
+	run := func() error {
+		mirror := testnet.Must(disk.OpenVolatile(dir))
+		defer mirror.Close()
+		return switchMirror(data, mirror, slog.New(slog.DiscardHandler))
+	}
+	testnet.Must(0, errors.Join(witness.Create(data, "w0"), run(), os.RemoveAll(dir)))
+	data.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	for start := range 2 {
+		if err := run(); !errors.Is(err, witness.ErrNotRenewed) {
+			t.Errorf("start %d got %v", start, err)
+		}
+	}
+}

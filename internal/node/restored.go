@@ -50,5 +50,6 @@ func heedRestore(path string, data disk.FS) error {
 	if err := witness.OweSitOut(data); err != nil {
 		return err
 	}
-	return disk.WriteFile(data, restoredNote, word)
+	_ = disk.WriteFile(data, restoredNote, word) // a full disk is told again at the next start
+	return nil
 }

@@ -85,7 +85,11 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 		defer mirror.Close()
 		machine.Mirror = mirror
 	}
-	if err := switchMirror(n.folder, mirror, n.env.Log); err != nil {
+	err = switchMirror(n.folder, mirror, n.env.Log)
+	if errors.Is(err, witness.ErrNotRenewed) {
+		n.env.Log.Warn("the witness will sign once its disk takes writes", "error", err)
+		machine.MirrorWasMissing = true
+	} else if err != nil {
 		return err
 	}
 	if err := heedRestore(c.Data, n.folder); err != nil {

@@ -3,6 +3,7 @@ package witness
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ func (o *owner) renew() {
 
 // MirrorIsMissing is for a witness that is about to run without the mirror that it last had, although that may still
 // exist. The mirror will lack what the key signs next, and only the peers can keep it from vouching for a backup.
+// After [ErrNotRenewed] the witness may start only with [Config.MirrorWasMissing].
 func MirrorIsMissing(fsys disk.FS) error {
 	o, err := readOwner(fsys)
 	if errors.Is(err, disk.ErrCorrupt) {
@@ -58,8 +60,14 @@ func MirrorIsMissing(fsys disk.FS) error {
 		return err
 	}
 	o.renew()
-	return disk.RefusedAtStart(writeOwner(fsys, o))
+	if err := writeOwner(fsys, o); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotRenewed, err)
+	}
+	return nil
 }
+
+// ErrNotRenewed means that the disk has refused the write of [MirrorIsMissing].
+var ErrNotRenewed = errors.New("cannot note that the mirror of the signing record is gone")
 
 // forgets reports whether the record makes no claim to hold what earlier incarnations have signed.
 func (r *record) forgets() bool { return r.SittingOut || r.Excused == untilItSigns }

@@ -372,6 +372,33 @@ func TestAMirrorThatWasAwayForARunVouchesForNothing(t *testing.T) {
 	}
 }
 
+// F3014. The disk takes no new file until the witness has run for a while.
+func TestAMirrorThatWasAwayFromAFullDiskVouchesForNothing(t *testing.T) {
+	n, w := mirrored(t)
+	head := n.advance(n.genesis, 2, n.nodes...)
+	backup, stale := w.disk.Clone(), w.mirror
+	w.disk.OnWrite(func(op disk.Op) disk.Fault {
+		if op.Name == ownerName+".new" {
+			return disk.Lost
+		}
+		return disk.Works
+	})
+	if err := MirrorIsMissing(w.disk); !errors.Is(err, ErrNotRenewed) {
+		t.Fatalf("got %v", err)
+	}
+	w.mirror, w.config.MirrorWasMissing = new(disk.Memory), true
+	n.start(w)
+	n.Run(10 * time.Second)
+	n.wantRefusal(w, n.proposal(after(head, "a"), 0), Starting)
+
+	w.disk.OnWrite(nil)
+	n.Run(10 * time.Second)
+	n.wantPiece(w, n.propose(after(head, "a"), w))
+	w.mirror, w.config.MirrorWasMissing = stale, false
+	n.restore(w, backup)
+	n.wantRefusal(w, n.proposal(after(head, "b"), 0), SittingOut)
+}
+
 func TestTheMirrorTellsABackupOfALaterIncarnation(t *testing.T) {
 	n, w := mirrored(t)
 	head := n.advance(n.genesis, 2, n.nodes...)

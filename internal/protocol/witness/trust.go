@@ -30,6 +30,10 @@ func (w *Witness) openTrusted() (err error) {
 		return fmt.Errorf("%w: choose another data folder", err)
 	}
 	r.Name = string(w.env.Self)
+	if w.config.MirrorWasMissing {
+		r.owner.renew()
+		r.unsaved = true
+	}
 	if len(keys) > 0 && ofAnotherKey(&r.owner, keys[0]) {
 		w.env.Log.Warn(sitsOut, "because", "the signing record is that of another key")
 		r.sitOut()

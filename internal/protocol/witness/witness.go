@@ -65,6 +65,8 @@ type Config struct {
 	//
 	// What it gains, and when to have one, is at MirrorVariable in package config.
 	Mirror disk.FS
+	// MirrorWasMissing does in memory what [MirrorIsMissing] could not write. The witness signs once that is on disk.
+	MirrorWasMissing bool
 
 	Signer       core.Signer        // makes its pieces
 	TransportKey ed25519.PrivateKey // the key by which other nodes know it

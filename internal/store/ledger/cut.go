@@ -7,8 +7,8 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// A segment is pruned whole, once the next has [Config.SaveEvery] statements. A full disk has no room for those.
-// So there the floor is raised into the oldest segment, which is thinned though it may still be written to.
+// A segment is pruned whole, once the next has [Config.SaveEvery] statements. A full disk has no room for those,
+// and a log that stands still gets none. So there the floor is raised into the oldest segment, which is thinned though it may still be written to.
 //
 // Only what an earlier process wrote before the saved state is thinned. Opening scans from that state, and
 // this process makes no difference from an older base. So neither can meet a record that is gone.
@@ -23,8 +23,8 @@ type cutting struct {
 	sound   uint64 // a floor above which nothing has been thinned
 }
 
-// cut raises the floor past the statements of the oldest segment that are beyond the limits, if the disk is full or a crash has
-// brought back a floor below what was thinned. It reports whether it has. A crash would lose all that the
+// cut raises the floor past the statements of the oldest segment that are beyond the limits, if the disk is full, the log stands still, or
+// a crash has brought back a floor below what was thinned. It reports whether it has. A crash would lose all that the
 // full disk has refused, so it leaves the last statements of those that the ledger was opened with.
 func (l *Ledger) cut(g segments) bool {
 	c, least := &l.cutting, uint64(l.config.SaveEvery)
@@ -33,9 +33,11 @@ func (l *Ledger) cut(g segments) bool {
 		high = min(high, g.second.head)
 	}
 	full := len(l.store.unwritten) > 0 && isFull(l.store.refused)
-	if low > high || l.head.Number < c.retryAt || !full && c.sound == low {
+	still := l.standsStill()
+	if low > high || l.head.Number < c.retryAt || !full && !still && c.sound == low {
 		return false
-	} else if !full && !l.goneAt(low) {
+	}
+	if !full && !still && !l.goneAt(low) {
 		c.sound = low
 		return false
 	}
@@ -44,7 +46,7 @@ func (l *Ledger) cut(g segments) bool {
 	for low <= high {
 		middle := (low + high) / 2
 		switch age, known := l.ageOf(middle); {
-		case l.config.Limits.exceeded(l.size(g, l.store.floor), age):
+		case l.config.Limits.exceeded(l.size(g, l.store.floor), age) && !(still && l.isRecent(age)):
 			floor, low = middle+1, middle+1
 		case known:
 			high = middle - 1

@@ -191,3 +191,60 @@ func TestBugAFullDiskCanBePrunedWithinItsOnlySegment(t *testing.T) {
 		t.Errorf("with %d of 150 statements pruned: %v", l.Floor()-1, err)
 	}
 }
+
+// F3013. What the disk has refused was another file, and no statement comes until there is room.
+func TestALogThatStandsStillIsPruned(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		before ledger.Limits
+		free   int64
+	}{
+		"in one segment, with no room":          {},
+		"in one segment, with a little room":    {free: 500},
+		"in one segment, with room for a state": {free: 20_000},
+		"in several, with no room":              {before: ledger.Limits{Age: 400 * time.Millisecond}},
+		"in several, with room for a state":     {before: ledger.Limits{Age: 400 * time.Millisecond}, free: 20_000},
+	} {
+		d, limits := &smallDisk{new(disk.Memory), 1 << 30}, ledger.Limits{Age: 20 * time.Millisecond}
+		l := openLimited(t, d, c.before)
+		check(t, errors.Join(long().Publish(l, 150), l.Sync()))
+		full := d.used()
+		d.room = full + c.free
+		standStill := func(d *smallDisk) {
+			l := openLimited(t, d, limits)
+			for range 3 {
+				l.Collect()
+			}
+			_, err1 := l.Payload(29)
+			_, err2 := l.Payload(150)
+			_, err3 := l.ProveTree(150, 7)
+			if err := errors.Join(err1, err2, err3); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			if used := d.used(); used > full*2/3 {
+				t.Fatalf("%s: it still takes %d bytes of %d", name, used, full)
+			}
+		}
+		d.OnWrite(func(disk.Op) disk.Fault {
+			cut := &smallDisk{d.Clone(), d.room}
+			cut.Crash(nil)
+			standStill(cut)
+			return disk.Works
+		})
+		standStill(d)
+	}
+}
+
+// Replicas that have lost their disks need it, and the log stands still until they have it.
+func TestALogThatStandsStillKeepsWhatIsRecent(t *testing.T) {
+	d := new(disk.Memory)
+	l := openLimited(t, d, ledger.Limits{})
+	check(t, errors.Join(long().Publish(l, 150), l.Sync()))
+	l = testnet.Must(ledger.Open(d, long().Tips[0].Roster, ledger.Config{SaveEvery: 8, Limits: ledger.Limits{Bytes: 1}, LeastAge: 50 * time.Millisecond}))
+	for range 3 {
+		l.Collect()
+	}
+	if floor := l.Floor(); floor < 90 || floor > 101 {
+		t.Errorf("its oldest statement is %d, and those from 101 on are recent", floor)
+	}
+}

@@ -114,14 +114,15 @@ type Ledger struct {
 	changed     chan struct{}
 	retired     *cosign.Roster // the last earlier roster that was asked for
 
-	incoming *incoming     // for the writing goroutine
-	scrub    scrub         // likewise
-	cutting  cutting       // likewise
-	emptyTo  [2]uint64     // by Lack: see [Ledger.Extent]; likewise
-	filled   place         // the end of the last record that may have filled a hole; likewise
-	settling bool          // [Ledger.Settle] has begun a sync; likewise
-	loads    atomic.Uint64 // see [Ledger.RosterLoads]
-	damaged  sync.Map      // the numbers whose payloads have been found so since the start
+	incoming   *incoming     // for the writing goroutine
+	scrub      scrub         // likewise
+	cutting    cutting       // likewise
+	standstill standstill    // likewise
+	emptyTo    [2]uint64     // by Lack: see [Ledger.Extent]; likewise
+	filled     place         // the end of the last record that may have filled a hole; likewise
+	settling   bool          // [Ledger.Settle] has begun a sync; likewise
+	loads      atomic.Uint64 // see [Ledger.RosterLoads]
+	damaged    sync.Map      // the numbers whose payloads have been found so since the start
 
 	saving      sync.Mutex     // held while state is written, or history in the background
 	saved       place          // the end of the state on disk; under saving
@@ -265,9 +266,12 @@ func (l *Ledger) setHead(t *Tip, certificate []byte) {
 	}
 }
 
-// Collect gives back the room on the disk of the snapshots that have been let go. A node calls it every few seconds,
-// since a log that stands still for want of that room has no save or trial that would.
-func (l *Ledger) Collect() { l.pages.Collect() }
+// Collect gives back the room on the disk of the snapshots that have been let go, and of history that is beyond the limits.
+// A node calls it every few seconds, since a log that stands still for want of that room has no write that would.
+func (l *Ledger) Collect() {
+	l.pages.Collect()
+	l.pruneIfStill()
+}
 
 // NewAssembler begins the snapshot for a [Ledger.Jump].
 func (l *Ledger) NewAssembler(root snapshot.Hash, parts int) (*snapshot.Assembler, error) {

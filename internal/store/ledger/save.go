@@ -3,6 +3,7 @@ package ledger
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -35,6 +36,7 @@ type savePlan struct {
 	phase   uint64 // a period ends at the numbers that leave this remainder
 	periods int    // that have ended since the last save
 	due     bool   // whatever their number
+	thin    bool   // the next save is followed by thinning, even if the disk takes it
 	weight  int64  // of the store at the last save
 	wait    int    // writes to go before a failed save is tried again
 	refused bool   // that save could only make room, since history was not written
@@ -104,6 +106,7 @@ type state struct {
 	staged  io.WriterTo // what follows the header
 	places  map[slot]place
 	jumps   int
+	thin    bool  // see [savePlan]
 	refused error // if not nil, history lacks some of what it refers to, so it can only make room
 }
 
@@ -149,7 +152,7 @@ func (l *Ledger) capture() *state {
 		statement: l.head.Bytes, certificate: l.certificate, frontier: l.head.Frontier.Bytes(),
 		eras:     slices.Clone(l.eras),
 		holes:    [2]spans{slices.Clone(l.holes[0]), slices.Clone(l.holes[1])},
-		snapshot: l.keeper.Adopt(l.head.Snapshot), jumps: l.plan.jumps,
+		snapshot: l.keeper.Adopt(l.head.Snapshot), jumps: l.plan.jumps, thin: l.plan.thin,
 		time: l.time, growth: l.growth, oldest: l.segments.oldest, oldestWeight: l.segments.oldestWeight,
 	}
 	s.paged = l.keeper.Large(s.snapshot)
@@ -163,7 +166,7 @@ func (l *Ledger) capture() *state {
 	for _, i := range slices.Sorted(maps.Keys(store.kept)) {
 		s.kept = append(s.kept, keptPlace{i, store.kept[i]})
 	}
-	l.plan.due, l.plan.periods = false, 0
+	l.plan.due, l.plan.thin, l.plan.periods = false, false, 0
 	return s
 }
 
@@ -193,8 +196,9 @@ func (l *Ledger) save(s *state) error {
 	var undeleted error
 	if s.floor > 0 && err == nil {
 		undeleted = l.sweep(s)
-	} else if s.floor > 0 && isFull(err) {
-		undeleted = l.makeRoom(s, synced)
+	}
+	if s.floor > 0 && (isFull(err) || err == nil && s.thin) {
+		undeleted = errors.Join(undeleted, l.makeRoom(s, synced))
 	}
 	if undeleted != nil {
 		l.config.Log.Warn("cannot delete pruned history", "error", undeleted)

@@ -62,7 +62,7 @@ func (l *Ledger) noteUnread(before *bool, what string, outcome, read error) {
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// makeRoom is [Ledger.sweep] for a state that the disk has no room for. A crash would bring back
+// makeRoom is [Ledger.sweep] for a state that the disk may have had no room for. A crash would bring back
 // the state before, to which the pruned segments are then holes until it prunes them again. So the history
 // that follows that state stays, and so do the rosters, which it reads before it knows of any copy.
 // Unless their copies are synced, so do the strays and the records that are kept. A segment that
