@@ -118,7 +118,7 @@ type Submission struct {
 	// Within is the key of the change that carried its edits, if it was not sent by itself.
 	Within  string `json:"within,omitempty"`
 	Refused string `json:"refused,omitempty"` // the authority's reason; noted only in a signed zone
-	// Inherited is set if the change still waited when an equivocation ended the log. It is when the last leader had gathered what it inherits.
+	// Inherited is set if the change still waited when an equivocation ended the log. It is when the last leader began.
 	Inherited int64 `json:"inherited_ms,omitempty"`
 }
 

@@ -41,7 +41,6 @@ type clients struct {
 
 	leaders  []*node       // the replicas that led when they last worked
 	ledSince time.Duration // when the last of those began
-	gathered time.Duration // when it had the changes that it inherits, but at most gatherFor later
 }
 
 func (c *clients) schedule() {
@@ -173,15 +172,10 @@ func (c *clients) look(n *node) {
 	}
 }
 
-// gatherFor is how long a new leader may draft without the changes that wait at other replicas.
-const gatherFor = 3 * time.Second
-
 func (c *clients) noteLeader(n *node) {
 	switch leads, i := n.server.(*authority.Replica).Leads(), slices.Index(c.leaders, n); {
 	case leads && i < 0:
-		c.leaders, c.ledSince, c.gathered = append(c.leaders, n), c.now, c.now
-	case leads && i == len(c.leaders)-1 && n.server.(*authority.Replica).Gathers():
-		c.gathered = min(c.now, c.ledSince+gatherFor)
+		c.leaders, c.ledSince = append(c.leaders, n), c.now
 	case !leads && i >= 0:
 		c.leaders = slices.Delete(c.leaders, i, i+1)
 	}
@@ -189,7 +183,7 @@ func (c *clients) noteLeader(n *node) {
 
 // noteWaiting is called as the authority begins to equivocate, after which nothing shows whether a change was lost.
 func (c *clients) noteWaiting() {
-	c.recorder.Inherited(unix(c.gathered), func(key string) bool {
+	c.recorder.Inherited(unix(c.ledSince), func(key string) bool {
 		return slices.ContainsFunc(c.replicas, func(p core.Peer) bool {
 			if c.byName[p].down() || !c.byName[p].server.(*authority.Replica).Serving() {
 				return false

@@ -14,16 +14,12 @@ const authorityDir = "protocol/authority/"
 // Each of these takes out the fix of a loss that no storm had noticed.
 var writeMutants = []mutant{
 	{name: "F2006: a witness's drafts, promise and orders have marks", shows: "has not noticed", edits: []edit{returns("protocol/witness/keeper.go", "keeperMayBeOld", "false, nil")}},
-	{name: "F2007: a rival's statements end an inheritance", shows: "undoes that", edits: []edit{returns(authorityDir+"heirloom.go", "plans", "number <= p.Top()")}},
+	{name: "a queue ends with its leader", shows: "undoes that", edits: []edit{{authorityDir + "desk.go", `r.backlog.Begin\(g.term.Ballot\)`,
+		"for _, c := range r.backlog.Waiting() { d.replay.changes = append(d.replay.changes, c.Change) }\n${0}"}}},
 	{name: "F2009: a repeated order outranks a failed one", shows: "does not hold", edits: []edit{returns(authorityDir+"struck.go", "affirm", "false")}},
 	{name: "F2010: a repeat keeps out earlier orders", shows: "does not hold", edits: []edit{{authorityDir + "order.go", `; !approves \{`, "; !approves && changed {"}}},
 	{name: "F2016: a change is known whatever its TTLs", shows: "was refused", edits: []edit{returns(authorityDir+"intake/print.go", "IsOf", "p.Sum == sent.Sum")}},
 	{name: "F2022: a removal counts once it is safe", shows: "denies it", edits: []edit{{authorityDir + "leader.go", `Checked\(r.leading.book.mayLead\)`, "Checked(r.replicas())"}}},
-	{name: "F2024: a token's 202 needs a check", shows: "had a 202, and its token", edits: []edit{returns(authorityDir+"secured.go", "authorised", "r.leading.fed")}},
-	{name: "F2026: a standby tells what it has written", shows: "has no excuse", edits: []edit{{authorityDir + "standby.go", `serial\(j.saved.feed, feed\)`, "serial(r.backlog.Position(), feed)"}}},
-	{name: "F2027: orders without a file go into the journal", shows: "has no excuse", edits: []edit{{authorityDir + "journal.go", `all \|\| j.orders != it.digest`, "false"}}},
-	{name: "F2028: a batch's 202 needs it on disk", shows: "has no excuse", edits: []edit{{authorityDir + "secured.go", `it\).saved`, "it).has"}}},
-	{name: "F2550: a dropped change stays dropped", shows: "undoes that", edits: []edit{returns(authorityDir+"heirloom.go", "extendHeirloom", "func() bool { d.heirloom = append(d.heirloom, backlog...); return true }()")}},
 }
 
 // TestWriteMutants is [TestMutants] for the authority's storms on the write path. It plays the parted ones, until one fails.

@@ -8,13 +8,11 @@
 //	claiming.go   it finds out what earlier leaders have done, if need be by couriers.go; hearsay.go is for certificates that only a witness has shown
 //	leader.go     it leads until resign.go says otherwise, and followers.go keeps the standbys in step
 //
-// The life of a change:
+// A change waits in an open request, in the present leader's queue, or in a draft. The queue ends with its leader, and the only yes is a receipt:
 //
 //	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
 //	desk.go       the leader's gate takes it, or refusals.go remembers why not, with standin.go; turn.go gets a whole zone in
-//	heirloom.go   a new leader judges it again if it was waiting, and strays.go if that was beyond a cut; legacy.go is for when that leader fails too
 //	date.go       the gate waits while the date is in doubt
-//	secured.go    it is said to be waiting once most replicas have saved it
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
 //	publish.go    the statement is stamped and signed, and holders.go has its certificate stored
@@ -146,7 +144,7 @@ type Replica struct {
 	unrest      unrest
 	complaints  complaints
 
-	backlog  intake.Backlog // the changes that a leader has taken, and not published
+	backlog  intake.Backlog // the changes that the present leader has taken, and not published
 	receipts receipts       // those that are published
 	inbox    inbox          // the requests that have come to this replica
 	seals    escrow.Keys    // of the orders at the witnesses
@@ -333,7 +331,7 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:
-		r.blobs.heard(from, m.Digest, custody{has: true, saved: !m.Unsaved})
+		r.blobs.heard(from, m.Digest, custody{has: true})
 	case *wire.NotStored:
 		r.blobs.heard(from, m.Digest, custody{})
 	}

@@ -235,10 +235,17 @@ func (r *Replica) receiveStored() {
 func (r *Replica) tendBlobs() {
 	s := &r.standby
 	r.blobs.lacking = false
-	if r.backlog.StoredBytes > 0 || s.plan.Settled == 0 {
-		for _, c := range r.backlog.All() {
-			if c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil && c.Seq != 0 {
+	if r.backlog.StoredBytes > 0 {
+		for _, c := range r.backlog.Waiting() {
+			if c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil {
 				r.blobs.lacking = true
+			}
+		}
+	}
+	if s.leftovers != nil {
+		for _, c := range s.leftovers.Changes {
+			if r.blobs.get(c.Stored) != nil {
+				r.blobs.name(c.Stored)
 			}
 		}
 	}

@@ -43,6 +43,7 @@ type claiming struct {
 	friendly  bool      // the next key has sealed the orders that it has found
 	labels    map[*wire.Label]*reading
 	forgetful map[int]bool // the witnesses that have said so
+	leftovers *wire.Taken  // see leftovers.go; or nil
 	carrying
 }
 
@@ -146,7 +147,7 @@ func (r *Replica) summon(c *claiming) {
 		r.due(c.summonAt)
 		return
 	}
-	m := &wire.Summons{Ballot: c.Ballot, Renews: c.Renews, Feed: r.backlog.Position()}
+	m := &wire.Summons{Ballot: c.Ballot, Renews: c.Renews}
 	for _, n := range r.peers.InTouch(r.peers.Speaking()) {
 		if !c.HasHeard(n.Member()) || c.summoned%16 == 0 {
 			r.env.Net.Send(m, n.Peer)
@@ -161,7 +162,6 @@ func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
 		return
 	}
 	if r.sawBallot(m.Promised); r.claim == nil || m.Ballot != r.claim.Ballot {
-		r.onLateStanding(paxos.Standing{Peer: from, Standing: m})
 		return
 	}
 	if m.Promised != m.Ballot {
@@ -234,6 +234,11 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 	if f == nil || r.headIsHearsay() || !r.coversKnown(f) || !r.hasFolders(f) || !r.chooseOrders(f) {
 		return nil
 	}
+	leftovers, ready := r.fetchLeftovers(f)
+	if !ready {
+		return nil
+	}
+	c.leftovers = leftovers
 	if c.IsHandDown() {
 		return f
 	}

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -29,11 +30,15 @@ func (n *network) call(r *replica, start func(done func(error))) error {
 	return outcomes[0]
 }
 
-// submit returns once a change is waiting at most of the leader's set. That confirms nothing, but
-// while one of those takes part it must be published, and the audit holds the authority to that.
+// submit returns once the leader has queued a change. That confirms nothing, but while that leader stays the change must be
+// published, and the audit holds the authority to that. If the leader ends, the sender repeats it: see [network.repeatLost].
 func (n *network) submit(r *replica, c snapshot.Change) error {
 	n.t.Helper()
-	return n.expect(c, n.call(r, func(done func(error)) { r.offer(c, done) }))
+	err := n.call(r, func(done func(error)) { r.offer(c, done) })
+	if err == nil {
+		n.noteQueued(r, c)
+	}
+	return n.expect(c, err)
 }
 
 // confirm returns once a change is published, which must then hold whatever is lost.
@@ -76,6 +81,7 @@ func (n *network) commit(r *replica, c snapshot.Change) {
 	r.Submit(c, func(error) {})
 	n.Wake(r.peer)
 	n.await(3*time.Second, "it to be taken", func() bool { _, known := r.Receipt(c.ID); return known })
+	n.noteQueued(r, c)
 	n.acked = append(n.acked, c)
 }
 
@@ -105,6 +111,9 @@ func parseChange(key, text string) snapshot.Change {
 func (n *network) insist(c snapshot.Change) {
 	n.t.Helper()
 	n.await(20*time.Second, "an acknowledgement", func() bool {
+		if !n.repeatLost() {
+			return false
+		}
 		running := n.running()
 		err := n.submit(running[n.Rand.IntN(len(running))], c)
 		if err != nil && !errors.Is(err, authority.ErrUnavailable) {
@@ -112,6 +121,51 @@ func (n *network) insist(c snapshot.Change) {
 		}
 		return err == nil
 	})
+}
+
+// An unconfirmed change has been queued, and its sender has seen no receipt.
+type unconfirmed struct {
+	snapshot.Change
+	queue    wire.Ballot // the last that has had it
+	repeatAt time.Time
+}
+
+func (n *network) noteQueued(r *replica, c snapshot.Change) {
+	if number, _ := r.Receipt(c.ID); number == 0 {
+		n.unconfirmed = append(n.unconfirmed, &unconfirmed{Change: c, queue: r.Feed()})
+	}
+}
+
+// repeatLost is the sender of the unconfirmed changes. It repeats them one at a time, in order, and reports whether none is left to repeat.
+// It repeats none that has had a receipt, and none whose queue still has a leader, so a loss of those fails the audit.
+func (n *network) repeatLost() bool {
+	n.unconfirmed = slices.DeleteFunc(n.unconfirmed, func(u *unconfirmed) bool {
+		isAwaited := slices.ContainsFunc(n.acked, func(c snapshot.Change) bool { return c.ID == u.ID })
+		return !isAwaited || n.numberOf(u.Change) != 0
+	})
+	var leader *replica
+	for _, r := range n.running() {
+		if r.Leads() && (leader == nil || r.Ballot().Above(leader.Ballot())) {
+			leader = r
+		}
+	}
+	for _, u := range n.unconfirmed {
+		switch {
+		case leader == nil:
+			return false
+		case u.queue == leader.Feed():
+		case leader.Place(u.ID).Serial != 0:
+			u.queue = leader.Feed()
+		case n.Now().Before(u.repeatAt) || leader.KnowsAllKeys() != nil:
+			return false
+		default:
+			u.repeatAt = n.Now().Add(time.Second)
+			leader.offer(u.Change, func(error) {})
+			n.Wake(leader.peer)
+			return false
+		}
+	}
+	return true
 }
 
 func (n *network) numberOf(c snapshot.Change) (number uint64) {
@@ -124,7 +178,10 @@ func (n *network) numberOf(c snapshot.Change) (number uint64) {
 
 func (n *network) awaitPublished(c snapshot.Change, limit time.Duration) uint64 {
 	n.t.Helper()
-	n.await(limit, "a change to be published", func() bool { return n.numberOf(c) != 0 })
+	n.await(limit, "a change to be published", func() bool {
+		n.repeatLost()
+		return n.numberOf(c) != 0
+	})
 	return n.numberOf(c)
 }
 
@@ -142,6 +199,7 @@ func (n *network) audit() {
 		return
 	}
 	n.drop = nil
+	n.await(20*time.Second, "the senders to repeat their changes", n.repeatLost)
 	n.publishes(6, 20*time.Second)
 	r := n.leader()
 	log, head := r.Ledger(), r.Ledger().Head()

@@ -10,10 +10,10 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// custody is a replica's last word on a blob. To have it in memory is enough for a plan. A client is told only of what is saved.
+// custody is a replica's last word on a blob. To have it in memory is enough for a plan.
 type custody struct {
-	at         time.Time // zero if it has said nothing lately
-	has, saved bool
+	at  time.Time // zero if it has said nothing lately
+	has bool
 }
 
 func (s *blobStore) heard(from core.Peer, d cosign.Digest, c custody) {
@@ -32,7 +32,7 @@ func (s *blobStore) forget(p core.Peer) {
 
 func (r *Replica) custodyAt(p core.Peer, it *blob) custody {
 	if p == r.env.Self {
-		return custody{r.now, it.tried(), it.durable}
+		return custody{r.now, it.tried()}
 	}
 	if c := it.others[p]; r.now.Sub(c.at) < 3*remindEvery {
 		return c

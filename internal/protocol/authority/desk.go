@@ -16,39 +16,34 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A desk is a leader's state for judging changes. It begins with those that waited for the last leader, in their order, and then takes new ones.
+// A desk is a leader's state for judging changes. It begins empty: senders repeat what the last leader had not drafted.
 type desk struct {
 	gate    *gate.Gate
 	average wire.Average
 	turn    turn
 	refusals
-	inheritance
+	replay replay // see leftovers.go
 
 	adopted map[[16]byte]bool // the IDs in the drafts of earlier leaders; nil until they are read
 	reading *disk.Job         // does that, and the prints of those drafts belong to it
 	prints  [][]intake.Print
 
-	settled uint64 // see [wire.Plan]
+	takesNew bool // it has read the adopted drafts, and replayed any leftovers
 
 	putBackUntil time.Time // only a put-back is taken before this: see [gated.MayFollow]
 }
 
 // openDesk begins the leader's feed.
-func (r *Replica) openDesk(f *paxos.Findings) {
+func (r *Replica) openDesk(f *paxos.Findings, leftovers *wire.Taken) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.desk
 	*d = desk{gate: gate.New(r.env, r.config.FS, gated{r}, r.config.Policy), average: plan.Average}
 	d.refusals.inherit(f.Orders, r.blobs.get, g.term.Adopted)
-	r.findBacklogs(f)
-	if r.backlog.Begin(g.term.Ballot); d.gathered == nil {
-		r.backlog.Settle() // or this replica's next term would inherit what this one must not
-	}
+	d.replay = r.newReplay(leftovers, f)
+	r.backlog.Begin(g.term.Ballot)
 	adopted := slices.Clone(r.pending)
 	d.prints = make([][]intake.Print, len(adopted))
-	unplanned, head := unplannedChanges(f), r.head.Number
 	d.reading = r.config.FS.Background(func() {
-		d.unplanned = intake.SurveysOf(unplanned)
-		d.readMissed(r.ledger, head, adopted)
 		for i, l := range adopted {
 			d.prints[i], _ = intake.Prints(l.tip.Statement, l.batch(), l.changes()) // they have been applied
 		}
@@ -79,10 +74,10 @@ func (r *Replica) tendDesk() {
 	if len(d.adopted) > 0 && r.receipts.To >= g.inherited {
 		clear(d.adopted)
 	}
-	if d.settled == 0 && r.gatherHeirloom() {
-		r.judgeHeirloom()
+	if !d.takesNew && r.isOpen() && r.replayLeftovers() {
+		d.takesNew = true
+		g.dirty = true
 	}
-	r.tendLegacy()
 	if r.wakeGate() {
 		r.again()
 	}
@@ -90,14 +85,14 @@ func (r *Replica) tendDesk() {
 
 var errHorizon = fmt.Errorf("%w: the change may have been refused before a new leader began: say with Halden-Sent when it was sent, and send it again", ErrUnavailable)
 
-// obstacleTo returns why the leader cannot judge c, if there is a reason. With vetted, no refusal is unaccounted for.
-func (r *Replica) obstacleTo(c *intake.Change, vetted bool) error {
+// obstacleTo returns why the leader cannot judge c, if there is a reason.
+func (r *Replica) obstacleTo(c *intake.Change) error {
 	switch t := r.orders().TokenByID(c.Token); {
 	case c.Token != "" && t == nil:
 		return fmt.Errorf("%w: the token %s has been revoked: ask the authority for another", ErrUnavailable, c.Token)
 	case c.First < r.receipts.From:
 		return ErrKeyTooOld
-	case c.AsOf < r.leading.desk.horizon && !vetted:
+	case c.AsOf < r.leading.desk.horizon:
 		return errHorizon
 	}
 	return nil
@@ -105,7 +100,7 @@ func (r *Replica) obstacleTo(c *intake.Change, vetted bool) error {
 
 // onForward takes changes to the gate. The sender sees for itself what becomes of one that is taken.
 func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
-	if r.leading == nil || r.leading.desk.settled == 0 || !r.isOpen() {
+	if r.leading == nil || !r.leading.desk.takesNew || !r.isOpen() {
 		return
 	}
 	d := &r.leading.desk
@@ -118,7 +113,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 		if r.hasTaken(c.ID) || d.turn.holds(r.head.Number) && !r.isWholeZone(&sent) {
 			continue
 		}
-		if err := r.obstacleTo(c, false); err != nil {
+		if err := r.obstacleTo(c); err != nil {
 			r.tell(by, m.Sent, err)
 		} else if r.judgesAnew(c, by, m.Sent) && !r.backlogFull(&c.Change, r.backlog.Load) {
 			c.Tell = func(err error) { r.tell(by, m.Sent, err) }
@@ -130,8 +125,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 
 // hasTaken is rule 6: a leader drafts no change that its chain has, adopted drafts included.
 func (r *Replica) hasTaken(id [16]byte) bool {
-	c := r.backlog.Find(id)
-	return c != nil && c.Seq != 0 || r.receipts.has(id) || r.leading.desk.adopted[id]
+	return r.backlog.Find(id) != nil || r.receipts.has(id) || r.leading.desk.adopted[id]
 }
 
 // gated is a leader as its gate sees it.
@@ -161,23 +155,16 @@ func (r gated) Decided(c *intake.Change) bool {
 
 func (r gated) Take(c *intake.Change, average wire.Average) bool {
 	d := &r.leading.desk
-	if e := d.binding(c); e != nil && (d.settled != 0 || !d.trusted) {
+	if e := d.binding(c); e != nil {
 		e.passedAt = r.now
 		return false
 	}
-	if d.settled == 0 && d.mayUndo(c) {
-		r.dropHeirloom("another leader has drafted a change to the same names")
-		return false
-	}
 	// Others may have filled the backlog while it waited at the gate.
-	if r.hasTaken(c.ID) || d.settled != 0 && r.backlogFull(&c.Change, r.backlog.Load) {
+	if r.hasTaken(c.ID) || d.takesNew && r.backlogFull(&c.Change, r.backlog.Load) {
 		return false
 	}
 	if d.average = average; r.isWholeZone(&c.Change) {
 		d.turn.served(r.head.Number)
-	}
-	if d.settled == 0 && d.heirloom[0].rival && d.missed != nil {
-		d.missed[c.ID] = c.Surveyed()
 	}
 	r.backlog.Take(c)
 	r.noteTaken(c)
@@ -186,9 +173,7 @@ func (r gated) Take(c *intake.Change, average wire.Average) bool {
 }
 
 func (r gated) PutOff(c *intake.Change, reason error) {
-	if r.leading.desk.settled == 0 {
-		r.putOffHeirloom(reason)
-	} else if reason == gate.ErrNotAllowed {
+	if reason == gate.ErrNotAllowed {
 		c.Tell(fmt.Errorf("%w: %w", ErrUnavailable, reason))
 	}
 }

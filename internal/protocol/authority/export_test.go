@@ -47,14 +47,7 @@ func (r *Replica) Place(id [16]byte) (at wire.Rank) {
 	return at
 }
 
-// LacksBatchOf reports whether a waiting change is a batch of which the replica has only the digest.
-func (r *Replica) LacksBatchOf(id [16]byte) bool {
-	c := r.backlog.Find(id)
-	if c == nil || !c.IsBatch() {
-		return false
-	}
-	it := r.blobs.find(c.Stored)
-	return it == nil || it.data == nil
-}
-
 var ErrMayBeOutranked = errMayBeOutranked
+
+// Fed returns how far the leader knows a standby to have its feed.
+func (r *Replica) Fed(p core.Peer) uint64 { return r.leading.term.Copy(p).Fed }

@@ -22,13 +22,11 @@ const (
 
 // followers is a leader's state for keeping the standbys in step.
 type followers struct {
-	beatAt    time.Time  // when the next beat is due
-	beatenAt  time.Time  // when the last was; or zero
-	beats     uint64     // how many there have been
-	busyUntil time.Time  // the leader computes until then, and has said so
-	heir      core.Peer  // stands first if the leader falls silent; or ""
-	secured   uint64     // as it last said
-	unchecked []fedToken // oldest first
+	beatAt    time.Time // when the next beat is due
+	beatenAt  time.Time // when the last was; or zero
+	beats     uint64    // how many there have been
+	busyUntil time.Time // the leader computes until then, and has said so
+	heir      core.Peer // stands first if the leader falls silent; or ""
 
 	fed       uint64    // the feed has been sent up to here
 	fedAt     time.Time // when it last was
@@ -58,9 +56,6 @@ func (r *Replica) tendFollowers() {
 	}
 	if r.sendPlan(); g.term.Copied(g.awaited) {
 		g.awaited, g.awaitedAt = g.serial, r.now
-	}
-	if secured := min(r.securedWhole(), r.authorised()); secured > g.secured {
-		g.secured, g.beatAt = secured, core.Earliest(g.beatAt, r.now.Add(feedEvery))
 	}
 	if r.hasStalled() {
 		g.busyUntil = r.now
@@ -102,12 +97,10 @@ func (r *Replica) sendFeed() {
 	for g := r.leading; g.fed < r.backlog.Fed; g.fedAt = r.now {
 		m := r.backlog.Piece(g.fed+1, pieceBytes)
 		g.fed = m.Last
-		r.noteTokens(m)
 		r.env.Net.Send(m, g.audience...)
 		if g.fed == r.backlog.Fed { // a plan that names a lost piece would wait for a round trip
 			r.env.Net.Send(m, slices.DeleteFunc(slices.Clone(g.audience), func(p core.Peer) bool { return r.peers.Copies(p) == 1 })...)
 		}
-		r.journal.append(bookmark{r.standby.plan.Rank, wire.Rank{Ballot: m.Feed, Serial: m.Last}}, record(takenRecord, wire.Marshal(m)))
 		r.again()
 	}
 }
@@ -124,8 +117,9 @@ func (r *Replica) sendPlan() bool {
 	p := &wire.Plan{
 		Rank: wire.Rank{Ballot: g.term.Ballot, Serial: g.serial}, Set: g.term.Set, Head: r.head.Number, Lodged: g.term.Lodged, Tick: g.tick,
 		Edition: g.book.edition, Orders: g.book.planned.digest, Struck: g.book.struckNonces(), Safe: g.book.isSafe() && g.term.Firm, Sample: r.seals.Sample(g.term.Roster),
-		Feed: r.backlog.Feed, Since: g.desk.ancestor, Oldest: r.backlog.Oldest(), Settled: g.desk.settled, Average: g.desk.average, Unranked: r.stillImports(),
+		Feed: r.backlog.Feed, Oldest: r.backlog.Oldest(), Average: g.desk.average,
 	}
+	g.desk.describeQueue(p)
 	for _, l := range r.pending {
 		p.Pending = append(p.Pending, l.Planned)
 	}
@@ -176,7 +170,7 @@ func (r *Replica) beat(resigns bool) {
 		r.nameHeir()
 	}
 	m := &wire.Beat{
-		Ballot: g.term.Ballot, Sent: r.peers.Stamp(), Head: r.safeHead(), Feed: r.backlog.Feed, Secured: g.secured,
+		Ballot: g.term.Ballot, Sent: r.peers.Stamp(), Head: r.safeHead(), Feed: r.backlog.Feed,
 		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns || r.setIsSilent(deafAfter),
 	}
 	first := *m

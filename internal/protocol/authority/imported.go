@@ -32,7 +32,7 @@ var tooManyNames = fmt.Sprintf("the tokens have over %d MiB of names, which the 
 // importFolder reads the replicated log of an earlier release, if there is one that no leader has taken over whole.
 func (r *Replica) importFolder() error {
 	plan := r.standby.plan
-	if fed := plan.Settled != 0 && r.backlog.Fed+1 >= plan.Settled; !plan.Ballot.IsOld() && (!plan.Unranked || fed) {
+	if !leftoverFeed(plan).IsOld() {
 		return nil
 	}
 	folder, err := oldfolder.Read(r.config.FS, r.env.Clock.Wall(), r.statementsIn(bindsFor))
@@ -44,11 +44,9 @@ func (r *Replica) importFolder() error {
 	}
 	for i := range folder.Changes {
 		c := &folder.Changes[i]
-		c.Seq, c.AsOf, c.First, c.Promised = 0, folder.Last, folder.Last-min(folder.Last, cosign.Window), folder.Unranked
+		c.Seq, c.AsOf, c.First, c.Promised = uint64(i+1), folder.Last, folder.Last-min(folder.Last, cosign.Window), folder.Unranked
 	}
-	r.backlog.Receive(&wire.Taken{Feed: r.backlog.Feed, Changes: folder.Changes}, func(id [16]byte) bool {
-		return r.receipts.has(id) || r.backlog.Find(id) != nil
-	})
+	r.standby.leftovers = &wire.Taken{First: 1, Last: uint64(len(folder.Changes)), Changes: folder.Changes}
 	return nil
 }
 
@@ -110,18 +108,6 @@ func (r *Replica) hasFolders(f *paxos.Findings) bool {
 		r.complain("before any replica can lead, the log waits for the folders of " + addresses(missing) + ": start those replicas, or take any that is gone for good out of authorities")
 	}
 	return false
-}
-
-// stillImports reports whether the leader has yet to publish some changes that version 5 acknowledged.
-func (r *Replica) stillImports() bool {
-	d := &r.leading.desk
-	return d.imports && (d.settled == 0 || r.backlog.Oldest() < d.settled)
-}
-
-// lacksFolder reports whether the leader has waited in vain for those of another replica. A new claim then finds who else has them.
-func (r *Replica) lacksFolder() bool {
-	d := &r.leading.desk
-	return d.imports && d.gathered != nil && r.now.Sub(d.since) > blobLife
 }
 
 // chooseOrders chooses between a folder of version 5 and an escrow that outranks it, and reports whether it could without the operator.

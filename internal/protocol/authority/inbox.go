@@ -48,7 +48,7 @@ const (
 type inbox struct {
 	changes  []*request              // oldest first; some may have ended
 	fresh    []*request              // those of them that have not been looked at yet
-	securing []*request              // those that want to be told as soon as most of the replicas have them
+	queued   [][16]byte              // the IDs that the leader has just queued, of those that asked to be told
 	byID     map[[16]byte][]*request // all that have not ended
 	byNumber map[uint64]*request     // the same, and the orders
 	orders   []*request
@@ -60,8 +60,7 @@ type inbox struct {
 
 	sweepAt, forwardAt time.Time
 	addressee          addressee
-	secured            wire.Rank // as of the last look
-	marks              []mark    // oldest first
+	marks              []mark // oldest first
 }
 
 // An addressee is the leader, as far as it matters to the requests.
@@ -179,28 +178,17 @@ func (r *Replica) addChange(q *request) {
 // outcomeOf returns what to say of a change now, and whether to say it before the deadline.
 func (r *Replica) outcomeOf(q *request) (final bool, err error) {
 	holder, number, known := r.receipt(q.change.ID)
-	switch c := r.backlog.Find(q.change.ID); {
+	switch {
 	case number != 0 && slices.ContainsFunc(q.forms, holder.IsOf):
 		return true, nil
 	case number != 0 && !r.isOldKey(q.change.ID):
 		return true, errKeyUsed
 	case number != 0: // the key may be forgotten before the last copy comes, so the leader must refuse them all
 		q.conflicts = true
-	case known && holder.Sum == q.change.Sum && holder.KeepsItsSum() && c != nil && c.Seq != 0 && !(wire.Rank{Ballot: r.backlog.Feed, Serial: c.Seq}).Above(r.secured()):
+	case known && holder.Sum == q.change.Sum && holder.KeepsItsSum() && r.backlog.Find(q.change.ID) != nil:
 		return q.early, ErrPending
 	}
 	return false, errWaiting // another with its key may yet be lost, and this one be taken in its place
-}
-
-// secured returns how far most of the replicas have the leader's feed, or zero if that is not the feed of this replica.
-func (r *Replica) secured() wire.Rank {
-	if g := r.leading; g != nil {
-		return wire.Rank{Ballot: r.backlog.Feed, Serial: g.secured}
-	}
-	if beat := &r.standby.beat; beat.Feed == r.backlog.Feed {
-		return wire.Rank{Ballot: beat.Feed, Serial: beat.Secured}
-	}
-	return wire.Rank{}
 }
 
 // answerChanges ends the requests with an ID, if they have their outcome.
@@ -216,8 +204,9 @@ func (r *Replica) answerChanges(id [16]byte) {
 func (r *Replica) noteTaken(c *intake.Change) {
 	b := &r.inbox
 	for _, q := range b.byID[c.ID] {
-		if b.setTaken(q, true); q.early {
-			b.securing = append(b.securing, q)
+		b.setTaken(q, true)
+		if q.early {
+			b.queued = append(b.queued, c.ID)
 		}
 	}
 	r.noteChange()
@@ -235,14 +224,10 @@ func (r *Replica) tendRequests() {
 			q.sendAt, q.restsTo, q.sends = time.Time{}, time.Time{}, 0
 		}
 	}
-	if secured := r.secured(); secured != b.secured {
-		waiting := b.securing
-		b.secured, b.securing = secured, nil
-		for _, q := range waiting {
-			if r.answerChanges(q.change.ID); q.done != nil {
-				b.securing = append(b.securing, q)
-			}
-		}
+	queued := b.queued
+	b.queued = nil
+	for _, id := range queued {
+		r.answerChanges(id)
 	}
 	r.tendOrders()
 	if len(b.changes) == 0 {
@@ -280,11 +265,8 @@ func (r *Replica) forward(changes []*request) {
 			r.end(q, err)
 			continue
 		}
-		c := r.backlog.Find(q.change.ID)
-		if taken := c != nil && c.Seq != 0; taken && !q.taken && q.early {
-			r.inbox.securing = append(r.inbox.securing, q)
-		}
-		if r.inbox.setTaken(q, c != nil && c.Seq != 0); q.taken || !r.isDue(q) {
+		r.inbox.setTaken(q, r.backlog.Find(q.change.ID) != nil)
+		if q.taken || !r.isDue(q) {
 			continue
 		}
 		if size >= pieceBytes || size > 0 && (q.raisesSerial != m.RaisesSerial || q.conflicts != m.Conflicts) {

@@ -6,14 +6,10 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
-// A small change passes a batch that the gate takes 10 s to examine, unless the leader has inherited that batch.
-func TestBugASmallChangePassesAnInheritedBatch(t *testing.T) {
-	if knownbug.Open(t, "F1701", "a change to another name was taken after") {
-		return
-	}
+// F1701: the gate takes 10 s to examine a batch. A new leader does not wait for that of the last.
+func TestTheLastLeadersBatchHoldsUpNoChange(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && !to.IsReplica() }
 	n.must(n.submit(n.leader(), n.largeChange("a")))
@@ -22,10 +18,10 @@ func TestBugASmallChangePassesAnInheritedBatch(t *testing.T) {
 	}
 	n.kill(n.leader())
 	began := n.Now()
-	n.insist(n.change("b"))
+	n.must(n.submit(n.leader(), n.change("b")))
 	if took := n.Now().Sub(began); took > 3*time.Second {
 		t.Errorf("a change to another name was taken after %v", took)
 	}
 	n.drop = nil
-	n.Run(20 * time.Second)
+	n.awaitPublished(n.acked[0], 20*time.Second)
 }

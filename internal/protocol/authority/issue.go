@@ -150,7 +150,6 @@ func (r *Replica) firstDraftAt() time.Time {
 // queue returns the changes that the leader's next statements may take.
 func (r *Replica) queue() intake.Queue {
 	q := intake.Queue{Changes: r.backlog.Waiting(), Load: r.blobs.get}
-	q.Changes = slices.DeleteFunc(q.Changes, func(c *intake.Change) bool { return r.leading.desk.withholds(c.Seq) })
 	// The gate has verified the zone after each change, and no other that their order could give.
 	q.InOrder = !r.config.Policy.Off && (zone.SealsOf(r.top().Snapshot).Any() || q.Signs())
 	return q
@@ -186,7 +185,7 @@ func (r *Replica) loadZone() error {
 
 // begin makes the first zone the first change.
 func (r *Replica) begin() {
-	if g := r.leading; !g.begun && r.backlog.Count == 0 && g.desk.settled != 0 {
+	if g := r.leading; !g.begun && r.backlog.Count == 0 && g.desk.takesNew {
 		g.begun = true
 		r.submit(r.zone, func(error) { g.begun = false })
 	}

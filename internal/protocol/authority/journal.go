@@ -2,10 +2,12 @@ package authority
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/oldfolder"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/wire"
@@ -23,10 +25,10 @@ const (
 	headerRecord  = iota // the format
 	planRecord           // a [wire.Plan], after the payloads that it names
 	payloadRecord        // what a plan needs: the small changes of a statement, orders that have no file yet, or a certificate
-	takenRecord          // a [wire.Taken]
+	takenRecord          // a [wire.Taken] with leftovers
 )
 
-// A journal keeps a replica's plan and backlog on disk, in the background. What comes during a sync shares the next.
+// A journal keeps a replica's plan on disk, in the background. What comes during a sync shares the next.
 //
 // No promise needs it while up to a quarter of the witnesses lie. So a replica whose disk refuses it goes on, and says so.
 type journal struct {
@@ -34,7 +36,7 @@ type journal struct {
 	log *disk.Log // belongs to the write that is under way, if there is one
 
 	writing, next *write        // what is under way, and what has been queued since; or nil
-	tried, saved  bookmark      // of the last write that has ended, and of the last that worked
+	tried, saved  wire.Rank     // of the plan in the last write that has ended, and of the last that worked
 	orders        cosign.Digest // of the last plan, if they are among the records
 	full          bool          // it is time to write it anew
 	failure       error         // of the last write. Nothing is appended until it has been written anew
@@ -43,16 +45,13 @@ type journal struct {
 	endedAt       time.Time
 }
 
-// A bookmark is how far a replica had come.
-type bookmark struct{ plan, feed wire.Rank }
-
 type write struct {
 	records [][]byte
-	anew    bool // they replace all others
-	bookmark
-	began time.Time
-	job   *disk.Job // fills in err
-	err   error
+	anew    bool      // they replace all others
+	plan    wire.Rank // the newest among them
+	began   time.Time
+	job     *disk.Job // fills in err
+	err     error
 }
 
 // openJournal returns the records after the header. Of a damaged journal those are the ones before the damage.
@@ -73,18 +72,18 @@ func openJournal(fs disk.FS, size int) (*journal, [][]byte, error) {
 
 func record(kind byte, data []byte) []byte { return append([]byte{kind}, data...) }
 
-// append queues records, after which the replica is at a bookmark.
-func (j *journal) append(at bookmark, records ...[]byte) {
+// append queues records, which end with the plan of that rank.
+func (j *journal) append(at wire.Rank, records ...[]byte) {
 	if j.next == nil {
 		j.next = new(write)
 	}
-	j.next.records, j.next.bookmark = append(j.next.records, records...), at
+	j.next.records, j.next.plan = append(j.next.records, records...), at
 }
 
 // rewrite queues records in place of all others.
-func (j *journal) rewrite(at bookmark, records [][]byte) {
+func (j *journal) rewrite(at wire.Rank, records [][]byte) {
 	header := record(headerRecord, disk.Seal(journalFormat, nil))
-	j.next, j.full = &write{records: append([][]byte{header}, records...), anew: true, bookmark: at}, false
+	j.next, j.full = &write{records: append([][]byte{header}, records...), anew: true, plan: at}, false
 }
 
 // advance notes the write that has ended, and starts the next.
@@ -93,7 +92,7 @@ func (j *journal) advance(now time.Time) {
 		if j.writing == nil {
 			w := j.next
 			if j.next, w.began = nil, now; j.failure != nil && !w.anew {
-				j.tried = w.bookmark
+				j.tried = w.plan
 				return
 			}
 			j.writing, w.job = w, j.fs.Background(func() {
@@ -109,10 +108,10 @@ func (j *journal) advance(now time.Time) {
 			return
 		}
 		j.took, j.endedAt = now.Sub(w.began), now
-		if j.writing, j.tried, j.failure = nil, w.bookmark, w.err; w.err != nil {
+		if j.writing, j.tried, j.failure = nil, w.plan, w.err; w.err != nil {
 			j.failedAt = now
 		} else {
-			j.saved, j.full = w.bookmark, j.log.Full() && (j.next == nil || !j.next.anew)
+			j.saved, j.full = w.plan, j.log.Full() && (j.next == nil || !j.next.anew)
 		}
 	}
 }
@@ -144,8 +143,9 @@ func (r *Replica) openStandby() (err error) {
 	if r.journal.failure != nil {
 		r.env.Log.Warn("the journal is damaged; going on from the part that could be read", "error", r.journal.failure)
 	}
+	feeds := map[wire.Ballot]*intake.Backlog{}
 	for _, data := range records {
-		if err := r.replay(data[0], data[1:]); err != nil {
+		if err := r.readRecord(data[0], data[1:], feeds); err != nil {
 			return fmt.Errorf("the journal: %w", err)
 		}
 	}
@@ -157,16 +157,25 @@ func (r *Replica) openStandby() (err error) {
 	} else { // its file is lost
 		s.plan, r.pending = new(wire.Plan), nil
 	}
+	if old := feeds[leftoverFeed(s.plan)]; old != nil {
+		if old.Feed == s.plan.Feed {
+			old.Skip(s.plan.Oldest)
+		}
+		if whole := old.Piece(1, math.MaxInt); len(whole.Changes) > 0 {
+			s.leftovers = whole
+		}
+	}
 	err = r.importFolder()
 	s.Promised = s.plan.Ballot
 	r.sawBallot(s.Promised)
 	if r.noteOrders(); r.journal.full {
-		r.journal.rewrite(r.bookmark(), r.journalRecords())
+		r.journal.rewrite(r.standby.plan.Rank, r.journalRecords())
 	}
 	return err
 }
 
-func (r *Replica) replay(kind byte, data []byte) (err error) {
+// readRecord takes one record of the journal. Leftovers go into feeds.
+func (r *Replica) readRecord(kind byte, data []byte, feeds map[wire.Ballot]*intake.Backlog) (err error) {
 	switch kind {
 	case planRecord:
 		p := new(wire.Plan)
@@ -181,15 +190,16 @@ func (r *Replica) replay(kind byte, data []byte) (err error) {
 	case takenRecord:
 		m := new(wire.Taken)
 		if err = wire.Unmarshal(data, m); err == nil {
-			r.backlog.Receive(m, r.receipts.has)
+			if feeds[m.Feed] == nil {
+				feeds[m.Feed] = new(intake.Backlog)
+			}
+			feeds[m.Feed].Receive(m, r.receipts.has)
 		}
 	default:
 		err = disk.ErrVersion
 	}
 	return err
 }
-
-func (r *Replica) bookmark() bookmark { return bookmark{r.standby.plan.Rank, r.backlog.Position()} }
 
 // planRecords returns those of the plan, and of its payloads: of all, or of those that the journal lacks.
 // A plan is of no use without its orders, so those are among them until their own file is saved.
@@ -231,7 +241,10 @@ func (r *Replica) journalRecords() [][]byte {
 	if r.standby.plan.Ballot.IsOld() {
 		return nil
 	}
-	return append([][]byte{record(takenRecord, wire.Marshal(r.backlog.Whole()))}, r.planRecords(true)...)
+	if leftovers := r.standby.leftovers; leftovers != nil {
+		return append([][]byte{record(takenRecord, wire.Marshal(leftovers))}, r.planRecords(true)...)
+	}
+	return r.planRecords(true)
 }
 
 // compactJournal writes the journal anew if it is full or has failed. The ledger must have the statements that it then forgets.
@@ -241,10 +254,10 @@ func (r *Replica) compactJournal() {
 		// Just after a statement is published, the next is furthest away.
 		idle := r.now.Sub(r.movedAt)
 		if (idle < 2*choresEvery || idle > 2*time.Second || j.failure != nil) && r.ledger.Presync() && r.syncLedger() == nil {
-			j.rewrite(r.bookmark(), r.journalRecords())
+			j.rewrite(r.standby.plan.Rank, r.journalRecords())
 		}
 	}
-	if !r.standby.tidied && !j.saved.plan.Ballot.IsOld() && r.standby.plan.Settled != 0 && !r.standby.plan.Unranked {
+	if !r.standby.tidied && !j.saved.Ballot.IsOld() && r.standby.plan.Settled != 0 && !r.standby.plan.Unranked {
 		r.standby.tidied = true
 		for _, name := range oldfolder.Files {
 			_ = r.config.FS.Remove(name) // a journal with a plan outranks any that stays

@@ -21,7 +21,7 @@ func beginningWith(s *snapshot.Snapshot) func(*network) {
 }
 
 // race sends each change to another replica at the same moment, and insists on each
-// until it is acknowledged or refused. It returns how many were acknowledged.
+// until it is confirmed or refused. It returns how many were confirmed.
 func (n *network) race(meddle func(), changes ...snapshot.Change) (taken int) {
 	n.t.Helper()
 	for i, c := range changes {
@@ -33,7 +33,7 @@ func (n *network) race(meddle func(), changes ...snapshot.Change) (taken int) {
 	for _, c := range changes {
 		err := authority.ErrUnavailable
 		n.await(20*time.Second, "a verdict", func() bool {
-			err = n.submit(n.running()[n.Rand.IntN(len(n.running()))], c)
+			err = n.confirm(n.running()[n.Rand.IntN(len(n.running()))], c)
 			return !errors.Is(err, authority.ErrUnavailable)
 		})
 		if err == nil {

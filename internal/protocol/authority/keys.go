@@ -315,7 +315,7 @@ func (r *Replica) ageOf(number uint64) (age time.Duration, known bool) {
 	return r.env.Clock.Wall().Sub(time.UnixMilli(c.Time)), true
 }
 
-// Receipt reports whether a leader has taken a change, and in which statement it
+// Receipt reports whether the present leader has queued a change or the log has it, and in which statement it
 // was published, or 0 if it has not been yet. A replica that is behind knows less.
 func (r *Replica) Receipt(id [16]byte) (number uint64, known bool) {
 	_, number, known = r.receipt(id)
@@ -357,7 +357,7 @@ func (r *Replica) KnowsAllKeys() error {
 		return err != nil || s.Number > r.receipts.To && s.PayloadSize() > 0 && len(p.Batch)+len(p.Inline) == 0
 	}
 	plan := r.standby.plan
-	if !r.remembers() || r.receipts.To < max(r.head.Number, plan.Head) || plan.Settled == 0 || !r.backlog.IsSettled() || slices.ContainsFunc(plan.Pending, unread) {
+	if !r.remembers() || r.receipts.To < max(r.head.Number, plan.Head) || plan.Settled == 0 || slices.ContainsFunc(plan.Pending, unread) {
 		return errCatchingUp
 	}
 	return nil

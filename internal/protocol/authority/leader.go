@@ -38,6 +38,10 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	s, g := &r.standby, r.leading
 	goesOn := g != nil && f.OwnOrders && f.Newest.Plan.Rank == s.plan.Rank &&
 		slices.EqualFunc(f.Chain, r.pending, func(o *paxos.Report, l *pendingStatement) bool { return o.Tip == l.tip })
+	if r.head.Number == 0 && f.Newest.Plan.Rank == (wire.Rank{}) && f.OwnOrders {
+		f.Orders = f.Orders.Clone()
+		f.Orders.BeginLog()
+	}
 	rebuilds := r.rebuilds()
 	if len(f.Orders.Replicas) == 0 || rebuilds {
 		f.Orders, f.Firm = f.Orders.Clone(), f.Firm || rebuilds
@@ -59,7 +63,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	}
 	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
 	if term.Quickest, term.ByCouriers = r.root.Quickest, len(c.carried) > 0; !goesOn {
-		g = r.beginLeading(term, f)
+		g = r.beginLeading(term, f, c.leftovers)
 	}
 	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil
 	r.promise(s.Kept(c.Ballot))
@@ -82,8 +86,8 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	r.again()
 }
 
-// beginLeading takes the chain, the orders and the waiting changes from the findings.
-func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
+// beginLeading takes the chain and the orders from the findings.
+func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings, leftovers *wire.Taken) *leader {
 	var chain []*pendingStatement
 	for _, o := range f.Chain {
 		l := r.pendingAt(o.Tip.Number)
@@ -119,7 +123,7 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings) *leader {
 	}
 	r.leading, r.standby.coming, r.standby.leader = g, nil, ""
 	g.book.planned = r.fileOrders()
-	r.openDesk(f)
+	r.openDesk(f, leftovers)
 	r.noteOrders()
 	r.directory.Lead(true)
 	r.root.Lead(true)
@@ -164,10 +168,6 @@ func (r *Replica) stepDown(because string) {
 
 // lead is a leader's part of a step.
 func (r *Replica) lead() {
-	if r.lacksFolder() {
-		r.stepDown("a replica with changes of version 5 has not sent them")
-		return
-	}
 	g := r.leading
 	r.tendDesk()
 	r.tendBook()

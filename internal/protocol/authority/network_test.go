@@ -45,15 +45,16 @@ type network struct {
 	far          int                            // as in [witness.Config]
 	ledgers      ledger.Config                  // of the witnesses
 
-	trip    time.Duration // between replicas
-	loss    float64
-	steady  bool // no path has jitter, so each lodging takes as long as the last
-	drop    func(from, to core.Peer, m wire.Message) bool
-	meddle  func()     // runs just after the first start
-	meter   core.Meter // of every replica, or nil
-	stamped map[uint64]cosign.Hash
-	acked   []snapshot.Change // in order
-	sent    int
+	trip        time.Duration // between replicas
+	loss        float64
+	steady      bool // no path has jitter, so each lodging takes as long as the last
+	drop        func(from, to core.Peer, m wire.Message) bool
+	meddle      func()     // runs just after the first start
+	meter       core.Meter // of every replica, or nil
+	stamped     map[uint64]cosign.Hash
+	acked       []snapshot.Change // in order
+	sent        int
+	unconfirmed []*unconfirmed // those of acked that have no receipt yet, in order
 
 	unaudited bool // a replica has lied, so nothing is promised
 }

@@ -1,14 +1,12 @@
 package authority_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -59,28 +57,6 @@ func TestAStampedStatementIsNotSkippedForOneThatWasNeverPublished(t *testing.T) 
 	n.recovers()
 	if got := testnet.Must(stray.Ledger().Statement(number + 1)); cosign.LeafHash(got) != stamped.Stamp.Statement {
 		t.Error("another statement is published than was stamped")
-	}
-}
-
-// The replicas are apart for eleven minutes, and the leader dies. Of the other two, only one has the bytes of a waiting change.
-func TestANewLeaderAsksForAChangeBeforeItGivesThatUp(t *testing.T) {
-	prereq.Long(t)
-	t.Parallel()
-	for has := range 2 {
-		t.Run(fmt.Sprint("standby ", has), func(t *testing.T) {
-			n := newNetwork(t, 3)
-			n.untilPhase(200 * time.Millisecond)
-			leader, holder, other := n.leader(), n.followers()[has], n.followers()[1-has]
-			c := n.largeChange("a")
-			n.drop = func(_, to core.Peer, m wire.Message) bool { return carriesBatch(m) && to != holder.peer }
-			n.must(n.submit(leader, c))
-			n.await(time.Second, "the feed", func() bool { _, known := other.Receipt(c.ID); return known })
-			n.cut(n.replicas...)
-			n.kill(leader)
-			n.Run(11 * time.Minute)
-			n.drop = nil
-			n.awaitPublished(c, 20*time.Second)
-		})
 	}
 }
 

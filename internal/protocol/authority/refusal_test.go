@@ -133,7 +133,7 @@ func TestADifferenceIsDroppedWithAChangeBeforeIt(t *testing.T) {
 	}
 	n.await(time.Second, "the entry", func() bool { _, known := copying.Receipt(c.ID); return known })
 	n.kill(leader, silent)
-	leader.disk, n.drop, n.acked = old, nil, n.acked[:2]
+	leader.disk, n.drop, n.acked = old, nil, n.acked[:1]
 	n.start(leader)
 	if n.Run(45 * time.Second); n.numberOf(c) != 0 && n.numberOf(back) == 0 {
 		t.Error("the difference is published without the change that led to its zone")

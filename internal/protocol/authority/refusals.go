@@ -103,10 +103,6 @@ func (m *refusals) binding(c *intake.Change) *refusal {
 func (r gated) Refuse(c *intake.Change, reason error) {
 	g, head := r.leading, r.head.Number
 	m := &g.desk.refusals
-	if g.desk.settled == 0 {
-		r.dropHeirloom("the gate no longer passes it")
-		return
-	}
 	attempt := c.Attempt
 	if e := m.binding(c); c.RaisesSerial && errors.Is(reason, gate.ErrSerial) && (e == nil || e.Attempt != attempt) {
 		attempt = intake.Raising(attempt) // its sender may go on with ?serial=keep

@@ -29,50 +29,7 @@ func (n *network) restartWithRoom() {
 	n.start(n.replicas...)
 }
 
-// A driver delivers all that has arrived before it wakes the machine. Here that is a change, and then a beat.
-func TestAStandbyAnswersABurstWithOnlyWhatItHasWritten(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
-	n.untilPhase(300 * time.Millisecond)
-	standby := n.followers()[0]
-	var last wire.Copied
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		if answer, ok := m.(*wire.Copied); ok && from == standby.peer {
-			last = *answer
-		}
-		return false
-	}
-	standby.paused = true
-	n.must(n.submit(n.leader(), n.change("a")))
-	n.Run(100 * time.Millisecond)
-	for _, deliver := range standby.inbox {
-		deliver()
-	}
-	if last.Fed != last.Stored+1 {
-		t.Errorf("before any write, it has the feed up to %d, and has saved it up to %d", last.Fed, last.Stored)
-	}
-	standby.inbox = nil
-	if n.resume(standby); last.Fed != last.Stored {
-		t.Errorf("after the write, it has saved %d of %d", last.Stored, last.Fed)
-	}
-}
-
-func TestABatchIsSaidToWaitOnlyOnceMostDisksHaveIt(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.refuseNewFiles()
-	n.silenceWitnesses()
-	c := n.largeChange("a")
-	for _, r := range n.replicas[:2] {
-		if err := n.submit(n.leader(), c); !errors.Is(err, authority.ErrUnavailable) {
-			t.Fatalf("before %s has room: %v", r.peer, err)
-		}
-		r.disk.OnWrite(nil)
-	}
-	n.insist(c)
-	n.restartWithRoom()
-	n.awaitPublished(c, 20*time.Second)
-}
-
-func TestAnOrderThatHasNoFileCostsNoWaitingChange(t *testing.T) {
+func TestAnOrderThatHasNoFileOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	for name, logSize := range map[string]int{"appended": 0, "compacted": 4 << 10} {
 		t.Run(name, func(t *testing.T) {
@@ -139,18 +96,22 @@ func TestARemovalThatIsNotSafeMakesNoReplicaCurrent(t *testing.T) {
 	}
 }
 
-func TestDeposedReplicasDoNotSayThatARevokedTokensChangeWaits(t *testing.T) {
+func TestDeposedReplicasPublishNoChangeOfARevokedToken(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.must(n.addToken("alice"))
 	old, second, _ := n.deposeTwo()
 	n.must(n.revoke("alice"))
+	c := n.change("alice")
 	for _, r := range []*replica{old, second} {
-		s := testnet.Must(authority.NewSubmission(core.Work{}, n.change("alice"), false))
-		s.Early = true
+		s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
 		s.SentWith(new(tokenOf("alice")))
-		if err := n.call(r, func(done func(error)) { r.Take(s, done) }); err == authority.ErrPending || !errors.Is(err, authority.ErrUnavailable) {
+		if err := n.call(r, func(done func(error)) { r.Take(s, done) }); !errors.Is(err, authority.ErrUnavailable) {
 			t.Errorf("%s: %v", r.peer, err)
 		}
+	}
+	n.drop = nil
+	if n.publishes(8, 20*time.Second); n.numberOf(c) != 0 {
+		t.Error("it is published")
 	}
 }
 

@@ -49,7 +49,7 @@ func TestBatchesThatHaveQueuedAreNotAppliedOnAReplicasThread(t *testing.T) {
 			if restart {
 				n.kill(n.replicas...)
 				n.start(n.replicas...)
-				n.Run(5 * time.Second)
+				n.await(time.Minute, "the senders to repeat their changes", n.repeatLost)
 			}
 			n.drop = nil
 			n.await(time.Minute, "the last batch", func() bool { return n.numberOf(batches[2]) != 0 })

@@ -30,13 +30,14 @@ type standby struct {
 	// Promise is in memory only. A process that restarts is of no set, so no leader counts on what the last one promised.
 	ballot.Promise
 
-	plan     *wire.Plan     // the newest that it has with all it names; zero if there is none
-	orders   *orders.Orders // those that plan names
-	planAt   time.Time      // when the oldest plan came that the leader has not been told of; or zero
-	coming   *wire.Plan     // a newer one, whose parts are being fetched; or nil
-	payloads map[cosign.Digest]*payloadBytes
-	struck   []uint64 // rule 10: what any plan has listed as revoked, until safe orders lack it
-	parsed   parsedOrders
+	plan      *wire.Plan     // the newest that it has with all it names; zero if there is none
+	orders    *orders.Orders // those that plan names
+	planAt    time.Time      // when the oldest plan came that the leader has not been told of; or zero
+	coming    *wire.Plan     // a newer one, whose parts are being fetched; or nil
+	payloads  map[cosign.Digest]*payloadBytes
+	struck    []uint64 // rule 10: what any plan has listed as revoked, until safe orders lack it
+	parsed    parsedOrders
+	leftovers *wire.Taken // what an earlier release has left in the journal: see leftovers.go; or nil
 
 	leader   core.Peer     // whom it last followed, or ""
 	beat     wire.Beat     // that leader's last
@@ -112,7 +113,7 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 	if b != s.beat.Ballot {
 		s.beat = wire.Beat{Ballot: b}
 	}
-	if m := s.putOff; m != nil && m.Ballot == b { // the successor may still need its backlog
+	if m := s.putOff; m != nil && m.Ballot == b { // the successor may still need its answer
 		s.putOff = nil
 		r.onSummons(from, m)
 	}
@@ -158,7 +159,7 @@ func (r *Replica) onPlan(from core.Peer, m *wire.Plan) {
 }
 
 func (r *Replica) onTaken(from core.Peer, m *wire.Taken) {
-	if r.leading != nil || from != r.standby.leader || r.backlog.WouldReorder(m) {
+	if r.leading != nil || from != r.standby.leader {
 		return
 	}
 	before := r.backlog.Position()
@@ -166,9 +167,7 @@ func (r *Replica) onTaken(from core.Peer, m *wire.Taken) {
 	for _, c := range added {
 		r.noteTaken(c)
 	}
-	if len(added) > 0 || r.backlog.Position() != before {
-		r.journal.append(r.bookmark(), record(takenRecord, wire.Marshal(m)))
-	} else {
+	if len(added) == 0 && r.backlog.Position() == before {
 		r.tellLeader(true) // its answer to the first copy was lost
 	}
 }
@@ -299,9 +298,10 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
 	}
 	r.candidacy.unlisted, r.candidacy.ousted = false, false
+	r.forgetLeftovers()
 	r.endSiege()
 	r.noteOrders()
-	r.journal.append(r.bookmark(), append(r.servedRecords(last), r.planRecords(false)...)...)
+	r.journal.append(p.Rank, append(r.servedRecords(last), r.planRecords(false)...)...)
 }
 
 // turnTo brings the chain and the backlog into line with a plan.
@@ -321,11 +321,7 @@ func (r *Replica) turnTo(p *wire.Plan) {
 	if s.plan = p; p.Feed != r.backlog.Feed { // a renewal keeps its feed, which may be below that of a rival that it has outbid
 		r.backlog.Begin(p.Feed)
 	}
-	if p.Feed == r.backlog.Feed {
-		if r.backlog.Skip(p.Oldest); p.Settled != 0 && r.backlog.Fed+1 >= p.Settled || p.Since.Above(r.backlog.Former) {
-			r.backlog.Settle()
-		}
-	}
+	r.backlog.Skip(p.Oldest)
 	r.matchChain()
 }
 
@@ -351,11 +347,11 @@ func (r *Replica) tellLeader(asked bool) {
 	if s.told.Ballot == m.Ballot {
 		m.Has, m.Saved = s.told.Has, s.told.Saved
 	}
-	m.Fed, m.Stored = serial(r.backlog.Position(), feed), serial(j.saved.feed, feed)
+	m.Fed = serial(r.backlog.Position(), feed)
 	if own := serial(s.plan.Rank, m.Ballot); m.Saved < own {
 		if tried, saved := r.blobsOfPlan(); tried {
-			if m.Has = max(m.Has, serial(j.tried.plan, m.Ballot)); saved {
-				m.Saved = max(m.Saved, serial(j.saved.plan, m.Ballot))
+			if m.Has = max(m.Has, serial(j.tried, m.Ballot)); saved {
+				m.Saved = max(m.Saved, serial(j.saved, m.Ballot))
 			}
 		}
 		if m.Has < own && r.now.Sub(s.planAt) >= diskFor {
@@ -367,7 +363,7 @@ func (r *Replica) tellLeader(asked bool) {
 			s.planAt = time.Time{}
 		}
 	}
-	news := m.Ballot != s.told.Ballot || m.Has != s.told.Has || m.Saved != s.told.Saved || m.Stored != s.told.Stored
+	news := m.Ballot != s.told.Ballot || m.Has != s.told.Has || m.Saved != s.told.Saved || m.Fed != s.told.Fed
 	if s.told = m; r.leading != nil {
 		r.leading.term.HearCopied(r.env.Self, &m, r.now)
 	} else if news || asked {
@@ -417,11 +413,6 @@ func (r *Replica) onSummons(from core.Peer, m *wire.Summons) {
 	}
 	r.promise(s.Claimed(m.Ballot, m.Renews))
 	answer := r.standing(m.Ballot)
-	if answer.Feed.Ballot != m.Feed.Ballot || answer.Feed.Above(m.Feed) || answer.Feed.Ballot.IsOld() || !r.backlog.IsSettled() {
-		if whole := r.backlog.Whole(); len(whole.Changes) > 0 {
-			answer.Backlog = r.fetcher.Put(wire.Marshal(whole))
-		}
-	}
 	for range r.peers.Copies(from) {
 		r.env.Net.Send(answer, from)
 	}
@@ -429,5 +420,10 @@ func (r *Replica) onSummons(from core.Peer, m *wire.Summons) {
 
 func (r *Replica) standing(b wire.Ballot) *wire.Standing {
 	s := &r.standby
-	return &wire.Standing{Ballot: b, Promised: b, Life: r.peers.Life, Plan: *s.plan, Struck: slices.Clone(s.struck), Feed: r.backlog.Position()}
+	m := &wire.Standing{Ballot: b, Promised: b, Life: r.peers.Life, Plan: *s.plan, Struck: slices.Clone(s.struck)}
+	if s.leftovers != nil {
+		m.Feed = wire.Rank{Ballot: s.leftovers.Feed, Serial: s.leftovers.Last}
+		m.Backlog = r.fetcher.Put(wire.Marshal(s.leftovers))
+	}
+	return m
 }

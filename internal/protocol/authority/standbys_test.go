@@ -38,20 +38,12 @@ func (n *network) leadsBegun() (count uint64) {
 	return count
 }
 
-// timeToTake returns how long it takes until r says that a new change is waiting.
-func (n *network) timeToTake(r *replica) time.Duration {
-	began, c, took := n.Now(), n.change("a"), time.Duration(0)
-	n.must(n.expect(c, n.call(r, func(done func(error)) {
-		r.offer(c, func(err error) { took = n.Now().Sub(began); done(err) })
-	})))
-	return took
-}
-
 // offerUnanswered sends r a change, for whose answer nobody waits. It must be published all the same.
 func (n *network) offerUnanswered(r *replica, name string) {
 	c := n.change(name)
 	r.offer(c, func(error) {})
 	n.Wake(r.peer)
+	n.noteQueued(r, c)
 	n.acked = append(n.acked, c)
 }
 
@@ -218,12 +210,14 @@ func TestOneLostPacketCostsAChangeUnderFourRoundTrips(t *testing.T) {
 			lost := false
 			n.amongReplicas(10*time.Millisecond, func(_, _ core.Peer, m wire.Message) bool {
 				copied, _ := m.(*wire.Copied)
-				loses := !lost && reflect.TypeOf(m) == reflect.TypeOf(kind) && (copied == nil || copied.Stored > 0)
+				loses := !lost && reflect.TypeOf(m) == reflect.TypeOf(kind) && (copied == nil || copied.Fed > 0)
 				lost = lost || loses
 				return loses
 			})
-			if took := n.timeToTake(n.leader()); took > 70*time.Millisecond || !lost {
-				t.Errorf("it was taken after %v", took)
+			c := n.change("a")
+			n.must(n.submit(n.leader(), c))
+			if n.Run(70 * time.Millisecond); n.leader().Fed(n.followers()[0].peer) == 0 || !lost {
+				t.Errorf("the leader does not know that its standby has it; a packet was lost: %v", lost)
 			}
 		})
 	}
@@ -291,7 +285,7 @@ func TestLossesOnALongPathCostNoRoundTrips(t *testing.T) {
 	}
 }
 
-func TestChangesThatComeDuringASyncShareTheNext(t *testing.T) {
+func TestAQueuedChangeCostsNoSync(t *testing.T) {
 	n := newNetwork(t, 2)
 	leader, follower, syncs := n.leader(), n.followers()[0], 0
 	n.untilPhase(400 * time.Millisecond)
@@ -306,7 +300,7 @@ func TestChangesThatComeDuringASyncShareTheNext(t *testing.T) {
 		n.offerUnanswered(leader, "a")
 		n.Run(5 * time.Millisecond)
 	}
-	if n.Run(300 * time.Millisecond); syncs != 2 || follower.Status().Backlog != 10 {
+	if n.Run(300 * time.Millisecond); syncs != 0 || follower.Status().Backlog != 10 {
 		t.Errorf("it has %d changes, after %d syncs", follower.Status().Backlog, syncs)
 	}
 }

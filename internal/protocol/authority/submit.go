@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	// ErrPending means that a change has passed the gate, and is in no published statement yet.
-	// That promises nothing, since disks can be lost. It is an [ErrUnavailable].
+	// ErrPending means that a change is in the present leader's queue, and in no published statement yet.
+	// That promises nothing: the queue ends with its leader. It is an [ErrUnavailable].
 	ErrPending = fmt.Errorf("%w: the change is waiting, and it is not known yet whether it will be published", ErrUnavailable)
 	// ErrStaleBase means that the zone is no longer the one from which a difference was made. It is an [ErrInvalid].
 	ErrStaleBase = fmt.Errorf("%w: %w", ErrInvalid, gate.ErrStaleBase)
@@ -34,6 +34,7 @@ type Submission struct {
 	forms        []intake.Print // of the entry, and then of whatever else the same request may have been made into
 	twin         twin           // or zero
 	raisesSerial bool           // see [wire.Forward]
+	request      *request       // nil until it is taken
 }
 
 // NewSubmission encodes and hashes a change, on any goroutine. force exempts it from the
@@ -124,6 +125,16 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 	}
 }
 
+// Abandon ends the request of a submission whose sender has gone, unless it has ended. No further copy
+// goes to any leader. One that the present leader has already may still be published.
+func (r *Replica) Abandon(s *Submission) {
+	if q := s.request; q != nil && r.inbox.byNumber[q.number] == q {
+		r.end(q, errAbandoned)
+	}
+}
+
+var errAbandoned = fmt.Errorf("%w: the sender has hung up", ErrUnavailable)
+
 // remembersKeys reports whether the authority would recognise a change that was published up to so long ago.
 func (r *Replica) remembersKeys(age time.Duration) bool {
 	surely := r.keptStatements() * 5 / 6 // the rest allow for clocks, and for the time until the change is judged
@@ -151,5 +162,6 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)
 	}
 	r.chooseAttempt(q, s.twin)
+	s.request = q
 	r.addChange(q)
 }

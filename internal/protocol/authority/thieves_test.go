@@ -124,7 +124,7 @@ func TestBugARemovedReplicaErasesTheLogsOfTheOthers(t *testing.T) {
 
 			n.untilPhase(300 * time.Millisecond)
 			c := n.change("a")
-			n.must(n.submit(leader, c))
+			n.must(n.confirm(leader, c))
 			n.kill(rest...)
 			n.start(rest...)
 			for _, r := range rest {

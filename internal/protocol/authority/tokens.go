@@ -56,6 +56,9 @@ func (r *Replica) Tokens() ([]*orders.Token, error) {
 // Revoked lists the names of the tokens that were revoked last, oldest first.
 func (r *Replica) Revoked() []string { return r.orders().Revoked }
 
+// KnowsEveryRevokedSecret reports whether [Replica.AddToken] refuses every secret that this log has ever revoked.
+func (r *Replica) KnowsEveryRevokedSecret() bool { return r.orders().KnowsEverySpent() }
+
 // AddToken lets t's bearer submit changes. It is an order.
 func (r *Replica) AddToken(t orders.Token, done func(error)) {
 	r.order(&orders.AddToken{Token: t}, nil, done)

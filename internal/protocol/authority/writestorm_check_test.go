@@ -36,14 +36,12 @@ func (s *storm) check() {
 			zone = testnet.Must(zone.Apply(snapshot.AppendChange(nil, change)))
 		}
 		s.checkWide(r, number, zone)
-		s.excuseDependants(r, number, zone, numbers)
 	}
 	for _, c := range s.submissions {
 		last, in := c.errands[len(c.errands)-1].answer, numbers[c]
 		if c.banned {
 			s.reach("a revoked token is used")
 		}
-		s.countWaiting(c, len(in) > 0)
 		switch {
 		case len(in) > 1:
 			s.t.Errorf("%s is published twice, in %v", c.name, in)
@@ -51,26 +49,24 @@ func (s *storm) check() {
 			s.t.Errorf("%s was confirmed in %v, and is in %v", c.name, c.numbers, in)
 		case len(in) > 0 && last != nil && !errors.Is(last, authority.ErrUnavailable):
 			s.t.Errorf("%s was refused, and is published in %v", c.name, in)
-		case len(in) == 0 && c.whole && c.excuse == "":
-			s.t.Errorf("%s was waiting, has no excuse, and is not published", c.name)
+		case len(in) == 0 && c.queue == r.Feed():
+			s.t.Errorf("%s is in the queue of the last leader, and is not published", c.name)
 		case len(in) > 0 && c.banned:
 			s.t.Errorf("%s is published in %v, and its token was gone before", c.name, in)
-		case c.banned && !c.waitedAt.IsZero():
-			s.t.Errorf("%s had a 202, and its token was gone before", c.name)
 		case c.plain && c.base == (snapshot.Hash{}) && (errors.Is(last, authority.ErrInvalid) || errors.Is(last, authority.ErrConflict) && !c.contested):
 			s.t.Errorf("%s is sound, and was refused: %v", c.name, last)
 		}
 	}
 }
 
-// checkOrder demands that c follows no change that was first sent after its 202, unless a gate may have met c again. All touch one name.
+// checkOrder demands that c follows no change that was first sent after c was queued, unless a gate may have met c again. All touch one name.
 func (s *storm) checkOrder(before []*submission, c *submission) {
-	if c.copies != 1 || c.waitedAt.IsZero() || s.signed || !c.touchesFirstName() {
+	if c.copies != 1 || c.queuedAt.IsZero() || s.signed || !c.touchesFirstName() {
 		return
 	}
 	for _, later := range before {
-		if later.first.After(c.waitedAt) && later.touchesFirstName() {
-			s.t.Errorf("%s had its 202 before %s was sent, and undoes that", c.name, later.name)
+		if later.first.After(c.queuedAt) && later.touchesFirstName() {
+			s.t.Errorf("%s was queued before %s was sent, and undoes that", c.name, later.name)
 		}
 	}
 }
@@ -142,10 +138,6 @@ func (s *storm) probe(r *replica) {
 // noteHarm counts r's disk as harmed until it has caught up.
 func (s *storm) noteHarm(r *replica) {
 	s.harmed = append(s.harmed, r)
-	for _, c := range s.submissions {
-		delete(c.holders, r)
-		c.diskLost = c.diskLost || 2*len(c.holders) <= len(s.replicas)
-	}
 	var head uint64
 	for _, c := range s.running() {
 		head = max(head, c.head())

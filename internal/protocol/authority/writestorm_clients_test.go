@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -41,12 +42,12 @@ type submission struct {
 	banned  bool     // its token's revocation was confirmed before it was first sent
 	sum     [16]byte
 
-	plain     bool      // no gate has a reason to refuse it
-	open      bool      // it leaves a TTL to the gate
-	contested bool      // another has its key
-	copies    int       // that have reached a replica, or have been forwarded late
-	waitedAt  time.Time // when it first had a 202
-	waiting
+	plain     bool        // no gate has a reason to refuse it
+	open      bool        // it leaves a TTL to the gate
+	contested bool        // another has its key
+	copies    int         // that have reached a replica, or have been forwarded late
+	queuedAt  time.Time   // when it was first said to be in a leader's queue
+	queue     wire.Ballot // the last such queue
 }
 
 type token struct {
@@ -174,6 +175,13 @@ func (s *storm) request() {
 	}
 }
 
+// sendOnce has two changes wait when the next fault comes. Other submitters repeat theirs, which would hide a change of order.
+func (s *storm) sendOnce() {
+	s.submit(s.small(), 0)
+	s.submit(anyOf(s, []func() *submission{s.small, s.small, s.large})(), 0)
+	s.play(100*time.Millisecond, 0)
+}
+
 func (s *storm) small() *submission { return s.newSubmission("", 1) }
 func (s *storm) large() *submission { return s.newSubmission("", 80) }
 
@@ -223,7 +231,7 @@ func (s *storm) submit(c *submission, limit time.Duration) *errand {
 				c.numbers = append(c.numbers, number)
 			}
 			if err == authority.ErrPending {
-				c.waited, c.whole, c.waitedAt = true, true, cmp.Or(c.waitedAt, s.Now())
+				c.queuedAt, c.queue = cmp.Or(c.queuedAt, s.Now()), r.Feed()
 			}
 			done(err)
 		})

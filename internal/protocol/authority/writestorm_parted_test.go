@@ -94,9 +94,7 @@ func (s *storm) until(limit time.Duration, done func() bool) {
 // fillDisks has disks refuse new files, or every write, while requests come. Then all replicas restart, with room.
 func (s *storm) fillDisks() {
 	s.settle()
-	s.noteWaiting()
-	kind, head := anyOf(s, []string{"create", "create", "write"}), s.head()
-	saved := slices.DeleteFunc(slices.Clone(s.submissions), func(c *submission) bool { return !c.whole })
+	kind := anyOf(s, []string{"create", "create", "write"})
 	for _, r := range s.running() {
 		if !s.oneIn(5) {
 			s.tell("the disk of %s refuses to %s", r.peer, kind)
@@ -112,9 +110,6 @@ func (s *storm) fillDisks() {
 	}
 	for range 2 {
 		s.finish(s.once(s.replicas, anyOf(s, []func() *submission{s.small, s.large})()))
-	}
-	for _, c := range saved {
-		c.outrun = c.outrun || kind == "write" && 2*len(s.full) > len(s.replicas) && s.head() > head
 	}
 	s.reach("all restart after full disks")
 	for _, r := range s.replicas {

@@ -70,7 +70,7 @@ func (s *storm) contradict(inside, outside []*replica) {
 			second = s.rivalOf(first)
 		}
 		s.finish(s.once(inside, first))
-		if confirm(second); !first.waitedAt.IsZero() && len(second.numbers) > 0 {
+		if confirm(second); !first.queuedAt.IsZero() && len(second.numbers) > 0 {
 			s.reach("a change waits on one side, and a later one is confirmed on the other")
 		}
 	case 2:

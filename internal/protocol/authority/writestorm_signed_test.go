@@ -40,9 +40,7 @@ func (s *storm) rollKey(limit time.Duration) {
 
 func (s *storm) signedChange(what, edits string) *submission {
 	s.sent++
-	// The gate guesses what resolvers have in their caches. A new leader may guess otherwise, when it judges a waiting change again.
-	risky := strings.HasSuffix(what, "with the second key") || what == "uses the second key"
-	return &submission{waiting: waiting{risky: risky}, Change: parseChange(fmt.Sprint(s.sent), edits), name: fmt.Sprintf("change %d (%d bytes) %q", s.sent, len(edits), what)}
+	return &submission{Change: parseChange(fmt.Sprint(s.sent), edits), name: fmt.Sprintf("change %d (%d bytes) %q", s.sent, len(edits), what)}
 }
 
 func (s *storm) wholeZone(large bool, keys ...string) string {

@@ -75,7 +75,8 @@ type storm struct {
 	over    bool
 	reached *situations
 
-	leaders
+	newestTerm wire.Ballot // the highest under which a replica has been seen to lead
+
 	clients
 	wider
 	harsher
@@ -148,7 +149,7 @@ func (s *storm) play(d time.Duration, requests int) {
 			s.request()
 		}
 		if s.Now().Sub(s.Now().Truncate(250*time.Millisecond)) < step {
-			s.noteWaiting()
+			s.newestLeader()
 			s.noteLeaders()
 		}
 		due := s.agenda
@@ -156,6 +157,16 @@ func (s *storm) play(d time.Duration, requests int) {
 		due = slices.DeleteFunc(due, func(a *appointment) bool { return !s.Now().Before(a.at) && a.do() })
 		s.agenda = append(due, s.agenda...)
 	}
+}
+
+// newestLeader returns the running leader that nobody has succeeded, or nil.
+func (s *storm) newestLeader() (newest *replica) {
+	for _, r := range s.running() {
+		if r.Leads() && !s.newestTerm.Above(r.Ballot()) {
+			newest, s.newestTerm = r, r.Ballot()
+		}
+	}
+	return newest
 }
 
 // strike begins one fault. Most are over within the lease or soon after, and overlap with the next.

@@ -48,9 +48,9 @@ type Plan struct {
 	Unranked bool
 
 	Feed    Ballot  // under which the leader began to take changes: see [Taken]
-	Since   Ballot  // the oldest feed that may have changes which most of the set lack in this one
+	Since   Ballot  // until the leader takes new changes, the feed whose leftovers a successor may replay; otherwise Feed
 	Oldest  uint64  // no change before this one waits any more
-	Settled uint64  // if not 0, the changes before this one include all that the leader has inherited
+	Settled uint64  // 0 until the leader takes new changes
 	Average Average // what the gate remembers
 }
 
@@ -147,7 +147,7 @@ type Beat struct {
 	Number  uint64        // counts the leader's beats; 0 in a second copy
 	Head    uint64        // as in a [Plan]
 	Feed    Ballot        // likewise
-	Secured uint64        // most of the replicas have the feed up to here
+	Secured uint64        // 0, so that a standby of version 7 acknowledges no change before its receipt
 	Heir    string        // the replica that is to stand first
 	Busy    time.Duration // how long the leader expects to be silent
 	Resigns bool
@@ -175,7 +175,8 @@ type Copied struct {
 
 	// The serials of the newest plan that has come, that it has with all it names, and that is so on its disk.
 	Seen, Has, Saved uint64
-	Fed, Stored      uint64   // how far it has the feed, and how far that is on its disk
+	Fed              uint64   // how far it has the feed
+	Stored           uint64   // 0, so that a leader of version 7 acknowledges no change on its word
 	Struck           []uint64 // what it knows to be revoked, and the plan's orders still have
 }
 
@@ -193,7 +194,7 @@ func (m *Copied) Code(c *Codec) {
 // A Summons is a [Claim] for a replica. With a sub-ballot it asks for a hand-down.
 type Summons struct {
 	Ballot, Renews Ballot
-	Feed           Rank // how far the claimant has which feed
+	Feed           Rank // zero, so that a replica of version 7 shows all its waiting changes
 }
 
 func (m *Summons) Code(c *Codec) {
@@ -208,8 +209,8 @@ type Standing struct {
 	Life             uint64
 	Plan             Plan          // zero if it has none
 	Struck           []uint64      // all that it knows to be revoked, but not safely
-	Feed             Rank          // how far it has which feed
-	Backlog          cosign.Digest // names its waiting changes, if it has more than the claimant
+	Feed             Rank          // how far its leftovers go in which feed
+	Backlog          cosign.Digest // names its leftovers: changes that an earlier release may have acknowledged
 }
 
 func (m *Standing) Code(c *Codec) {

@@ -3,7 +3,6 @@
 //
 // Two changes can each be fine and yet be wrong together, so there is one gate, on the
 // leader, and it tries each change on the zone as all that it has taken before will leave it.
-// The next leader judges again whatever is not published by then.
 //
 // A small change that alters nothing signed is decided at once. Others are examined in the
 // background, one at a time, while small ones pass them.

@@ -7,20 +7,17 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A Backlog is the changes that are taken, and not yet published. The leader numbers them, and feeds them to the standbys.
+// A Backlog is the present leader's queue: the changes that it has taken, and not yet published. The leader numbers them, and feeds
+// them to the standbys, so that those have each statement's changes before its plan comes.
 //
-// No promise rests on it. A new leader begins a feed of its own, and judges again, in order, all that it finds in the last.
-// The zero value is empty.
+// No promise rests on it. It is only in memory, and a new leader begins an empty one. The zero value is empty.
 type Backlog struct {
 	Feed wire.Ballot // names the feed
 	Fed  uint64      // it has every change up to here that is not published
-	// Former is the last feed before it that has left a change here.
-	Former wire.Ballot
-	Load   // of the changes of this feed that are in no draft
+	Load             // of the changes that are in no draft
 
-	changes []*Change            // of this feed, in rising order of Seq
-	former  []*Change            // of earlier feeds, in the order in which they were taken
-	byID    map[[16]byte]*Change // all of both that are not gone
+	changes []*Change            // in rising order of Seq
+	byID    map[[16]byte]*Change // those that are not gone
 	byToken map[string]*Load     // like Load; none is zero
 	beyond  [][2]uint64          // the pieces of the feed that have come after a gap
 }
@@ -48,7 +45,7 @@ func (b *Backlog) LoadOf(token string) (own Load, tokens int) {
 }
 
 func (b *Backlog) count(c *Change, sign int) {
-	if c.number != 0 || c.Seq == 0 {
+	if c.number != 0 {
 		return
 	}
 	if b.byToken[c.Token] == nil {
@@ -63,38 +60,8 @@ func (b *Backlog) count(c *Change, sign int) {
 // Position says how far which feed has come.
 func (b *Backlog) Position() wire.Rank { return wire.Rank{Ballot: b.Feed, Serial: b.Fed} }
 
-// Begin turns to a later feed. The changes so far stay known, with no Seq, until [Backlog.Settle].
-// Those after a gap do not, since nothing would show their place.
-func (b *Backlog) Begin(feed wire.Ballot) {
-	gap, _ := b.search(b.Fed + 1)
-	for _, c := range b.changes[gap:] {
-		b.remove(c)
-	}
-	if len(b.changes) > 0 {
-		b.Former = b.Feed
-	}
-	*b = Backlog{Feed: feed, Former: b.Former, former: b.All(), byID: b.byID}
-	for _, c := range b.former {
-		c.Seq, c.number = 0, 0
-	}
-}
-
-// IsSettled reports whether it has no change of an earlier feed.
-func (b *Backlog) IsSettled() bool { return len(b.former) == 0 }
-
-// Settle forgets the changes of earlier feeds.
-func (b *Backlog) Settle() { b.passOver(nil) }
-
-// passOver forgets the changes of earlier feeds up to one, or all if that is not among them.
-func (b *Backlog) passOver(last *Change) {
-	for i, c := range b.former {
-		if b.remove(c); c == last {
-			b.former = b.former[i+1:]
-			return
-		}
-	}
-	b.former = nil
-}
+// Begin turns to another feed, and forgets the last.
+func (b *Backlog) Begin(feed wire.Ballot) { *b = Backlog{Feed: feed} }
 
 // Take adds a change at the end of the leader's own feed.
 func (b *Backlog) Take(c *Change) {
@@ -110,15 +77,10 @@ func (b *Backlog) insert(c *Change) {
 	if b.byToken == nil {
 		b.byToken = map[string]*Load{}
 	}
-	old := b.byID[c.ID]
-	if old != nil {
+	if old := b.byID[c.ID]; old != nil {
 		b.remove(old)
 	}
-	if b.byID[c.ID] = c; c.Seq == 0 {
-		b.former = append(b.former, c)
-		return
-	}
-	b.passOver(old) // a leader takes them again in their order, so it has gone on without those
+	b.byID[c.ID] = c
 	i, _ := b.search(c.Seq)
 	b.changes = slices.Insert(b.changes, i, c)
 	b.count(c, 1)
@@ -136,15 +98,6 @@ func (b *Backlog) remove(c *Change) {
 	}
 }
 
-// WouldReorder reports whether a piece comes after a gap, while changes of an earlier feed are here that may belong in
-// that gap. It must then be left for the leader to send again, or [Backlog.All] would list it before those.
-func (b *Backlog) WouldReorder(m *wire.Taken) bool {
-	if m.Feed.Above(b.Feed) {
-		return m.First > 1 && len(b.byID) > 0
-	}
-	return m.First > b.Fed+1 && !b.IsSettled()
-}
-
 // Receive takes a piece of the feed, less the changes that are published, and returns those that are new.
 func (b *Backlog) Receive(m *wire.Taken, published func(id [16]byte) bool) (added []*Change) {
 	if m.Feed.Above(b.Feed) {
@@ -153,11 +106,8 @@ func (b *Backlog) Receive(m *wire.Taken, published func(id [16]byte) bool) (adde
 	if m.Feed != b.Feed {
 		return nil
 	}
-	if slices.ContainsFunc(m.Changes, func(c wire.Change) bool { return c.Seq == 0 }) {
-		b.Former = m.Feed // a journal does not say which
-	}
 	for _, c := range m.Changes {
-		if _, found := b.search(c.Seq); (c.Seq > b.Fed || c.Seq == 0) && !found && !published(c.ID) {
+		if _, found := b.search(c.Seq); c.Seq > b.Fed && !found && !published(c.ID) {
 			added = append(added, &Change{Change: c})
 			b.insert(added[len(added)-1])
 		}
@@ -194,7 +144,7 @@ func (b *Backlog) Piece(first uint64, bytes int) *wire.Taken {
 // WireSize is about what a change takes in a message.
 func WireSize(c *wire.Change) int { return 96 + len(c.Data) + len(c.Token) }
 
-// Find returns the change with that ID, or nil. Its Seq is 0 if it is of an earlier feed.
+// Find returns the change with that ID, or nil.
 func (b *Backlog) Find(id [16]byte) *Change { return b.byID[id] }
 
 // At returns the changes at those places, if it has them all.
@@ -212,7 +162,7 @@ func (b *Backlog) At(seqs []uint64) (changes []*Change, ok bool) {
 // Draft notes that a statement has taken changes.
 func (b *Backlog) Draft(number uint64, changes []*Change) {
 	for _, c := range changes {
-		if !c.gone && c.Seq != 0 {
+		if !c.gone {
 			b.count(c, -1)
 			c.number = number
 		}
@@ -229,7 +179,7 @@ func (b *Backlog) Published(changes []Print) {
 		}
 	}
 	if !swept {
-		b.changes, b.former = slices.DeleteFunc(b.changes, isGone), slices.DeleteFunc(b.former, isGone)
+		b.changes = slices.DeleteFunc(b.changes, isGone)
 	}
 }
 
@@ -252,31 +202,7 @@ func (b *Backlog) Oldest() uint64 {
 	return b.changes[0].Seq
 }
 
-// Waiting returns the changes of this feed that are in no draft.
+// Waiting returns the changes that are in no draft.
 func (b *Backlog) Waiting() []*Change {
 	return slices.DeleteFunc(slices.Clone(b.changes), func(c *Change) bool { return c.gone || c.number != 0 })
-}
-
-// All returns every change: those of this feed, which a leader begins with what it inherits, and then the rest.
-func (b *Backlog) All() []*Change {
-	return slices.DeleteFunc(slices.Concat(b.changes, b.former), isGone)
-}
-
-// Whole returns all of the backlog as one piece.
-func (b *Backlog) Whole() *wire.Taken {
-	m := &wire.Taken{Feed: b.Feed, First: 1, Last: b.Fed}
-	for _, c := range b.All() {
-		m.Changes = append(m.Changes, c.Change)
-	}
-	return m
-}
-
-// Batches returns those of this feed that are not published, with a Seq above after and up to last.
-func (b *Backlog) Batches(after, last uint64) (batches []*Change) {
-	for i, _ := b.search(after + 1); i < len(b.changes) && b.changes[i].Seq <= last; i++ {
-		if c := b.changes[i]; c.IsBatch() && !c.gone {
-			batches = append(batches, c)
-		}
-	}
-	return batches
 }

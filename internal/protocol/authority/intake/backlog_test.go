@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,37 +41,26 @@ func TestAStandbyHasTheFeedHoweverItsPiecesCome(t *testing.T) {
 func TestALatePieceBringsBackNoChange(t *testing.T) {
 	a, b, c := change("a", 1, "a."), change("b", 1, "b."), change("c", 1, "c.")
 	leader, standby := backlogOf(a, b, c), new(Backlog)
-	late := leader.Whole()
+	late := leader.Piece(1, math.MaxInt)
 	standby.Begin(leader.Feed)
 	standby.Skip(2)
 	standby.Receive(late, func(id [16]byte) bool { return id == b.ID })
-	if got := idsOf(standby.All()); !slices.Equal(got, idsOf([]*Change{c})) {
+	if got := idsOf(standby.Waiting()); !slices.Equal(got, idsOf([]*Change{c})) {
 		t.Errorf("it has %x", got)
 	}
 	standby.Begin(wire.Ballot{Generation: 1, Count: 2})
-	if standby.Settle(); standby.Receive(late, none) != nil || len(standby.All()) > 0 || standby.Fed != 0 {
+	if standby.Receive(late, none) != nil || len(standby.Waiting()) > 0 || standby.Fed != 0 {
 		t.Error("it takes a piece of an earlier feed")
 	}
 }
 
-func TestTheChangesOfAnEarlierFeedStayKnownUntilTheNextIsSettled(t *testing.T) {
-	a, b, c := change("a", 1, "a."), change("b", 1, "b."), change("c", 1, "c.")
-	backlog := backlogOf(a, b, c)
+func TestANewFeedForgetsTheLast(t *testing.T) {
+	a, b := change("a", 1, "a."), change("b", 1, "b.")
+	backlog := backlogOf(a, b)
 	backlog.Draft(1, []*Change{a})
 	backlog.Begin(wire.Ballot{Generation: 1, Count: 2})
-	if len(backlog.Waiting()) > 0 || backlog.Load != (Load{}) || backlog.Find(a.ID).Number() != 0 {
-		t.Error("they wait, or are in a draft, before they are judged again")
-	}
-	backlog.Take(change("a", 1, "a."))
-	restarted := new(Backlog)
-	restarted.Receive(backlog.Whole(), none)
-	for _, each := range []*Backlog{backlog, restarted} {
-		if got := idsOf(each.All()); !slices.Equal(got, idsOf([]*Change{a, b, c})) {
-			t.Errorf("it knows of %x", got)
-		}
-		if each.Settle(); each.Find(b.ID) != nil || each.Find(a.ID).Seq != 1 || each.Count != 1 {
-			t.Errorf("once it is settled it has %x", idsOf(each.All()))
-		}
+	if len(backlog.Waiting()) > 0 || backlog.Load != (Load{}) || backlog.Find(a.ID) != nil || backlog.Find(b.ID) != nil {
+		t.Errorf("it still has %x", idsOf(backlog.Waiting()))
 	}
 }
 

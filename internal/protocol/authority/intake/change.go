@@ -21,7 +21,7 @@ type Change struct {
 	Reach Reach
 	// Slack is what it adds to the room that later changes have for their removals.
 	Slack Slack
-	// Tell answers the copy that has brought it, with an outcome that binds no other. It is nil if it is inherited, or taken.
+	// Tell answers the copy that has brought it, with an outcome that binds no other. It is nil once the change is taken.
 	Tell func(error)
 	// Survey is nil until it is needed, unless the gate has made it.
 	Survey *Survey

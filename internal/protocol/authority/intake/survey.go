@@ -73,24 +73,6 @@ func isAbove(up, name []byte) bool {
 	return false
 }
 
-// SurveysOf returns that of each change in some well-formed lists, by ID.
-func SurveysOf(lists [][]byte) map[[16]byte]*Survey {
-	all := map[[16]byte]*Survey{}
-	for _, list := range lists {
-		changes, _ := snapshot.SplitChanges(list)
-		for _, data := range changes {
-			all[[16]byte(data)] = SurveyOf(data)
-		}
-	}
-	return all
-}
-
-// Meets reports whether the order of c and another change matters to some name. If c is a batch, it must have its survey.
-func (c *Change) Meets(other *Survey) bool { return c.Surveyed().meets(other) }
-
-// Surveyed returns what c touches. If c is a batch, it must have its survey.
-func (c *Change) Surveyed() *Survey { return Queue{}.survey(c) }
-
 func (q Queue) survey(c *Change) *Survey {
 	if c.Survey == nil {
 		c.Survey = SurveyOf(q.Data(c))

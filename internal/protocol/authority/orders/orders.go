@@ -66,6 +66,15 @@ func (o *Orders) Spend(s Secret) {
 	}
 }
 
+// sinceTheStart is no secret. It stands first in [Orders.Spent] while that has every secret that was ever revoked.
+var sinceTheStart = Secret([]byte("since the start."))
+
+// BeginLog is for the first orders of a new log, in which nothing has been revoked.
+func (o *Orders) BeginLog() { o.Spend(sinceTheStart) }
+
+// KnowsEverySpent reports whether [Orders.Spent] is complete. Earlier releases forgot the secrets that they revoked.
+func (o *Orders) KnowsEverySpent() bool { return o.IsSpent(sinceTheStart) }
+
 // IsSpent reports whether s can serve no more.
 func (o *Orders) IsSpent(s Secret) bool { return slices.Contains(o.Spent, s) }
 

@@ -65,9 +65,6 @@ type Report struct {
 	sought  time.Time   // since when its payload has been asked for; or zero
 }
 
-// IsDraftOf reports whether that is the highest ballot under which o was drafted, and no stamp has been seen.
-func (o *Report) IsDraftOf(b wire.Ballot) bool { return o.ballot == b }
-
 // stamped stands for the ballot of a statement whose stamp has been seen. It outranks every draft.
 var stamped = wire.Ballot{Generation: math.MaxUint64}
 

@@ -85,20 +85,14 @@ func (t *Term) HearCopied(from core.Peer, m *wire.Copied, sent time.Time) *Copy 
 		t.followers = append(slices.DeleteFunc(t.followers, func(c *Copy) bool { return c.Peer == from }), c)
 	}
 	c.Life, c.HeardAt = m.Life, now
-	c.Seen, c.Has, c.Saved, c.Fed, c.Stored = max(c.Seen, m.Seen), max(c.Has, m.Has), max(c.Saved, m.Saved), max(c.Fed, m.Fed), max(c.Stored, m.Stored)
+	c.Seen = max(c.Seen, m.Seen)
+	c.Has = max(c.Has, m.Has)
+	c.Saved = max(c.Saved, m.Saved)
+	c.Fed = max(c.Fed, m.Fed)
 	if sent.After(c.Followed) {
 		c.Followed = sent
 	}
 	return c
-}
-
-func (t *Term) countListed(listed []core.Peer, holds func(*Copy) bool) (n int) {
-	for _, c := range t.set {
-		if holds(c) && slices.Contains(listed, c.Peer) {
-			n++
-		}
-	}
-	return n
 }
 
 // MostOfSet reports whether something holds of most of the set.
@@ -110,19 +104,6 @@ func (t *Term) MostOfSet(holds func(*Copy) bool) bool {
 		}
 	}
 	return IsMost(n, len(t.set))
-}
-
-// Stored returns how far most of the set have the feed.
-func (t *Term) Stored() uint64 { return mostOf(t.set, func(c *Copy) uint64 { return c.Stored }) }
-
-// Secured returns how far most of the listed replicas have it too. No majority can go on without those changes.
-func (t *Term) Secured(listed []core.Peer) (secured uint64) {
-	for _, c := range t.set {
-		if c.Stored > secured && IsMost(t.countListed(listed, func(o *Copy) bool { return o.Stored >= c.Stored }), len(listed)) {
-			secured = c.Stored
-		}
-	}
-	return min(secured, t.Stored())
 }
 
 // Backed returns a time since which most of the set have followed this leader, and so had no successor. It may be zero.

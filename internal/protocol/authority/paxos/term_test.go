@@ -277,13 +277,3 @@ func TestAPanelThatIsAskedInVainIsDrawnAgain(t *testing.T) {
 		t.Errorf("%d were asked", len(g.asked[0]))
 	}
 }
-
-func TestTheFeedIsStoredAsFarAsMostOfTheSetHaveIt(t *testing.T) {
-	g := newBench(t, 20).lead(members...)
-	for i, stored := range []uint64{9, 2, 5} {
-		g.HearCopied(listed[i], &wire.Copied{Life: members[i].Life, Fed: 9, Stored: stored}, g.b.Now())
-	}
-	if g.Stored() != 5 {
-		t.Errorf("up to %d", g.Stored())
-	}
-}

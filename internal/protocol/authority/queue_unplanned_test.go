@@ -6,47 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 )
-
-// F2712: a change waits behind a batch. Then every replica's disk is full for some seconds, in which the log goes on, and all restart.
-func TestFullDisksAndARestartDropNoChangeThatAllHave(t *testing.T) { restartAfterFullDisks(t, false) }
-
-// F2712: the same, but the lead changes while the disks are full.
-func TestBugFullDisksANewLeaderAndARestartDropAChangeThatAllHave(t *testing.T) {
-	if knownbug.Open(t, "F2712", "a change had a 202, and is dropped") {
-		return
-	}
-	restartAfterFullDisks(t, true)
-}
-
-func restartAfterFullDisks(t *testing.T, leadChanges bool) {
-	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
-	n.holdBatch()
-	waiting := n.change("a7") // a name of the batch
-	n.must(n.offerWith(n.leader(), nil, waiting))
-	for _, r := range n.replicas {
-		r.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
-	}
-	if old := n.leader(); leadChanges {
-		old.paused = true
-		n.leader()
-		n.resume(old)
-	}
-	if n.Run(4 * time.Second); n.numberOf(waiting) != 0 {
-		t.Fatal("it did not wait")
-	}
-	for _, r := range n.replicas {
-		r.disk.OnWrite(nil)
-	}
-	n.kill(n.replicas...)
-	n.drop, n.unaudited = nil, true
-	n.start(n.replicas...)
-	if n.Run(30 * time.Second); n.numberOf(waiting) == 0 {
-		t.Error("a change had a 202, and is dropped, though every replica is back with it on disk")
-	}
-}
 
 // Two replicas are cut off with two changes, and the third confirms a later one to the name of the first. If its orders
 // have reached no witness, nothing shows that it has led.

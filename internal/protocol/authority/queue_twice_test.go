@@ -23,7 +23,7 @@ func (n *network) failTwice(replicas ...*replica) {
 	n.start(replicas...)
 }
 
-// F2800: as in TestAnInheritedChangeUndoesNoneThatARivalHasDrafted, but the leader that adopts the draft dies before it has come to the earlier change.
+// F2800: as in TestAQueuedChangeUndoesNoneThatARivalHasDrafted, but the leader that adopts the draft dies before it has come to the earlier change.
 func TestAChangeUndoesNoRivalsDraftThatALeaderInBetweenHasAdopted(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
 	old, second, far := n.leader(), n.followers()[0], n.followers()[1]

@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// An overwriting is two waiting changes to one name. The next leader must drop the first, which would pass after the second.
+// An overwriting is two waiting changes to one name. The first would pass after the second, and undo it.
 type overwriting struct {
 	*network
 	first, second snapshot.Change
@@ -37,8 +37,8 @@ func newOverwriting(t *testing.T) overwriting {
 func (o overwriting) endsWithTheSecond(t *testing.T) {
 	t.Helper()
 	o.drop = nil
+	o.insist(o.second)
 	o.awaitPublished(o.second, 30*time.Second)
-	o.acked = append(o.acked, o.second)
 	o.insist(o.change("last"))
 	if o.Run(5 * time.Second); o.numberOf(o.first) != 0 {
 		t.Errorf("the second change is in statement %d, and the first in %d", o.numberOf(o.second), o.numberOf(o.first))
@@ -61,7 +61,7 @@ func TestADroppedChangeDoesNotComeBackFromAShorterBacklog(t *testing.T) {
 	}
 }
 
-// The leader that has dropped the first and taken the second dies too, while a third change keeps it from settling.
+// The leader that has dropped the first and taken the second dies too.
 func TestADroppedChangeDoesNotComeBackUnderALaterLeader(t *testing.T) {
 	for name, published := range map[string]bool{"the second waits": false, "the second is published": true} {
 		t.Run(name, func(t *testing.T) {
@@ -78,12 +78,11 @@ func TestADroppedChangeDoesNotComeBackUnderALaterLeader(t *testing.T) {
 			}
 			o.start(o.replicas...)
 			if o.publishes(3, 20*time.Second); published {
+				o.insist(o.second)
 				o.awaitPublished(o.second, 20*time.Second)
 			}
 			o.kill(o.leader())
-			if o.endsWithTheSecond(t); o.numberOf(putBack) != 0 {
-				o.acked = append(o.acked, putBack)
-			}
+			o.endsWithTheSecond(t)
 		})
 	}
 }

@@ -1,16 +1,19 @@
 package authority_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
 )
 
-// F1500: one standby lacks the waiting changes, and leaders are deposed before they have gathered them.
-func TestWaitingChangesOutlastManyHandDownsInARow(t *testing.T) {
+// F1500: one standby lacks the waiting changes, and leaders are deposed one after another.
+func TestRepeatedChangesArePublishedOnceThroughManyHandDowns(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n := newSeeded(t, seed, 3)
@@ -46,20 +49,49 @@ func TestWaitingChangesOutlastManyHandDownsInARow(t *testing.T) {
 	}
 }
 
-// The others could go on without such a change, though no disk is lost.
-func TestTheLastReplicaSaysOfNoChangeThatItIsWaiting(t *testing.T) {
-	n := newNetwork(t, 3)
-	last := n.leader()
-	n.kill(n.followers()...)
-	n.publishes(4, 10*time.Second)
-	n.commit(last, n.change("published"))
-	n.silenceWitnesses()
-	c := n.change("waiting")
-	if n.submit(last, c) == nil {
-		t.Error("it is acknowledged")
+// Its sender may have sent a later change to the same names since.
+func TestAQueueEndsWithItsLeader(t *testing.T) {
+	t.Parallel()
+	for name, all := range map[string]bool{"the leader dies": false, "all restart": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			n.holdBatch()
+			old, c := n.leader(), n.change("a7")
+			n.must(n.offerWith(old, nil, c))
+			n.Run(time.Second)
+			n.kill(old)
+			if all {
+				n.kill(n.running()...)
+				n.start(n.replicas...)
+			}
+			n.drop = nil
+			n.publishes(5, 10*time.Second)
+			for _, r := range n.running() {
+				n.must(n.call(r, r.CatchUp))
+				if err := r.Lacks(c.ID); err != nil {
+					t.Errorf("%s does not say that the change is gone: %v", r.peer, err)
+				}
+			}
+		})
 	}
-	n.drop = nil
-	n.insist(c)
+}
+
+// No leader takes it meanwhile, and then its sender hangs up.
+func TestARequestEndsWithItsSender(t *testing.T) {
+	n := newNetwork(t, 3)
+	r, c := n.followers()[0], n.change("a")
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Forward); return is }
+	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
+	err := n.call(r, func(done func(error)) {
+		r.Take(s, done)
+		n.Run(time.Second)
+		r.Abandon(s)
+		r.Abandon(s)
+		n.drop = nil
+	})
+	if n.publishes(5, 10*time.Second); !errors.Is(err, authority.ErrUnavailable) || n.numberOf(c) != 0 {
+		t.Errorf("it has ended with %v, and is in statement %d", err, n.numberOf(c))
+	}
 }
 
 // No statement is made, so the leader has no reason of its own for a new plan.
@@ -74,8 +106,8 @@ func TestAReplicaThatRestartsWithTheLastPlanServesInAnOutage(t *testing.T) {
 	n.drop = nil
 }
 
-// F1788: a standby misses the first piece of what a new leader has inherited, and then succeeds that leader.
-func TestWaitingChangesKeepTheirOrderThoughAPieceOfTheFeedIsLost(t *testing.T) {
+// F1788: a standby misses the first piece of a new leader's feed, and then succeeds that leader.
+func TestRepeatedChangesKeepTheirOrderThoughAPieceOfTheFeedIsLost(t *testing.T) {
 	n := newNetwork(t, 3)
 	first := n.leader()
 	n.silenceWitnesses()

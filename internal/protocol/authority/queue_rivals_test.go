@@ -1,11 +1,9 @@
 package authority_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
@@ -28,7 +26,7 @@ func (n *network) offerWith(r *replica, token *orders.Token, c snapshot.Change) 
 
 // F2007: two replicas are cut off with a change. The third confirms a later one, at a number that the two have drafted too.
 // Then the two reach the witnesses again, but not the third.
-func TestAnInheritedChangeUndoesNoneThatARivalHasPublished(t *testing.T) {
+func TestAQueuedChangeUndoesNoneThatARivalHasPublished(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
 	old, second, far := n.leader(), n.followers()[0], n.followers()[1]
 	inPair := func(p core.Peer) bool { return p == old.peer || p == second.peer }
@@ -46,7 +44,7 @@ func TestAnInheritedChangeUndoesNoneThatARivalHasPublished(t *testing.T) {
 }
 
 // Here the third dies when the witnesses keep its draft, which the two then adopt.
-func TestAnInheritedChangeUndoesNoneThatARivalHasDrafted(t *testing.T) {
+func TestAQueuedChangeUndoesNoneThatARivalHasDrafted(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
 	old, second, far := n.leader(), n.followers()[0], n.followers()[1]
 	inPair := func(p core.Peer) bool { return p == old.peer || p == second.peer }
@@ -82,7 +80,7 @@ func (n *network) holdBatch() snapshot.Change {
 }
 
 // F2076: the token of a waiting change is revoked, and added again with the same secret and fewer names. Then the leader dies.
-func TestAnInheritedChangeOfANarrowedTokenHoldsUpNoOther(t *testing.T) {
+func TestAQueuedChangeOfANarrowedTokenHoldsUpNoOther(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, wide := n.leader(), tokenOf("registrar")
 	wide.Scope = nil
@@ -100,53 +98,4 @@ func TestAnInheritedChangeOfANarrowedTokenHoldsUpNoOther(t *testing.T) {
 	if n.insist(n.change("c")); n.numberOf(waiting) != 0 {
 		t.Error("the token's change is published")
 	}
-}
-
-// F2077: a change that puts the serial back waits, and the next leader gets no orders into escrow.
-func TestAnInheritedChangeThatMustWaitHoldsUpOthersOnlyForAWhile(t *testing.T) {
-	n := newNetwork(t, 3, mayPutBack)
-	n.must(n.confirm(n.leader(), writesSerial(900)))
-	n.holdBatch()
-	putBack := writesSerial(700)
-	putBack.Edits = append(putBack.Edits, n.change("a7").Edits...)
-	n.must(n.offerWith(n.leader(), nil, putBack))
-	n.kill(n.replicas...)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
-	n.start(n.replicas...)
-	n.await(20*time.Second, "the status to say why changes wait", func() bool { return strings.Contains(n.leader().Status().Problem, "put back") })
-	n.insist(n.change("takedown"))
-}
-
-// F2020: an add has got its TTL from a change before it, which the next leader drops since its token is revoked.
-func TestAnInheritedAddWithoutATTLTakesThePresentOne(t *testing.T) {
-	n := newNetwork(t, 3)
-	leader, token := n.leader(), tokenOf("a7")
-	n.must(n.addToken("a7"))
-	n.must(n.confirm(leader, parseChange("first", "add a7.test. 86400 NS a.example.")))
-	n.holdBatch()
-	n.must(n.offerWith(leader, &token, parseChange("ttl", "replace a7.test. 300 NS a.example.")))
-	add := snapshot.Change{ID: snapshot.ChangeID("add"), Edits: testnet.Must(zone.ParseOpenEdits(strings.NewReader("add a7.test. NS b.example.")))}
-	leader.Submit(add, func(error) {})
-	n.must(n.revoke("a7"))
-	n.kill(leader)
-	n.drop = nil
-	n.awaitPublished(add, 20*time.Second)
-	n.acked = append(n.acked, parseChange("add", "add a7.test. 86400 NS b.example."))
-	n.must(n.confirm(n.leader(), add))
-}
-
-// F2344: statements can come in a burst, so a few of them are not yet a long wait.
-func TestAnInheritedChangeIsNotDroppedAfterAFewSeconds(t *testing.T) {
-	n := newNetwork(t, 3, mayPutBack)
-	n.must(n.confirm(n.leader(), writesSerial(900)))
-	batch, putBack := n.holdBatch(), writesSerial(700)
-	putBack.Edits = append(putBack.Edits, n.change("a7").Edits...)
-	n.must(n.submit(n.leader(), putBack))
-	n.kill(n.replicas...)
-	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
-	n.start(n.replicas...)
-	n.awaitPublished(batch, 20*time.Second)
-	n.publishes(7, 8*time.Second)
-	n.drop = nil
-	n.awaitPublished(putBack, 20*time.Second)
 }

@@ -69,7 +69,7 @@ func TestAChangeOfAHandDownUndoesNoneThatTheOldLeaderHasTakenSince(t *testing.T)
 	n.drop, n.unaudited = nil, true
 	n.start(n.replicas...)
 	n.awaitPublished(second, 20*time.Second)
-	if n.awaitPublished(apart, 20*time.Second); n.numberOf(first) != 0 {
+	if n.publishes(8, 20*time.Second); n.numberOf(first) != 0 {
 		t.Errorf("the second change is in statement %d, and the first in %d", n.numberOf(second), n.numberOf(first))
 	}
 }

@@ -1,0 +1,157 @@
+package authority
+
+import (
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// Earlier releases acknowledged a change before it was published, and kept such changes in the replicas' folders. This file is
+// their migration: the leader that directly follows such a release submits the leftovers once, in order, before it takes any other change.
+// If the log has gone on without them, they are dropped, since one might undo a later change.
+const (
+	// leftoverPatience is how long the gate may put off one leftover.
+	leftoverPatience = 12 * time.Second
+	// leftoverBatchWait is how long a leader looks for the bytes of a large one, before it believes that no replica has them.
+	leftoverBatchWait = 3 * time.Second
+)
+
+// A replay is a leader's progress with the leftovers. The zero value has none.
+type replay struct {
+	feed     wire.Ballot  // in which they were taken
+	open     bool         // none has been dropped, so a successor may replay the same feed
+	promised bool         // they are of version 5, whose acknowledgement was final
+	changes  wire.Changes // those still to be submitted
+	offerAt  time.Time    // when the first is next offered to the gate; zero until it has been offered
+	giveUpAt time.Time    // when the first is dropped; zero until the gate has put it off
+}
+
+// leftoverFeed returns the only feed that a successor of the plan's leader may replay.
+func leftoverFeed(p *wire.Plan) wire.Ballot {
+	if p.Settled == 0 {
+		return p.Since
+	}
+	return p.Feed
+}
+
+// forgetLeftovers drops the replica's own once no leader will ask for them.
+func (r *Replica) forgetLeftovers() {
+	own, plan := r.standby.leftovers, r.standby.plan
+	if own != nil && (own.Feed != leftoverFeed(plan) || own.Feed == plan.Feed && own.Last < plan.Oldest) {
+		r.standby.leftovers = nil
+	}
+}
+
+// fetchLeftovers returns the longest copy that a claim has found, or nil if there is none. The claim must wait until it is ready.
+func (r *Replica) fetchLeftovers(f *paxos.Findings) (leftovers *wire.Taken, ready bool) {
+	plan := &f.Newest.Plan
+	holders := slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
+		isStaleFolder := plan.Ballot.IsOld() && s.Plan.Rank != plan.Rank
+		return s.Backlog.Size == 0 || s.Feed.Ballot != leftoverFeed(plan) || isStaleFolder
+	})
+	if len(holders) == 0 || r.leading != nil {
+		return nil, true
+	}
+	best := slices.MaxFunc(holders, func(a, b paxos.Standing) int { return a.Feed.Compare(b.Feed) })
+	data := r.fetcher.Get(best.Backlog)
+	if data == nil {
+		r.fetcher.Fetch(best.Backlog, 0, []core.Peer{best.Peer})
+		r.fetcher.Retry(best.Backlog, refetchAfter)
+		return nil, false
+	}
+	leftovers = new(wire.Taken)
+	if wire.Unmarshal(data, leftovers) != nil {
+		return nil, true
+	}
+	return leftovers, true
+}
+
+// newReplay takes those of the leftovers that nothing in the new leader's chain can have overtaken.
+func (r *Replica) newReplay(leftovers *wire.Taken, f *paxos.Findings) replay {
+	if leftovers == nil {
+		return replay{}
+	}
+	plan, top := &f.Newest.Plan, r.top()
+	isConverted := plan.Ballot.IsOld() && f.Edition.Ballot.IsOld()
+	isPlanned := top.Number <= plan.Head || top.Number <= plan.Top() && slices.Equal(top.Bytes, plan.Pending[top.Number-plan.Head-1].Bytes)
+	changes := slices.DeleteFunc(leftovers.Changes, func(c wire.Change) bool {
+		hasPlace := c.Seq != 0 && c.Seq <= leftovers.Last
+		return !hasPlace || !isPlanned && !(isConverted && c.AsOf >= f.Lodged)
+	})
+	return replay{feed: leftovers.Feed, open: len(changes) > 0, promised: plan.Unranked, changes: changes}
+}
+
+// replayLeftovers offers the gate one at a time, so that none overtakes another. It reports whether it is done.
+func (r *Replica) replayLeftovers() bool {
+	d := &r.leading.desk
+	for range 256 { // about 10 ms
+		if len(d.replay.changes) == 0 {
+			return !d.replay.promised || r.backlog.Oldest() > r.backlog.Fed
+		}
+		c := &intake.Change{Change: d.replay.changes[0]}
+		switch {
+		case d.gate.Has(c.ID):
+			return false
+		case r.hasTaken(c.ID):
+			d.replay.next()
+		case r.obstacleTo(c) != nil || d.binding(c) != nil:
+			r.dropLeftover("it is refused, too old, or of a revoked token")
+		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
+			if !r.isLost(c.Stored, leftoverBatchWait) {
+				return false
+			}
+			r.dropLeftover("no replica in touch has all of it")
+		case c.Promised && d.replay.open: // once one is dropped, the rest may be wrong without it
+			r.backlog.Take(c)
+			r.noteTaken(c)
+		case r.now.Before(d.replay.offerAt):
+			return false
+		case !d.replay.giveUpAt.IsZero() && r.now.After(d.replay.giveUpAt):
+			r.dropLeftover("the gate keeps putting it off")
+		default:
+			r.offerLeftover(c)
+		}
+	}
+	r.again()
+	return false
+}
+
+func (r *Replica) offerLeftover(c *intake.Change) {
+	d := &r.leading.desk
+	if !d.replay.offerAt.IsZero() && d.replay.giveUpAt.IsZero() {
+		d.replay.giveUpAt = r.now.Add(leftoverPatience)
+	}
+	d.replay.offerAt = r.now.Add(choresEvery)
+	d.gate.Offer(&intake.Change{Change: intake.AsSent(c.Change), Tell: func(error) {}})
+	r.wakeGate()
+}
+
+func (r *Replica) dropLeftover(because string) {
+	p := &r.leading.desk.replay
+	r.env.Log.Error("a change that waited at the upgrade is dropped, because "+because+": submit it again", "id", hex.EncodeToString(p.changes[0].ID[:]))
+	p.open = false
+	p.next()
+	r.leading.dirty = true
+}
+
+func (p *replay) next() {
+	p.changes = p.changes[1:]
+	p.offerAt = time.Time{}
+	p.giveUpAt = time.Time{}
+}
+
+// describeQueue fills in what a plan says of the leader's queue.
+func (d *desk) describeQueue(p *wire.Plan) {
+	p.Since = p.Feed
+	if d.takesNew {
+		p.Settled = 1
+	} else if d.replay.open {
+		p.Since = d.replay.feed
+		p.Unranked = d.replay.promised
+	}
+}
