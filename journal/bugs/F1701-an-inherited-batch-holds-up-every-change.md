@@ -17,4 +17,4 @@ Played once at 3fd3face, with seven witnesses on four cores, it published all fo
 
 **Tests.** `TestBugASmallChangePassesAnInheritedBatch` is expected to fail. It passes if the examination takes no time.
 
-**Still open.** All of it.
+**Ended.** Nothing is acknowledged before its receipt, and no leader inherits a queue. See [the entry](../a-queue-ends-with-its-leader.md). The paragraphs above describe the code and the tests before that.

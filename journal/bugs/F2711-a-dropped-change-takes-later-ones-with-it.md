@@ -14,5 +14,4 @@ Its successor may never meet the dropped change, since a replica forgets that on
 **Tests.** `TestALeaderThatDropsAChangeAndDiesLeavesTheLaterOnes`, `TestALeaderThatDropsAChangeAndDiesLeavesThoseThatItHasNotJudged` and `TestADroppedChangeDoesNotComeBackAfterALeaderThatNeverHadIt`.
 `TestBugALeaderThatDropsAChangeAndPutsOffAnotherTakesThatWithIt` is expected to fail.
 
-**Still open.** A leader still disowns the older feeds before it has judged them in two cases. The gate lets an inherited change wait, perhaps for one that is held back. Or the leader cannot rule out a rival's changes, as when a replica was away at the last renewal ([F2710](F2710-a-hand-down-outranked-a-renewed-leader.md), [F2800](F2800-a-leader-in-between-hid-a-rivals-draft.md), [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md)).
-If that leader fails too, what it had not judged is dropped, though it had a 202. Send it again. A cure would have the leader feed the standbys what it has yet to judge, which takes a new message. That was not built.
+**Ended.** Nothing is acknowledged before its receipt, and no leader inherits a queue. See [the entry](../a-queue-ends-with-its-leader.md). The paragraphs above describe the code and the tests before that.

@@ -15,6 +15,4 @@ A rival that has published, but got its orders to no witness, passes for the sam
 **Tests.** `TestFullDisksAndARestartDropNoChangeThatAllHave`, and `TestAChangeThatTheLogHasOutrunUndoesNoOther`, which fails without either guard.
 `TestBugFullDisksANewLeaderAndARestartDropAChangeThatAllHave` is expected to fail.
 
-**Still open.** If the lead changes while the disks are full, the changes are still dropped, and their senders must send them again after the 404. A full disk can itself bring that about, since the leader resigns to a replica that has not yet found its own to be full.
-So the storm that first showed the bug still does, as a model judging the fix found by taking out the storms' excuse for full disks: 2 of 150 parted storms then fail. The excuse stays.
-No disk shows whether that new leader had inherited the changes or was a rival that went on without them. Its orders could say so, which takes a change of their format. That was not built.
+**Ended.** Nothing is acknowledged before its receipt, and no leader inherits a queue. See [the entry](../a-queue-ends-with-its-leader.md). The paragraphs above describe the code and the tests before that.

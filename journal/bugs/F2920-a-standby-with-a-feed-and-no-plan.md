@@ -12,5 +12,4 @@ It cannot tell the feed from one that a rival has gone on without, so it inherit
 
 **Cost.** Nothing was changed.
 
-**Still open.** If a leader fails just after a standby has joined it, and no other replica has its plan, changes that had a 202 can be dropped. Send them again after the 404.
-No fix was tried. A standby could count for a 202 only once it has saved a plan of that feed, which would delay the first 202 after a join.
+**Ended.** Nothing is acknowledged before its receipt, and no leader inherits a queue. See [the entry](../a-queue-ends-with-its-leader.md). The paragraphs above describe the code and the tests before that.

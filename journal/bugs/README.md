@@ -123,7 +123,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1661](F1661-a-new-witness-held-the-first-zone-in-memory.md) | a new witness held the first zone in memory, twice | fixed |
 | [F16](F16-one-failed-read-gives-up-history.md) | one failed read at the start made a node give up its history | fixed |
 | [F1700](F1700-a-stale-batch-deposes-every-leader.md) | a batch that had waited deposed every leader | fixed |
-| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited holds up every change | **open** |
+| [F1701](F1701-an-inherited-batch-holds-up-every-change.md) | a batch that a new leader inherited holds up every change | fixed |
 | [F171](F171-a-leader-that-loses-what-comes-in.md) | a leader that loses only incoming packets keeps the lead | fixed |
 | [F172](F172-a-server-that-trickles-a-batch.md) | a server that trickles a batch holds a follower up | fixed |
 | [F173](F173-changes-wait-too-long-at-the-edge.md) | on the worst paths, changes that were taken can wait for over 16 statements | **open** |
@@ -495,8 +495,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
 | [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
-| [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | **open** |
-| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | **open** |
+| [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | fixed |
+| [F2712](F2712-full-disks-and-a-restart-drop-waiting-changes.md) | full disks and a restart drop the changes that wait | fixed |
 | [F271](F271-two-lost-disks-wait-for-an-operator.md) | when two replicas of three have lost their disks, the log waits for an operator | fixed |
 | [F272](F272-changes-wait-after-a-rebuild.md) | after a rebuild from a survivor, all changes can wait 30 s for one that nobody has | fixed |
 | [F273](F273-a-certificate-that-only-its-holders-serve.md) | replicas denied a statement that only its holders served, if those went unheard or the leader had died | fixed |
@@ -541,7 +541,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | **open** |
 | [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | fixed |
 | [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
-| [F2920](F2920-a-standby-with-a-feed-and-no-plan.md) | a standby that has a change and no plan drops it | **open** |
+| [F2920](F2920-a-standby-with-a-feed-and-no-plan.md) | a standby that has a change and no plan drops it | fixed |
 | [F2921](F2921-old-disks-hand-down-an-outbid-ballot.md) | replicas with old disks hand down a ballot that is outbid | **open** |
 | [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | fixed |
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
