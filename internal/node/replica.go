@@ -12,6 +12,7 @@ import (
 
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/net/writeapi"
@@ -101,6 +102,9 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	}
 	var noZone error
 	machine.NoZone = func(err error) { noZone = err }
+	if err := migrate.Replica(n.folder, n.env.Clock.Wall(), c.Interval, n.env.Rand.Uint64); err != nil {
+		return err
+	}
 	r, err := authority.New(n.env, machine)
 	if err != nil {
 		return err
@@ -159,7 +163,9 @@ const keysLast = 10 * time.Minute
 func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	m.Interval, m.Rebuild, m.Policy = c.Interval, c.Rebuild, c.Policy.Replaying(c.Replay)
 	m.Limit, m.Ledger.LeastAge = c.Limit(), keysLast
-	m.Orders = authority.OrderSource(c.Orders)
+	if m.Converter, err = migrate.ParseOldOrders(c.Orders); err != nil {
+		return m, err
+	}
 	keys, err := config.ReadKeys(&c.Node, config.ReadAuthoritySigner)
 	if err != nil {
 		return m, err

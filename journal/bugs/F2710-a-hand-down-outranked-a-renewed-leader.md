@@ -6,7 +6,7 @@
 
 **Cause.** A new leader inherits the feed that the newest plan names, and any with a higher ballot. But a renewal keeps its feed, so the hand-down's had the higher ballot, though the log had gone on without it.
 
-**Fix.** [`strays.go`](../../internal/protocol/authority/strays.go). A feed whose ballot lies between the plan's feed and the plan's own ballot is stray. A change of it is dropped if it edits a name that the log has edited since the cut.
+**Fix.** `strays.go`. A feed whose ballot lies between the plan's feed and the plan's own ballot is stray. A change of it is dropped if it edits a name that the log has edited since the cut.
 A first try dropped the whole feed, which `TestWaitingChangesAreJudgedAgainAfterADraftOfAnotherLeader` forbids. The next leader's plans no longer show that gap, so if the renewal did not hear every replica, they name only that leader's own feed.
 
 **Cost.** After over 600 statements or 16 MiB, the whole stray feed is dropped. While a replica is away, waiting changes are dropped if two leaders fail in a row, the second before it has judged them.

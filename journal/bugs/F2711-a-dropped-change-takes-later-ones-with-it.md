@@ -6,7 +6,7 @@
 
 **Cause.** Since [F2550](F2550-a-dropped-change-comes-back.md), a leader that dropped a change said at once that only its own feed counts. That feed might be on no other disk yet, or lack what the leader had yet to judge.
 
-**Fix.** [`legacy.go`](../../internal/protocol/authority/legacy.go). A leader that drops a change drafts no later one until it has judged the rest, and most of its set have stored them. Only then does it disown the older feeds.
+**Fix.** `legacy.go`. A leader that drops a change drafts no later one until it has judged the rest, and most of its set have stored them. Only then does it disown the older feeds.
 Its successor may never meet the dropped change, since a replica forgets that once it is fed the next. So the successor of a leader that had not finished holds back all changes in the same way. Without that rule the dropped change came back, and undid a published one.
 
 **Cost.** After a drop, or two fail-overs in a row, inherited changes wait for one sync at the standbys, and for the examination of any inherited batch ([F1701](F1701-an-inherited-batch-holds-up-every-change.md)). If most disks refuse writes, they wait 3 s more. No format changes.

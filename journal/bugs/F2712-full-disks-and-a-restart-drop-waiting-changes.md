@@ -6,7 +6,7 @@
 
 **Cause.** No disk had a plan with that draft. A new leader took a statement that no plan knows for a rival's, which may have overtaken what waits, and so inherited nothing.
 
-**Fix, in part.** [`strays.go`](../../internal/protocol/authority/strays.go). If nothing shows another leader since the newest plan, its feed counts as [stray](F2710-a-hand-down-outranked-a-renewed-leader.md): a change is inherited unless it edits a name that the log has edited since.
+**Fix, in part.** `strays.go`. If nothing shows another leader since the newest plan, its feed counts as [stray](F2710-a-hand-down-outranked-a-renewed-leader.md): a change is inherited unless it edits a name that the log has edited since.
 To inherit by names alone was not enough. A rival may have told a sender that its change is gone, or have confirmed a whole zone whose difference lacks that name.
 
 **Cost.** A new leader reads up to 600 statements or 16 MiB. As [the manual](../../docs/zones.md#changes) says, changes are still dropped if the log goes on without their disks: for longer than that, or with a change to their names.

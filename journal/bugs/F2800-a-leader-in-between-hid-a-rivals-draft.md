@@ -6,7 +6,7 @@
 
 **Cause.** Since [F2007](F2007-an-inherited-change-undoes-a-later-one.md), an inherited change is held against the adopted drafts that the newest plan lacks. But the adopter's own plans have those drafts, and still named the older feeds.
 
-**Fix.** `bequeath` in [`legacy.go`](../../internal/protocol/authority/legacy.go). A leader that adopts such a draft with changes names only its own feed, from its first plan on. A draft of the plan's own leader is exempt, if that had judged all that it inherited.
+**Fix.** `bequeath` in `legacy.go`. A leader that adopts such a draft with changes names only its own feed, from its first plan on. A draft of the plan's own leader is exempt, if that had judged all that it inherited.
 
 **Cost.** If that leader fails before it has judged the waiting changes, they are dropped. That is part of F2711.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Since [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md), a stray change is held against the log and the adopted drafts. It was not held against the other side's waiting changes, which are judged first.
 
-**Fix.** `findRivals` in [`strays.go`](../../internal/protocol/authority/strays.go). It is held against those too, unless the stray feed has them ahead of all its own.
+**Fix.** `findRivals` in `strays.go`. It is held against those too, unless the stray feed has them ahead of all its own.
 
 **Cost.** The stray change is dropped also if it was in truth the later one. Nothing shows which it was.
 

@@ -243,8 +243,8 @@ func (c *change) submission() (*authority.Submission, error) {
 			s.Or(snapshot.Change{ID: c.id, Edits: edits})
 		}
 	}
-	if c.otherwise != nil && c.encoded == nil && (c.force || !c.advanced) {
-		s.RefusedWith(snapshot.Change{ID: c.id, Edits: c.otherwise}, !c.advanced)
+	if c.otherwise != nil && c.encoded == nil && !c.advanced {
+		s.RefusedAs(snapshot.Change{ID: c.id, Edits: c.otherwise})
 	}
 	c.otherwise = nil
 	return s, nil

@@ -11,7 +11,7 @@
 // A change waits in an open request, in the present leader's queue, or in a draft. The queue ends with its leader, and the only yes is a receipt:
 //
 //	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
-//	desk.go       the leader's gate takes it, or refusals.go remembers why not, with standin.go; turn.go gets a whole zone in
+//	desk.go       the leader's gate takes it, or refusals.go remembers why not; turn.go gets a whole zone in
 //	date.go       the gate waits while the date is in doubt
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
@@ -92,8 +92,8 @@ type Config struct {
 	//
 	// When to turn it on, and its journal entries, are at Replica.Rebuild in package config.
 	Rebuild bool
-	// Orders is the operator's answer if an imported folder and the escrow are at odds.
-	Orders OrderSource
+	// Converter is needed only if witnesses may hold orders from before the log's first ballot.
+	Converter Converter
 
 	// LogSize is the bytes of the journal between compactions; 0 means 4 MiB.
 	LogSize int
@@ -184,7 +184,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 		return nil, err
 	}
 	if c.LogSize == 0 {
-		c.LogSize = 4 << 20
+		c.LogSize = usualLogSize
 	}
 	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work, c.Ledger.Trail = env.Rand, env.Log, env.Work, true
 	c.Ledger.Recall = recall(c.Interval, c.Ledger.Limits)
@@ -248,8 +248,6 @@ func (c *Config) check(self core.Peer) error {
 		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
 	case len(distinct) != len(c.Replicas) || len(distinct) > wire.MaxReplicas:
 		return fmt.Errorf("list each replica once, and at most %d", wire.MaxReplicas)
-	case !slices.Contains([]OrderSource{Undecided, FromFolder, FromWitnesses}, c.Orders):
-		return fmt.Errorf("--orders is %s or %s, not %q", FromFolder, FromWitnesses, c.Orders)
 	}
 	return nil
 }

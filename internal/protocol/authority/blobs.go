@@ -112,7 +112,9 @@ func (s *blobStore) prepared(d cosign.Digest) (ledger.Batch, bool) {
 // tried reports whether a write of the blob has ended. A replica whose disk refuses it still has it in memory.
 func (it *blob) tried() bool { return it.durable || it.failure != nil }
 
-func (it *blob) file() string { return blobPrefix + hex.EncodeToString(it.digest.Root[:]) }
+func (it *blob) file() string { return storedName(it.digest) }
+
+func storedName(d cosign.Digest) string { return blobPrefix + hex.EncodeToString(d.Root[:]) }
 
 func openBlobs(env core.Env, fs disk.FS, s *fetch.Fetcher) (*blobStore, error) {
 	names, err := fs.List()
@@ -128,7 +130,7 @@ func openBlobs(env core.Env, fs disk.FS, s *fetch.Fetcher) (*blobStore, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reading a stored change: %w", err)
 		}
-		if d := cosign.DigestOf(data); (&blob{digest: d}).file() == name {
+		if d := cosign.DigestOf(data); storedName(d) == name {
 			store.put(d, data).durable = true
 		} else if err := fs.Remove(name); err != nil { // if it is needed, it is fetched again
 			env.Log.Warn("cannot remove a damaged file", "error", err)

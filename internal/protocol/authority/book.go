@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -195,7 +196,7 @@ func (r *Replica) tendBook() {
 		r.due(b.tendAt)
 	}
 	if b.current.HasTooManyNames() {
-		r.complain(tooManyNames)
+		r.complain(fmt.Sprintf("the tokens have over %d MiB of names, which the witnesses need not keep: revoke some", orders.MaxTokenBytes>>20))
 	}
 }
 

@@ -1,9 +1,7 @@
 package authority
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -167,27 +165,19 @@ func (r *Replica) hasMajority() bool {
 	return paxos.IsMost(count, len(r.replicas()))
 }
 
-// mayBegin reports whether the log is known to have had a ballot, or else every replica and enough witnesses run this release.
-// The first claim turns the witnesses away from leaders of version 6 for good, and the first orders must be chosen from all the folders.
+// mayBegin reports whether the log is known to have had a ballot, or else every replica is in touch. The first orders must be chosen from all their folders.
 func (r *Replica) mayBegin() bool {
-	if !r.candidacy.highest.IsOld() {
+	if !r.candidacy.highest.IsOld() || r.config.Rebuild {
 		return true
 	}
 	missing := slices.DeleteFunc(slices.Clone(r.config.Replicas), func(p core.Peer) bool {
 		_, inTouch := r.peers.Last(p)
-		return inTouch || p == r.env.Self || r.config.Rebuild
+		return inTouch || p == r.env.Self
 	})
-	var waitsFor []string
-	if short := r.directory.ShortOf(wire.FirstBallots); short > 0 {
-		waitsFor = append(waitsFor, fmt.Sprintf(`%d more witnesses that speak version %d: start or upgrade those that "halden status --releases" names`, short, wire.FirstBallots))
+	if len(missing) > 0 && r.now.Sub(r.standby.ledUntil) > 3*time.Second {
+		r.complain("before any replica can lead, the log waits for every replica in authorities: start or upgrade " + addresses(missing) + ", or take any that is gone for good off that list")
 	}
-	if len(missing) > 0 {
-		waitsFor = append(waitsFor, "every replica in authorities: start or upgrade "+addresses(missing)+", or take any that is gone for good off that list")
-	}
-	if len(waitsFor) > 0 && r.now.Sub(r.standby.ledUntil) > 3*time.Second {
-		r.complain("before any replica can lead, the log waits for " + strings.Join(waitsFor, "; and for "))
-	}
-	return len(waitsFor) == 0
+	return len(missing) == 0
 }
 
 // mayHandDown reports whether this process is of the last leader's set, most of which may still run.

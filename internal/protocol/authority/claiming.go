@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority/oldfolder"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
@@ -333,8 +332,8 @@ func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {
 	entries, whole, err := w.reader.Read(r.env, r.fetcher, holders)
 	switch {
 	case !whole || err != nil:
-	case l.Ballot.IsOld():
-		w.orders, err = oldfolder.Escrowed(entries, r.env.Clock.Wall(), max(r.head.Number, r.known)+r.statementsIn(bindsFor))
+	case l.Ballot.IsOld() && r.config.Converter != nil:
+		w.orders, err = r.config.Converter.Read(entries, r.env.Clock.Wall(), max(r.head.Number, r.known)+r.statementsIn(bindsFor))
 	default:
 		w.orders, err = orders.FromEntries(entries)
 	}

@@ -143,11 +143,6 @@ func (r gated) Average() wire.Average { return r.leading.desk.average }
 
 func (r gated) Watch() *gate.Watch { return &r.dnssec.watch }
 
-// emptyRecordsVersion is the first version of the protocol whose witnesses sign a record without data.
-const emptyRecordsVersion = 7
-
-func (r gated) SignsEmptyRecords() bool { return r.version.InUse() >= emptyRecordsVersion }
-
 func (r gated) Decided(c *intake.Change) bool {
 	e := r.leading.desk.binding(c)
 	return r.hasTaken(c.ID) || e != nil && e.isFresh(r.head.Number)

@@ -3,14 +3,11 @@ package authority_test
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/protocol/authority/intake"
-	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
@@ -60,37 +57,8 @@ func TestOnlyTheNewestFoldersWaitingChangesAreImported(t *testing.T) {
 	}
 }
 
-// The witnesses of version 6 answer no claim. Any other that did would no longer serve the old release.
-func TestTheFirstClaimWaitsForWitnessesThatCanAnswerIt(t *testing.T) {
-	newNetwork(t, 3, func(n *network) {
-		old, claims := 3, 0
-		n.drop = func(from, _ core.Peer, m wire.Message) bool {
-			if hello, ok := m.(*wire.Hello); ok {
-				i, _ := n.keys.Roster.Index(string(from))
-				if hello.Release.Version = wire.Version; i < old {
-					hello.Release.Version = 6
-				}
-			}
-			if _, ok := m.(*wire.Claim); ok {
-				claims++
-			}
-			return false
-		}
-		n.meddle = func() {
-			n.Run(time.Minute)
-			for _, r := range n.replicas {
-				if problem := r.Status().Problem; claims > 0 || !strings.Contains(problem, "waits for 1 more witnesses that speak version 7") {
-					t.Fatalf("after %d claims, the problem is %q", claims, problem)
-				}
-			}
-			old = 2
-			n.await(time.Minute, "a claim", func() bool { return claims > 0 })
-		}
-	})
-}
-
 func TestOnlyAnImportedFolderCanOverruleTheEscrow(t *testing.T) {
-	n := newNetwork(t, 3, func(n *network) { n.config.Orders = authority.FromFolder })
+	n := newNetwork(t, 3, func(n *network) { n.config.Converter = migrate.FromFolder })
 	n.must(n.addToken("alice"))
 	old := n.backUpAll()
 	n.must(n.revoke("alice"))

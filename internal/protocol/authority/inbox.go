@@ -88,8 +88,6 @@ type request struct {
 	forms        []intake.Print // see [Submission]
 	raisesSerial bool           // likewise
 	conflicts    bool           // see [wire.Forward]
-	unbound      wire.Attempt   // of another form, which a refusal must bind too before it is told; or zero
-	refusal      error          // the one that waits for that, or nil
 
 	deadline time.Time     // when an outcome that is not final becomes the answer
 	sendAt   time.Time     // when it is next sent
@@ -274,8 +272,8 @@ func (r *Replica) forward(changes []*request) {
 			m, size = &wire.Forward{Sent: m.Sent}, 0
 		}
 		m.RaisesSerial, m.Conflicts = q.raisesSerial, q.conflicts
-		sent := r.toForward(q)
-		m.Changes, size = append(m.Changes, sent), size+intake.WireSize(&sent)
+		m.Changes = append(m.Changes, q.change)
+		size += intake.WireSize(&q.change)
 	}
 	if len(m.Changes) > 0 {
 		r.sendToLeader(m)
@@ -330,4 +328,12 @@ func (r *Replica) onVerdict(m *wire.Verdict) {
 		q.verdict = m
 		r.again()
 	}
+}
+
+func (r *Replica) onRefusal(q *request, err error) {
+	if q.conflicts && r.receipts.has(q.change.ID) {
+		err = errKeyUsed
+	}
+	r.counters.Refused++
+	r.end(q, err)
 }

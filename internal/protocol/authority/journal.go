@@ -8,7 +8,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/intake"
-	"halden.example/halden/internal/protocol/authority/oldfolder"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -16,6 +15,7 @@ import (
 
 const (
 	journalName, journalFormat = "journal", "halden-journal/v1"
+	usualLogSize               = 4 << 20 // see [Config.LogSize]
 	// repairEvery is how often a journal that the disk has refused is written anew.
 	repairEvery = 500 * time.Millisecond
 )
@@ -72,6 +72,8 @@ func openJournal(fs disk.FS, size int) (*journal, [][]byte, error) {
 
 func record(kind byte, data []byte) []byte { return append([]byte{kind}, data...) }
 
+func journalHeader() []byte { return record(headerRecord, disk.Seal(journalFormat, nil)) }
+
 // append queues records, which end with the plan of that rank.
 func (j *journal) append(at wire.Rank, records ...[]byte) {
 	if j.next == nil {
@@ -82,8 +84,7 @@ func (j *journal) append(at wire.Rank, records ...[]byte) {
 
 // rewrite queues records in place of all others.
 func (j *journal) rewrite(at wire.Rank, records [][]byte) {
-	header := record(headerRecord, disk.Seal(journalFormat, nil))
-	j.next, j.full = &write{records: append([][]byte{header}, records...), anew: true, plan: at}, false
+	j.next, j.full = &write{records: append([][]byte{journalHeader()}, records...), anew: true, plan: at}, false
 }
 
 // advance notes the write that has ended, and starts the next.
@@ -132,7 +133,7 @@ func (j *journal) slowness(now time.Time) time.Duration {
 	return j.stalled(now)
 }
 
-// openStandby reads the journal, and makes good whatever the ledger had not synced. Without one, it reads the folder of an earlier release.
+// openStandby reads the journal, and makes good whatever the ledger had not synced.
 func (r *Replica) openStandby() (err error) {
 	s := &r.standby
 	*s = standby{plan: new(wire.Plan), orders: new(orders.Orders), payloads: map[cosign.Digest]*payloadBytes{}, ledUntil: r.now.Add(startFor)}
@@ -165,13 +166,12 @@ func (r *Replica) openStandby() (err error) {
 			s.leftovers = whole
 		}
 	}
-	err = r.importFolder()
 	s.Promised = s.plan.Ballot
 	r.sawBallot(s.Promised)
 	if r.noteOrders(); r.journal.full {
 		r.journal.rewrite(r.standby.plan.Rank, r.journalRecords())
 	}
-	return err
+	return nil
 }
 
 // readRecord takes one record of the journal. Leftovers go into feeds.
@@ -236,10 +236,10 @@ func (r *Replica) servedRecords(last *wire.Plan) (records [][]byte) {
 	return records
 }
 
-// journalRecords returns all that a journal must have. What is imported stays in the old files until a leader has taken it over.
+// journalRecords returns all that a journal must have.
 func (r *Replica) journalRecords() [][]byte {
-	if r.standby.plan.Ballot.IsOld() {
-		return nil
+	if r.standby.plan.Orders.Size == 0 {
+		return nil // it has no plan yet
 	}
 	if leftovers := r.standby.leftovers; leftovers != nil {
 		return append([][]byte{record(takenRecord, wire.Marshal(leftovers))}, r.planRecords(true)...)
@@ -255,12 +255,6 @@ func (r *Replica) compactJournal() {
 		idle := r.now.Sub(r.movedAt)
 		if (idle < 2*choresEvery || idle > 2*time.Second || j.failure != nil) && r.ledger.Presync() && r.syncLedger() == nil {
 			j.rewrite(r.standby.plan.Rank, r.journalRecords())
-		}
-	}
-	if !r.standby.tidied && !j.saved.Ballot.IsOld() && r.standby.plan.Settled != 0 && !r.standby.plan.Unranked {
-		r.standby.tidied = true
-		for _, name := range oldfolder.Files {
-			_ = r.config.FS.Remove(name) // a journal with a plan outranks any that stays
 		}
 	}
 }

@@ -252,7 +252,9 @@ func (r *Replica) prunedAsOld(number uint64) bool {
 }
 
 // statementsIn returns how many statements fill a time at the present interval, and at least six.
-func (r *Replica) statementsIn(d time.Duration) uint64 { return uint64(max(d/r.config.Interval, 6)) }
+func (r *Replica) statementsIn(d time.Duration) uint64 { return statementsIn(d, r.config.Interval) }
+
+func statementsIn(d, interval time.Duration) uint64 { return uint64(max(d/interval, 6)) }
 
 // keptStatements returns how many statements fill [keptFor] at the present interval, and at least 600.
 func (r *Replica) keptStatements() uint64 {

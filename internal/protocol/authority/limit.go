@@ -5,23 +5,14 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A log's limit is in its statements, so that every witness and client knows it. Under one key it only rises. Releases before
-// limitsVersion cannot read such a statement, so a log states none until its operator sets one or its first zone needs one.
-
-// limitsVersion is the first version of the protocol whose witnesses sign a statement with a limit.
-const limitsVersion = 7
+// A log's limit is in its statements, so that every witness and client knows it. Under one key it only rises.
+// A log states none until its operator sets one or its first zone needs one.
 
 // Limit returns the limit by which a change would be judged now, on any goroutine.
 func (r *Replica) Limit() snapshot.Limit { return max(r.ledger.Head().NextLimit(), r.config.Limit) }
 
-// StateLimit has this leader's statements state at least that limit, unless too few witnesses would sign them.
-func (r gated) StateLimit(limit snapshot.Limit) bool {
-	if r.top().Limit == 0 && r.top().Number > 0 && r.version.InUse() < limitsVersion {
-		return false
-	}
-	r.leading.limit = max(r.leading.limit, limit)
-	return true
-}
+// StateLimit has this leader's statements state at least that limit.
+func (r gated) StateLimit(limit snapshot.Limit) { r.leading.limit = max(r.leading.limit, limit) }
 
 // withOwnLimit is for the statement that retires a key, whose thief may have raised the limit. That falls to the
 // operator's setting, but leaves the zone room to double.

@@ -11,6 +11,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -121,7 +122,7 @@ func newSeeded(t *testing.T, seed uint64, replicas int, options ...func(*network
 		World: testworld.New(seed), t: t, keys: fakebls.NewNetwork(7, 5), crypto: func() core.Crypto { return shared },
 		trip: 10 * time.Millisecond, loss: 0.01, stamped: map[uint64]cosign.Hash{}, witnesses: map[core.Peer]*witness.Witness{},
 		config: authority.Config{
-			Interval: time.Second, LogSize: 32 << 10,
+			Interval: time.Second, LogSize: 32 << 10, Converter: migrate.Undecided,
 			Zone: func() ([]byte, error) {
 				return zone.FirstChanges(testnet.Must(zone.Load(strings.NewReader(firstZone), "test"))), nil
 			},
@@ -237,6 +238,7 @@ func (n *network) start(replicas ...*replica) {
 				c.Key = outsideKey{c.Key, r}
 			}
 			r.syncs = nil
+			n.must(migrate.Replica(r.disk, r.Wall(), c.Interval, env.Rand.Uint64))
 			r.Replica, r.paused, r.inbox = testnet.Must(authority.New(env, c)), false, nil
 			return r
 		})

@@ -39,11 +39,6 @@ func (r *Replica) otherReplicas() []core.Peer {
 	return slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return p == r.env.Self })
 }
 
-func (r *Replica) runsOldRelease(p core.Peer) bool {
-	n, _ := r.peers.Last(p)
-	return n.IsOld()
-}
-
 func union(a, b []core.Peer) []core.Peer {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

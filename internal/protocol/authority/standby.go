@@ -47,7 +47,6 @@ type standby struct {
 	followed bool          // it has taken a plan since its start
 	putOff   *wire.Summons // the last hand-down that it has left unanswered for its leader's sake; or nil
 	told     wire.Copied
-	tidied   bool // the files of earlier releases are gone
 }
 
 // payloadBytes are the small changes of a statement.

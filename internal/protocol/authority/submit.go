@@ -32,7 +32,6 @@ type Submission struct {
 	entry        wire.Change    // what goes to the leader
 	data         []byte         // if the entry names it by digest
 	forms        []intake.Print // of the entry, and then of whatever else the same request may have been made into
-	twin         twin           // or zero
 	raisesSerial bool           // see [wire.Forward]
 	request      *request       // nil until it is taken
 }
@@ -70,9 +69,10 @@ func (s *Submission) Or(c snapshot.Change) {
 	s.forms = append(s.forms, intake.PrintOf(snapshot.AppendChange(nil, c)))
 }
 
-// RefusedWith notes another form that a copy of the request may take, so that a refusal binds both. advances says that it is the one which advances the serial.
-func (s *Submission) RefusedWith(c snapshot.Change, advances bool) {
-	s.twin = twin{intake.AttemptOf(intake.FingerprintOf(snapshot.AppendChange(nil, c)), s.entry.Force), advances}
+// RefusedAs has a refusal name c, which is the form of the request that advances the serial. A forced request takes that form only
+// in an unsigned zone, and a refusal must bind its copies in both.
+func (s *Submission) RefusedAs(c snapshot.Change) {
+	s.entry.Attempt = intake.AttemptOf(intake.FingerprintOf(snapshot.AppendChange(nil, c)), s.entry.Force)
 }
 
 // Sum tells the change from others with its ID: see [Replica.Supplanted].
@@ -161,7 +161,6 @@ func (r *Replica) submit(s *Submission, done func(error)) {
 	if s.FirstAge > 0 {
 		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)
 	}
-	r.chooseAttempt(q, s.twin)
 	s.request = q
 	r.addChange(q)
 }

@@ -66,14 +66,6 @@ func Speakers(versions map[int]int, version int) (have, lack int) {
 	return have, lack
 }
 
-// ShortOf returns how many more witnesses must speak a version before a log that stands still goes on with it.
-// That takes what [Server.Common] does, or else a threshold and [MayLack] more, so that liars cannot keep it standing.
-func (s *Server) ShortOf(version int) int {
-	have, lack := Speakers(s.Versions(), version)
-	margin := MayLack(s.roster)
-	return max(0, s.roster.Threshold-have, min(lack-margin, s.roster.Threshold+margin-have))
-}
-
 // A Switch holds the version in use. It is kept in no file and in no log, so that there is
 // nothing to undo when nodes are rolled back. Its zero value is at [wire.Oldest].
 type Switch struct {

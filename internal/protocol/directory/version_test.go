@@ -66,17 +66,6 @@ func TestLiarsCannotLeaveTooFewToSign(t *testing.T) {
 	}
 }
 
-func TestALogThatStandsStillWaitsForAThresholdAndAMargin(t *testing.T) {
-	n := newIdleNetwork(2000, 1400)
-	for _, c := range []struct{ have, lack, short int }{
-		{0, 0, 1400}, {1399, 0, 1}, {1400, 50, 0}, {1400, 51, 1}, {1400, 600, 50}, {1449, 551, 1}, {1450, 550, 0}, {1500, 500, 0}, {0, 2000, 1450},
-	} {
-		if got := claiming(n, c.have, c.lack).ShortOf(next); got != c.short {
-			t.Errorf("%+v: %d are short", c, got)
-		}
-	}
-}
-
 func TestARollbackTakesTheVersionBackAtOnce(t *testing.T) {
 	n := newIdleNetwork(2000, 1400)
 	s, now := claiming(n, 1950, 50), time.Unix(0, 0)

@@ -66,7 +66,7 @@ func Upkeep(role Senders) Rate {
 // Invites reports whether m asks for an answer that may be of any size. Its sender keeps room for that.
 func Invites(m Message) bool {
 	switch m := m.(type) {
-	case *Claim, *PassClaim, *AskPending, *AskEntries, *AskCertificates, *AskAnchor, *AskPart, *AskDeposits, *Search:
+	case *Claim, *PassClaim, *AskPending, *AskEntries, *AskCertificates, *AskAnchor, *AskPart, *Search:
 		return true
 	case *Gossip: // for evidence
 		return !m.Reply

@@ -8,7 +8,7 @@ import "testing"
 func TestNothingRestsOnALongMessageThatWasNotInvited(t *testing.T) {
 	answers := map[string]Message{
 		"Pending": new(AskPending), "Entries": new(AskEntries), "Certificates": new(AskCertificates),
-		"Anchor": new(AskAnchor), "Part": new(AskPart), "Evidence": new(Gossip), "Deposits": new(AskDeposits), "Promise": new(Claim), "Pledged": new(PassClaim),
+		"Anchor": new(AskAnchor), "Part": new(AskPart), "Evidence": new(Gossip), "Deposits": new(Search), "Promise": new(Claim), "Pledged": new(PassClaim),
 		"EvidenceAgainstLater": new(Gossip),
 	}
 	for _, k := range Kinds() {

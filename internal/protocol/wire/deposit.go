@@ -10,9 +10,7 @@ import (
 )
 
 func init() {
-	register(110, Paced, new(OldDeposit), Rule{From: Replicas, Size: 16 << 10, Work: Transfer})
 	register(111, Datagram, new(Deposited), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
-	register(112, Datagram, new(AskDeposits), Rule{From: Replicas, Size: OnePacket, Work: Transfer})
 	register(113, Datagram, new(Deposits), Rule{From: Witnesses, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 2, Each: 20, All: 500}})
 	register(114, Datagram, new(Search), Rule{From: Replicas, Size: 4 << 10, Work: Signature})
 	register(115, Paced, new(Deposit), Rule{From: Replicas, Size: MaxCertificate + 256, Work: Signature})
@@ -27,17 +25,10 @@ type Deposit struct {
 }
 
 func (m *Deposit) Code(c *Codec) {
-	(*OldDeposit)(m).Code(c)
-	m.Seal.Code(c)
-}
-
-// An OldDeposit is a [Deposit] of version 6, which has no seal.
-type OldDeposit Deposit
-
-func (m *OldDeposit) Code(c *Codec) {
 	Number(c, &m.Minute)
 	m.Grade.code(c)
 	c.Bytes(&m.Certificate, cosign.MaxCertificate)
+	m.Seal.Code(c)
 }
 
 // Merit returns that of the deposit.
@@ -142,22 +133,11 @@ func (m *Search) Code(c *Codec) {
 	})
 }
 
-// AskDeposits is the [Search] of version 6.
-type AskDeposits struct {
-	Nonce uint64
-	Above []Grade
-}
-
-func (m *AskDeposits) Code(c *Codec) {
-	Number(c, &m.Nonce)
-	List(c, &m.Above, MaxDeposits, func(g *Grade) { g.code(c) })
-}
-
 // Deposits answers a [Search], also if there are none.
 type Deposits struct {
 	Nonce        uint64
 	Certificates [][]byte
-	Seals        []Seal // of each of those; none if the question was [AskDeposits]
+	Seals        []Seal // of each of those
 }
 
 func (m *Deposits) Code(c *Codec) {

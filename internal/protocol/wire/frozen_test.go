@@ -11,23 +11,14 @@ import (
 
 // releasedAs gives a field that has been renamed the place that it was released with.
 var releasedAs = strings.NewReplacer(
-	"PassOn.Lodge.", "PassOn.", "OldDeposit", "Deposit",
+	"PassOn.Lodge.", "PassOn.",
 	"Draft.Ballot.Count", "Draft.Ballot", "Drafts.Ballot.Count", "Drafts.Ballot", "Lodged.Nonce", "Lodged.Inquired",
-	"OldEscrowed.Other.Edition.Rank.", "Escrowed.Other.", "OldEscrow.Label.Edition.Rank.", "Escrow.Label.", "OldEscrow", "Escrow",
 )
-
-func releasedPlace(place string) string {
-	renamed := releasedAs.Replace(place)
-	if strings.HasPrefix(place, "OldEscrow") {
-		renamed = strings.NewReplacer("Ballot.Count", "Generation", "Ballot.Random", "Ballot").Replace(renamed)
-	}
-	return renamed
-}
 
 // fill gives every field a value that depends only on its place, so that a new field
 // changes no other. A flag is set if its name is that of the one asked for.
 func fill(v reflect.Value, place, flag string) (flags []string) {
-	n := 1 + crc32.ChecksumIEEE([]byte(releasedPlace(place)))%100
+	n := 1 + crc32.ChecksumIEEE([]byte(releasedAs.Replace(place)))%100
 	switch v.Kind() {
 	case reflect.Struct:
 		for i := range v.NumField() {

@@ -85,7 +85,7 @@ var (
 )
 
 // retiredTags were those of kinds that are gone. Older nodes may still send them.
-var retiredTags = []byte{80, 81, 82, 89, 122, 123, 131, 132}
+var retiredTags = []byte{80, 81, 82, 89, 110, 112, 120, 121, 122, 123, 131, 132}
 
 // register declares a kind of message.
 func register(tag byte, lane Lane, m Message, rule Rule) {

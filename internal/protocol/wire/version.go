@@ -5,12 +5,9 @@ import "errors"
 // Version is the newest version of the protocol that this release speaks, and Oldest the
 // oldest: the one before it, if there is one. README.md has the rules for raising them.
 const (
-	Version = 7
-	Oldest  = 6
+	Version = 8
+	Oldest  = 7
 )
-
-// FirstBallots is the first version whose witnesses answer a [Claim].
-const FirstBallots = 7
 
 // MaxExtension bounds the fields that a later release may add to the end of a message.
 // [Decode] passes over them.

@@ -39,7 +39,6 @@ type examination struct {
 	lost      losses             // by the zone
 	inquiry   inquiry            // for the delegations that it cuts off
 	oversized bool               // only a statement that states a limit may have it
-	addsEmpty bool               // it adds a record without data
 	settled   []byte             // the change with the TTLs that it left open, or nil if it goes into the log as it came
 	verified  *zone.Verified     // the result, if its signatures have passed
 	aloof     bool               // it was quick though the zone is signed, since it alters nothing that is
@@ -103,7 +102,6 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		return err
 	}
 	x.data, x.setsSOA = data, !x.policy.anySerial && snapshot.Adds(data, dns.TypeSOA)
-	x.addsEmpty = snapshot.AddsFunc(data, func(r snapshot.Record) bool { return len(r.Data) == 0 })
 	next := x.tried.Result()
 	if next.Size() > x.policy.limit.Size() { // before the minutes that its signatures would take
 		return x.policy.checkResult(next)

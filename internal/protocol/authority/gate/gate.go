@@ -45,12 +45,10 @@ type Log interface {
 	Decided(c *intake.Change) bool
 	// Watch returns that of the replica.
 	Watch() *Watch
-	// SignsEmptyRecords reports whether enough witnesses sign a record without data. Until then a change that adds one must wait.
-	SignsEmptyRecords() bool
 	// Limit returns the limit by which changes are judged.
 	Limit() snapshot.Limit
-	// StateLimit has the statements state at least that limit, and reports whether they can. Until then a change that needs it must wait.
-	StateLimit(snapshot.Limit) bool
+	// StateLimit has the statements state at least that limit.
+	StateLimit(snapshot.Limit)
 	// MayFollow reports whether a change may make next of old now. If not, it must wait.
 	MayFollow(old, next *snapshot.Snapshot) bool
 }
@@ -75,18 +73,17 @@ type Gate struct {
 	log    Log     // takes the verdicts
 	policy Policy  // what it refuses beyond what witnesses would
 
-	state                                  // after all changes in the log; its snapshot is nil until the gate has opened
-	opened     time.Time                   // when the snapshot was last made from the log
-	good       snapshot.Hash               // the root of the last zone that it has found to verify
-	ceiling    int                         // no statement made of the changes in the log has a larger snapshot
-	slack      intake.Slack                // at least that of the changes in the log that are in no statement
-	shares     shares                      // of the tokens
-	stated     stated                      // see [Gate.indexOfStatement]
-	places     map[string]int              // how many of offered each token has
-	waiting    []*waiter                   // not looked at yet, in order of arrival
-	slow       []*waiter                   // to be examined in the background, in turn
-	offered    map[[16]byte]*intake.Change // those, and the one in the background, by ID
-	quietUntil time.Time                   // it does not log again before then that a change waits for an upgrade
+	state                               // after all changes in the log; its snapshot is nil until the gate has opened
+	opened  time.Time                   // when the snapshot was last made from the log
+	good    snapshot.Hash               // the root of the last zone that it has found to verify
+	ceiling int                         // no statement made of the changes in the log has a larger snapshot
+	slack   intake.Slack                // at least that of the changes in the log that are in no statement
+	shares  shares                      // of the tokens
+	stated  stated                      // see [Gate.indexOfStatement]
+	places  map[string]int              // how many of offered each token has
+	waiting []*waiter                   // not looked at yet, in order of arrival
+	slow    []*waiter                   // to be examined in the background, in turn
+	offered map[[16]byte]*intake.Change // those, and the one in the background, by ID
 
 	job     *disk.Job // nil unless there is work in the background
 	finish  func()    // takes over its result
@@ -327,21 +324,16 @@ var (
 	// ErrNotAllowed means that a change's token has been revoked or narrowed since it was sent.
 	ErrNotAllowed = errors.New("its token no longer allows it")
 
-	errOldWitnesses = errors.New("it needs version 7 of the protocol")
-	errNoRoomYet    = errors.New("it needs the room that earlier changes will make")
-	errPutBack      = errors.New("a serial is being put back, and too few witnesses keep the highest so far")
+	errNoRoomYet = errors.New("it needs the room that earlier changes will make")
+	errPutBack   = errors.New("a serial is being put back, and too few witnesses keep the highest so far")
 )
 
 // reasonToWait returns why a change that has passed, and makes next, cannot be taken now, if there is a reason.
 func (g *Gate) reasonToWait(x *examination, next *snapshot.Snapshot) error {
-	needsLimit := x.oversized || x.policy.limit > snapshot.MaxSize && g.ceiling+next.Size()-g.snapshot.Size() > snapshot.MaxSize
+	if x.oversized || x.policy.limit > snapshot.MaxSize && g.ceiling+next.Size()-g.snapshot.Size() > snapshot.MaxSize {
+		g.log.StateLimit(x.policy.limit)
+	}
 	switch {
-	case x.addsEmpty && !g.log.SignsEmptyRecords() || needsLimit && !g.log.StateLimit(x.policy.limit):
-		if now := g.env.Clock.Now(); now.After(g.quietUntil) {
-			g.quietUntil = now.Add(time.Minute)
-			g.env.Log.Warn(`a change that adds a record without data, or needs a higher limit, waits for version 7 of the protocol: "halden status" says who must upgrade`)
-		}
-		return errOldWitnesses
 	case !g.fitsInAnyOrder(next, x.policy.limit):
 		return errNoRoomYet
 	case !g.log.MayFollow(g.snapshot, next):

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -24,7 +23,6 @@ import (
 // A bench is a gate whose background works only when told, with the leader that it serves.
 type bench struct {
 	limit, stated snapshot.Limit
-	oldWitnesses  bool
 
 	*Gate
 	disk.FS
@@ -52,9 +50,8 @@ func (b *bench) Data(c *intake.Change) []byte           { return c.Data }
 func (b *bench) Average() wire.Average                  { return b.average }
 func (b *bench) Token(id string) *orders.Token          { return b.orders.TokenByID(id) }
 func (b *bench) Watch() *Watch                          { return &b.watch }
-func (b *bench) SignsEmptyRecords() bool                { return true }
 func (b *bench) Limit() snapshot.Limit                  { return b.limit }
-func (b *bench) StateLimit(l snapshot.Limit) bool       { b.stated = l; return !b.oldWitnesses }
+func (b *bench) StateLimit(l snapshot.Limit)            { b.stated = l }
 func (b *bench) MayFollow(_, _ *snapshot.Snapshot) bool { return true }
 
 func (b *bench) Take(c *intake.Change, average wire.Average) bool {
@@ -134,18 +131,15 @@ func TestTooManyEdits(t *testing.T) {
 	wantError(t, forced.Check(snapshot.Empty(), change), "send it in smaller changes")
 }
 
-func TestAChangeThatNeedsALimitWaitsForWitnessesThatKnowOfLimits(t *testing.T) {
+func TestAChangeThatNeedsALimitHasTheLogStateIt(t *testing.T) {
 	b := newBench(testzone.New(0))
-	b.policy, b.limit, b.oldWitnesses, b.env.Log = forced, snapshot.MaxSize, true, slog.New(slog.DiscardHandler)
+	b.policy, b.limit = forced, snapshot.MaxSize
 	change := append(binary.AppendUvarint(make([]byte, 16), snapshot.MaxEdits+1), bytes.Repeat([]byte{byte(snapshot.Remove), 0, 0, 0}, snapshot.MaxEdits+1)...)
 	b.keys[[16]byte{}] = "many"
-	for _, want := range [][]string{nil, {"many"}} {
-		b.Offer(changeOf(change))
-		b.Wake()
-		b.finishOne()
-		b.want(t, want...)
-		b.oldWitnesses = false
-	}
+	b.Offer(changeOf(change))
+	b.Wake()
+	b.finishOne()
+	b.want(t, "many")
 	if b.stated != snapshot.MaxSize {
 		t.Errorf("the log states %d", b.stated)
 	}

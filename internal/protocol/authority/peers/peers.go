@@ -69,9 +69,6 @@ func (n Neighbour) Fresh(now time.Time) bool {
 	return now.Sub(n.HeardAt) < 2*keepaliveEvery+keepaliveLeaderless
 }
 
-// IsOld reports whether it has been heard, and runs a release that does not number its keepalives.
-func (n Neighbour) IsOld() bool { return n.Life != 0 && n.Number == 0 }
-
 // Member names its process.
 func (n Neighbour) Member() wire.Member { return wire.Member{Name: string(n.Peer), Life: n.Life} }
 

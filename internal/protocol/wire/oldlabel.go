@@ -6,11 +6,7 @@ import (
 	"halden.example/halden/cosign"
 )
 
-// Witnesses upgrade before the replicas do, and meanwhile keep orders for a leader of version 6.
-func init() {
-	register(120, Datagram, new(OldEscrow), Rule{From: Replicas, Size: 512, Work: Signature})
-	register(121, Datagram, new(OldEscrowed), Rule{From: Witnesses, Size: 512, Work: Lookup, Rate: Rate{Sure: 10, Each: 50, All: 5000}})
-}
+// Witnesses' folders may still hold orders that a leader of version 6 has signed. No converter can sign them anew.
 
 // An OldLabel is a [Label] of version 6. Its ballot's Count is the roster's generation, and Random the
 // leader's own number. With no Serial it names no escrow, and only claims that ballot.
@@ -41,33 +37,4 @@ func (l *Label) Standing() Edition {
 		return Edition{Rank: OldRank(l.Ballot.Count, l.Ballot.Random, l.Revision, l.Approvals)}
 	}
 	return l.Edition
-}
-
-// OldEscrow is the [Escrow] of version 6.
-type OldEscrow struct {
-	Label OldLabel
-	File  bool
-}
-
-func (m *OldEscrow) Code(c *Codec) {
-	m.Label.Code(c)
-	c.Bool(&m.File)
-}
-
-// OldEscrowed answers [OldEscrow], with what is on the sender's disk.
-type OldEscrowed struct {
-	Ballot uint64 // the one in the question
-	Serial uint64 // of the escrow that it holds of that ballot, or 0
-	File   bool   // it holds the roster which that escrow names
-	// Other has the label of a higher ballot, if the sender has had one. Otherwise
-	// it has that of the sender's escrow, if that is of a lower ballot, or that of another escrow
-	// of this ballot, which the sender is fetching in place of the one in the question.
-	Other []OldLabel
-}
-
-func (m *OldEscrowed) Code(c *Codec) {
-	Number(c, &m.Ballot)
-	Number(c, &m.Serial)
-	c.Bool(&m.File)
-	List(c, &m.Other, 1, func(l *OldLabel) { l.Code(c) })
 }

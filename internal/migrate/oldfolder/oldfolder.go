@@ -22,6 +22,11 @@ const (
 // Files are those of a folder that only the old replica used.
 var Files = []string{logName + ".0", logName + ".1", "hearsay", "removed"}
 
+// IsAmong reports whether a folder with those files has any of [Files].
+func IsAmong(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(Files, name) })
+}
+
 // A Folder is what is worth keeping of the replicated log.
 type Folder struct {
 	// Progress ranks the folders of one group, as Raft would in an election.
