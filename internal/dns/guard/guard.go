@@ -1,0 +1,340 @@
+package guard
+
+import (
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/time/rate"
+
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// lookupWait is how long a question to an unknown address waits for the resolver to say whose that is.
+	lookupWait = time.Second
+	// cacheWait is enough for what the resolver has in its cache.
+	cacheWait = 50 * time.Millisecond
+	// repeatWithin is how soon after a referral another question to a parent may mean that the referral was of no use.
+	repeatWithin = 5 * time.Second
+	// maxDetour bounds the servers that the guard asks for one question.
+	maxDetour = 12
+	// unguardedTTL is how long, in seconds, an answer outlasts the log's silence under --on-stale dnssec.
+	unguardedTTL = 60
+)
+
+// A Guard decides what the resolver gets for each of its questions.
+type Guard struct {
+	zones     []*zone // the deepest first
+	addresses addressBook
+	learned   cache[learnedKey, *serverSet]
+	// exchange puts a request to a server. See [upstream.exchange].
+	exchange func(r *request, server netip.Addr) (*message, int, error)
+
+	log     *slog.Logger
+	lines   *rate.Limiter // of the log, for what may happen with every question
+	metrics *metrics
+}
+
+func newGuard(zones []*zone, resolver source, log *slog.Logger) *Guard {
+	slices.SortStableFunc(zones, func(a, b *zone) int { return len(b.apex) - len(a.apex) })
+	return &Guard{
+		zones:     zones,
+		addresses: addressBook{resolver: resolver, running: map[addressKey]chan struct{}{}},
+		log:       log,
+		lines:     rate.NewLimiter(10, 200),
+		metrics:   newMetrics(),
+	}
+}
+
+// zoneFor returns the deepest guarded zone whose question this is, or nil.
+func (g *Guard) zoneFor(r *request) *zone {
+	for _, z := range g.zones {
+		if z.apex.Within(r.name) {
+			z.noteParent(r.to)
+		}
+	}
+	for _, z := range g.zones {
+		if r.isFor(z.apex) {
+			return z
+		}
+	}
+	return nil
+}
+
+// answer returns the reply that the resolver gets, or nil if it gets none.
+func (g *Guard) answer(r *request) *message {
+	if r.Opcode != dns.OpcodeQuery {
+		return g.relay(r)
+	}
+	if r.isTransfer() && g.overlaps(r.name) {
+		return g.refuse(r, dns.RcodeRefused, errTransfer)
+	}
+	z := g.zoneFor(r)
+	if z == nil {
+		g.metrics.outside.Inc()
+		return g.screened(r, nil, g.ask(r, r.to))
+	}
+	if r.Question[0].Qclass != dns.ClassINET {
+		return r.failure(dns.RcodeRefused)
+	}
+	return g.screened(r, z, g.answerInZone(r, z))
+}
+
+var (
+	errTransfer  = errors.New("the guard cannot check a transfer of this zone: declare its primary under pass")
+	errForwarded = errors.New("the resolver forwards to a server that the delegation does not lead to: declare it under pass")
+	errNoServer  = errors.New("no server that the delegation leads to answers")
+)
+
+// overlaps reports whether the zone at a name holds records of a guarded zone, or could.
+func (g *Guard) overlaps(name snapshot.Name) bool {
+	return slices.ContainsFunc(g.zones, func(z *zone) bool { return name.Within(z.apex) || z.apex.Within(name) })
+}
+
+// screened keeps a reply to a question of one zone, or of none, from speaking for any other.
+func (g *Guard) screened(r *request, asked *zone, reply *message) *message {
+	if reply == nil {
+		return nil
+	}
+	for _, z := range g.zones {
+		if asked != nil && asked.apex.Within(z.apex) {
+			continue
+		}
+		if err := z.screenOutsider(r, reply); err != nil {
+			return g.refuse(r, dns.RcodeServerFailure, err)
+		}
+	}
+	return reply
+}
+
+// A referral is one that the guard gave the resolver.
+type referral struct {
+	name   snapshot.Name
+	rrtype uint16
+	at     time.Time
+}
+
+func (g *Guard) answerInZone(r *request, z *zone) *message {
+	d := z.lastDelegation(r)
+	isToChild := d != nil && g.servedZone(r.to, g.setsFor(r, d)) != ""
+	if isToChild && !d.needsRefresh() {
+		return g.askChild(r, z, d)
+	}
+	cosigned, latest, err := z.consult(r, d)
+	if isToChild {
+		d.refreshing.Store(false)
+	}
+	switch {
+	case errors.Is(err, errUnguarded):
+		z.prove(err)
+		return g.askUnguarded(r, z)
+	case err != nil && (d == nil || !isToChild && z.isParent(r.to)):
+		return g.fail(r, z, err)
+	case err != nil:
+		// The resolver still has the delegation, and would go on using it if the zone's own servers were down.
+		return g.askChild(r, z, d)
+	case latest != nil && !g.expectsReferral(r, z, latest):
+		return g.askChild(r, z, latest)
+	case latest != nil:
+		latest.referred.Store(&referral{r.name, r.rrtype, time.Now()})
+	}
+	return g.fromLog(r, z, cosigned)
+}
+
+// needsRefresh is true for one caller at a time, who must then clear d.refreshing. The others go on with d meanwhile.
+func (d *delegation) needsRefresh() bool {
+	return time.Since(d.readAt) >= freshFor && d.refreshing.CompareAndSwap(false, true)
+}
+
+func (g *Guard) fromLog(r *request, z *zone, cosigned *message) *message {
+	g.metrics.fromLog.Inc()
+	z.prove(nil)
+	if r.to == stubAddress {
+		g.surveyParents(z) // now, since a silent log cannot say who stands in for the stub
+	}
+	z.keepCanaryUncached(r, cosigned)
+	return r.adopt(cosigned)
+}
+
+// expectsReferral reports whether the resolver takes the address for a parent, and not for a server of the child.
+func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
+	sets := g.setsFor(r, d)
+	isChilds := func() bool { return g.servedZone(r.to, sets) != "" }
+	if isChilds() {
+		return false
+	}
+	if !z.isParent(r.to) {
+		placed := func() bool { return isChilds() || z.isParent(r.to) }
+		searches := append(g.lookUpServers(r, sets, typeOf(r.to)), g.surveyParents(z))
+		await(searches, lookupWait, placed)
+		return !isChilds() && z.isParent(r.to)
+	}
+	// A parent may also serve the child, under a name that has not been looked up, or a deeper zone that was forgotten.
+	// The resolver then comes straight back from its referral.
+	last := d.referred.Load()
+	cameBack := last != nil && time.Since(last.at) < repeatWithin
+	if cameBack || g.wasServer(r.to, sets) {
+		await(g.lookUpServers(r, sets, typeOf(r.to)), cacheWait, isChilds)
+	}
+	isRepeat := cameBack && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP
+	return !isChilds() && !isRepeat
+}
+
+// askChild puts the request to its address if the delegation leads there, and otherwise to servers to which it does.
+func (g *Guard) askChild(r *request, z *zone, d *delegation) *message {
+	zone := g.servedZone(r.to, g.setsFor(r, d))
+	if zone == "" && r.RecursionDesired {
+		return g.refuse(r, dns.RcodeRefused, errForwarded)
+	}
+	if zone == "" {
+		return g.detour(r, d)
+	}
+	g.metrics.toChild.Inc()
+	reply := g.ask(r, r.to)
+	if reply == nil {
+		return nil
+	}
+	err := screenChild(reply, d.zone, zone)
+	if errors.Is(err, errSpeaksAsParent) {
+		cosigned, _, err := z.consult(r, d)
+		if err != nil {
+			return g.fail(r, z, err)
+		}
+		return r.adopt(cosigned)
+	}
+	if err != nil {
+		return g.refuse(r, dns.RcodeServerFailure, err)
+	}
+	g.learn(r, d, zone, reply)
+	return reply
+}
+
+// detour answers for an address that the delegation does not lead to: it has changed, or the guard has forgotten the way.
+// The guard does not know for which zone the resolver takes that address, so it follows referrals to their end.
+// It waits for one server at a time, since the resolver asks again if that one is silent.
+func (g *Guard) detour(r *request, d *delegation) *message {
+	g.metrics.detours.Inc()
+	var tried []netip.Addr
+	for range maxDetour {
+		sets := g.setsFor(r, d)
+		zone := sets[len(sets)-1].zone
+		sets = slices.DeleteFunc(sets, func(set *serverSet) bool { return set.zone != zone })
+		server, found := g.nextServer(r, sets, tried)
+		if !found {
+			break
+		}
+		tried = append(tried, server)
+		reply := g.ask(r, server)
+		if reply == nil {
+			return nil
+		}
+		if reply.isFailure() || screenChild(reply, d.zone, zone) != nil {
+			continue
+		}
+		g.learn(r, d, zone, reply)
+		referral := reply.referral()
+		if referral == "" {
+			return reply
+		}
+		if isBelow(referral, zone) && r.isFor(referral) {
+			tried = nil
+		}
+	}
+	return g.refuse(r, dns.RcodeServerFailure, errNoServer)
+}
+
+// nextServer picks an address of the sets' servers that has not been tried.
+func (g *Guard) nextServer(r *request, sets []*serverSet, tried []netip.Addr) (netip.Addr, bool) {
+	var untried []netip.Addr
+	hasOne := func() bool {
+		untried = slices.DeleteFunc(g.addressesOf(sets), func(a netip.Addr) bool { return slices.Contains(tried, a) })
+		return len(untried) > 0
+	}
+	if !hasOne() {
+		await(append(g.lookUpServers(r, sets, dns.TypeA), g.lookUpServers(r, sets, dns.TypeAAAA)...), lookupWait, hasOne)
+	}
+	if !hasOne() {
+		return netip.Addr{}, false
+	}
+	return untried[0], true
+}
+
+// askUnguarded is for a zone whose operator has chosen ordinary DNSSEC while the log is silent.
+func (g *Guard) askUnguarded(r *request, z *zone) *message {
+	g.metrics.unguarded.Inc()
+	server, ok := z.inPlaceOf(r.to)
+	if !ok {
+		return g.refuse(r, dns.RcodeServerFailure, errors.New("the guard has not learned the zone's servers"))
+	}
+	reply := g.ask(r, server)
+	if reply != nil {
+		reply.capTTLs(unguardedTTL, anyRecord)
+	}
+	return reply
+}
+
+// ask returns a server's reply with its records read, or the guard's stand-in for a failure, or nil for silence.
+func (g *Guard) ask(r *request, server netip.Addr) *message {
+	if server == stubAddress {
+		return r.failure(dns.RcodeRefused)
+	}
+	reply, at, err := g.exchange(r, server)
+	switch {
+	case err != nil:
+		return g.standIn(r, err)
+	case reply.Truncated:
+		return r.truncated()
+	case reply.parseRecords(at) != nil:
+		return g.refuse(r, dns.RcodeServerFailure, errMalformed)
+	case len(reply.Question) == 0:
+		reply.drop(anyRecord)
+	}
+	return reply
+}
+
+// relay returns a server's reply unread.
+func (g *Guard) relay(r *request) *message {
+	reply, _, err := g.exchange(r, r.to)
+	if err != nil {
+		return g.standIn(r, err)
+	}
+	reply.unread = true
+	return reply
+}
+
+// standIn returns what the resolver gets if an exchange has failed.
+func (g *Guard) standIn(r *request, err error) *message {
+	switch {
+	case isSilence(err):
+		return nil
+	case errors.Is(err, errSpoofed):
+		g.metrics.mismatched.Inc()
+		return r.truncated()
+	}
+	return r.failure(dns.RcodeServerFailure)
+}
+
+// refuse answers with a code, for what a rule forbids.
+func (g *Guard) refuse(r *request, rcode int, reason error) *message {
+	g.metrics.refused.Inc()
+	g.report("refused", r, reason)
+	return r.failure(rcode)
+}
+
+// fail answers SERVFAIL, because the log cannot be asked.
+func (g *Guard) fail(r *request, z *zone, reason error) *message {
+	g.metrics.failed.Inc()
+	z.prove(reason)
+	g.report("the log cannot be asked", r, reason)
+	return r.failure(dns.RcodeServerFailure)
+}
+
+func (g *Guard) report(what string, r *request, reason error) {
+	if g.lines.Allow() {
+		g.log.Warn(what, "name", r.name, "type", dns.Type(r.rrtype), "server", r.to, "reason", reason)
+	}
+}

@@ -1,0 +1,105 @@
+package guard
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// A parent is a server of a guarded zone, or of a zone above it. The resolver expects a referral from a parent, and an answer
+// from any other address. Both come from the log or from a server that it leads to, so a mistake here cannot let a lie in.
+
+// surveyEvery is the least time between two searches for a zone's parents.
+const surveyEvery = time.Minute
+
+// A survey is one search for a zone's parents.
+type survey struct {
+	next time.Time // when another may begin
+	done chan struct{}
+}
+
+func (z *zone) noteParent(address netip.Addr) { z.parents.put(address, time.Now()) }
+
+func (z *zone) isParent(address netip.Addr) bool {
+	return address == stubAddress || time.Since(z.parents.get(address)) < maxTTL
+}
+
+// StubAddress is where a resolver's stub zone may point, so that the zone needs no referral from above and is exempt from
+// forwarding. It is the dummy address of RFC 7600, and the guard sends nothing there.
+const StubAddress = "192.0.0.8"
+
+var stubAddress = netip.MustParseAddr(StubAddress)
+
+// inPlaceOf returns one of the zone's own servers for the stub's address, and any other address as it is.
+func (z *zone) inPlaceOf(address netip.Addr) (server netip.Addr, ok bool) {
+	if address != stubAddress {
+		return address, true
+	}
+	own := z.own.Load()
+	if own == nil || len(*own) == 0 {
+		return netip.Addr{}, false
+	}
+	return (*own)[rand.IntN(len(*own))], true
+}
+
+// surveyParents searches for them, unless that was done lately, and returns a channel that is closed when the search has ended.
+func (g *Guard) surveyParents(z *zone) <-chan struct{} {
+	last := z.surveyed.Load()
+	if last != nil && time.Now().Before(last.next) {
+		return last.done
+	}
+	s := &survey{time.Now().Add(surveyEvery), make(chan struct{})}
+	if !z.surveyed.CompareAndSwap(last, s) {
+		return z.surveyed.Load().done
+	}
+	go func() {
+		defer close(s.done)
+		var searches sync.WaitGroup
+		for name, more := z.apex, true; more; name, more = name.Parent(), name != name.Parent() {
+			searches.Go(func() {
+				if !g.noteServersOf(z, name) {
+					z.surveyed.Store(&survey{time.Now().Add(freshFor), s.done})
+				}
+			})
+		}
+		searches.Wait()
+	}()
+	return s.done
+}
+
+// noteServersOf notes the servers of the zone or of an ancestor as parents, and reports whether it could ask for them.
+func (g *Guard) noteServersOf(z *zone, name snapshot.Name) bool {
+	from := g.addresses.resolver
+	if name == z.apex {
+		from = z.log
+	}
+	m, err := from.ask(name, dns.TypeNS, false, lookupTimeout)
+	if err != nil || m.isFailure() {
+		return false
+	}
+	var lookups sync.WaitGroup
+	set := serversIn(m, name, name)
+	for _, s := range set.servers {
+		for _, address := range s.glue {
+			z.noteParent(address)
+		}
+		for _, rrtype := range []uint16{dns.TypeA, dns.TypeAAAA} {
+			lookups.Go(func() {
+				<-g.addresses.lookUp(s.name, rrtype)
+				for _, address := range g.addresses.known(s.name, rrtype) {
+					z.noteParent(address)
+				}
+			})
+		}
+	}
+	lookups.Wait()
+	if name == z.apex {
+		z.own.Store(new(g.addressesOf([]*serverSet{set})))
+	}
+	return true
+}

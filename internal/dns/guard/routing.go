@@ -1,0 +1,338 @@
+package guard
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// Two locks hold the resolver's packets. Routing rules send them to a table, whose routes lead to the device while the guard
+// has it open, and else nowhere. An nftables table refuses them on any other way out. Network managers flush the first, and
+// firewalls the second, and either is enough to fail closed.
+const (
+	deviceName    = "halden0"
+	rulePriority  = "53"
+	routingTable  = "5353"
+	firewallTable = "inet halden_guard"
+	// lockPort is where the firewall table drops packets to the device's address, so that a process without privilege can see it.
+	lockPort = 9
+)
+
+// The device's addresses are the source of the resolver's packets, unless it has chosen another. No packet from outside reaches them.
+var (
+	deviceIPv4 = netip.MustParseAddr("169.254.53.53")
+	deviceIPv6 = netip.MustParseAddr("fd68:616c:6465::53")
+)
+
+// A family is IPv4 or IPv6.
+type family struct {
+	flag    string     // of the ip command
+	match   string     // its name in nftables
+	address netip.Addr // of the device
+}
+
+var (
+	ipv4 = family{"-4", "ip", deviceIPv4}
+	ipv6 = family{"-6", "ip6", deviceIPv6}
+)
+
+// families returns those that the kernel has.
+func families() []family {
+	if _, err := os.Stat("/proc/sys/net/ipv6"); err != nil {
+		return []family{ipv4}
+	}
+	return []family{ipv4, ipv6}
+}
+
+// inUse reports whether packets of the family are to reach the guard. On a machine without an IPv6 address they fail at once,
+// as they would without it. A resolver would take the guard's quick refusals for a near server.
+func (f family) inUse() bool {
+	if f == ipv4 {
+		return true
+	}
+	addresses, _ := net.InterfaceAddrs()
+	return slices.ContainsFunc(addresses, func(a net.Addr) bool {
+		prefix, _ := netip.ParsePrefix(a.String())
+		return prefix.Addr().Is6() && prefix.Addr().IsGlobalUnicast() && prefix.Addr() != deviceIPv6
+	})
+}
+
+// routing is what a configuration asks of the kernel.
+type routing struct {
+	uid     uint32 // of the resolver
+	pass    []netip.Prefix
+	observe bool
+}
+
+func routingOf(c *Config) (*routing, error) {
+	uid, err := uidOf(c.User)
+	if err != nil {
+		return nil, fmt.Errorf("the DNS resolver's user: %w", err)
+	}
+	if uid == 0 {
+		return nil, errors.New("the DNS resolver must have a user of its own, and not run as root")
+	}
+	pass, err := c.passed()
+	return &routing{uid, pass, c.Observe}, err
+}
+
+// selectors returns what the rules of a family match.
+func (r *routing) selectors(f family) []string {
+	user := fmt.Sprintf("uidrange %d-%[1]d", r.uid)
+	// The last two are for the guard's ends of TCP connections, and for the last packets of closed ones, which have no user.
+	selectors := []string{user + " dport 53", "oif " + deviceName, "from " + f.address.String()}
+	if r.observe {
+		return selectors
+	}
+	return append(selectors, user+" dport 853")
+}
+
+func (r *routing) passOf(f family) []netip.Prefix {
+	return slices.DeleteFunc(slices.Clone(r.pass), func(p netip.Prefix) bool { return p.Addr().Is4() != f.address.Is4() })
+}
+
+// firewall returns the nftables script that replaces the table in one step.
+func (r *routing) firewall() string {
+	if r.observe {
+		return noFirewall
+	}
+	var out, in string
+	for _, f := range families() {
+		in += fmt.Sprintf("%s daddr %v drop\n", f.match, f.address)
+		for _, prefix := range r.passOf(f) {
+			out += fmt.Sprintf("%s daddr %v accept\n", f.match, prefix)
+			in += fmt.Sprintf("%s saddr %v accept\n", f.match, prefix)
+		}
+	}
+	// The last rule is for a resolver with a source address of its own. It works for connected sockets.
+	return noFirewall + fmt.Sprintf(`table %[1]s {
+chain resolver {
+oifname "lo" accept
+oifname %[2]q th dport 53 accept
+%[4]smeta l4proto tcp reject with tcp reset
+reject
+}
+chain output {
+type filter hook output priority filter
+meta l4proto { tcp, udp } th dport { 53, 853 } meta skuid %[3]d jump resolver
+ip daddr %[6]v udp dport %[7]d drop
+}
+chain input {
+type filter hook input priority filter
+iifname { "lo", %[2]q } accept
+%[5]sudp sport 53 meta skuid %[3]d drop
+}
+}
+`, firewallTable, deviceName, r.uid, out, in, deviceIPv4, lockPort)
+}
+
+// noFirewall makes the table first, so that deleting it cannot fail.
+const noFirewall = "add table " + firewallTable + "\ndelete table " + firewallTable + "\n"
+
+// run runs a program with some input, and returns its output.
+func run(ctx context.Context, input string, command ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd.Stdin = strings.NewReader(input)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, strings.TrimSpace(string(out)))
+	}
+	return string(out), nil
+}
+
+// ip runs commands of the ip program, and returns their output.
+func (f family) ip(ctx context.Context, commands ...string) (string, error) {
+	return run(ctx, strings.Join(commands, "\n")+"\n", "ip", f.flag, "-batch", "-")
+}
+
+// listed is what the kernel has of one family.
+type listed struct {
+	rules  int  // that lead to the table
+	closed bool // the table has its last route, which refuses
+	open   bool // the table has the route to the device
+}
+
+func (f family) list(ctx context.Context) (listed, error) {
+	rules, err := f.ip(ctx, "rule list priority "+rulePriority+" table "+routingTable)
+	if err != nil || rules == "" {
+		return listed{}, err
+	}
+	routes, err := f.ip(ctx, "route list table "+routingTable)
+	if err != nil && !strings.Contains(err.Error(), "does not exist") {
+		return listed{}, err
+	}
+	return listed{strings.Count(rules, "\n"), strings.Contains(routes, "prohibit default"), strings.Contains(routes, "default dev "+deviceName)}, nil
+}
+
+// The ways in which the kernel may differ from the configuration.
+var (
+	errNotInstalled = errors.New(`the guard's routing is not in place: run "halden guard install"`)
+	errRulesLost    = fmt.Errorf("%w: rules are missing", errNotInstalled)
+	errRouteLost    = fmt.Errorf("%w: the route to its device does not fit the machine's addresses", errNotInstalled)
+	errLockLost     = fmt.Errorf("%w: its nftables table is missing", errNotInstalled)
+)
+
+// check needs no privilege. After errRulesLost, packets may have gone round the guard.
+func (r *routing) check(ctx context.Context) error {
+	var lesser error
+	for _, f := range families() {
+		have, err := f.list(ctx)
+		switch {
+		case err != nil:
+			return err
+		case have.rules != len(r.selectors(f)) || have.closed == r.observe:
+			return errRulesLost
+		case have.open != f.inUse():
+			lesser = errRouteLost
+		}
+	}
+	if lesser == nil && !r.observe && !isLocked() {
+		return errLockLost
+	}
+	return lesser
+}
+
+// isLocked sends an empty packet to this machine, which the firewall table drops if it is there. If no socket can be had, it says yes.
+func isLocked() bool {
+	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(deviceIPv4, lockPort)))
+	if err != nil {
+		return true
+	}
+	defer conn.Close()
+	_, err = conn.Write(nil)
+	return errors.Is(err, syscall.EPERM)
+}
+
+// Install routes the resolver's packets to the guard's device, which the user owner may then open. It needs root, and
+// may be repeated. It flushes the resolver if the configuration is new, or if packets may have gone round the guard.
+func Install(ctx context.Context, c *Config, owner string) (flushed bool, err error) {
+	r, err := routingOf(c)
+	if err != nil {
+		return false, err
+	}
+	ownerID, err := uidOf(owner)
+	if err != nil {
+		return false, fmt.Errorf("the guard's user: %w", err)
+	}
+	if ownerID == r.uid {
+		return false, errors.New("the guard and the DNS resolver must have different users")
+	}
+	if _, err := run(ctx, r.firewall(), "nft", "-f", "-"); err != nil {
+		return false, err
+	}
+	// The device's alias says for which configuration the resolver was last flushed.
+	alias := fmt.Sprintf("halden-%x", sha256.Sum256(fmt.Append(nil, *r, c.Zones, ownerID)))[:32]
+	link, _ := ipv4.ip(ctx, "link show "+deviceName)
+	if strings.Contains(link, alias) && !errors.Is(r.check(ctx), errRulesLost) {
+		return false, r.openRoutes(ctx)
+	}
+	if err := r.build(ctx, ownerID); err != nil {
+		return false, err
+	}
+	if _, err := run(ctx, "", c.Flush...); err != nil {
+		return false, fmt.Errorf("flushing the DNS resolver: %w", err)
+	}
+	_, err = ipv4.ip(ctx, "link set "+deviceName+" alias "+alias)
+	return true, err
+}
+
+// build makes the device, the routes and the rules anew. The firewall table holds the packets meanwhile.
+func (r *routing) build(ctx context.Context, owner uint32) error {
+	if err := unroute(ctx); err != nil {
+		return err
+	}
+	// No DNS message over UDP needs fragments at this MTU.
+	_, err := ipv4.ip(ctx, fmt.Sprintf("tuntap add mode tun name %s user %d", deviceName, owner),
+		"link set "+deviceName+" mtu 65535 txqueuelen 8192 up")
+	if err != nil {
+		return err
+	}
+	// Replies come from addresses whose routes lead elsewhere, which a strict filter would drop.
+	if err := os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/rp_filter", []byte("2"), 0); err != nil {
+		return err
+	}
+	for _, f := range families() {
+		// While no guard has the device open, packets take the next route at once, and the resolver does not wait for timeouts.
+		setting := "/proc/sys/net/ipv" + f.flag[1:] + "/conf/" + deviceName + "/ignore_routes_with_linkdown"
+		if err := os.WriteFile(setting, []byte("1"), 0); err != nil {
+			return err
+		}
+		var commands []string
+		if !r.observe {
+			commands = append(commands, "route add prohibit default metric 2 table "+routingTable)
+		}
+		for _, prefix := range r.passOf(f) {
+			commands = append(commands, fmt.Sprintf("route replace throw %v table %s", prefix, routingTable))
+		}
+		// systemd-networkd removes the rules that it did not make, except the kernel's.
+		for _, selector := range r.selectors(f) {
+			commands = append(commands, "rule add priority "+rulePriority+" "+selector+" table "+routingTable+" protocol kernel")
+		}
+		if _, err := f.ip(ctx, commands...); err != nil {
+			return err
+		}
+	}
+	return r.openRoutes(ctx)
+}
+
+// openRoutes gives each family that is in use a route to the device, and the others none.
+func (r *routing) openRoutes(ctx context.Context) error {
+	for _, f := range families() {
+		have, err := f.list(ctx)
+		if err != nil {
+			return err
+		}
+		route := "default dev " + deviceName + " metric 1 table " + routingTable
+		// Other programs must not choose this address as their source.
+		shunned := map[family]string{ipv4: "scope link", ipv6: "nodad preferred_lft 0"}[f]
+		switch inUse := f.inUse(); {
+		case inUse && !have.open:
+			_, err = f.ip(ctx, "link set "+deviceName+" up", fmt.Sprintf("address replace %v dev %s %s", f.address, deviceName, shunned),
+				fmt.Sprintf("route add %s src %v", route, f.address))
+		case !inUse && have.open:
+			_, err = f.ip(ctx, "route delete "+route, "address flush scope global dev "+deviceName)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remove undoes [Install]. It needs root, and may be repeated.
+func Remove(ctx context.Context) error {
+	if err := unroute(ctx); err != nil {
+		return err
+	}
+	_, err := run(ctx, noFirewall, "nft", "-f", "-")
+	return err
+}
+
+// unroute removes the rules, the routes and the device.
+func unroute(ctx context.Context) error {
+	for _, f := range families() {
+		have, err := f.list(ctx)
+		if err != nil {
+			return err
+		}
+		commands := slices.Repeat([]string{"rule delete priority " + rulePriority + " table " + routingTable}, have.rules)
+		// The first route makes the table exist, so that flushing it cannot fail.
+		commands = append(commands, "route replace prohibit default metric 2 table "+routingTable, "route flush table "+routingTable)
+		if _, err := f.ip(ctx, commands...); err != nil {
+			return err
+		}
+	}
+	if _, err := net.InterfaceByName(deviceName); err != nil {
+		return nil
+	}
+	_, err := ipv4.ip(ctx, "link delete "+deviceName)
+	return err
+}

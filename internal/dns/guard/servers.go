@@ -1,0 +1,192 @@
+package guard
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+// This file is rule 2: which servers a cosigned delegation leads to.
+
+const (
+	// maxTTL bounds how long anything is believed, as it does in the resolvers.
+	maxTTL = 24 * time.Hour
+	// minTTL lets a set with a TTL of 0 serve the question that brought it.
+	minTTL = 5 * time.Second
+	// maxLearned bounds the servers, and the addresses of each, that are kept from a child's reply.
+	maxLearned = 32
+	// maxLookups bounds the names that one question makes the resolver look up for each set, and twice as many in all.
+	maxLookups = 13
+)
+
+// A serverSet is a zone's NS records, with their glue. It does not change.
+type serverSet struct {
+	zone    snapshot.Name
+	servers []server
+	expires time.Time
+	basis   uint64 // the digest of the cosigned delegation that led to it. Under any other delegation the set is void
+}
+
+type server struct {
+	name snapshot.Name
+	glue []netip.Addr
+}
+
+func lifetime(ttl uint32) time.Duration {
+	return min(max(time.Duration(ttl)*time.Second, minTTL), maxTTL)
+}
+
+// serversIn returns the servers that a message names for a zone, with the glue that lies within a bailiwick.
+func serversIn(m *message, zone, bailiwick snapshot.Name) *serverSet {
+	set := &serverSet{zone: zone}
+	for rr := range m.records() {
+		if ns, ok := rr.(*dns.NS); ok && ownerOf(ns) == zone {
+			set.servers = append(set.servers, server{name: nameOf(ns.Ns)})
+			set.expires = time.Now().Add(lifetime(ns.Hdr.Ttl))
+		}
+	}
+	for _, rr := range m.Extra {
+		address, ok := addressOf(rr)
+		if !ok {
+			continue
+		}
+		owner := ownerOf(rr)
+		i := slices.IndexFunc(set.servers, func(s server) bool { return s.name == owner })
+		if i >= 0 && owner.Within(bailiwick) && len(set.servers[i].glue) < maxLearned {
+			set.servers[i].glue = append(set.servers[i].glue, address)
+		}
+	}
+	return set
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// digest does not depend on the order of the records.
+func (s *serverSet) digest() (sum uint64) {
+	type glue struct {
+		name    snapshot.Name
+		address netip.Addr
+	}
+	for _, server := range s.servers {
+		sum += maphash.Comparable(digestSeed, server.name)
+		for _, address := range server.glue {
+			sum += maphash.Comparable(digestSeed, glue{server.name, address})
+		}
+	}
+	return sum
+}
+
+// A learnedKey names a set that a child's server gave. A zone's own servers and its parent's may give different ones.
+type learnedKey struct {
+	zone     snapshot.Name
+	byParent bool
+}
+
+// learn keeps the NS records on the way to the request's name, from a screened reply by a server of a zone.
+func (g *Guard) learn(r *request, d *delegation, zone snapshot.Name, reply *message) {
+	i := slices.IndexFunc(reply.Answer, isType(dns.TypeNS))
+	section := reply.Answer
+	if i < 0 {
+		i, section = slices.IndexFunc(reply.Ns, isType(dns.TypeNS)), reply.Ns
+	}
+	if i < 0 {
+		return
+	}
+	owner := ownerOf(section[i])
+	if !r.name.Within(owner) {
+		return
+	}
+	set := serversIn(reply, owner, zone)
+	set.servers = slices.Clone(set.servers[:min(len(set.servers), maxLearned)])
+	set.basis = d.basis
+	g.learned.put(learnedKey{owner, reply.referral() != ""}, set)
+}
+
+// setsFor returns the servers that a delegation leads to on the way to the request's name, the highest zone first.
+func (g *Guard) setsFor(r *request, d *delegation) []*serverSet {
+	var sets []*serverSet
+	now := time.Now()
+	for name := r.name; len(name) >= len(d.zone) && name != name.Parent(); name = name.Parent() {
+		for _, byParent := range []bool{false, true} {
+			set := g.learned.get(learnedKey{name, byParent})
+			if set != nil && set.basis == d.basis && now.Before(set.expires) && r.isFor(name) {
+				sets = append(sets, set)
+			}
+		}
+	}
+	sets = append(sets, d.serverSet)
+	slices.Reverse(sets)
+	return sets
+}
+
+// servedZone returns the highest zone among the sets of which an address is known to be a server, or "".
+func (g *Guard) servedZone(address netip.Addr, sets []*serverSet) snapshot.Name {
+	for _, set := range sets {
+		for _, s := range set.servers {
+			if slices.Contains(s.glue, address) || slices.Contains(g.addresses.known(s.name, typeOf(address)), address) {
+				return set.zone
+			}
+		}
+	}
+	return ""
+}
+
+// wasServer reports whether an address was one of the sets' servers, by a word of the resolver's that may have expired.
+func (g *Guard) wasServer(address netip.Addr, sets []*serverSet) bool {
+	return slices.ContainsFunc(sets, func(set *serverSet) bool {
+		return slices.ContainsFunc(set.servers, func(s server) bool { return slices.Contains(g.addresses.last(s.name, typeOf(address)), address) })
+	})
+}
+
+// lookUpServers asks the resolver for the addresses of the sets' servers. Each channel is closed when one lookup has ended.
+func (g *Guard) lookUpServers(r *request, sets []*serverSet, rrtype uint16) (lookups []<-chan struct{}) {
+	for _, set := range sets {
+		for _, i := range rand.Perm(len(set.servers))[:min(len(set.servers), maxLookups)] {
+			// The resolver may be looking up this very name, and would wait for itself.
+			if name := set.servers[i].name; !name.Within(r.name) && len(lookups) < 2*maxLookups {
+				lookups = append(lookups, g.addresses.lookUp(name, rrtype))
+			}
+		}
+	}
+	return lookups
+}
+
+// await returns once enough is known, all the channels are closed, or the time is up.
+func await(channels []<-chan struct{}, wait time.Duration, enough func() bool) {
+	closed := make(chan struct{}, len(channels))
+	for _, channel := range channels {
+		go func() {
+			<-channel
+			closed <- struct{}{}
+		}()
+	}
+	timeout := time.NewTimer(wait)
+	defer timeout.Stop()
+	for left := len(channels); left > 0 && !enough(); left-- {
+		select {
+		case <-closed:
+		case <-timeout.C:
+			return
+		}
+	}
+}
+
+// addressesOf returns the known addresses of the sets' servers, in a random order.
+func (g *Guard) addressesOf(sets []*serverSet) []netip.Addr {
+	var all []netip.Addr
+	for _, set := range sets {
+		for _, s := range set.servers {
+			all = slices.Concat(all, s.glue, g.addresses.known(s.name, dns.TypeA), g.addresses.known(s.name, dns.TypeAAAA))
+		}
+	}
+	slices.SortFunc(all, netip.Addr.Compare)
+	all = slices.Compact(all)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}

@@ -1,0 +1,182 @@
+package guard
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+const (
+	// logTimeout covers a light resolver's round trips to a far server.
+	logTimeout = 3 * time.Second
+	// asideTimeout is how long a reply from elsewhere waits for the log's word on a record in it.
+	asideTimeout = 300 * time.Millisecond
+	// freshFor is how long a delegation is used without asking again. The log has one statement a second.
+	freshFor = time.Second
+)
+
+// errUnguarded says that "halden resolver --on-stale dnssec" has given up on the log.
+var errUnguarded = errors.New("the log is silent, and the zone falls back to ordinary DNSSEC")
+
+// A zone is a guarded zone, as its log has it.
+type zone struct {
+	apex   snapshot.Name
+	island bool
+	log    source
+
+	cuts      cache[snapshot.Name, *delegation]
+	parents   cache[netip.Addr, time.Time] // servers of this zone or of one above, each with when that was last seen
+	own       atomic.Pointer[[]netip.Addr] // the addresses of the zone's own servers at the last survey, or nil
+	keys      atomic.Pointer[keySet]       // the last that the log gave, or nil
+	silentAt  atomic.Int64                 // when a question for another zone's sake last went unanswered, in Unix nanoseconds
+	surveyed  atomic.Pointer[survey]       // the latest search for parents, or nil
+	lastProof atomic.Pointer[proof]        // of the resolver's last question that only the zone can answer, or nil
+}
+
+// ask returns the cosigned answer to a question.
+func (z *zone) ask(name snapshot.Name, rrtype uint16, dnssec bool, timeout time.Duration) (*message, error) {
+	m, err := z.log.ask(name, rrtype, dnssec, timeout)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("halden resolver for %v: %w", z.apex, err)
+	case m.Rcode == dns.RcodeRefused && givesUp(m):
+		return nil, errUnguarded
+	case m.isFailure():
+		return nil, fmt.Errorf("halden resolver for %v answers %s", z.apex, dns.RcodeToString[m.Rcode])
+	}
+	return m, nil
+}
+
+func givesUp(m *message) bool {
+	opt := m.IsEdns0()
+	return opt != nil && slices.ContainsFunc(opt.Option, func(option dns.EDNS0) bool {
+		extended, ok := option.(*dns.EDNS0_EDE)
+		return ok && extended.InfoCode == dns.ExtendedErrorCodeNotAuthoritative
+	})
+}
+
+// askAside is for a reply about another zone, which a hung "halden resolver" must not hold up for long.
+func (z *zone) askAside(name snapshot.Name, rrtype uint16) (*message, error) {
+	began := time.Now()
+	if began.Sub(time.Unix(0, z.silentAt.Load())) < freshFor {
+		return nil, errNoAnswer
+	}
+	m, err := z.ask(name, rrtype, true, asideTimeout)
+	if err != nil && time.Since(began) >= asideTimeout {
+		z.silentAt.Store(time.Now().UnixNano())
+	}
+	return m, err
+}
+
+// A delegation is a cut in the zone, as the log last gave it.
+type delegation struct {
+	*serverSet
+	readAt     time.Time
+	refreshing atomic.Bool              // one question is asking the log about it again
+	referred   atomic.Pointer[referral] // the last time that the resolver was given it, or nil
+}
+
+// lastDelegation returns the delegation that holds the request's name, if the log has given it within its TTL.
+func (z *zone) lastDelegation(r *request) *delegation {
+	for name := r.name; len(name) > len(z.apex); name = name.Parent() {
+		d := z.cuts.get(name)
+		if d != nil && r.isFor(name) && time.Now().Before(d.expires) {
+			return d
+		}
+	}
+	return nil
+}
+
+// consult asks the log, and returns its answer, and the delegation if that is a referral. last is the one that was known before.
+func (z *zone) consult(r *request, last *delegation) (*message, *delegation, error) {
+	// "halden resolver" takes a question for the SOA record without DO for a secondary's.
+	m, err := z.ask(r.name, r.rrtype, r.wantsDNSSEC() || r.rrtype == dns.TypeSOA, logTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !r.wantsDNSSEC() && r.rrtype == dns.TypeSOA {
+		m.drop(isDNSSEC)
+	}
+	cut := m.referral()
+	if last != nil && last.zone != cut {
+		z.cuts.forget(last.zone)
+	}
+	if cut == "" {
+		return m, nil, nil
+	}
+	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now()}
+	d.basis = d.digest()
+	if last != nil && last.zone == cut {
+		d.referred.Store(last.referred.Load())
+	}
+	z.cuts.put(cut, d)
+	return m, d, nil
+}
+
+func isDNSSEC(rr dns.RR) bool {
+	return slices.Contains([]uint16{dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeDS}, rr.Header().Rrtype)
+}
+
+// hasGlue reports whether the log has this address record.
+func (z *zone) hasGlue(rr dns.RR) bool {
+	address, ok := addressOf(rr)
+	if !ok {
+		return false
+	}
+	owner := ownerOf(rr)
+	isSame := func(other dns.RR) bool {
+		have, _ := addressOf(other)
+		return have == address && ownerOf(other) == owner
+	}
+	shows := func(name snapshot.Name, rrtype uint16) bool {
+		m, err := z.askAside(name, rrtype)
+		return err == nil && (slices.ContainsFunc(m.Answer, isSame) || slices.ContainsFunc(m.Extra, isSame))
+	}
+	// The addresses of the zone's own servers may lie in a child that has other servers.
+	return shows(owner, rr.Header().Rrtype) || shows(z.apex, dns.TypeNS)
+}
+
+// A keySet is the zone's DNSKEY records. It is empty if the zone is unsigned.
+type keySet struct {
+	keys   []*dns.DNSKEY
+	readAt time.Time
+}
+
+// currentKeys returns the cosigned keys, or the last ones while the log cannot be asked, or nil if it never could be.
+func (z *zone) currentKeys() *keySet {
+	last := z.keys.Load()
+	if last != nil && time.Since(last.readAt) < freshFor {
+		return last
+	}
+	m, err := z.askAside(z.apex, dns.TypeDNSKEY)
+	if err != nil {
+		return last
+	}
+	return z.noteKeys(m)
+}
+
+// readKeys is for a reply about the zone itself, which may wait for the log as long as any other.
+func (z *zone) readKeys() {
+	if m, err := z.ask(z.apex, dns.TypeDNSKEY, true, logTimeout); err == nil {
+		z.noteKeys(m)
+	}
+}
+
+// noteKeys takes the log's answer to a question for the zone's keys.
+func (z *zone) noteKeys(m *message) *keySet {
+	set := &keySet{readAt: time.Now()}
+	for _, rr := range m.Answer {
+		if key, ok := rr.(*dns.DNSKEY); ok {
+			set.keys = append(set.keys, key)
+		}
+	}
+	z.keys.Store(set)
+	return set
+}
