@@ -67,3 +67,12 @@ The times are those of reading the whole zone before the first signature. They c
 
 A second aggregate signature, of the snapshot's root and the second trie's, as a third line of the certificate. Old readers ignore that line, and old witnesses cannot add to it, so it shows who has checked.
 It takes a second signature from every witness for each changed snapshot, and a second aggregate through the tree, besides the saved trie. It was not built.
+
+## With only cb358474 and later
+
+[Old programs go](old-programs-go.md), but a witness of cb358474 still cosigns a false trailer, so the story stands. Its signing rules were read for something that it refuses and that its readers take, since a certificate would then show that later witnesses had signed.
+There is only a malformed snapshot, which a resolver holds back, and a limit below the zone's size, which is the readers' own bound. So it takes two releases, or the second aggregate. Nothing of this was built.
+
+1. In the first release, witnesses and monitors refuse a false trailer, and the leader writes one once no witness of cb358474 need sign. Every node saves the second trie with its snapshot, standbys too, so that a fail-over reads no zone.
+   A standby must also be able to put a payload with a trailer together.
+2. In the next, witnesses refuse a statement without a trailer, and light resolvers trust it. The statement after a handover has the snapshot of the one before, and so can go by that one's trailer.

@@ -1,8 +1,11 @@
 package dev
 
 import (
+	"log/slog"
+
 	"golang.org/x/sync/errgroup"
 
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
@@ -20,6 +23,9 @@ func acceptMove(dir string) error {
 				return err
 			}
 			defer folder.Close()
+			if err := migrate.Witness(folder, slog.New(slog.DiscardHandler)); err != nil {
+				return err
+			}
 			return witness.AcceptCopy(folder)
 		})
 	}
