@@ -59,6 +59,7 @@ func zonesBugKnot(t *testing.T, n *network, first string, settings ...string) (r
 // docs/zones.md: "The primary's next serial undoes any change that was made by hand."
 // But "halden submit" takes that very serial, so the primary's version needs another.
 func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
+	t.Parallel()
 	need(t, "knotd", "knotc")
 	n := startNetwork(t)
 	replicas, reload, _ := zonesBugKnot(t, n, exampleWith(2, "first. TXT two"))
@@ -81,6 +82,7 @@ func TestBugThePrimarysNextSerialIsSkippedAfterAChangeByHand(t *testing.T) {
 // while the log waits for witnesses, and the operator then sends the good zone.
 func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	need(t)
 	for _, outage := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
@@ -122,6 +124,7 @@ func TestBugAWholeZoneLeavesAnEarlierChangeInPlace(t *testing.T) {
 // first sender is paused, or its request delayed, after it has worked out its difference.
 func TestBugTwoWholeZonesMix(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	need(t)
 	for _, between := range []bool{false, true} { // the first is the control
 		t.Run(fmt.Sprint("between=", between), func(t *testing.T) {

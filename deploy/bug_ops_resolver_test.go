@@ -18,6 +18,7 @@ import (
 // the zone next changes: in the root, about half a day.
 func TestBugReadyWhileTheDNSServerIsDead(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	need(t, "unbound", "named", "dig")
 	for _, kind := range []string{"unbound", "bind"} {
 		t.Run(kind, func(t *testing.T) {

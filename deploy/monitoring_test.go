@@ -29,6 +29,7 @@ func fetch(url string) string {
 
 func TestAlertRules(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	need(t, "promtool")
 	stories := "prometheus/alerts_test.yml"
 	for _, argv := range [][]string{{"promtool", "check", "rules", alerts}, {"promtool", "test", "rules", stories}} {
@@ -56,6 +57,7 @@ func (n *network) scrape() (pages []string) {
 }
 
 func TestMetricsAreWellFormed(t *testing.T) {
+	t.Parallel()
 	need(t, "promtool")
 	for _, page := range startNetwork(t).scrape() {
 		// promtool reads only its standard input.
@@ -67,6 +69,7 @@ func TestMetricsAreWellFormed(t *testing.T) {
 
 // A rule on a metric that does not exist is valid, and silent for ever.
 func TestRulesAndGuideNameRealMetrics(t *testing.T) {
+	t.Parallel()
 	need(t)
 	scraped := strings.Join(startNetwork(t).scrape(), "")
 	selector := regexp.MustCompile(`(halden_\w+)(?:\{(\w+)=~?"([^"]+)"\})?`)
@@ -87,6 +90,7 @@ func TestRulesAndGuideNameRealMetrics(t *testing.T) {
 
 func TestAnOutageCanBeSeen(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	need(t)
 	n := startNetwork(t)
 	status := func(url string) func() string {

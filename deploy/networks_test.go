@@ -93,6 +93,7 @@ func (n *internet) hide(host string) string {
 // The threshold is all of the witnesses, so each statement shows that every one has signed.
 func TestWitnessesOnRealNetworks(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for common, rare := range map[int]int{4: 6, 6: 4} {
 		t.Run(fmt.Sprint("among IPv", common), func(t *testing.T) {
 			t.Parallel()

@@ -19,6 +19,7 @@ import (
 // restarted it has no zone at all, answers SERVFAIL to everything, and must not pass for up to date.
 func TestBugReadyWhileBINDHasNoZone(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	need(t, "named", "dig")
 	log := testlog.New(testnet.New(4, 3))
 	log.Publish(soaEdit(1), "add . NS ns.", "add ns. A 127.0.0.9", "add nl. NS ns.", "add *.halden. TXT cosigned")

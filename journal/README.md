@@ -224,6 +224,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [An adversary that is not a list of tricks](an-adversary-that-is-not-a-list-of-tricks.md) | A search over strategies found the three known attacks on the first tree, and two more |
 | [A switch among two thousand processes](a-switch-among-two-thousand-processes.md) | Delay and loss for each packet, without root |
 | [A first run of the tests](a-first-run-of-the-tests.md) | `go test ./...` leaves out the tests of over two seconds, and plays a few seeds of each storm |
+| [CI in lanes](ci-in-lanes.md) | what does not judge real time runs side by side, and a failing step stops no other |
 | [The tests on a starved machine](tests-on-a-starved-machine.md) | One failed, because a leader that outran a witness starved its timers and its peers |
 | [Where the scenario format can be read two ways](reading-the-scenario-format.md) | We took the reading that is harder on the system |
 | [The promises in random mixes](the-promises-in-random-mixes.md) | 43 saved runs, and twelve mixes with a second checker, which found three bugs |

@@ -11,6 +11,7 @@ import (
 // These are the worst strategies that have been found, against this tree or an earlier one.
 func TestKnownAttacks(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	paths := testnet.Must(filepath.Glob("../scenarios/attacks/*.json"))
 	if brief() {
 		paths = paths[:1]

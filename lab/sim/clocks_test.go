@@ -13,6 +13,7 @@ import (
 // in time for it to sign too early.
 func TestClocksGoSlowDuringASitOut(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for seed := range 3 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -23,6 +23,7 @@ import (
 // When it passed on all of them, the ticks were late.
 func TestBugDetoursMakeTicksLate(t *testing.T) {
 	long(t)
+	t.Parallel()
 	for name, passedOn := range map[string]bool{"control, dropped": false, "passed on": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

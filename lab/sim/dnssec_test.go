@@ -22,6 +22,7 @@ func signedScenario(chain, changes, faults string) *scenario.Scenario {
 
 func TestSignedChangesPassTheGateThroughAFailOver(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, chain := range []string{"nsec", "nsec3"} {
 		t.Run(chain, func(t *testing.T) {
 			t.Parallel()
@@ -41,6 +42,7 @@ func TestSignedChangesPassTheGateThroughAFailOver(t *testing.T) {
 // Each case makes one caller of the verifier check 2,000 names and 3,200 signatures.
 func TestReplicasPayForSignatures(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, s := range map[string]*scenario.Scenario{
 		"the gate":             signedScenario("nsec", `"delegations": 2000, "bursts": [{"at_s": 3, "resign": true}]`, ""),
 		"the watch on a start": signedScenario("nsec", `"delegations": 2000`, `{"at_s": 2, "for_s": 1, "do": "kill", "who": {"pick": "leader"}}`),

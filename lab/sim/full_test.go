@@ -30,6 +30,7 @@ func TestFullCertificatesHaveNearlyEveryone(t *testing.T) {
 
 func TestALyingRelayCannotKeepAWitnessOut(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	const few = 5
 	hows := []string{"swallow", "misreport", "bad_signature", "false_signers", "stall", "garbage"}
 	if brief() {

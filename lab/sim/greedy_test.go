@@ -69,6 +69,7 @@ func playWithGreedyWitness(t *testing.T, s *scenario.Scenario, perSecond int, sh
 // begins anew. An acknowledged batch is then never published, nor is any change that waits behind it.
 func TestBugOneGreedyWitnessStopsEveryBatch(t *testing.T) {
 	long(t)
+	t.Parallel()
 	for _, c := range []struct {
 		name                      string
 		replicas, mbit, perSecond int

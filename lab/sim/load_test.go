@@ -10,6 +10,7 @@ import (
 // thread, and the second needs two groups.
 func TestTicksDoNotWaitForChanges(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, witnesses := range map[string]int{"overload": 10, "busy-at-the-edge": 200} {
 		t.Run(name, func(t *testing.T) {
 			if t.Parallel(); brief() {

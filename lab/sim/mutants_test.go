@@ -88,6 +88,7 @@ func TestMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
 		t.Skip("run with -mutants 20000")
 	}
+	t.Parallel()
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

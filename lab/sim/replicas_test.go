@@ -12,6 +12,7 @@ import (
 // Each of these once made ticks late: see journal/independent-review.md.
 func TestReplicasOnPoorLinks(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, rest := range map[string]string{
 		"a slow leader hands over": `"duration_s": 18,
 			"network": {"rtt": "cities", "authority_sites": ["Amsterdam", "London", "Frankfurt"], "loss_percent": 1, "jitter_ms": 10},

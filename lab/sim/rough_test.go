@@ -21,6 +21,7 @@ func resized(path string, witnesses int) *scenario.Scenario {
 // Each of these stays just inside the promise of three seconds.
 func TestRoughNetworks(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	paths := testnet.Must(filepath.Glob("../scenarios/rough/*.json"))
 	if brief() {
 		paths = paths[:2]
@@ -68,6 +69,7 @@ const (
 // then leaves a backlog, and whatever the leader does about it adds to that.
 func TestOverloadPasses(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault       string
 		delegations int

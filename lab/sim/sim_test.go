@@ -84,6 +84,7 @@ func TestSeedsWithSnapshotsInPages(t *testing.T) {
 // so they are only a sample of hard storms. What guards each bug is in journal/storms-behind-the-losses.md.
 func TestSeedsThatFailed(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 1001717, 1002387, 7002743, 7004559, 7006173, 9207860, 9210279, 9217287, 9219743, 9480909, 9500828, 9664270} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +95,7 @@ func TestSeedsThatFailed(t *testing.T) {
 
 func TestSeedReplays(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -124,6 +126,7 @@ func play(t *testing.T, s *scenario.Scenario) (*report.Report, *history.History)
 // A lie that changed nothing would pass every test, so each must leave its mark.
 func TestLiesHaveEffect(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	blamed := func(_ *report.Report, h *history.History) bool { return len(h.Blames) > 0 }
 	proved := func(_ *report.Report, h *history.History) bool { return len(h.Polls[len(h.Polls)-1].Evidence) > 0 }
 	stopped := func(r *report.Report, _ *history.History) bool { return r.Ticks[2].Wait > 2000 }

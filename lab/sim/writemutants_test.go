@@ -27,6 +27,7 @@ func TestWriteMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
 		t.Skip("run with -mutants 20000")
 	}
+	t.Parallel()
 	for _, m := range writeMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

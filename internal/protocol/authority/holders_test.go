@@ -115,6 +115,7 @@ func TestACertificateIsNotServedOnTheWordOfAQuarter(t *testing.T) {
 // Of 400 witnesses 115 are near, which is too few for the panel's 80. The word of the others is lost, and some of the near say theirs twice.
 func TestTheNearestHoldACertificateOnlyIfTheyAreOverAQuarter(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for answering, served := range map[int]bool{100: false, 101: true} {
 		t.Run(fmt.Sprint(answering), func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.keys, n.loss = fakebls.NewNetwork(400, 280), 0 })

@@ -11,6 +11,7 @@ import (
 // The leader's link loses 60%, but by luck none of the beats to one standby, or of its answers. The other two
 // replicas are sound, so every tick is covered.
 func TestALossyLeaderWithLuckyBeatsIsNotLate(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		n := newSeeded(t, seed, 3)
 		leader, lucky := n.leader().peer, n.followers()[0].peer

@@ -149,6 +149,7 @@ func TestARebuildDoesNotTakeItsOwnPauseForPruning(t *testing.T) {
 // F1843: after a few seconds without an answer, the leader went on without keys that it had promised to know.
 func TestNoTimeOutShortensTheMemoryOfKeys(t *testing.T) {
 	long(t)
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		for _, served := range []bool{true, false} {
 			t.Run(fmt.Sprintf("replicas=%d/served=%v", replicas, served), func(t *testing.T) {

@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 // A leader that stays publishes at least every 2.7 s. A gap of over 4 s means a late tick.
 func TestBugBusyReplicasPassTheLeadRound(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	keepBusy(t, 8)
 }
 
@@ -28,28 +30,35 @@ func TestBugBusyReplicasAreNeverLate(t *testing.T) {
 
 func keepBusy(t *testing.T, seeds uint64) {
 	for seed := range seeds {
-		n := newSeeded(t, seed, 3)
-		queue := map[core.Peer]time.Duration{}
-		n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-			m, delay := n.path(from, to, m)
-			return m, delay + queue[to]
-		}
-		term, head, moved := n.leader().Status().Term, n.head(), n.Now()
-		for step := range 400 {
-			if step%15 == 0 {
-				for _, r := range n.replicas {
-					queue[r.peer] = time.Duration(n.Rand.IntN(700)) * time.Millisecond
-				}
-			}
-			if n.Run(100 * time.Millisecond); n.head() > head {
-				head, moved = n.head(), n.Now()
-			} else if n.Now().Sub(moved) > 4*time.Second {
-				t.Fatalf("seed %d: no statement for 4 s, and the term has gone from %d to %d", seed, term, n.replicas[0].Status().Term)
-			}
-		}
-		clear(queue)
-		n.recovers()
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			keepBusyWithSeed(t, seed)
+		})
 	}
+}
+
+func keepBusyWithSeed(t *testing.T, seed uint64) {
+	n := newSeeded(t, seed, 3)
+	queue := map[core.Peer]time.Duration{}
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		m, delay := n.path(from, to, m)
+		return m, delay + queue[to]
+	}
+	term, head, moved := n.leader().Status().Term, n.head(), n.Now()
+	for step := range 400 {
+		if step%15 == 0 {
+			for _, r := range n.replicas {
+				queue[r.peer] = time.Duration(n.Rand.IntN(700)) * time.Millisecond
+			}
+		}
+		if n.Run(100 * time.Millisecond); n.head() > head {
+			head, moved = n.head(), n.Now()
+		} else if n.Now().Sub(moved) > 4*time.Second {
+			t.Fatalf("seed %d: no statement for 4 s, and the term has gone from %d to %d", seed, term, n.replicas[0].Status().Term)
+		}
+	}
+	clear(queue)
+	n.recovers()
 }
 
 // The waits are of up to 300 ms here. The lead may pass for two reasons only, in that turn or the next. A follower's

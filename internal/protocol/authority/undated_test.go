@@ -25,6 +25,7 @@ func (n *network) neverTakes(c snapshot.Change) {
 
 func TestARefusalHoldsForTenMinutesForASenderThatGivesNoTime(t *testing.T) {
 	long(t)
+	t.Parallel()
 	for name, others := range map[string]int{"after a restart": 0, "after a flood of refusals and a restart": 5000} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)

@@ -162,6 +162,7 @@ func TestLiarsCannotHideKeysFromARebuild(t *testing.T) {
 // A replica fetches from the 16 nearest witnesses. Here only the furthest of 60 keeps more than the last 50 statements.
 func TestARebuildFindsTheOneWitnessThatKeepsTheHour(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, limits := range map[string]ledger.Limits{"no limits": {}, "narrow ones": tiny} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) { n.keys = fakebls.NewNetwork(60, 42) })

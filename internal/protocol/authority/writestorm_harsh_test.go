@@ -22,6 +22,7 @@ const harshStorms = 3_000_000
 var harshWriteStorms = flag.Int("harsh-write-storms", 24, "how many seeds TestEveryAnswerHoldsThroughAHarshStorm plays")
 
 func TestEveryAnswerHoldsThroughAHarshStorm(t *testing.T) {
+	t.Parallel()
 	playStorms(t, harshStorms, *harshWriteStorms,
 		"a change is confirmed by the last replica", "an order is confirmed by the last replica", "a refusal is told by the last replica",
 		"a change is confirmed across a split", "an order is confirmed across a split", "two replicas lead",

@@ -18,6 +18,7 @@ const partedStorms = 4_000_000
 var partedWriteStorms = flag.Int("parted-write-storms", 36, "how many seeds TestEveryAnswerHoldsThroughAPartedStorm plays")
 
 func TestEveryAnswerHoldsThroughAPartedStorm(t *testing.T) {
+	t.Parallel()
 	playStorms(t, partedStorms, *partedWriteStorms,
 		"a change waits on one side, and a later one is confirmed on the other", "a repeated token is confirmed", "a key is used twice",
 		"a confirmed change is asked for", "an add without a TTL is published", "all restart after full disks",

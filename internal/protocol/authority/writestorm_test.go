@@ -21,6 +21,7 @@ var (
 // Submitters and an operator (writestorm_clients_test.go) go on while replicas fail. Every answer
 // that they get is then held against what happened (writestorm_check_test.go). -v tells the story.
 func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
+	t.Parallel()
 	playStorms(t, *firstWriteStorm, *writeStorms, "a change is confirmed", "an order is confirmed", "a refusal is told", "a difference is stale",
 		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used")
 }

@@ -26,6 +26,7 @@ var wideWriteStorms = flag.Int("wide-write-storms", 24, "how many seeds TestEver
 
 // Other seeds are played with -first-write-storm and TestEveryAnswerHoldsThroughAStorm.
 func TestEveryAnswerHoldsThroughAWideStorm(t *testing.T) {
+	t.Parallel()
 	playStorms(t, wideStorms, *wideWriteStorms, "a roster takes office", "a withdrawal is confirmed", "an approval is confirmed")
 }
 
