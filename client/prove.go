@@ -34,7 +34,9 @@ type Proof struct {
 // The next server is then asked. enough may be called from several goroutines, even after Prove has returned.
 //
 // That takes one request, which also brings the proof that the head extends the mark. A handover or a policy takes more.
-func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*snapshot.Partial) error) (*Proof, error) {
+//
+// The server is asked to show as much for the further names too. It may leave any of those out, and enough should not mind.
+func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*snapshot.Partial) error, further ...snapshot.Name) (*Proof, error) {
 	if !name.Valid() {
 		return nil, errNotCanonical
 	}
@@ -46,7 +48,7 @@ func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*sna
 	p.places = c.hedging
 	return race(ctx, c, p, func(s server) (*Proof, error) {
 		defer s.takeTurnsIfLarge()()
-		proof, consistency, err := s.proofFor(mark, name)
+		proof, consistency, err := s.proofFor(mark, name, further...)
 		if hasStatus(err, http.StatusNotFound) { // the proof is too large, or the server makes none
 			return nil, final{err}
 		}
@@ -82,8 +84,10 @@ func (s *server) takeTurnsIfLarge() (done func()) {
 }
 
 // proofFor fetches a proof with a certified head, and does not hold that against the mark.
-func (s server) proofFor(mark uint64, name snapshot.Name) (_ *Proof, consistency []byte, err error) {
-	data, err := s.get(fmt.Sprintf("/answer/%d/%s", mark, inPath(name)), maxProved)
+func (s server) proofFor(mark uint64, name snapshot.Name, further ...snapshot.Name) (_ *Proof, consistency []byte, err error) {
+	asking := s
+	asking.also = alsoHeader(further)
+	data, err := asking.get(fmt.Sprintf("/answer/%d/%s", mark, inPath(name)), maxProved)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -98,6 +102,21 @@ func (s server) proofFor(mark uint64, name snapshot.Name) (_ *Proof, consistency
 	end := 1 + int(attached[0])*hashSize
 	partial, err := snapshot.OpenPartial(head.Statement.Snapshot, attached[end:])
 	return &Proof{partial, head, len(data)}, attached[1:end], err
+}
+
+// maxAlso bytes of a header leave room for the rest of a request, in the 8 KiB that a node or nginx takes.
+const maxAlso = 2 << 10
+
+// alsoHeader spells as many names as fit.
+func alsoHeader(names []snapshot.Name) string {
+	var header []byte
+	for _, name := range names {
+		text := name.String()
+		if len(header)+len(text) < maxAlso {
+			header = append(append(header, text...), ' ')
+		}
+	}
+	return strings.TrimSpace(string(header))
 }
 
 // inPath spells a name as the end of a URL.

@@ -26,6 +26,7 @@ type server struct {
 	over <-chan struct{} // closed when the answer is no longer wanted
 
 	heard func(bytes int) // is told as a body comes; may be nil
+	also  string          // the header Halden-Also, unless it is empty
 
 	enclosed map[string][]byte    // by their paths, bodies that came along with another, and are as unchecked
 	bridged  [2]cosign.Checkpoint // a log, and one that this try has proved to extend it
@@ -100,6 +101,9 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 	request.URL.User = s.logins[base]
 	// Whatever a server makes the client hold, it must have sent. Gzip would give it a thousand for one.
 	request.Header.Set("Accept-Encoding", "identity")
+	if s.also != "" {
+		request.Header.Set("Halden-Also", s.also)
+	}
 	response, err := s.config.HTTP.Do(request)
 	if u, ok := errors.AsType[*url.Error](err); ok {
 		err = u.Err // the caller names the server

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -117,6 +118,21 @@ func (g gist) with(other gist) gist {
 	g.records = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.records, other.records))))
 	return g
 }
+
+// uncached returns a signed gist as a light resolver must give it: no denial may stay in a cache.
+func (g gist) uncached() gist {
+	if !strings.Contains(g.String(), "\trrsig\t") {
+		return g
+	}
+	var records []string
+	for _, line := range g.records {
+		records = append(records, denialLine.ReplaceAllString(line, "${1}0$2"))
+	}
+	g.records = records
+	return g.with(gist{})
+}
+
+var denialLine = regexp.MustCompile(`^(1 [^\t]+\t)\d+(\t\w+\t(?:rrsig\t)?(?:soa|nsec|nsec3)\s)`)
 
 // limitFor names the limit in docs/light.md that lets our answer differ from the right one, which is asked with DNSSEC.
 func limitFor(z *snapshot.Snapshot, ours, right gist, question string) string {
@@ -265,9 +281,14 @@ func (s *site) compareWithin(limitFor func(*snapshot.Snapshot, gist, gist, strin
 		awaitText(s.t, "true", func() string { return fmt.Sprint(server.serves(z)) })
 	}
 	judge := func(name string, rrtype uint16, dnssec bool) string {
-		ask := func(server string, dnssec bool) gist {
-			return gistOf(server, new(dns.Msg).SetQuestion(name, rrtype).SetEdns0(1232, dnssec), s.apex)
+		askFor := func(rrtype uint16, server string, dnssec bool) gist {
+			g := gistOf(server, new(dns.Msg).SetQuestion(name, rrtype).SetEdns0(1232, dnssec), s.apex)
+			if server != s.primary && s.resolver != nil && slices.Contains(s.resolver.cmd.Args, "--light") {
+				return g.uncached()
+			}
+			return g
 		}
+		ask := func(server string, dnssec bool) gist { return askFor(rrtype, server, dnssec) }
 		ours, theirs := ask(s.primary, dnssec), map[string]gist{}
 		for _, peer := range peers {
 			if theirs[peer] = ask(servers[peer].address, dnssec); ours.String() == theirs[peer].String() {
@@ -279,7 +300,7 @@ func (s *site) compareWithin(limitFor func(*snapshot.Snapshot, gist, gist, strin
 		if ours.String() == both.String() {
 			return "as NSD and Knot together"
 		}
-		all := both.with(gistOf(servers["BIND"].address, new(dns.Msg).SetQuestion(name, dns.TypeLOC).SetEdns0(1232, dnssec), s.apex)) // a denial, after every alias
+		all := both.with(askFor(dns.TypeLOC, servers["BIND"].address, dnssec)) // a denial, after every alias
 		for _, peer := range peers {
 			if limit := limitFor(z, ours, ask(servers[peer].address, true), name); limit != "" && len(all.with(ours).records) == len(all.records) {
 				return limit

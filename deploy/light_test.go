@@ -181,15 +181,20 @@ func (s *site) otherServer() (host, port string) {
 	return host, "53"
 }
 
-func TestALightResolverTakesAMinuteForStale(t *testing.T) {
+func TestALightResolverRidesOutADayWithoutAStatement(t *testing.T) {
 	need(t, "dig", "ldns-keygen")
 	t.Parallel()
-	s := newLightSite(t, ".", "unsigned", "")
-	s.log.Age = time.Minute + time.Second
-	s.log.Publish()
-	s.startLight()
-	awaitText(t, "status: SERVFAIL", func() string { return dig(s.primary, "ns.") })
-	awaitText(t, "the limit is 1m0s", s.ready)
+	for age, want := range map[time.Duration][2]string{
+		23 * time.Hour:             {"127.0.0.9", "growing old"},
+		24*time.Hour + time.Second: {"status: SERVFAIL", "the limit is 24h0m0s"},
+	} {
+		s := newLightSite(t, ".", "unsigned", "")
+		s.log.Age = age
+		s.log.Publish()
+		s.startLight()
+		awaitText(t, want[0], func() string { return dig(s.primary, "ns.") })
+		awaitText(t, want[1], s.ready)
+	}
 }
 
 // It has a roster of 2,000, and is flooded with questions, first with an honest server and then with one that sends all it may.

@@ -76,4 +76,4 @@ We keep 32: the 48 MiB are a promise, and a resolver that misses its cache 300 t
 ## The maximum age
 
 A whole copy serves for 24 h without news, but it would notice within a minute. A light resolver that has been idle has an old mark, so a liar could replay any head since.
-Its default is therefore the minute of `halden lookup`. The price is SERVFAIL for uncached names once the log has stood still that long.
+Its default was therefore the minute of `halden lookup`, and the price was SERVFAIL for uncached names once the log had stood still that long. [It now keeps its mark near the head](answering-an-isp.md#a-stalled-log), and waits a day.

@@ -80,6 +80,20 @@ func (s *Snapshot) Lookup(name Name) []Record {
 	return records
 }
 
+// Region returns the hash of a small part of the trie that decides a name's records, without a read from disk once that part has
+// been visited. So two snapshots with the same region for a name have the same records for it, and most changes leave most regions alone.
+func (s *Snapshot) Region(name Name) Hash {
+	k, n := keyOf([]byte(name)), s.root
+	for depth := range keptLevels {
+		n = n.openHot()
+		if !n.isBranch() {
+			break
+		}
+		n = n.child[k.bit(depth)]
+	}
+	return n.sum()
+}
+
 // All yields every name with its records, in the order of the names' hashes.
 func (s *Snapshot) All() iter.Seq2[Name, []Record] {
 	return func(yield func(Name, []Record) bool) {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"encoding/binary"
 	"slices"
 	"sort"
 )
@@ -125,15 +126,23 @@ func (n *node) find(name Name) (records []Record, ok bool) {
 	for depth := 0; n.isBranch(); depth++ {
 		n = n.child[k.bit(depth)].openHot()
 	}
-	if n == nil || n.isHidden() {
-		return nil, n == nil
+	if n.isHidden() {
+		return nil, false
 	}
-	for entries := n.run.bytes(); len(entries) > 0; {
-		owner, data, rest := nextEntry(entries)
-		if string(owner) == string(name) {
-			return decodeRecords(data), true
+	return n.recordsOf(name, &k), true
+}
+
+// recordsOf returns the records that a run, or an empty subtree, has for a name with that key.
+func (n *node) recordsOf(name Name, k *key) []Record {
+	if n == nil {
+		return nil
+	}
+	start := binary.BigEndian.Uint32(k[:])
+	for i := range n.run.count() {
+		if e := n.run.from(i); e.start == start && string(e.name()) == string(name) {
+			_, data, _ := nextEntry(e.data)
+			return decodeRecords(data)
 		}
-		entries = rest
 	}
-	return nil, true
+	return nil
 }

@@ -17,15 +17,18 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/bulk"
+	"halden.example/halden/internal/dns/localsign"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/userfile"
 )
 
 type resolverFlags struct {
 	resolver.Config
 	roster, listen, http string
 	policy               policyFlag
+	onStale, signWith    string
 	notify               []string
 	light                bool
 }
@@ -61,7 +64,13 @@ docs/resolver.md is the operator's guide.`,
 	// server's address, so give it wherever there is one. See journal/who-raises-the-serial.md and
 	// journal/a-serial-is-not-a-name.md.
 	listVar(flags, &f.notify, "notify", "the `address` of a DNS server to tell of each new serial, and to watch (may be repeated; /readyz fails without one)")
-	flags.DurationVar(&f.MaxAge, "max-age", resolver.DefaultMaxAge, "stop serving when the newest statement is this old; with --light, 1m unless given")
+	flags.DurationVar(&f.MaxAge, "max-age", resolver.DefaultMaxAge, "stop serving when the newest statement is this old")
+	// With "dnssec" the zone resolves however long the log is away. It is off because whoever can cut this machine off
+	// from the log for the maximum age then gets round it. Give it where an outage is worse than that. See journal/answering-an-isp.md.
+	flags.StringVar(&f.onStale, "on-stale", "servfail", "`what` a guard does once the log has been silent for --max-age: servfail, or dnssec to ask the zone's own servers")
+	// With it no key of the registry's can answer for a domain, though no guard runs. It is off because validators further
+	// downstream then fail for the zone. Give it in a container, or on another system than Linux. See journal/local-signing.md.
+	flags.StringVar(&f.signWith, "sign-with", "", "the `file` of a P-256 key with which to sign all answers, in place of the zone's keys")
 	// With it a zone of any size takes under 48 MiB, where a million names take 413 MB. It is off because each question
 	// then waits for a server, which sees it, and because some wildcards cannot be proved. Give it where the zone does not
 	// fit. See journal/answers-from-proofs.md.
@@ -95,15 +104,19 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		}
 		f.Notify = append(f.Notify, target)
 	}
+	if err := f.readAnswering(); err != nil {
+		return err
+	}
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
 		return err
 	}
-	f.Policy, f.Mirror = f.policy.Policy, os.Getenv(config.MirrorVariable)
+	f.Policy = f.policy.Policy
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	f.Mirror = resolverMirror(f.Log)
 	if err := f.policy.checkWhole(client.Folder(f.Data)); err != nil {
 		return err
 	}
-	r, err := f.open(cmd)
+	r, err := f.open()
 	if err != nil {
 		return err
 	}
@@ -123,6 +136,40 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	return r.Run(cmd.Context())
 }
 
+// resolverMirror returns the folder that the environment names, which may be empty for none, or else the default.
+func resolverMirror(log *slog.Logger) string {
+	if dir, set := os.LookupEnv(config.MirrorVariable); set {
+		return dir
+	}
+	dir, err := resolver.DefaultMirror()
+	if err != nil {
+		log.Warn("keeping no mirror, so after a restart there are no answers until the log is in reach", "reason", err, "to_keep_one_set", config.MirrorVariable)
+		return ""
+	}
+	return dir
+}
+
+// readAnswering takes the flags that say how questions are answered.
+func (f *resolverFlags) readAnswering() error {
+	f.FallBack = f.onStale == "dnssec"
+	switch {
+	case !f.FallBack && f.onStale != "servfail":
+		return fmt.Errorf("--on-stale takes servfail or dnssec, not %q", f.onStale)
+	case f.signWith == "":
+		return nil
+	case f.FallBack:
+		return errors.New("--on-stale dnssec cannot go with --sign-with: a resolver that trusts the local key rejects the zone's own signatures")
+	}
+	text, err := userfile.Text(f.signWith, 16<<10)
+	if err == nil {
+		f.Signer, err = localsign.ParseKey(text)
+	}
+	if err != nil {
+		return fmt.Errorf("--sign-with %s: %w", f.signWith, err)
+	}
+	return nil
+}
+
 // A service is either kind of resolver.
 type service interface {
 	Handler() http.Handler
@@ -132,12 +179,9 @@ type service interface {
 // Of the 48 MiB of a light resolver, the program's own pages take about 20. Each processor has memory of its own.
 const lightHeap, lightProcessors = 20 << 20, 2
 
-func (f *resolverFlags) open(cmd *cobra.Command) (service, error) {
+func (f *resolverFlags) open() (service, error) {
 	if !f.light {
 		return resolver.Open(f.Config)
-	}
-	if !cmd.Flags().Changed("max-age") {
-		f.MaxAge = client.DefaultMaxAge
 	}
 	debug.SetMemoryLimit(lightHeap)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), lightProcessors))

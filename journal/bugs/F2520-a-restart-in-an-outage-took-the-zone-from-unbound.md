@@ -14,6 +14,8 @@ A model testing that found a gap: after a kill between the offer of a version an
 
 **Cost.** While it catches up after a start, it answers from the last zone, as a copy would. Each version takes a write of up to 1 MiB to memory, and a larger change waits for the disk.
 
-**Still open.** Without `HALDEN_MIRROR`, Unbound gets SERVFAIL until the log is in reach. To answer from that disk could bring back a name that had been taken down. No folder that a restore cannot reach can be guessed for a program that is run by hand.
+**A resolver that was run by hand** had no mirror, and still lost the zone. On Linux it now keeps one under `/dev/shm`, which no restore reaches. Each user and network namespace has a folder there, which is used only if nobody else can write it.
 
-**Tests.** `TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed` and `TestACrashBetweenTwoZonesLeavesUnboundOne` failed before. `TestBugAStartThatNoMirrorVouchesForTakesTheZoneFromUnbound` is expected to fail.
+**After a boot** the mirror is gone, and there are no answers until the log is in reach. That is meant: nothing then tells this disk from an old one, which could bring back a name that had been taken down.
+
+**Tests.** `TestAfterAStartUnboundIsAnsweredOnlyFromTheZoneLastServed`, `TestACrashBetweenTwoZonesLeavesUnboundOne` and `TestARestartInAnOutageKeepsTheZoneButNoOldDiskDoes` failed before.

@@ -432,7 +432,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
 | [F2519](F2519-a-refused-rule-could-not-be-taken-out.md) | a rule that a reader had refused could not be taken out again | fixed |
-| [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md) | a restart in an outage takes the zone from an Unbound with a stub zone | **open** |
+| [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md) | a restart in an outage took the zone from an Unbound with a stub zone | fixed |
 | [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | **open** |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
@@ -872,3 +872,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
 | [F3013, F3014](F3013-a-full-disk-needed-room-to-make-room.md) | pruning waited for a new statement, and a start for free room | fixed |
 | [F3015 to F3017](../whatever-path-works.md) | a node kept to a path that had failed, or answered from another address | fixed |
+| [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |
+| [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md) | a light resolver said SERVFAIL on a full btrfs | fixed |

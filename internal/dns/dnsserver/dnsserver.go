@@ -20,7 +20,7 @@ const (
 // A Port is a pair of open sockets.
 type Port struct {
 	tcp net.Listener
-	udp net.PacketConn
+	udp *net.UDPConn
 }
 
 // Listen opens a port. If the address has port 0, it picks one that is free.
@@ -32,7 +32,7 @@ func Listen(address string) (*Port, error) {
 		}
 		udp, err := net.ListenPacket("udp", tcp.Addr().String())
 		if err == nil {
-			return &Port{tcp, udp}, nil
+			return &Port{tcp, udp.(*net.UDPConn)}, nil
 		}
 		// A port picked for TCP may be taken for UDP.
 		if tcp.Close(); try == 20 {

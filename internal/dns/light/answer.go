@@ -17,16 +17,16 @@ const (
 )
 
 func (z *view) answer(name snapshot.Name, rrtype uint16) *reply {
-	r := &reply{view: z, rrtype: rrtype, authoritative: z.apex != ""}
+	r := &reply{view: z, rrtype: rrtype, Reply: Reply{Apex: z.apex, Authoritative: z.apex != ""}}
 	if z.apex == "" {
-		r.rcode = dns.RcodeRefused
+		r.Rcode = dns.RcodeRefused
 		return r
 	}
 	if name == z.apex && rrtype == dns.TypeNS {
 		r.addAddresses(z.lookup(name))
 	}
 	for range maxAliases {
-		if name = r.resolve(name); name == "" || !name.Within(z.apex) || r.answers.has(name, dns.TypeCNAME) {
+		if name = r.resolve(name); name == "" || !name.Within(z.apex) || r.Answers.has(name, dns.TypeCNAME) {
 			break
 		}
 	}
@@ -65,11 +65,11 @@ func (r *reply) answeringType(records []snapshot.Record) uint16 {
 func (r *reply) answerFrom(name, source snapshot.Name, records []snapshot.Record) (alias snapshot.Name) {
 	rrtype := r.answeringType(records)
 	if rrtype == dns.TypeNone {
-		r.deny(dns.RcodeSuccess)
+		r.deny(End{Name: name, Records: records})
 		r.proveTypes(source)
 		return ""
 	}
-	if r.answers.add(setOf(name, records, rrtype)); rrtype == r.rrtype || r.rrtype == dns.TypeANY {
+	if r.Answers.add(SetOf(name, records, rrtype)); rrtype == r.rrtype || r.rrtype == dns.TypeANY {
 		return ""
 	}
 	return target(ofType(records, rrtype)[0])
@@ -77,13 +77,15 @@ func (r *reply) answerFrom(name, source snapshot.Name, records []snapshot.Record
 
 // redirect answers for a name below a DNAME record.
 func (r *reply) redirect(name, at snapshot.Name, records []snapshot.Record) (alias snapshot.Name) {
-	r.answers.add(setOf(at, records, dns.TypeDNAME))
+	r.Answers.add(SetOf(at, records, dns.TypeDNAME))
 	dname := ofType(records, dns.TypeDNAME)[0]
 	if alias = name[:len(name)-len(at)] + target(dname); !alias.Valid() {
-		r.rcode = dns.RcodeYXDomain
+		r.Rcode = dns.RcodeYXDomain
 		return ""
 	}
-	r.answers.add(setOf(name, []snapshot.Record{{Type: dns.TypeCNAME, TTL: dname.TTL, Data: []byte(alias)}}, dns.TypeCNAME))
+	made := SetOf(name, []snapshot.Record{{Type: dns.TypeCNAME, TTL: dname.TTL, Data: []byte(alias)}}, dns.TypeCNAME)
+	made.Bare = true
+	r.Answers.add(made)
 	if r.rrtype == dns.TypeCNAME {
 		return ""
 	}
@@ -91,12 +93,13 @@ func (r *reply) redirect(name, at snapshot.Name, records []snapshot.Record) (ali
 }
 
 func (r *reply) refer(cut snapshot.Name, records []snapshot.Record) {
-	r.authoritative = len(r.answers) > 0
-	servers := setOf(cut, records, dns.TypeNS)
-	servers.bare = true
-	r.authority.add(servers)
+	r.Authoritative = len(r.Answers) > 0
+	r.End = End{Name: cut, Records: records}
+	servers := SetOf(cut, records, dns.TypeNS)
+	servers.Bare = true
+	r.Authority.add(servers)
 	if has(records, dns.TypeDS) && r.denier != nil {
-		r.proofs.add(setOf(cut, records, dns.TypeDS))
+		r.Proofs.add(SetOf(cut, records, dns.TypeDS))
 	} else {
 		r.proveTypes(cut)
 	}
@@ -106,11 +109,15 @@ func (r *reply) refer(cut snapshot.Name, records []snapshot.Record) {
 // addAddresses adds those that the zone has for the servers that NS records name.
 func (r *reply) addAddresses(records []snapshot.Record) {
 	servers := ofType(records, dns.TypeNS)
-	for _, ns := range servers[:min(len(servers), maxServers)] {
+	servers = servers[:min(len(servers), maxServers)]
+	for _, ns := range servers {
 		if server := target(ns); server.Within(r.apex) {
 			addresses := r.lookup(server)
-			r.additional.add(setOf(server, addresses, dns.TypeA))
-			r.additional.add(setOf(server, addresses, dns.TypeAAAA))
+			if r.Additional == nil && len(addresses) > 0 {
+				r.Additional = make(Section, 0, 2*len(servers))
+			}
+			r.Additional.add(SetOf(server, addresses, dns.TypeA))
+			r.Additional.add(SetOf(server, addresses, dns.TypeAAAA))
 		}
 	}
 }

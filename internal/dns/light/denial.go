@@ -48,9 +48,9 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 	}
 	r.proveEncloser(encloser)
 	if r.proveTypes(wildcard) {
-		r.deny(dns.RcodeSuccess)
+		r.deny(End{Name: name})
 	} else {
-		r.deny(dns.RcodeNameError)
+		r.deny(End{Name: encloser, Records: r.lookup(encloser), Absent: name})
 	}
 	return ""
 }
@@ -66,13 +66,16 @@ func (r *reply) denyRecords(name, holder snapshot.Name) {
 }
 
 // deny adds the SOA record, whose last field bounds its TTL here (RFC 2308).
-func (r *reply) deny(rcode int) {
-	soa := setOf(r.apex, r.lookup(r.apex), dns.TypeSOA)
-	for _, record := range ofType(soa.records, dns.TypeSOA) {
-		soa.maxTTL = binary.BigEndian.Uint32(record.Data[len(record.Data)-4:])
+func (r *reply) deny(end End) {
+	soa := SetOf(r.apex, r.lookup(r.apex), dns.TypeSOA)
+	for _, record := range ofType(soa.Records, dns.TypeSOA) {
+		soa.MaxTTL = binary.BigEndian.Uint32(record.Data[len(record.Data)-4:])
 	}
-	r.rcode = rcode
-	r.authority.add(soa)
+	if end.Absent != "" {
+		r.Rcode = dns.RcodeNameError
+	}
+	r.End = end
+	r.Authority.add(soa)
 }
 
 // proveTypes adds the records that tell a validator which types a name has, if any. It reports whether they say that it exists.
@@ -94,7 +97,7 @@ func (r *reply) proveEncloser(name snapshot.Name) {
 }
 
 func (r *reply) addProof(owner snapshot.Name) {
-	r.proofs.add(setOf(owner, r.lookup(owner), r.denier.Type()))
+	r.Proofs.add(SetOf(owner, r.lookup(owner), r.denier.Type()))
 }
 
 // encloser returns the lowest name at or above name that the chain shows to exist. The
@@ -142,6 +145,14 @@ func (z *view) cover(owner snapshot.Name) zone.Span {
 func (z *view) spanOver(from, owner snapshot.Name) (_ zone.Span, ok bool) {
 	span, ok := z.denier.Span(from, z.lookup(from))
 	return span, ok && span.Covers(owner) && z.mayOwnSpan(from)
+}
+
+// showsSpanOver is [view.spanOver] for a guess, about which the source may hide names. That is no error of z's.
+func (z *view) showsSpanOver(from, owner snapshot.Name) bool {
+	trial := *z
+	trial.err = nil
+	_, ok := trial.spanOver(from, owner)
+	return ok && trial.err == nil
 }
 
 // mayOwnSpan reports whether a name is at a place where the chain can have a record. A signer may leave

@@ -1,5 +1,5 @@
 // Package light answers DNS questions as a zone's authoritative server would, from a proof of the
-// few names that the answer depends on. It does no I/O.
+// few names that the answer depends on. It fetches nothing.
 //
 // One algorithm runs at both ends (answer.go and denial.go). A [Prover] runs it on the whole zone, and proves
 // each name that it has read. [Answer] runs it on that proof, and fails if it reads a name that is hidden.
@@ -42,17 +42,26 @@ func Check(proof *snapshot.Partial, name snapshot.Name) error {
 	return nil
 }
 
-// Answer returns the code, the AA flag and the three sections of the answer to a question.
-func Answer(proof *snapshot.Partial, name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
-	return viewFor(proven{proof}, name).message(name, rrtype, dnssec)
+// ReplyFrom returns what a proof says to a question.
+func ReplyFrom(proof *snapshot.Partial, name snapshot.Name, rrtype uint16) (*Reply, error) {
+	return viewFor(proven{proof}, name).reply(name, rrtype)
 }
 
-func (z *view) message(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
+// Answer is [ReplyFrom] as a message.
+func Answer(proof *snapshot.Partial, name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
+	r, err := ReplyFrom(proof, name, rrtype)
+	if err != nil {
+		return nil, err
+	}
+	return r.Message(dnssec), nil
+}
+
+func (z *view) reply(name snapshot.Name, rrtype uint16) (*Reply, error) {
 	r := z.answer(name, rrtype)
 	if z.err != nil {
 		return nil, z.err
 	}
-	return r.message(dnssec), nil
+	return &r.Reply, nil
 }
 
 // Apex returns the name of the zone, which a [Prover] shows in every proof.
@@ -89,8 +98,7 @@ func (p proven) lookup(name snapshot.Name) ([]snapshot.Record, error) {
 func (p proven) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {
 	for name := range p.Names() {
 		// A proof shows some names by chance, and without those above them.
-		trial := view{source: p, apex: z.apex, denier: z.denier}
-		if _, ok := trial.spanOver(name, owner); ok && trial.err == nil {
+		if z.showsSpanOver(name, owner) {
 			return name, nil
 		}
 	}

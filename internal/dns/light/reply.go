@@ -6,53 +6,106 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
-// An rrset stands for those of a name's records that have a type, and their signatures.
-type rrset struct {
-	owner   snapshot.Name
-	records []snapshot.Record
-	rrtype  uint16
-	maxTTL  uint32
-	bare    bool // it is a child zone's, so any signature is left over from before the delegation
+// An RRset stands for those of a name's records that have a type, and their signatures.
+type RRset struct {
+	Owner   snapshot.Name
+	Records []snapshot.Record // all of the name's, sorted by type. They are shared
+	Type    uint16
+	MaxTTL  uint32
+	Bare    bool // the zone does not sign it, so any signature is left over from before a delegation
 }
 
-func setOf(owner snapshot.Name, records []snapshot.Record, rrtype uint16) rrset {
-	return rrset{owner: owner, records: records, rrtype: rrtype, maxTTL: math.MaxUint32}
+// SetOf returns an RRset with the TTLs that its records have.
+func SetOf(owner snapshot.Name, records []snapshot.Record, rrtype uint16) RRset {
+	return RRset{Owner: owner, Records: records, Type: rrtype, MaxTTL: math.MaxUint32}
 }
 
-// A section is one of a DNS message. It has each RRset once.
-type section []rrset
+// Data returns the records of the set, without signatures.
+func (s RRset) Data() []snapshot.Record { return ofType(s.Records, s.Type) }
 
-func (s section) has(owner snapshot.Name, rrtype uint16) bool {
-	return slices.ContainsFunc(s, func(set rrset) bool { return set.rrtype == rrtype && set.owner == owner })
+// A Section is one of a DNS message. It has each RRset once.
+type Section []RRset
+
+func (s Section) has(owner snapshot.Name, rrtype uint16) bool {
+	return slices.ContainsFunc(s, func(set RRset) bool { return set.Type == rrtype && set.Owner == owner })
 }
 
-func (s *section) add(set rrset) {
-	if !s.has(set.owner, set.rrtype) {
+func (s *Section) add(set RRset) {
+	if has(set.Records, set.Type) && !s.has(set.Owner, set.Type) {
 		*s = append(*s, set)
 	}
 }
 
-func (s section) spell(signatures bool) (rrs []dns.RR) {
-	for _, set := range s {
-		records := slices.Clone(ofType(set.records, set.rrtype))
-		for _, r := range ofType(set.records, dns.TypeRRSIG) {
-			if signatures && !set.bare && r.Covers() == set.rrtype {
-				records = append(records, r)
-			}
-		}
-		for _, r := range records {
-			r.TTL = min(r.TTL, set.maxTTL)
-			rrs = append(rrs, spell(set.owner, r))
-		}
-	}
-	return rrs
+// A Reply is what the zone says to one question.
+type Reply struct {
+	Apex          snapshot.Name // empty if the question is outside the zone
+	Rcode         int
+	Authoritative bool
+
+	Answers, Authority, Additional Section
+	// Proofs is the rest of the authority section, for those who ask for DNSSEC.
+	Proofs Section
+	// End is what those must prove. It is zero if the reply ends in records that answer.
+	End End
 }
 
-// spell leaves a record's data as it is, but lets an NS record be compressed: a referral to "com." then fits a packet.
+// An End is the name at which a reply ends: in a delegation, or in a denial.
+type End struct {
+	Name    snapshot.Name     // the delegation, the name that lacks the type, or the closest encloser of Absent
+	Records []snapshot.Record // those of Name, or of the wildcard that stands for it
+	Absent  snapshot.Name     // for NXDOMAIN, the name that does not exist
+}
+
+// each calls add with the records of the message, in order.
+func (r *Reply) each(dnssec bool, add func(dnsserver.Section, snapshot.Name, snapshot.Record)) {
+	write := func(to dnsserver.Section, sets Section, signatures bool) {
+		for _, set := range sets {
+			for _, record := range set.Data() {
+				record.TTL = min(record.TTL, set.MaxTTL)
+				add(to, set.Owner, record)
+			}
+			if !signatures || set.Bare {
+				continue
+			}
+			for _, record := range set.Records {
+				if record.Covers() == set.Type {
+					record.TTL = min(record.TTL, set.MaxTTL)
+					add(to, set.Owner, record)
+				}
+			}
+		}
+	}
+	write(dnsserver.Answer, r.Answers, dnssec)
+	write(dnsserver.Authority, r.Authority, dnssec)
+	if dnssec {
+		write(dnsserver.Authority, r.Proofs, true)
+	}
+	write(dnsserver.Additional, r.Additional, false)
+}
+
+// Send responds to a query.
+func (r *Reply) Send(q *dnsserver.Query) {
+	response := q.Respond(r.Rcode, r.Authoritative)
+	r.each(q.DNSSEC, response.Add)
+	response.Send()
+}
+
+// Message returns the code, the AA flag and the three sections.
+func (r *Reply) Message(dnssec bool) *dns.Msg {
+	m := &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: r.Rcode, Authoritative: r.Authoritative}}
+	sections := [...]*[]dns.RR{dnsserver.Answer: &m.Answer, dnsserver.Authority: &m.Ns, dnsserver.Additional: &m.Extra}
+	r.each(dnssec, func(to dnsserver.Section, owner snapshot.Name, record snapshot.Record) {
+		*sections[to] = append(*sections[to], spell(owner, record))
+	})
+	return m
+}
+
+// spell leaves a record's data as it is, but lets an NS record be compressed.
 func spell(owner snapshot.Name, r snapshot.Record) dns.RR {
 	if r.Type == dns.TypeNS {
 		if rr, err := zone.RR(owner, r); err == nil {
@@ -62,21 +115,9 @@ func spell(owner snapshot.Name, r snapshot.Record) dns.RR {
 	return zone.Opaque(owner, r)
 }
 
-// A reply is the answer to one question, as it is put together.
+// A reply is a [Reply] while it is put together.
 type reply struct {
 	*view
 	rrtype uint16
-
-	rcode                          int
-	authoritative                  bool
-	answers, authority, additional section
-	proofs                         section // the rest of the authority section, for those who ask for DNSSEC
-}
-
-func (r *reply) message(dnssec bool) *dns.Msg {
-	m := &dns.Msg{Answer: r.answers.spell(dnssec), Ns: r.authority.spell(dnssec), Extra: r.additional.spell(false)}
-	if m.Rcode, m.Authoritative = r.rcode, r.authoritative; dnssec {
-		m.Ns = append(m.Ns, r.proofs.spell(true)...)
-	}
-	return m
+	Reply
 }

@@ -34,8 +34,13 @@ func (s *signposts) before(origin, owner snapshot.Name) snapshot.Name {
 	if s.origin != origin {
 		return origin
 	}
-	i, _ := slices.BinarySearchFunc(s.owners, owner, zone.Compare)
-	return s.owners[(i+len(s.owners)-1)%len(s.owners)]
+	return before(s.owners, owner)
+}
+
+// before returns the last of some sorted owners that is before an owner, going round if need be.
+func before(owners []snapshot.Name, owner snapshot.Name) snapshot.Name {
+	i, _ := slices.BinarySearchFunc(owners, owner, zone.Compare)
+	return owners[(i+len(owners)-1)%len(owners)]
 }
 
 // set adds a signpost, or removes one other than origin.
@@ -53,14 +58,29 @@ func (s *signposts) set(origin, owner snapshot.Name, stands bool) {
 	}
 }
 
-// covering looks at the signposts after each stride, so searches that run together share their work, and one that is given up loses none.
-func (w whole) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {
-	z = &view{source: w, apex: z.apex, denier: z.denier}
+// fewSignposts are enough for every record of a small zone's chain, so that a search there takes one step.
+const fewSignposts = 8192
+
+// addWhileFew adds a signpost, unless there are many.
+func (s *signposts) addWhileFew(origin, owner snapshot.Name) {
+	s.mu.RLock()
+	_, found := slices.BinarySearchFunc(s.owners, owner, zone.Compare)
+	wanted := !found && len(s.owners) < fewSignposts
+	s.mu.RUnlock()
+	if wanted {
+		s.set(origin, owner, true)
+	}
+}
+
+// search returns the owner of the span that covers an owner, reading from a whole zone.
+// It looks at the signposts after each stride, so searches that run together share their work, and one that is given up loses none.
+func (s *signposts) search(from source, z *view, owner snapshot.Name, pay func(names int) error) (snapshot.Name, error) {
+	z = &view{source: from, apex: z.apex, top: z.top, denier: z.denier}
 	at := z.denier.Owner(z.apex)
 	for strides, found := 0, false; !found; strides++ {
-		err := w.pay(stride)
+		err := pay(stride)
 		if err == nil {
-			at, found, err = w.walk(z, at, owner, strides > 0)
+			at, found, err = s.walk(z, at, owner, strides > 0)
 		}
 		if err != nil {
 			return "", err
@@ -70,15 +90,15 @@ func (w whole) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {
 }
 
 // walk goes one stride towards an owner, from at or a nearer signpost. It reports whether it has come to the record that covers it.
-func (w whole) walk(z *view, at, owner snapshot.Name, far bool) (_ snapshot.Name, found bool, _ error) {
+func (s *signposts) walk(z *view, at, owner snapshot.Name, far bool) (_ snapshot.Name, found bool, _ error) {
 	if far {
-		w.signposts.far.Lock()
-		defer w.signposts.far.Unlock()
+		s.far.Lock()
+		defer s.far.Unlock()
 	}
 	origin := z.denier.Owner(z.apex)
-	if nearer := w.signposts.before(origin, owner); (zone.Span{From: at, To: owner}).Covers(nearer) {
+	if nearer := s.before(origin, owner); (zone.Span{From: at, To: owner}).Covers(nearer) {
 		if _, ok := z.denier.Span(nearer, z.lookup(nearer)); !ok || !z.mayOwnSpan(nearer) {
-			w.signposts.set(origin, nearer, false)
+			s.set(origin, nearer, false)
 			return at, false, nil
 		}
 		at = nearer
@@ -92,6 +112,6 @@ func (w whole) walk(z *view, at, owner snapshot.Name, far bool) (_ snapshot.Name
 		}
 		at = span.To // which is nearer to the owner, so the walk ends in any zone
 	}
-	w.signposts.set(origin, at, true)
+	s.set(origin, at, true)
 	return at, false, nil
 }

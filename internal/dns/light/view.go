@@ -13,10 +13,11 @@ import (
 // A view reads a zone from a source. A name that cannot be read seems to have no records, so no result counts after an error.
 type view struct {
 	source source
-	apex   snapshot.Name // empty if the question is outside the zone
-	denier *zone.Denier  // nil if the zone is unsigned
-	shape  *zone.Shape   // nil unless the source is the whole zone
-	err    error         // the first ErrIncomplete, or else the first error
+	apex   snapshot.Name     // empty if the question is outside the zone
+	top    []snapshot.Record // the apex's, which most answers read several times
+	denier *zone.Denier      // nil if the zone is unsigned
+	shape  *zone.Shape       // nil unless the source is the whole zone
+	err    error             // the first ErrIncomplete, or else the first error
 }
 
 // viewFor finds the apex, which is the highest name at or above name that has an SOA record.
@@ -25,6 +26,7 @@ func viewFor(s source, name snapshot.Name) *view {
 	for _, above := range descent("\x00", name) {
 		if records := z.lookup(above); has(records, dns.TypeSOA) && z.err == nil {
 			z.apex = above
+			z.top = records
 			z.denier, z.err = zone.DenierAt(above, records)
 			break
 		}
@@ -40,6 +42,9 @@ func (z *view) fail(err error) {
 
 // lookup returns only well-formed records.
 func (z *view) lookup(name snapshot.Name) []snapshot.Record {
+	if name == z.apex {
+		return z.top
+	}
 	records, err := z.source.lookup(name)
 	if err != nil {
 		z.fail(err)
@@ -88,7 +93,7 @@ func ofType(records []snapshot.Record, rrtype uint16) []snapshot.Record {
 
 // target returns the name that is the data of an NS, CNAME or DNAME record. No label is as long as 'A'.
 func target(r snapshot.Record) snapshot.Name {
-	name := slices.Clone(r.Data)
+	name := append(make([]byte, 0, 64), r.Data...)
 	for i, c := range name {
 		if 'A' <= c && c <= 'Z' {
 			name[i] += 'a' - 'A'

@@ -53,7 +53,7 @@ func FuzzAnswer(f *testing.F) {
 	f.Add(must(new(dns.Msg).SetIxfr(".", 2, "a.", "b.").SetEdns0(512, true).Pack()))
 	quiet := slog.New(slog.DiscardHandler)
 	r := &Resolver{mark: client.Hold(nil), config: Config{MaxAge: 24 * time.Hour, Log: quiet}, served: openServed(new(disk.Memory), 1, 0, quiet)}
-	r.desk = r.newDesk(r.resolve)
+	r.desk = r.newDesk()
 	for edits := []string{firstSOA}; len(edits) < 6; edits = append(edits, "advance .", "add a. TXT x") {
 		r.current.Store((&follower{Resolver: r}).admit(positionAfter(edits...), r.current.Load()))
 	}

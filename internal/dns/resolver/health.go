@@ -71,6 +71,9 @@ func (r *Resolver) trouble(v *version) trouble {
 	if r.stopped.Load() {
 		return cheated
 	}
+	if r.fallenBack.Load() {
+		return fallenBack
+	}
 	t := r.troubleWith(v)
 	refused := r.broken.Load()
 	if refused == nil {
@@ -167,6 +170,7 @@ func (r *Resolver) watch(ctx context.Context) {
 			log = log.With("at_work", *work)
 		}
 		switch now {
+		case fallenBack: // which watchSilence logs
 		case none:
 			log.Info("the zone is up to date")
 		case unasked:
@@ -211,6 +215,7 @@ func (r *Resolver) commonGauges() gauges {
 	g.addOfVersion("statement", "Number of the newest verified statement.", 0, func(v *version) float64 { return float64(v.Number) })
 	g.addOfVersion("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
 	g.addOfVersion("serving", "1 while the zone is served.", 0, func(*version) float64 { return asNumber[r.serving() != nil] })
+	g.add("fallen_back", "1 while the log is silent, and questions are left to ordinary DNSSEC.", func() float64 { return asNumber[r.fallenBack.Load()] })
 	g.add("policy_unmet", "1 while no certificate of the next statement meets the policy.", func() float64 { return asNumber[r.client.Unmet() != nil] })
 	return g
 }

@@ -3,34 +3,33 @@ package resolver
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/snapshot"
 )
 
-// These bound a light resolver's memory, whatever its DNS server asks and its servers send.
-const (
-	maxProving   = 32  // questions for which a request is out. Their largest answers must leave the collector half of the heap
-	maxQuestions = 256 // those, and the ones that wait their turn
-	// proofTimeout allows for a dead server or two, and then a full certificate.
-	proofTimeout = 4 * time.Second
-)
+// proofTimeout allows for a dead server or two, and then a full certificate.
+const proofTimeout = 4 * time.Second
 
 var errTooManyQuestions = errors.New("too many questions are waiting for proofs")
 
-// A Light answers a DNS server's questions as the zone's authoritative server, each from a proof.
+// A Light answers a DNS server's questions as the zone's authoritative server, from proofs.
 type Light struct {
-	base   *Resolver // never run; its current version has only the apex, and is what the last probe found
-	recent recentProofs
+	base    *Resolver // never run; its current version has only the apex, and is what the last probe found
+	recent  *recentProofs
+	waiting waitingList
+	workers sync.WaitGroup // those of the waiting list
 
-	questions, proving chan struct{} // a value for each that is counted
-	lie                chan error    // takes the first
-	timedOut           chan struct{} // holds a value once a question has, until [Light.persevere] takes it
+	lie      chan error    // takes the first
+	timedOut chan struct{} // holds a value once a request has, until [Light.keepUp] takes it
 }
 
 // OpenLight is like [Open]. A data folder may serve the two in turn.
@@ -41,8 +40,7 @@ func OpenLight(config Config) (*Light, error) {
 		return nil, err
 	}
 	return &Light{
-		base:      base,
-		questions: make(chan struct{}, maxQuestions), proving: make(chan struct{}, maxProving),
+		base: base, recent: newRecentProofs(), waiting: waitingList{patience: proofTimeout},
 		lie: make(chan error, 1), timedOut: make(chan struct{}, 1),
 	}, nil
 }
@@ -50,19 +48,22 @@ func OpenLight(config Config) (*Light, error) {
 // Addr returns the address at which questions are answered.
 func (l *Light) Addr() string { return l.base.Addr() }
 
-// Run is like [Resolver.Run]. While nobody asks it anything, it asks nothing.
+// Run is like [Resolver.Run].
 func (l *Light) Run(ctx context.Context) error {
 	defer l.base.folder.Close()
 	defer l.base.mirror.close()
 	defer l.base.overflow.close()
 	l.base.config.Log.Info("listening for questions", "address", l.Addr())
+	defer l.workers.Wait()
 	serving, stopServing := context.WithCancel(ctx)
 	var group errgroup.Group
 	group.Go(func() error {
 		defer stopServing()
-		return l.base.port.Serve(serving, l.desk(serving), nil)
+		answer := func(q *dnsserver.Query) { l.answer(serving, q) }
+		return l.base.port.ServeQueries(serving, dnsserver.Handlers{Query: answer, Other: refuse})
 	})
-	group.Go(func() error { l.persevere(serving); return nil })
+	group.Go(func() error { l.keepUp(serving); return nil })
+	group.Go(func() error { l.base.watchSilence(serving); return nil })
 	var cheated error
 	select {
 	case lie := <-l.lie:
@@ -76,44 +77,108 @@ func (l *Light) Run(ctx context.Context) error {
 	return errors.Join(cheated, group.Wait())
 }
 
-// desk returns one that answers from proofs, until ctx ends.
-func (l *Light) desk(ctx context.Context) desk {
-	return l.base.newDesk(func(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
-		proof, err := l.prove(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		return light.Answer(proof.Partial, name, rrtype, dnssec)
-	})
+// answer replies at once if recent proofs decide the answer, and otherwise has the question wait for one.
+func (l *Light) answer(ctx context.Context, q *dnsserver.Query) {
+	if !l.base.desk.admit(q) {
+		return
+	}
+	now := time.Now()
+	own := l.recent.takeOwnProof(q.Name, now)
+	if own || !l.answerFromRecent(q) {
+		l.wait(ctx, waiter{q.Defer(), now, own})
+	}
 }
 
-// prove returns a fresh proof that decides every question about a name.
-func (l *Light) prove(ctx context.Context, name snapshot.Name) (proof *client.Proof, err error) {
-	if proof = l.recent.find(name, time.Now()); proof == nil || l.base.client.CheckFresh(proof.Head) != nil {
-		proof, err = l.fetch(ctx, name)
+// answerFromRecent reports whether it has replied.
+func (l *Light) answerFromRecent(q *dnsserver.Query) bool {
+	reply, head, err := l.recent.reply(q.Name, l.base.desk.typeToAsk(q), time.Now())
+	if errors.Is(err, light.ErrIncomplete) || l.base.client.CheckFresh(head) != nil {
+		return false
 	}
+	l.send(q, reply, err)
+	return true
+}
+
+func (l *Light) send(q *dnsserver.Query, reply *light.Reply, err error) {
 	if l.base.stopped.Load() {
-		return nil, errors.New(string(cheated))
+		err = errors.New(string(cheated))
 	}
-	return proof, err
+	// Nobody here has checked the zone's chain, so a resolver must not deny one name from the proof for another.
+	if err == nil && q.DNSSEC && len(reply.Proofs) > 0 && l.base.config.Signer == nil {
+		keepFromCaches(reply.Proofs, dns.TypeNSEC, dns.TypeNSEC3)
+		keepFromCaches(reply.Authority, dns.TypeSOA)
+	}
+	l.base.desk.send(q, reply, err)
 }
 
-func (l *Light) fetch(ctx context.Context, name snapshot.Name) (*client.Proof, error) {
-	select {
-	case l.questions <- struct{}{}:
-		defer func() { <-l.questions }()
-	default:
-		return nil, errTooManyQuestions
+func (l *Light) fail(waiters []waiter, err error) {
+	for _, w := range waiters {
+		l.send(w.Query, nil, err)
 	}
+}
+
+func (l *Light) wait(ctx context.Context, waiters ...waiter) {
+	dropped, start := l.waiting.add(time.Now(), waiters...)
+	if start {
+		l.workers.Go(func() { l.work(ctx) })
+	}
+	l.fail(dropped, errTooManyQuestions)
+}
+
+// work answers waiting questions until there are none.
+func (l *Light) work(ctx context.Context) {
+	for {
+		batch, dropped := l.waiting.take(time.Now())
+		l.fail(dropped, errTooManyQuestions)
+		if len(batch) == 0 {
+			return
+		}
+		if ctx.Err() != nil {
+			l.fail(batch, ctx.Err())
+			continue
+		}
+		batch = slices.DeleteFunc(batch, func(w waiter) bool { return !w.own && l.answerFromRecent(w.Query) })
+		if left := l.answerBatch(ctx, batch); len(left) > 0 {
+			l.wait(ctx, left...)
+		}
+	}
+}
+
+// answerBatch makes one request, which must decide the newest question and may decide the others. It returns those that are left.
+func (l *Light) answerBatch(ctx context.Context, batch []waiter) (left []waiter) {
+	if len(batch) == 0 {
+		return nil
+	}
+	var names []snapshot.Name
+	for _, w := range slices.Backward(batch) {
+		if !slices.Contains(names, w.Name) {
+			names = append(names, w.Name)
+		}
+	}
+	proof, failure := l.prove(ctx, names[0], names[1:]...)
+	for _, w := range batch {
+		var reply *light.Reply
+		err, needed := failure, w.Name == names[0]
+		if failure == nil {
+			if l.answerFromRecent(w.Query) {
+				continue
+			}
+			reply, err = light.ReplyFrom(proof.Partial, w.Name, l.base.desk.typeToAsk(w.Query))
+		}
+		if needed || failure == nil && !errors.Is(err, light.ErrIncomplete) {
+			l.send(w.Query, reply, err)
+		} else {
+			left = append(left, w)
+		}
+	}
+	return left
+}
+
+// prove returns a fresh proof that decides every question about a name, and perhaps about further ones.
+func (l *Light) prove(ctx context.Context, name snapshot.Name, further ...snapshot.Name) (*client.Proof, error) {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	select {
-	case l.proving <- struct{}{}:
-		defer func() { <-l.proving }()
-	case <-ctx.Done():
-		return nil, errTooManyQuestions
-	}
-	proof, err := proveAnswers(ctx, l.base.client, name)
+	proof, err := proveAnswers(ctx, l.base.client, name, further...)
 	switch {
 	case err == nil:
 		l.recent.add(name, proof, time.Now())
@@ -125,6 +190,9 @@ func (l *Light) fetch(ctx context.Context, name snapshot.Name) (*client.Proof, e
 		default:
 		}
 	}
+	if l.base.stopped.Load() {
+		return nil, errors.New(string(cheated))
+	}
 	return proof, err
 }
 
@@ -134,25 +202,42 @@ func (l *Light) stopFor(lie error) {
 	}
 }
 
-// persevere asks for the head, without a deadline, whenever a question has run out of time. To fetch
-// and check a new roster may take longer than any question waits.
-func (l *Light) persevere(ctx context.Context) {
+// keepUp asks for the head, without a deadline, in two cases. One is that a request has run out of time: to fetch and check a new
+// roster may take longer than any question waits. The other is that no proof has come lately: no server can take a light resolver
+// back behind its mark, so the mark must stay near the head.
+func (l *Light) keepUp(ctx context.Context) {
 	for {
+		pause := l.base.freshFor() / 2
+		if l.base.fallenBack.Load() {
+			pause = l.base.checkEvery()
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.timedOut:
+			l.base.config.http.CloseIdleConnections() // a firewall may have forgotten them all
+		case <-time.After(pause):
+			if time.Since(l.recent.lastRenewed()) < pause {
+				l.warnIfAgeing()
+				continue
+			}
 		}
-		l.base.config.http.CloseIdleConnections() // a firewall may have forgotten them all
 		if _, err := l.base.client.Head(ctx); isLie(err) {
 			l.stopFor(err)
 		}
+		l.warnIfAgeing()
 	}
 }
 
-// proveAnswers passes over a server whose proof leaves out a name, or the zone's own.
-func proveAnswers(ctx context.Context, c *client.Client, name snapshot.Name) (*client.Proof, error) {
-	return c.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) })
+func (l *Light) warnIfAgeing() {
+	if news := l.base.lastNews(); time.Since(news) >= l.base.freshFor() && !l.base.fallenBack.Load() {
+		l.base.config.Log.Error(string(ageing), "serving_stops_at", news.Add(l.base.config.MaxAge).Format(time.RFC3339))
+	}
+}
+
+// proveAnswers passes over a server whose proof leaves out the name, or the zone's own.
+func proveAnswers(ctx context.Context, c *client.Client, name snapshot.Name, further ...snapshot.Name) (*client.Proof, error) {
+	return c.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) }, further...)
 }
 
 // ProveApex returns the name of a log's zone, for one request.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -29,7 +28,11 @@ type runningLight struct {
 }
 
 func runLight(t *testing.T, config Config) runningLight {
-	l, done := must(OpenLight(config)), make(chan error)
+	return startLight(t, must(OpenLight(config)))
+}
+
+func startLight(t *testing.T, l *Light) runningLight {
+	done := make(chan error)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { done <- l.Run(ctx) }()
 	stop := sync.OnceValue(func() error { cancel(); return <-done })
@@ -208,24 +211,6 @@ func TestALightResolverTruncatesAndRefuses(t *testing.T) {
 				t.Error(network, m, err)
 			}
 		}
-	}
-}
-
-func TestAProofIsKeptForASecondAndOneStatement(t *testing.T) {
-	var recent recentProofs
-	of := func(number uint64, size int) *client.Proof {
-		return &client.Proof{Head: &client.Entry{Leaf: cosign.Leaf{Checkpoint: cosign.Checkpoint{Number: number}}}, Size: size}
-	}
-	now := time.Now()
-	if recent.add("a", of(1, 1), now); recent.find("a", now.Add(recentFor-1)) == nil || recent.find("a", now.Add(recentFor)) != nil {
-		t.Error("not kept for just a second")
-	}
-	recent.add("b", of(2, 1), now)
-	if recent.add("c", of(1, 1), now); recent.find("a", now) != nil || recent.find("c", now) != nil || recent.find("b", now) == nil {
-		t.Error("an answer could go back to an earlier statement")
-	}
-	if recent.add("d", of(2, recentBytes), now); recent.find("b", now) != nil {
-		t.Error("too much is kept")
 	}
 }
 

@@ -58,6 +58,8 @@ func (l *Light) trouble(ctx context.Context, v *version, err error) trouble {
 	switch {
 	case l.base.stopped.Load():
 		return cheated
+	case l.base.fallenBack.Load():
+		return fallenBack
 	case err != nil:
 		return trouble(fmt.Sprintf("%s: %v", unproved, err))
 	case time.Since(v.time) >= l.base.freshFor():

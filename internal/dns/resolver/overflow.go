@@ -39,7 +39,7 @@ type overflow struct {
 // openOverflow takes a room that is damaged for empty. The folder is then as good as an old one.
 func openOverflow(fsys *disk.Folder, config Config) (*overflow, error) {
 	size := overflowSize + 2*len(config.Roster.Bytes())
-	room, records, err := disk.OpenLog(fsys, overflowLog, size)
+	room, records, err := disk.OpenLog(disk.InPlace(fsys), overflowLog, size)
 	if room == nil {
 		return nil, err
 	}
@@ -53,7 +53,34 @@ func openOverflow(fsys *disk.Folder, config Config) (*overflow, error) {
 		clear(o.held)
 	}
 	o.drain() // the first save tries again
+	if o.empty && o.hasSpace() {
+		if err := o.remake(); err != nil {
+			return nil, err
+		}
+	}
 	return o, nil
+}
+
+// hasSpace reports whether the room can be made without taking the last from the folder.
+func (o *overflow) hasSpace() bool {
+	free, err := o.fsys.Free()
+	return err != nil || free >= 3*int64(o.size)
+}
+
+// remake replaces an empty room. One from a backup, or from an earlier release, is not marked to be written in place.
+func (o *overflow) remake() (err error) {
+	o.room.Close()
+	err = errors.Join(o.fsys.Remove(overflowLog+".1"), o.fsys.Remove(overflowLog+".0"))
+	if err != nil {
+		return err
+	}
+	o.room, _, err = disk.OpenLog(disk.InPlace(o.fsys), overflowLog, o.size)
+	if err != nil {
+		return err
+	}
+	o.empty = false
+	o.drain()
+	return nil
 }
 
 // numberOf returns the statement of a stored mark, or 0.
@@ -124,8 +151,8 @@ func (o *overflow) drain() error {
 	if o.empty {
 		return nil
 	}
-	if free, err := o.fsys.Free(); len(o.held) == 0 && !o.used && err == nil && free < 3*int64(o.size) {
-		return nil // to make the room might take the last from the folder
+	if len(o.held) == 0 && !o.used && !o.hasSpace() {
+		return nil
 	}
 	for name, data := range o.held {
 		if err := o.folder.Save(name, data); err != nil {

@@ -17,17 +17,22 @@ import (
 
 // smallDisk runs the test again in a process that has a disk of 1 MiB, and returns "". In that process, it returns the disk.
 func smallDisk(t *testing.T) string {
+	return onOwnDisk(t, "-rm", `mount -t tmpfs -o size=1m none "$disk"`)
+}
+
+// onOwnDisk is [smallDisk] for the flags of unshare, and a command that mounts a disk.
+func onOwnDisk(t *testing.T, flags, mount string) string {
 	const variable = "HALDEN_TEST_SMALL_DISK"
 	if dir := os.Getenv(variable); dir != "" {
 		return dir
 	}
 	run := func(argv ...string) ([]byte, error) {
-		cmd := exec.Command("unshare", append([]string{"-rm", "sh", "-ec", `mount -t tmpfs -o size=1m none "$` + variable + `"; exec "$@"`, "sh"}, argv...)...)
+		cmd := exec.Command("unshare", append([]string{flags, "sh", "-ec", `disk=$` + variable + "; " + mount + `; exec "$@"`, "sh"}, argv...)...)
 		cmd.Env = append(os.Environ(), variable+"="+t.TempDir())
 		return cmd.CombinedOutput()
 	}
 	if out, err := run("true"); err != nil {
-		prereq.Missing(t, "this machine gives no mount namespaces: %v: %s", err, out)
+		prereq.Missing(t, "this machine mounts no such disk in a namespace: %v: %s", err, out)
 	}
 	if out, err := run(os.Args[0], "-test.run=^"+t.Name()+"$"); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -87,6 +92,32 @@ func TestALightResolverAnswersOnAFullDiskAndNeverGoesBack(t *testing.T) {
 	}
 	if mark := runLight(t, config).base.client.Mark(); mark.Number != log.Ledger.Head().Number || mark.Roster().Generation != 2 {
 		t.Errorf("the folder's mark is %d", mark.Number)
+	}
+}
+
+// F3005. The room is first one that was copied, as from a backup, or from an earlier release.
+func TestALightResolverAnswersOnAFullBtrfs(t *testing.T) {
+	prereq.Long(t)
+	dir := onOwnDisk(t, "-m", `PATH=$PATH:/usr/sbin; truncate -s 128M "$disk/image"; mkfs.btrfs -q "$disk/image"; mount -o loop "$disk/image" "$disk"`)
+	if dir == "" {
+		return
+	}
+	log := newLog()
+	config := configFor(t, log, log.Serve(t))
+	l := runLight(t, config)
+	l.want(t, "a.", "x")
+	l.stop()
+	must(0, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(config.Data)))
+	config.Data = filepath.Join(dir, "data")
+	l = runLight(t, config)
+	must(exec.Command("sh", "-c", `for n in 1 2 3; do dd if=/dev/urandom of="$0/$n" bs=$((n == 1 ? 1048576 : 4096)); sync -f "$0"; done`, dir).Output())
+	for _, name := range []string{"b.", "c.", "d.", "e.", "f."} {
+		log.Publish("add " + name + " TXT new")
+		l.want(t, name, "new")
+	}
+	l.stop()
+	if !l.base.overflow.used {
+		t.Error("the disk was not full")
 	}
 }
 

@@ -5,71 +5,85 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/dns/light"
+	"halden.example/halden/internal/dns/localsign"
 	"halden.example/halden/snapshot"
 )
 
-// A desk takes a DNS server's ordinary questions, as the zone's authoritative server would.
+// A desk sends the replies to a DNS server's ordinary questions.
 type desk struct {
-	resolve  func(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error)
-	log      *slog.Logger // for what may fail with every question
-	canaries *canaries
+	*Resolver
+	log *slog.Logger // for what may fail with every question
 }
 
-func (r *Resolver) newDesk(resolve func(snapshot.Name, uint16, bool) (*dns.Msg, error)) desk {
-	return desk{resolve, slog.New(&quiet{Handler: r.config.Log.Handler()}), &r.canaries}
+func (r *Resolver) newDesk() desk {
+	return desk{r, slog.New(&quiet{Handler: r.config.Log.Handler()})}
 }
 
-func (d desk) ServeDNS(w dns.ResponseWriter, request *dns.Msg) {
-	reply, size := d.answer(request), dns.MinMsgSize
-	reply.SetRcode(request, reply.Rcode)
-	if edns := request.IsEdns0(); edns != nil {
-		reply.SetEdns0(dns.DefaultMsgSize, edns.Do())
-		size = min(int(edns.UDPSize()), dns.DefaultMsgSize)
+// admit reports whether a question is for the log to answer. If not, it has replied.
+func (d desk) admit(q *dnsserver.Query) bool {
+	d.canaries.note(q)
+	if d.fallenBack.Load() && !d.stopped.Load() {
+		q.Refuse(FallbackError)
+		return false
 	}
-	if w.RemoteAddr().Network() == "tcp" {
-		size = dns.MaxMsgSize
-	}
-	reply.Truncate(size)
-	w.WriteMsg(reply)
+	return true
 }
 
-func (d desk) answer(request *dns.Msg) (reply *dns.Msg) {
-	if rcode := refusalOf(request); rcode != dns.RcodeSuccess {
-		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: rcode}}
+// typeToAsk returns the type for which to get the reply that [desk.send] takes.
+func (d desk) typeToAsk(q *dnsserver.Query) uint16 {
+	if d.config.Signer != nil {
+		return localsign.TypeToAsk(q.Type)
 	}
-	q, edns := request.Question[0], request.IsEdns0()
-	name, err := snapshot.ParseName(q.Name)
-	if err == nil {
-		d.canaries.asked.CompareAndSwap(name, nil, request)
-		reply, err = d.resolve(name, q.Qtype, edns != nil && edns.Do())
+	return q.Type
+}
+
+// send replies to a question with what the zone says, or with SERVFAIL if that is an error.
+func (d desk) send(q *dnsserver.Query, reply *light.Reply, err error) {
+	if err == nil && d.config.Signer != nil {
+		err = d.config.Signer.Sign(reply, q.Type, q.DNSSEC, time.Now())
 	}
 	if err != nil {
 		d.log.Warn("answering SERVFAIL", "name", q.Name, "reason", err)
-		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
+		reply = &light.Reply{Rcode: dns.RcodeServerFailure}
 	}
-	if fromUnbound(request) {
-		return forUnbound(reply)
+	if hasUnboundsMark(q) {
+		reply = forUnbound(reply, q.DNSSEC)
 	}
-	return reply
+	reply.Send(q)
 }
 
-// refusalOf returns the code for a request that is no ordinary question, or else 0.
-func refusalOf(request *dns.Msg) (rcode int) {
-	if edns := request.IsEdns0(); edns != nil && edns.Version() != 0 {
-		return dns.RcodeBadVers
+// refuse replies to a request that is no ordinary question.
+func refuse(w dns.ResponseWriter, request *dns.Msg) {
+	reply := new(dns.Msg).SetRcode(request, dns.RcodeRefused)
+	if edns := request.IsEdns0(); edns != nil {
+		reply.SetEdns0(dns.DefaultMsgSize, edns.Do())
+		if edns.Version() != 0 {
+			reply.Rcode = dns.RcodeBadVers
+		}
 	}
-	if request.Opcode != dns.OpcodeQuery || len(request.Question) != 1 {
-		return dns.RcodeRefused
+	w.WriteMsg(reply)
+}
+
+// answerQuery answers from the whole copy.
+func (r *Resolver) answerQuery(q *dnsserver.Query) {
+	if !r.desk.admit(q) {
+		return
 	}
-	if q := request.Question[0]; q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR {
-		return dns.RcodeRefused
+	// A secondary refreshes its copy by this question. It must fail when transfers do, or the copy would never expire.
+	if q.Type == dns.TypeSOA && !q.DNSSEC && !hasUnboundsMark(q) && r.serving() == nil {
+		q.Respond(dns.RcodeServerFailure, false).Send()
+		return
 	}
-	return dns.RcodeSuccess
+	reply, err := r.resolve(q.Name, r.desk.typeToAsk(q), q.DNSSEC)
+	r.desk.send(q, reply, err)
 }
 
 // answering returns the version from which questions are answered, or nil, and any doubt of it. That lasts
@@ -85,14 +99,14 @@ func (r *Resolver) answering() (v *version, d *doubt) {
 	return v, d
 }
 
-func (r *Resolver) resolve(name snapshot.Name, rrtype uint16, dnssec bool) (*dns.Msg, error) {
+func (r *Resolver) resolve(name snapshot.Name, rrtype uint16, dnssec bool) (*light.Reply, error) {
 	v, doubt := r.answering()
 	if v == nil {
 		return nil, errors.New(string(r.trouble(r.current.Load())))
 	}
-	reply, err := r.prover.Answer(v.snapshot, v.shape, name, rrtype, dnssec)
+	reply, err := r.prover.Reply(v.snapshot, v.shape, name, rrtype)
 	if err == nil && doubt != nil {
-		err = doubt.check(reply, name, rrtype, dnssec)
+		err = doubt.check(reply.Message(dnssec), name, rrtype, dnssec)
 	}
 	return reply, err
 }
@@ -102,9 +116,22 @@ type canaries struct {
 	asked sync.Map // each has nil until its request arrives
 }
 
+const canaryPrefix = "halden-"
+
+// note keeps a question, if it is the first about a canary.
+func (c *canaries) note(q *dnsserver.Query) {
+	if !strings.HasPrefix(string(q.Name[1:]), canaryPrefix) {
+		return
+	}
+	request := new(dns.Msg)
+	if request.Unpack(q.Wire) == nil {
+		c.asked.CompareAndSwap(q.Name, nil, request)
+	}
+}
+
 // release has ask put a new name of the zone to a DNS server, and returns the request that arrived here meanwhile, or nil.
 func (c *canaries) release(v *version, ask func(name string)) *dns.Msg {
-	text := v.below("halden-" + rand.Text() + ".")
+	text := v.below(canaryPrefix + rand.Text() + ".")
 	name, _ := snapshot.ParseName(text) // one that is too long cannot be asked for either
 	c.asked.Store(name, nil)
 	ask(text)

@@ -23,13 +23,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/light"
+	"halden.example/halden/internal/dns/localsign"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
 )
@@ -53,6 +53,11 @@ type Config struct {
 	MaxAge time.Duration
 	// Every, unless it is 0, is how often a whole copy asks for news, in place of taking each statement as it comes.
 	Every time.Duration
+
+	// FallBack has a guard turn to ordinary DNSSEC, once the log has been silent for MaxAge: see stale.go.
+	FallBack bool
+	// Signer, unless it is nil, signs every answer in place of the zone's keys.
+	Signer *localsign.Key
 
 	Log *slog.Logger
 
@@ -83,7 +88,10 @@ type Resolver struct {
 	served  *served
 	servers []*dnsServer // one for each of config.Notify
 
-	desk     desk // for an Unbound that holds no copy
+	started    time.Time
+	fallenBack atomic.Bool // see stale.go
+
+	desk     desk
 	prover   light.Prover
 	canaries canaries
 }
@@ -105,7 +113,7 @@ func Open(config Config) (*Resolver, error) {
 	mark := client.Hold(client.Folder(config.Data))
 	config.store = mark
 	return open(config, func(r *Resolver) error {
-		r.mark, r.desk = mark, r.newDesk(r.resolve)
+		r.mark = mark
 		return r.readServed()
 	})
 }
@@ -119,7 +127,8 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 		return nil, errors.New("the maximum age must be positive")
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	r := &Resolver{config: config}
+	r := &Resolver{config: config, started: time.Now()}
+	r.desk = r.newDesk()
 	if r.folder, err = disk.OpenFolder(config.Data); err != nil {
 		return nil, err
 	}
@@ -202,7 +211,10 @@ func (r *Resolver) Run(ctx context.Context) error {
 	f := newFollower(r)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.run(ctx) })
-	group.Go(func() error { return r.port.Serve(ctx, dns.HandlerFunc(r.answer), nil) })
+	group.Go(func() error {
+		return r.port.ServeQueries(ctx, dnsserver.Handlers{Query: r.answerQuery, Other: r.answer})
+	})
+	group.Go(func() error { r.watchSilence(ctx); return nil })
 	group.Go(func() error { r.watch(ctx); return nil })
 	for _, server := range r.servers {
 		group.Go(func() error { r.notify(ctx, server); return nil })

@@ -14,23 +14,15 @@ import (
 // messageSize is how far a name can be from the start and still be compressed.
 const messageSize = 16 << 10
 
-// fromSecondary reports whether a request is for a transfer, or is the SOA question by which a secondary refreshes its
-// copy. That question must fail when transfers do, or the copy would never expire. Only a resolver sets DO in it.
-func (r *Resolver) fromSecondary(request *dns.Msg) bool {
-	if len(request.Question) != 1 || fromUnbound(request) {
-		return false
-	}
-	q, edns := request.Question[0], request.IsEdns0()
-	if q.Qtype != dns.TypeSOA {
-		return q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR
-	}
-	return (edns == nil || !edns.Do()) && r.serving() == nil
+func isTransfer(request *dns.Msg) bool {
+	return request.Opcode == dns.OpcodeQuery && len(request.Question) == 1 &&
+		(request.Question[0].Qtype == dns.TypeAXFR || request.Question[0].Qtype == dns.TypeIXFR)
 }
 
-// answer serves a secondary its transfers, and answers every other question as the zone's authoritative server.
+// answer serves a secondary its transfers, and refuses any other request.
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
-	if !r.fromSecondary(request) {
-		r.desk.ServeDNS(w, request)
+	if !isTransfer(request) {
+		refuse(w, request)
 		return
 	}
 	reply := new(dns.Msg).SetReply(request)
@@ -75,9 +67,6 @@ type records = iter.Seq2[snapshot.Name, snapshot.Record]
 // answer returns the records that a request asks of v, which may be nil, and whether
 // they transfer the zone. That is by a difference only if the servers' serials are known.
 func (v *version) answer(request *dns.Msg, from net.Addr, known bool) (_ records, transfer bool, rcode int) {
-	if request.Opcode != dns.OpcodeQuery || len(request.Question) != 1 {
-		return nil, false, dns.RcodeRefused
-	}
 	if v == nil {
 		return nil, false, dns.RcodeServerFailure
 	}
@@ -86,7 +75,7 @@ func (v *version) answer(request *dns.Msg, from net.Addr, known bool) (_ records
 		return nil, false, dns.RcodeRefused
 	}
 	switch {
-	case q.Qtype == dns.TypeSOA, q.Qtype == dns.TypeIXFR && !tcp:
+	case q.Qtype == dns.TypeIXFR && !tcp:
 		return v.onlySOA, false, dns.RcodeSuccess
 	case q.Qtype == dns.TypeAXFR && tcp:
 		return v.whole, true, dns.RcodeSuccess

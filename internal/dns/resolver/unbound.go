@@ -1,10 +1,14 @@
 package resolver
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/dns/light"
 )
 
 // Unbound uses two things in its cache in place of asking a stub zone's server, and no setting stops
@@ -12,6 +16,8 @@ import (
 
 // unboundsMark is the edns-client-string of halden-light.conf and halden-stub.conf.
 const unboundsMark = "halden-unbound"
+
+func hasUnboundsMark(q *dnsserver.Query) bool { return bytes.Contains(q.Options, []byte(unboundsMark)) }
 
 func fromUnbound(request *dns.Msg) bool {
 	edns := request.IsEdns0()
@@ -30,20 +36,25 @@ func (s *dnsServer) isUnbound(ctx context.Context) (bool, error) {
 }
 
 // forUnbound returns what Unbound may be told of a reply.
-func forUnbound(reply *dns.Msg) *dns.Msg {
+func forUnbound(reply *light.Reply, dnssec bool) *light.Reply {
 	// When a child's servers fail, Unbound asks for its delegation again: at the servers that the zone's
 	// cached NS records name, unless the zone is the root. Even a TTL of 0 keeps those for up to a second.
 	// Only the apex's NS records are ever an answer.
-	if slices.ContainsFunc(reply.Answer, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeNS && rr.Header().Name != "." }) {
-		return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
+	if slices.ContainsFunc(reply.Answers, func(set light.RRset) bool { return set.Type == dns.TypeNS && set.Owner != "\x00" }) {
+		return &light.Reply{Rcode: dns.RcodeServerFailure}
 	}
 	// Unbound denies DS records from the denials of other names, while it has the SOA record of a signed one.
-	if slices.ContainsFunc(reply.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeRRSIG }) {
-		for _, rr := range reply.Ns {
-			if rr.Header().Rrtype == dns.TypeSOA {
-				rr.Header().Ttl = 0
-			}
-		}
+	if dnssec && len(reply.Proofs) > 0 {
+		keepFromCaches(reply.Authority, dns.TypeSOA)
 	}
 	return reply
+}
+
+// keepFromCaches gives the records of those types a TTL of 0.
+func keepFromCaches(section light.Section, types ...uint16) {
+	for i, set := range section {
+		if slices.Contains(types, set.Type) {
+			section[i].MaxTTL = 0
+		}
+	}
 }

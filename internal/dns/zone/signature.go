@@ -50,7 +50,12 @@ func (s rrsig) parts(k key, name snapshot.Name, records []snapshot.Record) (sign
 	if !s.isMadeFor(name) || !bytes.HasPrefix(signed[signerAt:], []byte(k.owner)) || k.Protocol != 3 || k.Flags&dns.ZONE == 0 {
 		return nil, nil
 	}
-	covered, ttl := be.Uint16(s), be.Uint32(s[4:])
+	return SignedBytes(signed[:end], name, records), s[end:]
+}
+
+// SignedBytes appends to the canonical data of an RRSIG record, less the signature, those of a name's records that it covers.
+func SignedBytes(signed []byte, name snapshot.Name, records []snapshot.Record) []byte {
+	covered, ttl := be.Uint16(signed), be.Uint32(signed[4:])
 	var rrset [][]byte
 	for _, r := range records {
 		if r.Type == covered {
@@ -58,12 +63,11 @@ func (s rrsig) parts(k key, name snapshot.Name, records []snapshot.Record) (sign
 		}
 	}
 	slices.SortFunc(rrset, bytes.Compare)
-	signed = signed[:end]
 	for _, data := range slices.CompactFunc(rrset, bytes.Equal) {
 		signed = be.AppendUint16(be.AppendUint16(append(signed, name...), covered), dns.ClassINET)
 		signed = append(be.AppendUint16(be.AppendUint32(signed, ttl), uint16(len(data))), data...)
 	}
-	return signed, s[end:]
+	return signed
 }
 
 // A checker reports whether a signature of some bytes is by one key.

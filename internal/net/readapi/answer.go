@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 	"golang.org/x/mod/sumdb/tlog"
@@ -32,29 +33,54 @@ func (a *api) answer(r *request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	further := r.furtherNames()
 	key := func(tip *ledger.Tip) nameKey { return nameKey{tip.Snapshot.Root(), name, true} }
 	work, cost := meter{request: r}, 0
 	defer work.settle()
 	if a.names.kept(key(a.Ledger.Head())) == nil {
 		cost = labelCost * dns.CountLabel(name.String())
 	}
+	for _, name := range further {
+		cost += labelCost * dns.CountLabel(name.String())
+	}
 	if err := work.spend(cost); err != nil {
 		return response{}, err
 	}
 	var unproved error
 	head, err := a.headWith(func(tip *ledger.Tip) []byte {
-		proof := a.names.get(key(tip), func() (proof []byte) {
-			proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) })
+		prove := func() (proof []byte) {
+			proof, unproved = a.prover.Prove(tip.Snapshot, name, func(names int) error { return work.spend(names * skimCost) }, further...)
 			work.owe(len(proof) / proofBytesAMicrosecond)
 			return proof
-		})
-		return slices.Concat(a.sinceMark(mark, tip.Number), proof)
+		}
+		if len(further) > 0 {
+			return slices.Concat(a.sinceMark(mark, tip.Number), prove())
+		}
+		return slices.Concat(a.sinceMark(mark, tip.Number), a.names.get(key(tip), prove))
 	})
+	if len(further) > 0 {
+		head.cache = never // others who ask for this URL have no use for the rest
+	}
 	if errors.Is(unproved, light.ErrTooLarge) {
 		work.owe(light.MaxProof / proofBytesAMicrosecond)
 		unproved = notFound("%v", unproved)
 	}
 	return head, cmp.Or(unproved, err)
+}
+
+// maxFurther names may be asked for beside the one in the path.
+const maxFurther = 31
+
+// furtherNames returns those in the header Halden-Also, up to the first that is malformed.
+func (r *request) furtherNames() (names []snapshot.Name) {
+	for text := range strings.FieldsSeq(r.Header.Get("Halden-Also")) {
+		name, err := snapshot.ParseName(text)
+		if err != nil || len(names) == maxFurther {
+			break
+		}
+		names = append(names, name)
+	}
+	return names
 }
 
 // sinceMark returns a count, and that many hashes of a consistency proof. There are none if

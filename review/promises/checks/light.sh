@@ -48,7 +48,7 @@ light-and-kresd() {
 	behind stock
 }
 
-# light-flood puts 400 questions at once to a light resolver whose only server is paused.
+# light-flood puts 2,224 questions at once to a light resolver whose only server is paused.
 light-flood() {
 	network && light_unit w9
 	must 30 is '.*cosigned' dig @127.0.0.153 +short halden. TXT
@@ -56,16 +56,16 @@ light-flood() {
 	python3 - "${url[w9]##*:}" >counts <<-'END' || give_up "the flood failed"
 		import select, socket, subprocess, sys, time
 		s, began, failed = socket.socket(type=socket.SOCK_DGRAM), time.time(), 0
-		for n in range(400):
-		    s.sendto(b"\0\1\0\0\0\1\0\0\0\0\0\0\4n%03d\0\0\1\0\1" % n, ("127.0.0.153", 53))
-		    time.sleep(0.001)
-		while select.select([s], [], [], max(began + 1.5 - time.time(), 0))[0]:
+		for n in range(2224):
+		    s.sendto(b"\0\1\0\0\0\1\0\0\0\0\0\0\5n%04d\0\0\1\0\1" % n, ("127.0.0.153", 53))
+		    time.sleep(0.01 if n < 32 else 0.0005) # so each request is for one question
+		while select.select([s], [], [], max(began + 3.5 - time.time(), 0))[0]:
 		    failed += s.recv(4096)[3] & 15 == 2
 		print(failed, subprocess.check_output(["ss", "-Htn", "state", "established", "dport", sys.argv[1]]).count(b"\n"))
 	END
 	local failed requests
 	read -r failed requests <counts
-	expect D382 "all but 256 get SERVFAIL at once: $failed do" test "$failed" = 144
+	expect D382 "all but those 32 and 2,048 more get SERVFAIL at once: $failed do" test "$failed" = 144
 	expect D382 "and 32 requests are out: there are $requests" test "$requests" = 32
 	resume w9
 	expect "B23 D382" "it answers again once its server does" within 30 is '.*cosigned' dig @127.0.0.153 +short halden. TXT
