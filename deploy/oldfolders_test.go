@@ -272,6 +272,7 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 		}
 	}
 	n.await("published", "lookup", "kept.", "--roster", "roster", "--server", n.hosts["ann"].url()) // past the handover, below its floor
+	n.takesNoOldSecretBack("stolen.token")
 	n.refused("has been revoked", "submit", n.server(), "--token-file", "stolen.token", "add x. TXT x")
 	n.refused("the token kept may not edit x.", "submit", n.server(), "--token-file", "kept.token", "add x. TXT x")
 	n.await("approved by 2 operators", "roster", "proposal", n.server())

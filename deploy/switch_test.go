@@ -91,13 +91,16 @@ func TestAnUpgradeNodeByNodeAndARollbackLoseNothing(t *testing.T) {
 	n.restartAs("", "ann", "a", "bob", "b")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	n.halden("token", "revoke", "revoked", n.server())
+	n.use("") // an upgraded replica takes no secret of the last release's making
 	n.halden("token", "add", "late", n.server())
+	n.use(lastRelease)
 	n.approve(proposed, "ann", "cat")
 
 	t.Log("they are rolled back")
 	n.restartAs(lastRelease, "b", "bob", "a", "ann")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	n.halden("token", "add", "later", n.server())
+	n.halden("submit", n.server(), "--token-file", "late.token", "add early. TXT x")
 
 	t.Log("all are upgraded")
 	n.restartAs("", "c", "cat", "b", "bob", "a", "ann")

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -60,7 +59,7 @@ has been revoked, the file may be that token's: it becomes NAME.token.old.`,
 		secret, err := config.ReadToken(file)
 		isNew := errors.Is(err, fs.ErrNotExist)
 		if isNew {
-			secret = rand.Text()
+			secret = writeapi.NewSecret()
 			err = config.WriteSecret(file, secret)
 		}
 		if err != nil {

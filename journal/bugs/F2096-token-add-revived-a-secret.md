@@ -15,6 +15,13 @@ To change a token's rights now takes a new secret.
 **Tests.** `TestTokenAddDoesNotReviveASecretThatWasRevokedElsewhere` and `TestTheAPIRefusesARevokedSecret`.
 
 **Tried** for the rest. While the orders have more revoked names than hashes, those names are refused. That passes the open test. But the same secret passes under another name, and a new secret is refused under the old one, as the guide has it added.
-The API sees only a hash, and no replica, witness or statement has kept the old ones, so nothing tells the two apart.
+And versions 5 and 6 kept not even the names.
 
-**Still open.** The API takes back a secret that an earlier release revoked, since that kept no hash. `TestBugASecretThatAnEarlierReleaseRevokedIsTakenBack` is expected to fail.
+**The rest** was a secret that an earlier release had revoked, and of which it kept no hash. We wrongly held that nothing could tell it from a new one. Now every new secret begins with `halden2-`, and the request shows it.
+A log that an earlier release began takes no other new token. A log that this release begins has every hash, and takes any secret.
+
+To store new secrets under another hash was weighed. It keeps the secret out of the request, but replicas of the last release would refuse such a token, during an upgrade or after going back.
+
+**Its cost.** On an upgraded log, an earlier release's `token add` is refused, and so is a secret of the operator's own that lacks the prefix. Tokens that are valid stay so.
+
+**Its test.** `TestTheFoldersOfAnEarlierCommitOpenWithNothingLost`, with the real programs of four releases.

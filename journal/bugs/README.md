@@ -277,7 +277,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2093](F2093-a-conflict-costs-a-whole-payload.md) | a token for one name takes a gigabyte of a replica's memory | fixed |
 | [F2094](F2094-a-token-puts-edits-in-another-names-history.md) | a token for one name puts edits in another name's history | fixed |
 | [F2095](F2095-a-thief-unlisted-the-replicas.md) | a thief who replaced the list of replicas kept the key from being changed | fixed |
-| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | **open** |
+| [F2096](F2096-token-add-revived-a-secret.md) | `token add` revived a secret that was revoked on another machine | fixed |
 | [F2097](F2097-a-lone-replica-in-a-siege.md) | the survivor of two replicas could not change the key in a siege | fixed |
 | [F2098](F2098-a-change-overtakes-the-batch-that-let-it-pass.md) | a small change overtakes the batch that let it pass | fixed |
 | [F2099](F2099-a-difference-is-applied-to-another-snapshot.md) | a difference is applied to another snapshot | fixed |

@@ -1,7 +1,9 @@
 package writeapi
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/json"
@@ -113,11 +115,23 @@ func (b bearer) allows(edits []snapshot.Edit, force bool) error {
 	return nil
 }
 
-// A Token is a named token. The replicas never see its secret until it is used.
+// secretPrefix begins every secret that [NewSecret] makes. Earlier releases kept no hash of a secret that they revoked, and made none like this.
+const secretPrefix = "halden2-"
+
+// NewSecret returns one for a named token.
+func NewSecret() string { return secretPrefix + rand.Text() }
+
+var errOldSecret = &Refusal{http.StatusBadRequest, "an earlier release began this log, and may have revoked that secret: " +
+	`make a new one with this release's "halden token add", after moving NAME.token away. In the API, send as "secret" one that begins with ` + secretPrefix}
+
+// A Token is a named token. The replicas keep only the hash of its secret.
 type Token struct {
 	Name   string   `json:"name"`
 	SHA256 []byte   `json:"sha256"`          // of the secret
 	Names  []string `json:"names,omitempty"` // it may edit these and those below them; if there are none, all
+
+	// Secret is optional, and only for adding the token. It shows that no earlier release made the secret.
+	Secret string `json:"secret,omitempty"`
 
 	MayForce bool `json:"may_force,omitempty"` // it may override the gate's policy
 }
@@ -125,7 +139,17 @@ type Token struct {
 // NewToken returns the token for a secret.
 func NewToken(name, secret string, names []string) Token {
 	hash := sha256.Sum256([]byte(secret))
-	return Token{Name: name, SHA256: hash[:], Names: names}
+	t := Token{Name: name, SHA256: hash[:], Names: names}
+	if strings.HasPrefix(secret, secretPrefix) {
+		t.Secret = secret
+	}
+	return t
+}
+
+// hasNewSecret reports whether t shows that its hash is that of a secret which no earlier release made.
+func (t *Token) hasNewSecret() bool {
+	hash := sha256.Sum256([]byte(t.Secret))
+	return strings.HasPrefix(t.Secret, secretPrefix) && bytes.Equal(hash[:], t.SHA256)
 }
 
 // AddToken lets whoever has the secret submit changes, to some names or else to all.
@@ -167,7 +191,20 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		token.Scope = append(token.Scope, name)
 	}
 	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope, "may_force", token.MayForce)
-	return s.order(r, func(done func(error)) { s.Replica.AddToken(token, done) })
+	return s.order(r, func(done func(error)) {
+		if !t.hasNewSecret() && s.mayHaveRevoked(token.Hash) {
+			done(errOldSecret)
+			return
+		}
+		s.Replica.AddToken(token, done)
+	})
+}
+
+// mayHaveRevoked reports whether the secret with that hash may have been revoked without a trace. It runs on the machine's thread.
+// A replica that is behind cannot say, and takes no order.
+func (s Server) mayHaveRevoked(hash [sha256.Size]byte) bool {
+	valid, sure := s.Replica.Bearer(hash)
+	return sure && valid == nil && !s.Replica.KnowsEveryRevokedSecret()
 }
 
 // RevokeToken ends a named token, on all replicas.

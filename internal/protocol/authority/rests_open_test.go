@@ -6,25 +6,10 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 )
-
-// The other writer stands for an earlier release, which keeps only the name of a token that it revokes.
-func TestBugASecretThatAnEarlierReleaseRevokedIsTakenBack(t *testing.T) {
-	if knownbug.Open(t, "F2096", "the revoked secret is valid again") {
-		return
-	}
-	n := newNetwork(t, 3, withRealKeys)
-	n.must(n.addToken("alice"))
-	n.startEscrowThief(&escrowThief{entries: (&orders.Orders{Revoked: []string{"alice"}}).Entries()})
-	n.Run(10 * time.Second)
-	if n.hasTokens(); n.addToken("alice") == nil {
-		t.Error("the revoked secret is valid again")
-	}
-}
 
 func TestBugReplacedReplicasBesiegeALeaderThatLacksTheirNextKey(t *testing.T) {
 	if knownbug.Open(t, "F2440", "the leader is taken for a thief") {
