@@ -2,32 +2,17 @@ package deploy
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/snapshot"
 )
 
-// lastWith202 is the last release whose "halden submit" asks for an early answer.
-const lastWith202 = "cb35847"
-
-var buildLastWith202 = buildOf(lastWith202)
-
 // Two witnesses are paused, so the changes stay queued until their leader has been killed.
 func TestEveryReleasesSubmitOutlastsAFailOverBehindTheFront(t *testing.T) {
-	prereq.Long(t)
-	need(t, "git", "nginx")
-	t.Parallel()
-	if exec.Command("git", "cat-file", "-e", lastWith202).Run() != nil {
-		prereq.Missing(t, "this checkout lacks the commit %s", lastWith202)
-	}
-	if out, err := buildLastWith202(); err != nil {
-		t.Fatalf("building %s: %v\n%s", lastWith202, err, out)
-	}
+	old := buildEarlier(t, lastRelease)
+	need(t, "nginx")
 	n := setUp(t, "abc", 3, "ann", "bob", "cat", "dan")
 	front := "http://" + startFront(t, n.servers...)
 	n.halden("submit", "--server", front, "--token-file", "token", "add first. 60 TXT x")
@@ -38,7 +23,7 @@ func TestEveryReleasesSubmitOutlastsAFailOverBehindTheFront(t *testing.T) {
 
 	signal(syscall.SIGSTOP)
 	senders := map[string]*process{}
-	for release, program := range map[string]string{"old": filepath.Join(scratch, "halden-"+lastWith202), "new": "halden"} {
+	for release, program := range map[string]string{"old": old, "new": "halden"} {
 		for size, count := range map[string]int{"small": 1, "batch": 200} {
 			key := release + "-" + size
 			var edits strings.Builder

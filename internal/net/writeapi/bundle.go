@@ -130,7 +130,8 @@ type bundle struct {
 	answered []bool       // by item
 	open     int          // how many are not
 
-	waiting []asked // the items that ask, and are not answered
+	waiting []asked   // the items that ask, and are not answered
+	handed  []*change // those that the replica has been given
 }
 
 type asked struct {
@@ -164,6 +165,7 @@ func (b *bundle) serve(ctx context.Context, from string) {
 		case <-limit:
 			b.review(ctx, false)
 		case <-ctx.Done():
+			b.abandon(b.handed...)
 			for i, answered := range b.answered {
 				if !answered {
 					b.answer(i, Receipt{}, ctx.Err())
@@ -230,6 +232,7 @@ func (b *bundle) hand(ctx context.Context, changes []*taken, d *door, verdicts c
 		busy, shortest := 0, maxBundle
 		for _, t := range changes {
 			shortest = min(shortest, b.items[t.index].size())
+			b.handed = append(b.handed, t.change)
 			b.take(t.change, func(v verdict) {
 				if t.verdict = v; errors.Is(v.err, authority.ErrBusy) {
 					busy++

@@ -154,6 +154,7 @@ func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
 		case v = <-given:
 		case <-ctx.Done():
 			v.err = ctx.Err()
+			s.abandon(c)
 		}
 	}
 	if c.large && errors.Is(v.err, authority.ErrPending) {
@@ -193,6 +194,17 @@ func (s Server) take(c *change, done func(verdict)) {
 		number, _ := s.Replica.Receipt(c.id)
 		done(verdict{number, err})
 	})
+}
+
+// abandon ends the requests of changes whose sender has gone. Otherwise one could be queued long after, and undo a later change.
+func (s Server) abandon(changes ...*change) {
+	for some := range slices.Chunk(changes, perTurn) {
+		_ = s.Do(context.Background(), func() { // it fails only if the replica has stopped
+			for _, c := range some {
+				s.Replica.Abandon(c.prepared)
+			}
+		})
+	}
 }
 
 // conclude turns a verdict into the answer, and logs a refusal.

@@ -104,6 +104,35 @@ func TestAQueuedBatchKeepsItsPlaceWithoutARequest(t *testing.T) {
 	})
 }
 
+func TestARequestThatIsNotYetQueuedEndsWithItsConnection(t *testing.T) {
+	for path, body := range map[string]string{"/changes": "add a.test. TXT a", "/bundle": `{"key": "k", "edits": "add a.test. TXT a"}`} {
+		for _, hangsUp := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &stalled{ServeMux: http.NewServeMux()}
+				server, _ := newServerWhile(t, slog.DiscardHandler, mainSecret, func(Server) bool { return s.resumed.Load() })
+				Register(s.ServeMux, server)
+				ctx, hangUp := context.WithCancel(t.Context())
+				defer hangUp()
+				r := httptest.NewRequestWithContext(ctx, "POST", path, strings.NewReader(body))
+				r.Header = http.Header{"Authorization": {"Bearer secret"}, keyHeader: {"k"}}
+				go s.ServeHTTP(httptest.NewRecorder(), r)
+				synctest.Wait()
+				want := http.StatusOK
+				if hangsUp {
+					hangUp()
+					synctest.Wait()
+					want = http.StatusNotFound
+				}
+				s.resumed.Store(true)
+				time.Sleep(time.Second) // which is 20 s to the replica
+				if w := s.ask("GET", "/changes/k", nil, 0); w.Code != want {
+					t.Errorf("%s, hung up: %v: %d %s", path, hangsUp, w.Code, w.Body)
+				}
+			})
+		}
+	}
+}
+
 func TestTheClientSendsAQueuedBatchOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, posts := newStalled(t), 0

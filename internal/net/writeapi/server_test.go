@@ -56,7 +56,7 @@ func newServer(t *testing.T, log slog.Handler, token func() (string, error)) (Se
 	return newServerWhile(t, log, token, func(Server) bool { return true })
 }
 
-// newServerWhile lets time pass only while runs says so, which is asked on the machine's thread.
+// newServerWhile lets the replica work only while runs says so, which is asked on the machine's thread.
 func newServerWhile(t *testing.T, log slog.Handler, token func() (string, error), runs func(Server) bool) (Server, *testnet.Network) {
 	w, keys, replicas := testworld.New(1), testnet.New(1, 1), []core.Peer{"@r"}
 	first := testnet.Must(zone.Load(strings.NewReader("test. 60 SOA ns.test. admin.test. 1 1 1 1 1\n"), "test"))
@@ -79,15 +79,18 @@ func newServerWhile(t *testing.T, log slog.Handler, token func() (string, error)
 	})
 	w.Run(10 * time.Second)
 
+	s := Server{Token: token, Log: slog.New(log), Replica: replica}
 	var thread sync.Mutex
 	do := func(_ context.Context, f func()) error {
 		thread.Lock()
 		defer thread.Unlock()
 		f()
-		w.Wake("@r")
+		if runs(s) {
+			w.Wake("@r")
+		}
 		return nil
 	}
-	s := Server{Token: token, Log: slog.New(log), Replica: replica, Do: do}
+	s.Do = do
 	var passing sync.WaitGroup
 	t.Cleanup(passing.Wait)
 	passing.Go(func() {
