@@ -86,6 +86,10 @@ func (b *addressBook) lookUp(name snapshot.Name, rrtype uint16) <-chan struct{} 
 	return done
 }
 
+func (b *addressBook) put(key addressKey, entry *addressEntry) {
+	b.entries.put(key, entry, len(key.name)+addressBytes*len(entry.addresses))
+}
+
 func (b *addressBook) read(key addressKey) {
 	m, err := b.resolver.ask(key.name, key.rrtype, false, lookupTimeout)
 	entry := &addressEntry{readAt: time.Now()}
@@ -93,7 +97,7 @@ func (b *addressBook) read(key addressKey) {
 		if last := b.entries.get(key); last != nil {
 			entry.addresses, entry.expires = last.addresses, last.expires
 		}
-		b.entries.put(key, entry)
+		b.put(key, entry)
 		return
 	}
 	life := maxTTL
@@ -104,5 +108,5 @@ func (b *addressBook) read(key addressKey) {
 		}
 	}
 	entry.expires = entry.readAt.Add(life)
-	b.entries.put(key, entry)
+	b.put(key, entry)
 }

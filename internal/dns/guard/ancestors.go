@@ -94,15 +94,17 @@ func (z *zone) insecure() error {
 
 // checkTypes judges the types that an ancestor lists for the apex, or for a name above it.
 func (z *zone) checkTypes(name snapshot.Name, types []uint16) error {
-	has := func(rrtype uint16) bool { return slices.Contains(types, rrtype) }
-	isCut := has(dns.TypeNS) && !has(dns.TypeSOA)
 	switch {
-	case has(dns.TypeDNAME), name == z.apex && !isCut:
+	case slices.Contains(types, dns.TypeDNAME), name == z.apex && !isCut(types):
 		return z.denied()
-	case isCut && !has(dns.TypeDS):
+	case isCut(types) && !slices.Contains(types, dns.TypeDS):
 		return z.insecure()
 	}
 	return nil
+}
+
+func isCut(types []uint16) bool {
+	return slices.Contains(types, dns.TypeNS) && !slices.Contains(types, dns.TypeSOA)
 }
 
 func (z *zone) checkNSEC(nsec *dns.NSEC, reply *message) error {
@@ -111,17 +113,16 @@ func (z *zone) checkNSEC(nsec *dns.NSEC, reply *message) error {
 		if err := z.checkTypes(owner, nsec.TypeBitMap); err != nil {
 			return err
 		}
-		// The record of a cut says nothing of the names below it.
-		if owner == z.apex || slices.Contains(nsec.TypeBitMap, dns.TypeNS) && !slices.Contains(nsec.TypeBitMap, dns.TypeSOA) {
-			return nil
-		}
 	}
 	for rr := range reply.records() {
 		sig, ok := rr.(*dns.RRSIG)
 		if !ok || sig.TypeCovered != dns.TypeNSEC || ownerOf(sig) != owner || !isBelow(z.apex, nameOf(sig.SignerName)) {
 			continue
 		}
-		if spans(owner, next, z.apex) || spans(signedOwner(owner, sig.Labels), next, z.apex) {
+		// A parent's record of a cut says nothing of the names below it.
+		isCutAbove := isCut(nsec.TypeBitMap) && z.apex.Within(owner) && isBelow(owner, nameOf(sig.SignerName))
+		signed := signedOwner(owner, sig.Labels)
+		if !isCutAbove && spans(owner, next, z.apex) || signed != owner && spans(signed, next, z.apex) {
 			return z.denied()
 		}
 	}

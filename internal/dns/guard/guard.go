@@ -137,7 +137,7 @@ func (g *Guard) answerInZone(r *request, z *zone) *message {
 	case err != nil:
 		// The resolver still has the delegation, and would go on using it if the zone's own servers were down.
 		return g.askChild(r, z, d)
-	case latest != nil && !g.expectsReferral(r, z, latest):
+	case latest != nil && (!g.expectsReferral(r, z, latest) || r.RecursionDesired):
 		return g.askChild(r, z, latest)
 	case latest != nil:
 		latest.referred.Store(&referral{r.name, r.rrtype, time.Now()})

@@ -23,7 +23,7 @@ type survey struct {
 	done chan struct{}
 }
 
-func (z *zone) noteParent(address netip.Addr) { z.parents.put(address, time.Now()) }
+func (z *zone) noteParent(address netip.Addr) { z.parents.put(address, time.Now(), 0) }
 
 func (z *zone) isParent(address netip.Addr) bool {
 	return address == stubAddress || time.Since(z.parents.get(address)) < maxTTL

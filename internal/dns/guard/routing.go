@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Two locks hold the resolver's packets. Routing rules send them to a table, whose routes lead to the device while the guard
@@ -158,6 +159,7 @@ type listed struct {
 	rules  int  // that lead to the table
 	closed bool // the table has its last route, which refuses
 	open   bool // the table has the route to the device
+	down   bool // the kernel passes over that route, since no guard has the device open
 }
 
 func (f family) list(ctx context.Context) (listed, error) {
@@ -169,7 +171,27 @@ func (f family) list(ctx context.Context) (listed, error) {
 	if err != nil && !strings.Contains(err.Error(), "does not exist") {
 		return listed{}, err
 	}
-	return listed{strings.Count(rules, "\n"), strings.Contains(routes, "prohibit default"), strings.Contains(routes, "default dev "+deviceName)}, nil
+	return listed{
+		rules:  strings.Count(rules, "\n"),
+		closed: strings.Contains(routes, "prohibit default"),
+		open:   strings.Contains(routes, "default dev "+deviceName),
+		down:   strings.Contains(routes, "linkdown"),
+	}, nil
+}
+
+// awaitCarrier returns once the kernel has noticed that the device is open, which may take it a second.
+func awaitCarrier(ctx context.Context) error {
+	for _, f := range families() {
+		have, err := f.list(ctx)
+		for err == nil && have.down {
+			time.Sleep(10 * time.Millisecond)
+			have, err = f.list(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // The ways in which the kernel may differ from the configuration.

@@ -91,7 +91,7 @@ func (s *Server) open(ctx context.Context, c *Config, log *slog.Logger) (err err
 		return err
 	}
 	s.closers = append(s.closers, s.device)
-	return nil
+	return awaitCarrier(ctx)
 }
 
 func (s *Server) dial(text string, recursive bool) (*localServer, error) {

@@ -65,6 +65,14 @@ func serversIn(m *message, zone, bailiwick snapshot.Name) *serverSet {
 	return set
 }
 
+func (s *serverSet) bytes() int {
+	sum := len(s.zone)
+	for _, server := range s.servers {
+		sum += len(server.name) + addressBytes*(2+len(server.glue))
+	}
+	return sum
+}
+
 var digestSeed = maphash.MakeSeed()
 
 // digest does not depend on the order of the records.
@@ -105,7 +113,7 @@ func (g *Guard) learn(r *request, d *delegation, zone snapshot.Name, reply *mess
 	set := serversIn(reply, owner, zone)
 	set.servers = slices.Clone(set.servers[:min(len(set.servers), maxLearned)])
 	set.basis = d.basis
-	g.learned.put(learnedKey{owner, reply.referral() != ""}, set)
+	g.learned.put(learnedKey{owner, reply.referral() != ""}, set, set.bytes())
 }
 
 // setsFor returns the servers that a delegation leads to on the way to the request's name, the highest zone first.
@@ -185,6 +193,8 @@ func (g *Guard) addressesOf(sets []*serverSet) []netip.Addr {
 			all = slices.Concat(all, s.glue, g.addresses.known(s.name, dns.TypeA), g.addresses.known(s.name, dns.TypeAAAA))
 		}
 	}
+	// Glue may name this machine, or a whole link, which no resolver would ask.
+	all = slices.DeleteFunc(all, func(a netip.Addr) bool { return !a.IsGlobalUnicast() || a.Is4In6() })
 	slices.SortFunc(all, netip.Addr.Compare)
 	all = slices.Compact(all)
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })

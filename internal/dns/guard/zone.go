@@ -116,7 +116,7 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 	if last != nil && last.zone == cut {
 		d.referred.Store(last.referred.Load())
 	}
-	z.cuts.put(cut, d)
+	z.cuts.put(cut, d, d.bytes())
 	return m, d, nil
 }
 

@@ -58,7 +58,7 @@ func need(t testing.TB) {
 	if os.Geteuid() != 0 {
 		prereq.Missing(t, "it needs root, for network namespaces")
 	}
-	for _, program := range strings.Fields("ip nft nsd dnssec-signzone setpriv unbound named kresd pdns_recursor") {
+	for _, program := range strings.Fields("ip nft dig nsd dnssec-signzone setpriv unbound named kresd pdns_recursor") {
 		if _, err := exec.LookPath(program); err != nil {
 			prereq.Missing(t, "%s is not installed: see .ci/packages", program)
 		}

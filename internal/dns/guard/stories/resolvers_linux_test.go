@@ -19,14 +19,15 @@ type kind struct {
 
 // settings are what an operator may have chosen.
 type settings struct {
-	wholeNames bool   // no QNAME minimisation
-	ipv6       bool   // it also asks over IPv6
-	forward    string // a zone that it forwards
-	forwardTo  string
-	stub       bool   // tld. is a stub zone at the guard's address for that
-	anchor     bool   // the key of tld. is a trust anchor too
-	source     string // the address that it asks from
-	more       map[*kind]string
+	wholeNames  bool   // no QNAME minimisation
+	ipv6        bool   // it also asks over IPv6
+	forward     string // a zone that it forwards
+	forwardTo   string
+	stub        bool   // tld. is a stub zone at the guard's address for that
+	anchor      bool   // the key of tld. is a trust anchor too
+	source      string // the address that it asks from
+	rootKeyFile string // for Unbound, where it keeps the root's anchor by RFC 5011
+	more        map[*kind]string
 
 	anchors []*dns.DS
 }
@@ -61,6 +62,7 @@ func init() {
 			when(s.wholeNames, "qname-minimisation: no"),
 			when(!s.ipv6, "do-ip6: no"),
 			when(s.source != "", "outgoing-interface: %s", s.source),
+			when(s.rootKeyFile != "", "auto-trust-anchor-file: %s", s.rootKeyFile),
 			s.more[unbound],
 			when(s.forward != "", "forward-zone: name: %s forward-addr: %s", s.forward, s.forwardTo),
 			when(s.stub, "stub-zone: name: tld. stub-addr: %s", guard.StubAddress))}
@@ -110,7 +112,7 @@ func writeHints(dir string) { write(dir+"/hints", ". 3600 NS a.root.", "a.root. 
 func (k *kind) start(t testing.TB, n *namespace, s settings) *process {
 	dir := newFolder()
 	writeHints(dir)
-	as := []string{"setpriv", "--reuid", k.user, "--regid", k.user, "--clear-groups", "--pdeathsig", "KILL"}
+	as := []string{"setpriv", "--reuid", k.user, "--regid", "nogroup", "--clear-groups", "--pdeathsig", "KILL"}
 	n.sh("echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start")
 	p := n.start(t, dir, append(as, k.command(dir, s)...)...)
 	eventually(t, func() error {
@@ -134,7 +136,9 @@ func (w *world) startResolver(s settings) {
 	w.mu.Lock()
 	w.heard = nil
 	w.mu.Unlock()
-	s.anchors = append(s.anchors, w.root.public.ToDS(dns.SHA256))
+	if s.rootKeyFile == "" {
+		s.anchors = append(s.anchors, w.root.public.ToDS(dns.SHA256))
+	}
 	if s.anchor {
 		s.anchors = append(s.anchors, w.tld.public.ToDS(dns.SHA256))
 	}

@@ -213,9 +213,13 @@ func (w *world) startGuard() {
 	w.guard.stop()
 	w.guard = w.near.start(w.t, w.dir, "setpriv", "--bounding-set=-all", "--inh-caps=-all", "halden", "guard", "--config", "guard.toml")
 	check(w.guard.awaitLog(" zone="))
-	// The kernel notes the device's carrier a moment later.
+}
+
+// stopGuard waits until the kernel has noticed.
+func (w *world) stopGuard() {
+	w.guard.stop()
 	eventually(w.t, func() error {
-		_, err := w.near.run("sh", "-c", "! { ip route list table 5353; ip -6 route list table 5353; } | grep linkdown")
+		_, err := w.near.run("sh", "-c", "! { ip route list table 5353; ip -6 route list table 5353; } | grep halden0 | grep -v linkdown")
 		return err
 	})
 }

@@ -162,7 +162,7 @@ var theInternet = sync.OnceValue(func() *internet {
 func startNSD(o owner, n *namespace, addresses []string, zones ...zoneFile) {
 	dir := newFolder()
 	lines := []string{"remote-control:", "control-enable: no", "server:", `username: ""`, `database: ""`, `pidfile: ""`, `zonelistfile: ""`, `xfrdfile: ""`,
-		`xfrdir: "."`, "answer-cookie: yes", "rrl-ratelimit: 0", "rrl-size: 100", "tcp-count: 1000", "zonesdir: " + dir}
+		`xfrdir: "."`, "answer-cookie: yes", "rrl-ratelimit: 0", "rrl-size: 100", "minimal-responses: yes", "tcp-count: 1000", "zonesdir: " + dir}
 	for _, address := range addresses {
 		lines = append(lines, "ip-address: "+strings.Replace(address, ":", "@", 1))
 	}

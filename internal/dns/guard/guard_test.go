@@ -1,0 +1,494 @@
+package guard
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/snapshot"
+)
+
+const (
+	parentServer, bankServer, subServer, stranger = "198.51.100.2", "198.51.100.3", "198.51.100.4", "198.51.100.66"
+
+	zoneKey = " DNSKEY 257 3 13 mdsswUyr3DPW132mOi8V9xESWE8jTo0dxCjjnopKl+GqJxpVXckHAeF+KkxLbxILfDLUT0rAK9iUzy1L53eKGQ=="
+	soaData = " SOA a. h. 1 1 1 1 1"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// sig returns the line of a signature. Nothing here checks one.
+func sig(owner, rrtype, signer string) string {
+	return fmt.Sprintf("%s RRSIG %s 13 %d 3600 20400101000000 20200101000000 1 %s AAAA", owner, rrtype, dns.CountLabel(owner), signer)
+}
+
+// reply makes a message of lines. A line is a record, "AA", a code, or "|" for the next section.
+func reply(lines ...string) *dns.Msg {
+	m, section := new(message), 0
+	for _, line := range lines {
+		rcode, isCode := dns.StringToRcode[line]
+		switch {
+		case line == "AA":
+			m.Authoritative = true
+		case line == "|":
+			section++
+		case isCode:
+			m.Rcode = rcode
+		default:
+			*m.sections()[section] = append(*m.sections()[section], must(dns.NewRR(line)))
+		}
+	}
+	return &m.Msg
+}
+
+// summary spells a message's code, and its records' owners and types.
+func summary(m *dns.Msg) string {
+	if m == nil {
+		return "silence"
+	}
+	words := []string{dns.RcodeToString[m.Rcode]}
+	for rr := range (&message{Msg: *m}).records() {
+		words = append(words, rr.Header().Name+dns.Type(rr.Header().Rrtype).String())
+	}
+	return strings.Join(words, " ")
+}
+
+type sourceFunc func(name string, rrtype uint16) *dns.Msg
+
+func (f sourceFunc) ask(name snapshot.Name, rrtype uint16, _ bool, _ time.Duration) (*message, error) {
+	m := f(name.String(), rrtype)
+	if m == nil {
+		return nil, errNoAnswer
+	}
+	return &message{Msg: *m}, nil
+}
+
+// A bench is a guard of one zone, between stand-ins for the log, the resolver and the servers.
+type bench struct {
+	*Guard
+	apex      string
+	signed    bool
+	logSays   *dns.Msg          // for every question, if it is not nil
+	bankGlue  string            // the address of the bank's server in the log
+	resolves  map[string]string // by name, the resolver's address
+	servers   map[string][]byte // by address, the reply to every question, without a fitting ID or question
+	mu        sync.Mutex
+	contacted []string
+}
+
+func newBench(apex string) *bench {
+	b := &bench{apex: apex, signed: true, bankGlue: bankServer, resolves: map[string]string{}, servers: map[string][]byte{}}
+	z := &zone{apex: nameOf(apex), log: sourceFunc(b.askLog)}
+	z.noteParent(netip.MustParseAddr(parentServer))
+	b.Guard = newGuard([]*zone{z}, sourceFunc(b.askResolver), slog.New(slog.DiscardHandler))
+	b.exchange = func(r *request, server netip.Addr) (*message, int, error) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.contacted = append(b.contacted, server.String())
+		wire, ok := b.servers[server.String()]
+		if !ok {
+			return nil, 0, os.ErrDeadlineExceeded
+		}
+		m, at, err := parseHead(slices.Clone(wire))
+		if err == nil {
+			m.Question, m.Response = r.Question, true
+		}
+		return m, at, err
+	}
+	return b
+}
+
+func (b *bench) askLog(name string, rrtype uint16) *dns.Msg {
+	bank, hosted := "bank."+b.apex, "hosted."+b.apex
+	switch {
+	case b.logSays != nil:
+		return b.logSays.Copy()
+	case dns.IsSubDomain(bank, name) && (name != bank || rrtype != dns.TypeDS):
+		return reply("|", bank+" NS ns."+bank, "|", "ns."+bank+" A "+b.bankGlue)
+	case dns.IsSubDomain(hosted, name):
+		return reply("|", hosted+" NS ns.host.other.")
+	case name == b.apex && rrtype == dns.TypeDNSKEY && b.signed:
+		return reply("AA", b.apex+zoneKey)
+	}
+	return reply("AA", "|", b.apex+soaData)
+}
+
+func (b *bench) askResolver(name string, rrtype uint16) *dns.Msg {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if address, ok := b.resolves[name]; ok && rrtype == dns.TypeA {
+		return reply(name + " 60 A " + address)
+	}
+	return reply()
+}
+
+func (b *bench) serve(address string, lines ...string) {
+	b.servers[address] = must(reply(lines...).Pack())
+}
+
+// get returns what the resolver reads. A type may follow the name, after a space.
+func (b *bench) get(server, question string) *dns.Msg {
+	name, rrtype, _ := strings.Cut(question, " ")
+	q := new(dns.Msg).SetQuestion(name, dns.StringToType[cmp.Or(rrtype, "A")]).SetEdns0(1232, true)
+	q.RecursionDesired = false
+	r := must(parseRequest(must(q.Pack()), deviceIPv4, netip.MustParseAddr(server), false))
+	b.contacted = nil
+	answer := b.answer(r)
+	if answer == nil {
+		return nil
+	}
+	m, at, err := parseHead(r.pack(answer))
+	if err := errors.Join(err, m.parseRecords(at)); err != nil {
+		panic(err)
+	}
+	return &m.Msg
+}
+
+func (b *bench) expect(t *testing.T, server, question, want string, contacted ...string) {
+	t.Helper()
+	if have := summary(b.get(server, question)); have != want || !slices.Equal(b.contacted, contacted) {
+		t.Errorf("%s, of %s: %q by way of %v, want %q by way of %v", question, server, have, b.contacted, want, contacted)
+	}
+}
+
+const (
+	referralToBank = "NOERROR bank.tld.NS ns.bank.tld.A"
+	wwwRecord      = "www.bank.tld. A 192.0.2.1"
+)
+
+var childsReplies = map[string]struct {
+	lines []string
+	want  string
+}{
+	"its own":                    {[]string{"AA", wwwRecord, sig("www.bank.tld.", "A", "BANK.tld.")}, "NOERROR www.bank.tld.A www.bank.tld.RRSIG"},
+	"signed by the registry":     {[]string{"AA", wwwRecord, sig("www.bank.tld.", "A", "tld.")}, "SERVFAIL"},
+	"signed by the root":         {[]string{"AA", "|", "|", sig("WWW.bank.tld.", "A", ".")}, "SERVFAIL"},
+	"signed by a lookalike":      {[]string{"AA", sig("www.bank.tld.", "A", `x\.bank.tld.`)}, "SERVFAIL"},
+	"its apex signed from above": {[]string{"AA", "bank.tld. DNAME evil.", sig("bank.tld.", "DNAME", "tld.")}, "SERVFAIL"},
+	"others' records": {[]string{"AA", wwwRecord, "www.open.tld. A 192.0.2.66", "|", "tld. NS evil.", ". NS evil.", "|", "evil. A 192.0.2.66"},
+		"NOERROR www.bank.tld.A"},
+	"the parent's side of the cut": {[]string{"AA", "|", "bank.tld. DS 1 13 2 00", "bank.tld. NSEC c.tld. NS", sig("bank.tld.", "NSEC", "tld.")}, "NOERROR"},
+	"its own apex's NSEC": {[]string{"AA", "|", "bank.tld. NSEC c.bank.tld. NS SOA", sig("bank.tld.", "NSEC", "bank.tld.")},
+		"NOERROR bank.tld.NSEC bank.tld.RRSIG"},
+	"a denial of another's name": {[]string{"AA", "NXDOMAIN", "www.bank.tld. CNAME open.tld.", "|", "tld." + soaData}, "NOERROR www.bank.tld.CNAME"},
+	"a denial of its own name":   {[]string{"AA", "NXDOMAIN", "www.bank.tld. CNAME x.bank.tld."}, "NXDOMAIN www.bank.tld.CNAME"},
+	"a referral to the cut":      {[]string{"|", "bank.tld. NS evil."}, referralToBank},
+	"a referral upwards":         {[]string{"|", ". NS evil."}, referralToBank},
+	"a referral sideways":        {[]string{"|", "open.tld. NS evil."}, "SERVFAIL"},
+}
+
+func TestWhatAChildMaySay(t *testing.T) {
+	for title, c := range childsReplies {
+		t.Run(title, func(t *testing.T) {
+			b := newBench("tld.")
+			b.serve(bankServer, c.lines...)
+			b.expect(t, bankServer, "www.bank.tld.", c.want, bankServer)
+		})
+	}
+}
+
+func dsOf(apex string, digest uint8) string {
+	return must(dns.NewRR(apex + zoneKey)).(*dns.DNSKEY).ToDS(digest).String()
+}
+
+// nsec3 returns a record of a zone that matches a name, or with the types "covers" has the smallest span that covers it.
+func nsec3(zone string, flags, iterations int, name, types string) string {
+	hash := dns.HashName(name, dns.SHA1, uint16(iterations), "")
+	owner, next := hash, hash[:24]+"VVVVVVVV"
+	if types == "covers" {
+		owner, types = hash[:24]+"00000000", "A"
+	}
+	return fmt.Sprintf("%s.%s NSEC3 1 %d %d - %s %s", owner, strings.TrimPrefix(zone, "."), flags, iterations, next, types)
+}
+
+func nsec(owner, rest, signer string) []string {
+	return []string{owner + " NSEC " + rest, sig(owner, "NSEC", signer)}
+}
+
+// What happens to a reply from outside.
+const (
+	passes = iota
+	isRefused
+	isRefusedIfSigned
+	isAlwaysRefused // even for an island
+)
+
+var outsidersReplies = map[string]struct {
+	apex  string
+	lines []string
+	fate  int
+}{
+	"a neighbour's denial":           {"tld.", nsec("tld.", "tle. NS DS", "."), passes},
+	"the denial before":              {"tld.", nsec("tlc.", "tld. NS DS", "."), passes},
+	"another zone's last denial":     {"tld.", nsec("z.other.", "other. A", "other."), passes},
+	"no DS record":                   {"tld.", nsec("tld.", "tle. NS", "."), isRefusedIfSigned},
+	"no cut":                         {"tld.", nsec("tld.", "tle. A DS", "."), isRefused},
+	"a span":                         {"tld.", nsec("tlc.", "tle. NS", "."), isRefused},
+	"a span into the zone":           {"tld.", nsec("tlc.", "a.tld. NS", "."), isRefused},
+	"a span that wraps":              {"tld.", nsec("z.", "tle. NS", "."), isRefused},
+	"a span from the root, as a cut": {"tld.", nsec(".", "z. NS DS", "."), isRefused},
+	"a wildcard's span":              {"tld.", []string{"u. NSEC v. A", "u. RRSIG NSEC 13 0 1 20400101000000 20200101000000 1 . AAAA"}, isRefused},
+	"a DNAME at the root":            {"tld.", []string{". DNAME evil."}, isAlwaysRefused},
+	"a DNAME elsewhere":              {"tld.", []string{"other. DNAME tld."}, passes},
+
+	"the right DS record":            {"tld.", []string{"tld. DS 1 200 2 00", dsOf("tld.", dns.SHA384)}, passes},
+	"another key's":                  {"tld.", []string{"tld. DS 1 13 2 00"}, isAlwaysRefused},
+	"only SHA-1":                     {"tld.", []string{dsOf("tld.", dns.SHA1)}, isAlwaysRefused},
+	"the right one in the margin":    {"tld.", []string{"tld. DS 1 200 2 00", "|", "|", dsOf("tld.", dns.SHA256)}, isAlwaysRefused},
+	"the right one in another class": {"tld.", []string{"tld. DS 1 200 2 00", strings.Replace(dsOf("tld.", dns.SHA256), "IN", "CH", 1)}, isAlwaysRefused},
+
+	"a cut above":                {"gov.tld.", nsec("tld.", "tle. NS DS", "."), passes},
+	"an unsigned cut above":      {"gov.tld.", nsec("tld.", "tle. NS", "."), isRefusedIfSigned},
+	"a DNAME above, by its type": {"gov.tld.", nsec("tld.", "a.tld. NS SOA DNAME", "tld."), isRefused},
+	"the parent's span":          {"gov.tld.", nsec("tld.", "h.tld. NS SOA", "tld."), isRefused},
+	"a DS record above":          {"gov.tld.", []string{"tld. DS 1 8 2 00"}, passes},
+	"an odd DS record above":     {"gov.tld.", []string{"tld. DS 1 200 2 00"}, isRefusedIfSigned},
+
+	"NSEC3 of the cut":            {"gov.tld.", []string{nsec3("tld.", 1, 5, "gov.tld.", "NS DS")}, passes},
+	"NSEC3 of the parent's apex":  {"gov.tld.", []string{nsec3("tld.", 1, 0, "tld.", "NS SOA")}, passes},
+	"NSEC3 of a neighbour":        {"gov.tld.", []string{nsec3("tld.", 1, 0, "edu.tld.", "covers")}, passes},
+	"NSEC3 without DS":            {"gov.tld.", []string{nsec3("tld.", 0, 0, "gov.tld.", "NS")}, isRefusedIfSigned},
+	"NSEC3 that opts it out":      {"gov.tld.", []string{nsec3("tld.", 1, 0, "gov.tld.", "covers")}, isRefusedIfSigned},
+	"NSEC3 that covers it":        {"gov.tld.", []string{nsec3("tld.", 0, 0, "gov.tld.", "covers")}, isRefused},
+	"NSEC3 that covers the cut":   {"gov.tld.", []string{nsec3(".", 0, 0, "tld.", "covers")}, isRefused},
+	"NSEC3 of many iterations":    {"gov.tld.", []string{nsec3("tld.", 0, 151, "edu.tld.", "A")}, isRefusedIfSigned},
+	"NSEC3 that covers by chance": {"gov.tld.", []string{nsec3(".", 0, 0, "gov.tld.", "covers")}, passes},
+	"NSEC3 that takes a cut away": {"gov.tld.", []string{nsec3(".", 0, 0, "gov.tld.", "covers"), nsec3(".", 0, 0, "tld.", "A")}, isRefused},
+}
+
+func TestWhatAnAncestorMaySay(t *testing.T) {
+	for title, c := range outsidersReplies {
+		t.Run(title, func(t *testing.T) {
+			isRefusedBy := func(signed, island bool) bool {
+				b := newBench(c.apex)
+				b.signed, b.zones[0].island = signed, island
+				b.serve(stranger, c.lines...)
+				return b.get(stranger, "bait.").Rcode == dns.RcodeServerFailure
+			}
+			if have := isRefusedBy(true, false); have != (c.fate != passes) {
+				t.Errorf("for a signed zone, refused: %v", have)
+			}
+			if have := isRefusedBy(true, true); have != (c.fate == isAlwaysRefused) {
+				t.Errorf("for an island, refused: %v", have)
+			}
+			hasOwnDS := strings.HasPrefix(title, "the right DS")
+			if have := isRefusedBy(false, false); have != (c.fate == isRefused || c.fate == isAlwaysRefused || hasOwnDS) {
+				t.Errorf("for an unsigned zone, refused: %v", have)
+			}
+		})
+	}
+}
+
+func TestAnOutsiderLosesTheZonesRecords(t *testing.T) {
+	b := newBench("tld.")
+	b.serve(stranger, "AA", "NXDOMAIN", "bait. CNAME www.bank.tld.", wwwRecord, sig("bait.", "CNAME", "tld."), "|", "tld. NS evil.")
+	b.expect(t, stranger, "bait.", "NOERROR bait.CNAME", stranger)
+
+	b.serve(stranger, "|", "bait. NS ns.bank.tld.", "|", "ns.bank.tld. A "+stranger)
+	b.expect(t, stranger, "bait.", "NOERROR bait.NS", stranger)
+	b.serve(stranger, "|", "bait. NS ns.bank.tld.", "|", "ns.bank.tld. A "+bankServer)
+	b.expect(t, stranger, "bait.", "NOERROR bait.NS ns.bank.tld.A", stranger)
+
+	b.serve(stranger, "AA", "NXDOMAIN")
+	b.expect(t, stranger, "tld. DS", "SERVFAIL", stranger)
+}
+
+func TestWhereAQuestionGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.serve(bankServer, "|", "sub.bank.tld. 100 NS ns.sub.bank.tld.", "sub.bank.tld. 100 NS ns.host.other.", "|",
+			"ns.sub.bank.tld. A "+subServer, "ns.host.other. A "+stranger)
+		b.serve(subServer, "AA", "a.sub.bank.tld. A 192.0.2.1", wwwRecord)
+		const answer = "NOERROR a.sub.bank.tld.A"
+
+		b.expect(t, stranger, "absent.tld.", "NOERROR tld.SOA")
+		b.expect(t, bankServer, "bank.tld. DS", "NOERROR tld.SOA")
+		b.expect(t, parentServer, "www.bank.tld.", referralToBank)
+		b.expect(t, StubAddress, "a.sub.bank.tld.", referralToBank)
+
+		// The guard finds the way itself, and then knows it. Glue from outside the child counts for nothing.
+		b.expect(t, subServer, "a.sub.bank.tld.", answer, bankServer, subServer)
+		b.expect(t, subServer, "a.sub.bank.tld.", answer, subServer)
+		b.expect(t, stranger, "a.sub.bank.tld.", answer, subServer)
+
+		// What it has learned ends with its TTL, and with the delegation that led to it.
+		time.Sleep(101 * time.Second)
+		b.expect(t, subServer, "a.sub.bank.tld.", answer, bankServer, subServer)
+		b.bankGlue = "198.51.100.9"
+		time.Sleep(freshFor)
+		b.expect(t, subServer, "a.sub.bank.tld.", "silence", b.bankGlue)
+
+		b.bankGlue = "127.0.0.1"
+		time.Sleep(freshFor)
+		b.expect(t, stranger, "www.bank.tld.", "SERVFAIL")
+	})
+}
+
+func TestAServerOutsideTheZoneIsWhereTheResolverSays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		const answer = "NOERROR a.hosted.tld.A"
+		for _, server := range []string{subServer, parentServer} {
+			b.serve(server, "AA", "a.hosted.tld. A 192.0.2.1")
+		}
+		b.resolves["ns.host.other."] = subServer
+		b.expect(t, subServer, "a.hosted.tld.", answer, subServer)
+		b.expect(t, stranger, "a.hosted.tld.", answer, subServer)
+
+		// Now the registry's server is the child's too. The resolver comes back to it from the referral, and again much later.
+		b.resolves["ns.host.other."] = parentServer
+		time.Sleep(time.Hour)
+		b.expect(t, parentServer, "hosted.tld.", "NOERROR hosted.tld.NS")
+		b.expect(t, parentServer, "a.hosted.tld.", answer, parentServer)
+		time.Sleep(time.Hour)
+		b.expect(t, parentServer, "a.hosted.tld.", answer, parentServer)
+	})
+}
+
+// A parent that serves a zone deeper in a child is asked again, if the guard has forgotten that and refers.
+func TestARepeatedQuestionToAParentIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.serve(bankServer, "|", "sub.bank.tld. NS ns.sub.bank.tld.", "|", "ns.sub.bank.tld. A "+parentServer)
+		b.serve(parentServer, "AA", "a.sub.bank.tld. A 192.0.2.1")
+		b.expect(t, parentServer, "a.sub.bank.tld.", referralToBank)
+		b.expect(t, parentServer, "a.sub.bank.tld.", "NOERROR a.sub.bank.tld.A", bankServer, parentServer)
+	})
+}
+
+func TestWhileTheLogFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.serve(bankServer, "AA", wwwRecord)
+		b.expect(t, parentServer, "bank.tld.", referralToBank)
+		b.logSays = reply("REFUSED")
+		time.Sleep(time.Minute)
+		b.expect(t, bankServer, "www.bank.tld.", "NOERROR www.bank.tld.A", bankServer)
+		b.expect(t, parentServer, "www.bank.tld.", "SERVFAIL")
+		time.Sleep(time.Hour)
+		b.expect(t, bankServer, "www.bank.tld.", "SERVFAIL")
+	})
+}
+
+func TestFallingBackToOrdinaryDNSSEC(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.logSays = reply("AA", "tld. NS nic.tld.", "|", "|", "nic.tld. A "+parentServer)
+		b.get(StubAddress, "tld. NS")
+		synctest.Wait()
+
+		b.logSays = reply("REFUSED").SetEdns0(1232, true)
+		b.logSays.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_EDE{InfoCode: dns.ExtendedErrorCodeNotAuthoritative}}
+		b.serve(parentServer, "|", "new.tld. 86400 NS evil.")
+		b.expect(t, StubAddress, "new.tld.", "NOERROR new.tld.NS", parentServer)
+		if ttl := b.get(parentServer, "new.tld.").Ns[0].Header().Ttl; ttl != unguardedTTL {
+			t.Errorf("the TTL is %d", ttl)
+		}
+		if err := b.checkZone(b.zones[0]); !errors.Is(err, errUnguarded) {
+			t.Errorf("the check for readiness: %v", err)
+		}
+	})
+}
+
+func TestOnlyTheCanariesDenialIsCutShort(t *testing.T) {
+	b := newBench("tld.")
+	covering := nsec3("tld.", 0, 0, "halden_guard.tld.", "covers")
+	b.logSays = reply(slices.Concat([]string{"AA", "NXDOMAIN", "|", "tld." + soaData, covering}, nsec("a.tld.", "b.tld. A", "tld."), nsec("g.tld.", "i.tld. A", "tld."))...)
+	var ttls []uint32
+	for _, rr := range b.get(parentServer, "h.tld.").Ns {
+		ttls = append(ttls, rr.Header().Ttl)
+	}
+	if want := []uint32{3600, canaryTTL, 3600, 3600, canaryTTL, canaryTTL}; !slices.Equal(ttls, want) {
+		t.Errorf("the TTLs are %v, want %v", ttls, want)
+	}
+}
+
+func TestDataThatTheLibraryRefusesPassesAsItIs(t *testing.T) {
+	b := newBench("tld.")
+	// The keys of this HTTPS record are out of order.
+	odd := &dns.RFC3597{Hdr: dns.RR_Header{Name: "bait.", Rrtype: dns.TypeHTTPS, Class: dns.ClassINET}, Rdata: "000100" + "0003000201bb" + "00010003026832"}
+	b.servers[stranger] = must((&dns.Msg{Answer: []dns.RR{odd}}).Pack())
+	if new(dns.Msg).Unpack(b.servers[stranger]) == nil {
+		t.Fatal("the library takes the record, so this shows nothing")
+	}
+	if have := b.get(stranger, "bait. HTTPS").Answer; len(have) != 1 || have[0].(*dns.RFC3597).Rdata != odd.Rdata {
+		t.Errorf("the answer is %v", have)
+	}
+}
+
+// FuzzReplies has a child's server and an outsider say anything, and reads what the resolver gets.
+func FuzzReplies(f *testing.F) {
+	for _, c := range childsReplies {
+		f.Add(must(reply(c.lines...).Pack()))
+	}
+	for _, c := range outsidersReplies {
+		m := reply(c.lines...).SetEdns0(1232, true)
+		m.Compress = true
+		f.Add(must(m.Pack()))
+	}
+	bank := nameOf("bank.tld.")
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		b := newBench("tld.")
+		b.servers[bankServer], b.servers[stranger] = wire, wire
+		for rr := range (&message{Msg: *b.get(bankServer, "www.bank.tld.")}).records() {
+			if !ownerOf(rr).Within(bank) || isSignedOutside(rr, bank) {
+				t.Errorf("the child's server got this through: %v", rr)
+			}
+		}
+		for rr := range (&message{Msg: *b.get(stranger, "bait.")}).records() {
+			address, _ := addressOf(rr)
+			if isBelow(ownerOf(rr), bank.Parent()) && address.String() != bankServer {
+				t.Errorf("the outsider got this through: %v", rr)
+			}
+		}
+		deep := newBench("gov.tld.")
+		deep.servers[stranger] = wire
+		deep.get(stranger, "bait.")
+
+		query := must(new(dns.Msg).SetQuestion("www.bank.tld.", dns.TypeA).Pack())
+		b.observe(must(parseRequest(query, deviceIPv4, netip.MustParseAddr(bankServer), false)), wire)
+	})
+}
+
+// FuzzPackets takes any packet from the device, as far as its reply.
+func FuzzPackets(f *testing.F) {
+	query := must(new(dns.Msg).SetQuestion("www.bank.tld.", dns.TypeA).SetEdns0(1232, true).Pack())
+	for _, address := range []netip.Addr{deviceIPv4, deviceIPv6} {
+		from, to := netip.AddrPortFrom(address, 4711), netip.AddrPortFrom(address.Next(), dnsPort)
+		f.Add(datagram(from, to, query).marshal())
+		f.Add(packet{protocolTCP, from, to, make([]byte, tcpHeader)}.marshal())
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		p, ok := parsePacket(wire)
+		if !ok {
+			return
+		}
+		again, ok := parsePacket(p.marshal())
+		if !ok || again.from != p.from || again.to != p.to || len(again.segment) != len(p.segment) {
+			t.Fatalf("%+v became %+v", p, again)
+		}
+		r, err := parseRequest(p.segment[udpHeader:], p.from.Addr(), p.to.Addr(), false)
+		if err != nil {
+			return
+		}
+		if answer := newBench("tld.").answer(r); answer != nil && len(r.pack(answer)) > r.room() {
+			t.Errorf("the reply to %v is too large", r)
+		}
+	})
+}
