@@ -20,9 +20,18 @@ var everyday = []string{
 	"www.example=true", "tld0=NXDOMAIN+AD", "tld DS=NOERROR+AD", "bank.example=true", "www.glued=true",
 	// Children on the registry's own server.
 	"www.same.tld=true+AD", "up.same.tld=true+AD", "gone.same.tld=NXDOMAIN+AD", "over.same.tld=true+AD", "www.plain.tld=true", "www.alias.tld=true",
-	"tld NS=NOERROR+AD", "www.lame.tld=true+AD", "lame.tld DS=NOERROR+AD",
+	"tld NS=NOERROR+AD", "lame.tld DS=NOERROR+AD",
 	// A child that names other servers than the registry does.
 	"a.moved.tld=true", "moved.tld NS=NOERROR", "b.moved.tld=true", "c.moved.tld=true",
+}
+
+func (w *world) expectEveryday() {
+	w.t.Helper()
+	w.expect(everyday...)
+	// Knot Resolver gives up whenever it picks the lame server first, with or without the guard.
+	if w.kind != kresd {
+		w.expect("www.lame.tld=true+AD")
+	}
 }
 
 func TestEveryday(t *testing.T) {
@@ -38,7 +47,7 @@ func TestEveryday(t *testing.T) {
 			t.Log(title)
 			w.startGuard()
 			w.startResolver(s)
-			w.expect(everyday...)
+			w.expectEveryday()
 			w.awaitReadiness("", "guarding")
 		}
 	})
@@ -51,7 +60,7 @@ func TestEverydayWithALightResolver(t *testing.T) {
 		w.install()
 		w.startGuard()
 		w.startResolver(settings{})
-		w.expect(everyday...)
+		w.expectEveryday()
 		w.awaitReadiness("", "guarding")
 		if have := w.play(stories[0], stories[0].lie); have != "SERVFAIL" {
 			t.Errorf("%s: %s", stories[0].title, have)
@@ -66,7 +75,7 @@ func TestTheRootAloneAndWithAZoneInIt(t *testing.T) {
 		w.install()
 		w.startGuard()
 		w.startResolver(settings{})
-		w.expect(everyday...)
+		w.expectEveryday()
 		w.awaitReadiness("", "guarding")
 		w.awaitReadiness("?zone=tld.", "has no zone")
 		byRoot := story{name: "www.bank.tld", lie: as("root answers")}
@@ -81,7 +90,7 @@ func TestTheRootAloneAndWithAZoneInIt(t *testing.T) {
 		}
 		w.tell(nil)
 		w.startResolver(settings{})
-		w.expect(everyday...)
+		w.expectEveryday()
 		w.awaitReadiness("", "guarding")
 		if asked := w.heardSuch(func(q question) bool { return q.host == rootServer }); len(asked) > 0 {
 			t.Errorf("the root's server was asked about %s", asked[0].name)
@@ -291,7 +300,7 @@ func TestObserving(t *testing.T) {
 	withEach(t, func(t *testing.T, k *kind) {
 		w := newGuardedWorld(t, k, "observe = true")
 		w.startResolver(settings{})
-		w.expect(everyday...)
+		w.expectEveryday()
 		w.awaitReadiness("", "only observes")
 		if _, metrics := w.get("/metrics"); !strings.Contains(metrics, "differing_replies_total 0\n") || strings.Contains(metrics, "observed_replies_total 0\n") {
 			t.Errorf("after honest answers:\n%s", metrics)
