@@ -40,3 +40,6 @@ Three replicas and four witnesses of `halden dev`, on a machine that others kept
 | --- | --: | --: | --: | --: |
 | bundles of 500, to all three replicas | all | 1,127 | 1,790 | 104 |
 | `writeapi.Client` | all | 1,342 | 2,103 | 106 |
+
+The last release's `halden submit` and this one's each sent a small change and a batch of 250,000 edits through the shipped nginx. The log was held for 150 s, and then its leader was killed.
+All four were published once, within 10 s. The replicas read each batch twice, once for each leader. The older program was told to wait 117 times.
