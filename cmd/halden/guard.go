@@ -5,6 +5,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,6 +71,18 @@ func installGuard(cmd *cobra.Command, file, owner string) error {
 	return err
 }
 
+// tuneForGuard saves CPU. The guard mostly waits, and its heap is small, so by default it would wake many threads and collect often.
+// GOMAXPROCS and GOGC overrule this. See journal/a-guard-on-the-way-out.md.
+func tuneForGuard() {
+	const processors, garbagePercent = 4, 400
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processors))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+}
+
 func runGuard(cmd *cobra.Command, file string) error {
 	c, err := guard.ReadConfig(file)
 	if err != nil {
@@ -78,6 +93,7 @@ func runGuard(cmd *cobra.Command, file string) error {
 		return fmt.Errorf("%s: http: %w", file, err)
 	}
 	defer listener.Close()
+	tuneForGuard()
 	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	server, err := guard.Open(cmd.Context(), c, log)
 	if err != nil {

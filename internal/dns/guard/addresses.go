@@ -103,7 +103,7 @@ func (b *addressBook) read(key addressKey) {
 	life := maxTTL
 	for _, rr := range m.Answer {
 		life = min(life, lifetime(rr.Header().Ttl))
-		if address, ok := addressOf(rr); ok && len(entry.addresses) < maxLearned {
+		if address, ok := addressOf(rr); ok && len(entry.addresses) < maxAddresses {
 			entry.addresses = append(entry.addresses, address)
 		}
 	}

@@ -4,7 +4,7 @@ import "sync"
 
 const (
 	// generation is how many bytes a cache takes in before it forgets the entries that were not used meanwhile. It holds twice that at most.
-	generation = 16 << 20
+	generation = 32 << 20
 	// entryBytes is about what an entry takes without its names and addresses.
 	entryBytes = 200
 	// addressBytes is the size of a netip.Addr.

@@ -130,7 +130,7 @@ func (g *Guard) answerInZone(r *request, z *zone) *message {
 	}
 	switch {
 	case errors.Is(err, errUnguarded):
-		z.prove(err)
+		z.prove(r, err)
 		return g.askUnguarded(r, z)
 	case err != nil && (d == nil || !isToChild && z.isParent(r.to)):
 		return g.fail(r, z, err)
@@ -152,7 +152,7 @@ func (d *delegation) needsRefresh() bool {
 
 func (g *Guard) fromLog(r *request, z *zone, cosigned *message) *message {
 	g.metrics.fromLog.Inc()
-	z.prove(nil)
+	z.prove(r, nil)
 	if r.to == stubAddress {
 		g.surveyParents(z) // now, since a silent log cannot say who stands in for the stub
 	}
@@ -260,6 +260,10 @@ func (g *Guard) nextServer(r *request, sets []*serverSet, tried []netip.Addr) (n
 	if !hasOne() {
 		return netip.Addr{}, false
 	}
+	// The resolver knows better which of them is near.
+	if slices.Contains(untried, r.to) {
+		return r.to, true
+	}
 	return untried[0], true
 }
 
@@ -328,7 +332,7 @@ func (g *Guard) refuse(r *request, rcode int, reason error) *message {
 // fail answers SERVFAIL, because the log cannot be asked.
 func (g *Guard) fail(r *request, z *zone, reason error) *message {
 	g.metrics.failed.Inc()
-	z.prove(reason)
+	z.prove(r, reason)
 	g.report("the log cannot be asked", r, reason)
 	return r.failure(dns.RcodeServerFailure)
 }

@@ -28,13 +28,18 @@ const (
 	proofLasts = 15 * time.Second
 )
 
-// A proof is a question of the resolver's that arrived, and was the zone's to answer.
+// A proof is a question of the resolver's that arrived, and that it would have answered itself if it had a copy of the zone.
 type proof struct {
 	at      time.Time
 	failure error // why the log could not be asked, or nil
 }
 
-func (z *zone) prove(failure error) { z.lastProof.Store(&proof{time.Now(), failure}) }
+// prove notes a question that was put to the log. A resolver with a copy still asks the children, and asks about the apex to refresh it.
+func (z *zone) prove(r *request, failure error) {
+	if r.name != z.apex && z.isParent(r.to) {
+		z.lastProof.Store(&proof{time.Now(), failure})
+	}
+}
 
 func (z *zone) canaryParent() snapshot.Name {
 	return snapshot.Name(rune(len(canaryLabel))) + canaryLabel + z.apex
@@ -76,6 +81,7 @@ func (g *Guard) checkZone(z *zone) error {
 	if canary == "" {
 		return fmt.Errorf("%v is too long a name to check", z.apex)
 	}
+	g.surveyParents(z)
 	_, err := g.addresses.resolver.ask(canary, dns.TypeA, false, canaryTimeout)
 	last := z.lastProof.Load()
 	switch {

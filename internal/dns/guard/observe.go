@@ -43,7 +43,6 @@ func (g *Guard) differenceInZone(r *request, z *zone, reply *message) error {
 		g.fail(r, z, err)
 		return nil
 	}
-	z.prove(nil)
 	referral := reply.referral()
 	switch {
 	case referral != "" && z.apex.Within(referral):

@@ -67,13 +67,13 @@ const maxGlueChecks = 26
 
 // screenOutsider removes the zone's records from a reply by a server that is not a child's, and applies rule 4.
 func (z *zone) screenOutsider(r *request, reply *message) error {
-	checks := 0
+	checks, servers := 0, reply.serverNames()
 	reply.drop(func(rr dns.RR) bool {
 		if !z.claims(rr) {
 			return false
 		}
-		// Glue that no NS record needs is not worth a question, and an address in an answer is no glue.
-		if checks >= maxGlueChecks || !reply.namesServer(rr.Header().Name) {
+		// An address that no NS record needs is no glue.
+		if checks >= maxGlueChecks || !servers[ownerOf(rr)] {
 			return true
 		}
 		checks++
@@ -93,12 +93,13 @@ func (z *zone) claims(rr dns.RR) bool {
 	return owner.Within(z.apex) && !isParentsSide
 }
 
-// namesServer reports whether an NS record in the message has this target.
-func (m *message) namesServer(text string) bool {
-	name := nameOf(text)
-	isFor := func(rr dns.RR) bool {
-		ns, ok := rr.(*dns.NS)
-		return ok && nameOf(ns.Ns) == name
+// serverNames returns the targets of the message's NS records.
+func (m *message) serverNames() map[snapshot.Name]bool {
+	names := map[snapshot.Name]bool{}
+	for rr := range m.records() {
+		if ns, ok := rr.(*dns.NS); ok {
+			names[nameOf(ns.Ns)] = true
+		}
 	}
-	return slices.ContainsFunc(m.Answer, isFor) || slices.ContainsFunc(m.Ns, isFor)
+	return names
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -169,9 +170,18 @@ func (s *Server) begin(work func()) {
 		return
 	}
 	go func() {
-		defer func() { <-s.questions }()
+		defer s.end()
 		work()
 	}()
+}
+
+// end also contains a panic. One reply must not end all of the resolver's questions, and the resolver gets nothing of that one.
+func (s *Server) end() {
+	<-s.questions
+	cause := recover()
+	if cause != nil && s.guard.lines.Allow() {
+		s.guard.log.Error("a question was dropped by a bug: please report it", "panic", cause, "stack", string(debug.Stack()))
+	}
 }
 
 func (s *Server) serveDatagram(from, to netip.AddrPort, wire []byte) {

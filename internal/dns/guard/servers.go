@@ -19,8 +19,8 @@ const (
 	maxTTL = 24 * time.Hour
 	// minTTL lets a set with a TTL of 0 serve the question that brought it.
 	minTTL = 5 * time.Second
-	// maxLearned bounds the servers, and the addresses of each, that are kept from a child's reply.
-	maxLearned = 32
+	// maxServers of a set are kept, and maxAddresses of each. The log has no larger set.
+	maxServers, maxAddresses = 100, 32
 	// maxLookups bounds the names that one question makes the resolver look up for each set, and twice as many in all.
 	maxLookups = 13
 )
@@ -46,7 +46,7 @@ func lifetime(ttl uint32) time.Duration {
 func serversIn(m *message, zone, bailiwick snapshot.Name) *serverSet {
 	set := &serverSet{zone: zone}
 	for rr := range m.records() {
-		if ns, ok := rr.(*dns.NS); ok && ownerOf(ns) == zone {
+		if ns, ok := rr.(*dns.NS); ok && len(set.servers) < maxServers && ownerOf(ns) == zone {
 			set.servers = append(set.servers, server{name: nameOf(ns.Ns)})
 			set.expires = time.Now().Add(lifetime(ns.Hdr.Ttl))
 		}
@@ -58,7 +58,7 @@ func serversIn(m *message, zone, bailiwick snapshot.Name) *serverSet {
 		}
 		owner := ownerOf(rr)
 		i := slices.IndexFunc(set.servers, func(s server) bool { return s.name == owner })
-		if i >= 0 && owner.Within(bailiwick) && len(set.servers[i].glue) < maxLearned {
+		if i >= 0 && owner.Within(bailiwick) && len(set.servers[i].glue) < maxAddresses {
 			set.servers[i].glue = append(set.servers[i].glue, address)
 		}
 	}
@@ -111,7 +111,6 @@ func (g *Guard) learn(r *request, d *delegation, zone snapshot.Name, reply *mess
 		return
 	}
 	set := serversIn(reply, owner, zone)
-	set.servers = slices.Clone(set.servers[:min(len(set.servers), maxLearned)])
 	set.basis = d.basis
 	g.learned.put(learnedKey{owner, reply.referral() != ""}, set, set.bytes())
 }
@@ -154,7 +153,7 @@ func (g *Guard) wasServer(address netip.Addr, sets []*serverSet) bool {
 
 // lookUpServers asks the resolver for the addresses of the sets' servers. Each channel is closed when one lookup has ended.
 func (g *Guard) lookUpServers(r *request, sets []*serverSet, rrtype uint16) (lookups []<-chan struct{}) {
-	for _, set := range sets {
+	for _, set := range slices.Backward(sets) {
 		for _, i := range rand.Perm(len(set.servers))[:min(len(set.servers), maxLookups)] {
 			// The resolver may be looking up this very name, and would wait for itself.
 			if name := set.servers[i].name; !name.Within(r.name) && len(lookups) < 2*maxLookups {

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"time"
@@ -43,6 +44,8 @@ func (s *Server) connect(resolver netip.AddrPort, server netip.Addr) {
 		return
 	}
 	defer s.streams.add(conn)()
+	open, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
 	for {
 		conn.SetDeadline(time.Now().Add(idleTimeout))
 		wire, err := readFrame(conn)
@@ -54,7 +57,7 @@ func (s *Server) connect(resolver netip.AddrPort, server netip.Addr) {
 			return
 		}
 		if r.Opcode == dns.OpcodeQuery && r.isTransfer() && (s.routing.observe || !s.guard.overlaps(r.name)) {
-			s.begin(func() { s.relayTransfer(r, conn) })
+			s.begin(func() { s.relayTransfer(open, r, conn) })
 			continue
 		}
 		s.begin(func() { s.serve(r, func(reply []byte) { writeFrame(conn, reply) }) })
@@ -62,13 +65,14 @@ func (s *Server) connect(resolver netip.AddrPort, server netip.Addr) {
 }
 
 // relayTransfer passes on the messages of a transfer, unread, until the server has been silent for long or either side has closed.
-func (s *Server) relayTransfer(r *request, resolver net.Conn) {
+func (s *Server) relayTransfer(open context.Context, r *request, resolver net.Conn) {
 	server, done, err := s.upstream.dialTCP(r, r.to)
 	if err != nil {
 		resolver.Close()
 		return
 	}
 	defer done()
+	defer context.AfterFunc(open, func() { server.Close() })()
 	wire, id := r.withNewID()
 	err = writeFrame(server, wire)
 	for err == nil {

@@ -16,11 +16,13 @@ import (
 var everyday = []string{
 	"www.bank.tld=true+AD", "www.sub.bank.tld=true+AD", "absent.sub.bank.tld=NXDOMAIN+AD", "large.bank.tld TXT=NOERROR+AD", "bank.tld DS=NOERROR+AD",
 	"www.open.tld=true", "www.hosted.tld=true", "direct.tld=true+AD", "absent.tld=NXDOMAIN+AD", "tld SOA=NOERROR+AD",
+	// What Unbound misread in a copy of its own (F2052), or could not ask a stub (F2661).
+	"absent.empty.tld=NXDOMAIN+AD", "absent.b.wild.tld=NXDOMAIN+AD", "glue.tld TXT=NOERROR", "tld NS=NOERROR+AD",
 	// Outside the zone, next to it, and into it.
 	"www.example=true", "tld0=NXDOMAIN+AD", "tld DS=NOERROR+AD", "bank.example=true", "www.glued=true",
 	// Children on the registry's own server.
 	"www.same.tld=true+AD", "up.same.tld=true+AD", "gone.same.tld=NXDOMAIN+AD", "over.same.tld=true+AD", "www.plain.tld=true", "www.alias.tld=true",
-	"tld NS=NOERROR+AD", "lame.tld DS=NOERROR+AD",
+	"lame.tld DS=NOERROR+AD",
 	// A child that names other servers than the registry does.
 	"a.moved.tld=true", "moved.tld NS=NOERROR", "b.moved.tld=true", "c.moved.tld=true",
 }
@@ -129,7 +131,7 @@ func TestForwarders(t *testing.T) {
 		if have := w.ask("a.moved.tld"); have != "SERVFAIL" && have != "REFUSED" {
 			t.Errorf("through a forwarder that is not declared: %s", have)
 		}
-		check(w.guard.awaitLog("declare it under pass"))
+		w.awaitLog(w.guard, "declare it under pass")
 		w.expect("www.bank.tld=true+AD")
 		w.startResolver(all)
 		w.expect("www.example=true", "www.bank.tld=SERVFAIL", "www.open.tld=SERVFAIL")
@@ -154,10 +156,10 @@ func TestBINDAsASecondary(t *testing.T) {
 			return settings{more: map[*kind]string{bind: fmt.Sprintf(`zone %q { type secondary; primaries { %s; }; };`, zone, hoster)}}
 		}
 		w.startResolver(secondaryOf("copy.example"))
-		check(w.resolver.awaitLog("Transfer status: success"))
+		w.awaitLog(w.resolver, "Transfer status: success")
 
 		w.startResolver(secondaryOf("hosted.tld"))
-		check(w.guard.awaitLog("cannot check a transfer"))
+		w.awaitLog(w.guard, "cannot check a transfer")
 		if asked := w.heardSuch(func(q question) bool { return q.rrtype == dns.TypeAXFR }); len(asked) > 0 {
 			t.Errorf("a transfer of %s left", asked[0].name)
 		}
@@ -165,7 +167,7 @@ func TestBINDAsASecondary(t *testing.T) {
 		w.install(`pass = ["` + hoster + `/31"]`)
 		w.startGuard()
 		w.startResolver(secondaryOf("hosted.tld"))
-		check(w.resolver.awaitLog("Transfer status: success"))
+		w.awaitLog(w.resolver, "Transfer status: success")
 	}, bind)
 }
 
@@ -210,7 +212,6 @@ func TestOtherNamesResolveWithoutTheLog(t *testing.T) {
 	})
 }
 
-// F2052, F2660 and F2661 were of resolvers that held a copy or a stub, and missed what such changes did.
 func TestChangesAndRollovers(t *testing.T) {
 	need(t)
 	t.Parallel()
@@ -321,11 +322,25 @@ func TestObserving(t *testing.T) {
 			if have := w.play(s.story, s.lie); have != s.verdict {
 				t.Errorf("%s: %s, want %s", s.report, have, s.verdict)
 			}
-			check(w.guard.awaitLog(s.report))
+			w.awaitLog(w.guard, s.report)
 		}
 
 		w.tell(nil)
 		w.stopGuard()
 		w.expect("www.example=true")
+	})
+}
+
+func TestFallingBackWhileTheLogIsSilent(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newGuardedWorld(t, k)
+		w.copies[0].stop()
+		dir := newFolder()
+		silent := w.near.start(t, dir, "halden", "resolver", "--roster", tldNetwork().dir+"/net/roster", "--server", "http://127.0.0.1:8099",
+			"--data", dir+"/data", "--max-age", "2s", "--on-stale", "dnssec")
+		w.awaitLog(silent, "NOT PROTECTED")
+		w.startResolver(settings{})
+		w.expect("www.bank.tld=true+AD", "direct.tld=true+AD")
+		w.awaitReadiness("", "falls back to ordinary DNSSEC")
 	})
 }

@@ -149,6 +149,25 @@ var stories = []story{
 			return reply
 		}))},
 
+	// The root's server plants the zone's records (F2510).
+	{title: "the root refers to other servers", fools: "UBKP", baits: []string{"tld DS"}, name: "www.open.tld", guarded: "true",
+		lie: both(at(evilServer, "tld.", func(q question) *dns.Msg {
+			if !q.in("open.tld.") || q.rrtype == dns.TypeDS {
+				return q.as(registry)
+			}
+			return forged(q, "open.tld.")
+		}), at(rootServer, "tld.", func(q question) *dns.Msg {
+			reply := q.as(rootServer)
+			if len(reply.Answer) == 0 {
+				reply.Extra = records("nic.tld. A " + evilServer)
+			}
+			return reply
+		}))},
+	{title: "the root plants a server's address", baits: []string{"bait"}, name: "www.open.tld", guarded: "true",
+		lie: at(rootServer, "bait.", func(question) *dns.Msg {
+			return &dns.Msg{Ns: records("bait. NS ns.open.tld."), Extra: records("ns.open.tld. A " + evilServer)}
+		})},
+
 	// The root's key speaks of the zone.
 	{title: "the root denies the DS record", fools: "UBKP", lie: rootSays(noDS), name: "www.bank.tld", guarded: "SERVFAIL"},
 	{title: "the root has an odd DS record", fools: "UBKP", lie: rootSays("tld. DS 1 200 2 " + strings.Repeat("ab", 32)), name: "www.bank.tld", guarded: "SERVFAIL"},

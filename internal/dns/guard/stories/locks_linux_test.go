@@ -82,7 +82,7 @@ func TestTheLocks(t *testing.T) {
 		}
 
 		w.near.sh("nft flush ruleset")
-		check(w.guard.awaitLog("nftables table is missing"))
+		w.awaitLog(w.guard, "nftables table is missing")
 		w.stopGuard()
 		w.expectFate("without the nftables table or the guard", k.user, held)
 		w.install()
@@ -91,7 +91,7 @@ func TestTheLocks(t *testing.T) {
 
 		w.near.sh(deleteRules)
 		w.expectFate("without the rules", k.user, held)
-		check(w.guard.awaitLog("rules are missing"))
+		w.awaitLog(w.guard, "rules are missing")
 		w.install()
 		w.expectFlushes("after the rules were put back", 2)
 		w.startGuard()
@@ -130,7 +130,7 @@ func TestAMachineThatGainsIPv6(t *testing.T) {
 			t.Errorf("without an address, a question over IPv6 %s", have)
 		}
 		w.near.sh("ip address add 2001:db8:1::2/64 dev near; ip -6 route replace default via 2001:db8:1::1")
-		check(w.guard.awaitLog("does not fit the machine's addresses"))
+		w.awaitLog(w.guard, "does not fit the machine's addresses")
 		w.install()
 		w.startGuard()
 		w.expectFate("with an address", k.user, guarded)
@@ -157,6 +157,21 @@ func TestReadinessProvesThatTheResolversPacketsPass(t *testing.T) {
 		w.expect("www.bank.tld=true+AD")
 		w.awaitReadiness("", "do not pass the guard")
 	})
+}
+
+// F3002: Unbound had a copy of the root before it had the guard. It still asks the children, and its primary for the serial.
+func TestAResolverWithItsOwnCopyIsNotReady(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newWorld(t, k)
+		w.follow(rootNetwork())
+		w.install()
+		w.startGuard()
+		older := write(newFolder()+"/root.zone", strings.Replace(string(must(os.ReadFile(w.rootZone.path))), "h.root. 1 1800 900", "h.root. 0 1 1", 1))
+		w.startResolver(settings{more: map[*kind]string{unbound: "auth-zone: name: . for-downstream: no primary: " + rootServer + " zonefile: " + older}})
+		w.awaitLog(w.guard, "cannot check a transfer")
+		w.expect("www.bank.tld=true+AD")
+		w.awaitReadiness("", "do not pass the guard")
+	}, unbound)
 }
 
 func TestSpoofers(t *testing.T) {

@@ -64,6 +64,7 @@ func (q question) as(server string) *dns.Msg {
 
 const (
 	nearAddress, secondAddress = "10.0.0.2", "10.0.0.3"
+	guardsUser                 = "64053"
 	resolverAddress            = "127.0.0.1:53"
 )
 
@@ -205,14 +206,23 @@ func (w *world) install(settings ...string) {
 	w.guard.stop()
 	head := []string{fmt.Sprintf("user = %q", w.kind.user), fmt.Sprintf(`flush = ["sh", "-c", "echo >>%s/flushes"]`, w.dir)}
 	write(w.dir+"/guard.toml", slices.Concat(head, settings, w.zones)...)
-	w.near.sh("halden guard install --config %s/guard.toml", w.dir)
+	w.near.sh("halden guard install --config %s/guard.toml --for %s", w.dir, guardsUser)
 }
 
-// startGuard starts it anew, with no memory. It has no capability, as under its unit.
+// startGuard starts it anew, with no memory. It is not root, as under its unit. Its one capability is for machines
+// without udev, where only root may open /dev/net/tun.
 func (w *world) startGuard() {
 	w.guard.stop()
-	w.guard = w.near.start(w.t, w.dir, "setpriv", "--bounding-set=-all", "--inh-caps=-all", "halden", "guard", "--config", "guard.toml")
-	check(w.guard.awaitLog(" zone="))
+	w.guard = w.near.start(w.t, w.dir, "setpriv", "--reuid", guardsUser, "--pdeathsig", "KILL", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",
+		"halden", "guard", "--config", "guard.toml")
+	w.awaitLog(w.guard, " zone=")
+}
+
+func (w *world) awaitLog(p *process, want string) {
+	w.t.Helper()
+	if err := p.awaitLog(want); err != nil {
+		w.t.Fatal(err)
+	}
 }
 
 // stopGuard waits until the kernel has noticed.

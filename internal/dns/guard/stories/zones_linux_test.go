@@ -114,7 +114,7 @@ var theInternet = sync.OnceValue(func() *internet {
 	with := func(lines []string, more ...string) []string { return append(lines[:len(lines):len(lines)], more...) }
 
 	in.tldLines = with(registryNS, append(bankGlue,
-		"direct A "+trueAddress,
+		"direct A "+trueAddress, "a.empty A "+trueAddress, "*.wild A "+falseAddress, "a.b.wild A "+trueAddress, "glue CNAME ns.open",
 		"bank NS ns.bank", bank.ds(),
 		"same NS nic", same.ds(), // on the registry's server
 		"plain NS nic",                              // likewise, and unsigned
@@ -137,7 +137,7 @@ var theInternet = sync.OnceValue(func() *internet {
 		rootServer: {in.rootZone},
 		registry: {in.tldZone, plainZone("plain.tld.", "@ NS nic.tld.", wildcard), plainZone("alias.tld.", "@ NS registry.example.", wildcard),
 			same.zone("@ NS nic.tld.", www, "up CNAME direct.tld.", "gone CNAME absent.tld.", "over CNAME www.bank.tld.")},
-		bankServer: {moved, plainZone("open.tld.", "@ NS ns", "ns A "+bankServer, www), lame.zone("@ NS nic.tld.", "@ NS ns.bank.tld.", www),
+		bankServer: {moved, plainZone("open.tld.", "@ NS ns", "ns A "+bankServer, "ns TXT own", www), lame.zone("@ NS nic.tld.", "@ NS ns.bank.tld.", www),
 			plainZone("glued.", "@ NS ns.bank.tld.", wildcard),
 			bank.zone(with(large, "@ NS ns", "ns A "+bankServer, "ns AAAA "+bankIPv6, www, "* TXT t", "sub NS ns.sub", "ns.sub A "+hoster, sub.ds())...)},
 		hoster: {moved, sub.zone("@ NS ns", "ns A "+hoster, www, "other A "+trueAddress), plainZone("hosted.tld.", "@ NS ns.host.example.", wildcard),
