@@ -54,13 +54,16 @@ func withoutRedirects(c http.Client) *http.Client {
 	return &c
 }
 
-var defaultHTTP = &http.Client{
-	Transport: &http.Transport{
+var defaultHTTP = &http.Client{Transport: NewTransport()}
+
+// NewTransport returns a transport like the one that a client uses if [Config.HTTP] is nil.
+func NewTransport() *http.Transport {
+	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
 		TLSHandshakeTimeout: patience, IdleConnTimeout: 90 * time.Second, ForceAttemptHTTP2: true,
 		// To give a request up closes no connection of HTTP/2. Only pings show that one is dead.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: patience / 2, PingTimeout: patience / 2},
-	},
+	}
 }
 
 var (

@@ -35,7 +35,7 @@ func TestARegistrantsUnfitRecordCostsOnlyItsName(t *testing.T) {
 			startUnbound(t, r.validator, r.sidecar.address, fmt.Sprintf("trust-anchor: %q\nval-bogus-ttl: 1", ". DNSKEY 257 3 13 "+key[1]))
 			bind := testport.Free()
 			runBIND(t, bind, "dnssec-validation yes; min-refresh-time 1; max-refresh-time 1; min-retry-time 1; max-retry-time 1; servfail-ttl 0;",
-				fmt.Sprintf(`trust-anchors { . static-key 257 3 13 %q; }; %s`, key[1], adapt(t, "bind/halden.conf", "5300", portOf(r.sidecar.address))))
+				fmt.Sprintf(`trust-anchors { . static-key 257 3 13 %q; }; %s`, key[1], adapt(t, "testdata/earlier/bind.conf", "5300", portOf(r.sidecar.address))))
 
 			hash := dns.HashName("d1.", dns.SHA1, 0, "") + "."
 			offer := func(serial, digest int, alias string) {

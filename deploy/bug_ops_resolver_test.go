@@ -31,7 +31,7 @@ func TestBugReadyWhileTheDNSServerIsDead(t *testing.T) {
 				"--server", log.Serve(t), "--listen", h.primary, "--notify", h.address, "--http", h.http, "--max-age", "8s")
 			awaitPort(t, h.primary)
 			h.startServer()
-			ready := func() string { log.Publish(); time.Sleep(200 * time.Millisecond); return h.get("/readyz") }
+			ready := func() string { log.Publish(); time.Sleep(200 * time.Millisecond); return h.ready() }
 			readyAfter := func(d time.Duration) (said string) {
 				for end := time.Now().Add(d); time.Now().Before(end); {
 					said = ready()
@@ -59,7 +59,7 @@ func TestBugReadyWhileTheDNSServerIsDead(t *testing.T) {
 // otherwise. With RestartSec=1, that is any fault at the start that lasts for six seconds, such
 // as a port in use. The DNS server then has no source for the root zone until a person steps in.
 func TestBugNoUnitGivesUpRestarting(t *testing.T) {
-	for _, unit := range []string{"halden-witness.service", "halden-authority.service", "halden-resolver.service"} {
+	for _, unit := range []string{"halden-witness.service", "halden-authority.service", "halden-resolver.service", "halden-guard.service", "halden-anchors.service"} {
 		if text := string(must(os.ReadFile(unit))); !strings.Contains(text, "\nStartLimitIntervalSec=0\n") {
 			t.Errorf("%s lacks StartLimitIntervalSec=0", unit)
 		}

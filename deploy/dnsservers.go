@@ -1,57 +1,52 @@
 package deploy
 
 import (
-	_ "embed"
-	"strconv"
-	"strings"
+	"bytes"
+	"embed"
+	"fmt"
+	"text/template"
 )
 
-// The shipped files are for the root zone.
-var (
-	//go:embed unbound/halden.conf
-	unboundFile string
-	//go:embed unbound/halden-stub.conf
-	stubUnboundFile string
-	//go:embed bind/halden.conf
-	bindFile string
-	//go:embed unbound/halden-light.conf
-	lightUnboundFile string
-	//go:embed bind/halden-light.conf
-	lightBINDFile string
-	//go:embed kresd/halden-light.lua
-	lightKresdFile string
-)
+//go:embed resolvers
+var resolverFolder embed.FS
 
-// Unbound returns the configuration with which Unbound takes the zone at apex from "halden resolver".
-func Unbound(apex string) []byte { return forZone(unboundFile, apex) }
+var resolverTemplates = template.Must(template.ParseFS(resolverFolder, "resolvers/*"))
 
-// StubUnbound is like [Unbound], for a zone that Unbound would misread in a copy of its own.
-func StubUnbound(apex string) []byte { return forZone(stubUnboundFile, apex) }
-
-// BIND is like [Unbound].
-func BIND(apex string) []byte { return bindForZone(bindFile, apex) }
-
-// LightUnbound is like [Unbound], for "halden resolver --light".
-func LightUnbound(apex string) []byte { return forZone(lightUnboundFile, apex) }
-
-// LightBIND is like [LightUnbound].
-func LightBIND(apex string) []byte { return bindForZone(lightBINDFile, apex) }
-
-// LightKresd is like [LightUnbound], for Knot Resolver.
-func LightKresd(apex string) []byte {
-	return []byte(strings.ReplaceAll(lightKresdFile, `"."`, strconv.Quote(apex))) // which is ASCII, so Lua reads it as Go does
+// A Resolver is what a DNS server's files say.
+type Resolver struct {
+	Zones []Zone // without any, the files change nothing
 }
 
-func bindForZone(file, apex string) []byte {
-	if apex == "." {
-		return []byte(file)
+// A Zone is one that the DNS server takes from Halden. Names are as in a zone file, with any quote escaped.
+type Zone struct {
+	Name       string
+	Uncached   bool     // some denials of its names come with a TTL of 0, and must keep that
+	Anchors    []Anchor // may be empty
+	Stub       string   // if not empty, the address at which the DNS server is to ask about the zone
+	SignerPort int      // if not 0, the port at which "halden resolver" signs the zone, in place of a guard
+}
+
+// An Anchor is the data of a DS record.
+type Anchor struct {
+	KeyTag     uint16 `toml:"key_tag"`
+	Algorithm  uint8  `toml:"algorithm"`
+	DigestType uint8  `toml:"digest_type"`
+	Digest     string `toml:"digest"`
+}
+
+func (a Anchor) String() string {
+	return fmt.Sprintf("%d %d %d %s", a.KeyTag, a.Algorithm, a.DigestType, a.Digest)
+}
+
+// Files returns the files for all four DNS servers, by their names in the folder "resolvers".
+func (r Resolver) Files() (map[string][]byte, error) {
+	files := map[string][]byte{}
+	for _, t := range resolverTemplates.Templates() {
+		var file bytes.Buffer
+		if err := t.Execute(&file, r); err != nil {
+			return nil, err
+		}
+		files[t.Name()] = file.Bytes()
 	}
-	// Other names may still be forwarded. BIND allows this form for any zone but the root.
-	const off = "    forward only; forwarders { };"
-	return forZone(strings.Replace(file, "    };\n"+off, "    "+off+"\n    };", 1), apex)
-}
-
-// forZone puts another zone in the root's place. Its name is as in a zone file, with any quote escaped.
-func forZone(file, apex string) []byte {
-	return []byte(strings.NewReplacer(`"."`, `"`+apex+`"`, `_halden."`, `_halden.`+strings.TrimPrefix(apex, ".")+`"`).Replace(file))
+	return files, nil
 }

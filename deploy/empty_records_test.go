@@ -31,7 +31,7 @@ func TestRecordsWithoutDataGoFromAPrimaryToValidatingResolvers(t *testing.T) {
 	p := n.startPrimary("BIND", signed(2, "first."))
 	n.awaitLook(0, 2)
 	feed := n.startResolver(testport.Free(), n.urls("authority")[:1], "--notify", bind, "--notify", unbound)
-	runBIND(t, bind, "dnssec-validation yes;", s.anchor()+adapt(t, "bind/halden.conf", "5300", portOf(feed.address)))
+	runBIND(t, bind, "dnssec-validation yes;", s.anchor()+adapt(t, "testdata/earlier/bind.conf", "5300", portOf(feed.address)))
 	startUnbound(t, unbound, feed.address, fmt.Sprintf("trust-anchor-file: %q", s.key+".key"))
 	arrive := func(owner string) {
 		for _, server := range []string{bind, unbound} {

@@ -94,7 +94,7 @@ func TestAYearOfGov(t *testing.T) {
 			t.Fatalf("%s: %v", date, err)
 		}
 	}
-	if awaitText(t, "serving gov.", func() string { return h.get("/readyz") }); direct == 0 || indirect == 0 {
+	if awaitText(t, "serving", h.ready); direct == 0 || indirect == 0 {
 		t.Error("one kind of report was never due")
 	}
 	t.Logf("%d days changed %d records: %d of the %d watched names, and %d that those rest on", len(days), all, direct, len(watched), indirect)

@@ -18,8 +18,8 @@ import (
 	"halden.example/halden/internal/testkit/testport"
 )
 
-// A hop is "halden resolver" and one DNS server, with the shipped configuration
-// but for a way to read all that the server holds.
+// A hop is "halden resolver" and one DNS server, with the configuration by which that keeps a copy,
+// and a way to read all that the server holds.
 type hop struct {
 	t                      *testing.T
 	kind                   string // "unbound" or "bind"

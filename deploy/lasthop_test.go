@@ -219,7 +219,7 @@ func (s *story) check(h *hop) {
 	if head.Snapshot.Root() == s.newest().Root() {
 		awaitText(s.t, fmt.Sprintf("halden_resolver_statement %d\n", head.Number), func() string { return h.get("/metrics") })
 	} else {
-		awaitText(s.t, "zone is broken", func() string { return h.get("/readyz") })
+		awaitText(s.t, "zone is broken", h.ready)
 	}
 	if h.paused {
 		return
@@ -235,7 +235,7 @@ func (s *story) check(h *hop) {
 			s.t.Fatalf("%s holds a zone that was never cosigned:\n%s", h.kind, strings.Join(held, "\n"))
 		}
 		// While the zone is broken, the last good one is the last that halden resolver saw.
-		switch ready := h.get("/readyz"); {
+		switch ready := h.ready(); {
 		case is(s.newest()), strings.Contains(ready, "zone is broken"):
 		case zone.Newer(serialOf(s.newest()), serialOf(s.sound[i])):
 			return fmt.Errorf("%s stays at serial %d; /readyz says %s", h.kind, serialOf(s.sound[i]), ready)

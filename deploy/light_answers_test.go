@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -29,7 +30,10 @@ var signings = map[string][]string{"unsigned": nil, "NSEC": {}, "NSEC3": {"-3", 
 
 // newLightSite has published a zone, and runs nothing yet.
 func newLightSite(t *testing.T, apex, signing, records string) *site {
-	s := &site{log: testlog.New(testnet.New(4, 3))}
+	return (&site{log: testlog.New(testnet.New(4, 3))}).begin(t, apex, signing, records)
+}
+
+func (s *site) begin(t *testing.T, apex, signing, records string) *site {
 	s.hop = &hop{t: t, apex: apex, dir: t.TempDir(), servers: s.log.Serve(t), address: testport.Free(), primary: testport.Free(), http: testport.Free()}
 	write(t, s.path("roster"), string(s.log.Network.Roster.Bytes()))
 	s.key = s.newKey()
@@ -39,7 +43,7 @@ func newLightSite(t *testing.T, apex, signing, records string) *site {
 
 func (s *site) publishSigned(signing, records string) {
 	s.serial++
-	text := fmt.Sprintf("$ORIGIN %s\n$TTL 3600\n@ SOA ns h %d 1800 900 604800 300\n@ NS ns\nns A 127.0.0.9\n%s", s.apex, s.serial, records)
+	text := fmt.Sprintf("$ORIGIN %s\n$TTL 3600\n@ SOA ns h %d 1800 900 604800 300\n@ NS ns\nns A %s\n%s", s.apex, s.serial, cmp.Or(s.ownHost, "127.0.0.9"), records)
 	file := write(s.t, s.path("zone"), text)
 	if flags := signings[signing]; flags != nil {
 		write(s.t, file, text+string(must(os.ReadFile(s.key+".key"))))

@@ -24,15 +24,14 @@ import (
 	"halden.example/halden/internal/testkit/testport"
 )
 
-// serveLight starts the DNS server on the file that setup writes. It trusts the zone's key, and has root hints
+// serveLight starts the DNS server on an earlier release's file. It trusts the zone's key, and has root hints
 // that name a host. Unbound has those only if its options name the file HINTS.
 func (s *site) serveLight(host, unboundOptions, bindOptions string) {
-	s.run("halden", "setup", "resolver", "--light", "--root", ".", "--server", s.servers, "--roster", s.path("roster"))
 	if s.kind == "kresd" {
 		s.runKresd(host)
 		return
 	}
-	file := string(must(os.ReadFile(s.path("etc/halden/" + s.kind + ".conf"))))
+	file := earlierFile(s.kind+"-light.conf", s.apex)
 	hints := write(s.t, s.path("hints"), ". 60 NS own.\nown. 60 A "+host+"\n")
 	if s.kind == "unbound" {
 		options := fmt.Sprintf("do-not-query-localhost: yes trust-anchor-file: %q\n%s", s.key+".key", strings.Replace(unboundOptions, "HINTS", hints, 1))
@@ -51,7 +50,7 @@ func (s *site) runKresd(host string) {
 		s.serveZones(rootHost, ".", fmt.Sprintf(". 60 SOA r. h. 1 60 60 60 60\n. 60 NS r.\nr. 60 A %s\n%s 60 NS own.%[2]s\nown.%[2]s 60 A %s\n", rootHost, s.apex, host))
 		host = rootHost
 	}
-	s.startKresd(host, s.key, adapt(s.t, s.path("etc/halden/kresd.lua"), "127.0.0.153", own))
+	s.startKresd(host, s.key, strings.ReplaceAll(earlierFile("kresd-light.lua", s.apex), "127.0.0.153", own))
 }
 
 // startKresd starts Knot Resolver with one root server, a key to trust, and the text of halden's file.
@@ -103,7 +102,7 @@ func (s *site) neverGoesRound(t *testing.T, signing string) {
 	s.startLight("--max-age", "1h")
 	forwardRoot := map[bool]string{true: `root-hints: "HINTS" forward-zone: name: "." forward-addr: ` + at(forwarder)}[s.apex != "."]
 	s.serveLight(host, forwardRoot, fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder)))
-	awaitText(t, "serving "+s.apex, s.ready)
+	awaitText(t, "serving", s.ready)
 
 	wants := map[string]string{
 		"first TXT": "NOERROR ad 1", "alias TXT": "NOERROR ad 2", "first A": "NOERROR ad 0", "ent A": "NOERROR ad 0", "own A": "NOERROR ad 1",
@@ -151,23 +150,6 @@ func (s *site) outcome(question string) string {
 		return answer
 	}
 	return strings.Join(m[1:], "")
-}
-
-// No file can overrule either option.
-func TestALightResolverIsNotReadyWhileUnboundGoesRoundIt(t *testing.T) {
-	need(t, "unbound", "ldns-keygen", "dnssec-signzone")
-	t.Parallel()
-	s := newLightSite(t, ".", "NSEC", "")
-	s.kind = "unbound"
-	s.startLight("--max-age", "1h")
-	awaitText(t, "does not answer from it", s.ready)
-	host, port := s.otherServer()
-	runUnbound(t, host+":"+port, "", fmt.Sprintf(`auth-zone: name: "." zonefile: %q`, write(t, s.path("root"), ". 60 SOA a. b. 1 1 1 1 1\n. 60 NS own.\nown. 60 A "+host+"\n")))
-	for _, option := range []string{`root-hints: "HINTS"`, `forward-zone: name: "." forward-addr: ` + host} {
-		s.serveLight(host, option, "")
-		awaitText(t, "answers without asking here", s.ready)
-		s.server.stop(syscall.SIGTERM)
-	}
 }
 
 // otherServer returns an address that no other test has, with the port at which the DNS server would ask it.
@@ -240,18 +222,6 @@ func TestALightResolverStaysUnder48MiB(t *testing.T) {
 			t.Fail()
 		}
 	}
-}
-
-func TestALightResolverIsNotReadyWhileBINDForwards(t *testing.T) {
-	need(t, "named", "unbound", "ldns-keygen")
-	t.Parallel()
-	s, forwarder := newLightSite(t, "tld.", "unsigned", ""), testport.Free()
-	s.primary = "127.0.0.153:" + portOf(s.address)
-	s.startLight("--max-age", "1h")
-	runUnbound(t, forwarder, `local-zone: "." static`, "")
-	options := fmt.Sprintf("dnssec-validation no; forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder))
-	runBIND(t, s.address, options, strings.Replace(string(LightBIND(s.apex)), "forward only; forwarders { };", "", 1))
-	awaitText(t, "answers without asking here", s.ready)
 }
 
 func TestLightAnswersPassThroughNginx(t *testing.T) {

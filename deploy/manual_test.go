@@ -16,7 +16,7 @@ func TestTheGuidesWorkAsWrittenFromARelease(t *testing.T) {
 	if prereq.Long(t); testing.Short() || runtime.GOOS != "linux" {
 		t.Skip("it builds a release, and plays a dozen machines for minutes")
 	}
-	need(t, "dpkg-deb", "cc", "ip", "unshare", "nsenter", "setpriv", "runuser", "systemd-sysusers", "openssl", "curl", "dig", "knotd", "knsupdate", "nginx", "unbound")
+	need(t, "dpkg-deb", "cc", "ip", "unshare", "nsenter", "setpriv", "runuser", "systemd-sysusers", "openssl", "curl", "dig", "knotd", "knsupdate", "nginx", "unbound", "nft")
 	if out, err := output("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "ip", "link", "add", "type", "veth"); err != nil {
 		prereq.Missing(t, "it takes root, and namespaces: %s", out)
 	}

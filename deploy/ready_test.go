@@ -28,7 +28,7 @@ func TestBugReadyWhileBINDHasNoZone(t *testing.T) {
 	h.resolver = start(t, "halden", "resolver", "--roster", write(t, h.path("roster"), string(log.Network.Roster.Bytes())), "--data", h.path("data"),
 		"--server", log.Serve(t), "--listen", h.primary, "--notify", h.address, "--http", h.http, "--max-age", "8s")
 	h.startServer()
-	ready := func() string { log.Publish(); time.Sleep(200 * time.Millisecond); return h.get("/readyz") }
+	ready := func() string { log.Publish(); time.Sleep(200 * time.Millisecond); return h.ready() }
 	awaitText(t, "serving", ready)
 	awaitText(t, "cosigned", ask(h.address))
 
@@ -63,7 +63,7 @@ func TestNotReadyWhileUnboundRefusesTheZone(t *testing.T) {
 	log := testlog.New(testnet.New(4, 3))
 	log.Publish(soaEdit(1), "add . NS ns.", "add ns. A 127.0.0.9", "add *.halden. TXT cosigned")
 	h := newHop(t, log, log.Serve(t), "unbound", ".")
-	ready := func() string { log.Publish(); return h.get("/readyz") }
+	ready := func() string { log.Publish(); return h.ready() }
 	awaitText(t, "serving", ready)
 
 	h.server.stop(syscall.SIGTERM)

@@ -40,6 +40,7 @@ func TestInstalling(t *testing.T) {
 		t.Errorf("two releases differ:\n%s\n%s", a, b)
 	}
 	sh("dpkg-deb -x dist/*.deb system; cd system/usr; test -s share/bash-completion/completions/halden; grep -q =/usr/bin/halden lib/systemd/system/halden-witness.service")
+	sh("cd system/usr/lib; grep -q '=+/usr/bin/halden guard install' systemd/system/halden-guard.service; test -s systemd/system/halden-anchors.service; grep -q halden-guard sysusers.d/halden.conf")
 	links.Check(t, os.DirFS(dir), "system/usr/share/doc/halden/*.md", "system/usr/share/doc/halden/docs/*.md")
 	sh("halden version | grep -q '^halden 1.0,'")
 
@@ -57,7 +58,7 @@ func TestInstalling(t *testing.T) {
 
 	// Those who come later need only the roster's id.
 	id := must(cosign.PeekRoster(must(os.ReadFile(filepath.Join(dir, "roster"))))).ID()
-	sh("mkdir -p r/etc/unbound/unbound.conf.d; halden setup resolver --root r --server http://%s --roster-id %v --unbound; cmp roster r/etc/halden/roster.txt; test -s r/etc/unbound/*/halden.conf", http, id)
+	sh("mkdir -p r/etc/unbound/unbound.conf.d; halden setup resolver --root r --server http://%s --roster-id %v --unbound; cmp roster r/etc/halden/roster.txt; test -s r/etc/unbound/*/halden.conf; grep -q unbound r/etc/halden/guard.toml", http, id)
 	sh("halden setup witness bob --root v --country NO --address %s --authorities %s --server http://%s --roster-id %v; cmp roster v/var/lib/halden/witness/roster.now", testport.Free(), a, http, id)
 
 	for command, want := range map[string]string{

@@ -45,7 +45,7 @@ func TestBINDGetsADifferenceAfterARestart(t *testing.T) {
 	log.Publish(edits...)
 	h, serial := newHop(t, log, log.Serve(t), "bind", "."), 1
 	h.useMirror()
-	awaitText(t, "serving", func() string { return h.get("/readyz") })
+	awaitText(t, "serving", h.ready)
 	// next returns how many records BIND is sent for one more serial.
 	next := func() string {
 		serial++
@@ -59,7 +59,7 @@ func TestBINDGetsADifferenceAfterARestart(t *testing.T) {
 		if signal != 0 {
 			h.resolver.stop(signal)
 			h.startResolver()
-			awaitText(t, "serving", func() string { return h.get("/readyz") })
+			awaitText(t, "serving", h.ready)
 		} else {
 			next() // which is whole
 		}

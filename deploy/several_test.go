@@ -6,12 +6,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 
-	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/internal/testkit/testport"
 )
 
 // templates returns a folder with the units for further zones.
@@ -40,72 +37,6 @@ func commandOf(t *testing.T, root, name string) string {
 		return all[len(all)-1][1]
 	}
 	return os.Expand(last("ExecStart"), last)
-}
-
-// The zones lie within each other, and the first is a light one or a whole copy.
-func TestOneDNSServerTakesSeveralZones(t *testing.T) {
-	need(t, "unbound", "named", "dig", "ldns-signzone")
-	t.Parallel()
-	for kind, units := range map[string][]string{
-		"unbound": {"halden-resolver", "halden-resolver@tld", "halden-light@other"},
-		"bind":    {"halden-light", "halden-resolver@tld", "halden-resolver@_root"},
-	} {
-		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
-			root, address := t.TempDir(), testport.Free()
-			must(0, os.MkdirAll(root+"/etc/unbound/unbound.conf.d", 0o755))
-			if kind == "bind" {
-				must(0, os.MkdirAll(root+"/etc/halden", 0o755))
-				write(t, root+"/etc/halden/light.env", "LISTEN=127.0.0.153:53\n")
-			}
-			moved := []string{"127.0.0.1:53 ", address + " ", "127.0.0.153:53", "127.0.0.153:" + portOf(address)}
-			var sites []*site
-			var anchors string
-			for i, apex := range map[string][]string{"unbound": {".", "tld.", "other."}, "bind": {"other.", "tld.", "."}}[kind] {
-				s := &site{log: testlog.New(testnet.New(3+i, 3))}
-				s.hop = &hop{t: t, kind: kind, apex: apex, dir: t.TempDir(), servers: s.log.Serve(t), address: address, primary: testport.Free(), http: testport.Free()}
-				s.key = s.newKey()
-				s.publish("first", s.key)
-				sites, moved = append(sites, s), append(moved, fmt.Sprint("127.0.0.1:", 5300+i), s.primary, fmt.Sprint("127.0.0.1:", 9530+i), s.http,
-					fmt.Sprint("@", 5300+i), "@"+portOf(s.primary), fmt.Sprint("port ", 5300+i), "port "+portOf(s.primary))
-				anchors += map[string]string{"unbound": fmt.Sprintf("trust-anchor-file: %q\n", s.key+".key"), "bind": s.anchor()}[kind]
-			}
-			for _, i := range []int{0, 1, 2, 1, 0} { // a second run changes nothing
-				s := sites[i]
-				s.run("halden", "setup", "resolver", "--root", root, "--server", s.servers, "--roster-id", s.log.Network.Roster.ID().String(), "--unbound",
-					fmt.Sprint("--light=", strings.Contains(units[i], "light")))
-			}
-			move := strings.NewReplacer(moved...).Replace
-			for i, s := range sites {
-				command := strings.Replace(commandOf(t, root, units[i]), "halden resolver --roster", "halden resolver --listen 127.0.0.1:5300 --roster", 1) // its default
-				s.resolver = start(t, strings.Fields(move(command)+" --max-age 1h")...)
-				awaitPort(t, s.http)
-			}
-			if kind == "bind" {
-				runBIND(t, address, "dnssec-validation yes;", anchors+move(string(must(os.ReadFile(root+"/etc/halden/bind.conf")))))
-			} else {
-				var files string
-				for _, file := range must(filepath.Glob(root + "/etc/unbound/unbound.conf.d/*")) {
-					files += string(must(os.ReadFile(file)))
-				}
-				runUnbound(t, address, anchors, move(files))
-			}
-			for _, s := range sites {
-				awaitText(t, "serving "+s.apex, s.ready)
-				s.publish("second", s.key)
-				awaitText(t, "NOERROR ad 1", func() string { return s.outcome(fmt.Sprintf("q%d.second TXT", questions.Add(1))) })
-			}
-			sites[0].resolver.stop(syscall.SIGKILL)
-			sites[1].publish("third", sites[1].key)
-			awaitText(t, "cosigned", sites[1].ask("third"))
-
-			other := testlog.New(testnet.New(7, 5))
-			out, err := output("halden", "setup", "resolver", "--root", root, "--server", other.Serve(t), "--zone-name", "tld", "--roster", write(t, root+"/roster", string(other.Network.Roster.Bytes())))
-			if err == nil || !strings.Contains(out, "zones/tld/roster.txt is another roster") {
-				t.Errorf("a second log for one zone: %v, %s", err, out)
-			}
-		})
-	}
 }
 
 func TestOneMachineWitnessesSeveralLogs(t *testing.T) {

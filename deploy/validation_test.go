@@ -6,8 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -22,12 +20,14 @@ import (
 	"halden.example/halden/internal/testkit/testport"
 )
 
-// A site is a resolver's machine after "halden setup resolver", with a DNS server that has options of its own.
+// A site is a resolver's machine without a guard, whose DNS server has options of its own.
 type site struct {
 	*hop
 	log    *testlog.Log
 	key    string // the path, less its ending, of the key that signs the first zone
 	serial int
+	// ownHost is the address of the zone's own server, unless that is on loopback.
+	ownHost string
 }
 
 // atEachSite runs a test for both DNS servers, with the root and with a TLD.
@@ -49,7 +49,7 @@ func newSite(t *testing.T, kind, apex string) *site {
 	s.hop = &hop{t: t, kind: kind, apex: apex, dir: t.TempDir(), servers: s.log.Serve(t), address: testport.Free(), primary: testport.Free(), http: testport.Free()}
 	s.key = s.newKey()
 	s.publish("first", s.key)
-	s.run("halden", "setup", "resolver", "--root", ".", "--server", s.servers, "--roster", write(t, s.path("roster"), string(s.log.Network.Roster.Bytes())))
+	write(t, s.path("roster"), string(s.log.Network.Roster.Bytes()))
 	s.startResolver()
 	return s
 }
@@ -78,9 +78,9 @@ func (s *site) publish(label, key string) {
 	publishSnapshot(s.log, must(zone.LoadFile(file)))
 }
 
-// serve starts the DNS server on the file that setup wrote. It trusts the first key, and has the options for its kind.
+// serve starts the DNS server on an earlier release's file. It trusts the first key, and has the options for its kind.
 func (s *site) serve(unboundOptions, bindOptions string) {
-	file := string(must(os.ReadFile(s.path("etc/halden/" + s.kind + ".conf"))))
+	file := earlierFile(s.kind+".conf", s.apex)
 	if file = strings.ReplaceAll(file, "5300", portOf(s.primary)); s.kind == "unbound" {
 		s.server = runUnbound(s.t, s.address, fmt.Sprintf("trust-anchor-file: %q\n%s", s.key+".key", unboundOptions), file)
 	} else {
@@ -99,8 +99,6 @@ func (s *site) ask(label string) func() string {
 		return dig(s.address, fmt.Sprintf("q%d.%s.%s", questions.Add(1), label, strings.TrimPrefix(s.apex, ".")), "TXT")
 	}
 }
-
-func (s *site) ready() string { return s.get("/readyz") }
 
 // startEavesdropper counts the questions that reach an address, and answers none.
 func startEavesdropper(t *testing.T, address string) *atomic.Int64 {
@@ -121,7 +119,7 @@ func TestTheDNSServerKeepsItsTrustAnchor(t *testing.T) {
 		t.Run(forgery, func(t *testing.T) {
 			atEachSite(t, func(t *testing.T, s *site) {
 				s.serve("", "")
-				awaitText(t, "serving "+s.apex, s.ready)
+				awaitText(t, "serving", s.ready)
 				awaitText(t, "flags: qr rd ra ad; QUERY: 1, ANSWER: 1", s.ask("first"))
 
 				s.publish("forged", map[string]string{"another key": s.newKey()}[forgery])
@@ -132,15 +130,6 @@ func TestTheDNSServerKeepsItsTrustAnchor(t *testing.T) {
 			})
 		})
 	}
-}
-
-// F1080: that is what a BIND does whose file is from version 6.
-func TestNotReadyWhileBINDBelievesTheZone(t *testing.T) {
-	need(t, "named", "ldns-signzone")
-	t.Parallel()
-	s := newSite(t, "bind", ".")
-	runBIND(t, s.address, "dnssec-validation yes;", fmt.Sprintf(`%s zone "." { type secondary; notify no; primaries port %s { 127.0.0.1; }; };`, s.anchor(), portOf(s.primary)))
-	awaitText(t, "without validating", s.ready)
 }
 
 // F1086: a TLD is validated by its DS record in the root. The denials that Unbound caches are no sign of a forwarder.
@@ -180,77 +169,6 @@ func TestTheDNSServerAnswersNoStranger(t *testing.T) {
 	})
 }
 
-// F1082
-func TestForwardersGetNoQuestionWhileItIsReady(t *testing.T) {
-	atEachSite(t, func(t *testing.T, s *site) {
-		forwarder := testport.Free()
-		asked := startEavesdropper(t, forwarder)
-		forward := func(name string) {
-			s.serve(fmt.Sprintf("forward-zone: name: %q forward-addr: %s", name, at(forwarder)), fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder)))
-		}
-		if s.kind == "bind" || s.apex != "." {
-			forward(".")
-			awaitText(t, "serving", s.ready)
-			dig(s.address, "+time=1", "www.child."+strings.TrimPrefix(s.apex, ".")) // whose server is down
-			if awaitText(t, "cosigned", s.ask("first")); asked.Load() != 0 {
-				t.Errorf("the forwarder was asked %d times", asked.Load())
-			}
-			s.server.stop(syscall.SIGTERM)
-		}
-		if s.kind == "unbound" { // no file can overrule this
-			forward(s.apex)
-			awaitText(t, "sends questions around it", s.ready)
-		}
-	})
-}
-
-// noForwarders matches the line that turns BIND's forwarders off.
-const noForwarders = `forward only; forwarders \{ \};`
-
-// F1161: an operator who has views copies the file's lines by hand, and may leave some out.
-func TestNotReadyWhileAViewGoesAroundTheCopy(t *testing.T) {
-	need(t, "named", "dig", "ldns-signzone")
-	t.Parallel()
-	for _, apex := range []string{".", "tld."} {
-		for name, lost := range map[string]string{"forwarders": noForwarders, "zones": `zone "[^"]*" \{\s*type static-stub;[^}]*\};(\s*` + noForwarders + `)?\s*\};(\s*` + noForwarders + `)?`} {
-			t.Run(apex+" without "+name, func(t *testing.T) {
-				t.Parallel()
-				s, forwarder := newSite(t, "bind", apex), testport.Free()
-				runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;", fmt.Sprintf("zone %q { type primary; file %q; };", apex, s.path("zone")))
-				write(t, s.path("etc/halden/bind.conf"), regexp.MustCompile(lost).ReplaceAllString(string(BIND(apex)), ""))
-				s.serve("", fmt.Sprintf("forward only; forwarders { 127.0.0.1 port %s; };", portOf(forwarder)))
-				awaitText(t, "sends questions around it", s.ready)
-			})
-		}
-	}
-}
-
-// F1252: Unbound must fail for a name in the empty zone, but from BIND that is a forwarder's failure.
-func TestNotReadyWhileAForwarderFailsForTheEmptyZone(t *testing.T) {
-	need(t, "named", "dig", "ldns-signzone")
-	t.Parallel()
-	s, forwarder := newSite(t, "bind", "."), testport.Free()
-	runBIND(t, forwarder, "recursion no; dnssec-validation no; notify no;",
-		fmt.Sprintf(`zone "." { type primary; file %q; }; zone "_halden." { type primary; file "missing"; };`, s.path("zone")))
-	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "forwarders { };", fmt.Sprintf("forwarders { 127.0.0.1 port %s; };", portOf(forwarder))))
-	s.serve("", "")
-	awaitText(t, "sends questions around it", s.ready)
-}
-
-// F1161: each view inherits the options. With these BIND did not start, and dropped its own questions.
-func TestBINDsOptionsForClientsSpareTheCopy(t *testing.T) {
-	need(t, "named", "dig", "ldns-signzone")
-	t.Parallel()
-	s := newSite(t, "bind", ".")
-	blocked := fmt.Sprintf(`zone "rpz" { type primary; notify no; file %q; };`, write(t, s.path("rpz"), "@ 1 SOA . . 1 1 1 1 1\n@ 1 NS .\n"))
-	write(t, s.path("etc/halden/bind.conf"), adapt(t, "bind/halden.conf", "match-recursive-only yes;", "match-recursive-only yes;"+blocked))
-	s.serve("", `response-policy { zone "rpz"; }; rate-limit { responses-per-second 1; slip 0; };`)
-	awaitText(t, "cosigned", func() string { return dig(s.address, "+tcp", "first.", "TXT") })
-	if answers := dig(s.address, append([]string{"+norec", "+nocookie", "+short"}, slices.Repeat([]string{"first.", "TXT"}, 10)...)...); answers != strings.Repeat("\"cosigned\"\n", 10) {
-		t.Error(answers)
-	}
-}
-
 func TestBINDDoesNotFallBack(t *testing.T) {
 	need(t, "named", "dig", "ldns-signzone")
 	t.Parallel()
@@ -259,8 +177,9 @@ func TestBINDDoesNotFallBack(t *testing.T) {
 	hints := fmt.Sprintf(`zone "." { type hint; file %q; };`, write(t, s.path("hints"), ". 60 NS ns.\nns. 60 A 127.0.0.9\n"))
 	publishSnapshot(s.log, must(zone.Load(strings.NewReader(". 60 SOA a. b. 3 1 1 3 60\n. 60 NS ns.\nns. 60 A 127.0.0.9\n*.first. 60 TXT cosigned\n"), "zone")))
 	runBIND(t, s.address, "dnssec-validation no; min-refresh-time 1; min-retry-time 1;",
-		adapt(t, "bind/halden.conf", "5300", portOf(s.primary), "match-recursive-only yes;", "match-recursive-only yes;"+hints))
-	awaitText(t, "serial 3", s.ready)
+		adapt(t, "testdata/earlier/bind.conf", "5300", portOf(s.primary), "match-recursive-only yes;", "match-recursive-only yes;"+hints))
+	awaitText(t, "halden_resolver_serial 3\n", func() string { return s.get("/metrics") })
+	awaitText(t, "serving", s.ready)
 	awaitText(t, "cosigned", s.ask("first"))
 	awaitText(t, "ns.", func() string { return dig(s.address, "+short", ".", "NS") }) // now it has the root's servers in its cache
 	awaitText(t, "127.0.0.9", func() string { return dig(s.address, "+short", "ns.") })

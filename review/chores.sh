@@ -40,7 +40,7 @@ resolver() {
 dns() { "$DNS"; }
 
 bind() {
-	sed "s/port 5300/port $port/; s/allow-transfer { none/allow-transfer { any/" "$here/../deploy/bind/halden.conf" >"$out/named.conf"
+	sed "s/port 5300/port $port/; s/allow-transfer { none/allow-transfer { any/" "$here/../deploy/testdata/earlier/bind.conf" >"$out/named.conf"
 	cat >>"$out/named.conf" <<-END
 		controls { };
 		options {
@@ -53,7 +53,7 @@ bind() {
 
 # Unbound validates if there is a trust anchor, and asks nobody else.
 unbound() {
-	sed "s/@5300/@$port/" "$here/../deploy/unbound/halden.conf" >"$out/unbound.conf"
+	sed "s/@5300/@$port/" "$here/../deploy/testdata/earlier/unbound.conf" >"$out/unbound.conf"
 	cat >>"$out/unbound.conf" <<-END
 		remote-control: control-enable: yes control-interface: "$out/control"
 		server:

@@ -17,6 +17,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/bulk"
+	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/localsign"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/node"
@@ -82,6 +83,7 @@ docs/resolver.md is the operator's guide.`,
 	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
 	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")
+	flags.StringVar(&f.Guard, "guard", guard.DefaultHTTP, "the `address` at which halden guard serves its /readyz")
 	for _, name := range []string{"roster", "server", "data"} {
 		cmd.MarkFlagRequired(name)
 	}
@@ -105,6 +107,9 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		f.Notify = append(f.Notify, target)
 	}
 	if err := f.readAnswering(); err != nil {
+		return err
+	}
+	if f.Pins, err = resolver.ParsePins(os.Getenv(resolver.PinsVariable)); err != nil {
 		return err
 	}
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {

@@ -22,7 +22,7 @@ func init() {
 		Long: `Put a node's keys, roster and configuration where its systemd unit expects them,
 and start it. Run this as root, on a machine that has halden's package or archive.
 Keys, and a roster that is trusted, are never replaced.`,
-		Example: "  halden setup resolver --server https://192.0.2.10 --roster-id $ID --unbound",
+		Example: "  halden setup resolver --server https://192.0.2.10 --roster-id $ID",
 	}
 	cmd.PersistentFlags().StringVar(&m.Root, "root", "", "write below this `folder`, as for an image, and start nothing")
 	cmd.AddCommand(setupWitness(m), setupResolver(m), setupArchive(m), setupAuthority(m), setupExport(m), setupReplica(m))
@@ -73,35 +73,6 @@ For each further log that the machine is to witness, give --instance and another
 			return config.Write(file, &config.Witness{Node: node})
 		}
 		return m.Witness(cmd.Context(), *instance, *trust, create, func(l cosign.Listing) { fmt.Fprintln(cmd.OutOrStdout(), l) })
-	}
-	return cmd
-}
-
-func setupResolver(m *setup.Machine) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "resolver",
-		Short:   "Start halden resolver, and have Unbound use it",
-		Long:    "Start halden resolver for the zone of one log. For a further zone, run it again with that log's roster.",
-		Example: "  halden setup resolver --server https://192.0.2.10,http://198.51.100.7:8080 --roster-id $ID --unbound",
-		Args:    cobra.NoArgs,
-	}
-	// --unbound saves switching Unbound over by hand. With it and the package, a resolver takes 2 commands in place of 10;
-	// its own share was not measured. It is off because it changes and restarts another service. Give it if this machine's
-	// Unbound is to use the cosigned root. See journal/from-a-clean-system.md.
-	trust, unbound := addTrustFlags(cmd), cmd.Flags().Bool("unbound", false, "then switch this machine's Unbound over to the cosigned zone, and restart it")
-	zoneName := cmd.Flags().String("zone-name", "", "the `name` of the log's zone, for an image that is built where no server can be asked")
-	// Off by default: the flag of "halden resolver" says why, and when to give it.
-	light := cmd.Flags().Bool("light", false, "hold no zone, and answer each question from a proof")
-	// The same goes for this one.
-	every := cmd.Flags().Duration("every", 0, "ask for news only this often, such as 30s (default: take each statement as it comes)")
-	cmd.MarkFlagsMutuallyExclusive("light", "every")
-	cmd.MarkFlagRequired("server")
-	cmd.RunE = func(*cobra.Command, []string) error {
-		kind := setup.WholeCopy
-		if *light {
-			kind = setup.Light
-		}
-		return m.Resolver(cmd.Context(), kind, *trust, *zoneName, *every, *unbound)
 	}
 	return cmd
 }

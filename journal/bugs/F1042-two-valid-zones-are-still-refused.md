@@ -1,6 +1,6 @@
 # F1042: beside ZONEMD, spare records spoil denials; some rare signed zones were refused
 
-**A limit.** The first of these is L16 of [the threat model](../../docs/threat-model.md#what-is-not-promised). The others are fixed.
+**Fixed** for resolvers: behind [the guard](../setting-the-guard-up.md) none has a copy, and Halden's own denials pass over spare records. For secondaries it is L16 of [the threat model](../../docs/threat-model.md#what-is-not-promised). What follows was so before the guard.
 
 **With a ZONEMD record,** spare records ([F1041](F1041-spare-denial-records.md)) cannot be dropped, because Unbound checks the digest. Knot 3.2 leaves an NSEC record below a domain that is put on hold and released.
 That used to stop the zone, takedowns too. It has no signature, so it can deny nothing falsely, and it is now published. Unbound then answers SERVFAIL in place of NXDOMAIN for the absent names between that domain and the next.
@@ -12,5 +12,5 @@ Spare NSEC3 records do the same until they are gone. `/readyz` then fails, and `
 
 **BIND** fails for those absent names too, while `/readyz` succeeds. To leave the records out of transfers was weighed: the copy would no longer be the cosigned zone, and an Unbound with an older file would drop all of it.
 
-**Tests.** `TestBugAHiddenNSECRecordBesideADigestSpoilsDenials` and `TestBugASpareRecordSpoilsBINDsDenials` are marked. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.
+**Tests.** `TestAnswersAreRightForZonesThatACopyWouldSpoil` has a spare record. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.
 `TestUnboundDropsAZoneThatLacksARecordOrItsDigest` shows why nothing can be left out, and `TestARegistrantsUnfitRecordCostsOnlyItsName` has the CNAME record.

@@ -20,7 +20,7 @@ BIND now logs at each start that it has seen no forwarders.
 
 **Not chosen.** With the line inside the root's zone statement, BIND does not start if the options have forwarders, which is the common case. BIND's configuration on disk need not be what it runs, and the unit cannot read it.
 
-**Second fix** ([`tracer.go`](../../internal/dns/resolver/tracer.go)). BIND stops minimising a question once it has tried a forwarder. So a name on the way to the answer is then not cached, which its TTL shows 3 s later. A second empty zone, which no forwarder covers, shows whether BIND minimises at all: if it does not, nothing is seen, and there is no false alarm.
+**Second fix**. BIND stops minimising a question once it has tried a forwarder. So a name on the way to the answer is then not cached, which its TTL shows 3 s later. A second empty zone, which no forwarder covers, shows whether BIND minimises at all: if it does not, nothing is seen, and there is no false alarm.
 
 **Cost.** Four more questions to BIND every 3 s.
 
@@ -29,6 +29,8 @@ At one question a second, a million names would also take 12 days.
 
 To ask for a new name below each delegation would send the children's servers one question a second from every resolver.
 
-**Still open.** A forward zone, a local zone or a response policy for some names is not seen, nor the deleted line where BIND does not minimise. That is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+**Third fix,** which replaced those two. Behind [the guard](../setting-the-guard-up.md) a forwarder gets no question about the zone unless the operator has declared it.
 
-**Tests.** Those in `deploy/forwarders_test.go`. `TestNotReadyWhileBINDTriesAForwarderFirst` failed before the second fix, and allows `/readyz` 5 s of success. `TestBugReadyWhileTheOperatorSendsSomeNamesElsewhere` is marked.
+**Still open.** A local zone or a response policy for some names sends no packet, and so is not seen. That is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+
+**Tests.** `TestAForwardZoneAnswersOnlyIfItIsDeclared` and `TestAForwarderForEverythingGetsNoQuestionOfTheZone`. `TestBugReadyWhileTheOperatorAnswersForSomeNames` is marked.

@@ -13,7 +13,9 @@ The first fix counted only CNAME records as aliases. A model testing it found th
 **Cost,** for such zones only. Unbound fails while halden is down or has stopped on evidence. It has what a light resolver's Unbound has: SERVFAIL for the NS records of an apex other than the root, and [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md). For the root it may have no `root-hints`.
 For every zone, a start reads all names once more.
 
-**Still open.** A zone that takes such a shape after `setup` is misread until the operator heeds `/readyz`, and runs `setup` again. To hold such a version back from Unbound was built, and undone: one registrant's alias then stopped every change, takedowns too.
+**What was left.** A zone that took such a shape after `setup` was misread until `setup` was run again. To hold such a version back from Unbound was built, and undone: one registrant's alias then stopped every change, takedowns too.
 A stub zone for every zone was [built, and undone](../what-unbound-may-cache.md#one-way) too.
 
-**Tests.** `TestUnboundAnswersRightForZonesThatItWouldMisread` and `TestNotReadyUntilSetupTakesAMisreadCopyFromUnbound` fail without the fix, as did the three scripts `unbounds-copy-…`. `TestBugUnboundMisreadsAZoneThatChangedAfterSetup` is expected to fail.
+**Final fix.** Behind [the guard](../setting-the-guard-up.md) Unbound has no copy. The search for such zones and the stub file are gone.
+
+**Test.** `TestAnswersAreRightForZonesThatACopyWouldSpoil` publishes each such zone after `setup`, for all four resolvers.

@@ -17,6 +17,6 @@
 
 `harden-unverified-glue`, of later releases, would by the source stop the second story, but not the same glue in a referral to the zone itself. Only a forward zone keeps the cache out of the choice of a server, and for that halden would have to recurse.
 
-**Still open.** Halden sees neither answer. It helps to take the parent's zone from a Halden log too.
+**Fix.** Halden saw neither answer. Now [the guard](../setting-the-guard-up.md) sees both, and takes the zone's records out of them.
 
-**Tests.** `TestBugALyingParentPlantsTheZonesServers`, `TestBugALyingParentPlantsAChildsAddress` and `TestBugALyingParentPlantsAnAddressThatUnboundsCopyLacks` are expected to fail. `TestALyingParentDoesNotMisleadUnboundsCopy` is their control.
+**Test.** `TestALyingParentPlantsNothing`, for all four resolvers, whole and light.

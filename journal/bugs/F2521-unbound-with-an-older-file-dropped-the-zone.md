@@ -13,6 +13,8 @@ To leave out the ZONEMD record is no way out: Unbound drops that zone too. A res
 
 **Cost.** Until then no change reaches that machine's DNS servers, as in release 7. That includes a named server that has been down since the resolver's start.
 
-**Still open.** If the resolver starts after such a version was published, it offers it, and an Unbound with an older file drops the zone until it has this release's file. To hold it back then too served the zone of an old disk ([F2672](F2672-a-hold-served-an-old-disks-zone.md)).
+**What was left.** If the resolver started after such a version was published, it offered it. To hold it back then too served the zone of an old disk ([F2672](F2672-a-hold-served-an-old-disks-zone.md)).
 
-**Tests.** `TestAnUnboundThatChecksZONEMDKeepsItsZone`. `TestBugARestartTakesTheZoneFromAnUnboundThatChecksZONEMD` is expected to fail.
+**Final fix.** Behind [the guard](../setting-the-guard-up.md) no resolver takes a transfer, and the file of cb358474 checks no digest. Older files are no longer provided for, so the hold is gone.
+
+**Test.** `TestADigestTakesTheZoneFromNoResolver`.

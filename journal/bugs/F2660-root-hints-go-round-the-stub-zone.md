@@ -6,7 +6,7 @@
 
 **Cause.** Unbound reads root hints first, and ignores a second set of servers for the root.
 
-**Still open.** `setup` refuses such a line in `/etc/unbound/unbound.conf`, or in what that includes, before it writes a stub zone. A model testing the fix found that it did so only with `--unbound`, so that the upgrade itself could bring this about. But no file that was tried can overrule the line without harm.
+**First fix.** `setup` refused such a line in `/etc/unbound/unbound.conf`, or in what that includes, before it writes a stub zone. A model testing the fix found that it did so only with `--unbound`, so that the upgrade itself could bring this about. But no file that was tried can overrule the line without harm.
 
 **Tried,** with Unbound 1.17.1, a light resolver and a mock root, whose server also has `arpa` ([the script](../round-the-root-hints.sh)). The operator's line gave the same result before our file and after it.
 
@@ -22,6 +22,6 @@
 
 The response policy alone fails safely at no cost in answers. But it needs the `respip` module, so the file must set `module-config`. Beside an operator's later line of that kind, Unbound did not start, and an earlier one would lose its modules, such as DNS64. That would harm operators who have no root hints, to guard those who were told to remove them and have an alarm. So it was not kept.
 
-**Cost.** `setup` cannot tell whether Unbound is in use. So one who runs BIND or Knot Resolver must remove the line from an idle Unbound too.
+**Final fix.** Behind [the guard](../setting-the-guard-up.md) the root's questions are answered from the log at whichever address. The refusal is gone.
 
-**Tests.** `TestBugRootHintsSendUnboundToTheRootServers` is expected to fail. `TestALightResolverIsNotReadyWhileUnboundGoesRoundIt` shows the alarm, and `TestSetupGivesAnUnboundWithRootHintsNoStubZone` the refusal.
+**Test.** `TestTheRootServersHaveNoSayInACosignedRoot`, in which every resolver has root hints.

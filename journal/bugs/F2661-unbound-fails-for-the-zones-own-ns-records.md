@@ -6,6 +6,8 @@
 
 **Cause.** With those records in its cache, Unbound asks the servers that they name when a child fails. So halden withholds them.
 
-**Still open.** Unbound keeps even a record with a TTL of 0 until the second ends. [The other options](../what-unbound-may-cache.md) give stale answers, or cache nothing below the zone.
+**Tried.** Unbound keeps even a record with a TTL of 0 until the second ends. [The other options](../what-unbound-may-cache.md) give stale answers, or cache nothing below the zone.
 
-**Test.** `TestBugUnboundFailsForTheZonesOwnNSRecords` is expected to fail.
+**Fix.** Behind [the guard](../setting-the-guard-up.md) Unbound may ask those servers, for the log answers in their place. So it gets the records.
+
+**Test.** `TestAnswersAreRightForZonesThatACopyWouldSpoil`.

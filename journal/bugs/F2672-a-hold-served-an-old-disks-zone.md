@@ -6,7 +6,7 @@
 
 **Cause.** Such a version waits until each DNS server has been seen, and none is seen before a zone is served. So every start held it back, and served the stored zone in its place. A held version was looked at again only at the next statement or poll.
 
-**Fix** ([`digest.go`](../../internal/dns/resolver/digest.go)). Nothing is held back for its digest until the resolver has caught up. A version that is held later is offered as soon as the DNS servers allow, also between polls.
+**Fix** (`digest.go`). Nothing is held back for its digest until the resolver has caught up. A version that is held later is offered as soon as the DNS servers allow, also between polls.
 
 **Not chosen.** To hold if the mirror names the stored zone. That is no old disk, but after a long stop a DNS server that starts would still cache names that were removed hours ago.
 

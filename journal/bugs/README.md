@@ -20,7 +20,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
-| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | **open**, L16 |
+| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | fixed |
 | [F1043](F1043-dates-counted-unused-signatures.md) | a zone's dates counted signatures that no validator uses | fixed |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
@@ -233,7 +233,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2049](F2049-a-short-cut-costs-the-whole-zone.md) | after a cut of 40 s a resolver fetched the whole zone | fixed |
 | [F2050](F2050-unbound-asked-the-zones-own-servers.md) | Unbound asked the zone's own servers when a child failed | fixed |
 | [F2051](F2051-knot-resolver-believed-the-parents-copy.md) | Knot Resolver believed the parent's copy of the zone | fixed |
-| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | **open** |
+| [F2052](F2052-unbound-answers-wrongly-from-its-copy.md) | Unbound answers wrongly from its whole copy | fixed |
 | [F2053](F2053-a-ds-record-denied-from-the-cache.md) | Unbound denied a DS record from another name's denial | fixed |
 | [F2054](F2054-ready-with-expired-signatures.md) | ready while every name failed to validate | fixed |
 | [F2055](F2055-unbound-dropped-a-sound-copy.md) | Unbound dropped a sound copy | fixed |
@@ -422,7 +422,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2499](F2499-a-primary-that-moved-on-is-held-back.md) | a primary that moved on before `halden serial` is held back | fixed |
 | [F24](F24-only-liars-held-a-certificate.md) | three liars could be all of a served certificate's holders | fixed |
 | [F2500](F2500-a-true-private-record-stops-a-zone.md) | a true record of a private type stops a signed zone | fixed |
-| [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | **open** |
+| [F2510](F2510-a-parent-plants-records-in-unbounds-cache.md) | a dishonest parent plants records in Unbound's cache | fixed |
 | [F2511](F2511-a-name-too-large-to-prove-stalled-others.md) | a name that is too large to prove stalled a light resolver | fixed |
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
 | [F2513](F2513-knot-resolver-followed-the-parents-alias.md) | Knot Resolver followed the parent's alias into the zone | fixed |
@@ -433,7 +433,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
 | [F2519](F2519-a-refused-rule-could-not-be-taken-out.md) | a rule that a reader had refused could not be taken out again | fixed |
 | [F2520](F2520-a-restart-in-an-outage-took-the-zone-from-unbound.md) | a restart in an outage took the zone from an Unbound with a stub zone | fixed |
-| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | **open** |
+| [F2521](F2521-unbound-with-an-older-file-dropped-the-zone.md) | a record that is set aside takes the zone from an Unbound with release 7's file | fixed |
 | [F2530](F2530-each-ballot-dropped-the-search.md) | each ballot dropped the search for full certificates | fixed |
 | [F2531](F2531-restarts-on-full-disks-lost-certificates.md) | restarts on full disks left statements without a certificate | fixed |
 | [F2550](F2550-a-dropped-change-comes-back.md) | a dropped change comes back, and undoes a later one | fixed |
@@ -472,8 +472,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2652](F2652-a-hosters-spare-address-held-up-every-change.md) | a hoster's spare address held up every change | **open** |
 | [F2653](F2653-the-advised-order-believed-the-other-server-too.md) | the advised order believed the other server too | fixed |
 | [F2654](F2654-a-version-between-the-two-commands-stays.md) | a version between the two commands stays without an alarm | fixed |
-| [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | **open** |
-| [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) | Unbound fails for the zone's own NS records | **open** |
+| [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | fixed |
+| [F2661](F2661-unbound-fails-for-the-zones-own-ns-records.md) | Unbound fails for the zone's own NS records | fixed |
 | [F2662](F2662-a-parent-planted-an-address-in-knot-resolver.md) | a parent planted a child's address in Knot Resolver | fixed |
 | [F2663](F2663-the-library-took-a-policy-that-was-cut-short.md) | the library took a policy that was cut short | fixed |
 | [F2664](F2664-a-monitor-watched-a-name-beside-the-zone.md) | a monitor watched a name beside the zone | fixed |
@@ -546,6 +546,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | fixed |
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
 | [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
+| [F3001](F3001-a-key-from-above-answered-for-a-child.md) | a key from above answered for a child, and an Unbound kept another root | fixed |
 | [F3006, F3007](F3006-names-and-zones.md) | a name meant another domain, or was "proved absent" from another zone | fixed |
 | [F3008](F3008-the-status-said-what-it-did-not-know.md) | a standby showed a margin while the log stood still | fixed |
 | [F3009, F3010](F3009-the-gate-passed-what-bind-fails.md) | the gate passed zones that BIND fails | fixed |

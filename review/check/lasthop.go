@@ -25,7 +25,7 @@ func (c *checker) checkLastHop() {
 	var ready int64   // when the resolver was asked, if it has just said that it is ready
 	for _, e := range c.Exchanges {
 		if e.Server == record.Resolver {
-			if c.checkReadiness(e); e.Status == http.StatusOK {
+			if c.checkReadiness(e); vouchesForTheCopy(e) {
 				ready = e.Began
 			}
 		}
@@ -118,13 +118,19 @@ func (c *checker) checkKeepingUp(e record.Exchange, held uint64, vouched []int64
 	}
 }
 
+// vouchesForTheCopy reports whether /readyz finds no fault with the DNS server's copy. A server that keeps one has no guard, which
+// /readyz says first. It is held to the promise all the same if it says nothing besides.
+func vouchesForTheCopy(e record.Exchange) bool {
+	return e.Status == http.StatusOK || bytes.Contains(e.Body, []byte("resolver is guarded")) && !bytes.Contains(e.Body, []byte("\nbesides,"))
+}
+
 // checkReadiness requires that the resolver is not ready once the newest zone has been broken for 10 s.
 func (c *checker) checkReadiness(e record.Exchange) {
-	if e.Status != 0 && e.Status != http.StatusOK {
+	if e.Status != 0 && !vouchesForTheCopy(e) {
 		c.Counts["times that the resolver was not ready"]++
 	}
 	since := c.log[c.headAt(e.Began-trailing) : c.headAt(e.Ended+second)+1]
 	if e.Status != 0 && e.Ended < c.lastFollowed-deadline && !slices.ContainsFunc(since, func(p *published) bool { return !p.broken }) {
-		c.require("times that the resolver had to report a broken zone", e.Status != http.StatusOK, LastHop, "at %s the resolver was ready, while the newest zone was broken", clock(e.Began))
+		c.require("times that the resolver had to report a broken zone", !vouchesForTheCopy(e), LastHop, "at %s the resolver was ready, while the newest zone was broken", clock(e.Began))
 	}
 }

@@ -5,7 +5,8 @@ M=/mnt/machines
 mkdir -p $M /mnt/etc/ssl/{certs,private}
 cp -a /etc/{alternatives,ld.so.cache,pam.d,security,unbound} /mnt/etc/
 echo root:x:0:0::/root:/bin/bash >/mnt/etc/passwd
-echo root:x:0: >/mnt/etc/group
+echo unbound:x:53:53::/:/bin/false >>/mnt/etc/passwd
+printf "%s\n" root:x:0: unbound:x:53: >/mnt/etc/group
 echo nameserver 127.0.0.1 >/mnt/etc/resolv.conf
 echo 127.0.0.1 localhost >/mnt/hosts
 ip link add name lan up type bridge

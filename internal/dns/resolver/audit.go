@@ -13,13 +13,18 @@ import (
 // server may die after it, or refuse the zone, as BIND does for a wildcard NS record.
 func (r *Resolver) audit(ctx context.Context, server *dnsServer) {
 	var held uint32 // the serial of the last answer
+	var guarded bool
+	var guardAsked time.Time
 	for more := true; more; more = sleep(ctx, r.checkEvery()) {
 		v, asked := r.serving(), time.Now()
 		if v == nil {
 			continue
 		}
-		serial, holds := r.ask(ctx, server, v)
-		if holds && server.inspect(ctx, v) {
+		if !guarded || time.Since(guardAsked) > askGuardEvery {
+			guarded, guardAsked = r.askGuard(ctx, v) == none, asked
+		}
+		serial, holds := r.ask(ctx, server, v, guarded)
+		if holds && r.inspect(ctx, server, v, guarded) {
 			server.answered.Store(&asked)
 		}
 		switch {
@@ -34,9 +39,9 @@ func (r *Resolver) audit(ctx context.Context, server *dnsServer) {
 	}
 }
 
-// ask reports whether a DNS server answers from a copy of the zone, and that copy's serial.
+// ask reports whether a DNS server answers from the zone, through the guard or from a copy, and with which serial.
 // If the server does not tell the serial, it is taken to be that of v.
-func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (serial uint32, holds bool) {
+func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version, guarded bool) (serial uint32, holds bool) {
 	request := new(dns.Msg).SetQuestion(v.apex.String(), dns.TypeSOA)
 	request.RecursionDesired = false
 	reply, err := dns.ExchangeContext(ctx, request, server.address.String())
@@ -47,12 +52,11 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version) (seri
 		r.noteAsks(server, false)
 		return serial, true
 	}
-	known := r.served.state().Known
-	if !known && !server.asks.Load() {
-		if is, _ := server.isUnbound(ctx); !is {
-			return 0, false
-		}
+	if guarded {
+		r.noteAsks(server, true)
+		return v.soa.Serial, true
 	}
+	known := r.served.state().Known
 	if server.validates.Load() && v.hasLapsed(time.Now()) {
 		return v.soa.Serial, true // it would keep an expired denial that it is asked for in its time of grace
 	}

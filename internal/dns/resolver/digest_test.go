@@ -1,9 +1,7 @@
 package resolver
 
 import (
-	"context"
 	"crypto/sha512"
-	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -64,28 +62,4 @@ func TestAStartHoldsNothingBackForItsDigest(t *testing.T) {
 			r.want(0, "4  a new new 4")
 		})
 	}
-}
-
-// F2672: the DNS server is first seen between two polls.
-func TestAHeldVersionDoesNotWaitForTheNextPoll(t *testing.T) {
-	l, config := digestedLog(t)
-	config.Every = config.MaxAge / 4
-	r := must(Open(config))
-	defer r.folder.Close()
-	defer r.port.Close()
-	f := newFollower(r)
-	must(0, f.jump(t.Context(), true))
-	l.publish("add new. NS ns.example.", setAside)
-	must(0, f.jump(t.Context(), true))
-
-	ctx, cancel := context.WithCancel(t.Context())
-	done := make(chan error)
-	go func() { done <- f.poll(ctx) }()
-	defer func() { cancel(); <-done }()
-	eventually(t, "the hold", func() bool {
-		refused := r.broken.Load()
-		return refused != nil && errors.Is(refused.reason, errUnboundChecksDigest)
-	})
-	r.servers[0].digest.Store(ignoresDigest)
-	eventually(t, "the held version", func() bool { return r.serving().Number == 3 && r.broken.Load() == nil })
 }

@@ -2,8 +2,6 @@ package resolver
 
 import (
 	"context"
-	"crypto/rand"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -14,40 +12,16 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// inspect asks a DNS server that holds v whether its clients get answers from v, and validated ones.
+// inspect asks a DNS server whether its clients get validated answers from v.
 // It records the flaw that it finds, or none, and reports whether the server has answered.
-func (s *dnsServer) inspect(ctx context.Context, v *version) bool {
-	apex := v.apex.String()
-	own := new(dns.Msg).SetQuestion(apex, dns.TypeSOA)
-	own.RecursionDesired = false
-	copyShown, err := dns.ExchangeContext(ctx, own, s.address.String())
-	if err != nil {
-		return false
-	}
-	s.noteDigest(ctx, v, copyShown.Authoritative)
-	keys, err := s.askForKeys(ctx, apex)
+func (r *Resolver) inspect(ctx context.Context, s *dnsServer, v *version, guarded bool) bool {
+	keys, err := s.askForKeys(ctx, v.apex.String())
 	if err != nil {
 		return false
 	}
 	s.validates.Store(keys.AuthenticatedData)
-	flaw := v.flawIn(keys)
-	// Both files put an empty zone beside the copy. Unbound fails for a name in that, and BIND denies it with
-	// that zone's SOA record. Any other answer has come from elsewhere.
-	if flaw == none && !s.asks.Load() && (keys.RecursionAvailable || !copyShown.Authoritative) {
-		canary := new(dns.Msg).SetQuestion(v.below(rand.Text()+"."+emptyZone), dns.TypeCNAME)
-		canary.CheckingDisabled = true
-		reply, err := dns.ExchangeContext(ctx, canary, s.address.String())
-		if err != nil {
-			return false
-		}
-		ofEmptyZone := func(rr dns.RR) bool { return strings.EqualFold(rr.Header().Name, v.below(emptyZone)) }
-		failsAsUnbound := reply.Rcode == dns.RcodeServerFailure && !copyShown.Authoritative
-		if !failsAsUnbound && (!slices.ContainsFunc(reply.Ns, ofEmptyZone) || s.triesForwarder(ctx, v)) {
-			flaw = forwards
-		} else if failsAsUnbound && v.misreading() != nil {
-			flaw = trouble(fmt.Sprintf("%s (%v)", misread, v.misreading()))
-		}
-	}
+	s.secondary.Store(!keys.RecursionAvailable)
+	flaw := r.flawIn(keys, v, guarded)
 	s.flaw.Store(&flaw)
 	return true
 }
@@ -67,15 +41,23 @@ func (v *version) below(labels string) string {
 	return labels + strings.TrimPrefix(v.apex.String(), ".")
 }
 
-// flawIn judges a server's answer to a client that asks for the zone's keys.
-func (v *version) flawIn(keys *dns.Msg) trouble {
+// flawIn judges a server's answer to a client that asks for the zone's keys. A guarded server has those as its
+// trust anchor, unless the zone is the root, whose anchor is the operator's.
+func (r *Resolver) flawIn(keys *dns.Msg, v *version, guarded bool) trouble {
+	anchored := guarded && v.apex != v.apex.Parent() && has(v.snapshot.Lookup(v.apex), dns.TypeDNSKEY)
 	switch {
 	case !keys.RecursionAvailable: // it is no resolver
 		return none
-	case keys.Authoritative && has(v.snapshot.Lookup(v.apex), dns.TypeDNSKEY):
-		return credulous
 	case keys.Rcode == dns.RcodeServerFailure:
 		return rejected
+	case r.config.Signer != nil:
+		isLocal := func(rr dns.RR) bool { return dns.IsDuplicate(rr, r.config.Signer.Anchor(v.apex)) }
+		if keys.AuthenticatedData && slices.ContainsFunc(keys.Answer, isLocal) {
+			return none
+		}
+		return credulous
+	case anchored && !keys.AuthenticatedData:
+		return credulous
 	case keys.AuthenticatedData && !slices.ContainsFunc(keys.Answer, v.signedBy): // it has cached other keys
 		return rejected
 	case keys.AuthenticatedData && v.hasLapsed(time.Now()):

@@ -174,7 +174,7 @@ func (f *follower) poll(ctx context.Context) error {
 		if err := f.catchUp(ctx); err != nil || f.hasSkipped() {
 			return err
 		}
-		if !f.rest(ctx) {
+		if !sleep(ctx, f.config.Every) {
 			return nil
 		}
 		if err := f.jump(ctx, true); err != nil {
@@ -228,7 +228,7 @@ func (f *follower) reach(at position) {
 func (f *follower) judge(at position) {
 	switch root, offered := at.snapshot.Root(), f.served.state().Offered; {
 	case at.Number < offered.Number && root != offered.Root: // an earlier process offered something newer
-	case f.stillRefuses(root):
+	case f.refused != nil && f.refused.Root == root:
 	case f.good != nil && f.good.snapshot.Root() == root:
 		v := *f.good
 		v.position = at
@@ -305,9 +305,6 @@ func (f *follower) admit(at position, old *version) *version {
 		err = v.recall()
 	} else if err == nil {
 		err = v.check(cmp.Or(old, f.storedVersion()))
-		if err == nil && old != nil && f.mustKeep(old) && v.spoilsDigest(old) {
-			err = errUnboundChecksDigest
-		}
 	}
 	if err != nil {
 		if f.refused == nil {

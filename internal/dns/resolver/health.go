@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -30,19 +29,18 @@ const (
 	loading trouble = "the zone is verified, and is on its way to a DNS server"
 	stuck   trouble = "the authority changed the zone without raising its serial, so DNS servers keep an older one"
 	untaken trouble = "the zone is verified, but a DNS server has not taken it: see that server's log, or restart it"
-	unasked trouble = "the zone is verified, and waits for the DNS servers' first transfer"
+	unasked trouble = "the zone is verified, but no DNS server has asked for it yet"
 	silent  trouble = "the zone is verified, but a DNS server does not answer from it: see that it runs, and its log"
 	cheated trouble = "NOT SERVING: the authority has cheated"
 
-	// While these last, an Unbound that asks is answered, and a copy stays as it was.
+	// While these last, a DNS server that asks is answered, and a copy stays as it was.
 	resumed   trouble = "no head has been seen since the start: transfers wait, and questions are answered from the zone that was last served"
 	doubted   trouble = "the policy has not been met since the start: transfers wait, and only the answers that have not changed are given"
 	lingering trouble = "the newest statement is past the maximum age: transfers have stopped, and answers last for the SOA's expire time"
 
 	unwatched trouble = "the zone is verified, but nothing shows that a DNS server holds it: name that server with --notify"
-	forwards  trouble = "the zone is verified, but a DNS server sends questions around it: remove its forward-zone, and give it (each view of BIND) all of the halden.conf of this release"
-	credulous trouble = "the zone is verified, but a DNS server answers from it without validating: give it the halden.conf of this release"
-	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log, its trust anchor and its forwarders"
+	credulous trouble = "the zone is verified, but the DNS server does not validate it: turn DNSSEC validation on, and run \"halden setup resolver\" again"
+	rejected  trouble = "the zone is verified, but a DNS server cannot resolve or validate it: see that server's log, and that of halden-anchors"
 	lapsed    trouble = "the zone is verified, but some of its signatures have expired, and a DNS server fails for those names: tell the authority"
 )
 
@@ -80,9 +78,6 @@ func (r *Resolver) trouble(v *version) trouble {
 		return t
 	}
 	why := trouble(fmt.Sprintf("%s: in statement %d, %v", broken, refused.Number, refused.reason))
-	if errors.Is(refused.reason, errUnboundChecksDigest) {
-		why = trouble(refused.reason.Error())
-	}
 	if t == empty || t == expired {
 		return "NOT SERVING: " + why
 	}
@@ -106,6 +101,11 @@ func (r *Resolver) troubleWith(v *version) trouble {
 	case time.Since(v.time) >= r.freshFor():
 		return ageing
 	}
+	return r.withGuard(r.troubleOfServers(v))
+}
+
+// troubleOfServers returns what keeps a DNS server from answering from v.
+func (r *Resolver) troubleOfServers(v *version) trouble {
 	if r.isStuck(v) {
 		return stuck
 	}
@@ -173,8 +173,6 @@ func (r *Resolver) watch(ctx context.Context) {
 		case fallenBack: // which watchSilence logs
 		case none:
 			log.Info("the zone is up to date")
-		case unasked:
-			log.Info(string(now))
 		case ageing, behind:
 			log.Error(string(now), "serving_stops_at", v.time.Add(r.config.MaxAge).Format(time.RFC3339))
 		default:
@@ -224,7 +222,6 @@ func (r *Resolver) commonGauges() gauges {
 func (r *Resolver) Handler() http.Handler {
 	g := r.commonGauges()
 	g.addOfVersion("serial_stuck", "1 while the zone has changed without a higher serial.", 0, func(v *version) float64 { return asNumber[r.isStuck(v)] })
-	g.addOfVersion(needsStubGauge, "1 while the zone is one that Unbound should ask for, and hold no copy of.", 0, func(v *version) float64 { return asNumber[v.needsStub()] })
 	g.addOfVersion("copy_age_seconds", "Time since every DNS server last held the newest zone.", math.Inf(1), func(v *version) float64 { return r.copyAge(v).Seconds() })
 	g.add("zone_broken", "1 while the newest cosigned zone is broken, and is held back.", func() float64 { return asNumber[r.broken.Load() != nil] })
 

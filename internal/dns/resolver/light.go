@@ -34,7 +34,7 @@ type Light struct {
 
 // OpenLight is like [Open]. A data folder may serve the two in turn.
 func OpenLight(config Config) (*Light, error) {
-	config.http = lightHTTP()
+	config.http = lightHTTP(config.Pins)
 	base, err := open(config, func(r *Resolver) error { return r.mirror.clear() })
 	if err != nil {
 		return nil, err
@@ -240,11 +240,16 @@ func proveAnswers(ctx context.Context, c *client.Client, name snapshot.Name, fur
 	return c.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) }, further...)
 }
 
-// ProveApex returns the name of a log's zone, for one request.
-func ProveApex(ctx context.Context, c *client.Client) (snapshot.Name, error) {
+// ProveApex returns the name of a log's zone and that name's records, for one request.
+func ProveApex(ctx context.Context, c *client.Client) (snapshot.Name, []snapshot.Record, error) {
 	proof, err := proveAnswers(ctx, c, "\x00")
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
-	return light.Apex(proof.Partial)
+	apex, err := light.Apex(proof.Partial)
+	if err != nil {
+		return "", nil, err
+	}
+	records, _ := proof.Lookup(apex)
+	return apex, records, nil
 }

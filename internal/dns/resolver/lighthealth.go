@@ -14,11 +14,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-const (
-	unproved trouble = "NOT SERVING: there is no fresh proof of a sound apex"
-	bypassed trouble = "the zone is verified, but a DNS server answers without asking here: remove its forward-zone and root-hints, and give it halden-light.conf"
-	unmarked trouble = "the zone is verified, but Unbound may turn to the zone's own servers: give it the halden-light.conf of this release"
-)
+const unproved trouble = "NOT SERVING: there is no fresh proof of a sound apex"
 
 // Handler is like [Resolver.Handler]. Each request has a proof fetched, and /readyz then asks the DNS servers.
 func (l *Light) Handler() http.Handler {
@@ -65,33 +61,26 @@ func (l *Light) trouble(ctx context.Context, v *version, err error) trouble {
 	case time.Since(v.time) >= l.base.freshFor():
 		return ageing
 	}
+	guarded := l.base.askGuard(ctx, v) == none
 	for _, server := range l.base.servers {
-		if t := l.inspect(ctx, server, v); t != none {
-			return t
+		if t := l.inspect(ctx, server, v, guarded); t != none {
+			return l.base.withGuard(t)
 		}
 	}
-	return none
+	return l.base.withGuard(none)
 }
 
-// inspect asks a DNS server about a name that is in no cache, and sees whether the question arrives here.
-func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version) trouble {
-	var err error
-	request := l.base.canaries.release(v, func(name string) {
-		_, err = dns.ExchangeContext(ctx, new(dns.Msg).SetQuestion(name, dns.TypeCNAME), server.address.String())
-	})
-	switch arrived := request != nil; {
-	case !arrived && err != nil:
+// inspect asks a DNS server for the zone's keys. Without a guard, it first sees whether a name that is in no cache arrives here.
+func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version, guarded bool) trouble {
+	ask := func(name string) {
+		dns.ExchangeContext(ctx, new(dns.Msg).SetQuestion(name, dns.TypeCNAME), server.address.String())
+	}
+	if !guarded && l.base.canaries.release(v, ask) == nil {
 		return silent
-	case !arrived:
-		return bypassed
-	case v.apex != "\x00" && !fromUnbound(request):
-		if is, _ := server.isUnbound(ctx); is {
-			return unmarked
-		}
 	}
 	keys, err := server.askForKeys(ctx, v.apex.String())
 	if err != nil {
 		return silent
 	}
-	return v.flawIn(keys)
+	return l.base.flawIn(keys, v, guarded)
 }

@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"runtime"
 	"runtime/metrics"
@@ -10,9 +9,9 @@ import (
 )
 
 // lightHTTP returns a client that keeps to a light resolver's memory.
-func lightHTTP() *http.Client {
+func lightHTTP(pins Pins) *http.Client {
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+		Proxy: http.ProxyFromEnvironment, DialContext: pins.dial,
 		TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: 90 * time.Second, MaxResponseHeaderBytes: 8 << 10,
 		MaxConnsPerHost: maxProving, MaxIdleConnsPerHost: maxProving, MaxIdleConns: maxProving, Protocols: new(http.Protocols),
 	}

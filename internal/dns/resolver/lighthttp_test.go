@@ -13,7 +13,7 @@ func TestALightResolverDeclinesHTTP2(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	c, trust := lightHTTP(), server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	c, trust := lightHTTP(nil), server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	c.Transport.(thrifty).TLSClientConfig, trust.NextProtos = trust, nil
 	response := must(c.Get(server.URL))
 	if response.Body.Close(); response.ProtoMajor != 1 {
@@ -30,7 +30,7 @@ func TestOnlyOverTheMemoryLimitDoesAnAnswerWaitForTheCollector(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for range 100 { // a collection that the runtime begins at the same moment is not counted
-			must(lightHTTP().Get(server.URL)).Body.Close()
+			must(lightHTTP(nil).Get(server.URL)).Body.Close()
 		}
 		if runtime.ReadMemStats(&after); after.NumForcedGC > before.NumForcedGC != waits {
 			t.Errorf("with a limit of %d, it waited for %d collections", limit, after.NumForcedGC-before.NumForcedGC)

@@ -27,11 +27,10 @@ type dnsServer struct {
 	flaw atomic.Pointer[trouble]
 	// validates is whether it called the zone's keys valid in those answers.
 	validates atomic.Bool
-	// asks is whether it was last seen to be an Unbound that asks here for each name, and so takes no transfers.
+	// asks is whether it was last seen to ask for each name, through the guard or by a stub zone. It then takes no transfers.
 	asks atomic.Bool
-	// digest is what it was last seen to do with a ZONEMD record.
-	digest atomic.Int32
-	tracer tracer
+	// secondary is whether it was last seen to resolve nothing. Only such a server needs no guard.
+	secondary atomic.Bool
 }
 
 // remindEvery is how often a server is told of a zone that it seems to have taken: in time for it to fetch that while its copy is fresh.

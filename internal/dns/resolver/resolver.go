@@ -1,13 +1,13 @@
-// Package resolver runs beside an ordinary DNS resolver and gives it the
-// cosigned zone, as the local copy that RFC 8806 describes.
+// Package resolver runs beside an ordinary DNS resolver, and is its only source of the cosigned zone.
+// It answers the questions that the guard takes from that resolver (questions.go), and gives secondaries a copy.
 //
 // One half follows the log and verifies it (follow.go). The other answers zone
 // transfers (transfer.go) and announces new serials (notify.go). All that passes
 // between them is a version: a snapshot that a certified statement names. No
 // record is ever made up, altered or left out here, not even the serial: a snapshot
 // that could not go out as it is does not go out at all (version.go). What the DNS
-// servers hold is in served.go and audit.go, whether they use it in flaws.go, and what that
-// means for /readyz in health.go. An Unbound that would misread its copy asks for each name (misread.go).
+// servers hold is in served.go and audit.go, whether they validate it in flaws.go, whether
+// their packets pass the guard in guarded.go, and what all that means for /readyz in health.go.
 //
 // A [Light] holds no zone, and answers the resolver's questions from proofs (light.go).
 package resolver
@@ -47,6 +47,8 @@ type Config struct {
 
 	Listen netip.AddrPort   // for transfers; on loopback
 	Notify []netip.AddrPort // all the DNS servers that take them
+	Guard  string           // the address of the guard's /readyz
+	Pins   Pins             // may be nil
 
 	// MaxAge is the age of the newest statement at which serving stops. A zone is
 	// fresh for a quarter of it, or for a minute if that is less.
@@ -85,6 +87,7 @@ type Resolver struct {
 	stopped atomic.Bool             // a lie has been seen
 	work    atomic.Pointer[string]  // nil, or what the follower is doing that can take minutes
 	sending atomic.Int32            // the transfers that are on their way
+	unsafe  atomic.Pointer[trouble] // what the guard was last found to lack, or none; nil until it has been asked
 	served  *served
 	servers []*dnsServer // one for each of config.Notify
 
@@ -112,6 +115,7 @@ func Open(config Config) (*Resolver, error) {
 	}
 	mark := client.Hold(client.Folder(config.Data))
 	config.store = mark
+	config.http = cmp.Or(config.http, config.Pins.client())
 	return open(config, func(r *Resolver) error {
 		r.mark = mark
 		return r.readServed()

@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -14,26 +13,10 @@ import (
 // Unbound uses two things in its cache in place of asking a stub zone's server, and no setting stops
 // that. So they are kept out of that cache. See journal/what-unbound-may-cache.md.
 
-// unboundsMark is the edns-client-string of halden-light.conf and halden-stub.conf.
+// unboundsMark is the edns-client-string of the stub zones that earlier releases wrote. Behind a guard, no question has it.
 const unboundsMark = "halden-unbound"
 
 func hasUnboundsMark(q *dnsserver.Query) bool { return bytes.Contains(q.Options, []byte(unboundsMark)) }
-
-func fromUnbound(request *dns.Msg) bool {
-	edns := request.IsEdns0()
-	return edns != nil && slices.ContainsFunc(edns.Option, func(option dns.EDNS0) bool {
-		local, ok := option.(*dns.EDNS0_LOCAL)
-		return ok && string(local.Data) == unboundsMark
-	})
-}
-
-// isUnbound reports whether a server answers a question that only Unbound knows.
-func (s *dnsServer) isUnbound(ctx context.Context) (bool, error) {
-	request := new(dns.Msg).SetQuestion("trustanchor.unbound.", dns.TypeTXT)
-	request.Question[0].Qclass = dns.ClassCHAOS
-	reply, err := dns.ExchangeContext(ctx, request, s.address.String())
-	return err == nil && reply.Rcode == dns.RcodeSuccess, err
-}
 
 // forUnbound returns what Unbound may be told of a reply.
 func forUnbound(reply *light.Reply, dnssec bool) *light.Reply {

@@ -31,9 +31,7 @@ type version struct {
 
 	// verified lets the next version be checked by its difference. It is nil until v is checked or recalled.
 	verified *zone.Verified
-	// These are set by [version.survey]. The function says why Unbound would misread a copy, or nil.
-	shape      *zone.Shape
-	misreading func() error
+	shape    *zone.Shape // is set by [version.survey]
 
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].
@@ -113,6 +111,14 @@ func (v *version) check(good *version) (err error) {
 		return fmt.Errorf("%v has no NS records", v.apex)
 	}
 	return zone.CheckEntry(v.snapshot)
+}
+
+// survey finds the shape of v, which has passed, by its difference from old, which may be nil.
+func (v *version) survey(old *version) {
+	if old != nil {
+		v.shape = old.shape
+	}
+	v.shape = v.shape.Next(v.snapshot)
 }
 
 // recall is check for a version that an earlier process has passed. It makes the indexes, and checks no signature.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/snapshot"
 )
 
@@ -87,21 +86,5 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 		if err := Verify(signedLines(c.flags, c.lines...), nil); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
-	}
-}
-
-func TestBugAHiddenNSECRecordBesideADigestSpoilsDenials(t *testing.T) {
-	if knownbug.Open(t, "F1042", "Unbound fails for") {
-		return
-	}
-	s := &signer{bench: newBench(t, "knotd", "unbound"), registry: newRegistry(1, 0, false)}
-	const glue = "ns.held.test. 60 A 192.0.2.7\n"
-	s.write("policy", "policy:\n  - id: p\n")
-	s.write("zone", s.file()+glue)
-	s.address, _ = s.serve("knotd", "", knotConfig+"    zonemd-generate: zonemd-sha384\n")
-	s.write("zone", s.file()+glue+"held.test. 60 NS ns.held.test.\n")
-	s.run("touch -d @1 zone; knotc -b -t 120 -s knot.sock zone-reload test.")
-	if questions := s.bogus(must(WithoutSpares(s.transfer(), nil))); questions != nil {
-		t.Errorf("Unbound fails for %q", questions)
 	}
 }

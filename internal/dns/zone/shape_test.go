@@ -26,10 +26,8 @@ func TestAShapeDoesNotDependOnTheZonesBeforeIt(t *testing.T) {
 		s = must(Apply(s, []snapshot.Edit{{Op: snapshot.Remove, Name: draw()}, {Op: snapshot.Remove, Name: draw()}, alias}))
 		shape = shape.Next(s)
 		fresh := (*Shape)(nil).Next(s)
-		for i, pair := range [][2]*tally{{shape.parents, fresh.parents}, {shape.empties, fresh.empties}, {shape.wildcards, fresh.wildcards}, {shape.targets, fresh.targets}} {
-			if got, want := maps.Collect(pair[0].from("")), maps.Collect(pair[1].from("")); !maps.Equal(got, want) {
-				t.Fatalf("index %d has %v, and not %v", i, got, want)
-			}
+		if got, want := maps.Collect(shape.parents.from("")), maps.Collect(fresh.parents.from("")); !maps.Equal(got, want) {
+			t.Fatalf("the index has %v, and not %v", got, want)
 		}
 		above, want := draw(), false
 		for name := range s.Names() {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // After an error or a power cut, each file that an operator keeps is whole or as it was before.
@@ -16,6 +17,25 @@ func WritePublic(path string, data []byte) error { return writeWhole(path, data,
 
 // WritePrivate is [WritePublic] for a file that only its owner can read.
 func WritePrivate(path string, data []byte) error { return writeWhole(path, data, 0o600, os.Rename) }
+
+// Rewrite is [WritePublic] for a file that is there. Its mode and its owner stay, and so does a link to it.
+func Rewrite(path string, data []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	owner := old.Sys().(*syscall.Stat_t)
+	return writeWhole(path, data, old.Mode().Perm(), func(draft, path string) error {
+		if err := os.Chown(draft, int(owner.Uid), int(owner.Gid)); err != nil {
+			return err
+		}
+		return os.Rename(draft, path)
+	})
+}
 
 // WriteSecret writes a new file that only its owner can read. It never replaces one.
 func WriteSecret(path, text string) error {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -13,23 +12,19 @@ import (
 
 var policyInUnit = regexp.MustCompile(`(?m)^\s*([^\s#;].*)?--policy\b`)
 
-// checkKeepsPolicy refuses to move a seat from a unit that has a policy to one that has none.
-func (m Machine) checkKeepsPolicy(s seat) error {
-	seats, err := m.seats()
-	i := slices.IndexFunc(seats, func(old seat) bool { return old.instance == s.instance })
-	if i < 0 || !m.hasPolicy(seats[i]) || m.hasPolicy(s) {
-		return err
+// checkKeepsPolicy refuses to move a zone from a unit that has a policy to one that has none.
+func (m Machine) checkKeepsPolicy(old, next zonePlan) error {
+	if !m.hasPolicy(old) || m.hasPolicy(next) {
+		return nil
 	}
-	return fmt.Errorf("%s has a --policy, which would be lost: add it to the ExecStart of %s too, and run this again", seats[i].unit(), s.unit())
+	return fmt.Errorf("%s has a --policy, which would be lost: add it to the ExecStart of %s too, and run this again", old.unit(), next.unit())
 }
 
-func (s seat) unit() string { return s.named("halden-"+s.kind.role, "@") }
-
-// hasPolicy reads a seat's unit, its template, and their drop-ins.
-func (m Machine) hasPolicy(s seat) bool {
+// hasPolicy reads a zone's unit, its template, and their drop-ins.
+func (m Machine) hasPolicy(z zonePlan) bool {
 	root := os.DirFS(m.path("/"))
 	for _, dir := range []string{"etc", "lib", "usr/lib", "usr/local/lib"} {
-		for _, unit := range []string{s.unit(), strings.TrimSuffix(s.unit(), s.instance)} {
+		for _, unit := range []string{z.unit(), strings.TrimSuffix(z.unit(), z.Instance)} {
 			file := dir + "/systemd/system/" + unit + ".service"
 			dropIns, _ := fs.Glob(root, file+".d/*.conf")
 			for _, name := range append(dropIns, file) {

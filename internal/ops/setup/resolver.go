@@ -1,244 +1,371 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/netip"
-	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"halden.example/halden/client"
 	"halden.example/halden/deploy"
+	"halden.example/halden/internal/dns/guard"
+	"halden.example/halden/internal/dns/localsign"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/snapshot"
 )
 
-const resolverDir = "/etc/halden" // as halden-resolver.service has it
-
-// A ResolverKind is one way in which "halden resolver" feeds a DNS server.
-type ResolverKind struct {
-	role          string // which names its unit
-	unbound, bind func(apex string) []byte
-	findApex      func(context.Context, *client.Client) (snapshot.Name, error)
-}
-
-// A machine runs one of these for each of its zones.
-var (
-	WholeCopy = &ResolverKind{"resolver", deploy.Unbound, deploy.BIND, apexOfSnapshot}
-	Light     = &ResolverKind{"light", deploy.LightUnbound, deploy.LightBIND, resolver.ProveApex}
+const (
+	guardFile              = resolverDir + "/guard.toml"
+	guardUnit, anchorsUnit = "halden-guard", "halden-anchors"
 )
 
-// wholeWithStub is what [WholeCopy] becomes for a zone that Unbound would misread. It stays so, since such zones come back.
-var wholeWithStub = &ResolverKind{"resolver", deploy.StubUnbound, deploy.BIND, apexOfSnapshot}
+// ResolverOptions say how to set up one zone. The last four are for the whole machine.
+type ResolverOptions struct {
+	Trust    Trust
+	ZoneName string        // if empty, it is taken from the log
+	Every    time.Duration // unless it is 0, a whole copy polls
+	ZoneOptions
 
-// Resolver starts "halden resolver", and writes the files with which Unbound or BIND takes the log's zone
-// from there. With unbound, once there is a verified zone, it makes the machine's Unbound do so.
-// The zone's name may be empty, and is then taken from the log. The machine's other zones stay as they are.
-// A whole copy polls if every is not 0.
-func (m Machine) Resolver(ctx context.Context, kind *ResolverKind, trust Trust, zoneName string, every time.Duration, unbound bool) error {
-	if err := resolver.CheckEvery(every, resolver.DefaultMaxAge); err != nil {
-		return err
-	}
-	roster, c, err := trust.client(ctx)
-	if err != nil {
-		return err
-	}
-	unboundDir := m.path("/etc/unbound/unbound.conf.d")
-	if unbound && !exists(unboundDir) {
-		return fmt.Errorf("there is no %s: install Unbound first", unboundDir)
-	}
-	apex, err := kind.zoneOf(ctx, c, zoneName)
-	if err != nil {
-		return err
-	}
-	s, others, err := m.seatFor(roster.ID(), apex, kind)
-	if err != nil {
-		return err
-	}
-	if err := m.checkNoRootHints(ctx, s); err != nil {
-		return err
-	}
-	if err := m.checkKeepsPolicy(s); err != nil {
-		return err
-	}
-	all := append(others, s)
-	if err := m.checkFindable(trust.Servers, all); err != nil {
-		return err
-	}
-	if err := m.pinForReader(filepath.Join(s.dir(), "roster.txt"), roster); err != nil {
-		return err
-	}
-	if err := m.writeResolver(s, all, trust.Servers, every); err != nil {
-		return err
-	}
-	if !unbound {
-		m.say("The log has the zone %q. Have your DNS server include %s/unbound.conf or %s/bind.conf.", apex.String(), s.dir(), resolverDir)
-	}
-	if err := m.run("systemctl", "disable", s.named("halden-"+WholeCopy.role, "@"), s.named("halden-"+Light.role, "@")); err != nil {
-		return err
-	}
-	role, ready := s.named(kind.role, "@"), "http://"+s.http()+"/readyz"
-	if s.instance != "" {
-		m.say("This machine now has %d zones. Watch this one at %s.", len(all), ready)
-	}
-	if err := m.start(ctx, role, ready, "serving", "the zone is verified"); err != nil {
-		return err
-	}
-	if s.kind == WholeCopy && m.needsStub(ctx, c, s) {
-		s.kind = wholeWithStub
-		if err := m.checkNoRootHints(ctx, s); err != nil {
-			return err
-		}
-		m.say("Unbound would misread a copy of this zone, so its file has it ask halden-%s for each name.", role)
-		if err := m.writeResolver(s, all, trust.Servers, every); err != nil {
-			return err
-		}
-	}
-	if !unbound {
-		return nil
-	}
-
-	included := filepath.Join(unboundDir, s.named("halden", "-")+".conf")
-	if err := config.WritePublic(included, s.file(s.kind.unbound)); err != nil || m.Root != "" {
-		return err
-	}
-	if apex == apex.Parent() {
-		// That service would send every question around a copy of the root. Only Debian has it.
-		_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
-	}
-	if err := m.run("systemctl", "restart", "unbound"); err != nil {
-		return err
-	}
-	m.say("Unbound now takes the zone %q from halden-%s, and from nowhere else. To undo that, remove %s.", apex.String(), role, included)
-	return m.await(ctx, ready, "serving")
+	Server  string   // the name of one of [DNSServers]; if empty, as before, or the only one that is installed
+	User    string   // the DNS server's; if empty, as before
+	Pass    []string // the addresses of its forwarders and primaries; if nil, as before
+	Observe bool
 }
 
-// checkNoRootHints refuses an Unbound whose root hints would take the place of a seat's stub zone.
-// It does so whether or not setup switches Unbound over, since the operator may include the seat's file.
-func (m Machine) checkNoRootHints(ctx context.Context, s seat) error {
-	if s.kind == WholeCopy || s.apex != s.apex.Parent() {
+func (o ResolverOptions) check() error {
+	for _, text := range o.Pass {
+		_, notAddress := netip.ParseAddr(text)
+		if _, notPrefix := netip.ParsePrefix(text); notAddress != nil && notPrefix != nil {
+			return fmt.Errorf("--pass takes an address such as 192.0.2.53, or a network such as 2001:db8::/64, not %q", text)
+		}
+	}
+	if runtime.GOOS != "linux" && !o.SignLocally {
+		return errors.New("the guard needs Linux: give --sign-locally")
+	}
+	return resolver.CheckEvery(o.Every, resolver.DefaultMaxAge)
+}
+
+// Resolver starts "halden resolver" for the zone of one log. Once that is verified, it puts the guard on the way out of the
+// machine's DNS server, and gives that server the zone's keys as a trust anchor. The machine's other zones stay.
+func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
+	if err := o.check(); err != nil {
+		return err
+	}
+	roster, c, err := o.Trust.client(ctx)
+	if err != nil {
+		return err
+	}
+	offline := m.Root != "" && o.ZoneName != ""
+	apex, keys, err := zoneOf(ctx, c, o.ZoneName, offline)
+	if err != nil {
+		return err
+	}
+	var pins resolver.Pins
+	if !offline {
+		pins = lookUpPins(ctx, o.Trust.Servers)
+	}
+	return m.withPlan(func(p *plan) error {
+		z, err := p.place(roster.ID(), apex)
+		if err != nil {
+			return err
+		}
+		if err := m.choose(p, z, o); err != nil {
+			return err
+		}
+		if err := m.checkFindable(o.Trust.Servers, pins, p); err != nil {
+			return err
+		}
+		if err := m.pinForReader(filepath.Join(z.dir(), "roster.txt"), roster); err != nil {
+			return err
+		}
+		if err := m.anchor(ctx, z, apex, keys); err != nil {
+			return err
+		}
+		if err := m.startZone(ctx, p, *z, o, pins); err != nil {
+			return err
+		}
+		if err := m.switchOver(p); err != nil {
+			return err
+		}
+		return m.confirm(ctx, p, *z)
+	})
+}
+
+// choose puts the options into the plan.
+func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
+	old := *z
+	z.ZoneOptions = o.ZoneOptions
+	if old.SignLocally != z.SignLocally {
+		z.Anchors = nil
+	}
+	p.User, p.Observe = cmp.Or(o.User, p.User), o.Observe
+	if o.Pass != nil {
+		p.Pass = o.Pass
+	}
+	if err := m.chooseServer(p, o.Server); err != nil {
+		return err
+	}
+	if z.SignLocally && (p.Server != "unbound" && p.Server != "" || z.Name == ".") {
+		return errors.New("--sign-locally is for Unbound, and a zone other than the root: docs/local-signing.md has the steps for the rest")
+	}
+	if p.Observe && slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.SignLocally }) {
+		return errors.New("--observe is for the guard, and this machine signs a zone locally")
+	}
+	return errors.Join(m.checkKeepsPolicy(old, *z), m.checkNoEarlierViews(p))
+}
+
+// zoneOf returns the apex of the log's zone, and unless the machine is offline its keys.
+func zoneOf(ctx context.Context, c *client.Client, given string, offline bool) (apex snapshot.Name, keys keySet, err error) {
+	if given != "" {
+		if apex, err = zone.ParseName(given); err != nil || offline {
+			return apex, keys, err
+		}
+	}
+	proved, records, err := resolver.ProveApex(ctx, c)
+	if err != nil {
+		return "", keys, fmt.Errorf("no server shows which zone the log has; check --server: %w", err)
+	}
+	if given != "" && proved != apex {
+		return "", keys, fmt.Errorf("the log has the zone %v, and not %v", proved, apex)
+	}
+	var rrs []dns.RR
+	for _, r := range records {
+		if rr, err := zone.RR(proved, r); err == nil {
+			rrs = append(rrs, rr)
+		}
+	}
+	return proved, keySetIn(rrs), nil
+}
+
+// anchor gives a zone its first trust anchors. Later ones are for [Machine.KeepAnchors] to judge.
+func (m Machine) anchor(ctx context.Context, z *zonePlan, apex snapshot.Name, keys keySet) (err error) {
+	switch {
+	case z.SignLocally:
+		key, err := m.localKey(*z)
+		if err == nil {
+			z.Anchors = []deploy.Anchor{anchorOf(key.Anchor(apex).ToDS(dns.SHA256))}
+		}
+		return err
+	case z.Name == "." || len(z.Anchors) > 0:
 		return nil
 	}
-	if hints, _ := exec.CommandContext(ctx, "unbound-checkconf", "-o", "root-hints", m.path("/etc/unbound/unbound.conf")).Output(); strings.TrimSpace(string(hints)) != "" {
-		return errors.New("remove the line root-hints from Unbound's configuration, and run this again: with it, Unbound would ask the root servers")
+	var parent parentsWord
+	if m.Root == "" {
+		parent = askParent(ctx, z.Name)
+	}
+	if parent.secure && len(parent.listed) == 0 && len(keys.keys) > 0 && !z.Island {
+		return fmt.Errorf("%s is signed, but its parent has no DS record for it: if you expect that, give --island", z.Name)
+	}
+	if z.Anchors, err = firstAnchors(keys, parent); err != nil {
+		return fmt.Errorf("%s: %w; tell the authority", z.Name, err)
 	}
 	return nil
 }
 
-// needsStub asks the seat's resolver for [resolver.NeedsStub], or if none was started, fetches the zone.
-// It is false if the zone cannot be had. If that was wrong, /readyz says so.
-func (m Machine) needsStub(ctx context.Context, c *client.Client, s seat) bool {
-	if m.Root != "" {
-		z, _, err := c.Snapshot(ctx)
-		return err == nil && resolver.NeedsStub(z)
+// localKey makes the zone's key for local signing, unless it has one.
+func (m Machine) localKey(z zonePlan) (*localsign.Key, error) {
+	path := m.path(z.dir() + "/local.key")
+	if !exists(path) {
+		if err := config.WritePrivate(path, localsign.NewKey()); err != nil {
+			return nil, err
+		}
 	}
-	response, err := (&http.Client{Timeout: timeout}).Get("http://" + s.http() + "/metrics")
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return false
+		return nil, err
 	}
-	defer response.Body.Close()
-	metrics, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
-	return strings.Contains(string(metrics), "\n"+resolver.NeedsStubMetric+" 1\n")
+	return localsign.ParseKey(text)
 }
 
-// checkFindable wants a server that can be found without any of the machine's zones, or two zones could wait for each other.
-func (m Machine) checkFindable(servers []string, seats []seat) error {
-	var needed snapshot.Name
-	for _, server := range servers {
-		i := slices.IndexFunc(seats, func(s seat) bool { return !m.findsWithout(s.apex, server) })
-		if i < 0 {
-			return nil
-		}
-		needed = seats[i].apex
+// settings returns the file of variables for a zone's units.
+func (z zonePlan) settings(o ResolverOptions, pins resolver.Pins) []byte {
+	text := fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(o.Trust.Servers, ","))
+	if len(pins) > 0 {
+		text = fmt.Appendf(text, "%s=%v\n", resolver.PinsVariable, pins)
 	}
-	return fmt.Errorf("give at least one --server by its address, or list its name in /etc/hosts: "+
-		"after a restart, this machine can look up no name in %v until it has reached a server", needed)
+	if o.Every != 0 {
+		text = fmt.Appendf(text, "EVERY=%v\n", o.Every)
+	}
+	if z.FallBack {
+		text = fmt.Appendf(text, "OPTIONS=--on-stale=dnssec\n")
+	} else if z.SignLocally {
+		text = fmt.Appendf(text, "OPTIONS=--sign-with=/run/credentials/%s.service/local.key\n", z.unit())
+	}
+	if z.Instance != "" {
+		text = fmt.Appendf(text, "LISTEN=%s\nHTTP=%s\n", z.address(), z.http())
+	}
+	return text
 }
 
-// writeResolver writes the settings of a seat's units, and the DNS servers' files.
-func (m Machine) writeResolver(s seat, all []seat, servers []string, every time.Duration) error {
-	write := func(dir, name string, data []byte) error {
-		return config.WritePublic(m.path(filepath.Join(dir, name)), data)
+// startZone starts a zone's "halden resolver", and waits until that has verified the zone.
+func (m Machine) startZone(ctx context.Context, p *plan, z zonePlan, o ResolverOptions, pins resolver.Pins) error {
+	if _, err := m.put(fileSet{z.dir() + "/resolver.env": z.settings(o, pins)}); err != nil {
+		return err
 	}
-	settings := fmt.Appendf(nil, "SERVERS=%s\n", strings.Join(servers, ","))
-	if every != 0 {
-		settings = fmt.Appendf(settings, "EVERY=%v\n", every)
-	}
-	if s.instance != "" {
-		settings = fmt.Appendf(settings, "LISTEN=127.0.0.1:%s\nHTTP=%s\n", s.port(), s.http())
-		if exists(m.path(resolverDir + "/light.env")) { // which only a machine with BIND or Knot Resolver has
-			if err := write(s.dir(), "light.env", fmt.Appendf(nil, "LISTEN=%s:53\n", s.lightHost())); err != nil {
-				return err
-			}
+	// For BIND and Knot Resolver, earlier releases had a light resolver listen elsewhere.
+	for _, other := range p.Zones {
+		moved, err := m.put(fileSet{other.dir() + "/light.env": nil})
+		if err == nil && len(moved) > 0 {
+			err = m.run("systemctl", "try-restart", other.unitOf("light"))
 		}
-	}
-	if s.kind == Light {
-		if err := write(s.dir(), "kresd.lua", s.file(deploy.LightKresd)); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	bind := bindFile(all)
-	return errors.Join(write(s.dir(), "resolver.env", settings), write(s.dir(), "unbound.conf", s.file(s.kind.unbound)),
-		write(resolverDir, "bind.conf", bind), write(resolverDir, "bind-view.conf", deploy.BINDView(bind)))
+	if err := m.run("systemctl", "disable", z.unitOf("resolver"), z.unitOf("light")); err != nil {
+		return err
+	}
+	if z.Instance != "" {
+		m.say("This machine now has %d zones. Watch this one at %s.", len(p.Zones), z.readyz())
+	}
+	return m.start(ctx, strings.TrimPrefix(z.unit(), "halden-"), z.readyz(), "serving", "the zone is verified")
 }
 
-// zoneOf returns the apex of the log's zone, unless one is given.
-func (k ResolverKind) zoneOf(ctx context.Context, c *client.Client, given string) (snapshot.Name, error) {
-	if given != "" {
-		return zone.ParseName(given)
+// guardConfig has no zone if the machine needs no guard.
+func (p *plan) guardConfig() guard.Config {
+	s := p.server()
+	if p.Server == "" {
+		s = DNSServers[0]
 	}
-	apex, err := k.findApex(ctx, c)
-	if err != nil {
-		return "", fmt.Errorf("no server shows which zone the log has; check --server, or give --zone-name: %w", err)
+	c := guard.Config{
+		User: cmp.Or(p.User, s.user), Resolver: resolverAddress, Pass: p.Pass, Observe: p.Observe, HTTP: guard.DefaultHTTP,
+		Flush: []string{"systemctl", "try-restart", "--no-block", s.unit},
 	}
-	return apex, nil
-}
-
-// apexOfSnapshot fetches the whole zone only if no server proves its apex, as none of version 6 can.
-func apexOfSnapshot(ctx context.Context, c *client.Client) (snapshot.Name, error) {
-	if apex, err := resolver.ProveApex(ctx, c); err == nil {
-		return apex, nil
-	}
-	s, _, err := c.Snapshot(ctx)
-	if err != nil {
-		return "", err
-	}
-	apex := zone.FindApex(s)
-	if zone.SOA(apex, s.Lookup(apex)) == nil {
-		return "", errors.New("not all of the log's names lie under one SOA record")
-	}
-	return apex, nil
-}
-
-// findsWithout reports whether the machine can find a server's address while it has no copy of the zone.
-func (m Machine) findsWithout(apex snapshot.Name, server string) bool {
-	u, err := url.Parse(server)
-	if err != nil {
-		return false
-	}
-	host := strings.ToLower(strings.TrimSuffix(u.Hostname(), "."))
-	if _, err := netip.ParseAddr(host); err == nil || host == "localhost" {
-		return true
-	}
-	if name, err := zone.ParseName(host); err == nil && !name.Within(apex) {
-		return true
-	}
-	hosts, _ := os.ReadFile(m.path("/etc/hosts")) // a file that cannot be read lists nobody
-	for line := range strings.Lines(strings.ToLower(string(hosts))) {
-		line, _, _ = strings.Cut(line, "#")
-		if slices.Index(strings.Fields(line), host) > 0 {
-			return true
+	for _, z := range p.Zones {
+		if !z.SignLocally {
+			c.Zones = append(c.Zones, guard.Zone{Name: z.Name, Server: z.address(), Island: z.Island})
 		}
 	}
-	return false
+	return c
+}
+
+// switchOver has the DNS server and the guard follow the plan.
+func (m Machine) switchOver(p *plan) error {
+	if err := m.configureServer(p); err != nil {
+		return err
+	}
+	if err := m.writePlan(p); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.Name == "." }) && p.Server == "unbound" && !p.Observe {
+		// That service would have Unbound forward every question. Only Debian has it.
+		_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
+	}
+	c := p.guardConfig()
+	if len(c.Zones) == 0 {
+		return errors.Join(m.removeGuard(), m.run("systemctl", "restart", p.server().unit))
+	}
+	if err := m.writeTOML(guardFile, c); err != nil {
+		return err
+	}
+	return m.runAll(
+		[]string{"systemd-sysusers"}, // the package makes the guard's user, but an archive cannot
+		[]string{"systemctl", "enable", guardUnit, anchorsUnit},
+		[]string{"systemctl", "restart", guardUnit},
+		[]string{"systemctl", "restart", p.server().unit},
+		[]string{"systemctl", "restart", anchorsUnit},
+	)
+}
+
+// confirm waits until the zone's /readyz shows that all works.
+func (m Machine) confirm(ctx context.Context, p *plan, z zonePlan) error {
+	switch {
+	case m.Root != "" && p.Server == "":
+		m.say("No DNS server is installed there. The files for each are in %s, and %s is for Unbound.", resolverDir, guardFile)
+		return nil
+	case m.Root != "" && z.SignLocally:
+		return nil
+	case m.Root != "":
+		m.say("Then run: systemctl enable --now %s %s", guardUnit, anchorsUnit)
+		return nil
+	case p.Observe:
+		if err := m.await(ctx, "http://"+guard.DefaultHTTP+"/metrics", "#"); err != nil {
+			return fmt.Errorf("%w\nIts log may say why: journalctl -u %s", err, guardUnit)
+		}
+		m.say("The guard changes no answer, and protects nothing. It logs each reply that differs from the log: journalctl -fu %s", guardUnit)
+		return nil
+	}
+	if err := m.await(ctx, z.readyz(), "serving"); err != nil {
+		return fmt.Errorf("%s is switched over, but %w\nSee docs/resolver.md, or run: halden setup resolver --undo", p.server().Title, err)
+	}
+	m.say("%s now takes the zone %q from the log, and from nowhere else. To undo that, run: halden setup resolver --undo", p.server().Title, z.Name)
+	return nil
+}
+
+func (m Machine) removeGuard() error {
+	if !exists(m.path(guardFile)) {
+		return nil
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := m.runAll([]string{"systemctl", "disable", "--now", guardUnit, anchorsUnit}, []string{self, "guard", "remove"}); err != nil {
+		return err
+	}
+	return os.Remove(m.path(guardFile))
+}
+
+// UndoResolver gives the DNS server back one zone, or if no name is given all of them. Rosters and data folders stay.
+func (m Machine) UndoResolver(zoneName string) error {
+	return m.withPlan(func(p *plan) error { return m.undo(p, zoneName) })
+}
+
+func (m Machine) undo(p *plan, zoneName string) (err error) {
+	dropped, kept := p.Zones, []zonePlan(nil)
+	if zoneName != "" {
+		apex, err := zone.ParseName(zoneName)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(p.Zones, func(z zonePlan) bool { return z.Name == apex.String() })
+		if i < 0 {
+			return fmt.Errorf("this machine does not have the zone %v", apex)
+		}
+		dropped, kept = p.Zones[i:i+1], slices.Concat(p.Zones[:i], p.Zones[i+1:])
+	}
+	switch {
+	case len(dropped) == 0:
+		m.say("This machine takes no zone from a log.")
+		return nil
+	case !exists(m.path(planFile)):
+		return errors.New("an earlier release set this machine up: take its files out of the DNS server's configuration, and disable its units")
+	case len(kept) > 0:
+		p.Zones = kept
+		err = m.switchOver(p)
+	default:
+		err = m.release(p.server())
+	}
+	if err != nil {
+		return err
+	}
+	for _, z := range dropped {
+		if err := m.run("systemctl", "disable", "--now", z.unitOf("resolver"), z.unitOf("light")); err != nil {
+			return err
+		}
+		m.say("The zone %q comes from its own servers again. Its roster stays in %s.", z.Name, z.dir())
+	}
+	return nil
+}
+
+// release takes all of Halden out of the DNS server's way. The plan goes last, so that a run that was cut short can be repeated.
+func (m Machine) release(s DNSServer) error {
+	if err := errors.Join(m.removeGuard(), m.releaseServer(s)); err != nil {
+		return err
+	}
+	if err := m.run("systemctl", "try-restart", s.unit); err != nil {
+		return err
+	}
+	return m.writePlan(new(plan))
 }

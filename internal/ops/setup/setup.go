@@ -99,6 +99,16 @@ func (m Machine) run(argv ...string) error {
 	return nil
 }
 
+// runAll stops at the first program that fails.
+func (m Machine) runAll(commands ...[]string) error {
+	for _, argv := range commands {
+		if err := m.run(argv...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // start starts a role's service, now and at every boot, and waits until a URL says
 // something that contains one of want.
 func (m Machine) start(ctx context.Context, role, url string, want ...string) error {

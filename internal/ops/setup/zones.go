@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,9 +11,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+
+	"github.com/BurntSushi/toml"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/deploy"
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/snapshot"
 )
 
@@ -22,64 +25,130 @@ import (
 // one has an instance of the units that deploy/templates makes, a folder in zonesDir, and the next ports.
 
 const (
-	zonesDir = resolverDir + "/zones"
-	maxZones = 100 // which keeps BIND's addresses for light resolvers within 127.0.0.153 to .252
+	resolverDir = "/etc/halden" // as halden-resolver.service has it
+	zonesDir    = resolverDir + "/zones"
+	planFile    = resolverDir + "/resolver.toml"
+	maxZones    = 100
 )
 
-// A seat is the place of one zone on a resolver's machine.
-type seat struct {
-	instance string // "" for the first
-	index    int    // is added to each port of the first
-	roster   cosign.Hash
-	apex     snapshot.Name
-	kind     *ResolverKind
+// A plan is all that setup has been told of a resolver's machine. The files of the guard and of the DNS server follow from it.
+type plan struct {
+	Server  string     `toml:"server"`  // the name of one of [DNSServers], or "" if the operator includes the files by hand
+	User    string     `toml:"user"`    // the DNS server's, unless that is Debian's
+	Pass    []string   `toml:"pass"`    // the addresses of its forwarders and primaries
+	Observe bool       `toml:"observe"` // no answer is changed
+	Zones   []zonePlan `toml:"zone"`
 }
 
-func (s seat) dir() string {
-	if s.instance == "" {
+// A zonePlan is the place of one zone on the machine.
+type zonePlan struct {
+	Name     string `toml:"name"`
+	Instance string `toml:"instance"` // of its units; "" for the first
+	Index    int    `toml:"index"`    // is added to each port of the first
+	Roster   string `toml:"roster"`   // the id of the one that is pinned
+	ZoneOptions
+	Anchors []deploy.Anchor `toml:"anchor"` // none for the root, whose anchor is the DNS server's own, nor for an unsigned zone
+}
+
+// ZoneOptions are an operator's choices for one zone.
+type ZoneOptions struct {
+	Light       bool `toml:"light"`        // "halden resolver" holds no copy
+	Island      bool `toml:"island"`       // the zone is signed, but its parent has no DS record for it
+	FallBack    bool `toml:"fall_back"`    // ordinary DNSSEC takes over once the log is stale
+	SignLocally bool `toml:"sign_locally"` // in place of the guard
+}
+
+func (z zonePlan) dir() string {
+	if z.Instance == "" {
 		return resolverDir
 	}
-	return filepath.Join(zonesDir, s.instance)
+	return filepath.Join(zonesDir, z.Instance)
 }
 
-// named returns the seat's version of a unit's or a file's name.
-func (s seat) named(name, separator string) string {
-	if s.instance == "" {
-		return name
+// unitOf returns the zone's instance of a unit.
+func (z zonePlan) unitOf(role string) string {
+	return strings.TrimSuffix("halden-"+role+"@"+z.Instance, "@")
+}
+
+func (z zonePlan) unit() string {
+	if z.Light {
+		return z.unitOf("light")
 	}
-	return name + separator + s.instance
+	return z.unitOf("resolver")
 }
 
-func (s seat) port() string      { return strconv.Itoa(5300 + s.index) }
-func (s seat) http() string      { return fmt.Sprint("127.0.0.1:", 9530+s.index) }
-func (s seat) lightHost() string { return fmt.Sprint("127.0.0.", 153+s.index) }
+func (z zonePlan) port() int       { return 5300 + z.Index }
+func (z zonePlan) address() string { return fmt.Sprint("127.0.0.1:", z.port()) }
+func (z zonePlan) http() string    { return fmt.Sprint("127.0.0.1:", 9530+z.Index) }
+func (z zonePlan) readyz() string  { return "http://" + z.http() + "/readyz" }
 
-// file returns a DNS server's file, with the seat's addresses for those of the first.
-func (s seat) file(shipped func(apex string) []byte) []byte {
-	return []byte(strings.NewReplacer("@5300", "@"+s.port(), "port 5300", "port "+s.port(), "127.0.0.153", s.lightHost()).Replace(string(shipped(s.apex.String()))))
+// withPlan calls change while no other program that keeps the plan does.
+func (m Machine) withPlan(change func(*plan) error) error { return m.withLock(syscall.LOCK_EX, change) }
+
+// unlessBusy is like [Machine.withPlan], but does nothing while setup runs, which may be waiting for this program to stop.
+func (m Machine) unlessBusy(change func(*plan) error) error {
+	err := m.withLock(syscall.LOCK_EX|syscall.LOCK_NB, change)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil
+	}
+	return err
 }
 
-// What a seat is for is read back from the file for Unbound, which setup always writes.
+func (m Machine) withLock(how int, change func(*plan) error) error {
+	folder, err := os.Open(m.path(resolverDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return change(new(plan)) // no keeper of anchors runs yet
+	} else if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := syscall.Flock(int(folder.Fd()), how); err != nil {
+		return err
+	}
+	p, err := m.readPlan()
+	if err != nil {
+		return err
+	}
+	return change(p)
+}
+
+func (m Machine) readPlan() (*plan, error) {
+	p := new(plan)
+	_, err := toml.DecodeFile(m.path(planFile), p)
+	if errors.Is(err, fs.ErrNotExist) {
+		p.Zones, err = m.earlierZones()
+		return p, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", planFile, err)
+	}
+	return p, nil
+}
+
+func (m Machine) writePlan(p *plan) error { return m.writeTOML(planFile, p) }
+
+func (m Machine) writeTOML(path string, value any) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return config.WritePublic(m.path(path), append([]byte("# Written by \"halden setup resolver\", which replaces any edit.\n"), text...))
+}
+
+// Earlier releases kept no plan. What a zone was is in the file that they wrote for Unbound.
 var (
 	zoneInFile = regexp.MustCompile(`(?m)^\s*name: "(.*)"$`)
-	portInFile = regexp.MustCompile(`(primary|stub-addr): 127\.0\.0\.1@53(\d\d)`)
+	portInFile = regexp.MustCompile(`127\.0\.0\.1@53(\d\d)`)
 )
 
-// seats returns those that have a roster.
-func (m Machine) seats() (seats []seat, err error) {
+func (m Machine) earlierZones() (zones []zonePlan, err error) {
 	instances := []string{""}
-	further, err := os.ReadDir(m.path(zonesDir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, entry := range further {
-		if entry.IsDir() {
-			instances = append(instances, entry.Name())
-		}
+	further, _ := fs.Glob(os.DirFS(m.path(zonesDir)), "*/unbound.conf") // the pattern is well-formed
+	for _, file := range further {
+		instances = append(instances, filepath.Dir(file))
 	}
 	for _, instance := range instances {
-		s := seat{instance: instance, apex: "\x00", kind: WholeCopy} // as it was before setup wrote that file
-		data, err := os.ReadFile(m.path(s.dir() + "/roster.txt"))
+		z := zonePlan{Instance: instance, Name: "."}
+		data, err := os.ReadFile(m.path(z.dir() + "/roster.txt"))
 		if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
 			continue
 		} else if err != nil {
@@ -87,64 +156,57 @@ func (m Machine) seats() (seats []seat, err error) {
 		}
 		roster, err := cosign.PeekRoster(data)
 		if err != nil {
-			return nil, fmt.Errorf("%s/roster.txt: %w", s.dir(), err)
+			return nil, fmt.Errorf("%s/roster.txt: %w", z.dir(), err)
 		}
-		s.roster = roster.ID()
-		file, _ := os.ReadFile(m.path(s.dir() + "/unbound.conf"))
-		if zone, port := zoneInFile.FindSubmatch(file), portInFile.FindSubmatch(file); zone != nil && port != nil {
-			if s.apex, err = snapshot.ParseName(string(zone[1])); err != nil {
-				return nil, fmt.Errorf("%s/unbound.conf: %w", s.dir(), err)
-			}
-			if s.index, _ = strconv.Atoi(string(port[2])); bytes.Contains(file, []byte(`asks "halden resolver" about`)) {
-				s.kind = wholeWithStub
-			} else if bytes.Equal(port[1], []byte("stub-addr")) {
-				s.kind = Light
-			}
-		} else if instance != "" {
-			continue // a run was cut short, and the next for that zone finishes it
+		z.Roster = roster.ID().String()
+		file, _ := os.ReadFile(m.path(z.dir() + "/unbound.conf")) // without it, the zone is the root
+		name, port := zoneInFile.FindSubmatch(file), portInFile.FindSubmatch(file)
+		if name != nil && port != nil {
+			z.Name = string(name[1])
+			z.Index, _ = strconv.Atoi(string(port[1]))
+			z.Light = strings.Contains(string(file), `"halden resolver --light"`)
 		}
-		seats = append(seats, s)
+		zones = append(zones, z)
 	}
-	return seats, nil
+	return zones, nil
 }
 
 var plainInstance = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,99}$`)
 
-// seatFor returns the seat that has this zone or this roster, or else a new one, and the others.
-func (m Machine) seatFor(roster cosign.Hash, apex snapshot.Name, kind *ResolverKind) (s seat, others []seat, err error) {
-	if others, err = m.seats(); err != nil {
-		return s, nil, err
-	}
-	i := slices.IndexFunc(others, func(s seat) bool { return s.apex == apex })
+// place returns the zone that has this name or this roster, or else adds one.
+func (p *plan) place(roster cosign.Hash, apex snapshot.Name) (*zonePlan, error) {
+	i := slices.IndexFunc(p.Zones, func(z zonePlan) bool { return z.Name == apex.String() })
 	if i < 0 {
-		i = slices.IndexFunc(others, func(s seat) bool { return s.roster == roster })
+		i = slices.IndexFunc(p.Zones, func(z zonePlan) bool { return z.Roster == roster.String() })
 	}
-	if i >= 0 {
-		s = others[i]
-		others = slices.Delete(others, i, i+1)
-	} else if len(others) > 0 {
-		if s.instance = strings.TrimSuffix(apex.String(), "."); s.instance == "" {
-			s.instance = "_root"
-		} else if !plainInstance.MatchString(s.instance) {
-			s.instance = fmt.Sprintf("_%.8x", sha256.Sum256([]byte(apex)))
+	if i < 0 {
+		var z zonePlan
+		if len(p.Zones) > 0 {
+			z.Instance, z.Index = instanceFor(apex), 1
 		}
-		for s.index = 1; slices.ContainsFunc(others, func(o seat) bool { return o.index == s.index }); s.index++ {
+		for slices.ContainsFunc(p.Zones, func(other zonePlan) bool { return other.Index == z.Index }) {
+			z.Index++
 		}
+		if z.Index >= maxZones {
+			return nil, fmt.Errorf("a machine can have %d zones", maxZones)
+		}
+		i = len(p.Zones)
+		p.Zones = append(p.Zones, z)
 	}
-	if kind == WholeCopy && s.kind == wholeWithStub && s.apex == apex {
-		kind = wholeWithStub
+	z := &p.Zones[i]
+	if z.Name != apex.String() {
+		z.Anchors = nil
 	}
-	if s.roster, s.apex, s.kind = roster, apex, kind; s.index >= maxZones {
-		return s, nil, fmt.Errorf("a machine can have %d zones", maxZones)
-	}
-	return s, others, nil
+	z.Name, z.Roster = apex.String(), roster.String()
+	return z, nil
 }
 
-// bindFile returns BIND's one file for all the seats.
-func bindFile(seats []seat) []byte {
-	var files [][]byte
-	for _, s := range slices.SortedFunc(slices.Values(seats), func(a, b seat) int { return a.index - b.index }) {
-		files = append(files, s.file(s.kind.bind))
+func instanceFor(apex snapshot.Name) string {
+	switch name := strings.TrimSuffix(apex.String(), "."); {
+	case name == "":
+		return "_root"
+	case plainInstance.MatchString(name):
+		return name
 	}
-	return deploy.JoinBIND(files...)
+	return fmt.Sprintf("_%.8x", sha256.Sum256([]byte(apex)))
 }

@@ -5,7 +5,7 @@
 # HALDEN may name a program that is already built. Give it a network namespace of its own.
 set -u
 PATH=$PATH:/usr/sbin
-work=$(mktemp -d) server=http://127.0.0.1:8080
+earlier=$PWD/deploy/testdata/earlier work=$(mktemp -d) server=http://127.0.0.1:8080
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
 halden=${HALDEN:-$work/halden}
 [ -n "${HALDEN:-}" ] || go build -o "$halden" ./cmd/halden || exit 2
@@ -33,12 +33,11 @@ key=$(ldns-keygen -a ECDSAP256SHA256 -k tld.)
 version 1 'gone TXT here'
 "$halden" dev --dir net --witnesses 4 --listen 127.0.0.1:8080 --interval 50ms --zone zone.signed >dev.log 2>&1 &
 within 120 curl -sf $server/head || give_up "no network: $(tail -n 1 dev.log)"
-"$halden" setup resolver --root machine --roster net/roster --server $server --zone-name tld >setup.log 2>&1 || give_up "$(tail -n 1 setup.log)"
 printf '. 3600 NS a.root.\na.root. 3600 A 127.0.0.99\n' >hints
 cat >named.conf <<END
 options { directory "$work"; pid-file none; session-keyfile none; listen-on { 127.0.0.1; }; listen-on-v6 { none; }; dnssec-validation no; };
 controls { };
-$(sed 's|match-recursive-only yes;|& zone "." { type hint; file "hints"; };|' machine/etc/halden/bind.conf)
+$(sed 's|"\."|"tld."|; s|_halden\."|_halden.tld."|; /^ *forward only/d; s|match-recursive-only yes;|& zone "." { type hint; file "hints"; };|' "$earlier/bind.conf")
 END
 
 boot

@@ -111,15 +111,15 @@ validating-bind() {
 		[ -z "${pid[named]:-}" ] || crash named
 		echo "controls { }; trust-anchors { . static-key 257 3 15 \"$(awk '{ print $7 }' "$1.key")\"; };
 			options { directory \"$out\"; pid-file none; session-keyfile none; dnssec-validation yes; listen-on { 127.0.0.1; }; listen-on-v6 { none; }; };
-			include \"$root/deploy/bind/halden.conf\";" >named.conf
+			include \"$root/deploy/testdata/earlier/bind.conf\";" >named.conf
 		/usr/sbin/named -g -n 1 -c "$out/named.conf" >named.log 2>&1 &
 		pid[named]=$! && disown && must 30 grep -q 'transferred serial' named.log
 	}
 	query() { dig @127.0.0.1 +time=1 +tries=1 t. TXT | tr '\n' ' '; }
 	trusting "$key"
 	expect D193 "BIND validates its answers" within 20 is '.*flags:[a-z ]* ad.*cosigned' query
-	expect D13 "and the resolver is ready" within 20 curl -fs -o /dev/null 127.0.0.1:9530/readyz
+	expect D13 "and the resolver is ready" within 20 ready_but_for_a_guard
 	trusting "$other"
 	expect D193 "with another anchor it gives no answer" not within 5 is '.*cosigned' query
-	expect "D13 D193" "and /readyz says why" within 10 is '.*cannot resolve or validate' curl -s 127.0.0.1:9530/readyz
+	expect "D13 D193" "and /readyz says why" within 10 eval 'curl -s 127.0.0.1:9530/readyz | grep -q "cannot resolve or validate"'
 }

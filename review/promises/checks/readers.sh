@@ -105,15 +105,16 @@ cache-and-a-crowd() {
 	expect "D56 D318" "nor does the short run" eval 'get front /entries/1/$n | grep -ax "number $n" >/dev/null'
 }
 
-# own-views gives BIND a view of the operator's with the shipped lines, and then a forwarder that would go around the copy.
+# own-views gives BIND a view of the operator's with the shipped file for a zone, beside forwarders.
 own-views() {
-	network && "$halden" setup resolver --root . "${reading[@]}" $(servers r0) >>tools.log 2>&1 || give_up "see tools.log"
+	network && "$halden" setup resolver --root . --zone-name tld "${reading[@]}" $(servers r0) >>tools.log 2>&1 || give_up "see tools.log"
 	accepts() {
-		echo "options { directory \"$out\"; ${2:-} }; view own { $1 include \"$out/etc/halden/bind-view.conf\"; };" >named.conf
+		echo "options { directory \"$out\"; forwarders { 127.0.0.2; }; }; view own { $1 }; ${2:-}" >named.conf
 		exits 0 named-checkconf named.conf
 	}
-	expect D319 "BIND takes a view that includes bind-view.conf" accepts '' 'forwarders { 127.0.0.2; };'
-	expect D319 "but not if that has forwarders too" not accepts 'forwarders { 127.0.0.2; };'
+	local file="include \"$out/etc/halden/bind.conf\";"
+	expect D319 "BIND takes a view that includes bind.conf" accepts "$file"
+	expect D319 "but not that file outside its views" not accepts '' "$file"
 }
 
 # as_unit UNIT runs what systemd would on the machine in ./machine, from the units in $UNITS. Such a unit is halden-light@tld.

@@ -7,6 +7,11 @@ feed() {
 	pid[resolver]=$! && disown
 }
 fed() { dig @127.0.0.1 -p 5300 +time=1 +tries=1 +noidnout . AXFR | grep -q "$1"; }
+# A resolver with a copy or a stub zone has no guard, which /readyz says first. This succeeds if it says nothing else.
+ready_but_for_a_guard() {
+	local said
+	said=$(curl -s -m 10 127.0.0.1:9530/readyz) && [[ $said == serving* || $said == *"resolver is guarded"* && $said != *besides,* ]]
+}
 held_back() { [[ $(curl -s -m 3 127.0.0.1:9530/readyz) == *broken* ]]; }
 put() { "$halden" submit "${writing[@]}" $(servers r0) "$@" >said 2>&1; }
 # spurns PATTERN ARGUMENT… succeeds if the change is refused for that reason.
@@ -78,12 +83,12 @@ restarts-under-a-policy() {
 notifies() {
 	network && feed resolver --notify 127.0.0.1:5353 && must 20 fed SOA
 	{
-		cat "$root/deploy/bind/halden.conf"
+		cat "$root/deploy/testdata/earlier/bind.conf"
 		echo "controls { }; options { directory \"$out\"; pid-file none; session-keyfile none; recursion no; dnssec-validation no; listen-on port 5353 { 127.0.0.1; }; listen-on-v6 { none; }; };"
 	} >named.conf
 	/usr/sbin/named -g -n 1 -c "$out/named.conf" >named.log 2>&1 &
 	pid[named]=$! && disown
-	ready() { curl -fs -o /dev/null 127.0.0.1:9530/readyz; }
+	ready() { ready_but_for_a_guard; }
 	must 30 ready && sleep 5
 	local n
 	n=$(grep -c 'received notify' named.log)

@@ -28,7 +28,7 @@ unfit-records() {
 	feed whole --notify 127.0.0.1:5401
 	"$halden" resolver --light "${reading[@]}" $(servers r0 w0) --data light --listen 127.0.0.1:5302 --http 127.0.0.1:9532 >>light.log 2>&1 &
 	pid[light]=$! && disown
-	cp "$root/deploy/unbound/halden.conf" 5401.conf && sed 's/@5300/@5302/' "$root/deploy/unbound/halden-light.conf" >5402.conf && must 20 fed SOA
+	cp "$root/deploy/testdata/earlier/unbound.conf" 5401.conf && sed 's/@5300/@5302/' "$root/deploy/testdata/earlier/unbound-light.conf" >5402.conf && must 20 fed SOA
 	for port in 5401 5402; do
 		echo "server: interface: 127.0.0.1@$port username: \"\" chroot: \"\" pidfile: \"\" use-syslog: no val-bogus-ttl: 1 trust-anchor-file: $out/anchor include: $out/$port.conf" >"unbound$port.conf"
 		/usr/sbin/unbound -d -c "$out/unbound$port.conf" >"unbound$port.log" 2>&1 &

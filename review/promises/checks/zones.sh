@@ -48,7 +48,7 @@ unbound() {
 	arrives() { within "$2" holds "$("$halden" lookup . "${reading[@]}" $(servers r0) | awk '$4 == "SOA" { print $7 }')" && answers "$1"; }
 	"${resolver[@]}" >>resolver.log 2>&1 &
 	pid[resolver]=$! && disown
-	echo "server: interface: 127.0.0.1@5353 username: \"\" chroot: \"\" pidfile: \"\" use-syslog: no verbosity: 3 include: $root/deploy/unbound/halden.conf" >unbound.conf
+	echo "server: interface: 127.0.0.1@5353 username: \"\" chroot: \"\" pidfile: \"\" use-syslog: no verbosity: 3 include: $root/deploy/testdata/earlier/unbound.conf" >unbound.conf
 	/usr/sbin/unbound -d -c "$out/unbound.conf" >unbound.log 2>&1 &
 	pause w9 && change first.
 	expect "D12 D15" "a change reaches Unbound, though the first server lags and the second hangs" arrives first. 15
@@ -58,10 +58,10 @@ unbound() {
 		pid[resolver]=$! && disown
 		expect "D12 D15" "and so does one that was made while halden resolver was dead" arrives "again$n." 15
 	done
-	expect D13 "it is ready" within 10 curl -fs -o /dev/null 127.0.0.1:9530/readyz
+	expect D13 "it is ready" within 10 ready_but_for_a_guard
 	pause w{6..8}
 	expect D59 "past --max-age, halden resolver says SERVFAIL" within 25 is '.*SERVFAIL' dig @127.0.0.1 -p 5300 . SOA
-	expect D13 "and is not ready" not curl -fs -o /dev/null 127.0.0.1:9530/readyz
+	expect D13 "and is not ready" not ready_but_for_a_guard
 	resume w{6..9} && change last.
 	expect D59 "it resumes by itself" arrives last. 20
 }
@@ -170,9 +170,9 @@ old-resolver() {
 	}
 	change() { exits 0 "$halden" submit "${writing[@]}" $(servers r0) --wait "replace moved. 60 TXT \"$1\"" || give_up submit; }
 	gives() { dig @127.0.0.1 -p "$1" +time=1 +tries=1 . AXFR | grep -q "$2"; }
-	ready() { curl -fs -o /dev/null 127.0.0.1:9530/readyz; }
+	ready() { ready_but_for_a_guard; }
 	{
-		sed 's/allow-transfer { none/allow-transfer { any/' "$root/deploy/bind/halden.conf"
+		sed 's/allow-transfer { none/allow-transfer { any/' "$root/deploy/testdata/earlier/bind.conf"
 		echo "controls { }; options { directory \"$out\"; pid-file none; session-keyfile none; recursion no; dnssec-validation no; listen-on port 5353 { 127.0.0.1; }; listen-on-v6 { none; }; };"
 	} >named.conf
 	resolver && change before && must 20 gives 5300 before
