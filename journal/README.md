@@ -116,6 +116,9 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [A queue ends with its leader](a-queue-ends-with-its-leader.md) | No leader inherits changes, so none has to guess whether one was lost or overtaken |
+| [A theft is declared](a-theft-is-declared.md) | No rule can tell a thief from a rebuilt replica, so the operator does |
+| [A head rests on no clock](a-head-rests-on-no-clock.md) | A replica asks its leader after each request has come, at two round trips |
 | [One consensus](one-consensus.md) | One ballot, with the witnesses as acceptors, and no Raft. Its model showed seven holes, and the promises and old bugs twelve more |
 | [A hundred milliseconds off the wait](a-hundred-milliseconds-off-the-wait.md) | The nearest holders, a lodging that ends before the tick, and direct asks at a round's edge |
 | [Raft on disks that forget](raft-on-disks-that-forget.md) | A restarted replica does not vote until it has caught up, and a change waits for one disk more than a majority |

@@ -20,7 +20,7 @@ import (
 )
 
 func init() {
-	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove(), rosterAbandonHistory())
+	rosterCommand.AddCommand(rosterFetch(), rosterPropose(), rosterWithdraw(), rosterProposal(), rosterApprove(), rosterAbandonHistory(), rosterDeclareTheft())
 }
 
 // presentRoster returns the roster in office.

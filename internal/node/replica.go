@@ -133,7 +133,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	readapi.Register(mux, readapi.Config{
 		Ledger: r.Ledger(), Serving: r.CaughtUp, Stranded: r.Stranded, Held: r.Held, Current: r.Current, Evidence: r.Evidence, Published: r.Published, Full: r.Full(),
 		Want: func(number uint64) { n.driver.post(func() { r.Want(number) }) },
-		Wall: n.env.Clock.Wall, Untold: r.Untold, Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
+		Wall: n.env.Clock.Wall, ConfirmHead: writes.ConfirmHead, Limits: readapi.ReplicaLimits, Archive: c.Keep.Archive,
 	})
 	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)
@@ -172,6 +172,7 @@ func replicaConfig(c *config.Replica) (m authority.Config, err error) {
 	}
 	if m.Key = keys[0]; len(keys) > 1 {
 		m.NextKey = keys[1]
+		m.Theft, err = config.ReadTheft(c.NextKeyFile())
 	}
-	return m, nil
+	return m, err
 }

@@ -6,7 +6,7 @@
 So this is a loss against a1858023, which by its code and its tests changed the key after such a restart. This very test was not run on it.
 
 **Fix.** A leader that lives on takes the proposal and the approvals as "in effect", and then shuts the thief out with [a guard](../one-consensus.md#keys-and-thieves). Replicas that have seen eight ballots and no leader now do the same
-with [a petition](../../internal/protocol/authority/petition.go), which most of them must have. It names the revision of the orders on which it was begun, and a leader takes its proposal only at that revision. So it undoes no withdrawal.
+with a petition, which most of them must have. It names the revision of the orders on which it was begun, and a leader takes its proposal only at that revision. So it undoes no withdrawal.
 
 **Weighed.** A leader that the replicas choose without the witnesses, as under Raft. Its plans would give the old drafts a ballot that no threshold has promised.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [F822](F822-a-thiefs-orders-withdrew-a-change-of-the-key.md)'s rule: while a key is proposed, orders without its seal are a thief's. The replica judged that by its own orders, however old, and by what the others had said at any time.
 
-**Fix.** [`foreign.go`](../../internal/protocol/authority/foreign.go). Orders are passed over only if every replica that the newest plan lists has answered the claim, and has the next key now. They must also be the very processes of that plan's set, or hold a petition, which is the operator's word that there is a thief.
+**Fix.** `foreign.go`. Orders are passed over only if every replica that the newest plan lists has answered the claim, and has the next key now. They must also be the very processes of that plan's set, or hold a petition, which is the operator's word that there is a thief.
 
 Two weaker rules were weighed. The answers of all replicas are not enough, since every disk may be old: the model's `disks-name-the-thief` shows that. A release that the next key signs at the withdrawal fails when the key is withdrawn because it is lost.
 

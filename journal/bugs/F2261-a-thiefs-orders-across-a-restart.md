@@ -16,4 +16,4 @@ That replica has only the old key, and does what the thief does, so no rule can 
 
 **Tests.** `TestOrdersOfARebuildThatLackedTheNextKeyOutlastTheReturnOfTheOldReplicas` holds the last story. `TestAWithdrawalOutlastsTheDiskOfAReplicaThatLackedTheNextKey` holds the first. `TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart` is expected to fail.
 
-**Still open.** If a replica restarts or is away while the authority's key is being changed, a thief of the old key can write orders, and withdraw the roster. Propose and approve it again, and check the tokens.
+**Ended.** A theft is declared by the operator, and never inferred. See [the entry](../a-theft-is-declared.md). The paragraphs above describe the code and the tests before that.

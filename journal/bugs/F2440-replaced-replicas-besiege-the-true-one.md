@@ -14,4 +14,4 @@ It takes a petition only if for 5 s the orders of the highest ballot have lacked
 **Tried** for the rest. No siege while the log moves. That passes the open test, and fails `TestReplicasThatAStolenLeaderHasRemovedChangeTheKey` and `TestAThiefWhoPublishesCannotKeepALoneReplicaFromChangingTheKey`.
 Their thief has the old key, publishes, and may list whom it likes, which is all that the true leader shows. Only a further word of the operator's could part the two.
 
-**Still open.** Replaced replicas that have a next key take a true leader that lacks it for a thief. Stop them. `TestBugReplacedReplicasBesiegeALeaderThatLacksTheirNextKey` is expected to fail.
+**Ended.** A theft is declared by the operator, and never inferred. See [the entry](../a-theft-is-declared.md). The paragraphs above describe the code and the tests before that.

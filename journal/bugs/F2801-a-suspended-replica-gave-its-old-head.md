@@ -6,7 +6,7 @@
 
 **Cause.** The lease went by the steady clock alone, which stands still in a suspend.
 
-**Fix.** [`core.Vigil`](../../internal/protocol/core/vigil.go) notices that the date has moved further than the steady clock. That ends the lease, and no word from before it renews one.
+**Fix.** `core.Vigil` notices that the date has moved further than the steady clock. That ends the lease, and no word from before it renews one.
 To add the gap to the steady clock would be simpler, but a date that is set forward would then shorten every wait.
 The first fix still trusted a keepalive that had waited in a queue, as a model attacking it showed: an echo includes the time for which the leader has held it. So the stamps between replicas do move on by the gap.
 
@@ -15,4 +15,4 @@ The first fix still trusted a keepalive that had waited in a queue, as a model a
 **Tests.** `TestAReplicaThatWasSuspendedDoesNotGiveItsOldHead`, `TestAStandbyThatWasSuspendedTrustsNoQueuedKeepalive`, and `TestADateThatIsSetForwardEndsALeaseOnlyForAMoment` for the cost.
 `TestBugAReplicaThatWasPausedWithItsDateGivesItsOldHead` is expected to fail.
 
-**Still open.** A virtual machine that is paused with both of its clocks still gives its old head for up to 2 s. No clock of its own can show that. A cure would ask the leader for each head, at a round trip for every reader. That was not built.
+**Ended.** A head waits for a word that was asked for after the request came. See [the entry](../a-head-rests-on-no-clock.md). The paragraphs above describe the code and the tests before that.

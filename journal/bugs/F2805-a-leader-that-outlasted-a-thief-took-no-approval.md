@@ -6,7 +6,7 @@
 
 **Cause.** Only replicas without a leader are besieged. Otherwise an approval waits for a check of the lead, which takes the witnesses, or all the processes that ran when they last gave one.
 
-**Fix.** `considerSurrender` in [`petition.go`](../../internal/protocol/authority/petition.go). A leader that has seen 16 ballots and published nothing for 5 s says that its claims are outbid. If it has the next key and cannot get a check, it steps down, and the siege begins.
+**Fix.** `considerSurrender` in `petition.go`. A leader that has seen 16 ballots and published nothing for 5 s says that its claims are outbid. If it has the next key and cannot get a check, it steps down, and the siege begins.
 
 **Cost.** From then until the key has changed, the replicas take only orders about the roster.
 

@@ -13,4 +13,4 @@ That holds only once a replica has led. At first it did not, and one far replica
 
 **Tests.** `TestReplicasThatAreTooFarApartForALeaseGoOnAsIfCutOff` and `TestALogBeginsThoughAReplicaIsTooFarForALease`. `TestBugReplicasThatAreNearlyTooFarApartGiveNoHead` is expected to fail.
 
-**Still open.** With a round trip of about 1.6 to 1.9 s between all replicas, they take changes, but seldom or never give a head. Witnesses still do. A lower bound was not tried: it would also part replicas that are only starved of processors.
+**Ended.** A head waits for a word that was asked for after the request came. See [the entry](../a-head-rests-on-no-clock.md). The paragraphs above describe the code and the tests before that.

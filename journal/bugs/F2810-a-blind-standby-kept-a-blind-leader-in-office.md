@@ -14,4 +14,4 @@ The first fix left out the interval. A model attacking it cut one link at an int
 **Tests.** `TestABlindStandbyDoesNotKeepABlindLeaderInOffice` and `TestOneCutLinkLeavesTheLeadAloneAtALongInterval`.
 `TestBugABlindLeaderThatIsStillHeardKeepsTheLead` is expected to fail.
 
-**Still open.** If the sound replica still hears the leader, and only the way back is cut, it goes on following, and the log stands still. Stop that leader. No fix was tried.
+**Ended.** Only the witnesses say whether the log moves. See [the entry](../a-head-rests-on-no-clock.md#who-stands). The paragraphs above describe the code and the tests before that.

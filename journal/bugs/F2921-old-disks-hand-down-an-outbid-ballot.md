@@ -13,5 +13,4 @@ A leader by hand-down then renews its claim. A minority's fresh claim would have
 
 **Cost.** Nothing was changed.
 
-**Still open.** Replicas with disks from before the list grew, cut off from the rest, can take the lead back from the majority. Stop them, or end the cut.
-No fix was tried. A leader that steps down for a higher ballot could pass its warrant to its set.
+**Ended.** Only the witnesses say whether the log moves. See [the entry](../a-head-rests-on-no-clock.md#who-stands). The paragraphs above describe the code and the tests before that.

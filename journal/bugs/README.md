@@ -337,7 +337,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2253](F2253-unreadable-changes-are-not-logged.md) | changes that get 400 or 413 are not logged | fixed |
 | [F2254](F2254-each-bare-connection-was-a-warning.md) | each bare connection to the TLS port was a warning | fixed |
 | [F2260](F2260-over-500-liars-hide-a-draft.md) | over 500 liars hide a draft, and an honest authority stamps twice | fixed |
-| [F2261](F2261-a-thiefs-orders-across-a-restart.md) | after a restart, a thief's orders withdraw the change of the key | **open** |
+| [F2261](F2261-a-thiefs-orders-across-a-restart.md) | after a restart, a thief's orders withdraw the change of the key | fixed |
 | [F2280](F2280-proof-against-one-key-displaces-anothers.md) | at a witness, proof against one key could displace that against another | fixed |
 | [F2290](F2290-a-repeat-shifted-the-imported-changes.md) | a repeat in an old log made the import lose a waiting change | fixed |
 | [F22](F22-a-change-overtakes-its-key.md) | a small change overtook the batch that brought its key | fixed |
@@ -388,7 +388,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F241](F241-a-credential-was-enough-to-be-heard.md) | a credential was enough for a stranger to lead a replica, or erase its log | fixed |
 | [F242](F242-a-third-replica-could-not-be-added-first.md) | adding a third replica failed unless it ran already | fixed |
 | [F243](F243-a-wait-for-replicas-that-never-ran.md) | a restarted replica waited for ever for newcomers that had never run | fixed |
-| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | **open** |
+| [F2440](F2440-replaced-replicas-besiege-the-true-one.md) | replicas that a rebuild replaced besiege the true one | fixed |
 | [F2441](F2441-an-uneven-signer-keeps-the-lead.md) | a leader with an uneven signer keeps the lead | fixed |
 | [F2442](F2442-slow-signers-keep-a-leader-with-a-full-disk.md) | slow signers keep a leader with a full disk | fixed |
 | [F244](F244-an-old-disk-never-heard-those-added-back.md) | a sole replica's old disk never heard those that had been added back | fixed |
@@ -504,7 +504,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F275](F275-tokens-go-with-the-replicas-disks.md) | named tokens and a proposed roster were lost with the disks of all the replicas | fixed |
 | [F27](F27-a-jump-keeps-no-handover.md) | a node with limits that joined after a handover never held it | fixed |
 | [F2800](F2800-a-leader-in-between-hid-a-rivals-draft.md) | a leader in between hid a rival's draft, and an earlier change undid it | fixed |
-| [F2801](F2801-a-suspended-replica-gave-its-old-head.md) | a replica whose machine was suspended gave its old head as the newest | **open** |
+| [F2801](F2801-a-suspended-replica-gave-its-old-head.md) | a replica whose machine was suspended gave its old head as the newest | fixed |
 | [F2802](F2802-hand-downs-never-took-a-certified-rival.md) | the replicas handed the lead round, and never took a certified rival of their draft | fixed |
 | [F2803](F2803-a-blind-leader-kept-out-one-with-couriers.md) | a leader that reached no witness kept out one that could go on by couriers | fixed |
 | [F2804](F2804-a-proposal-did-not-wait-for-hidden-stamps.md) | a proposal did not wait for the stamps that a claim may have missed | fixed |
@@ -512,9 +512,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2806](F2806-a-stray-change-undid-one-that-still-waited.md) | a hand-down's change undid a later one that still waited | fixed |
 | [F2807](F2807-no-replica-named-the-forgetful-witnesses.md) | no replica said that forgetful witnesses kept it from the lead | fixed |
 | [F2808](F2808-a-lone-replica-on-a-slow-link-never-led.md) | a lone replica on a slow link never led | fixed |
-| [F2809](F2809-replicas-on-a-slow-link-served-nothing.md) | replicas with a round trip of 2 to 3 s served nothing | **open** |
+| [F2809](F2809-replicas-on-a-slow-link-served-nothing.md) | replicas with a round trip of 2 to 3 s served nothing | fixed |
 | [F280](F280-a-slow-server-holds-up-the-roster.md) | one slow server held up `roster fetch`, `setup` and `doctor` | fixed |
-| [F2810](F2810-a-blind-standby-kept-a-blind-leader-in-office.md) | a blind standby kept a blind leader in office | **open** |
+| [F2810](F2810-a-blind-standby-kept-a-blind-leader-in-office.md) | a blind standby kept a blind leader in office | fixed |
 | [F2811](F2811-full-standbys-stopped-the-full-certificates.md) | standbys with full disks stopped the full certificates | fixed |
 | [F2812](F2812-a-wrong-date-made-a-new-key-old.md) | a standby's wrong date made a new key old | fixed |
 | [F281](F281-a-server-is-dropped-between-handovers.md) | a good server was dropped between two handovers, and a retired roster passed | fixed |
@@ -542,7 +542,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | fixed |
 | [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
 | [F2920](F2920-a-standby-with-a-feed-and-no-plan.md) | a standby that has a change and no plan drops it | fixed |
-| [F2921](F2921-old-disks-hand-down-an-outbid-ballot.md) | replicas with old disks hand down a ballot that is outbid | **open** |
+| [F2921](F2921-old-disks-hand-down-an-outbid-ballot.md) | replicas with old disks hand down a ballot that is outbid | fixed |
 | [F292](F292-refusals-pile-up-in-an-outage.md) | refusals pile up in a replica's memory for as long as an outage lasts | fixed |
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
 | [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |

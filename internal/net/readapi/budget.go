@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"halden.example/halden/internal/net/shared"
 )
 
 // Limits keep readers from taking the time and the memory that signing needs.
@@ -73,6 +74,9 @@ func newBudget(l Limits) *budget {
 type request struct {
 	*http.Request
 	budget *budget
+
+	word         *shared.Answer // see [api.askLeader]; or nil
+	readWhenTold bool           // its last look at the ledger came after that answer
 }
 
 // admit returns a request that must be released, even with an error.

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -50,9 +51,8 @@ type Config struct {
 	Wall func() time.Time
 	// Interval, which may be nil, returns the time between statements. A witness without news keeps followers waiting that long, and 3 s more.
 	Interval func() time.Duration
-	// Untold, which may be nil, returns how long ago the leader last knew that nothing past the head was published.
-	// A number is denied only if that was after the request for it.
-	Untold func() time.Duration
+	// ConfirmHead, which may be nil, blocks until the ledger has all that was published before the call: see confirm.go.
+	ConfirmHead func(context.Context) error
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
 	Stranded func() bool
@@ -76,6 +76,7 @@ type Config struct {
 type api struct {
 	Config
 	*budget
+	confirmations confirmations
 
 	// A new statement wakes all followers at once, and they share one answer.
 	mu     sync.Mutex
@@ -96,6 +97,7 @@ type api struct {
 // Register adds the read API's URLs to mux.
 func Register(mux *http.ServeMux, config Config) {
 	a := &api{Config: config, budget: newBudget(config.Limits)}
+	a.confirmations.open(config.ConfirmHead)
 	a.shared.bodies = map[any]weak.Pointer[sharedBody]{}
 	a.names, a.spans, a.subtrees = newHot[nameKey](config.Limits), newHot[spanKey](config.Limits), newHot[int64](config.Limits)
 	for pattern, e := range map[string]endpoint{
@@ -119,11 +121,14 @@ func Register(mux *http.ServeMux, config Config) {
 		"/snapshot/{n}/proven":     a.provenSnapshot,
 		"/tile/{level}/{index...}": a.tile,
 	} {
-		mux.Handle("GET "+pattern, a.handle(a.whenServing(e)))
+		mux.Handle("GET "+pattern, a.handle(a.whenServing(a.confirmed(e, slices.Contains(ofTheHead, pattern)))))
 	}
 	// Evidence holds whatever the state of the node that has it.
 	mux.Handle("GET /evidence", a.handle(a.evidence))
 }
+
+// ofTheHead are the URLs whose answers change with the head.
+var ofTheHead = []string{"/roster", "/checkpoint", "/full/checkpoint", "/head", "/since/{mark}", "/lookup/{name...}", "/answer/{mark}/{name...}"}
 
 // Values of Cache-Control and Content-Type.
 const (
@@ -180,6 +185,9 @@ func (a *api) whenServing(e endpoint) endpoint {
 		current := serving && (a.Current == nil || a.Current())
 		sure := a.mayDeny()
 		answer, err := e(r)
+		if r.word != nil && a.isTold(r) {
+			current, sure = serving, true
+		}
 		if !current && (err != nil || answer.cache != forEver) && !errors.Is(err, ledger.ErrPruned) {
 			return response{}, errCatchingUp
 		}
@@ -188,7 +196,7 @@ func (a *api) whenServing(e endpoint) endpoint {
 				return response{}, errUnsaved
 			}
 		}
-		if errors.Is(err, ledger.ErrUnpublished) && !(sure && a.mayDeny()) {
+		if errors.Is(err, ledger.ErrUnpublished) && !(sure && a.isTold(r)) {
 			return response{}, a.noDenial()
 		}
 		return answer, err
@@ -205,12 +213,6 @@ func (a *api) noDenial() error {
 		return errNotHere
 	}
 	return errUnsure
-}
-
-// toldSince reports whether the ledger has all that was published by then.
-func (a *api) toldSince(t time.Time) bool {
-	waited := time.Since(t)
-	return a.mayDeny() && (a.Untold == nil || a.Untold() < waited)
 }
 
 // holdsStranded reports whether the node is stranded, and r names a number, a tile or a generation that it has reached.

@@ -16,8 +16,6 @@ const (
 	// askingWait is how long others get to supply what this node lacks.
 	askingWait = 2 * time.Second
 	askAgain   = 500 * time.Millisecond
-	// lookAgain is how often a request looks whether the leader has spoken.
-	lookAgain = 100 * time.Millisecond
 )
 
 // fetch returns what read returns, having first asked other nodes if it concerns
@@ -63,8 +61,9 @@ func await[T any](a *api, r *request, number uint64, askAfter, limit time.Durati
 func awaitAt[T any](a *api, r *request, at func() uint64, askAfter, limit time.Duration, read func(uint64) (T, error)) (T, error) {
 	start, hasNews, mayDeny := time.Now(), a.hasNews(), a.mayDeny()
 	for {
-		changed, told, number := a.Ledger.Changed(), a.toldSince(start), at() // all before the read
+		changed, told, number := a.Ledger.Changed(), a.isTold(r), at() // all before the read
 		value, err := read(number)
+		r.readWhenTold = told
 		if errors.Is(err, ledger.ErrUnpublished) && a.Published != nil && 0 < number && number <= a.Published() {
 			err = ledger.ErrMissing
 		}
@@ -86,10 +85,15 @@ func awaitAt[T any](a *api, r *request, at func() uint64, askAfter, limit time.D
 			a.Want(number)
 		}
 		pause := max(askAfter-waited, askAgain)
-		if due && !signed {
-			pause = lookAgain
+		var word <-chan struct{}
+		if due && a.ConfirmHead != nil {
+			if _, err := a.askLeader(r).Poll(); err != nil {
+				return value, a.noDenial()
+			}
+			word = r.word.Done()
 		}
 		select {
+		case <-word:
 		case <-changed:
 		case <-time.After(min(pause, limit-waited)):
 		case <-r.Context().Done():

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"halden.example/halden/internal/net/shared"
 	"halden.example/halden/internal/protocol/authority"
 )
 
@@ -107,44 +108,22 @@ func (c *copies) remove() {
 // catchUpEvery bounds the checks that strangers can have the leader make.
 const catchUpEvery = 50 * time.Millisecond
 
-// catchUps lets requests share the calls of [authority.Replica.CatchUp].
-type catchUps struct {
-	mu   sync.Mutex
-	next *catchUp  // the one that has not begun yet, or nil
-	last time.Time // when the one before it did
+// newCatchUps lets requests share the calls of [authority.Replica.CatchUp].
+func (s Server) newCatchUps() *shared.Question {
+	return shared.New(catchUpEvery, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
+		defer cancel()
+		return s.await(ctx, s.Replica.CatchUp)
+	})
 }
 
-type catchUp struct {
-	done chan struct{}
-	err  error
-}
+// ConfirmHead is [authority.Replica.ConfirmHead], for any goroutine.
+func (s Server) ConfirmHead(ctx context.Context) error { return s.await(ctx, s.Replica.ConfirmHead) }
 
 // catchUp returns once the replica knows all that any replica had said before the call. It
 // comes before every answer that something does not exist.
 func (s Server) catchUp(ctx context.Context) error {
-	c := s.catchUps
-	c.mu.Lock()
-	if c.next == nil {
-		c.next = &catchUp{done: make(chan struct{})}
-		time.AfterFunc(time.Until(c.last.Add(catchUpEvery)), func() {
-			c.mu.Lock()
-			own := c.next
-			c.next, c.last = nil, time.Now()
-			c.mu.Unlock()
-			ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
-			defer cancel()
-			own.err = s.await(ctx, s.Replica.CatchUp)
-			close(own.done)
-		})
-	}
-	shared := c.next
-	c.mu.Unlock()
-	select {
-	case <-shared.done:
-		return shared.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return s.catchUps.Next().Wait(ctx)
 }
 
 var errTokenChanged = fmt.Errorf("%w: this replica had missed a change to the token: send the request again", authority.ErrUnavailable)

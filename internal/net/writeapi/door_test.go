@@ -58,7 +58,7 @@ func TestBundlesDoNotQueueWithoutBound(t *testing.T) {
 // F1830. Neither the replica's clock nor the door's moves here, so the backlog fills and the door stays shut.
 func TestAShortChangeIsNotTurnedAwayWithLongerOnes(t *testing.T) {
 	s, _ := newServer(t, slog.DiscardHandler, mainSecret)
-	s.doors, s.catchUps, s.turn = new(sync.Map), new(catchUps), make(chan struct{}, 1)
+	s.doors, s.catchUps, s.turn = new(sync.Map), s.newCatchUps(), make(chan struct{}, 1)
 	stop, turns := s.Do, 0
 	s.Do = func(_ context.Context, f func()) error {
 		turns++

@@ -27,7 +27,7 @@ func (s Server) putHandover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !s.Replica.Serving() && !s.Replica.Besieged() {
+	if !s.Replica.Serving() {
 		return nil, fmt.Errorf("%w: this replica is catching up", authority.ErrUnavailable)
 	}
 	return s.byRoster(r.Context(), func(present *cosign.Roster) (any, error) {
@@ -110,9 +110,9 @@ type proposal struct {
 	err    error
 }
 
-// catchUpOnRoster needs no leader in a siege. The replica then gives a proposal that most have, and denies none.
+// catchUpOnRoster needs no leader once a theft is declared, since the replica's own key file then names the proposal.
 func (s Server) catchUpOnRoster(ctx context.Context) error {
-	if s.Replica.Besieged() {
+	if s.Replica.TheftIsDeclared() {
 		return nil
 	}
 	return s.catchUp(ctx)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/net/shared"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/snapshot"
@@ -35,14 +36,14 @@ type Server struct {
 
 	room     *sync.Map // a *room for each bearer's label: see [Server.reserve]
 	doors    *sync.Map // a *door for each bearer's label
-	catchUps *catchUps
+	catchUps *shared.Question
 	replays  *replays
 	turn     chan struct{} // held by the one bundle that is calling Do
 }
 
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server) {
-	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), new(catchUps), make(chan struct{}, 1)
+	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), s.newCatchUps(), make(chan struct{}, 1)
 	s.replays = new(replays)
 	mux.HandleFunc("POST /bundle", s.postBundle)
 	for pattern, h := range map[string]handler{

@@ -139,11 +139,11 @@ func readSecret[T any](path string, parse func(string) (T, error)) (secret T, er
 	if info.Mode().Perm()&0o027 != 0 {
 		return secret, fmt.Errorf("%s is open to other users: run chmod 600 on it", path)
 	}
-	text, err := userfile.Text(path, userfile.Small)
+	text, err := userfile.Text(path, maxSecretFile)
 	if err != nil {
 		return secret, err
 	}
-	if secret, err = parse(strings.TrimSpace(string(text))); err != nil {
+	if secret, err = parse(strings.TrimSpace(withoutTheft(string(text)))); err != nil {
 		return secret, fmt.Errorf("%s: %w", path, err)
 	}
 	return secret, nil

@@ -36,6 +36,11 @@ func challengeText(prover core.Peer, nonce uint64) []byte {
 	return append([]byte(ProbeMessage), hash[:]...)
 }
 
+// theftText is the same for a replica at which a theft is declared.
+func (r *Replica) theftText(prover core.Peer, nonce uint64) []byte {
+	return challengeText(prover+" declares "+core.Peer(r.config.Theft.ID().String()), nonce)
+}
+
 type access struct {
 	listedAt   time.Time                // when the list was last known to be a leader's
 	challenges map[core.Peer]*challenge // to other replicas, in the last 10 s
@@ -45,7 +50,9 @@ type access struct {
 // one whose ssh-agent hangs still counts. It hears no other, but for the leader's set. Without a leader it may not know who has joined or left.
 func (r *Replica) hears(from core.Peer, m wire.Message) bool {
 	r.now = r.env.Clock.Now()
-	listed, age := slices.Contains(r.others, from), r.now.Sub(r.access.listedAt)
+	// After a theft, the list may name replicas that the thief has.
+	listed := slices.Contains(r.others, from) && !r.TheftIsDeclared()
+	age := r.now.Sub(r.access.listedAt)
 	if listed && age < renewAfter {
 		return true
 	}
@@ -108,7 +115,12 @@ func (r *Replica) onChallenge(from core.Peer, nonce uint64) {
 	if len(r.keys) > 1 {
 		key = r.keys[r.env.Rand.IntN(len(r.keys))]
 	}
-	if copy(proof.Signature[:], r.signWith(key, challengeText(r.env.Self, nonce))) > 0 {
+	text := challengeText(r.env.Self, nonce)
+	if r.TheftIsDeclared() || r.config.Theft != nil && key != r.keys[0] {
+		key, text = r.keys[1], r.theftText(r.env.Self, nonce)
+	}
+	if signature := r.signWith(key, text); signature != nil {
+		copy(proof.Signature[:], signature)
 		r.env.Net.Send(proof, from)
 	}
 }
@@ -121,7 +133,10 @@ func (r *Replica) onProof(from core.Peer, m *wire.Proof) {
 		return
 	}
 	c.open = false
-	if slices.ContainsFunc(r.unretiredKeys(), func(key ed25519.PublicKey) bool {
+	if next := r.config.Theft; next != nil && ed25519.Verify(next.AuthorityKey(), r.theftText(from, c.nonce), m.Signature[:]) {
+		c.provenAt = c.since
+	}
+	if !r.TheftIsDeclared() && slices.ContainsFunc(r.unretiredKeys(), func(key ed25519.PublicKey) bool {
 		return ed25519.Verify(key, challengeText(from, c.nonce), m.Signature[:])
 	}) {
 		c.provenAt = c.since

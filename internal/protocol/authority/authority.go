@@ -23,9 +23,9 @@
 //	order.go      any replica takes it to the leader: tokens.go, replicas.go, serial.go and handover.go have the kinds
 //	book.go       the leader carries it out, and has the witnesses keep the result; struck.go has a revocation hold until then
 //	verdicts.go   it is confirmed once they do
-//	guard.go      keeps a thief of the key from holding up its change, petition.go from holding up the proposal, and foreign.go from withdrawing it
+//	theft.go      resets the orders once the operator has declared the key stolen, and guard.go shuts the thief out
 //
-// serving.go says when a replica may answer clients, and access.go which other replicas it hears. history.go and
+// serving.go says when a replica may answer clients, head.go when it may call its head the newest, and access.go which other replicas it hears. history.go and
 // keeper.go see that the log's history stays. Package full keeps the full certificates.
 //
 // A [Replica] is deterministic: see [core.Machine].
@@ -70,6 +70,8 @@ type Config struct {
 	Mirror disk.FS
 	// NextKey, if not nil, is the key that a coming roster names.
 	NextKey cosign.AuthoritySigner
+	// Theft, if not nil, is the operator's word that Key is stolen, and that this roster is to take office. It names NextKey. See theft.go.
+	Theft *cosign.Roster
 	// Replicas lists them all, this one too. Once the log has begun, the list among its orders counts instead.
 	Replicas []core.Peer
 	Interval time.Duration // between ticks; at least 1 ms
@@ -115,12 +117,13 @@ const (
 // A Replica is a [core.Machine]. Its methods are for the machine's thread, unless
 // they say otherwise.
 type Replica struct {
-	env    core.Env
-	config Config
-	zone   *Submission // the first statement's change, if that may be needed
-	noZone error       // why those are missing, if they are
-	now    time.Time   // by the steady clock, read at each Receive and step
-	wakeAt time.Time   // the earliest time that any part has asked for in this step
+	env       core.Env
+	config    Config
+	zone      *Submission // the first statement's change, if that may be needed
+	noZone    error       // why those are missing, if they are
+	now       time.Time   // by the steady clock, read at each Receive and step
+	startedAt time.Time   // likewise
+	wakeAt    time.Time   // the earliest time that any part has asked for in this step
 
 	peers     *peers.Peers      // the other replicas
 	ledger    *ledger.Ledger    // the published log
@@ -137,7 +140,7 @@ type Replica struct {
 	journal     *journal
 	beats       beatWatch
 	candidacy   candidacy
-	siege       siege
+	theft       theft
 	claim       *claiming // nil unless it is claiming
 	leading     *leader   // nil unless it leads
 	resignation resignation
@@ -166,8 +169,6 @@ type Replica struct {
 	held      atomic.Uint64             // see [Replica.Held]
 	serving   tenure                    // see [Replica.Serving]
 	current   tenure                    // see [Replica.Current]
-	vigil     *core.Vigil               // ends both if the machine is suspended
-	wokeAt    time.Time                 // no word from before this counts
 	published atomic.Uint64             // known, for other threads
 	bearers   atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
 	counters  Counters                  // for the status; no decision reads them
@@ -190,7 +191,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	c.Ledger.Recall = recall(c.Interval, c.Ledger.Limits)
 	paced := pacer.New(env)
 	env.Net = paced.Net()
-	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env), vigil: core.NewVigil(env.Clock)}
+	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env)}
 	r.resignation.onsets = make([]onset, len(merits))
 	r.dnssec.watch.Check, r.dated = c.Check, dating{steady: r.now, wall: env.Clock.Wall()}
 	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
@@ -230,6 +231,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 		return nil, err
 	}
 	r.now = env.Clock.Now() // reading a zone takes seconds, in which it has heard nobody
+	r.startedAt = r.now
 	r.receipts.restart(r.head)
 	r.poll.highest, r.poll.movedAt = r.head.Number, r.now.Add(pollEvery) // the others may be starting too
 	if err := r.openStandby(); err != nil {
@@ -246,6 +248,8 @@ func (c *Config) check(self core.Peer) error {
 		return errors.New("the interval must be at least a millisecond")
 	case !slices.Contains(c.Replicas, self):
 		return fmt.Errorf("this replica, %s, must be in the list of replicas", self)
+	case c.Theft != nil && (c.NextKey == nil || c.NextKey.Verifier() != c.Theft.Authority):
+		return errors.New("the roster that was declared after a theft must name the next key")
 	case len(distinct) != len(c.Replicas) || len(distinct) > wire.MaxReplicas:
 		return fmt.Errorf("list each replica once, and at most %d", wire.MaxReplicas)
 	}
@@ -385,7 +389,6 @@ func (r *Replica) Wake() time.Time {
 }
 
 func (r *Replica) step() {
-	r.vigil.Woke(r.endLeases)
 	r.due(r.root.Wake())
 	r.due(r.directory.Wake())
 	r.due(r.fetcher.Wake())
@@ -424,7 +427,7 @@ func (r *Replica) chores() {
 	r.tendBlobs()
 	r.inbox.mark(r.now, r.safeHead())
 	r.directory.SetHead(r.head.Number, r.config.Interval)
-	r.tendSiege()
+	r.tendTheft()
 	r.tendRosters()
 	r.seekLater()
 	r.pollWitnesses()

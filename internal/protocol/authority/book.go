@@ -79,8 +79,8 @@ func (r *Replica) orders() *orders.Orders {
 	if r.leading != nil {
 		return r.leading.book.current
 	}
-	if p := r.siege.petition; p != nil {
-		return p.Orders
+	if r.theft.orders != nil {
+		return r.theft.orders
 	}
 	return r.standby.orders
 }

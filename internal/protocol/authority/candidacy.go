@@ -40,13 +40,11 @@ type candidacy struct {
 	notBefore  time.Time // it does not claim before this
 	asideUntil time.Time // it has resigned, and stands last until then
 	unlisted   bool      // its claim has found that the orders do not list it
-	ousted     bool      // that may be a thief's doing: the next key has not sealed them
 }
 
 // sawBallot notes one that the authority's key has signed, or that a replica has promised.
 func (r *Replica) sawBallot(b wire.Ballot) {
 	if c := &r.candidacy; b.Above(c.highest) && ballot.Possible(b, r.env.Clock.Wall()) {
-		r.siege.ballots++
 		r.poll.ballots++
 		if c.highest = b; b != r.standby.Promised || r.claim == nil {
 			r.poll.moved(r.now)
@@ -99,10 +97,13 @@ func (r *Replica) considerStanding() {
 	s, c := &r.standby, &r.candidacy
 	if r.now.Before(s.ledUntil) {
 		r.due(s.ledUntil)
+		if r.isLedInVain() {
+			r.beginClaim()
+		}
 		return
 	}
 	listed := slices.Contains(r.replicas(), r.env.Self)
-	if (c.unlisted || !listed && s.followed) && !r.mayBreakSiege() {
+	if c.unlisted || !listed && s.followed {
 		return
 	}
 	r.due(r.now.Add(beatEvery / 4))
@@ -120,9 +121,19 @@ func (r *Replica) considerStanding() {
 	if slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Led && !r.followsInVain(n) || n.Claims }) || r.isMeeting() || !r.mayBegin() {
 		return
 	}
-	if listed && r.hasMajority() && !r.mayBeOutdone() || r.mayBreakSiege() || r.standsStill(stillFor) {
+	if listed && r.hasMajority() && !r.mayBeOutdone() || r.standsStill(stillFor) {
 		r.beginClaim()
 	}
+}
+
+// isLedInVain reports whether the log stands still under a leader that hears too few witnesses. It would have resigned by now if it heard this replica.
+// Its beats show only that it runs. Whether the log moves, only the witnesses say.
+func (r *Replica) isLedInVain() bool {
+	leader, _ := r.peers.Last(r.leader())
+	if !r.led() || !r.followsInVain(leader) || r.now.Before(r.candidacy.notBefore) {
+		return false
+	}
+	return slices.Contains(r.replicas(), r.env.Self) && !slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Claims })
 }
 
 // followsInVain reports whether the log stands still, and another replica could not succeed its leader as well as this one. That leader cannot resign to one that it does not hear.
@@ -222,6 +233,7 @@ func (r *Replica) considerRenewal() {
 		r.stepDown("another leader has published")
 	case outbid && (!r.hasMajority() || r.mayBeOutdone()):
 		r.stepDown("a higher ballot holds it up")
+		r.promise(r.standby.Claimed(c.highest, wire.Ballot{})) // so its standbys hear of that ballot, and none succeeds it
 		r.defeated()
 	case r.now.Before(c.notBefore):
 		r.due(c.notBefore)
@@ -233,6 +245,7 @@ func (r *Replica) considerRenewal() {
 		}
 	case t.Ballot.Sub > 0 && r.quorumTrip() >= slowPaths && len(r.inTouch()) == 1 && r.directory.Greeted(): // in a set of two, nothing waits for the slow one
 		r.beginClaim()
+	case t.Ballot.Sub > 0 && !r.hasMajority() && t.Checked(nil).IsZero(): // the others may have a leader, until the witnesses admit this one
 	case r.head.Number < t.Adopted || r.handingOver() || r.stalledFor() > restampEvery: // a claim that is stuck would rule out a hand-down
 	case t.Ballot.Sub > 0, r.standby.Promised != t.Ballot, age > renewEvery && r.setIsOutdated(),
 		!t.Firm && age > firmEvery && r.directory.Reachable() >= paxos.Wide(t.Roster):

@@ -39,7 +39,6 @@ type claiming struct {
 	summoned  int       // how often
 	resolveAt time.Time // when the answers are next looked at
 	doneAt    time.Time // since when only the replicas or the calm have been waited for; or zero
-	friendly  bool      // the next key has sealed the orders that it has found
 	labels    map[*wire.Label]*reading
 	forgetful map[int]bool // the witnesses that have said so
 	leftovers *wire.Taken  // see leftovers.go; or nil
@@ -213,7 +212,6 @@ func (r *Replica) askWitnesses(c *claiming) {
 func (r *Replica) onPromise(from core.Peer, m *wire.Promise) {
 	c := r.claim
 	if c == nil || c.IsHandDown() {
-		r.hearWhoLeads(m)
 		return
 	}
 	// The witness leaves out all that its certificate covers, so its answer counts only if the replica knows that much to be published.
@@ -298,7 +296,7 @@ func (r source) Planned(p *wire.Plan, holder core.Peer) *orders.Orders {
 	return r.ordersOf(p, holder)
 }
 
-func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) (_ *orders.Orders, void bool) {
+func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, void bool) {
 	if !r.seals.Ready(r.Roster) {
 		return nil, r.config.Rebuild // its signatures vary, so it can lead only with the orders of a plan
 	}
@@ -308,11 +306,13 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) 
 		w.void = w.reader == nil && (r.config.Rebuild || !l.SignedBy(r.Roster))
 		r.labels[l] = w
 	}
-	if thiefs, sure := r.isThiefs(l, f); thiefs || !sure {
-		return nil, sure
+	if r.TheftIsDeclared() {
+		if sealed, sure := r.seals.NextVouches(r.Roster.Origin, l); !sealed {
+			return nil, sure
+		}
 	}
-	if w.void = w.void || w.reader == nil && r.opensAllOwnOrders(f); w.reader == nil && !w.void {
-		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas")
+	if w.reader == nil && !w.void {
+		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas; if the key is stolen, declare that")
 	}
 	if w.reader != nil && w.orders == nil && !w.void {
 		r.read(w, l, holders)
@@ -324,7 +324,6 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer, f *paxos.Findings) 
 		r.catchup.Hint(l.Head, holders[r.env.Rand.IntN(len(holders))])
 		return nil, false
 	}
-	r.friendly, _ = r.seals.NextVouches(r.Roster.Origin, l)
 	return w.orders, false
 }
 

@@ -8,7 +8,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 )
 
@@ -236,10 +235,7 @@ func TestOneCutLinkLeavesTheLeadAloneAtALongInterval(t *testing.T) {
 }
 
 // F2810: as with the blind standby above, but the sound replica still hears the leader, which does not hear it.
-func TestBugABlindLeaderThatIsStillHeardKeepsTheLead(t *testing.T) {
-	if knownbug.Open(t, "F2810", "the log has stood still") {
-		return
-	}
+func TestABlindLeaderThatIsStillHeardDoesNotKeepTheLead(t *testing.T) {
 	n := newNetwork(t, 3)
 	leader, sound := n.leader(), n.followers()[0]
 	blind := func(a, b core.Peer) bool { return a.IsReplica() && a != sound.peer && !b.IsReplica() }

@@ -18,7 +18,6 @@ import (
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -92,10 +91,20 @@ func (n *network) spoil(b wire.Ballot, roster *cosign.Roster) {
 	}
 }
 
+// declareTheft restarts the replicas that run, one after another, with the operator's declaration.
+func (n *network) declareTheft(next *testnet.Network) {
+	n.config.Theft = next.Roster
+	for _, r := range n.running() {
+		n.kill(r)
+		n.start(r)
+		n.Run(time.Second)
+	}
+}
+
 // changeTheKey gives the approvals, whatever they are answered, and demands the handover.
 func (n *network) changeTheKey(next *testnet.Network) {
 	n.t.Helper()
-	n.changeTheKeyAt(n.leader(), next)
+	n.changeTheKeyAt(n.running()[0], next)
 }
 
 func (n *network) changeTheKeyAt(r *replica, next *testnet.Network) {
@@ -104,12 +113,13 @@ func (n *network) changeTheKeyAt(r *replica, next *testnet.Network) {
 		n.approve(r, i, i, next.Roster)
 	}
 	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.recovers()
 }
 
 // keepsTokensWithTheNewKeyAlone takes the old key and every disk from the replicas.
 func (n *network) keepsTokensWithTheNewKeyAlone(next *testnet.Network, names ...string) {
 	n.t.Helper()
-	n.config.Key, n.config.NextKey, n.config.Later = n.config.NextKey.(*cosign.AuthorityKey), nil, next.Roster
+	n.config.Key, n.config.NextKey, n.config.Later, n.config.Theft = n.config.NextKey.(*cosign.AuthorityKey), nil, next.Roster, nil
 	n.rebuild()
 	n.hasTokens(names...)
 }
@@ -120,7 +130,7 @@ func TestAThiefWhoSpoilsTheEscrowCannotKeepTheKeyFromChanging(t *testing.T) {
 	key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))
 	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.config.NextKey = key })
 	n.must(n.addToken("alice"))
-	next, r := n.successor(key), n.leader()
+	next := n.successor(key)
 	spoil := func(roster *cosign.Roster) {
 		now := uint64(n.Now().UnixMilli())
 		for _, b := range []wire.Ballot{{Count: math.MaxUint64}, {Count: now, Sub: math.MaxUint64}, {Count: now, Sub: now}, {Count: now}} {
@@ -129,14 +139,14 @@ func TestAThiefWhoSpoilsTheEscrowCannotKeepTheKeyFromChanging(t *testing.T) {
 		}
 	}
 	spoil(n.keys.Roster)
-	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
+	n.declareTheft(next)
 	n.startWitness(next, 3)
 	n.startWitness(next, 4)
 	n.changeTheKey(next)
 	n.Run(time.Second)
 	spoil(next.Roster) // with the retired key
 	n.must(n.addToken("bob"))
-	n.keepsTokensWithTheNewKeyAlone(next, "alice", "bob")
+	n.keepsTokensWithTheNewKeyAlone(next, "bob")
 }
 
 func TestAThiefWhoSealsItsLabelsCannotKeepTheKeyFromChanging(t *testing.T) {
@@ -161,9 +171,10 @@ func TestAThiefWhoSealsItsLabelsCannotKeepTheKeyFromChanging(t *testing.T) {
 			if n.Run(4 * time.Second); !outbid {
 				t.Fatal("the leader was not outbid")
 			}
+			n.declareTheft(next)
 			n.changeTheKey(next)
 			n.must(n.addToken("bob"))
-			n.keepsTokensWithTheNewKeyAlone(next, "alice", "bob")
+			n.keepsTokensWithTheNewKeyAlone(next, "bob")
 		})
 	}
 }
@@ -193,8 +204,8 @@ func TestAThiefWhoPosesAsTheLeaderCannotKeepTheKeyFromChanging(t *testing.T) {
 			if err := n.revoke("alice"); err != authority.ErrNotSafe {
 				t.Fatal(err)
 			}
+			n.declareTheft(next)
 			n.changeTheKey(next)
-			n.must(n.revoke("bob"))
 			n.keepsTokensWithTheNewKeyAlone(next)
 		})
 	}
@@ -219,14 +230,16 @@ func TestAThiefWhoOvertakesAClaimCannotKeepTheKeyFromChanging(t *testing.T) {
 	if err := n.addToken("bob"); err != authority.ErrNotSafe {
 		t.Fatal(err)
 	}
+	n.declareTheft(next)
 	n.changeTheKey(next)
-	n.must(n.revoke("bob"))
+	n.hasTokens()
 }
 
 // Again and again, the thief escrows orders that have no token, no proposal, and a replica of its own.
 func TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey(t *testing.T) {
 	long(t)
 	n, next := proposeNewKey(t)
+	n.declareTheft(next)
 	r, h := n.leader(), &escrowThief{entries: (&orders.Orders{Replicas: []core.Peer{core.Replica("thief")}}).Entries()}
 	n.startEscrowThief(h)
 	for i := range 3 {
@@ -235,8 +248,9 @@ func TestAThiefsOrdersDoNotWithdrawAChangeOfTheKey(t *testing.T) {
 		h.claim()
 	}
 	n.await(70*time.Second, "the handover", func() bool { return r.Status().Generation == 2 })
+	n.recovers()
 	n.must(n.addToken("bob"))
-	n.keepsTokensWithTheNewKeyAlone(next, "alice", "bob")
+	n.keepsTokensWithTheNewKeyAlone(next, "bob")
 }
 
 // Here the other writer stands for a second set of replicas, which has withdrawn the roster and revoked a token.
@@ -257,63 +271,32 @@ func (n *network) restartWithNextKey(next cosign.AuthoritySigner) {
 	n.Run(15 * time.Second)
 }
 
-func (n *network) meetAThiefWith(nextKey cosign.AuthoritySigner, problem string) {
-	n.restartWithNextKey(nextKey)
-	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
-	n.Run(2 * time.Second)
-	n.addToken("unsafe")
-	if h, _, _ := n.leader().Handover(); h == nil {
-		n.t.Error("the proposal is gone")
-	}
-	n.standsStillBecause(problem)
-}
-
-func TestALeaderThatLacksTheNextKeyTakesNoOrdersOfAThief(t *testing.T) {
+// The replicas stand still until the next key signs, since only that tells a thief's orders from their own.
+func TestReplicasWhoseNextKeyDoesNotSignTakeNoOrdersOfAThief(t *testing.T) {
 	prereq.Long(t)
 	n, next := proposeNewKey(t)
-	key := n.config.NextKey
-	n.meetAThiefWith(nil, "next key")
-	n.restartWithNextKey(key)
-	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("with the next key, the proposal is gone")
-	}
-	n.must(n.revoke("unsafe"))
+	agent, key := &replica{signerDead: true}, n.config.NextKey
+	n.config.NextKey = outsideKey{key, agent}
+	n.declareTheft(next)
+	n.startEscrowThief(&escrowThief{entries: withToken("thiefs").Entries()})
+	n.Run(15 * time.Second)
+	n.wantProposed(next)
+	agent.signerDead = false
+	n.publishes(3, 15*time.Second)
+	n.recovers()
+	n.wantProposed(next)
+	n.hasTokens()
+}
+
+// F2261
+func TestAThiefsOrdersWithdrawNoDeclaredRosterAcrossARestart(t *testing.T) {
+	prereq.Long(t)
+	n, next := proposeNewKey(t)
+	n.declareTheft(next)
+	n.recovers()
 	n.must(n.addToken("bob"))
-	n.must(n.proposeAt(n.leader(), next.Roster))
-	n.startEscrowThief(&escrowThief{every: time.Second, entries: new(orders.Orders).Entries()})
-	n.Run(4 * time.Second)
-	n.changeTheKey(next)
-	n.hasTokens("alice", "bob")
-}
-
-func TestALeaderWhoseNextKeyDoesNotSignTakesNoOrdersOfAThief(t *testing.T) {
-	prereq.Long(t)
-	t.Parallel()
-	for name, restarts := range map[string]bool{"it recovers": false, "it restarts": true} {
-		t.Run(name, func(t *testing.T) {
-			n, _ := proposeNewKey(t)
-			agent, key := &replica{signerDead: true}, n.config.NextKey
-			n.meetAThiefWith(outsideKey{key, agent}, "does not sign")
-			if agent.signerDead = restarts; restarts {
-				n.restartWithNextKey(key)
-			}
-			n.publishes(3, 15*time.Second)
-			if h, _, _ := n.leader().Handover(); h == nil {
-				t.Error("with the next key, the proposal is gone")
-			}
-		})
-	}
-}
-
-func TestBugAThiefsOrdersWithdrawAChangeOfTheKeyAcrossARestart(t *testing.T) {
-	prereq.Long(t)
-	if knownbug.Open(t, "F2261", "with the next key, the proposal is gone") {
-		return
-	}
-	n, _ := proposeNewKey(t)
-	n.startEscrowThief(&escrowThief{entries: new(orders.Orders).Entries()})
+	n.startEscrowThief(&escrowThief{entries: withToken("thiefs").Entries()})
 	n.restartWithNextKey(n.config.NextKey)
-	if h, _, _ := n.leader().Handover(); h == nil {
-		t.Error("with the next key, the proposal is gone")
-	}
+	n.wantProposed(next)
+	n.hasTokens("bob")
 }

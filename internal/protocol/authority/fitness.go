@@ -41,7 +41,7 @@ func (r *Replica) fitness() wire.Fitness {
 // lacksWaiting reports whether the leader may have taken changes, before its present plan, of which this replica has no copy.
 func (r *Replica) lacksWaiting() bool {
 	p := r.standby.plan
-	return r.blobs.lacking || p.Settled == 0 || r.backlog.Position().Ballot != p.Feed || r.backlog.Fed+1 < p.Settled
+	return r.blobs.lacking || p.Settled == 0 || r.backlog.Position().Ballot != p.Feed
 }
 
 // inability says why this replica could not even keep time as the leader, if there is a reason.
@@ -117,7 +117,7 @@ func (r *Replica) problem() string {
 	case r.fileIsLost:
 		return lostFile
 	case r.candidacy.unlisted:
-		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild; if a thief has listed those, change the key`
+		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild; if a thief has listed those, see "halden roster declare-theft"`
 	case r.now.Before(r.complaints.until):
 		return r.complaints.problem
 	}

@@ -24,6 +24,7 @@ const (
 type followers struct {
 	beatAt    time.Time // when the next beat is due
 	beatenAt  time.Time // when the last was; or zero
+	probedAt  time.Time // see [Replica.probe]
 	beats     uint64    // how many there have been
 	busyUntil time.Time // the leader computes until then, and has said so
 	heir      core.Peer // stands first if the leader falls silent; or ""
@@ -164,15 +165,33 @@ func (r *Replica) resend(p core.Peer) {
 	}
 }
 
+func (r *Replica) nextBeat(resigns bool) *wire.Beat {
+	g := r.leading
+	return &wire.Beat{
+		Ballot: g.term.Ballot, Sent: r.peers.Stamp(), Head: r.safeHead(), Feed: r.backlog.Feed,
+		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns || r.setIsSilent(deafAfter),
+	}
+}
+
+// probe asks the standbys whether they still follow. It is a beat without a number, since readers can call for
+// hundreds a second, and the counts of lost beats would then span too short a time.
+func (r *Replica) probe() {
+	g := r.leading
+	g.probedAt = r.now
+	m := r.nextBeat(false)
+	for _, to := range g.audience {
+		for range r.peers.Copies(to) {
+			r.env.Net.Send(m, to)
+		}
+	}
+}
+
 func (r *Replica) beat(resigns bool) {
 	g := r.leading
 	if !resigns {
 		r.nameHeir()
 	}
-	m := &wire.Beat{
-		Ballot: g.term.Ballot, Sent: r.peers.Stamp(), Head: r.safeHead(), Feed: r.backlog.Feed,
-		Heir: string(g.heir), Busy: max(0, g.busyUntil.Sub(r.now)), Resigns: resigns || r.setIsSilent(deafAfter),
-	}
+	m := r.nextBeat(resigns)
 	first := *m
 	g.beats, g.stamps = g.beats+1, append(g.stamps[max(0, len(g.stamps)-63):], m.Sent)
 	first.Number = g.beats

@@ -9,18 +9,15 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A thief of the key may outbid every claim, or write orders under the leader's ballot. So if an approved change of the key is held up,
+// A thief of the key may outbid every claim, or write orders under the leader's ballot. So once the roster of a declared theft is approved,
 // the replica tells the witnesses which ballots and orders are its own, and signs that with the next key: see [wire.Guard].
 const (
 	// A guard lasts guardFor, which is the longest that it keeps out a replica that knows of no proposal.
 	guardFor, guardEvery = 10 * time.Second, 2 * time.Second
-	// alarmFor is how long guards go on after the last hold-up, since they end the thief's part in it.
-	alarmFor = time.Minute
 )
 
 type guarding struct {
-	alarmUntil time.Time
-	handover   *cosign.Handover // the approvals of the next roster; or nil
+	handover *cosign.Handover // the approvals of the next roster; or nil
 
 	guard   *wire.Guard // its signature is zero until that is made
 	renewAt time.Time
@@ -29,14 +26,11 @@ type guarding struct {
 
 func (r *Replica) tendGuard() {
 	g, next := &r.guarding, r.approvedNext()
-	if next == nil || next.Authority == r.head.Roster.Authority || r.keyFor(next) == nil {
+	if next == nil || !r.TheftIsDeclared() {
 		*g = guarding{}
 		return
 	}
-	if r.stuck() || r.mayBreakSiege() || r.now.Sub(r.candidacy.defeatAt) < guardFor || r.leading != nil && r.leading.book.waited(r.now) > 2*overdueAfter {
-		g.alarmUntil = r.now.Add(alarmFor)
-	}
-	if r.now.After(g.alarmUntil) || r.leading == nil && r.claim == nil {
+	if r.leading == nil && r.claim == nil {
 		return
 	}
 	if g.handover == nil {

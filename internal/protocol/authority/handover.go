@@ -93,18 +93,11 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 	return h, r.next, nil
 }
 
-// While somebody else leads, only the operator can say that a proposal on the replicas' disks has not been withdrawn.
-var errProposeAgain = fmt.Errorf(`%w: no replica can lead, so none knows whether the roster is still proposed: the authority's operator must repeat "halden roster propose"`, ErrUnavailable)
-
 // knowsProposal returns an error unless r.next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
 	p := r.orders().Proposal
-	stands := p != nil && (r.isPetitioned() || r.siege.outbid && r.next != nil && r.next.Authority != r.head.Roster.Authority)
-	if p != nil && !r.Serving() && r.Besieged() && !stands {
-		return errProposeAgain
-	}
-	if !r.Serving() && !stands || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
+	if !r.Serving() && !r.TheftIsDeclared() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
 		return errCatchingUp
 	}
 	return nil
@@ -116,10 +109,12 @@ func (r *Replica) knowsProposal() error {
 func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 	present := r.head.Roster
 	switch {
-	case !r.Serving() && !(r.Besieged() && (next == nil || next.Authority != present.Authority)):
+	case r.TheftIsDeclared() && (next == nil || next.ID() != r.config.Theft.ID()):
+		done(errTheftIsDeclared)
+	case !r.Serving():
 		done(errCatchingUp)
 	case next == nil:
-		r.orderRoster(&orders.Withdraw{From: present.ID()}, nil, done)
+		r.order(&orders.Withdraw{From: present.ID()}, nil, done)
 	case next.ID() == present.ID():
 		done(nil)
 	case next.Origin != present.Origin || next.Generation != present.Generation+1:
@@ -130,7 +125,7 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 		done(fmt.Errorf("%w: witnesses keep a proposed roster of up to %d MiB", ErrInvalid, escrow.MaxBytes>>20))
 	default:
 		file := next.Bytes()
-		r.orderRoster(&orders.Propose{Proposal: orders.Proposal{From: present.ID(), Roster: next.ID(), File: cosign.DigestOf(file)}}, file, done)
+		r.order(&orders.Propose{Proposal: orders.Proposal{From: present.ID(), Roster: next.ID(), File: cosign.DigestOf(file)}}, file, done)
 	}
 }
 
@@ -182,7 +177,14 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	}
-	r.orderRoster(e, nil, done)
+	if r.TheftIsDeclared() {
+		r.gatherApprovals(&orders.Orders{Approvals: []orders.Approve{*e}})
+		if !r.Serving() {
+			done(ErrNotSafe)
+			return
+		}
+	}
+	r.order(e, nil, done)
 }
 
 // isGenuine reports whether a witness of the present roster has signed an approval.
@@ -195,15 +197,6 @@ func (r *Replica) isGenuine(e *orders.Approve) bool {
 	piece.Signers.Add(e.Witness)
 	// Only these very bytes have been checked. Any others may yet enter the orders, if the proposal is made anew.
 	return slices.Contains(r.orders().Approvals, *e) || r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0]
-}
-
-// orderRoster is [Replica.order], for those orders that a siege must not hold up.
-func (r *Replica) orderRoster(o orders.Order, file []byte, done func(error)) {
-	if r.now = r.env.Clock.Now(); r.Besieged() && len(r.siege.waiting) < maxRequests {
-		r.petition(o, file, done)
-	} else {
-		r.order(o, file, done)
-	}
 }
 
 // tendProposal forgets a roster that is no longer proposed.
@@ -279,6 +272,7 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 	r.syncLedger()
 	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
 	r.rosters = rosters{retired: old, retiredAt: r.now}
+	r.noteOrders()
 	if r.admit(); r.leading != nil {
 		r.root.Announce(r.head.Number, certificate) // to the newcomers too
 	}

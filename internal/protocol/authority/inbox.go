@@ -78,12 +78,13 @@ type mark struct {
 
 // A request is a change or an order.
 type request struct {
-	number uint64
-	change wire.Change // zero for an order
-	order  *wire.Order // nil for a change
-	data   []byte      // a blob that the leader must have first, or nil
-	early  bool        // see [Submission]
-	done   func(error) // nil once it has ended
+	number  uint64
+	change  wire.Change // zero for an order
+	order   *wire.Order // nil for a change
+	data    []byte      // a blob that the leader must have first, or nil
+	forHead bool        // see [Replica.ConfirmHead]
+	early   bool        // see [Submission]
+	done    func(error) // nil once it has ended
 
 	forms        []intake.Print // see [Submission]
 	raisesSerial bool           // likewise

@@ -47,9 +47,8 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		f.Orders, f.Firm = f.Orders.Clone(), f.Firm || rebuilds
 		f.Orders.Replicas = r.configured(f.Orders)
 	}
-	if r.mayBreakSiege() && r.siege.isOrdered() && !c.friendly && !slices.Contains(f.Orders.Replicas, r.env.Self) { // a thief has written that list
-		f.Orders = f.Orders.Clone()
-		f.Orders.Replicas, f.Orders.Revision = r.config.Replicas, r.siege.petition.revision
+	if own := r.afterTheft(f.Orders); own != f.Orders {
+		f.Orders, f.OwnOrders = own, false
 	}
 	var lastTook time.Duration
 	if g != nil {
@@ -57,7 +56,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	}
 	if !goesOn {
 		if r.stepDown("its claim has found another leader's work"); !slices.Contains(f.Orders.Replicas, r.env.Self) {
-			r.candidacy.unlisted, r.candidacy.ousted = true, !c.friendly
+			r.candidacy.unlisted = true
 			return
 		}
 	}
@@ -117,7 +116,7 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings, leftovers *w
 	if term.Ballot.Sub == 0 {
 		g.claimedAt = r.now
 	}
-	g.book = book{current: r.granted(r.siege.petition, f.Orders), version: 1, urgent: 1, edition: f.Edition}
+	g.book = book{current: f.Orders, version: 1, urgent: 1, edition: f.Edition}
 	if f.OwnOrders && f.Newest.Plan.Safe {
 		g.book.mayLead = f.Orders.Replicas
 	}

@@ -33,7 +33,7 @@ func (r *Replica) CatchUp(done func(error)) { r.order(nil, nil, done) }
 // AdmitsOrder returns an error if another order may have taken effect since one was sent, so long
 // ago. That one may be a late copy, and would undo the other.
 func (r *Replica) AdmitsOrder(age time.Duration) error {
-	if b := r.bearers.Load(); !r.standby.followed && !r.Besieged() || r.env.Clock.Now().Add(-age).Before(b.since) {
+	if b := r.bearers.Load(); !r.standby.followed || r.env.Clock.Now().Add(-age).Before(b.since) {
 		return errOvertaken
 	}
 	return nil
@@ -49,8 +49,13 @@ func (r *Replica) order(o orders.Order, file []byte, done func(error)) {
 	if o != nil {
 		q.order.Body = orders.Encode(o)
 	}
+	r.enterOrder(q)
+}
+
+func (r *Replica) enterOrder(q *request) {
 	r.enter(q)
-	q.order.Request, r.inbox.orders = q.number, append(r.inbox.orders, q)
+	q.order.Request = q.number
+	r.inbox.orders = append(r.inbox.orders, q)
 }
 
 // tendOrders sends each to the leader until that has answered, and then waits until this replica is as far.
@@ -63,9 +68,9 @@ func (r *Replica) tendOrders() {
 			deadline = deadline.Add(EscrowTimeout - requestTimeout)
 		}
 		switch late := !r.now.Before(deadline); {
-		case m != nil && m.Outcome != wire.InEffect && (m.Outcome != wire.Done || r.isAsFar(m) || late && len(q.order.Body) > 0), m != nil && m.Outcome == wire.InEffect && late:
+		case m != nil && m.Outcome != wire.InEffect && (m.Outcome != wire.Done || r.isAsFar(q) || late && len(q.order.Body) > 0), m != nil && m.Outcome == wire.InEffect && late:
 			r.end(q, errorOf(m))
-		case late:
+		case late, q.forHead && !r.mayConfirmHead():
 			r.end(q, errWaiting)
 		case (m == nil || m.Outcome == wire.InEffect) && r.isDue(q):
 			copied := *q.order
@@ -78,7 +83,11 @@ func (r *Replica) tendOrders() {
 	}
 }
 
-func (r *Replica) isAsFar(m *wire.Verdict) bool {
+func (r *Replica) isAsFar(q *request) bool {
+	m := q.verdict
+	if q.forHead {
+		return r.hasAllGiven(m)
+	}
 	return !m.Plan.Above(r.standby.plan.Rank) && !m.Feed.Above(r.backlog.Position()) && min(r.safeHead(), r.receipts.To) >= m.Head
 }
 

@@ -184,7 +184,6 @@ func (r *Replica) onPolled(from core.Peer, m *wire.Pending) {
 	if len(m.Certificate) > 0 {
 		r.hearCertificate(from, m.Certificate)
 	}
-	r.askWhoLeads(from, m.Promised.Ballot)
 }
 
 // hear reports whether the answer was awaited.

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,8 +10,8 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// lease is how long a replica counts as current on a leader's word. It spans eight
-// keepalives, so that neither a lossy path nor a fail-over ends it.
+// lease is how long a replica counts as healthy on a leader's word. It spans eight keepalives, so that neither
+// a lossy path nor a fail-over ends it. No answer rests on it: see [Replica.ConfirmHead] and [Replica.CatchUp].
 const lease = 2 * time.Second
 
 // CaughtUp reports whether the replica has caught up with all that it has heard of. It may
@@ -21,29 +20,18 @@ func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 
 // Stranded reports whether the replica has waited in vain for a leader, as in an outage of the witnesses. It
 // may then serve by number up to [Replica.Held]. It is safe for concurrent use.
-func (r *Replica) Stranded() bool { return r.stranded.Load() || r.Besieged() }
+func (r *Replica) Stranded() bool { return r.stranded.Load() }
 
 // Held returns the last statement in the ledger that is known to outlast the authority: see hearsay.go. It is safe for concurrent use.
 func (r *Replica) Held() uint64 { return r.held.Load() }
 
 // Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
 // last [lease]. It is safe for concurrent use.
-func (r *Replica) Serving() bool { return !r.vigil.Slept() && r.serving.holds(r.env.Clock) }
+func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
 
-// Current reports whether the replica may give its head as the newest, and deny what lies past it: it is
-// serving, and a [lease] ago no later certificate had left the authority. It is safe for concurrent use.
-//
-// Witnesses serve a certificate as soon as they are given it, whether or not their answers arrive. Only a leader can tell that none has been given out.
+// Current reports whether the replica is serving, and had all that had left the authority a [lease] ago. Otherwise
+// followers had better go elsewhere. It is safe for concurrent use.
 func (r *Replica) Current() bool { return r.Serving() && r.current.holds(r.env.Clock) }
-
-// Untold returns the age of the word on which the replica is [Replica.Current]. It is safe for concurrent use.
-func (r *Replica) Untold() time.Duration {
-	until := r.current.until.Load()
-	if until == nil {
-		return math.MaxInt64
-	}
-	return r.env.Clock.Now().Sub(until.Add(-lease))
-}
 
 // A word is what a replica had heard at one moment.
 type word struct {
@@ -115,15 +103,6 @@ func (r *Replica) stopServing() {
 	r.current.end()
 }
 
-// endLeases is for when the machine has been suspended. By the steady clock, all that it heard before still seems recent.
-func (r *Replica) endLeases(slept time.Duration) {
-	r.peers.Slept(slept)
-	r.wokeAt = r.env.Clock.Now()
-	r.serving.end()
-	r.current.end()
-	r.peers.Hurry()
-}
-
 // leadersWord returns what the leader has last said, and a time since which it has said that. Both are zero if there is none.
 func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 	if g := r.leading; g != nil {
@@ -138,7 +117,7 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 	}
 	s := &r.standby
 	// One that serves goes on through a change of leader. Any other may have orders from long ago, until it has that leader's plan.
-	if n, _ := r.peers.Last(s.leader); s.followed && n.AsOf.After(r.wokeAt) && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.plan.Ballot)) {
+	if n, _ := r.peers.Last(s.leader); s.followed && !n.AsOf.IsZero() && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.plan.Ballot)) {
 		return n.Keepalive, n.AsOf
 	}
 	return wire.Keepalive{}, time.Time{}
@@ -148,9 +127,6 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 func (r *Replica) ownWord() wire.Keepalive {
 	g := r.leading
 	age := func(t time.Time) time.Duration {
-		if t.Before(r.wokeAt) {
-			return time.Hour
-		}
 		return min(max(r.now.Sub(t), 0), time.Hour)
 	}
 	if r.head.Number < r.known { // an earlier leader may have served that

@@ -8,7 +8,6 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -79,20 +78,25 @@ func TestALogBeginsThoughAReplicaIsTooFarForALease(t *testing.T) {
 }
 
 // F2809: the round trip between the replicas is just under the lease.
-func TestBugReplicasThatAreNearlyTooFarApartGiveNoHead(t *testing.T) {
-	if knownbug.Open(t, "F2809", "a replica gives its head in") {
-		return
-	}
+func TestReplicasThatAreNearlyTooFarApartGiveTheirHead(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.trip = 1850 * time.Millisecond
 	n.Run(20 * time.Second)
 	given := 0
 	for range 100 {
-		if n.Run(100 * time.Millisecond); slices.ContainsFunc(n.running(), (*replica).Current) {
-			given++
+		told := false
+		for _, r := range n.running() {
+			r.ConfirmHead(func(err error) {
+				if err == nil && !told {
+					told = true
+					given++
+				}
+			})
+			n.Wake(r.peer)
 		}
+		n.Run(100 * time.Millisecond)
 	}
-	if given < 90 {
+	if n.Run(4 * time.Second); given < 90 {
 		t.Errorf("a replica gives its head in %d of 100 looks", given)
 	}
 	n.trip = 10 * time.Millisecond

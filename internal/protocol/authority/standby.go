@@ -261,6 +261,10 @@ func (r *Replica) ordersOf(p *wire.Plan, holder core.Peer) *orders.Orders {
 	if data == nil {
 		return nil
 	}
+	if r.isOfUndeclaredTheft(s.parsed.Orders) {
+		r.complain(`other replicas go by a theft of the key that is not declared here: see "halden roster declare-theft"`)
+		return nil
+	}
 	return s.parsed.Orders
 }
 
@@ -296,9 +300,8 @@ func (r *Replica) takePlan(p *wire.Plan, o *orders.Orders) {
 	if s.orders, s.coming, s.followed, s.planAt = o, nil, true, cmp.Or(s.planAt, r.now); p.Safe {
 		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
 	}
-	r.candidacy.unlisted, r.candidacy.ousted = false, false
+	r.candidacy.unlisted = false
 	r.forgetLeftovers()
-	r.endSiege()
 	r.noteOrders()
 	r.journal.append(p.Rank, append(r.servedRecords(last), r.planRecords(false)...)...)
 }

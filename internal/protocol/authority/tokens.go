@@ -18,6 +18,7 @@ type bearers struct {
 
 // noteOrders is called whenever the orders may have changed.
 func (r *Replica) noteOrders() {
+	r.noteTheft()
 	o := r.orders()
 	r.tendProposal()
 	if others := r.otherReplicas(); !slices.Equal(others, r.others) {

@@ -74,6 +74,9 @@ func (r *Replica) owe(by asker, echo time.Duration, d debt) *debt {
 // tell sends a verdict at once.
 func (r *Replica) tell(to asker, echo time.Duration, outcome error) {
 	m := &wire.Verdict{Request: to.request, Echo: echo, Head: r.safeHead(), Plan: r.standby.plan.Rank, Feed: r.backlog.Position()}
+	if g := r.leading; g != nil {
+		m.Given = max(g.given, r.known)
+	}
 	if outcome != nil {
 		m.Reason, m.Outcome = outcome.Error(), wire.Later
 		m.Reason = m.Reason[:min(len(m.Reason), wire.MaxReason)]
@@ -187,9 +190,8 @@ func (r *Replica) allFollowSince(t time.Time) bool {
 // check brings about a check that is no older than some time. It asks a panel only if the replicas cannot settle that, or have not in a round trip.
 func (r *Replica) check(since time.Time) {
 	g := r.leading
-	if g.beatAt.Add(-beatEvery).Before(since) {
-		g.beatAt = r.now
-		r.again()
+	if g.beatenAt.Before(since) && g.probedAt.Before(since) {
+		r.probe()
 	}
 	if len(r.inTouch()) < len(r.others) || r.now.Sub(since) > resendAfter+2*r.quorumTrip() {
 		g.term.Check(since)

@@ -131,6 +131,11 @@ func (s *storm) probe(r *replica) {
 			}
 		}
 	})
+	s.askForHead(r, func(err error) {
+		if err == nil {
+			s.reach("a head is given")
+		}
+	})
 	s.probeApprovals(r)
 	s.Wake(r.peer)
 }

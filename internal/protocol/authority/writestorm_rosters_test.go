@@ -175,11 +175,7 @@ func (s *storm) approveAll(p *proposal, count int, limit time.Duration) {
 					done(err)
 				})
 			}
-			if r.Besieged() { // as in package writeapi
-				approve(nil)
-			} else {
-				r.CatchUp(approve)
-			}
+			r.CatchUp(approve)
 		}, func(err error) {
 			if err == nil && confirmed {
 				s.reach("an approval is confirmed")

@@ -23,7 +23,7 @@ var (
 func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
 	t.Parallel()
 	playStorms(t, *firstWriteStorm, *writeStorms, "a change is confirmed", "an order is confirmed", "a refusal is told", "a difference is stale",
-		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used")
+		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used", "a head is given")
 }
 
 // playStorms demands that the storms bring about each situation, if two dozen or more are played.

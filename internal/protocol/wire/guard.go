@@ -47,12 +47,14 @@ func (m *Guard) Code(c *Codec) {
 	c.Fixed(m.Signature[:])
 }
 
-// A Petition passes a proposed roster and its approvals among replicas that a thief keeps from finding a leader.
+// A Petition passes the approvals of a declared roster among replicas that a thief keeps from finding a leader.
 type Petition struct {
-	Plan     Rank   // on which its first order was taken
-	Revision uint64 // of that plan's orders
-	Serial   uint64 // counts its proposals and withdrawals
-	Orders   []byte // as package orders encodes them, with nothing else
+	// Only version 7 reads these three.
+	Plan     Rank
+	Revision uint64
+	Serial   uint64
+
+	Orders []byte // as package orders encodes them, with nothing else
 }
 
 func (m *Petition) Code(c *Codec) {

@@ -149,6 +149,7 @@ type Verdict struct {
 	// How far the log was, at some time after the request came.
 	Head       uint64
 	Plan, Feed Rank
+	Given      uint64 // the last statement of which a certificate may have left the authority; version 7 sends none
 }
 
 func (m *Verdict) Code(c *Codec) {
@@ -159,4 +160,5 @@ func (m *Verdict) Code(c *Codec) {
 	Number(c, &m.Head)
 	m.Plan.Code(c)
 	m.Feed.Code(c)
+	c.Optional(&m.Given)
 }

@@ -234,7 +234,7 @@ func (p *Proposal) Code(c *wire.Codec) {
 	c.Hash(&p.From)
 	c.Hash(&p.Roster)
 	c.Digest(&p.File)
-	c.Bool(&p.Abandoned)
+	c.Bools(&p.Abandoned, &p.AfterTheft)
 }
 
 func (e *Approve) Code(c *wire.Codec) {

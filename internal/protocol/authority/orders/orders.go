@@ -28,7 +28,7 @@ type Orders struct {
 	Revoked []string // the names of tokens
 	Removed []string // the addresses of replicas
 
-	// Spent has the last [MaxSpent] secrets of revoked tokens, and labels that no listed replica has written, oldest first.
+	// Spent has the last [MaxSpent] secrets of revoked tokens, oldest first.
 	Spent []Secret
 
 	Proposal   *Proposal   // of the next roster; or nil
@@ -84,6 +84,7 @@ type Proposal struct {
 	From, Roster cosign.Hash   // the ids of the present roster and the next
 	File         cosign.Digest // names the next roster's file
 	Abandoned    bool          // it may take office though no replica has the log's whole history
+	AfterTheft   bool          // the operator has declared it with a theft of the key, and the orders were reset then
 }
 
 // A Refusal binds the copies of a change that were sent before a statement was published.
@@ -128,6 +129,17 @@ func (o *Orders) Strike(nonce uint64) {
 		}
 	}
 	o.Tokens, o.byID = slices.DeleteFunc(slices.Clone(o.Tokens), func(t *Token) bool { return t.Nonce == nonce }), nil
+}
+
+// RevokeAll takes out every token.
+func (o *Orders) RevokeAll() {
+	o.Spent = slices.Clone(o.Spent)
+	for _, t := range o.Tokens {
+		o.Revoked = withEnded(o.Revoked, t.Name)
+		o.Spent = append(o.Spent, Secret(t.Hash[:]))
+	}
+	o.Spent = o.Spent[max(0, len(o.Spent)-MaxSpent):]
+	o.Tokens, o.byID = nil, nil
 }
 
 // Renew gives the token or the proposal that has a nonce another.

@@ -75,7 +75,7 @@ func (b *bench) Extend(before *ledger.Tip, o *Report) (*ledger.Tip, error) {
 
 func (b *bench) Denied(*Report, []Standing) bool { return false }
 
-func (b *bench) Escrowed(l *wire.Label, _ []core.Peer, _ *Findings) (*orders.Orders, bool) {
+func (b *bench) Escrowed(l *wire.Label, _ []core.Peer) (*orders.Orders, bool) {
 	if b.missing[l.Rank] || b.void[l.Rank] {
 		return nil, b.void[l.Rank]
 	}

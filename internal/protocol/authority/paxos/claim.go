@@ -23,8 +23,7 @@ type Source interface {
 	// Extend returns the tip after a reported statement, or nil until all its payload is at hand.
 	Extend(before *ledger.Tip, o *Report) (*ledger.Tip, error)
 	// Escrowed returns the orders that a label names, or nil until they are at hand. If it is void they never count.
-	// f has the newest plan, and its orders.
-	Escrowed(l *wire.Label, holders []core.Peer, f *Findings) (o *orders.Orders, void bool)
+	Escrowed(l *wire.Label, holders []core.Peer) (o *orders.Orders, void bool)
 	// Planned returns the orders of a replica's plan, or nil until those are at hand.
 	Planned(p *wire.Plan, holder core.Peer) *orders.Orders
 	// Denied reports whether those replicas have all said that they lack the payload of a statement.
@@ -295,7 +294,7 @@ func (c *Claim) findOrders(src Source, f *Findings, counted cosign.Set) {
 		if !e.label.Standing().Above(f.Edition.Rank) {
 			return
 		}
-		switch o, void := src.Escrowed(&e.label, e.holders, f); {
+		switch o, void := src.Escrowed(&e.label, e.holders); {
 		case o != nil:
 			f.Edition, f.Orders, f.OwnOrders = e.label.Standing(), o, false
 		case !void:

@@ -80,9 +80,6 @@ func New(env core.Env) *Peers {
 // Stamp returns the present for a message, whose answer is to echo it.
 func (p *Peers) Stamp() time.Duration { return p.env.Clock.Now().Sub(p.epoch) }
 
-// Slept moves the stamps on by a time that the steady clock has missed. An echo includes how long the other has held it, so an old one would seem new.
-func (p *Peers) Slept(d time.Duration) { p.epoch = p.epoch.Add(-min(d, 1<<55)) }
-
 // When returns the time of an echo, or zero unless that is this process's, and of the last so long.
 func (p *Peers) When(echo, within time.Duration) time.Time {
 	if age := p.Stamp() - echo; age < 0 || age > within {

@@ -1,0 +1,182 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+)
+
+// A thief of the key does all that a replica does, so no rule can tell the two apart. Only the operator can: see [Config.Theft].
+// Until then every order of the key counts. From then until the next key takes office:
+//
+//   - The replica hears only replicas that have the same declaration, and prove that with the next key.
+//   - A claim ignores orders that the next key has not sealed.
+//   - The orders are reset once: no named token, the configured replicas, and the declared roster as the proposal, which no order can withdraw.
+//   - Approvals prove themselves, so replicas gather them without a leader. Once a threshold have approved, guard.go shuts the thief out.
+const (
+	shareApprovalsEvery = time.Second
+	// So many ballots without a certificate are more than an outage of the witnesses brings.
+	suspiciousBallots = 8
+)
+
+// theft is a replica's state while a theft is declared.
+type theft struct {
+	declared atomic.Bool // see [Replica.TheftIsDeclared]
+
+	file   []byte        // of the declared roster; nil unless one is
+	digest cosign.Digest // of file
+
+	// orders are those of the newest plan, once reset, with all the approvals that the replica has gathered. They are nil unless a theft is declared.
+	orders  *orders.Orders
+	base    *orders.Orders // from which they were made
+	shareAt time.Time      // when the approvals next go to the other replicas
+}
+
+// TheftIsDeclared reports whether the operator has declared the key in office to be stolen. The replica then shows
+// the proposed roster, and takes approvals, without a leader. It is safe for concurrent use.
+func (r *Replica) TheftIsDeclared() bool { return r != nil && r.theft.declared.Load() }
+
+// noteTheft is called whenever the orders or the roster in office may have changed.
+func (r *Replica) noteTheft() {
+	t, next := &r.theft, r.config.Theft
+	if next == nil || next.Authority == r.head.Roster.Authority {
+		t.declared.Store(false)
+		t.file, t.orders, t.base = nil, nil, nil
+		return
+	}
+	t.declared.Store(true)
+	if t.file == nil {
+		t.file = next.Bytes()
+		t.digest = cosign.DigestOf(t.file)
+	}
+	r.blobs.put(t.digest, t.file)
+	base := r.standby.orders
+	if r.leading != nil {
+		base = r.leading.book.current
+	}
+	if base == t.base && r.isReset(t.orders) {
+		return
+	}
+	gathered := t.orders
+	t.base = base
+	t.orders = r.afterTheft(base)
+	if gathered != nil && r.isReset(gathered) {
+		t.orders = t.orders.WithApprovals(gathered)
+	}
+}
+
+// isReset reports whether orders descend from the reset for the declared theft. Only replicas with that
+// declaration hold such orders: any other refuses them in a plan, and takes the mark off those that it finds at the witnesses.
+func (r *Replica) isReset(o *orders.Orders) bool {
+	p := o.Proposal
+	return p != nil && p.AfterTheft && p.Roster == r.config.Theft.ID() && p.From == r.head.Roster.ID()
+}
+
+// isOfUndeclaredTheft reports whether orders follow a theft that is not over, and that this replica's operator has not declared.
+func (r *Replica) isOfUndeclaredTheft(o *orders.Orders) bool {
+	p := o.Proposal
+	return p != nil && p.AfterTheft && p.Roster != r.head.Roster.ID() && r.config.Theft == nil
+}
+
+// afterTheft returns the orders by which this replica goes, given those that it has found. It returns o itself if they stay.
+func (r *Replica) afterTheft(o *orders.Orders) *orders.Orders {
+	if r.isOfUndeclaredTheft(o) {
+		unmarked := o.Clone()
+		unmarked.Proposal = new(*o.Proposal)
+		unmarked.Proposal.AfterTheft = false
+		return unmarked
+	}
+	if !r.TheftIsDeclared() || r.isReset(o) {
+		return o
+	}
+	present := r.head.Roster.ID()
+	reset := o.Clone()
+	reset.RevokeAll()
+	reset.Replicas = r.config.Replicas
+	reset.Revision = r.env.Rand.Uint64()
+	reset.ProposedTo = present
+	reset.Propose(&orders.Proposal{Nonce: r.env.Rand.Uint64(), From: present, Roster: r.config.Theft.ID(), File: r.theft.digest, AfterTheft: true})
+	reset.Summed = r.genuineApprovals(o)
+	return reset
+}
+
+// genuineApprovals returns the sum of the declared roster's approvals in orders that a thief may have written, or zero unless all are genuine.
+func (r *Replica) genuineApprovals(o *orders.Orders) cosign.Handover {
+	present, next := r.head.Roster, r.config.Theft.ID()
+	summed, err := o.Sum(r.env.Crypto.Add)
+	if err != nil || summed.Summed.Roster != next {
+		return cosign.Handover{}
+	}
+	sum := summed.Summed
+	sum.Approvals.Signers = cosign.NewSet(len(present.Witnesses))
+	copy(sum.Approvals.Signers, summed.Summed.Approvals.Signers)
+	if !r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), next), sum.Approvals)[0] {
+		return cosign.Handover{}
+	}
+	return sum
+}
+
+// gatherApprovals adds those of other orders, which have been verified.
+func (r *Replica) gatherApprovals(other *orders.Orders) {
+	t := &r.theft
+	if more := t.orders.WithApprovals(other); more != t.orders {
+		t.orders = more
+		r.choresAt = time.Time{}
+	}
+}
+
+func (r *Replica) onPetition(from core.Peer, m *wire.Petition) {
+	if !r.TheftIsDeclared() || !slices.Contains(r.others, from) {
+		return
+	}
+	if theirs, err := orders.Parse(m.Orders); err == nil && r.isReset(theirs) {
+		r.gatherApprovals(theirs)
+	}
+}
+
+// tendTheft is one of the chores.
+func (r *Replica) tendTheft() {
+	r.noteTheft()
+	r.explainStandstill()
+	t := &r.theft
+	switch {
+	case !r.TheftIsDeclared():
+	case r.leading != nil:
+		if t.orders != r.leading.book.current && !r.handingOver() {
+			r.revise(t.orders, true)
+		}
+	case r.now.Before(t.shareAt), r.led() && t.orders == r.standby.orders:
+	default:
+		t.shareAt = r.now.Add(shareApprovalsEvery)
+		for _, part := range t.orders.Petitions() {
+			r.env.Net.Send(&wire.Petition{Orders: part}, r.others...)
+		}
+	}
+}
+
+// explainStandstill tells the operator what to do about a thief. It decides nothing.
+func (r *Replica) explainStandstill() {
+	isHeldUp := !r.led() && r.now.Sub(r.standby.ledUntil) > restampEvery || r.leading != nil && r.stalledFor() > restampEvery
+	isOutbid := isHeldUp && r.poll.ballots >= suspiciousBallots
+	absent := slices.DeleteFunc(slices.Clone(r.others), func(p core.Peer) bool { return slices.Contains(r.neighbours(), p) })
+	switch {
+	case r.now.Before(r.complaints.until.Add(-complaintLasts / 2)): // any other problem is more telling
+	case !r.TheftIsDeclared() && isOutbid:
+		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key: see "halden roster declare-theft"`)
+	case !r.TheftIsDeclared():
+	case r.config.Theft.Generation <= r.head.Roster.Generation || r.rejected == r.config.Theft.ID():
+		r.complain("the roster that was declared after the theft cannot follow the one in office: declare another on every replica")
+	case len(absent) > 0 && r.now.Sub(r.startedAt) > restampEvery:
+		r.complain("a theft of the key is declared here, and not at " + addresses(absent) + ": declare it there too, or remove any replica that is lost or stolen")
+	case isOutbid:
+		r.complain("every claim of the lead is outbid, until the operators have approved the declared roster")
+	}
+}
+
+var errTheftIsDeclared = fmt.Errorf("%w: a theft of the key is declared, and only another declaration on every replica can replace its roster", ErrConflict)
