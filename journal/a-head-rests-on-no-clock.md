@@ -23,7 +23,7 @@ The lease stays for `/readyz`, and for sending followers elsewhere. No answer re
 
 Two more faults came from believing replicas about the log, when only the witnesses know whether it moves.
 
-- **F2810.** A standby followed a leader that reached no witness and did not hear it. It now claims once it hears a threshold, its leader reports fewer, and the log has stood still for an interval and 2.6 s.
+- **F2810.** A standby followed a leader that reached no witness and did not hear it. It now claims once it hears a threshold, its leader reports fewer, and the log has stood still for an interval and 2.6 s. That must last for 3.5 s: without that, a poll from just before an outage deposed a sound leader.
   The first try asked whether the leader was in touch, and did nothing: an echo is advanced by the time for which it was held, so a cut in one direction does not show in it.
 - **F2921.** A follower of an outbid minority took over by hand-down, and renewed above the majority's leader: in 34 seeds of 100. A leader that yields to a ballot now promises it, so its standbys hear of it.
   A successor without a majority does not renew before the witnesses have admitted it. With both, none of the 100 fails.

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,19 +28,22 @@ const (
 	deafAfter = 2 * silenceFor
 	// renewEvery parts the renewals that only make the set larger. A ballot that is not firm tries less often.
 	renewEvery, firmEvery = 2 * time.Second, 10 * time.Second
+	// resignsWithin is how long a leader takes to give way to a standby that hears more witnesses. A poll is no older than that.
+	resignsWithin = 3500 * time.Millisecond
 	// forgiveAfter is when earlier defeats no longer count.
 	forgiveAfter = time.Minute
 )
 
 type candidacy struct {
-	highest    wire.Ballot // that it has seen
-	promisedAt time.Time   // when it last promised another's claim
-	outrun     wire.Ballot // the last claim under which it has led, and met a certificate of another's statement
-	defeats    int         // how often it has lately been outbid
-	defeatAt   time.Time
-	notBefore  time.Time // it does not claim before this
-	asideUntil time.Time // it has resigned, and stands last until then
-	unlisted   bool      // its claim has found that the orders do not list it
+	highest     wire.Ballot // that it has seen
+	promisedAt  time.Time   // when it last promised another's claim
+	outrun      wire.Ballot // the last claim under which it has led, and met a certificate of another's statement
+	defeats     int         // how often it has lately been outbid
+	defeatAt    time.Time
+	notBefore   time.Time // it does not claim before this
+	asideUntil  time.Time // it has resigned, and stands last until then
+	inVainSince time.Time // see [Replica.isLedInVain]; or zero
+	unlisted    bool      // its claim has found that the orders do not list it
 }
 
 // sawBallot notes one that the authority's key has signed, or that a replica has promised.
@@ -97,11 +101,18 @@ func (r *Replica) considerStanding() {
 	s, c := &r.standby, &r.candidacy
 	if r.now.Before(s.ledUntil) {
 		r.due(s.ledUntil)
-		if r.isLedInVain() {
+		if !r.isLedInVain() {
+			c.inVainSince = time.Time{}
+			return
+		}
+		c.inVainSince = cmp.Or(c.inVainSince, r.now)
+		if r.now.Sub(c.inVainSince) > resignsWithin {
+			c.inVainSince = time.Time{}
 			r.beginClaim()
 		}
 		return
 	}
+	c.inVainSince = time.Time{}
 	listed := slices.Contains(r.replicas(), r.env.Self)
 	if c.unlisted || !listed && s.followed {
 		return
@@ -126,7 +137,7 @@ func (r *Replica) considerStanding() {
 	}
 }
 
-// isLedInVain reports whether the log stands still under a leader that hears too few witnesses. It would have resigned by now if it heard this replica.
+// isLedInVain reports whether the log stands still under a leader that hears too few witnesses. If it does not hear this replica, it cannot resign.
 // Its beats show only that it runs. Whether the log moves, only the witnesses say.
 func (r *Replica) isLedInVain() bool {
 	leader, _ := r.peers.Last(r.leader())

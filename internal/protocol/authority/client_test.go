@@ -136,13 +136,17 @@ func (n *network) noteQueued(r *replica, c snapshot.Change) {
 	}
 }
 
-// repeatLost is the sender of the unconfirmed changes. It repeats them one at a time, in order, and reports whether none is left to repeat.
-// It repeats none that has had a receipt, and none whose queue still has a leader, so a loss of those fails the audit.
-func (n *network) repeatLost() bool {
+func (n *network) noteReceipts() {
 	n.unconfirmed = slices.DeleteFunc(n.unconfirmed, func(u *unconfirmed) bool {
 		isAwaited := slices.ContainsFunc(n.acked, func(c snapshot.Change) bool { return c.ID == u.ID })
 		return !isAwaited || n.numberOf(u.Change) != 0
 	})
+}
+
+// repeatLost is the sender of the unconfirmed changes. It repeats them one at a time, in order, and reports whether none is left to repeat.
+// It repeats none that has had a receipt, and none whose queue still has a leader, so a loss of those fails the audit.
+func (n *network) repeatLost() bool {
+	n.noteReceipts()
 	var leader *replica
 	for _, r := range n.running() {
 		if r.Leads() && (leader == nil || r.Ballot().Above(leader.Ballot())) {

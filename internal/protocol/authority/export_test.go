@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -51,3 +52,8 @@ var ErrMayBeOutranked = errMayBeOutranked
 
 // Fed returns how far the leader knows a standby to have its feed.
 func (r *Replica) Fed(p core.Peer) uint64 { return r.leading.term.Copy(p).Fed }
+
+// SaveQueue writes the queue into the journal, as release 7 does.
+func (r *Replica) SaveQueue() {
+	r.journal.append(r.standby.plan.Rank, record(takenRecord, wire.Marshal(r.backlog.Piece(1, math.MaxInt))))
+}

@@ -46,7 +46,8 @@ func (r *Replica) hearCertificate(from core.Peer, data []byte) bool {
 		}
 		return true
 	}
-	if r.leading == nil && !r.seeks() && (r.led() || claim.Number <= r.poll.highest) {
+	isLedWell := r.led() && r.stalledFor() < restampEvery
+	if r.leading == nil && !r.seeks() && (isLedWell || claim.Number <= r.poll.highest) {
 		return false
 	}
 	c, err := cosign.ParseCertificate(r.head.Roster, data)

@@ -165,23 +165,6 @@ func TestADifferenceIsMadeOnlyToItsOwnZone(t *testing.T) {
 	n.must(difference(n.largeChange("b"), r.Ledger().Head().Snapshot.Root()))
 }
 
-func TestABacklogFromBeforeAllThatIsReadBackIsDropped(t *testing.T) {
-	long(t)
-	n := newNetwork(t, 1)
-	r := n.replicas[0]
-	n.untilPhase(300 * time.Millisecond)
-	n.insist(n.change("a"))
-	old := r.disk.Clone()
-	n.insist(n.change("a"))
-	n.Run(62 * time.Minute)
-	n.untilPhase(700 * time.Millisecond)
-	head := r.head()
-	n.kill(r)
-	r.disk = old
-	n.start(r)
-	n.await(5*time.Minute, "the log to go on", func() bool { return r.head() > head+5 }) // and the audit looks for repeats
-}
-
 func TestChangesGoOnAfterARebuildFromTheOneDiskThatIsLeft(t *testing.T) {
 	n := newNetwork(t, 3, func(n *network) { n.config.Rebuild = true })
 	n.Run(2 * time.Minute)

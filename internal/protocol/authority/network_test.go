@@ -247,6 +247,7 @@ func (n *network) start(replicas ...*replica) {
 
 // kill cuts the power.
 func (n *network) kill(replicas ...*replica) {
+	n.noteReceipts()
 	for _, r := range replicas {
 		n.Kill(r.peer)
 		r.Replica = nil

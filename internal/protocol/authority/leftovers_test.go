@@ -1,0 +1,84 @@
+package authority_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/snapshot"
+)
+
+// The tests of package deploy upgrade the real release 7.
+
+// leaveQueue has changes to one name wait behind a batch, and writes them to the journals. One replica's lacks the last.
+func (n *network) leaveQueue(short *replica) (changes []snapshot.Change) {
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Have); return is }
+	changes = []snapshot.Change{n.largeChange("a"), n.change("a7"), n.change("a7"), n.change("a7")}
+	for i, c := range changes {
+		n.must(n.offerWith(n.leader(), nil, c))
+		n.Run(500 * time.Millisecond)
+		for _, r := range n.replicas {
+			if r != short || i < len(changes)-1 {
+				r.SaveQueue()
+			}
+		}
+	}
+	n.Run(500 * time.Millisecond)
+	return changes
+}
+
+// Nobody repeats them. The audit holds the log to their order.
+func TestChangesThatWaitedAtTheUpgradeArePublishedFirst(t *testing.T) {
+	t.Parallel()
+	for short := range 3 {
+		t.Run(fmt.Sprint("replica ", short, " lacks the last"), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			n.acked = n.leaveQueue(n.replicas[short])
+			n.kill(n.replicas...)
+			n.drop = nil
+			n.start(n.replicas...)
+			n.insist(n.change("a7"))
+		})
+	}
+}
+
+// A later change to their name has been confirmed since these disks were copied.
+func TestChangesThatTheLogHasGoneOnWithoutAreNotReplayed(t *testing.T) {
+	n := newNetwork(t, 3)
+	changes := n.leaveQueue(nil)
+	old := n.backUpAll()
+	n.wipe(n.replicas...)
+	n.drop = nil
+	n.start(n.replicas...)
+	later := n.change("a7")
+	n.await(time.Minute, "the later change", func() bool { return n.confirm(n.replicas[0], later) == nil })
+	n.restoreAll(old)
+	n.publishes(8, time.Minute)
+	for i, c := range changes {
+		if n.numberOf(c) != 0 {
+			t.Errorf("change %d is published", i)
+		}
+	}
+}
+
+// The gate lets one of them wait for good, since the witnesses get no orders.
+func TestALeftoverThatMustWaitHoldsUpOthersOnlyForAWhile(t *testing.T) {
+	n := newNetwork(t, 3, mayPutBack)
+	n.must(n.confirm(n.leader(), writesSerial(900)))
+	n.holdBatch()
+	putBack := writesSerial(700)
+	putBack.Edits = append(putBack.Edits, n.change("a7").Edits...)
+	n.must(n.offerWith(n.leader(), nil, putBack))
+	n.leader().SaveQueue()
+	n.Run(time.Second)
+	n.kill(n.replicas...)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
+	n.start(n.replicas...)
+	began := n.Now()
+	n.insist(n.change("takedown"))
+	if took := n.Now().Sub(began); took < 10*time.Second || n.numberOf(putBack) != 0 {
+		t.Errorf("it was given up after %v, and is in statement %d", took, n.numberOf(putBack))
+	}
+}
