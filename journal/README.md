@@ -90,6 +90,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Asking the servers](asking-the-servers.md) | The gate's rules are what BIND, Knot, NSD and Unbound were seen to refuse, and what has taken registries down |
 | [What a sender leaves open](what-a-sender-leaves-open.md) | The gate fills in a TTL and the API a serial, and a repeat is held against what was published |
 | [The only yes is a receipt](the-only-yes-is-a-receipt.md) | A queued batch gets 503, and its repeat 429. The client tells a slow replica by a shared probe |
+| [The gate's pace](the-gates-pace.md) | A replica admits only what the gate will get to, so a flood on few cores gets 429 and the rest is confirmed |
 | [Changes in bundles](changes-in-bundles.md) | Many changes share one request. HTTP/2 saved the connections, and none of the CPU |
 | [Ten thousand changes a second](ten-thousand-changes-a-second.md) | The rate is met, at 115 Âµs a change. Long wakes, and not repeats, made a flood cost the lead |
 | [A gate in front of the log](a-gate-in-front-of-the-log.md) | The leader tries each change on the zone before it is acknowledged |

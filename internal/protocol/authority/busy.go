@@ -66,6 +66,9 @@ func (r *Replica) busy(c *wire.Change) bool {
 	if r.isFavoured(c) {
 		return r.backlogFull(c, load)
 	}
+	if size <= intake.Large && r.inbox.pace.isOutrunBy(r.inbox.Count) {
+		return true
+	}
 	room := int(r.inbox.rate.TokensAt(r.now)) - r.inbox.Count
 	if size <= shortChange || size > intake.Large {
 		room += maxBurst

@@ -56,6 +56,7 @@ type inbox struct {
 
 	intake.Load                        // of the changes that the leader has not taken yet
 	byToken     map[string]intake.Load // likewise
+	pace        gatePace               // at which the leader takes them
 	rate        *rate.Limiter          // see [newIntake]
 
 	sweepAt, forwardAt time.Time
@@ -95,6 +96,8 @@ type request struct {
 	restsTo  time.Time     // see [restFor]
 	sends    int           // to this leader
 	taken    bool          // the leader's feed has a change with its ID
+	cameAt   time.Time     // for a change
+	ahead    int           // how many changes the leader had yet to take then
 	verdict  *wire.Verdict // the leader's last, or nil
 }
 
@@ -169,6 +172,8 @@ func (r *Replica) addChange(q *request) {
 	default:
 		r.enter(q)
 		q.change.Seq = q.number
+		q.cameAt = r.now
+		q.ahead = b.Count
 		b.changes, b.fresh, b.byID[id] = append(b.changes, q), append(b.fresh, q), append(b.byID[id], q)
 		b.count(q, 1)
 	}
@@ -203,6 +208,7 @@ func (r *Replica) answerChanges(id [16]byte) {
 func (r *Replica) noteTaken(c *intake.Change) {
 	b := &r.inbox
 	for _, q := range b.byID[c.ID] {
+		b.pace.takenAt = r.now
 		b.setTaken(q, true)
 		if q.early {
 			b.queued = append(b.queued, c.ID)
@@ -219,6 +225,7 @@ func (r *Replica) tendRequests() {
 	b := &r.inbox
 	if to := (addressee{r.leader(), r.backlog.Feed, r.standby.plan.Settled != 0}); to != b.addressee {
 		b.addressee, b.sweepAt = to, time.Time{}
+		b.pace = gatePace{ledSince: r.now}
 		for _, q := range slices.Concat(b.changes, b.orders) {
 			q.sendAt, q.restsTo, q.sends = time.Time{}, time.Time{}, 0
 		}
@@ -235,6 +242,7 @@ func (r *Replica) tendRequests() {
 	if !r.now.Before(b.sweepAt) {
 		b.fresh, b.changes = nil, slices.DeleteFunc(b.changes, func(q *request) bool { return q.done == nil })
 		r.forward(slices.Clone(b.changes))
+		b.pace.measure(b.changes)
 		if b.sweepAt = r.now.Add(sweepEvery); b.Count == 0 {
 			b.sweepAt = r.now.Add(choresEvery)
 		}
