@@ -11,6 +11,7 @@ A single gap may be an outage, so no guess could do better.
 
 **Fix.** Each replica names its interval in the answer to a witness's hello, and the guess is deleted. A witness asks for that answer at its start, and whenever the log has been silent for 2.5 s.
 
-**Cost.** Up to ten bytes in that answer. A replica of cb358474 names none, so until one is upgraded a witness takes the interval for a second.
+**Cost.** Up to ten bytes in that answer, and none at the default of a second. A replica of cb358474 names no interval, which reads as that default.
+The first form named the default too, in five bytes. The slowest tick of `TestBugDetoursMakeTicksLate` then went from 2,952 to 3,145 ms. That test has no margin: without any of this, seeds 2, 3 and 4 gave 3,040, 3,026 and 2,964 ms.
 
 **Tests.** `TestAWitnessKeepsFollowersUntilAStatementIsOverdue`, `TestAWitnessIsToldTheInterval`, and with real processes `TestAWitnessKeepsFollowersAtALongInterval`.

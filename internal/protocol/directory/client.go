@@ -41,7 +41,7 @@ type Client struct {
 
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
-	c := &Client{env: env, config: config, asked: env.Clock.Now(), interval: time.Second}
+	c := &Client{env: env, config: config, asked: env.Clock.Now(), interval: wire.DefaultInterval}
 	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
@@ -131,7 +131,7 @@ func (c *Client) RoundTrip() (least time.Duration) {
 	return least
 }
 
-// Interval returns the time between statements that a replica has last named, or until then the default of a second.
+// Interval returns the time between statements that a replica has last named, or until then the default.
 func (c *Client) Interval() time.Duration { return c.interval }
 
 // Asked notes that a new proposal has come, and so that the leader knows of this witness. One that
@@ -167,7 +167,7 @@ func (c *Client) Receive(from core.Peer, m wire.Message) bool {
 	case *wire.Echo:
 		r.measured(m.RoundTrip)
 	case *wire.Welcome:
-		c.interval = cmp.Or(m.Interval, c.interval)
+		c.interval = cmp.Or(time.Duration(m.IntervalNS), wire.DefaultInterval)
 		c.onWelcome(r)
 	case *wire.Rally:
 		c.onRally(core.Peer(m.Replica))

@@ -81,15 +81,17 @@ func TestRestartedReplicaHearsFromEveryoneAgain(t *testing.T) {
 	}
 }
 
-// F2367. A replica of the last release names no interval.
+// F2367.
 func TestAWitnessIsToldTheInterval(t *testing.T) {
 	n := newNetwork(4, "somewhere")
 	if got := n.clients[0].Interval(); got != time.Second {
 		t.Errorf("untold, it takes the interval for %v", got)
 	}
-	for _, interval := range []time.Duration{15 * time.Second, 2 * time.Second} {
-		n.startServer(0)
-		n.servers[0].SetHead(0, interval)
+	for _, interval := range []time.Duration{15 * time.Second, time.Second, 100 * time.Millisecond} {
+		for i := range n.servers {
+			n.startServer(i)
+			n.servers[i].SetHead(0, interval)
+		}
 		n.Run(2 * longSilence)
 		if got := n.clients[0].Interval(); got != interval {
 			t.Errorf("it takes an interval of %v for %v", interval, got)

@@ -30,9 +30,9 @@ type Server struct {
 	editions     [2]edition           // likewise
 	books        *budget.Share        // the pages that witnesses may still have
 
-	recent   uint64        // a ledger that goes so far is caught up
-	interval time.Duration // between statements; 0 until the first [Server.SetHead]
-	replicas []core.Peer   // the others
+	recent   uint64       // a ledger that goes so far is caught up
+	welcome  wire.Welcome // the answer to a hello
+	replicas []core.Peer  // the others
 	leading  bool
 	rallyAt  time.Time               // when a standby next looks whether it has lost touch
 	rallied  map[core.Peer]time.Time // when the leader last called on the witnesses for a standby
@@ -85,7 +85,10 @@ func (s *Server) SetReplicas(others []core.Peer) {
 
 // SetHead says how far this replica's ledger goes, and how far apart statements are.
 func (s *Server) SetHead(number uint64, interval time.Duration) {
-	s.interval = interval
+	s.welcome = wire.Welcome{}
+	if interval != wire.DefaultInterval {
+		s.welcome.IntervalNS = uint64(interval)
+	}
 	s.recent = number - min(number, max(maxLag, uint64(lagTime/interval)))
 }
 
@@ -214,7 +217,7 @@ func (s *Server) onHello(e *Entry, h *wire.Hello) {
 	e.hear(h, s.env.Clock.Now())
 	e.caughtUp = h.Head > 0 && h.Head >= s.recent
 	if h.Unheard {
-		s.pacer.Send(&wire.Welcome{Interval: s.interval}, e.Peer)
+		s.pacer.Send(new(s.welcome), e.Peer)
 	}
 }
 

@@ -99,14 +99,14 @@ func (m *Keyless) Code(c *Codec) {
 
 // A Welcome answers a [Hello] that asks for it.
 type Welcome struct {
-	Interval time.Duration // between statements, as the sender is configured; 0 if it does not say
+	// IntervalNS is the sender's time between statements, in nanoseconds. It is 0, and takes no byte, if that is [DefaultInterval].
+	IntervalNS uint64
 }
 
-func (m *Welcome) Code(c *Codec) {
-	if c.More(true) {
-		Number(c, &m.Interval)
-	}
-}
+// DefaultInterval is the time between statements unless a [Welcome] names another.
+const DefaultInterval = time.Second
+
+func (m *Welcome) Code(c *Codec) { c.Optional(&m.IntervalNS) }
 
 // A Rally asks every witness to say hello to a replica that has lost touch with
 // them. That replica sends it to the leader, which tells the witnesses. One that
