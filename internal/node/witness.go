@@ -71,10 +71,8 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	defer n.close()
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
-	if !config.PrunesRecent() {
-		machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
-		machine.Ledger.Free = func() (int64, error) { return disk.Free(c.Data) }
-	}
+	machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
+	machine.Ledger.Free = func() (int64, error) { return disk.Free(c.Data) }
 	if err := migrate.Witness(n.folder, n.env.Log); err != nil {
 		return err
 	}

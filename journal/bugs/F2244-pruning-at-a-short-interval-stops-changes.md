@@ -11,8 +11,8 @@ A leader goes by that certificate, also where its present interval would call fo
 
 Witnesses keep ten minutes too, [if they have the room](F2845-ten-minutes-filled-small-disks.md), for replicas that have all lost their disks. A model testing the first fix showed that those may be lost one at a time, since a replica with a new disk fetches only about 600 statements.
 
-**Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway. The script `one-unreadable-file-ends-all-pruning` waits only 150 s for a witness to prune, so it comes to a verdict only with `HALDEN_PRUNE_RECENT` set. It is then right.
-No test can wait that long, so `HALDEN_PRUNE_RECENT` lets a witness prune sooner. `TestAWitnessThatKeepsLittle`, `review/operate` and the checks of pruning set it, but for `first-limit-on-a-full-disk`. The checks `power-cuts`, `operate` and `pruned-rebuild` have no replica that prunes in their time.
+**Cost.** Ten minutes of the log may pass a node's `[keep]`. At an interval of a second, that is the 600 statements which it kept anyway.
+So a check of pruning with real processes either waits ten minutes, or leaves the witness too little room, as `TestAWitnessThatKeepsLittle` does. A switch for tests did that at first, and [was taken out](F3261-checks-that-had-become-weaker.md).
 Moving those processes' clocks instead would need a patch of their memory, since Go reads the time without the C library.
 
 **Tests.** `TestNoLimitPrunesWhatIsRecent`, and the scripts `pruning-at-a-short-interval` and `an-empty-replica-among-pruning-witnesses`, fail without the fix. `TestEmptyReplicasFindTheKeysAtWitnessesThatPrune` and `TestReplicasThatLoseTheirDisksInTurnFindTheKeysAtWitnessesThatPrune` show only that ten minutes at the witnesses are enough, since they set that themselves.

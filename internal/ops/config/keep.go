@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"time"
 
 	"halden.example/halden/internal/store/ledger"
@@ -22,15 +21,6 @@ type Keep struct {
 	// of older statements are sent there.
 	Archive string `toml:"archive"`
 }
-
-// PruneRecentVariable is the variable of the environment that lets a witness prune the last ten minutes of the log too.
-//
-// With it, a test sees a witness prune within seconds. It is off because replicas that have all lost their disks need
-// those minutes before they take a change. Set it only in tests. See journal/bugs/F2244-pruning-at-a-short-interval-stops-changes.md.
-const PruneRecentVariable = "HALDEN_PRUNE_RECENT"
-
-// PrunesRecent reports whether that variable is set.
-func PrunesRecent() bool { return os.Getenv(PruneRecentVariable) != "" }
 
 // Limits returns k as the ledger takes it.
 func (k Keep) Limits() ledger.Limits {

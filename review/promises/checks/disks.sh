@@ -95,9 +95,9 @@ damaged() {
 damaged-witness() { damaged w3; }
 damaged-replica() { damaged r2; }
 
-keep_little() { export HALDEN_PRUNE_RECENT=1 && printf '\n[keep]\ngb = 0.0001\narchive = "http://archive.invalid"\n' >>"$(config "$1")"; }
+keep_little() { printf '\n[keep]\ngb = 0.0001\narchive = "http://archive.invalid"\n' >>"$(config "$1")"; }
 tick_every() { crash "${replicas[@]}" && sed -i "s/^interval = .*/interval = \"$1\"/" "$net"/authority-*/authority.toml && start "${replicas[@]}" && must 30 all_vote; }
-# prune NODE… returns once those nodes have deleted statement 200. A replica keeps ten minutes of the log,
+# prune NODE… returns once those nodes have deleted statement 200. A node keeps ten minutes of the log,
 # and they pass at one statement a second, so that the log stays short enough for a newcomer to fetch within a check's limit.
 prune() {
 	local node
@@ -119,7 +119,7 @@ power-cuts() {
 			cp -a "$node.old" "$node.disk/data" && ln -s "$out/$node.disk/data" "$(home "$node")/data" && sync -f "$node.disk" || give_up "cannot mount"
 	done
 	start "${victims[@]}"
-	must 120 is 307 ask w3 /statement/2
+	for node in "${victims[@]}"; do must 900 is 307 ask "$node" /statement/2; done # each keeps ten minutes
 	# serves NODE N succeeds if it has its last 400 statements as r0 has them, and has or redirects the 300 before.
 	serves() {
 		cmp -s <(curl -s -m 9 "${url[$1]}/statement/[$(($2 - 400))-$2]") <(curl -s -m 9 "${url[r0]}/statement/[$(($2 - 400))-$2]") &&

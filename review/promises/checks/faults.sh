@@ -105,7 +105,7 @@ new-with-limits() {
 # first-limit-on-a-full-disk is like pruning-a-full-disk, but the witness had no limit before.
 first-limit-on-a-full-disk() {
 	network --interval 20ms && crash w3 && small_disk w3 48m && start w3 && must 200 past w3 2000
-	crash w3 && fill w3 && keep_little w3 && unset HALDEN_PRUNE_RECENT && start w3
+	crash w3 && fill w3 && keep_little w3 && start w3
 	local n
 	n=$(tip r0)
 	expect "D45 D94" "it catches up and signs again" within 60 eval '(($(field w3 highest_signed) > n + 100))' 2>/dev/null

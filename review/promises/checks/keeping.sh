@@ -49,7 +49,7 @@ pruning-a-full-disk() {
 	network --interval 20ms && crash w3 && small_disk w3 48m && keep_little w3
 	sed -i 's/^gb = .*/gb = 0.002/' "$(config w3)" && start w3
 	writer &
-	must 200 is 307 ask w3 /statement/2 && kill %% && must 100 past w3 $(($(tip w3) + 1500))
+	must 900 is 307 ask w3 /statement/2 && kill %% && must 100 past w3 $(($(tip w3) + 1500))
 	crash w3 && fill w3 && sed -i 's/^gb = .*/gb = 0.0001/' "$(config w3)" && start w3
 	local n
 	n=$(tip r0)

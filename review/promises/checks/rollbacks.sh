@@ -180,13 +180,16 @@ end-sit-out() {
 	expect D49 "it does after end-sit-out" moves r0
 }
 
-# pruned-rebuild rebuilds an authority whose witnesses all keep only their last 600 statements.
+# pruned-rebuild rebuilds an authority whose witnesses all keep only their last 600 statements, for lack of room.
 pruned-rebuild() {
 	network --interval 30ms
 	local node n all=(r0 r1 r2 w{0..9})
 	for node in "${all[@]}"; do keep_little "$node"; done
-	crash "${all[@]}" && start "${all[@]}" && moves r0
-	must 200 past r0 1300 && must 60 is 307 ask w0 "/statement/$(($(tip w0) - 1000))"
+	crash "${all[@]}"
+	for node in w{0..9}; do small_disk "$node" 48m; done
+	start "${all[@]}" && moves r0 && must 200 past r0 1300
+	for node in w{0..9}; do fill "$node" && truncate -s -256K "$(home "$node")/data/ballast"; done
+	must 60 is 307 ask w0 "/statement/$(($(tip w0) - 1000))"
 	publish r0 recent 'add recent. 60 TXT "mark-recent"' && n=$(tip r0)
 	wipe "${replicas[@]}" && FLAGS=--rebuild start "${replicas[@]}"
 	expect "B23 D31" "a rebuild ends" within 60 past r0 $((n + 100))
