@@ -29,7 +29,7 @@ func (n *byHand) newMachineFor(name string) *host {
 	return moved
 }
 
-// The guide gives it about 35 s, and so as many statements.
+// It sits out (F2480). The guide gives that about 35 s, and so as many statements.
 func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
@@ -50,6 +50,9 @@ func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
 	if s := must(moved.status()); s.HighestSigned-s.Signed > started+45 {
 		t.Errorf("it started at %d, and has signed only %d times up to %d", started, s.Signed, s.HighestSigned)
 	}
+	if !strings.Contains(moved.log(), "sitting out") {
+		t.Error("it did not sit out. If F2480 is fixed, demand that it signs at once")
+	}
 
 	// Now there is no threshold without it.
 	n.stop("dan")
@@ -57,7 +60,8 @@ func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
 	finish()
 }
 
-func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
+// The log stands still from the export to the import, which is the only move without a sit-out while F2480 is open.
+func TestAWitnessThatTheLogWaitsForMovesWithoutASitOut(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
 	finish := n.load()
@@ -75,7 +79,7 @@ func TestAWitnessMovesWithoutANewRoster(t *testing.T) {
 	n.start("ann")
 	n.awaitSigning("ann")
 	if strings.Contains(moved.log(), "sitting out") {
-		t.Error("it sat out, although it had its record")
+		t.Error("it sat out, although the log had not gone on since its export")
 	}
 	n.start("dan")
 	n.awaitSigning("dan")

@@ -13,4 +13,4 @@ An export that answers a request from the new machine could be imported only the
 A stricter form was only reasoned out: one peer more, each of which has run without a break, and under one roster, since 15 s before the export. It would still sit out after restarts and handovers, and in the marked test.
 
 **Still open.** A move in a running log costs a sit-out. If the rest cease to be a threshold meanwhile, the log stands still until they return, or operators [end the sit-outs](../../docs/witness.md#in-an-outage).
-`TestBugAMoveAndALostDiskStopTheLog` shows it, and `TestTheLogOutlastsARestartAndALostDisk` is its control. `TestAWitnessMovesInARunningLogAndSignsAgain` bounds what a move alone costs.
+`TestBugAMoveAndALostDiskStopTheLog` shows it, and `TestTheLogOutlastsARestartAndALostDisk` is its control. `TestAWitnessMovesInARunningLogAndSignsAgain` bounds what a move alone costs, and the check `move-in-a-running-log` is broken by it.

@@ -16,4 +16,5 @@ The lab's liars have bursts of 128 MB again. On a gigabit such a burst is short:
 
 **Still open.** Dishonest witnesses who together send more than a replica's link passes stop the log for as long as they do, like any flood. Give the replicas a gigabit, and have the provider filter the senders.
 
-Whether a statement gets through at all is luck. With the seeds 1 to 6, `liars-fill-a-thin-link` published 1, 2, 0, 1, 0 and 0 statements in ten seconds at fd7118d9, and 0, 0, 0, 2, 0 and 0 at b540d907. So its expected failure is a late tick or a stall.
+Whether a statement gets through at all is luck. With the seeds 1 to 6, `liars-fill-a-thin-link` published 1, 2, 0, 1, 0 and 0 statements in ten seconds at fd7118d9, and 0, 0, 0, 2, 0 and 0 at b540d907. So it is a halt.
+The scenario's flood now ends after 13 s, and its expected failure demands that every tick is then served, the first within 17 s. It takes 13.

@@ -875,3 +875,5 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3015 to F3017](../whatever-path-works.md) | a node kept to a path that had failed, or answered from another address | fixed |
 | [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |
 | [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md) | a light resolver said SERVFAIL on a full btrfs | fixed |
+| [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | **open** |
+| [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker | fixed |

@@ -102,7 +102,7 @@ func TestASoleReplicaExposesItsLodgingAndItsClaim(t *testing.T) {
 }
 
 func TestBugASoleReplicaIsOnTimeAfterARestartOnTheWorstPaths(t *testing.T) {
-	if knownbug.Open(t, "F443", `^[^"]*("on_time: the tick[^"]*"[^"]*)+$`) {
+	if knownbug.Open(t, "F443", `^ *[3-5]\d{3} ms worst, .* [1-5] late, .* "on_time: the tick at [\d.]+ s was served after [3-5]\d{3} ms"$`) {
 		return
 	}
 	arena := Arena{Witnesses: 40, Duration: 20, Changes: 5, Sole: true, Edge: true}

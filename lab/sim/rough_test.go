@@ -90,7 +90,7 @@ func TestOverloadPassesWhenWitnessesRestartWithTheRoot(t *testing.T) {
 	if brief() {
 		t.Skip("it needs hundreds of witnesses")
 	}
-	if knownbug.Open(t, "F91", `violations \[(on_time: the tick at [\d.]+ s was served after \d+ ms ?)+\]$`) {
+	if knownbug.Open(t, "F91", `violations \[(on_time: the tick at [\d.]+ s was served after [3-8]\d{3} ms ?)+\]$`) {
 		return
 	}
 	overload(t, dying, 0, calmWait)

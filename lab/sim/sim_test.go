@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -174,35 +173,6 @@ func TestSmoke(t *testing.T) {
 	}
 	if found := testnet.Must(history.Check(h)); len(found.Violations) > 0 {
 		t.Errorf("the history alone: %v", found.Violations)
-	}
-}
-
-// Two sets of 1,400 among 2,000 share 800 witnesses, so that is how many
-// accomplices it takes. The second case shows that the first could fail.
-func TestAccomplices(t *testing.T) {
-	prereq.Long(t)
-	t.Parallel()
-	witnesses, needed, interval := 2000, 800, 1000 // with any less, the leader of 2,000 is overloaded before the lie begins
-	if !large(t) {
-		witnesses, needed, interval = 100, 40, 250
-	}
-	for _, accomplices := range []int{needed - 1, needed} {
-		t.Run(fmt.Sprint(accomplices), func(t *testing.T) {
-			t.Parallel()
-			r, _ := play(t, testnet.Must(scenario.Parse(fmt.Appendf(nil, `{
-				"name": "accomplices", "witnesses": %d, "threshold": %d, "authorities": 3,
-				"duration_s": %d, "interval_ms": %d, "network": {"rtt": "none"},
-				"faults": [
-					{"at_s": 0, "do": "lie", "how": "sign_anything", "who": {"pick": "random", "count": %d}},
-					{"at_s": 0.1, "do": "lie", "how": "equivocate", "who": {"pick": "authorities", "count": 3}}]}`,
-				witnesses, witnesses*7/10, 8*interval/1000, interval, accomplices))))
-			two := slices.ContainsFunc(r.Violations, func(v history.Violation) bool {
-				return v.Promise == history.OneStatement && strings.Contains(v.Detail, "is valid, and conflicts")
-			})
-			if accomplices < needed && len(r.Violations) > 0 || accomplices == needed && !two {
-				t.Errorf("got violations %v", r.Violations)
-			}
-		})
 	}
 }
 

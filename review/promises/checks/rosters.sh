@@ -41,14 +41,27 @@ replace-replica() {
 	account r3
 }
 
+# move-in-a-running-log is broken while F2480 is open: the witness sits out for about 35 s.
+move-in-a-running-log() {
+	network && crash w1 && record w1 export record || give_up "see tools.log"
+	moves r0 && moves r0 && moves r0 || give_up "the log does not go on"
+	rm -rf "$(home w1)/data" && record w1 import record && start w1 || give_up "see tools.log"
+	local n
+	n=$(tip r0)
+	has_signed() { (($(field w1 highest_signed) > n)); } 2>/dev/null
+	expect D50 "a witness that has moved in a running log signs at once" within 10 has_signed
+	expect D50 "or else within 45 s of its start" within 35 has_signed
+}
+
 new-keys() {
 	network
 	local node
-	pause w{7..9} && moves r0 10 # so the log waits for w1
+	pause w{7..9} && moves r0 10 # so the log waits for w1. A move in a running log costs a sit-out: see move-in-a-running-log
 	crash w1 && "$halden" witness export record --config "$(config w1)" >>tools.log 2>&1 && rm -rf "$(home w1)/data" &&
 		"$halden" witness import record --config "$(config w1)" >>tools.log 2>&1
 	start w1
-	expect D50 "a witness that has moved signs at once" moves r0 10
+	expect D50 "a witness that has moved while the log waited for it signs at once" moves r0 10
+	expect D50 "and does not sit out" not sits_out w1
 	resume w{7..9}
 	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log && "$halden" keygen next --config "$(config w0)" >witness.line 2>>tools.log || give_up keygen
 	for node in r0 r1 r2 w0; do crash $node && start $node && must 30 all_vote; done

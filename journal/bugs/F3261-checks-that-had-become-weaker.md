@@ -1,0 +1,16 @@
+# F3261: five checks had become weaker
+
+**Found by** a model that read each change to the tests between two releases.
+
+| what was weak | now |
+| --- | --- |
+| Most expected failures accepted any late tick, and so also one that was never served | Each simulation has [a bound](../../review/findings/expected-failures), and none may skip a tick. Four that ended while ticks still waited run on until all are served. F1792's script reports the peak of memory, and no longer the first excess |
+| F92 accepted a stall, and the README called it lateness | It is listed as a halt. The flood ends, and the log must go on |
+| `TestAccomplices` had a quarter of its load | It has both loads. What fails at the old one is [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) |
+| Two checks of a moved witness stopped the log first, under their old names | They say so. Two others move a witness in a running log, and show [F2480](F2480-a-move-counts-as-a-lost-disk.md) |
+| A variable of the environment let a witness prune at once, so tests did not play the default | It is gone. Checks wait ten minutes, or leave the witness too little room |
+
+**The bounds.** Twelve scenarios were played with three seeds each. The longest wait of a late case moved by up to a third, so a bound is about one and a half times the worst seen.
+The time at which restored disks stop the log moved from 39 to 75 s, so a halt's bound only says that the log runs until the first fault.
+
+**What a bound cannot see.** Where the fault lasts to the end of the run, its last ticks still wait. The bound allows as many as fit in the longest wait. Likewise F83 and F173 end with changes unpublished, and their bounds only say how old those may be.
