@@ -190,6 +190,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A key and a socket for each replica](a-key-and-a-socket-for-each-replica.md) | The authority's key only vouches for a replica's, and Raft never queues behind witnesses |
 | [Real networks](real-networks.md) | Packets fit a path of 1,280 bytes, and replicas pass on those between IPv4 and IPv6 |
 | [Whatever path works](whatever-path-works.md) | A node answers from the address that was asked, and pings a silent peer's other routes |
+| [Repairs where few paths exist](repairs-where-few-paths-exist.md) | Behind NATs, a witness goes by who has answered, and asks for what it has never seen |
 | [The roll call](the-roll-call.md) | how a witness makes sure of 1,400 addresses by asking for 31 |
 | [A mark against restores](a-mark-against-restores.md) | how a witness notices that its files are a copy, and why not by ctime |
 | [Getting out of QUIC's way](transport.md) â€  | Waking up, and not cryptography, was the cost of a message |

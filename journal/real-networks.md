@@ -38,4 +38,4 @@ It passed at its first run, so we checked that it can fail. With detours off, wi
 ## Left open
 
 - A replica that listens on all addresses answers from the one that its kernel picks. If that is not the one at which it was called, a NAT drops the answer. [That has since been mended](whatever-path-works.md).
-- The simulator and the lab's emulator have none of these conditions, so we have no figures for a network of 2,000 in which they are common.
+- The simulator and the lab's emulator have none of these conditions, so we have no figures for a network of 2,000 in which they are common. [Later the simulator got two of them](repairs-where-few-paths-exist.md).

@@ -873,6 +873,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
 | [F3013, F3014](F3013-a-full-disk-needed-room-to-make-room.md) | pruning waited for a new statement, and a start for free room | fixed |
 | [F3015 to F3017](../whatever-path-works.md) | a node kept to a path that had failed, or answered from another address | fixed |
+| [F3018](../repairs-where-few-paths-exist.md) | witnesses that could not reach each other held changes back | fixed |
 | [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |
 | [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md) | a light resolver said SERVFAIL on a full btrfs | fixed |
 | [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | **open** |

@@ -61,6 +61,10 @@ func (l *link) launchAt(at time.Duration, bytes int, e event) {
 
 // reaches reports whether n's packets get to peer.
 func (n *node) reaches(peer *node) bool {
+	w := n.world
+	if w.passes != nil && !n.isReplica() && !peer.isReplica() && !w.passes(n.id, peer.id, w.now) && w.zero > 0 {
+		return false
+	}
 	return n.cut == peer.cut || n.cut == nil && peer.cut.Fault.OneWay
 }
 

@@ -30,6 +30,8 @@ type Options struct {
 	Trace io.Writer
 
 	large int // takes the place of [pages.Large], if it is not 0
+	// passes, if not nil, says from time 0 on whether a packet gets from one witness to another, by their numbers.
+	passes func(from, to int, now time.Duration) bool
 }
 
 // worldFor also says where the first zone is from.
@@ -52,6 +54,7 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 		zone: zone.FirstChanges(names), handedOut: new(disk.Memory), large: large, paged: names.Size() > large, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
+	w.passes = o.passes
 	switch {
 	case o.SendZone:
 	case w.paged:

@@ -90,6 +90,7 @@ type world struct {
 	clients  clients
 	weather  weather
 	shared   shared
+	passes   func(from, to int, now time.Duration) bool // see [Options]
 
 	first     *ledger.Tip                          // nil unless the log was begun by [world.found]
 	snapshots map[snapshot.Hash]*snapshot.Snapshot // every head's, if the zone is paged

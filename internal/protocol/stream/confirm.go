@@ -98,12 +98,16 @@ func stragglersNeed(took time.Duration) time.Duration {
 	return min(max(took-slowestTrip, 0), slowestTrip)
 }
 
-// onAskWhole answers now, or when the segment is whole.
+// onAskWhole answers now, or when the segment is whole. A leader that asks again has waited for [horizon] since
+// the last symbol left. The witness then asks even for blocks of which it has seen nothing, or each would wait for the other.
 func (r *Receiver) onAskWhole(leader core.Peer, m *wire.AskWhole) {
 	if !leader.IsReplica() || m.Segment.Size <= 0 || m.Segment.Size > cosign.MaxBatch {
 		return
 	}
 	s := r.cache.open(m.Segment, r.env.Clock.Now())
+	if s.sampled {
+		r.expect(m.Segment, len(s.blocks))
+	}
 	s.leader, s.sampled = leader, true
 	r.sayWhole(s)
 }

@@ -34,6 +34,7 @@
 //
 //	receiver.go  passing symbols on, and putting segments together
 //	repair.go    asking for what is missing
+//	helpers.go   whom to ask, where many cannot be reached
 //	greet.go     finding its group and its neighbours
 //
 // ../README.md has the worst case, and journal/where-each-constant-comes-from.md derives the constants.

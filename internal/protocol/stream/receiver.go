@@ -33,12 +33,11 @@ type Receiver struct {
 	roster *cosign.Roster
 	cache  cache
 
-	group      []core.Peer // the other members; none unless the roster lists this witness
-	neighbours []core.Peer // whom it asks for repairs
+	group []core.Peer // the other members; none unless the roster lists this witness
+	helpers
 	greeter
 
 	lookAt time.Time // when to look for gaps; zero while no segment has one
-	turn   int       // among the neighbours, who is asked next
 }
 
 // An assembly is a witness's progress with one segment.
@@ -67,7 +66,7 @@ func NewReceiver(env core.Env, config ReceiverConfig) *Receiver {
 // SetRoster moves the witness to its group in the roster that signs from now on. known says
 // that it has been in that group before, and so that the others have its address.
 func (r *Receiver) SetRoster(roster *cosign.Roster, known bool) {
-	r.roster, r.group, r.neighbours = roster, nil, nil
+	r.roster, r.group, r.helpers = roster, nil, newHelpers()
 	if self, listed := roster.Index(string(r.env.Self)); listed {
 		for _, i := range groupOf(self, len(roster.Witnesses)) {
 			r.group = append(r.group, core.Witness(roster, i))
@@ -118,6 +117,9 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 	if s != nil {
 		b = &s.blocks[m.Block]
 	}
+	if b.asks > 0 {
+		r.answered(from)
+	}
 	// An old symbol that is sent again must not bring back a segment that has expired.
 	wanted := s == nil && r.env.Clock.Wall().Sub(time.UnixMilli(m.Sent)).Abs() < Retention ||
 		s != nil && !s.held && b.count() < s.shape(m.Block).k && (b.have&(1<<m.Index) == 0 || m.Sent > b.symbols[0].Sent)
@@ -138,6 +140,9 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 		first := r.env.Rand.IntN(len(r.group) + 1)
 		r.env.Net.Send(m, slices.Concat(r.group[first:], r.group[:first])...)
 		r.dealt(m)
+	}
+	if wanted && from.IsReplica() && !pass && b.asks > leaderAfter {
+		r.neededLeader()
 	}
 	if wanted {
 		r.store(m, root)

@@ -158,7 +158,7 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 }
 
 // ask sends m to the next neighbour. The leader has all the symbols but everyone to serve, so
-// it is asked too only once two neighbours have failed: they may all lack the same.
+// it is asked too only once two neighbours have failed, now or lately: they may all lack the same.
 //
 // A segment that the clock alone may name has time for one repair only, should liars own this witness's
 // group. So it is asked of [askedAtOnce] neighbours, and of the leader as soon as a proposal waits for it.
@@ -167,12 +167,10 @@ func (r *Receiver) ask(s *segment, m *wire.Repair) {
 	if urgent {
 		neighbours = askedAtOnce
 	}
-	for range min(neighbours, len(r.neighbours)) {
-		r.turn = (r.turn + 1) % len(r.neighbours)
-		r.env.Net.Send(m, r.neighbours[r.turn])
-	}
-	failed := slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > 2 })
-	if s.leader != "" && (failed || urgent && s.named) {
+	now := r.env.Clock.Now()
+	r.env.Net.Send(m, r.nextNeighbours(neighbours, now)...)
+	failed := slices.ContainsFunc(m.Gaps, func(g wire.Gap) bool { return s.blocks[g.Block].asks > leaderAfter })
+	if s.leader != "" && (failed || now.Before(r.leaderUntil) || urgent && s.named) {
 		r.env.Net.Send(m, s.leader)
 	}
 }
