@@ -188,6 +188,11 @@ func TestALightResolverStaysUnder48MiB(t *testing.T) {
 	s.log = testlog.New(testnet.New(2000, 1400))
 	write(t, s.path("roster"), string(s.log.Network.Roster.Bytes()))
 	s.publishSigned("NSEC3", "")
+	var held []string // more than it may keep
+	for i := range 10_000 {
+		held = append(held, fmt.Sprintf("add held%d.tld. TXT %0250d", i, i))
+	}
+	s.log.Publish(held...)
 	honest, junk := testlog.Handler(s.log.Config()), make([]byte, 255<<10)
 	s.servers = testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.Contains(r.URL.Path, "junk") {
@@ -201,13 +206,13 @@ func TestALightResolverStaysUnder48MiB(t *testing.T) {
 	for _, flood := range []struct {
 		label               string
 		askers, each, rcode int
-	}{{"name", 100, 30, dns.RcodeNameError}, {"junk", 700, 1, dns.RcodeServerFailure}} {
+	}{{"name", 100, 30, dns.RcodeNameError}, {"held", 500, 20, dns.RcodeSuccess}, {"junk", 700, 1, dns.RcodeServerFailure}} {
 		var askers sync.WaitGroup
-		var answered atomic.Int64
+		var asked, answered atomic.Int64
 		for range flood.askers {
 			askers.Go(func() {
 				for range flood.each {
-					question := new(dns.Msg).SetQuestion(s.below(fmt.Sprint(flood.label, questions.Add(1))), dns.TypeA).SetEdns0(4096, true)
+					question := new(dns.Msg).SetQuestion(s.below(fmt.Sprint(flood.label, asked.Add(1)-1)), dns.TypeA).SetEdns0(4096, true)
 					if m, _, err := (&dns.Client{Timeout: 6 * time.Second}).Exchange(question, s.primary); err == nil && m.Rcode == flood.rcode {
 						answered.Add(1)
 					}

@@ -189,6 +189,7 @@ func (f *resolverFlags) open() (service, error) {
 		return resolver.Open(f.Config)
 	}
 	debug.SetMemoryLimit(lightHeap)
+	debug.SetGCPercent(-1) // it has that memory anyway, and collects only to stay within it
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), lightProcessors))
 	return resolver.OpenLight(f.Config)
 }

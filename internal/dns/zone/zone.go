@@ -6,7 +6,6 @@ package zone
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	_ "embed"
 	"errors"
@@ -112,18 +111,18 @@ func sortedNames(s *snapshot.Snapshot) []snapshot.Name {
 
 // Compare orders names as RFC 4034 does: label by label, from the right.
 func Compare(a, b snapshot.Name) int {
-	var bufferA, bufferB [8][]byte
+	var bufferA, bufferB [8]string
 	as, bs := labels(bufferA[:0], a), labels(bufferB[:0], b)
 	for i := 1; i <= min(len(as), len(bs)); i++ {
-		if order := bytes.Compare(as[len(as)-i], bs[len(bs)-i]); order != 0 {
+		if order := cmp.Compare(as[len(as)-i], bs[len(bs)-i]); order != 0 {
 			return order
 		}
 	}
 	return cmp.Compare(len(as), len(bs))
 }
 
-func labels(dst [][]byte, name snapshot.Name) [][]byte {
-	for wire := []byte(name); len(wire) > 1; wire = wire[1+wire[0]:] {
+func labels(dst []string, name snapshot.Name) []string {
+	for wire := string(name); len(wire) > 1; wire = wire[1+wire[0]:] {
 		dst = append(dst, wire[1:1+wire[0]])
 	}
 	return dst
