@@ -3,6 +3,44 @@
 **The problem.** Behind the guard, every question for the zone comes to `halden resolver`. A whole copy gave a tenth to a thirty-fifth of NSD's answers on one core. A light resolver gave 300 a second from 100 ms away,
 and one client's 2,000 junk names a second left another client with none (F3003). It took the questions of a TCP connection one by one, and so never recovered from a stall (F3004).
 
+## How it was measured
+
+dnsperf with DO set, for 4 s, at the signed root and at a million unsigned delegations that took 20 changes a second. Whole copies and NSD had one core each, the same one. Old and new alternated, three times.
+Other work kept the load of the 32 cores between 100 and 180, so rates are low and uneven, and the CPU time of an answer says more. dnsperf does not ask again, as a resolver would.
+
+| answers a second; µs of CPU each | NSD | cb358474 | now |
+| --- | --- | --- | --- |
+| whole, root, Zipf | 55,300 to 65,400; 9 to 11 | 7,700 to 10,800; 79 to 106 | 35,100 to 41,100; 19 to 21 |
+| whole, root, absent | 48,800 to 79,000; 8 to 10 | 2,200 to 3,300; 289 to 347 | 28,700 to 32,400; 26 to 29 |
+| whole, million, Zipf | 30,500 to 43,500; 12 to 14 | 5,600 to 9,200; 92 to 128 | 23,900 to 28,500; 29 to 30 |
+| whole, million, absent | 50,100 to 60,700; 8 to 9 | 8,800 to 12,400; 70 to 75 | 18,800 to 23,600; 41 to 44 |
+| light at 100 ms, root, Zipf | | 415 to 421; 635 to 724 | 12,200 to 14,900; 46 to 47 |
+| light at 100 ms, million, each name new | | 338 to 340; 578 to 626 | 3,300 to 6,100; 182 to 214 |
+
+| real names answered | cb358474, light | light | whole, on two cores |
+| --- | --- | --- | --- |
+| root, beside 2,000 junk names a second | 23% to 25% | all | |
+| root, beside 20,000 | 4% to 7% | 93% to 98% | 98% |
+| million, beside 2,000 | 16% to 17% | all | |
+| million, beside 20,000 | 4% to 8% | 26% to 32% | 82% to 95% |
+
+The aims were half of NSD's rate, 5,000 new names a second, and 99.9% beside 20,000. By CPU time the first is met for the root's real names, and missed elsewhere. The second was met in one run of three. The third was never met.
+That flood takes about a core, which the machine did not always give: at a load of 80, the root had 99.3% when light and 99.5% when whole. A light resolver of a large zone cannot meet it at all, since a junk name looks like a real one until it is proved.
+
+## A whole copy
+
+Each step was measured once, in µs of CPU for an answer.
+
+| | root, Zipf | root, absent | million, Zipf | million, absent |
+| --- | --: | --: | --: | --: |
+| cb358474 | 83 | 329 | 123 | 71 |
+| queries and replies in wire form, 32 packets a system call, and no second check of a record's form | 25 | 147 | 143 to 173 | 126 |
+| and popular names kept decoded, and a signpost at each record of a small chain | 19 | 35 | 30 | 54 |
+| and names compared without a copy | 19 | 27 | 30 | 42 |
+
+We had guessed that the DNS library was the whole cost. For a zone on disk, 85% was reading and hashing pages, about five for each answer, and the first step showed no gain there.
+The kept names outlast a change: each has the hash of its 4,096th of the trie, and counts while that is the same. They take up to 30 MB.
+
 ## A light resolver
 
 Its limit was 32 requests for each round trip, and each request holds memory, of which it has 48 MiB.
@@ -18,7 +56,10 @@ Its limit was 32 requests for each round trip, and each request holds memory, of
 The kept trie answers for a second after the last proof of the newest statement, as single proofs did before. A hundred questions at once, and four a second, get a proof of their own all the same. So a quiet machine
 sees a new name at once, and on a busy one those proofs renew the trie without a timer. When the trie passes 5 MiB it is dropped whole.
 
-Waiting questions are served newest first. In the order of arrival, a backlog made every answer later than its asker's retry, which kept the backlog up.
+A proof of 32 names is over the 16 KiB beyond which requests to one server take turns. We took that for the limit, and allowed 1,500 bytes more for each name. It gave 2,700 to 3,600 answers a second against 2,700 to 4,500,
+for 3 MiB more, and was dropped. The limit is the collector, which had 45% of the CPU in a heap of 20 MiB. Collecting only at that limit took a new name from about 230 µs to about 200.
+
+Waiting questions are served newest first. In the order of arrival, a backlog would make every answer later than its asker's retry, which would keep the backlog up.
 
 ## A stalled log
 
