@@ -27,6 +27,7 @@ Each pair is the changes confirmed a second when 10,000 were offered, and then 1
 | within 1 s | 6,006 and 5,923; 9,988 and 9,805; 10,000 and 8,399 | 1,331 to 3,385 |
 
 Five of the seven pairs keep four fifths, and the other two keep 55% and 60%. On these crowded cores the rule also refused some of the 10,000 in five runs of seven. The build before it confirmed all of them in five runs of six, and collapsed in the sixth.
+With all 32 cores allowed, at a load of 80, it confirmed all of 10,000, and 10,635 a second of 100,000, with 429 for the rest.
 Nothing was measured on a quiet machine, or with a flood of lone requests, each of which costs nearly 300 µs to read.
 
 In virtual time, with a gate that passes 500 a second and 5,000 offered for 8 s, 1,676 were confirmed and 24,278 left in doubt. Now over 3,200 are confirmed, and none is in doubt.

@@ -89,7 +89,7 @@ func (p *peak) note(d time.Duration) {
 func (p *peak) get() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if time.Since(p.at) > 2*lately { // and none has come since
+	if time.Since(p.at) > lately+p.longest { // and none has come since, though another as slow would have
 		return 0
 	}
 	return p.longest
@@ -300,8 +300,8 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 	}
 
 	first, asked, turnedAway := int(c.favourite.Load()), 0, 0
-	var awaits *prober // of the server that was asked last, while only its silence would have the next one asked
-	var askedAt time.Time
+	var awaits watch // of the server that was asked last, while only its silence would have the next one asked
+	defer awaits.end()
 	next := time.NewTimer(0)
 	defer next.Stop()
 	failure := errors.New("the answer had not come")
@@ -316,9 +316,9 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			if asked == n {
 				continue
 			}
-			if awaits != nil {
+			if awaits.prober != nil {
 				// One probe may have to end before the next can vouch for the change.
-				left := time.Until(awaits.trustedUntil(askedAt)) + 2*c.slowest.get() + copying
+				left := awaits.trustLeft() + 2*c.slowest.get() + copying
 				if left > 0 {
 					next.Reset(left)
 					continue
@@ -326,11 +326,10 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			}
 			server := (first + asked) % n
 			asked++
-			askedAt = time.Now()
+			awaits.end()
 			go persist(server)
 			if req.key != "" && asked < n {
-				defer c.watch(c.Servers[server])()
-				awaits = &c.lane(c.Servers[server]).prober
+				awaits.begin(c, c.Servers[server])
 			}
 			next.Reset(c.slowest.get() + hedgeAfter + copying + req.patience)
 		case a := <-answers:
@@ -339,7 +338,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 					return nil, fmt.Errorf("an earlier copy of the request may take effect, but now: %v", a.err)
 				}
 				failure = errors.New(a.err.Error()) // and no longer a refusal
-				awaits = nil
+				awaits.end()
 				next.Reset(0)
 				continue
 			}
@@ -351,7 +350,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 				failure = a.err
 			}
 			if busy, ok := errors.AsType[*Busy](a.err); !ok {
-				awaits = nil
+				awaits.end()
 				next.Reset(0)
 			} else if next.Stop(); c.Waiting != nil { // the other replicas would say the same
 				c.Waiting(busy)

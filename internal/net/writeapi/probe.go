@@ -29,9 +29,17 @@ type prober struct {
 	proved   time.Time          // when the last probe that got its 404 was sent
 }
 
-// watch has a server probed until the function that it returns is called.
-func (c *Client) watch(server string) (unwatch func()) {
+// A watch is one change's wait for a replica, which is probed meanwhile. The zero value waits for none.
+type watch struct {
+	prober *prober
+	since  time.Time // when the change was sent
+}
+
+// begin is called as the change is sent to a server.
+func (w *watch) begin(c *Client, server string) {
 	p := &c.lane(server).prober
+	w.prober = p
+	w.since = time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.watchers++
@@ -40,10 +48,15 @@ func (c *Client) watch(server string) (unwatch func()) {
 		p.stop = cancel
 		go c.probe(ctx, server, p)
 	}
-	return p.unwatch
 }
 
-func (p *prober) unwatch() {
+// end may be called at any time.
+func (w *watch) end() {
+	p := w.prober
+	if p == nil {
+		return
+	}
+	w.prober = nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.watchers--
@@ -57,17 +70,18 @@ func (c *Client) probe(ctx context.Context, server string, p *prober) {
 	unused := request{method: "GET", path: "/changes/" + rand.Text()}
 	ticker := time.NewTicker(probeEvery)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 		began := time.Now()
 		_, err := c.attempt(ctx, server, unused, began)
 		refusal, refused := errors.AsType[*Refusal](err)
 		if refused && refusal.Status == http.StatusNotFound {
 			c.slowest.note(time.Since(began))
 			p.prove(began)
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
 		}
 	}
 }
@@ -78,12 +92,13 @@ func (p *prober) prove(at time.Time) {
 	p.proved = at
 }
 
-// trustedUntil returns when a change that was sent at some time should go to another replica too, if probes took no time.
-func (p *prober) trustedUntil(sent time.Time) time.Time {
+// trustLeft returns how long it is until the change should go to another replica too, if probes took no time.
+func (w *watch) trustLeft() time.Duration {
+	p := w.prober
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.proved.Before(sent) {
-		return sent.Add(probeEvery + hedgeAfter)
+	if p.proved.Before(w.since) {
+		return time.Until(w.since) + probeEvery + hedgeAfter
 	}
-	return p.proved.Add(trustFor)
+	return time.Until(p.proved) + trustFor
 }
