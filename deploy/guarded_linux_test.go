@@ -64,7 +64,8 @@ func TestAnswersAreRightForZonesThatACopyWouldSpoil(t *testing.T) {
 						s.log.Publish(fmt.Sprintf("add %s NSEC %s A", s.below(c.spare), s.below("ns")))
 					}
 					awaitText(m.t, fmt.Sprintf("from statement %d", s.log.Ledger.Head().Number), func() string { return m.sh("curl -s 127.0.0.1:9530/readyz") })
-					m.sh("systemctl restart halden-guard") // which keeps what it has been told for a second
+					// Both keep what they have been told.
+					m.sh("systemctl stop " + resolverUnits[m.kind] + "; systemctl restart halden-guard")
 					m.restart()
 					for i := 0; i < len(c.wants); i += 2 {
 						labels, rrtype, _ := strings.Cut(c.wants[i], " ")

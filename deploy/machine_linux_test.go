@@ -45,7 +45,10 @@ type machine struct {
 
 func needMachines(t *testing.T) {
 	prereq.Long(t)
-	need(t, "unbound", "named", "kresd", "pdns_recursor", "nsd", "dig", "curl", "nft", "ip", "nsenter", "setpriv", "systemd-sysusers", "ldns-keygen", "dnssec-signzone")
+	if testing.Short() {
+		t.Skip("all of Halden runs in other processes, so the race detector's run would show nothing more")
+	}
+	need(t, "unbound", "named", "kresd", "pdns_recursor", "nsd", "dig", "curl", "python3", "nft", "ip", "nsenter", "setpriv", "systemd-sysusers", "ldns-keygen", "dnssec-signzone")
 	if out, err := output("unshare", "--net", "ip", "tuntap", "add", "mode", "tun"); err != nil {
 		prereq.Missing(t, "it takes root, namespaces and TUN devices: %s", out)
 	}
@@ -252,7 +255,7 @@ func (m *machine) want(question, want string) {
 
 // askBelow asks for the text of a new name below one.
 func (m *machine) askBelow(name string) func() string {
-	return func() string { return m.dig(fmt.Sprintf("q%d.%s TXT", questions.Add(1), name)) }
+	return func() string { return m.dig(fmt.Sprintf("-t TXT q%d.%s", questions.Add(1), name)) }
 }
 
 // readyz returns what the machine's nth zone says, and keeps its log fresh.

@@ -132,18 +132,18 @@ func TestTheTrustAnchorFollowsRolloversAndNothingElse(t *testing.T) {
 		list(first, second)
 		m.setUp(s, "")
 		trusted := func() string { return m.sh("grep -c key_tag /etc/halden/resolver.toml || true") }
-		resolves := func(label, flags string) {
+		resolves := func(label string) {
 			m.t.Helper()
-			awaitText(m.t, flags+"; QUERY: 1, ANSWER: 1", m.askBelow(label+".tld."))
+			awaitText(m.t, "ra ad; QUERY: 1, ANSWER: 1", m.askBelow(label+".tld. +time=2"))
 			awaitText(m.t, "serving", m.readyz(s, 0))
 		}
-		resolves("first", "ra ad")
+		resolves("first")
 
 		s.signWith("both", first, second)
 		awaitText(m.t, "2", trusted)
 		s.signWith("rolled", second)
 		awaitText(m.t, "1", trusted)
-		resolves("rolled", "ra ad")
+		resolves("rolled")
 
 		// The old key is no longer trusted, whatever the root has yet to remove.
 		list(second)
@@ -162,7 +162,7 @@ func TestTheTrustAnchorFollowsRolloversAndNothingElse(t *testing.T) {
 		list(third)
 		s.signWith("swapped", third)
 		m.restart()
-		resolves("swapped", "ra ad")
+		resolves("swapped")
 	})
 }
 
@@ -316,6 +316,9 @@ func TestSetupLeavesABINDWithViewsAsItWasUntilEachIncludesTheFile(t *testing.T) 
 		m.restart()
 		if out, err := m.try(m.setupCommand(s, "")); err == nil || !strings.Contains(out, "BIND is left as it was") {
 			m.t.Fatalf("%v: %s", err, out)
+		}
+		if out := m.sh("halden setup resolver --undo"); !strings.Contains(out, "takes no zone") {
+			m.t.Errorf("the run that failed has left a zone: %s", out)
 		}
 		m.sh(`named-checkconf; sed -i '/^view own/a include "/etc/bind/halden-zones.conf";' /etc/bind/named.conf`)
 		m.setUp(s, "")

@@ -39,6 +39,8 @@ It relays the guard's own check, and says first if that fails. Its other causes 
 BIND did for `_ta-` names of type NULL, and Knot Resolver under `NO_CACHE`. Unbound and PowerDNS stopped at a cached denial of the name above, even with `domain-insecure`, or with aggressive denials off.
 So no setting was shipped, and the guard shortens the TTL of that one denial.
 
+**Found by a test that failed now and then:** PowerDNS that starts a moment before the guard has opened its device gives the root's servers up for 60 s. So the guard's unit now tells systemd when it is ready.
+
 ## What it costs
 
 - The resolver has no copy that outlasts `halden resolver`, and all its questions need the guard.

@@ -109,5 +109,23 @@ func runGuard(cmd *cobra.Command, file string) error {
 	for _, z := range c.Zones {
 		log.Info(doing, "zone", z.Name, "user", c.User)
 	}
+	if err := tellSystemdReady(); err != nil {
+		return fmt.Errorf("telling systemd: %w", err)
+	}
 	return server.Run(cmd.Context())
+}
+
+// tellSystemdReady lets the DNS resolver start. PowerDNS gives the root's servers up for a minute if its first packets are refused.
+func tellSystemdReady() error {
+	socket := os.Getenv("NOTIFY_SOCKET")
+	if socket == "" {
+		return nil
+	}
+	conn, err := net.Dial("unixgram", socket)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = conn.Write([]byte("READY=1"))
+	return err
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -43,7 +45,7 @@ type ResolverOptions struct {
 	Observe bool
 }
 
-func (o ResolverOptions) check() error {
+func (m Machine) check(o ResolverOptions) error {
 	for _, text := range o.Pass {
 		_, notAddress := netip.ParseAddr(text)
 		if _, notPrefix := netip.ParsePrefix(text); notAddress != nil && notPrefix != nil {
@@ -53,13 +55,18 @@ func (o ResolverOptions) check() error {
 	if runtime.GOOS != "linux" && !o.SignLocally {
 		return errors.New("the guard needs Linux: give --sign-locally")
 	}
+	for _, program := range []string{"ip", "nft"} {
+		if _, err := exec.LookPath(program); err != nil && m.Root == "" && !o.SignLocally {
+			return fmt.Errorf("the guard needs the packages iproute2 and nftables: %w", err)
+		}
+	}
 	return resolver.CheckEvery(o.Every, resolver.DefaultMaxAge)
 }
 
 // Resolver starts "halden resolver" for the zone of one log. Once that is verified, it puts the guard on the way out of the
 // machine's DNS server, and gives that server the zone's keys as a trust anchor. The machine's other zones stay.
 func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
-	if err := o.check(); err != nil {
+	if err := m.check(o); err != nil {
 		return err
 	}
 	roster, c, err := o.Trust.client(ctx)
@@ -95,10 +102,16 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		if err := m.startZone(ctx, p, *z, o, pins); err != nil {
 			return err
 		}
-		if err := m.switchOver(p); err != nil {
+		if err := m.configure(p); err != nil {
 			return err
 		}
-		return m.confirm(ctx, p, *z)
+		if err = m.switchOver(p); err == nil {
+			err = m.confirm(ctx, p, *z)
+		}
+		if err != nil {
+			return fmt.Errorf("%s has its new files, but %w\nSee docs/resolver.md, or run: halden setup resolver --undo", p.server().Title, err)
+		}
+		return nil
 	})
 }
 
@@ -250,14 +263,16 @@ func (p *plan) guardConfig() guard.Config {
 	return c
 }
 
-// switchOver has the DNS server and the guard follow the plan.
-func (m Machine) switchOver(p *plan) error {
+// configure writes the DNS server's files, and then the plan.
+func (m Machine) configure(p *plan) error {
 	if err := m.configureServer(p); err != nil {
 		return err
 	}
-	if err := m.writePlan(p); err != nil {
-		return err
-	}
+	return m.writePlan(p)
+}
+
+// switchOver starts the guard for the plan, and restarts the DNS server behind it.
+func (m Machine) switchOver(p *plan) error {
 	if slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.Name == "." }) && p.Server == "unbound" && !p.Observe {
 		// That service would have Unbound forward every question. Only Debian has it.
 		_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
@@ -296,8 +311,14 @@ func (m Machine) confirm(ctx context.Context, p *plan, z zonePlan) error {
 		m.say("The guard changes no answer, and protects nothing. It logs each reply that differs from the log: journalctl -fu %s", guardUnit)
 		return nil
 	}
+	// The zone's own /readyz may still go by the guard that ran before.
+	if !z.SignLocally {
+		if err := m.await(ctx, "http://"+guard.DefaultHTTP+"/readyz?zone="+url.QueryEscape(z.Name), "guarding"); err != nil {
+			return err
+		}
+	}
 	if err := m.await(ctx, z.readyz(), "serving"); err != nil {
-		return fmt.Errorf("%s is switched over, but %w\nSee docs/resolver.md, or run: halden setup resolver --undo", p.server().Title, err)
+		return err
 	}
 	m.say("%s now takes the zone %q from the log, and from nowhere else. To undo that, run: halden setup resolver --undo", p.server().Title, z.Name)
 	return nil
@@ -343,7 +364,9 @@ func (m Machine) undo(p *plan, zoneName string) (err error) {
 		return errors.New("an earlier release set this machine up: take its files out of the DNS server's configuration, and disable its units")
 	case len(kept) > 0:
 		p.Zones = kept
-		err = m.switchOver(p)
+		if err = m.configure(p); err == nil {
+			err = m.switchOver(p)
+		}
 	default:
 		err = m.release(p.server())
 	}

@@ -147,7 +147,12 @@ func (m Machine) earlierZones() (zones []zonePlan, err error) {
 		instances = append(instances, filepath.Dir(file))
 	}
 	for _, instance := range instances {
-		z := zonePlan{Instance: instance, Name: "."}
+		z := zonePlan{Instance: instance}
+		file, _ := os.ReadFile(m.path(z.dir() + "/unbound.conf")) // without it, no run of setup was finished
+		name, port := zoneInFile.FindSubmatch(file), portInFile.FindSubmatch(file)
+		if name == nil || port == nil {
+			continue
+		}
 		data, err := os.ReadFile(m.path(z.dir() + "/roster.txt"))
 		if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
 			continue
@@ -158,14 +163,9 @@ func (m Machine) earlierZones() (zones []zonePlan, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s/roster.txt: %w", z.dir(), err)
 		}
-		z.Roster = roster.ID().String()
-		file, _ := os.ReadFile(m.path(z.dir() + "/unbound.conf")) // without it, the zone is the root
-		name, port := zoneInFile.FindSubmatch(file), portInFile.FindSubmatch(file)
-		if name != nil && port != nil {
-			z.Name = string(name[1])
-			z.Index, _ = strconv.Atoi(string(port[1]))
-			z.Light = strings.Contains(string(file), `"halden resolver --light"`)
-		}
+		z.Name, z.Roster = string(name[1]), roster.ID().String()
+		z.Index, _ = strconv.Atoi(string(port[1]))
+		z.Light = strings.Contains(string(file), `"halden resolver --light"`)
 		zones = append(zones, z)
 	}
 	return zones, nil
