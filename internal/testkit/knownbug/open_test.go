@@ -24,7 +24,7 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	pages, _ := fs.Glob(root, "journal/bugs/F*.md")
 	pages = slices.DeleteFunc(pages, func(page string) bool { return len(matches(t, page, `(?m)^\*\*(Still open|A limit)`)) == 0 })
 	for file, pattern := range map[string]string{
-		"README.md":              `(?m)^- \[F\d+\]\(journal/bugs/([^)]+)\)`,
+		"README.md":              `\[F\d+\]\(journal/bugs/([^)]+)\)`,
 		"journal/bugs/README.md": `(?m)^\| \[F\d+\]\(([^)]+)\).*\*\*open\*\*`,
 	} {
 		missing := slices.Clone(pages)
