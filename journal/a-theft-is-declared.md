@@ -14,6 +14,7 @@ Sieges, the detection of foreign orders, and petitions for a proposal are gone. 
 | Which replicas are heard? | Those that sign a challenge with the next key, over the declared roster's id | The list, which the thief may have written |
 | May a lone replica break a thief's hold? | Only once the operator has taken the others out of `authorities` | The old rule let any replica with the approvals claim, so one that was cut off fought its own leader |
 | Do earlier approvals count? | If their sum verifies | To drop them costs 1,400 operators a second command. To take them unverified lets a thief spoil the handover |
+| What counts of the plans in the journal? | Only their orders, less refusals that bind for longer than any replica would write | To keep them whole was the first version. A second reader's single plan, with a far head or a later roster, then stopped the log past the declaration (F3300, F3301) |
 | Whose serial and refusals hold? | Those of the newest plan, or of orders with the next key's seal | The thief's orders can name a head or pages that never come |
 
 **What it costs.** Every submitter needs a new token. If all replicas have lost their disks, and no orders with the next key's seal are left, the highest serial and the recent refusals are lost too.

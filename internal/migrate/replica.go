@@ -1,9 +1,7 @@
 package migrate
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -30,12 +28,7 @@ func Replica(folder disk.FS, now time.Time, interval time.Duration, draw func() 
 			return fmt.Errorf("converting the folder of an earlier release: %w", err)
 		}
 	}
-	for _, name := range oldfolder.Files {
-		if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return folder.Sync()
+	return oldfolder.Remove(folder)
 }
 
 func convertedFrom(old *oldfolder.Folder, folder disk.FS) authority.Converted {

@@ -3,7 +3,9 @@
 package oldfolder
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -19,12 +21,31 @@ const (
 	native = 1 << 62
 )
 
-// Files are those of a folder that only the old replica used.
-var Files = []string{logName + ".0", logName + ".1", "hearsay", "removed"}
+// files are those of a folder that only the old replica used.
+var files = []string{logName + ".0", logName + ".1", "hearsay", "removed"}
 
-// IsAmong reports whether a folder with those files has any of [Files].
+// IsAmong reports whether a folder with those files has any that only the old replica used.
 func IsAmong(names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(Files, name) })
+	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(files, name) })
+}
+
+// Remove deletes them. It first overwrites the log's older copy, which a crash between two removals could leave to pass for the newest.
+func Remove(folder disk.FS) error {
+	log, _, err := disk.OpenLog(folder, logName, 0)
+	if log == nil {
+		return err
+	}
+	err = log.Rewrite()
+	log.Close()
+	if err != nil {
+		return err
+	}
+	for _, name := range files {
+		if err := folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return folder.Sync()
 }
 
 // A Folder is what is worth keeping of the replicated log.

@@ -168,7 +168,8 @@ func (r *Replica) openStandby() (err error) {
 	}
 	s.Promised = s.plan.Ballot
 	r.sawBallot(s.Promised)
-	if r.noteOrders(); r.journal.full {
+	r.noteOrders()
+	if r.journal.full || r.TheftIsDeclared() { // a thief's plans must be gone before the declaration is
 		r.journal.rewrite(r.standby.plan.Rank, r.journalRecords())
 	}
 	return nil
@@ -180,7 +181,7 @@ func (r *Replica) readRecord(kind byte, data []byte, feeds map[wire.Ballot]*inta
 	case planRecord:
 		p := new(wire.Plan)
 		if err = wire.Unmarshal(data, p); err == nil && isWellFormed(p) {
-			r.turnTo(p)
+			r.turnTo(r.believed(p))
 		}
 	case payloadRecord:
 		r.standby.payloads[cosign.DigestOf(data)] = &payloadBytes{data: data, saved: true, named: r.now}

@@ -1,12 +1,16 @@
 package authority_test
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/migrate"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
@@ -80,5 +84,42 @@ func TestALeftoverThatMustWaitHoldsUpOthersOnlyForAWhile(t *testing.T) {
 	n.insist(n.change("takedown"))
 	if took := n.Now().Sub(began); took < 10*time.Second || n.numberOf(putBack) != 0 {
 		t.Errorf("it was given up after %v, and is in statement %d", took, n.numberOf(putBack))
+	}
+}
+
+// failingRemoval is a folder whose process dies before it removes one file.
+type failingRemoval struct {
+	disk.FS
+	name string
+}
+
+func (f failingRemoval) Remove(name string) error {
+	if name == f.name {
+		return errors.New("killed")
+	}
+	return f.FS.Remove(name)
+}
+
+// F3302: the log's older copy was left, and passed for the newest.
+func TestACrashAmongTheConvertersRemovalsLosesNothing(t *testing.T) {
+	for _, diesAt := range []string{"raft.0", "raft.1", "hearsay"} {
+		t.Run(diesAt, func(t *testing.T) {
+			var stale, waiting snapshot.Change
+			n := newSeeded(t, 1, 1, func(n *network) {
+				stale, waiting = n.change("a"), n.change("b")
+				n.config.Zone = func() ([]byte, error) { return nil, nil }
+				r := n.replicas[0]
+				n.writeRaftLog(r, 1, stale)
+				n.writeRaftLog(r, 2, waiting) // a compaction, into the other file
+				if migrate.Replica(failingRemoval{r.disk, diesAt}, time.Now(), time.Second, rand.Uint64) == nil {
+					t.Fatal("the converter has not died")
+				}
+			})
+			n.expect(waiting, nil)
+			n.publishes(5, time.Minute)
+			if n.numberOf(waiting) == 0 || n.numberOf(stale) != 0 {
+				t.Errorf("the waiting change is in %d, and the stale one in %d", n.numberOf(waiting), n.numberOf(stale))
+			}
+		})
 	}
 }

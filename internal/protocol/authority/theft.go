@@ -16,6 +16,7 @@ import (
 // Until then every order of the key counts. From then until the next key takes office:
 //
 //   - The replica hears only replicas that have the same declaration, and prove that with the next key.
+//   - Of the plans in its journal it believes only the orders, since the thief may have sent them.
 //   - A claim ignores orders that the next key has not sealed.
 //   - The orders are reset once: no named token, the configured replicas, and the declared roster as the proposal, which no order can withdraw.
 //   - Approvals prove themselves, so replicas gather them without a leader. Once a threshold have approved, guard.go shuts the thief out.
@@ -23,6 +24,8 @@ const (
 	shareApprovalsEvery = time.Second
 	// So many ballots without a certificate are more than an outage of the witnesses brings.
 	suspiciousBallots = 8
+	// longestCaching is the longest that a stock resolver keeps a record, whatever its TTL.
+	longestCaching = 7 * 24 * time.Hour
 )
 
 // theft is a replica's state while a theft is declared.
@@ -42,10 +45,30 @@ type theft struct {
 // the proposed roster, and takes approvals, without a leader. It is safe for concurrent use.
 func (r *Replica) TheftIsDeclared() bool { return r != nil && r.theft.declared.Load() }
 
+func (r *Replica) hasDeclaration() bool {
+	return r.config.Theft != nil && r.config.Theft.Authority != r.head.Roster.Authority
+}
+
+// believed returns what counts of a plan in the journal. A thief's could name a head or a roster that never comes. So one from
+// before the reset counts for no more than a lost disk, but for its orders. Those of the replica that is furthest rank highest.
+func (r *Replica) believed(p *wire.Plan) *wire.Plan {
+	if !r.hasDeclaration() || p.Ballot.IsOld() {
+		return p
+	}
+	if payload := r.standby.payloads[p.Orders]; payload != nil {
+		r.blobs.put(p.Orders, payload.data)
+	}
+	o, err := orders.Parse(r.blobs.get(p.Orders))
+	if err == nil && r.isReset(o) {
+		return p
+	}
+	return &wire.Plan{Rank: wire.Rank{Serial: r.head.Number}, Orders: p.Orders}
+}
+
 // noteTheft is called whenever the orders or the roster in office may have changed.
 func (r *Replica) noteTheft() {
 	t, next := &r.theft, r.config.Theft
-	if next == nil || next.Authority == r.head.Roster.Authority {
+	if !r.hasDeclaration() {
 		t.declared.Store(false)
 		t.file, t.orders, t.base = nil, nil, nil
 		return
@@ -103,6 +126,8 @@ func (r *Replica) afterTheft(o *orders.Orders) *orders.Orders {
 	reset.ProposedTo = present
 	reset.Propose(&orders.Proposal{Nonce: r.env.Rand.Uint64(), From: present, Roster: r.config.Theft.ID(), File: r.theft.digest, AfterTheft: true})
 	reset.Summed = r.genuineApprovals(o)
+	// No replica writes a refusal that binds for so long.
+	reset.DropBeyond(r.head.Number+2*r.statementsIn(bindsFor), r.env.Clock.Wall().Add(longestCaching).Unix())
 	return reset
 }
 

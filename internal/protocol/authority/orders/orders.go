@@ -131,6 +131,16 @@ func (o *Orders) Strike(nonce uint64) {
 	o.Tokens, o.byID = slices.DeleteFunc(slices.Clone(o.Tokens), func(t *Token) bool { return t.Nonce == nonce }), nil
 }
 
+// DropBeyond takes out the refusals that would bind beyond that statement, and ends [Orders.OldKeysUntil] by that Unix time.
+func (o *Orders) DropBeyond(number uint64, unix int64) {
+	if o.Unlisted > number {
+		o.Unlisted = 0
+	}
+	o.OldKeysUntil = min(o.OldKeysUntil, unix)
+	o.Refusals = slices.DeleteFunc(slices.Clone(o.Refusals), func(e Refusal) bool { return e.Until > number })
+	o.Annexes = slices.DeleteFunc(slices.Clone(o.Annexes), func(a Annex) bool { return a.Until > number })
+}
+
 // RevokeAll takes out every token.
 func (o *Orders) RevokeAll() {
 	o.Spent = slices.Clone(o.Spent)
