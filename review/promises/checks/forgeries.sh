@@ -22,79 +22,62 @@ forged-stamps() {
 		test "$(date -d "$(jq -r .time aged)" +%s%3N)" -le "$(date -d "$(jq -r .time meeting)" +%s%3N)"
 }
 
-# robbed WAY WHEN changes the authority's key, while a thief of the old one escrows in that way, from before or after the proposal.
+# rob WAY starts a thief of the authority's key, who runs until the check ends.
+rob() {
+	"$FORGER" thief "$net" "$1" >forger.log 2>&1 &
+	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
+}
+# declare_theft follows the guide up to the restart, and sets $id. The replicas of halden dev share their key files.
+declare_theft() {
+	{
+		"$halden" keygen next --config "$(config r0)" >authority.line &&
+			"$halden" roster fetch "${reading[@]}" $(servers r0) --stopped >roster.now &&
+			"$halden" roster next roster.now authority.line >roster.next &&
+			id=$("$halden" roster declare-theft roster.next --config "$(config r0)")
+	} 2>>tools.log || give_up "see tools.log"
+	anew crash
+}
+# approve_stopped WITNESS… spreads approvals over the replicas, whatever those answer.
+approve_stopped() {
+	local node senders=()
+	for node; do
+		"$halden" roster approve "$id" --config "$(config "$node")" $(servers "r$((${node#w} % 3))") --stopped --timeout 15s >>tools.log 2>&1 &
+		senders+=($!)
+	done
+	wait "${senders[@]}"
+}
+is_void() { within 10 is 401 post r0 "t$RANDOM" 'add forged. 60 TXT "x"' "$1.secret"; }
+names_the_way_out() { grep -q declare-theft "$net"/authority-*/log; }
+
+# robbed WAY WHEN changes the key, while a thief of the old one is at work in that way, from before or after the declaration.
 robbed() {
-	network && token r0 add thief && give_orders r0 && echo forged-secret >forged.secret
-	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log || give_up keygen
-	local node began way=$1
-	for node in "${replicas[@]}"; do crash "$node" && start "$node" && must 30 all_vote && sleep 4; done
-	rob() {
-		"$FORGER" thief "$net" "$way" >forger.log 2>&1 &
-		pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
-	}
-	"$halden" roster next "$net/roster" authority.line >roster.next 2>>tools.log || give_up "roster next"
-	id=$(openssl dgst -sha256 -binary roster.next | base64)
-	[ "$2" != before ] || rob
-	tell r0 roster propose roster.next >>tools.log || must 10 proposed r0
-	[ "$2" != after ] || rob
-	for node in w{0..6}; do approve r0 "$node" & done
-	must 30 eval '[ "$(get r0 /handover | jq ".approved | length")" = 7 ]'
-	began=$SECONDS
-	# The minute begins once the next roster is ready, and the handover is published after it.
-	expect "B23 D108" "the key changes a minute after the approvals, with 15 s to spare" within 75 handed_over r0
+	network && token r0 add former && publish r0 before 'add before. 60 TXT "x"' && echo forged-secret >forged.secret
+	[ "$2" != before ] || { rob "$1" && sleep 5; }
+	[ "$1" != outbid ] || expect D320 "a replica names the way out" within 60 names_the_way_out
+	declare_theft
+	must 30 proposed r1
+	[ "$2" != after ] || { rob "$1" && sleep 5 && anew crash; }
+	expect "D138 D320" "every replica shows the declared roster" within 30 eval 'proposed r0 && proposed r1 && proposed r2'
+	approve_stopped w{0..6}
+	local began=$SECONDS
+	expect "B23 D108 D320" "the key changes within a minute of the approvals" within 60 handed_over r0
 	echo "        after $((SECONDS - began)) s"
 	handed_over r0 || return
-	expect D138 "the thief's token changes nothing" is 401 post r0 forged 'add forged. 60 TXT "x"' forged.secret
-	expect "D80 D108" "an order is confirmed again, though the thief runs on" within 30 token r0 add later
+	expect "B28 D320" "no change is lost, and the next is published, though the thief runs on" eval 'published r1 after "add after. 60 TXT x" && has r1 before. TXT'
+	expect D138 "the thief's token changes nothing" is_void forged
+	expect D138 "nor does one from before the declaration" is_void former
+	expect "D80 D108" "orders are confirmed again" within 30 token r0 add thief
+	give_orders r0
 	"$halden" roster fetch "${reading[@]}" $(servers r0) >"$net/roster.now" 2>>tools.log || give_up "roster fetch"
 	wipe "${replicas[@]}" && mv "$net/authority.key.next" "$net/authority.key" && FLAGS=--rebuild start "${replicas[@]}"
 	orders_stand "D82 D138" "a rebuild with the new key" r0
-	expect D138 "nor does the thief's token come with that" is 401 post r0 forged 'add forged. 60 TXT "x"' forged.secret
+	expect D138 "neither token comes back with that" eval 'is_void forged && is_void former'
 }
 forged-ballot() { robbed ballot before; }
 forged-pages() { robbed unreadable before; }
-forged-orders() { robbed token after; }
-
-# A replica can win a claim between two of the thief's. It then keeps the lead, and reports no siege, so besieged restarts the replicas.
-outbid() { grep -q 'every claim of the lead is outbid' "$net"/authority-*/log; }
-besieged() { anew crash && within 15 outbid; }
-
-# under_siege FIRST changes the key as the guide says, while a thief outbids every claim. So the replicas restart with the next key
-# in the midst of that. FIRST then brings about the state in which the roster is proposed.
-under_siege() {
-	network && token r0 add thief && give_orders r0 && publish r0 before 'add before. 60 TXT "x"'
-	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
-	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
-	"$halden" keygen next --config "$(config r0)" >authority.line 2>>tools.log || give_up keygen
-	local node approvers=()
-	for node in "${replicas[@]}"; do crash "$node" && start "$node" && sleep 4; done
-	$1
-	"$halden" roster fetch "${reading[@]}" $(servers "${replicas[@]}") --stopped >roster.now 2>>tools.log &&
-		"$halden" roster next roster.now authority.line >roster.next 2>>tools.log || give_up "see tools.log"
-	id=$(openssl dgst -sha256 -binary roster.next | base64)
-	WITHIN=10s tell r0 roster propose roster.next
-	expect D320 "the roster is proposed" within 10 proposed r1
-	for node in w{0..6}; do
-		"$halden" roster approve "$id" --config "$(config "$node")" $(servers "${replicas[@]}") --stopped --timeout 15s >>tools.log 2>&1 &
-		approvers+=($!)
-	done
-	wait "${approvers[@]}"
-	expect "B23 D320" "once it is approved, the key changes" within 120 handed_over r0
-	handed_over r0 || return
-	expect "B28 D320" "no change is lost, and the next is published, though the thief runs on" eval 'published r1 after "add after. 60 TXT x" && has r1 before. TXT'
-	orders_stand D320 "after the siege" r0
-}
-siege() {
-	nobody_leads() { within 30 outbid || within 90 besieged || give_up "the thief does not keep the replicas from leading"; }
-	under_siege nobody_leads
-}
-siege-of-a-leader() {
-	one_leads() {
-		pause forger && elect "${replicas[@]}" && resume forger && sleep 8
-		not past w0 "$(tip w0 && sleep 4)" && find_leader "${replicas[@]}" || give_up "the log moves, or no replica leads"
-	}
-	under_siege one_leads
-}
+forged-orders() { robbed token before; }
+forged-orders-later() { robbed token after; }
+outbid() { robbed outbid before; }
 
 # new-key-and-no-thief changes the key to a roster that needs a newcomer, whose disk refuses writes.
 new-key-and-no-thief() {
@@ -117,25 +100,11 @@ new-key-and-no-thief() {
 	expect "B23 D127" "it does once the newcomer keeps the escrow" within 60 handed_over r0
 }
 
-# siege-and-a-sum begins the siege when the replicas have only the witnesses' sum of the first approvals.
-siege-and-a-sum() {
-	local node senders=()
+# outbid-with-a-sum declares the theft when the replicas have only the witnesses' sum of the first approvals.
+outbid-with-a-sum() {
 	network && offer_key && confirm r0 w7 w8 w9 && anew wipe && all_name w7 w8 w9 && must 30 all_vote || give_up "the approvals did not come back"
-	"$FORGER" thief "$net" outbid >forger.log 2>&1 &
-	pid[forger]=$! && disown && must 20 grep -qx 'done' forger.log
-	within 90 besieged || give_up "the thief does not keep the replicas from leading"
-	approved() {
-		senders=()
-		for node in w{0..3} w9; do
-			"$halden" roster approve "$id" --config "$(config "$node")" $(servers "r$((${node#w} % 3))" "${replicas[@]}") --stopped --timeout 15s >>tools.log 2>&1 &
-			senders+=($!)
-		done
-		wait "${senders[@]}"
-		within 120 handed_over r0 && in_force
-	}
-	expect "D320 D400" "four more approvals, at different replicas, change the key" approved
-	! handed_over r0 || return
-	expect D320 "the refusal names the way out" grep -q 'must repeat "halden roster propose"' tools.log
-	WITHIN=10s tell r0 roster propose roster.next
-	expect D400 "they do once the roster is proposed again" approved
+	rob outbid && sleep 5 && declare_theft
+	expect D400 "the declaration keeps the approvals" all_name w7 w8 w9
+	approve_stopped w{0..3} w9
+	expect "D320 D400" "four more, at different replicas, change the key" in_force
 }
