@@ -183,6 +183,14 @@ func TestSetupDoesNotOverruleTheParent(t *testing.T) {
 		m.restart()
 		m.want("zz. A", "NXDOMAIN ad 0")
 		m.want("a.first.tld TXT", "NOERROR ad 1")
+
+		// The root now denies the zone, by the record with which it denies zz.
+		m.serveRoot("")
+		m.sh("rm -f /run/knot-resolver/*.mdb")
+		m.restart()
+		m.setUp(s, "--island")
+		m.want("zz. A", "SERVFAIL 0")
+		m.want("a.first.tld TXT", "NOERROR ad 1")
 	})
 }
 

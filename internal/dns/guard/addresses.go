@@ -57,6 +57,13 @@ func (b *addressBook) last(name snapshot.Name, rrtype uint16) []netip.Addr {
 	return nil
 }
 
+// suspect notes an address from a reply as an expired one. It counts for nothing, but is a reason to ask the resolver.
+func (b *addressBook) suspect(name snapshot.Name, address netip.Addr) {
+	if b.known(name, typeOf(address)) == nil {
+		b.put(addressKey{name, typeOf(address)}, &addressEntry{addresses: []netip.Addr{address}})
+	}
+}
+
 var finished = func() chan struct{} {
 	done := make(chan struct{})
 	close(done)

@@ -24,8 +24,8 @@ const (
 
 // checkAncestors returns an error if a reply would make the resolver deny the zone, leave it, or take it for unsigned.
 func (z *zone) checkAncestors(r *request, reply *message) error {
-	if reply.Rcode == dns.RcodeNameError && z.apex.Within(r.name) && !z.island {
-		return fmt.Errorf("it denies %v, and so %v: if that is right, set island = true", r.name, z.apex)
+	if reply.Rcode == dns.RcodeNameError && z.apex.Within(r.name) {
+		return fmt.Errorf("it denies %v, and so %v", r.name, z.apex)
 	}
 	if r.name == z.apex {
 		z.readKeys()
@@ -69,17 +69,10 @@ func isDenial(rr dns.RR) bool {
 }
 
 var (
-	errDenied   = errors.New("an ancestor denies the zone: if that is right, set island = true")
+	// errDenied holds for an island too. A resolver would deny the zone's names from that record, whatever anchor it has.
+	errDenied   = errors.New("an ancestor denies the zone")
 	errInsecure = errors.New("an ancestor denies the zone's DS record: if that is right, set island = true")
 )
-
-// denied returns the error for a proof that the zone is not there.
-func (z *zone) denied() error {
-	if z.island {
-		return nil
-	}
-	return errDenied
-}
 
 // insecure returns the error for a proof that no chain of trust leads to the zone. A zone whose keys are unknown counts as signed.
 func (z *zone) insecure() error {
@@ -96,7 +89,7 @@ func (z *zone) insecure() error {
 func (z *zone) checkTypes(name snapshot.Name, types []uint16) error {
 	switch {
 	case slices.Contains(types, dns.TypeDNAME), name == z.apex && !isCut(types):
-		return z.denied()
+		return errDenied
 	case isCut(types) && !slices.Contains(types, dns.TypeDS):
 		return z.insecure()
 	}
@@ -123,7 +116,7 @@ func (z *zone) checkNSEC(nsec *dns.NSEC, reply *message) error {
 		isCutAbove := isCut(nsec.TypeBitMap) && z.apex.Within(owner) && isBelow(owner, nameOf(sig.SignerName))
 		signed := signedOwner(owner, sig.Labels)
 		if !isCutAbove && spans(owner, next, z.apex) || signed != owner && spans(signed, next, z.apex) {
-			return z.denied()
+			return errDenied
 		}
 	}
 	return nil
@@ -182,7 +175,7 @@ func (z *zone) checkNSEC3(nsec3 *dns.NSEC3, reply *message) error {
 		case isDenied && nsec3.Flags == optOut:
 			err = z.insecure()
 		case isDenied:
-			err = z.denied()
+			err = errDenied
 		}
 		if err != nil || name == signer {
 			return err
@@ -238,12 +231,22 @@ func (z *zone) checkDS(section []dns.RR) error {
 	return nil
 }
 
+// Every resolver validates the common algorithms. The rare ones count only for a key that the zone has published in its log.
+var (
+	commonAlgorithms = []uint8{dns.RSASHA256, dns.RSASHA512, dns.ECDSAP256SHA256, dns.ECDSAP384SHA384, dns.ED25519}
+	rareAlgorithms   = []uint8{dns.RSASHA1, dns.RSASHA1NSEC3SHA1, dns.ED448}
+)
+
 func (z *zone) isUsable(ds *dns.DS) bool {
 	if ds.Hdr.Class != dns.ClassINET || ds.DigestType != dns.SHA256 && ds.DigestType != dns.SHA384 {
 		return false
 	}
+	isCommon := slices.Contains(commonAlgorithms, ds.Algorithm)
 	if ownerOf(ds) != z.apex {
-		return slices.Contains([]uint8{dns.RSASHA256, dns.RSASHA512, dns.ECDSAP256SHA256, dns.ECDSAP384SHA384, dns.ED25519}, ds.Algorithm)
+		return isCommon
+	}
+	if !isCommon && !slices.Contains(rareAlgorithms, ds.Algorithm) {
+		return false
 	}
 	set := z.currentKeys()
 	return set != nil && slices.ContainsFunc(set.keys, func(key *dns.DNSKEY) bool {

@@ -10,8 +10,8 @@
 //     child's record is signed from above. A referral to the cut is replaced by the cosigned one (screen.go).
 //  4. A reply is refused whole if an ancestor denies the zone or its DS record, puts a DNAME over it, or lists none of its
 //     cosigned keys (ancestors.go).
-//  5. What the guard cannot read does not leave: port 853, and transfers of zones that overlap a guarded one. Forwarders
-//     and primaries that the operator declares never reach the guard (routing.go, stream.go).
+//  5. What the guard cannot read does not leave: port 853, other servers on this machine, and transfers of zones that
+//     overlap a guarded one. Forwarders and primaries that the operator declares never reach the guard (routing.go).
 //
 // The guard validates no signature. That is the resolver's work, which the rules leave no key above a child to mislead.
 //

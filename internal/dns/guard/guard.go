@@ -28,9 +28,10 @@ const (
 
 // A Guard decides what the resolver gets for each of its questions.
 type Guard struct {
-	zones     []*zone // the deepest first
-	addresses addressBook
-	learned   cache[learnedKey, *serverSet]
+	zones       []*zone // the deepest first
+	addresses   addressBook
+	learned     cache[learnedKey, *serverSet]
+	comparisons comparisons // while observing
 	// exchange puts a request to a server. See [upstream.exchange].
 	exchange func(r *request, server netip.Addr) (*message, int, error)
 
@@ -42,11 +43,12 @@ type Guard struct {
 func newGuard(zones []*zone, resolver source, log *slog.Logger) *Guard {
 	slices.SortStableFunc(zones, func(a, b *zone) int { return len(b.apex) - len(a.apex) })
 	return &Guard{
-		zones:     zones,
-		addresses: addressBook{resolver: resolver, running: map[addressKey]chan struct{}{}},
-		log:       log,
-		lines:     rate.NewLimiter(10, 200),
-		metrics:   newMetrics(),
+		zones:       zones,
+		addresses:   addressBook{resolver: resolver, running: map[addressKey]chan struct{}{}},
+		comparisons: comparisons{running: map[*request]comparison{}},
+		log:         log,
+		lines:       rate.NewLimiter(10, 200),
+		metrics:     newMetrics(),
 	}
 }
 
@@ -108,6 +110,7 @@ func (g *Guard) screened(r *request, asked *zone, reply *message) *message {
 			return g.refuse(r, dns.RcodeServerFailure, err)
 		}
 	}
+	g.suspectParents(reply)
 	return reply
 }
 
@@ -120,7 +123,7 @@ type referral struct {
 
 func (g *Guard) answerInZone(r *request, z *zone) *message {
 	d := z.lastDelegation(r)
-	isToChild := d != nil && g.servedZone(r.to, g.setsFor(r, d)) != ""
+	isToChild := d != nil && g.setOf(r.to, g.setsFor(r, d)) != nil
 	if isToChild && !d.needsRefresh() {
 		return g.askChild(r, z, d)
 	}
@@ -163,7 +166,7 @@ func (g *Guard) fromLog(r *request, z *zone, cosigned *message) *message {
 // expectsReferral reports whether the resolver takes the address for a parent, and not for a server of the child.
 func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 	sets := g.setsFor(r, d)
-	isChilds := func() bool { return g.servedZone(r.to, sets) != "" }
+	isChilds := func() bool { return g.setOf(r.to, sets) != nil }
 	if isChilds() {
 		return false
 	}
@@ -173,11 +176,14 @@ func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 		await(searches, lookupWait, placed)
 		return !isChilds() && z.isParent(r.to)
 	}
-	// A parent may also serve the child, under a name that has not been looked up, or a deeper zone that was forgotten.
-	// The resolver then comes straight back from its referral.
+	// A parent may also serve the child, under a name that has not been looked up.
+	if g.mayBeServer(r.to, sets) {
+		await(g.lookUpServers(r, sets, typeOf(r.to)), lookupWait, isChilds)
+	}
+	// If the guard has forgotten such a name, or a deeper zone on a parent, the resolver comes straight back from its referral.
 	last := d.referred.Load()
 	cameBack := last != nil && time.Since(last.at) < repeatWithin
-	if cameBack || g.wasServer(r.to, sets) {
+	if cameBack {
 		await(g.lookUpServers(r, sets, typeOf(r.to)), cacheWait, isChilds)
 	}
 	isRepeat := cameBack && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP
@@ -186,11 +192,11 @@ func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 
 // askChild puts the request to its address if the delegation leads there, and otherwise to servers to which it does.
 func (g *Guard) askChild(r *request, z *zone, d *delegation) *message {
-	zone := g.servedZone(r.to, g.setsFor(r, d))
-	if zone == "" && r.RecursionDesired {
+	set := g.setOf(r.to, g.setsFor(r, d))
+	if set == nil && r.RecursionDesired {
 		return g.refuse(r, dns.RcodeRefused, errForwarded)
 	}
-	if zone == "" {
+	if set == nil {
 		return g.detour(r, d)
 	}
 	g.metrics.toChild.Inc()
@@ -198,7 +204,7 @@ func (g *Guard) askChild(r *request, z *zone, d *delegation) *message {
 	if reply == nil {
 		return nil
 	}
-	err := screenChild(reply, d.zone, zone)
+	err := screenChild(reply, d.zone, set.zone)
 	if errors.Is(err, errSpeaksAsParent) {
 		cosigned, _, err := z.consult(r, d)
 		if err != nil {
@@ -209,7 +215,7 @@ func (g *Guard) askChild(r *request, z *zone, d *delegation) *message {
 	if err != nil {
 		return g.refuse(r, dns.RcodeServerFailure, err)
 	}
-	g.learn(r, d, zone, reply)
+	g.learn(r, set, reply)
 	return reply
 }
 
@@ -223,8 +229,9 @@ func (g *Guard) detour(r *request, d *delegation) *message {
 		sets := g.setsFor(r, d)
 		zone := sets[len(sets)-1].zone
 		sets = slices.DeleteFunc(sets, func(set *serverSet) bool { return set.zone != zone })
-		server, found := g.nextServer(r, sets, tried)
-		if !found {
+		server := g.nextServer(r, sets, tried)
+		set := g.setOf(server, sets)
+		if set == nil {
 			break
 		}
 		tried = append(tried, server)
@@ -235,7 +242,7 @@ func (g *Guard) detour(r *request, d *delegation) *message {
 		if reply.isFailure() || screenChild(reply, d.zone, zone) != nil {
 			continue
 		}
-		g.learn(r, d, zone, reply)
+		g.learn(r, set, reply)
 		referral := reply.referral()
 		if referral == "" {
 			return reply
@@ -247,8 +254,8 @@ func (g *Guard) detour(r *request, d *delegation) *message {
 	return g.refuse(r, dns.RcodeServerFailure, errNoServer)
 }
 
-// nextServer picks an address of the sets' servers that has not been tried.
-func (g *Guard) nextServer(r *request, sets []*serverSet, tried []netip.Addr) (netip.Addr, bool) {
+// nextServer picks an address of the sets' servers that has not been tried, or returns the zero address.
+func (g *Guard) nextServer(r *request, sets []*serverSet, tried []netip.Addr) netip.Addr {
 	var untried []netip.Addr
 	hasOne := func() bool {
 		untried = slices.DeleteFunc(g.addressesOf(sets), func(a netip.Addr) bool { return slices.Contains(tried, a) })
@@ -258,13 +265,13 @@ func (g *Guard) nextServer(r *request, sets []*serverSet, tried []netip.Addr) (n
 		await(append(g.lookUpServers(r, sets, dns.TypeA), g.lookUpServers(r, sets, dns.TypeAAAA)...), lookupWait, hasOne)
 	}
 	if !hasOne() {
-		return netip.Addr{}, false
+		return netip.Addr{}
 	}
 	// The resolver knows better which of them is near.
 	if slices.Contains(untried, r.to) {
-		return r.to, true
+		return r.to
 	}
-	return untried[0], true
+	return untried[0]
 }
 
 // askUnguarded is for a zone whose operator has chosen ordinary DNSSEC while the log is silent.

@@ -23,6 +23,7 @@ const (
 	parentServer, bankServer, subServer, stranger = "198.51.100.2", "198.51.100.3", "198.51.100.4", "198.51.100.66"
 
 	zoneKey = " DNSKEY 257 3 13 mdsswUyr3DPW132mOi8V9xESWE8jTo0dxCjjnopKl+GqJxpVXckHAeF+KkxLbxILfDLUT0rAK9iUzy1L53eKGQ=="
+	oddKey  = " DNSKEY 257 3 200 AAAA" // of an algorithm that no resolver knows
 	soaData = " SOA a. h. 1 1 1 1 1"
 )
 
@@ -124,7 +125,7 @@ func (b *bench) askLog(name string, rrtype uint16) *dns.Msg {
 	case dns.IsSubDomain(hosted, name):
 		return reply("|", hosted+" NS ns.host.other.")
 	case name == b.apex && rrtype == dns.TypeDNSKEY && b.signed:
-		return reply("AA", b.apex+zoneKey)
+		return reply("AA", b.apex+zoneKey, b.apex+oddKey)
 	}
 	return reply("AA", "|", b.apex+soaData)
 }
@@ -226,7 +227,6 @@ const (
 	passes = iota
 	isRefused
 	isRefusedIfSigned
-	isAlwaysRefused // even for an island
 )
 
 var outsidersReplies = map[string]struct {
@@ -244,14 +244,15 @@ var outsidersReplies = map[string]struct {
 	"a span that wraps":              {"tld.", nsec("z.", "tle. NS", "."), isRefused},
 	"a span from the root, as a cut": {"tld.", nsec(".", "z. NS DS", "."), isRefused},
 	"a wildcard's span":              {"tld.", []string{"u. NSEC v. A", "u. RRSIG NSEC 13 0 1 20400101000000 20200101000000 1 . AAAA"}, isRefused},
-	"a DNAME at the root":            {"tld.", []string{". DNAME evil."}, isAlwaysRefused},
+	"a DNAME at the root":            {"tld.", []string{". DNAME evil."}, isRefused},
 	"a DNAME elsewhere":              {"tld.", []string{"other. DNAME tld."}, passes},
 
 	"the right DS record":            {"tld.", []string{"tld. DS 1 200 2 00", dsOf("tld.", dns.SHA384)}, passes},
-	"another key's":                  {"tld.", []string{"tld. DS 1 13 2 00"}, isAlwaysRefused},
-	"only SHA-1":                     {"tld.", []string{dsOf("tld.", dns.SHA1)}, isAlwaysRefused},
-	"the right one in the margin":    {"tld.", []string{"tld. DS 1 200 2 00", "|", "|", dsOf("tld.", dns.SHA256)}, isAlwaysRefused},
-	"the right one in another class": {"tld.", []string{"tld. DS 1 200 2 00", strings.Replace(dsOf("tld.", dns.SHA256), "IN", "CH", 1)}, isAlwaysRefused},
+	"another key's":                  {"tld.", []string{"tld. DS 1 13 2 00"}, isRefused},
+	"an odd key's":                   {"tld.", []string{must(dns.NewRR("tld." + oddKey)).(*dns.DNSKEY).ToDS(dns.SHA256).String()}, isRefused},
+	"only SHA-1":                     {"tld.", []string{dsOf("tld.", dns.SHA1)}, isRefused},
+	"the right one in the margin":    {"tld.", []string{"tld. DS 1 200 2 00", "|", "|", dsOf("tld.", dns.SHA256)}, isRefused},
+	"the right one in another class": {"tld.", []string{"tld. DS 1 200 2 00", strings.Replace(dsOf("tld.", dns.SHA256), "IN", "CH", 1)}, isRefused},
 
 	"a cut above":                {"gov.tld.", nsec("tld.", "tle. NS DS", "."), passes},
 	"an unsigned cut above":      {"gov.tld.", nsec("tld.", "tle. NS", "."), isRefusedIfSigned},
@@ -284,11 +285,11 @@ func TestWhatAnAncestorMaySay(t *testing.T) {
 			if have := isRefusedBy(true, false); have != (c.fate != passes) {
 				t.Errorf("for a signed zone, refused: %v", have)
 			}
-			if have := isRefusedBy(true, true); have != (c.fate == isAlwaysRefused) {
+			if have := isRefusedBy(true, true); have != (c.fate == isRefused) {
 				t.Errorf("for an island, refused: %v", have)
 			}
 			hasOwnDS := strings.HasPrefix(title, "the right DS")
-			if have := isRefusedBy(false, false); have != (c.fate == isRefused || c.fate == isAlwaysRefused || hasOwnDS) {
+			if have := isRefusedBy(false, false); have != (c.fate == isRefused || hasOwnDS) {
 				t.Errorf("for an unsigned zone, refused: %v", have)
 			}
 		})
@@ -361,6 +362,21 @@ func TestAServerOutsideTheZoneIsWhereTheResolverSays(t *testing.T) {
 	})
 }
 
+func TestAReplyThatGivesAParentANameIsOnlyAReasonToAsk(t *testing.T) {
+	for resolved, want := range map[string]string{parentServer: "NOERROR a.hosted.tld.A", subServer: "NOERROR hosted.tld.NS"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench("tld.")
+			b.resolves["ns.host.other."] = resolved
+			b.serve(parentServer, "AA", "a.hosted.tld. A 192.0.2.1")
+			b.serve(stranger, "AA", "ns.host.other. A "+parentServer)
+			b.get(stranger, "ns.host.other.")
+			if have := summary(b.get(parentServer, "a.hosted.tld.")); have != want {
+				t.Errorf("the resolver says %s: %s, want %s", resolved, have, want)
+			}
+		})
+	}
+}
+
 // A parent that serves a zone deeper in a child is asked again, if the guard has forgotten that and refers.
 func TestARepeatedQuestionToAParentIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -369,6 +385,21 @@ func TestARepeatedQuestionToAParentIsAnswered(t *testing.T) {
 		b.serve(parentServer, "AA", "a.sub.bank.tld. A 192.0.2.1")
 		b.expect(t, parentServer, "a.sub.bank.tld.", referralToBank)
 		b.expect(t, parentServer, "a.sub.bank.tld.", "NOERROR a.sub.bank.tld.A", bankServer, parentServer)
+	})
+}
+
+func TestAServerCannotKeepItselfInTheDelegation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		for _, server := range []string{bankServer, parentServer} {
+			b.serve(server, "AA", wwwRecord, "|", "bank.tld. NS slipped.bank.tld.", "|", "slipped.bank.tld. A "+parentServer)
+		}
+		const answer = "NOERROR www.bank.tld.A bank.tld.NS slipped.bank.tld.A"
+		b.expect(t, bankServer, "www.bank.tld.", answer, bankServer)
+		time.Sleep(40 * time.Minute)
+		b.expect(t, parentServer, "www.bank.tld.", answer, parentServer)
+		time.Sleep(40 * time.Minute)
+		b.expect(t, parentServer, "www.bank.tld.", referralToBank)
 	})
 }
 
@@ -402,6 +433,30 @@ func TestFallingBackToOrdinaryDNSSEC(t *testing.T) {
 		}
 		if err := b.checkZone(b.zones[0]); !errors.Is(err, errUnguarded) {
 			t.Errorf("the check for readiness: %v", err)
+		}
+	})
+}
+
+func TestAnObserverReadsAReferralBeforeItJudgesWhereThatLed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		var reports strings.Builder
+		b.log = slog.New(slog.NewTextHandler(&reports, nil))
+		observe := func(server string, sent func([]byte), lines ...string) {
+			q := new(dns.Msg).SetQuestion("a.sub.bank.tld.", dns.TypeA)
+			r := must(parseRequest(must(q.Pack()), deviceIPv4, netip.MustParseAddr(server), false))
+			b.observe(r, must(reply(lines...).SetReply(q).Pack()), sent)
+		}
+		const answer = "a.sub.bank.tld. A 192.0.2.1"
+		follow := func([]byte) {
+			go observe(subServer, func([]byte) {}, "AA", answer)
+			synctest.Wait()
+		}
+		observe(bankServer, follow, "|", "sub.bank.tld. NS ns.sub.bank.tld.", "|", "ns.sub.bank.tld. A "+subServer)
+		synctest.Wait()
+		observe(stranger, func([]byte) {}, "AA", answer)
+		if strings.Count(reports.String(), "\n") != 1 || !strings.Contains(reports.String(), stranger) {
+			t.Errorf("it reports:\n%s", &reports)
 		}
 	})
 }
@@ -462,7 +517,7 @@ func FuzzReplies(f *testing.F) {
 		deep.get(stranger, "bait.")
 
 		query := must(new(dns.Msg).SetQuestion("www.bank.tld.", dns.TypeA).Pack())
-		b.observe(must(parseRequest(query, deviceIPv4, netip.MustParseAddr(bankServer), false)), wire)
+		b.observe(must(parseRequest(query, deviceIPv4, netip.MustParseAddr(bankServer), false)), wire, func([]byte) {})
 	})
 }
 

@@ -5,14 +5,55 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/miekg/dns"
 
 	"halden.example/halden/snapshot"
 )
 
-// observe reports a reply that differs from the log. The resolver has had it already, as it came.
-func (g *Guard) observe(r *request, wire []byte) {
+// comparisons are those that are under way. The resolver does not wait for one, and may follow a referral before the guard has read it.
+type comparisons struct {
+	mu      sync.Mutex
+	begun   uint64
+	running map[*request]comparison
+}
+
+type comparison struct {
+	number uint64
+	done   chan struct{}
+}
+
+func (c *comparisons) begin(r *request) (end func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	done := make(chan struct{})
+	c.begun++
+	c.running[r] = comparison{c.begun, done}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.running, r)
+		close(done)
+	}
+}
+
+// before returns a channel for each comparison about a zone that began before the request's.
+func (c *comparisons) before(r *request, zone snapshot.Name) (earlier []<-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for other, comparison := range c.running {
+		if comparison.number < c.running[r].number && other.name.Within(zone) {
+			earlier = append(earlier, comparison.done)
+		}
+	}
+	return earlier
+}
+
+// observe sends a reply as it came, and then reports it if it differs from the log.
+func (g *Guard) observe(r *request, wire []byte, send func([]byte)) {
+	defer g.comparisons.begin(r)()
+	send(wire)
 	reply, at, err := parseHead(wire)
 	if err != nil || r.Opcode != dns.OpcodeQuery || r.isTransfer() || reply.Truncated || reply.parseRecords(at) != nil || reply.isFailure() {
 		return
@@ -59,21 +100,25 @@ func (g *Guard) differenceInZone(r *request, z *zone, reply *message) error {
 	case referral == d.zone:
 		return compareReferrals(reply, cosigned, d)
 	}
-	sets := g.setsFor(r, d)
-	isChilds := func() bool { return g.servedZone(r.to, sets) != "" }
+	isChilds := func() bool { return g.setOf(r.to, g.setsFor(r, d)) != nil }
 	if !isChilds() {
-		await(g.lookUpServers(r, sets, typeOf(r.to)), lookupTimeout, isChilds)
+		await(g.comparisons.before(r, d.zone), lookupTimeout, isChilds)
 	}
-	zone := g.servedZone(r.to, sets)
-	if zone == "" {
+	if !isChilds() {
+		await(g.lookUpServers(r, g.setsFor(r, d), typeOf(r.to)), lookupTimeout, isChilds)
+	}
+	set := g.setOf(r.to, g.setsFor(r, d))
+	if set == nil {
 		return fmt.Errorf("the cosigned delegation of %v does not lead to this server, or did so before the guard started", d.zone)
 	}
-	err = screenChild(reply, d.zone, zone)
-	if err != nil && !errors.Is(err, errSpeaksAsParent) {
-		return err
+	err = screenChild(reply, d.zone, set.zone)
+	if errors.Is(err, errSpeaksAsParent) {
+		return nil
 	}
-	g.learn(r, d, zone, reply)
-	return nil
+	if err == nil {
+		g.learn(r, set, reply)
+	}
+	return err
 }
 
 func compareReferrals(reply, cosigned *message, d *delegation) error {

@@ -3,6 +3,7 @@ package guard
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,16 @@ func (z *zone) inPlaceOf(address netip.Addr) (server netip.Addr, ok bool) {
 		return netip.Addr{}, false
 	}
 	return (*own)[rand.IntN(len(*own))], true
+}
+
+// suspectParents notes the names that a reply gives to parents, since a child may have such a name for a server.
+func (g *Guard) suspectParents(reply *message) {
+	for rr := range reply.records() {
+		address, ok := addressOf(rr)
+		if ok && slices.ContainsFunc(g.zones, func(z *zone) bool { return z.isParent(address) }) {
+			g.addresses.suspect(ownerOf(rr), address)
+		}
+	}
 }
 
 // surveyParents searches for them, unless that was done lately, and returns a channel that is closed when the search has ended.

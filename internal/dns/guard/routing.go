@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -68,9 +69,10 @@ func (f family) inUse() bool {
 
 // routing is what a configuration asks of the kernel.
 type routing struct {
-	uid     uint32 // of the resolver
-	pass    []netip.Prefix
-	observe bool
+	uid      uint32     // of the resolver
+	resolver netip.Addr // at which it may ask itself
+	pass     []netip.Prefix
+	observe  bool
 }
 
 func routingOf(c *Config) (*routing, error) {
@@ -81,8 +83,12 @@ func routingOf(c *Config) (*routing, error) {
 	if uid == 0 {
 		return nil, errors.New("the DNS resolver must have a user of its own, and not run as root")
 	}
+	resolver, err := netip.ParseAddrPort(cmp.Or(c.Resolver, DefaultResolver))
+	if err != nil {
+		return nil, err
+	}
 	pass, err := c.passed()
-	return &routing{uid, pass, c.Observe}, err
+	return &routing{uid, resolver.Addr().Unmap().WithZone(""), pass, c.Observe}, err
 }
 
 // selectors returns what the rules of a family match.
@@ -107,6 +113,10 @@ func (r *routing) firewall() string {
 	}
 	var out, in string
 	for _, f := range families() {
+		// Packets to this machine's own addresses are never routed to the device. Glue could send the resolver to a forwarder there.
+		if r.resolver.Is4() == f.address.Is4() {
+			out += fmt.Sprintf("oifname \"lo\" %s daddr %v accept\n", f.match, r.resolver)
+		}
 		in += fmt.Sprintf("%s daddr %v drop\n", f.match, f.address)
 		for _, prefix := range r.passOf(f) {
 			out += fmt.Sprintf("%s daddr %v accept\n", f.match, prefix)
@@ -116,7 +126,6 @@ func (r *routing) firewall() string {
 	// The last rule is for a resolver with a source address of its own. It works for connected sockets.
 	return noFirewall + fmt.Sprintf(`table %[1]s {
 chain resolver {
-oifname "lo" accept
 oifname %[2]q th dport 53 accept
 %[4]smeta l4proto tcp reject with tcp reset
 reject
@@ -251,7 +260,7 @@ func Install(ctx context.Context, c *Config, owner string) (flushed bool, err er
 		return false, err
 	}
 	// The device's alias says for which configuration the resolver was last flushed.
-	alias := fmt.Sprintf("halden-%x", sha256.Sum256(fmt.Append(nil, *r, c.Zones, ownerID)))[:32]
+	alias := fmt.Sprintf("halden-%x", sha256.Sum256(fmt.Append(nil, r.uid, c.Pass, c.Observe, c.Zones, ownerID)))[:32]
 	link, _ := ipv4.ip(ctx, "link show "+deviceName)
 	if strings.Contains(link, alias) && !errors.Is(r.check(ctx), errRulesLost) {
 		return false, r.openRoutes(ctx)

@@ -193,18 +193,13 @@ func (s *Server) serveDatagram(from, to netip.AddrPort, wire []byte) {
 
 // serve sends the reply to a request, if there is one.
 func (s *Server) serve(r *request, send func([]byte)) {
-	var reply *message
 	if s.routing.observe {
-		reply = s.guard.relay(r)
-	} else {
-		reply = s.guard.answer(r)
-	}
-	if reply == nil {
+		if reply := s.guard.relay(r); reply != nil {
+			s.guard.observe(r, r.pack(reply), send)
+		}
 		return
 	}
-	wire := r.pack(reply)
-	send(wire)
-	if s.routing.observe {
-		s.guard.observe(r, wire)
+	if reply := s.guard.answer(r); reply != nil {
+		send(r.pack(reply))
 	}
 }

@@ -96,8 +96,8 @@ type learnedKey struct {
 	byParent bool
 }
 
-// learn keeps the NS records on the way to the request's name, from a screened reply by a server of a zone.
-func (g *Guard) learn(r *request, d *delegation, zone snapshot.Name, reply *message) {
+// learn keeps the NS records on the way to the request's name, from a screened reply by a server of a set.
+func (g *Guard) learn(r *request, by *serverSet, reply *message) {
 	i := slices.IndexFunc(reply.Answer, isType(dns.TypeNS))
 	section := reply.Answer
 	if i < 0 {
@@ -110,8 +110,12 @@ func (g *Guard) learn(r *request, d *delegation, zone snapshot.Name, reply *mess
 	if !r.name.Within(owner) {
 		return
 	}
-	set := serversIn(reply, owner, zone)
-	set.basis = d.basis
+	set := serversIn(reply, owner, by.zone)
+	set.basis = by.basis
+	// Or a server that was once slipped in could keep naming itself for ever.
+	if set.expires.After(by.expires) {
+		set.expires = by.expires
+	}
 	g.learned.put(learnedKey{owner, reply.referral() != ""}, set, set.bytes())
 }
 
@@ -132,20 +136,20 @@ func (g *Guard) setsFor(r *request, d *delegation) []*serverSet {
 	return sets
 }
 
-// servedZone returns the highest zone among the sets of which an address is known to be a server, or "".
-func (g *Guard) servedZone(address netip.Addr, sets []*serverSet) snapshot.Name {
+// setOf returns the first of the sets of which an address is known to be a server, or nil.
+func (g *Guard) setOf(address netip.Addr, sets []*serverSet) *serverSet {
 	for _, set := range sets {
 		for _, s := range set.servers {
 			if slices.Contains(s.glue, address) || slices.Contains(g.addresses.known(s.name, typeOf(address)), address) {
-				return set.zone
+				return set
 			}
 		}
 	}
-	return ""
+	return nil
 }
 
-// wasServer reports whether an address was one of the sets' servers, by a word of the resolver's that may have expired.
-func (g *Guard) wasServer(address netip.Addr, sets []*serverSet) bool {
+// mayBeServer reports whether an address was, or is suspected to be, one of the sets' servers.
+func (g *Guard) mayBeServer(address netip.Addr, sets []*serverSet) bool {
 	return slices.ContainsFunc(sets, func(set *serverSet) bool {
 		return slices.ContainsFunc(set.servers, func(s server) bool { return slices.Contains(g.addresses.last(s.name, typeOf(address)), address) })
 	})

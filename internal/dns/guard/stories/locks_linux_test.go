@@ -3,6 +3,7 @@ package stories
 import (
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"strings"
@@ -64,11 +65,17 @@ func TestTheLocks(t *testing.T) {
 		w := newWorld(t, k)
 		w.follow(tldNetwork())
 		w.tell(as("registry answers"))
-		overTLS := []string{"@" + bankServer, "+tls"}
-		w.expectFate("at first", k.user, leaks)
-		if have := w.fateOf(k.user, overTLS...); have != leaks {
-			t.Errorf("at first, a question over TLS %s", have)
+		const onThisMachine = "127.0.0.53"
+		w.serve(bankServer, "udp", &dns.Server{PacketConn: w.near.listenUDP(onThisMachine + ":53")})
+		expectUnread := func(when, want string) {
+			for _, way := range [][]string{{"@" + bankServer, "+tls"}, {"@" + onThisMachine}} {
+				if have := w.fateOf(k.user, way...); have != want {
+					t.Errorf("%s, a question with %v %s", when, way, have)
+				}
+			}
 		}
+		w.expectFate("at first", k.user, leaks)
+		expectUnread("at first", leaks)
 		before := w.near.sh(everySetting)
 
 		w.install()
@@ -77,9 +84,7 @@ func TestTheLocks(t *testing.T) {
 		w.startGuard()
 		w.expectFate("with the guard", k.user, guarded)
 		w.expectFate("with the guard", "nobody", leaks)
-		if have := w.fateOf(k.user, overTLS...); have != held {
-			t.Errorf("with the guard, a question over TLS %s", have)
-		}
+		expectUnread("with the guard", held)
 
 		w.near.sh("nft flush ruleset")
 		w.awaitLog(w.guard, "nftables table is missing")
@@ -97,8 +102,10 @@ func TestTheLocks(t *testing.T) {
 		w.startGuard()
 		w.expectFate("after the repairs", k.user, guarded)
 
-		w.install(`pass = ["2001:db8:99::1"]`)
+		w.install(fmt.Sprintf("pass = [%q, %q, %q]", bankServer, bankIPv6, onThisMachine))
 		w.expectFlushes("after a change of the file", 3)
+		w.expectFate("once the server is declared", k.user, leaks)
+		expectUnread("once the servers are declared", leaks)
 
 		w.near.sh("halden guard remove; halden guard remove")
 		w.expectFate("at last", k.user, leaks)
@@ -129,7 +136,7 @@ func TestAMachineThatGainsIPv6(t *testing.T) {
 		if have := w.fateOf(k.user, "@"+bankIPv6); have != held {
 			t.Errorf("without an address, a question over IPv6 %s", have)
 		}
-		w.near.sh("ip address add 2001:db8:1::2/64 dev near; ip -6 route replace default via 2001:db8:1::1")
+		w.near.sh("ip address add 2001:db8:1::2/64 dev near nodad; ip -6 route replace default via 2001:db8:1::1")
 		w.awaitLog(w.guard, "does not fit the machine's addresses")
 		w.install()
 		w.startGuard()
@@ -145,7 +152,7 @@ func TestReadinessProvesThatTheResolversPacketsPass(t *testing.T) {
 
 		// A resolver denies a name by itself, from the denial of a neighbour. A new guard has seen nothing.
 		w.startResolver(settings{})
-		w.expect("halden.tld=NXDOMAIN+AD")
+		w.expect("halden.tld=NXDOMAIN+AD", "nic.tld=other+AD", "nic.tld AAAA=NODATA+AD")
 		w.startGuard()
 		w.awaitReadiness("?zone=tld", "guarding")
 
@@ -170,6 +177,9 @@ func TestAResolverWithItsOwnCopyIsNotReady(t *testing.T) {
 		w.startResolver(settings{more: map[*kind]string{unbound: "auth-zone: name: . for-downstream: no primary: " + rootServer + " zonefile: " + older}})
 		w.awaitLog(w.guard, "cannot check a transfer")
 		w.expect("www.bank.tld=true+AD")
+		if status, _ := w.get("/readyz"); status == http.StatusOK {
+			t.Error("it is ready")
+		}
 		w.awaitReadiness("", "do not pass the guard")
 	}, unbound)
 }

@@ -13,10 +13,10 @@ import (
 // BenchmarkUncachedRate has dnsperf ask one thread of each resolver for new names, without the guard and with it, in turn.
 // The names lie under 100,000 delegations with Zipf's distribution, or outside the zone. See journal/a-guard-on-the-way-out.md.
 //
-//	go test ./internal/dns/guard/stories -run '^$' -bench UncachedRate/Unbound -benchtime 1x -count 3
+//	go test ./internal/dns/guard/stories -run '^$' -bench UncachedRate/Unbound -benchtime 1x
 func BenchmarkUncachedRate(b *testing.B) {
 	need(b)
-	const children, questions = 100_000, 100_000
+	const children, questions = 100_000, 50_000
 	in := theInternet()
 	lines := []string{"@ NS nic", "nic A " + registry, in.tld.public.String()}
 	for i := range children {

@@ -76,11 +76,11 @@ func newLink(o owner) (near, far *namespace) {
 		n.sh("echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad")
 	}
 	near.sh(`ip link add name near type veth peer name far netns %d
-		ip address add %s/24 dev near; ip address add %s/24 dev near; ip address add 2001:db8:1::2/64 dev near; ip link set near up
+		ip address add %s/24 dev near; ip address add %s/24 dev near; ip address add 2001:db8:1::2/64 dev near nodad; ip link set near up
 		ip route add default via 10.0.0.1; ip -6 route add default via 2001:db8:1::1
 		echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter`, far.thread, nearAddress, secondAddress)
-	far.sh(`ip address add 10.0.0.1/24 dev far; ip address add 2001:db8:1::1/64 dev far; ip link set far up
-		for host in %s; do ip address add $host dev lo; done`, strings.Join(append(hosts, forwarder), " "))
+	far.sh(`ip address add 10.0.0.1/24 dev far; ip address add 2001:db8:1::1/64 dev far nodad; ip link set far up
+		for host in %s; do case $host in *:*) ip address add $host dev lo nodad ;; *) ip address add $host dev lo ;; esac; done`, strings.Join(append(hosts, forwarder), " "))
 	return near, far
 }
 
@@ -243,7 +243,7 @@ func newGuardedWorld(t testing.TB, k *kind, settings ...string) *world {
 	return w
 }
 
-// ask returns "true", "FALSE" or a code, with "+AD" if the resolver vouches for it. A type may follow the name, after a space.
+// ask returns "true", "FALSE" or "other" for an address, and else a code, with "+AD" if the resolver vouches for it. A type may follow the name, after a space.
 func (w *world) ask(text string) string {
 	name, rrtype, _ := strings.Cut(text, " ")
 	q := new(dns.Msg).SetQuestion(dns.Fqdn(name), dns.StringToType[cmp.Or(rrtype, "A")])
@@ -258,7 +258,7 @@ func (w *world) ask(text string) string {
 	}
 	for _, rr := range reply.Answer {
 		if a, ok := rr.(*dns.A); ok {
-			verdict = map[string]string{trueAddress: "true", falseAddress: "FALSE"}[a.A.String()]
+			verdict = cmp.Or(map[string]string{trueAddress: "true", falseAddress: "FALSE"}[a.A.String()], "other")
 		}
 	}
 	if reply.AuthenticatedData && reply.Rcode != dns.RcodeServerFailure {
