@@ -1,6 +1,6 @@
 # One consensus
 
-**This is the design, as it was written before the code.** [`paxos/rules.go`](../internal/protocol/authority/paxos/rules.go) has the rules as they were built, where a replica keeps its promise only in memory. [`model/consensus`](../model/consensus/rules.go) checks rules 1 to 14. What is marked [r] is only reasoned.
+**This is the design, as it was written before the code.** [The manual](../docs/consensus.md) describes the consensus as it is now. [`paxos/rules.go`](../internal/protocol/authority/paxos/rules.go) has the rules as they were built, where a replica keeps its promise only in memory. [`model/consensus`](../model/consensus/rules.go) checks rules 1 to 14. What is marked [r] is only reasoned.
 
 The authority runs Raft among its replicas, a Paxos for lodging and another for the escrow, and reconciles them in 15,267 lines. 178 of the 404 bugs on
 record are there. The design keeps one Paxos with one ballot, whose acceptors are the witnesses. No replica's disk is needed for safety.

@@ -1,5 +1,5 @@
 // Package ballot has the rules by which witnesses and replicas alike choose between the authority's leaders.
-// They are rules 1 and 2 of journal/one-consensus.md.
+// They are rules 1 and 2 of docs/consensus.md.
 package ballot
 
 import (

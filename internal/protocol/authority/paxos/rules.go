@@ -4,7 +4,7 @@
 //   - claim.go finds out what earlier leaders have done: from the witnesses, or in a hand-down from the last leader's set;
 //   - term.go is the life of the ballot that comes of it, and lodging.go puts its drafts where every later claim finds them.
 //
-// Begin with this file. Its rules only look. They have the numbers of journal/one-consensus.md, and
+// Begin with this file. Its rules only look. They have the numbers of docs/consensus.md, and
 // model/consensus checks them under the same names. Package ballot has rules 1 and 2.
 package paxos
 
