@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -146,20 +145,6 @@ func (n *node) close() {
 	if n.folder != nil {
 		n.folder.Close()
 	}
-}
-
-// release is set by deploy/release, so that a program has the version of its package.
-var release string
-
-// Release returns the name of this program's release: its tag, or else its commit.
-func Release() string {
-	if release != "" {
-		return release
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
-	}
-	return "(unknown)"
 }
 
 // A systemClock relies on a time.Time holding both readings: subtraction uses
