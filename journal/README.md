@@ -135,6 +135,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | entry | outcome |
 | --- | --- |
 | [A manual for an evening](a-manual-for-an-evening.md) | Half the words, and the details that left the guides |
+| [References, and numbers for releases](references-and-release-numbers.md) | The number is in the source, and the loss of each file was tried |
 | [A handover is also a change of connections](a-handover-is-also-a-change-of-connections.md) | With real keys, a handover could stop the log. The old roster is now heard for two more minutes |
 | [Who keeps the history through a handover](who-keeps-the-history.md) | A replica must have it all, or an operator give it up. A wait for the newcomers that time-outs ended failed |
 | [Two thousand new keys](two-thousand-new-keys.md) | They are checked ahead of the handover, 16 at a time |
