@@ -18,14 +18,18 @@ const (
 	// maxIterations is the most NSEC3 iterations that none of the resolvers takes for a sign of an unsigned zone.
 	maxIterations = 50
 	// maxDenials bounds the work on one reply. An honest one has three for each name that it denies.
-	maxDenials = 32
-	optOut     = 1 // the flag of an NSEC3 record
+	maxDenials               = 32
+	root       snapshot.Name = "\x00"
+	optOut                   = 1 // the flag of an NSEC3 record
 )
 
 // checkAncestors returns an error if a reply would make the resolver deny the zone, leave it, or take it for unsigned.
 func (z *zone) checkAncestors(r *request, reply *message) error {
 	if reply.Rcode == dns.RcodeNameError && z.apex.Within(r.name) {
 		return fmt.Errorf("it denies %v, and so %v", r.name, z.apex)
+	}
+	if z.deniesTopLevel(r, reply) {
+		return fmt.Errorf("the root denies a name in the top-level domain of %v", z.apex)
 	}
 	if r.name == z.apex {
 		z.readKeys()
@@ -50,6 +54,8 @@ func (z *zone) checkAncestors(r *request, reply *message) error {
 			err = z.checkNSEC(rr, reply)
 		case *dns.NSEC3:
 			err = z.checkNSEC3(rr, reply)
+		case *dns.RRSIG:
+			err = z.checkNSEC3Signer(rr, reply)
 		}
 		if err != nil {
 			return fmt.Errorf("%v: %w", z.apex, err)
@@ -62,6 +68,46 @@ func (z *zone) checkAncestors(r *request, reply *message) error {
 		}
 	}
 	return nil
+}
+
+// deniesTopLevel reports whether the root denies any name in the zone's top-level domain. PowerDNS then denies all of that domain.
+func (z *zone) deniesTopLevel(r *request, reply *message) bool {
+	isRootsSOA := func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeSOA && rr.Header().Name == "." }
+	if reply.Rcode != dns.RcodeNameError || !slices.ContainsFunc(reply.Ns, isRootsSOA) {
+		return false
+	}
+	top := z.apex
+	for top.Parent() != root {
+		top = top.Parent()
+	}
+	return r.name.Within(top) || slices.ContainsFunc(reply.Answer, func(rr dns.RR) bool {
+		alias, ok := rr.(*dns.CNAME)
+		return ok && nameOf(alias.Target).Within(top)
+	})
+}
+
+// checkNSEC3Signer limits what an ancestor may sign with NSEC3, whose hash can stand for any name in the zone without showing it.
+// The root has NSEC, and so needs none.
+func (z *zone) checkNSEC3Signer(sig *dns.RRSIG, reply *message) error {
+	signer, owner := nameOf(sig.SignerName), ownerOf(sig)
+	switch {
+	case sig.TypeCovered != dns.TypeNSEC3 || !isBelow(z.apex, signer) || reply.cosigned:
+		return nil
+	case signer == root:
+		return errors.New("the root has signed an NSEC3 record")
+	case owner == signer || owner.Parent() != signer || signedOwner(owner, sig.Labels) != owner:
+		return fmt.Errorf("%v has signed an NSEC3 record at %v", signer, owner)
+	}
+	return nil
+}
+
+// keepHashesUncached gives an ancestor's NSEC3 records a TTL of 0, so that a resolver does not keep one that stands for a name in the zone.
+// A record with opt-out denies nothing from a cache.
+func (z *zone) keepHashesUncached(reply *message) {
+	reply.capTTLs(0, func(rr dns.RR) bool {
+		nsec3, ok := rr.(*dns.NSEC3)
+		return ok && !reply.cosigned && nsec3.Flags != optOut && isBelow(z.apex, ownerOf(rr).Parent())
+	})
 }
 
 func isDenial(rr dns.RR) bool {

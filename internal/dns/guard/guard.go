@@ -281,7 +281,15 @@ func (g *Guard) askUnguarded(r *request, z *zone) *message {
 	if !ok {
 		return g.refuse(r, dns.RcodeServerFailure, errors.New("the guard has not learned the zone's servers"))
 	}
-	reply := g.ask(r, server)
+	var reply *message
+	if i := slices.IndexFunc(g.zones, func(outer *zone) bool { return isBelow(z.apex, outer.apex) }); i >= 0 {
+		// The zone is then an ordinary child of the guarded zone above it.
+		redirected := *r
+		redirected.to = server
+		reply = g.answerInZone(&redirected, g.zones[i])
+	} else {
+		reply = g.ask(r, server)
+	}
 	if reply != nil {
 		reply.capTTLs(unguardedTTL, anyRecord)
 	}
@@ -303,6 +311,9 @@ func (g *Guard) ask(r *request, server netip.Addr) *message {
 		return g.refuse(r, dns.RcodeServerFailure, errMalformed)
 	case len(reply.Question) == 0:
 		reply.drop(anyRecord)
+	}
+	if err := checkWildcards(reply); err != nil {
+		return g.refuse(r, dns.RcodeServerFailure, err)
 	}
 	return reply
 }

@@ -182,6 +182,7 @@ var childsReplies = map[string]struct {
 	"signed by the root":         {[]string{"AA", "|", "|", sig("WWW.bank.tld.", "A", ".")}, "SERVFAIL"},
 	"signed by a lookalike":      {[]string{"AA", sig("www.bank.tld.", "A", `x\.bank.tld.`)}, "SERVFAIL"},
 	"its apex signed from above": {[]string{"AA", "bank.tld. DNAME evil.", sig("bank.tld.", "DNAME", "tld.")}, "SERVFAIL"},
+	"a wildcard above itself":    {[]string{"AA", wwwRecord, "www.bank.tld. RRSIG A 13 1 1 20400101000000 20200101000000 1 bank.tld. AAAA"}, "SERVFAIL"},
 	"others' records": {[]string{"AA", wwwRecord, "www.open.tld. A 192.0.2.66", "|", "tld. NS evil.", ". NS evil.", "|", "evil. A 192.0.2.66"},
 		"NOERROR www.bank.tld.A"},
 	"the parent's side of the cut": {[]string{"AA", "|", "bank.tld. DS 1 13 2 00", "bank.tld. NSEC c.tld. NS", sig("bank.tld.", "NSEC", "tld.")}, "NOERROR"},
@@ -260,6 +261,13 @@ var outsidersReplies = map[string]struct {
 	"the parent's span":          {"gov.tld.", nsec("tld.", "h.tld. NS SOA", "tld."), isRefused},
 	"a DS record above":          {"gov.tld.", []string{"tld. DS 1 8 2 00"}, passes},
 	"an odd DS record above":     {"gov.tld.", []string{"tld. DS 1 200 2 00"}, isRefusedIfSigned},
+
+	"NSEC3 by the root":              {"tld.", []string{nsec3("other.", 0, 0, "www.bank.tld.", "A"), sig("h.other.", "NSEC3", ".")}, isRefused},
+	"NSEC3 by the parent":            {"gov.tld.", []string{sig("h.tld.", "NSEC3", "tld.")}, passes},
+	"NSEC3 by the parent, too deep":  {"gov.tld.", []string{sig("h.x.tld.", "NSEC3", "tld.")}, isRefused},
+	"the root's denial of a sibling": {"gov.tld.", []string{"NXDOMAIN", "bait. CNAME edu.tld.", "|", "." + soaData}, isRefused},
+	"the root's denial of another":   {"gov.tld.", []string{"NXDOMAIN", "|", "." + soaData}, passes},
+	"a wildcard above its signer":    {"tld.", []string{"x.evil. RRSIG A 13 0 1 20400101000000 20200101000000 1 evil. AAAA"}, isRefused},
 
 	"NSEC3 of the cut":            {"gov.tld.", []string{nsec3("tld.", 1, 5, "gov.tld.", "NS DS")}, passes},
 	"NSEC3 of the parent's apex":  {"gov.tld.", []string{nsec3("tld.", 1, 0, "tld.", "NS SOA")}, passes},
@@ -437,6 +445,16 @@ func TestFallingBackToOrdinaryDNSSEC(t *testing.T) {
 	})
 }
 
+func TestAZoneThatFallsBackCannotSpeakForTheZoneAboveIt(t *testing.T) {
+	b := newBench("tld.")
+	givenUp := reply("REFUSED").SetEdns0(1232, true)
+	givenUp.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_EDE{InfoCode: dns.ExtendedErrorCodeNotAuthoritative}}
+	inner := &zone{apex: nameOf("bank.tld."), log: sourceFunc(func(string, uint16) *dns.Msg { return givenUp })}
+	b.zones = []*zone{inner, b.zones[0]}
+	b.serve(bankServer, "AA", wwwRecord, "tld. DNAME evil.", sig("tld.", "DNAME", "tld."))
+	b.expect(t, bankServer, "www.bank.tld.", "NOERROR www.bank.tld.A", bankServer)
+}
+
 func TestAnObserverReadsAReferralBeforeItJudgesWhereThatLed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench("tld.")
@@ -459,6 +477,16 @@ func TestAnObserverReadsAReferralBeforeItJudgesWhereThatLed(t *testing.T) {
 			t.Errorf("it reports:\n%s", &reports)
 		}
 	})
+}
+
+func TestAnAncestorsNSEC3IsNotCached(t *testing.T) {
+	b := newBench("gov.tld.")
+	b.serve(stranger, "|", nsec3("tld.", 0, 0, "www.bank.gov.tld.", "A"), nsec3("tld.", optOut, 0, "edu.tld.", "NS"), nsec3("other.", 0, 0, "a.other.", "A"))
+	for i, rr := range b.get(stranger, "bait.").Ns {
+		if isUncached := rr.Header().Ttl == 0; isUncached != (i == 0) {
+			t.Errorf("the resolver gets %v", rr)
+		}
+	}
 }
 
 func TestOnlyTheCanariesDenialIsCutShort(t *testing.T) {

@@ -20,8 +20,9 @@ var errMalformed = errors.New("the message is malformed")
 // A message is a DNS message that the guard has read, or made.
 type message struct {
 	dns.Msg
-	wire   []byte // as it arrived, or nil once it has been changed
-	unread bool   // only its head was read, and it goes to the resolver as it arrived
+	wire     []byte // as it arrived, or nil once it has been changed
+	cosigned bool   // it is a log's answer
+	unread   bool   // only its head was read, and it goes to the resolver as it arrived
 }
 
 // parseHead reads the header and the question, of which there may be none, and returns where the records begin.

@@ -44,6 +44,16 @@ func screenChild(reply *message, cut, zone snapshot.Name) error {
 	return nil
 }
 
+// checkWildcards returns an error if a zone has signed a wildcard above its own apex, from which Knot Resolver would answer for its siblings.
+func checkWildcards(reply *message) error {
+	for rr := range reply.records() {
+		if sig, ok := rr.(*dns.RRSIG); ok && int(sig.Labels) < dns.CountLabel(sig.SignerName) {
+			return fmt.Errorf("%s has signed a wildcard above itself", sig.SignerName)
+		}
+	}
+	return nil
+}
+
 func isSignedOutside(rr dns.RR, zone snapshot.Name) bool {
 	sig, ok := rr.(*dns.RRSIG)
 	return ok && !nameOf(sig.SignerName).Within(zone)
@@ -80,6 +90,7 @@ func (z *zone) screenOutsider(r *request, reply *message) error {
 		return !z.hasGlue(rr)
 	})
 	reply.withdrawDenial(func(target snapshot.Name) bool { return target.Within(z.apex) })
+	z.keepHashesUncached(reply)
 	return z.checkAncestors(r, reply)
 }
 

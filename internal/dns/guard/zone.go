@@ -51,6 +51,7 @@ func (z *zone) ask(name snapshot.Name, rrtype uint16, dnssec bool, timeout time.
 	case m.isFailure():
 		return nil, fmt.Errorf("halden resolver for %v answers %s", z.apex, dns.RcodeToString[m.Rcode])
 	}
+	m.cosigned = true
 	return m, nil
 }
 
