@@ -179,6 +179,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [What the serial order states](what-the-serial-order-states.md) | Followers of a hidden primary read from the log what they had to guess |
 | [Which server to believe](which-server-to-believe.md) | After `halden serial`, a server is believed by its name or its records, and not by its serial |
 | [Who relies on a name](who-relies-on-a-name.md) | An index lets the gate count exactly the delegations that a change strands |
+| [A guard on the way out](a-guard-on-the-way-out.md) | A TUN device takes the resolver's packets. For a server that it does not know, the guard asks a right one, so it needs no state |
 | [Setting the guard up](setting-the-guard-up.md) | One command for four resolvers, in place of six files. The trust anchor follows only keys that it has signed, or that the parent lists |
 | [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |
 
