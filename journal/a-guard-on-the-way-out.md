@@ -22,7 +22,7 @@ Routing rules alone fail open when they are flushed, and so does an nftables tab
 
 The sketch gave the cosigned referral for any address that it did not know. After its restart, a warm Unbound then gave an empty NOERROR. The plan was to flush the resolver at each start.
 But the same happens whenever a delegation changes or a cache evicts, and an ISP cannot flush. So the guard gives the referral only for a known parent, and for any other address asks a right server itself.
-All four resolvers take that, a takedown holds within a second for every uncached name, and only lost routing rules need a flush.
+All four resolvers take that, a takedown holds within a second for every uncached name, and only a lost lock needs a flush.
 
 ## Readiness
 
@@ -31,7 +31,7 @@ At first any question for the zone was a proof. But a resolver with its own copy
 
 ## Wrong guesses
 
-A model that had not written the guard attacked it with the root's key and the registry's, and got false answers with AD through the first version. Each has a case in `guard_test.go`.
+A model that had not written the guard attacked it with the root's key and the registry's, and got false answers with AD through the first version. Each has a case in `guard_test.go`, or in `TestTheLocks`.
 
 | the guess | what got through | the rule now |
 | --- | --- | --- |
@@ -40,6 +40,7 @@ A model that had not written the guard attacked it with the root's key and the r
 | A denial affects only the names that it spans | PowerDNS denies a whole top-level domain once the root denies any name in it (F3342) | That denial is refused |
 | A zone that falls back harms only itself | Its replies spoke for a guarded zone above it (F3344) | It is screened as that zone's child |
 | A child can sign only its own names | Knot Resolver answered for siblings from a wildcard above the signer (F3346) | That signature is refused |
+| Either lock alone is enough | A VPN's earlier routing rule and a firewall's reload let a false answer into the cache (F3347) | The loss of either flushes the resolver |
 | An ancestor may deny a zone that it does not list | Three resolvers then denied the zone's names, in spite of its anchor | No ancestor may. Absent neighbours get SERVFAIL |
 
 No guard can see which name a hash stands for. So a zone below an unguarded ancestor other than the root still depends on the resolver's not keeping that ancestor's NSEC3 records.

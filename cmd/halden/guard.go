@@ -39,7 +39,7 @@ resolver's packets are refused. It exits if its routing is taken away.
 		Short: "Route the DNS resolver's packets to the guard",
 		Long: `Make the device halden0, the routing rules and the nftables table that hold the
 DNS resolver's packets to ports 53 and 853. No other user's packets are touched.
-If the rules were missing or the file has changed, run its flush command.
+If any of them was missing or the file has changed, run its flush command.
 
 It needs root, and the programs ip and nft. It may be repeated.`,
 		Example: `  sudo halden guard install --for halden-guard`,

@@ -18,7 +18,7 @@ import (
 
 // Two locks hold the resolver's packets. Routing rules send them to a table, whose routes lead to the device while the guard
 // has it open, and else nowhere. An nftables table refuses them on any other way out. Network managers flush the first, and
-// firewalls the second, and either is enough to fail closed.
+// firewalls the second. Either fails closed, unless another program has rules before ours.
 const (
 	deviceName    = "halden0"
 	rulePriority  = "53"
@@ -211,7 +211,8 @@ var (
 	errLockLost     = fmt.Errorf("%w: its nftables table is missing", errNotInstalled)
 )
 
-// check needs no privilege. After errRulesLost, packets may have gone round the guard.
+// check needs no privilege. Only after errRouteLost is it sure that no packet has gone round the guard: without the
+// firewall table, another program's earlier rule may have taken them.
 func (r *routing) check(ctx context.Context) error {
 	var lesser error
 	for _, f := range families() {
@@ -225,7 +226,7 @@ func (r *routing) check(ctx context.Context) error {
 			lesser = errRouteLost
 		}
 	}
-	if lesser == nil && !r.observe && !isLocked() {
+	if !r.observe && !isLocked() {
 		return errLockLost
 	}
 	return lesser
@@ -256,13 +257,23 @@ func Install(ctx context.Context, c *Config, owner string) (flushed bool, err er
 	if ownerID == r.uid {
 		return false, errors.New("the guard and the DNS resolver must have different users")
 	}
+	// The device's alias says for which configuration the resolver was last flushed, if both locks have held since.
+	alias := fmt.Sprintf("halden-%x", sha256.Sum256(fmt.Append(nil, r.uid, c.Pass, c.Observe, c.Zones, ownerID)))[:32]
+	link, _ := ipv4.ip(ctx, "link show "+deviceName)
+	hasHeld := strings.Contains(link, alias)
+	if hasHeld {
+		err := r.check(ctx)
+		hasHeld = err == nil || errors.Is(err, errRouteLost)
+	}
+	if !hasHeld && link != "" {
+		if _, err := ipv4.ip(ctx, "link set "+deviceName+" alias unflushed"); err != nil {
+			return false, err
+		}
+	}
 	if _, err := run(ctx, r.firewall(), "nft", "-f", "-"); err != nil {
 		return false, err
 	}
-	// The device's alias says for which configuration the resolver was last flushed.
-	alias := fmt.Sprintf("halden-%x", sha256.Sum256(fmt.Append(nil, r.uid, c.Pass, c.Observe, c.Zones, ownerID)))[:32]
-	link, _ := ipv4.ip(ctx, "link show "+deviceName)
-	if strings.Contains(link, alias) && !errors.Is(r.check(ctx), errRulesLost) {
+	if hasHeld {
 		return false, r.openRoutes(ctx)
 	}
 	if err := r.build(ctx, ownerID); err != nil {

@@ -86,24 +86,28 @@ func TestTheLocks(t *testing.T) {
 		w.expectFate("with the guard", "nobody", leaks)
 		expectUnread("with the guard", held)
 
+		w.install()
+		w.expectFlushes("after a plain restart", 1)
+		w.startGuard()
+
 		w.near.sh("nft flush ruleset")
 		w.awaitLog(w.guard, "nftables table is missing")
 		w.stopGuard()
 		w.expectFate("without the nftables table or the guard", k.user, held)
 		w.install()
-		w.expectFlushes("after the nftables table was put back", 1)
+		w.expectFlushes("after the nftables table was put back", 2)
 		w.startGuard()
 
 		w.near.sh(deleteRules)
 		w.expectFate("without the rules", k.user, held)
 		w.awaitLog(w.guard, "rules are missing")
 		w.install()
-		w.expectFlushes("after the rules were put back", 2)
+		w.expectFlushes("after the rules were put back", 3)
 		w.startGuard()
 		w.expectFate("after the repairs", k.user, guarded)
 
 		w.install(fmt.Sprintf("pass = [%q, %q, %q]", bankServer, bankIPv6, onThisMachine))
-		w.expectFlushes("after a change of the file", 3)
+		w.expectFlushes("after a change of the file", 4)
 		w.expectFate("once the server is declared", k.user, leaks)
 		expectUnread("once the servers are declared", leaks)
 
