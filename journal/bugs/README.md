@@ -878,3 +878,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md) | a light resolver said SERVFAIL on a full btrfs | fixed |
 | [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | **open** |
 | [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker | fixed |
+| [F3340 to F3342, F3344 to F3347](../a-guard-on-the-way-out.md#wrong-guesses) | false answers got past the first guard, before its release | fixed |
