@@ -80,7 +80,21 @@ func (r *Replica) beginHandDown() {
 	for b.Sub++; set[b.Sub%uint64(len(set))] != r.member(); {
 		b.Sub++
 	}
-	r.claim = &claiming{Claim: paxos.NewClaim(b, wire.Ballot{}, r.head.Roster, set, wire.Rank{}, r.now)}
+	r.handDownAt(b)
+}
+
+func (r *Replica) handDownAt(b wire.Ballot) {
+	r.claim = &claiming{Claim: paxos.NewClaim(b, wire.Ballot{}, r.head.Roster, r.standby.plan.Set, wire.Rank{}, r.now)}
+}
+
+// isDroppedHandDown reports whether b is the highest ballot, and of a hand-down that this process began and then dropped, because
+// it heard the leader again. A standby that has promised b cannot go back to that leader, and would wait its turn to stand.
+func (r *Replica) isDroppedHandDown(b wire.Ballot) bool {
+	if r.claim != nil || r.leading != nil || b.Sub == 0 || b != r.candidacy.highest || !b.Above(r.standby.Promised) || !r.mayHandDown() {
+		return false
+	}
+	set := r.standby.plan.Set
+	return set[b.Sub%uint64(len(set))] == r.member()
 }
 
 func (r *Replica) tendClaim() {
@@ -159,7 +173,11 @@ func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
 	if !isWellFormed(&m.Plan) {
 		return
 	}
-	if r.sawBallot(m.Promised); r.claim == nil || m.Ballot != r.claim.Ballot {
+	r.sawBallot(m.Promised)
+	if r.isDroppedHandDown(m.Ballot) {
+		r.handDownAt(m.Ballot)
+	}
+	if r.claim == nil || m.Ballot != r.claim.Ballot {
 		return
 	}
 	if m.Promised != m.Ballot {
