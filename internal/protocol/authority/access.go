@@ -116,7 +116,8 @@ func (r *Replica) onChallenge(from core.Peer, nonce uint64) {
 		key = r.keys[r.env.Rand.IntN(len(r.keys))]
 	}
 	text := challengeText(r.env.Self, nonce)
-	if r.TheftIsDeclared() || r.config.Theft != nil && key != r.keys[0] {
+	// After the handover it may meet both: replicas that still go by the declaration, and those that have only the new key.
+	if r.TheftIsDeclared() || r.config.Theft != nil && r.env.Rand.IntN(2) == 0 {
 		key, text = r.keys[1], r.theftText(r.env.Self, nonce)
 	}
 	if signature := r.signWith(key, text); signature != nil {
