@@ -31,3 +31,6 @@ An upgraded replica reports that it has saved nothing of the queue, so release 7
 
 Those that demanded a queued change after a fail-over now have a sender that repeats it, once its queue has ended and never after a receipt.
 Those that forbid a change to undo a later one are unchanged in what they forbid. The storms demand that the last leader publishes all that it queued.
+
+**The migration was wrong at first** (F3304). It read only what the journal had at the start, and forgot that once the replay was queued. A second reader left three changes waiting on real programs, and upgraded in six orders. Four orders published none.
+A successor of version 7 had moved the changes to a feed that upgraded standbys kept only in memory. Now a standby saves the feed of such a leader, and all keep the leftovers until they are published. All six orders publish all three.

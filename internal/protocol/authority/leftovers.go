@@ -1,7 +1,9 @@
 package authority
 
 import (
+	"cmp"
 	"encoding/hex"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 // their migration: the leader that directly follows such a release submits the leftovers once, in order, before it takes any other change.
 // If the log has gone on without them, they are dropped, since one might undo a later change.
 const (
+	// lastAcknowledging is the version of the last such release.
+	lastAcknowledging = 7
 	// leftoverPatience is how long the gate may put off one leftover.
 	leftoverPatience = 12 * time.Second
 	// leftoverBatchWait is how long a leader looks for the bytes of a large one, before it believes that no replica has them.
@@ -39,10 +43,34 @@ func leftoverFeed(p *wire.Plan) wire.Ballot {
 	return p.Feed
 }
 
+// gatherLeftovers saves the queue of a leader that still runs such a release.
+func (r *Replica) gatherLeftovers() {
+	s := &r.standby
+	leader, _ := r.peers.Last(s.leader)
+	feed := r.backlog.Feed
+	if leader.Release.Version != lastAcknowledging || feed != s.beat.Feed || feed != leftoverFeed(s.plan) {
+		return
+	}
+	own := cmp.Or(s.leftovers, &wire.Taken{Feed: feed, First: 1})
+	more := r.backlog.Piece(own.Last+1, math.MaxInt)
+	if len(more.Changes) == 0 {
+		return
+	}
+	own.Last, own.Changes = more.Last, append(own.Changes, more.Changes...)
+	s.leftovers = own
+	r.journal.append(s.plan.Rank, record(takenRecord, wire.Marshal(more)))
+}
+
 // forgetLeftovers drops the replica's own once no leader will ask for them.
 func (r *Replica) forgetLeftovers() {
 	own, plan := r.standby.leftovers, r.standby.plan
-	if own != nil && (own.Feed != leftoverFeed(plan) || own.Feed == plan.Feed && own.Last < plan.Oldest) {
+	if own == nil {
+		return
+	}
+	if own.Feed == plan.Feed {
+		own.Changes = slices.DeleteFunc(own.Changes, func(c wire.Change) bool { return c.Seq < plan.Oldest })
+	}
+	if own.Feed != leftoverFeed(plan) || len(own.Changes) == 0 {
 		r.standby.leftovers = nil
 	}
 }
@@ -79,19 +107,24 @@ func (r *Replica) newReplay(leftovers *wire.Taken, f *paxos.Findings) replay {
 	plan, top := &f.Newest.Plan, r.top()
 	isConverted := plan.Ballot.IsOld() && f.Edition.Ballot.IsOld()
 	isPlanned := top.Number <= plan.Head || top.Number <= plan.Top() && slices.Equal(top.Bytes, plan.Pending[top.Number-plan.Head-1].Bytes)
+	found := len(leftovers.Changes)
 	changes := slices.DeleteFunc(leftovers.Changes, func(c wire.Change) bool {
 		hasPlace := c.Seq != 0 && c.Seq <= leftovers.Last
 		return !hasPlace || !isPlanned && !(isConverted && c.AsOf >= f.Lodged)
 	})
+	if len(changes) < found {
+		r.env.Log.Warn("changes that waited at the upgrade are dropped, because the log has gone on: submit again any that have no receipt", "changes", found-len(changes))
+	}
 	return replay{feed: leftovers.Feed, open: len(changes) > 0, promised: plan.Unranked, changes: changes}
 }
 
-// replayLeftovers offers the gate one at a time, so that none overtakes another. It reports whether it is done.
+// replayLeftovers offers the gate one at a time, so that none overtakes another. It reports whether all are published or dropped.
+// Until then the replicas keep them for a successor.
 func (r *Replica) replayLeftovers() bool {
 	d := &r.leading.desk
 	for range 256 { // about 10 ms
 		if len(d.replay.changes) == 0 {
-			return !d.replay.promised || r.backlog.Oldest() > r.backlog.Fed
+			return r.backlog.Oldest() > r.backlog.Fed
 		}
 		c := &intake.Change{Change: d.replay.changes[0]}
 		switch {

@@ -181,6 +181,7 @@ func (r *Replica) tendStandby() {
 			r.takePlan(p, o)
 		}
 	}
+	r.gatherLeftovers()
 	r.journal.advance(r.now)
 	r.tellLeader(false)
 	if led := r.led(); led != s.wasLed {
