@@ -22,4 +22,5 @@ The fix changed the worst tick of `sick-leader` in none of six seeds. In `rough/
 **Closed** by [one consensus](../one-consensus.md). `TestBugBusyReplicasAreNeverLate` passes its 200 seeds, with the same workload and the same limit of 4 s. In 60 seeds of that workload the longest gap was 3.5 s.
 
 **A dropped hand-down.** Two seeds of 1,500 still had a gap of over 4 s. In the one that was traced, a standby began a hand-down, heard the leader again, and dropped it while another's promise was on its way.
-That one could not go back, and waited 0.7 s for its turn. The first now takes its hand-down up again when the promise comes, and leads 1.0 s sooner.
+That one could not go back, and waited 0.7 s for its turn. The first now takes its hand-down up again if the promise comes within 0.7 s, and leads 1.0 s sooner.
+Without that limit it deposed a leader whose paths were no slower than the others'. To have the leader renew instead did not help: it resigned half a second later.

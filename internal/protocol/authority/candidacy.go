@@ -43,6 +43,7 @@ type candidacy struct {
 	notBefore   time.Time // it does not claim before this
 	asideUntil  time.Time // it has resigned, and stands last until then
 	inVainSince time.Time // see [Replica.isLedInVain]; or zero
+	dropped     *claiming // the hand-down that it last gave up because it heard the leader again; or nil
 	unlisted    bool      // its claim has found that the orders do not list it
 }
 

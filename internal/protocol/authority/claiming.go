@@ -80,21 +80,19 @@ func (r *Replica) beginHandDown() {
 	for b.Sub++; set[b.Sub%uint64(len(set))] != r.member(); {
 		b.Sub++
 	}
-	r.handDownAt(b)
+	r.claim = &claiming{Claim: paxos.NewClaim(b, wire.Ballot{}, r.head.Roster, set, wire.Rank{}, r.now)}
 }
 
-func (r *Replica) handDownAt(b wire.Ballot) {
-	r.claim = &claiming{Claim: paxos.NewClaim(b, wire.Ballot{}, r.head.Roster, r.standby.plan.Set, wire.Rank{}, r.now)}
-}
-
-// isDroppedHandDown reports whether b is the highest ballot, and of a hand-down that this process began and then dropped, because
-// it heard the leader again. A standby that has promised b cannot go back to that leader, and would wait its turn to stand.
-func (r *Replica) isDroppedHandDown(b wire.Ballot) bool {
-	if r.claim != nil || r.leading != nil || b.Sub == 0 || b != r.candidacy.highest || !b.Above(r.standby.Promised) || !r.mayHandDown() {
-		return false
+// resumeHandDown takes the dropped one up again, if a standby's answer to it has come in good time.
+// That standby cannot go back to the leader, and would wait for its own turn.
+func (r *Replica) resumeHandDown(answered wire.Ballot) {
+	c := r.candidacy.dropped
+	if c == nil || r.claim != nil || r.leading != nil || r.now.Sub(c.Began) > handDownFor {
+		return
 	}
-	set := r.standby.plan.Set
-	return set[b.Sub%uint64(len(set))] == r.member()
+	if c.Ballot == answered && c.Ballot == r.candidacy.highest && c.Ballot.Above(r.standby.Promised) {
+		r.claim = c
+	}
 }
 
 func (r *Replica) tendClaim() {
@@ -174,9 +172,7 @@ func (r *Replica) onStanding(from core.Peer, m *wire.Standing) {
 		return
 	}
 	r.sawBallot(m.Promised)
-	if r.isDroppedHandDown(m.Ballot) {
-		r.handDownAt(m.Ballot)
-	}
+	r.resumeHandDown(m.Ballot)
 	if r.claim == nil || m.Ballot != r.claim.Ballot {
 		return
 	}

@@ -117,7 +117,7 @@ func (r *Replica) follow(from core.Peer, b wire.Ballot) bool {
 		r.onSummons(from, m)
 	}
 	if r.claim != nil && r.claim.IsHandDown() && len(r.claim.Set()) <= 1 {
-		r.claim = nil // the leader lives, and nobody has given it up
+		r.claim, r.candidacy.dropped = nil, r.claim // the leader lives, and nobody is known to have given it up
 	}
 	if until := r.now.Add(silenceFor + r.patience()); from != s.leader || until.After(s.ledUntil) {
 		s.leader, s.ledUntil = from, until
