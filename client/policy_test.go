@@ -14,6 +14,8 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -227,4 +229,27 @@ func TestAPolicyDatesNothingAfterTheCertificateThatVouchesForIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An outage leaves the last few statements without full certificates.
+func TestBugALaterFirstCertificateVouchesInAnOutage(t *testing.T) {
+	if knownbug.Open(t, "F3320", "statement 2 is held back") {
+		return
+	}
+	virtually(t, func(t *testing.T) {
+		log := logOf(1)
+		log.Close(0, 4)
+		f := under(demandW3, nil, testlog.Handler(log.Config())).FollowFrom(1)
+		must(f.Next(t.Context()))
+		log.Publish(moveExample)
+		third := must(log.Ledger.Head().Next(nil, nil, nil))
+		if err := log.Ledger.Publish([]*ledger.Tip{third}, network.CertifyBy(third.Checkpoint, time.Now().UnixMilli(), 0, 4)); err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		if _, err := f.Next(ctx); err != nil {
+			t.Errorf("statement 2 is held back, though w3 has signed statement 3: %v", err)
+		}
+	})
 }

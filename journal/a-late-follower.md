@@ -13,4 +13,4 @@ The script restarts that witness, and in the same moment starts the follower and
 The 10 s are in [the specification](../docs/spec.md#http): a witness that starts tries for so long to catch up before it answers. The check allows 15 s from the follower's start, and counts only faults of replicas.
 So the late run had 5 s left for the whole log, and statement 693 came 2 ms after that. Every statement was right and in order.
 
-Nothing was changed, in the product or in the check. The run can be late again on busy cores. The logs of the earlier late runs are gone, so it is not shown that they had this cause.
+Nothing was changed then, in the product or in the check. [A later run](the-check-of-fewer-mechanisms.md#two-leads) had a longer log. The run can be late again on busy cores. The logs of the earlier late runs are gone, so it is not shown that they had this cause.

@@ -30,7 +30,9 @@ func TestPlantedInAnswersThatMustBeCurrent(t *testing.T) {
 	checkPlanted(t, []planted{
 		{"an old head", Current, "gave 5 as its head", tale{}, func(t *tale) { t.serve("r1", "/checkpoint", 20, 200, t.certificates[5]) }},
 		{"an old head behind a cut", Current, "gave 5 as its head", tale{}, func(t *tale) { cutOff(t); t.serve("r1", "/head", 20, 200, t.excerpt(5, nil)) }},
-		{"a head that has only just been passed", "", "", tale{}, func(t *tale) { t.serve("r1", "/checkpoint", 20, 200, t.certificates[18]) }},
+		{"a head that has only just been passed", Current, "gave 18 as its head", tale{}, func(t *tale) { t.serve("r1", "/checkpoint", 20, 200, t.certificates[18]) }},
+		{"the same during an upgrade", "", "", tale{}, func(t *tale) { t.Mixed = true; t.serve("r1", "/checkpoint", 20, 200, t.certificates[18]) }},
+		{"404 for what has only just been served", Current, "denied /statement/19", tale{}, func(t *tale) { t.serve("r1", "/statement/19", 20, 404, nil) }},
 		{"404 behind a cut", Durable, "with 404", tale{}, func(t *tale) { cutOff(t); t.serve("r1", "/statement/9", 20, 404, nil) }},
 		{"404 from a liar", "", "", tale{}, func(t *tale) { t.strike("lie", "w2", 5, 25); t.serve("w2", "/statement/9", 20, 404, nil) }},
 		{"a receipt denied", Current, "asked for the receipt", tale{}, func(t *tale) { t.afterthought("", 404, "") }},

@@ -1,6 +1,6 @@
 """What is sent meanwhile. Every answer goes to events.jsonl, and nothing is judged here."""
 import base64, hashlib, itertools, json, os, random, subprocess, threading, time
-from network import halden, note, spawn, within
+from network import LAST_RELEASE, THIS_RELEASE, halden, note, spawn, within
 
 MAIN = "--token-file=net/token"
 
@@ -19,8 +19,9 @@ def primary_zone(serial):
 
 
 class Clients:
-    def __init__(self, net, leisure):
+    def __init__(self, net, leisure, hasty):
         self.leisure = leisure
+        self.patience = [1, 8, 20] + [0.003, 0.02, 0.1, 0.4] * hasty  # the seconds after which a sender may hang up
         self.net, self.ending, self.confirmed = net, False, threading.Event()
         self.numbers, self.serials, self.secrets = itertools.count(), itertools.count(2), []
 
@@ -50,7 +51,7 @@ class Clients:
         node, began = self.anyone(), time.time()
         headers = self.bearer(secret) | {"Idempotency-Key": key} | ({"Prefer": "respond-async"} if early else {})
         headers |= {name: str(int((at + node.offset) * 1000)) for name, at in (("Halden-Sent", sent), ("Halden-First-Sent", first))}
-        status, said = node.ask("POST", "/changes", body, headers, random.choice([1, 8, 20]))
+        status, said = node.ask("POST", "/changes", body, headers, random.choice(self.patience))
         note("answers", node=node.name, began=began, secret=secret, answers=[[key, mark, status, said[:200]]])
         return status
 
@@ -113,21 +114,34 @@ class Clients:
         """Gives one name a new secret again and again. Some additions are given up, and then revoked."""
         again = False
         while not self.ending:
-            secret = os.urandom(24).hex()
-            with open(name + ".token", "w") as file:
-                print(secret, file=file)
-            self.secrets.append(secret)
+            made = []
             if again and random.random() < 0.3:
                 self.abandon("token", "add", name, MAIN)
+                self.collect(name, made)
             else:
-                self.insist("token", "add", name, MAIN)
+                while halden("token", "add", name, MAIN, *self.servers(), "--timeout=8s").returncode:
+                    self.collect(name, made)
+                    time.sleep(0.3)
+                self.confirmed.set()
+                secret = self.collect(name, made)
                 note("known", what=secret, stands=True)
                 within(random.choice([0.1, 3, 12]) * self.leisure, lambda: self.ending)
                 note("known", what=secret, stands=None)
             self.insist("token", "revoke", name, MAIN)
-            note("known", what=secret, stands=False)
+            for secret in made:
+                note("known", what=secret, stands=False)
             again = True
             time.sleep(random.choice([0, 1, 6]))
+
+    def collect(self, name, made):
+        """Returns the secret that "token add" has left in its file, if any. Each try may make another."""
+        if not os.path.exists(name + ".token"):
+            return None
+        secret = open(name + ".token").read().strip()
+        if secret and secret not in made:
+            made.append(secret)
+            self.secrets.append(secret)
+        return secret
 
     def probe(self):
         n = next(self.numbers)
@@ -188,11 +202,23 @@ class Clients:
             now = following
             time.sleep(random.choice([1, 20]))
 
-    def restart(self, nodes):
+    def releases(self):
+        """Upgrades all nodes in a random order, and takes them all back, again and again."""
+        for release in itertools.cycle([THIS_RELEASE, LAST_RELEASE]):
+            for node in random.sample(self.net.nodes, len(self.net.nodes)):
+                if self.ending:
+                    return
+                node.release = release
+                self.restart([node], "a release")
+                time.sleep(random.uniform(0, 10) if node in self.net.replicas else 0)
+            within(30, lambda: self.ending)
+            note("release", program=release[0], versions=[r.status().get("version") for r in self.net.replicas])
+
+    def restart(self, nodes, reason="a key"):
         for node in nodes:
             with node.lock:
                 if node.process:
-                    note("fault", what="restart for a key", nodes=[node.name])
+                    note("fault", what="restart for " + reason, nodes=[node.name])
                     node.kill()
                     node.start()
             time.sleep(1)

@@ -2,6 +2,7 @@
 import http.client, json, os, re, resource, shutil, signal, subprocess, threading, time
 
 HALDEN, LAB, REVIEW = (os.environ.get(name) for name in ("HALDEN", "LAB", "REVIEW"))
+THIS_RELEASE, LAST_RELEASE = (HALDEN, LAB), (os.environ.get("OLD_HALDEN"), os.environ.get("OLD_LAB"))
 writing = threading.Lock()
 
 
@@ -33,7 +34,8 @@ def halden(*arguments):
 
 
 class Node:
-    def __init__(self, entry):
+    def __init__(self, entry, release):
+        self.release = release  # the programs of its next start
         self.role, self.url, self.data, self.config = entry["role"], entry["url"], entry["data"], entry["argv"][-1]
         self.name = ("w" if self.role == "witness" else "r") + str(entry["index"])
         self.home, self.server = os.path.dirname(self.data), "--server=" + self.url
@@ -41,6 +43,7 @@ class Node:
         self.port = self.address.split(":")[1]
         self.process, self.paused, self.offset, self.copies, self.forgot = None, False, 0, [], 0
         self.lock, self.lab_build = threading.RLock(), False
+        self.cramped = None  # the last process whose disk was filled
 
     def start(self, *flags):
         with self.lock:
@@ -48,7 +51,8 @@ class Node:
                 return self.resume()
             self.kill()
             self.lab_build = self.role == "authority" and not flags  # it can keep a wrong clock
-            program = [LAB, "node", "authority"] if self.lab_build else [HALDEN, self.role, *flags, "--config"]
+            plain, lab = self.release
+            program = [lab, "node", "authority"] if self.lab_build else [plain, self.role, *flags, "--config"]
             self.process = subprocess.Popen(program + [self.config], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0)
             spawn(shutil.copyfileobj, self.process.stdout, open(self.home + "/log", "ab", 0))
             self.skew(self.offset)
@@ -56,11 +60,16 @@ class Node:
     def kill(self):
         with self.lock:
             if self.process:
-                if self.process.poll() is not None:
+                if self.process.poll() is not None and not self.could_not_start():
                     note("exit", node=self.name, status=self.process.returncode)
                 self.process.kill()
                 self.process.wait()
             self.process, self.paused = None, False
+
+    def could_not_start(self):
+        """A witness exits if its disk refuses a write that its start needs."""
+        with open(self.home + "/log", "rb") as log:
+            return self.process is self.cramped and b"the disk refuses a write that the start needs" in log.readlines()[-1]
 
     def stop(self):
         with self.lock:
@@ -92,6 +101,7 @@ class Node:
         with self.lock:
             if self.process and self.process.poll() is None:
                 resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, (0 if full else -1, -1))
+                self.cramped = self.process if full else self.cramped
 
     def save(self):
         with self.lock:
@@ -138,11 +148,11 @@ class Node:
 
 
 class Network:
-    def __init__(self, witnesses, interval):
+    def __init__(self, witnesses, interval, release):
         flags = ["--dir", os.path.abspath("net"), "--witnesses", str(witnesses), "--interval", interval, "--zone", os.path.abspath("first.zone")]
-        dev = subprocess.Popen([HALDEN, "dev", *flags], stdout=open("dev.log", "w"), stderr=subprocess.STDOUT)
+        dev = subprocess.Popen([release[0], "dev", *flags], stdout=open("dev.log", "w"), stderr=subprocess.STDOUT)
         assert within(120, lambda: os.path.exists("net/nodes.json") and os.path.getsize("net/nodes.json"))
-        self.nodes = [Node(entry) for entry in json.load(open("net/nodes.json"))]
+        self.nodes = [Node(entry, release) for entry in json.load(open("net/nodes.json"))]
         self.replicas, self.witnesses = self.nodes[:3], self.nodes[3:]
         assert within(120, lambda: self.replicas[0].head() > 3)
         dev.terminate()

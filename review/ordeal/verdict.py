@@ -50,6 +50,7 @@ class Verdict:
 
     def changes(self):
         marks, answers = collections.defaultdict(set), collections.defaultdict(list)
+        statuses = [0, 200, 409, 422, 429, 503] + [202] * bool(self.events["release"])  # the last release gives 202 if asked to
         for event in self.events["answers"]:
             for key, mark, status, said in event["answers"]:
                 details = clock(event["began"]), clock(event["at"]), event["node"], mark, status, said, self.published.get(mark)
@@ -58,7 +59,7 @@ class Verdict:
                 answers[mark].append(status)
                 self.require(status != 200 or json.loads(said).get("number", 0) == self.published.get(mark), "a receipt names the statement", *details)
                 self.require(status not in (409, 422) or mark not in self.published, "what was refused is never published", *details)
-                self.require(status in (0, 200, 409, 422, 429, 503) or status == 401 and event["secret"], "no other status", *details)
+                self.require(status in statuses or status == 401 and event["secret"], "no other status", *details)
                 self.require(status != 422 or "CNAME" in said, "a good change is not refused", *details)
                 if event["secret"] and (stands := self.stands(event["secret"], event)) is not None:
                     self.counts["uses of tokens"] += 1
@@ -66,9 +67,9 @@ class Verdict:
         for key, rivals in marks.items():
             self.require(len(rivals & self.published.keys()) <= 1, "one change a key", key)
             self.require(len(rivals) > 1 or 409 not in answers[min(rivals)], "409 takes a rival", key)
-        for mark, statuses in answers.items():
-            self.counts["confirmed changes"] += 200 in statuses
-            self.require(mark not in self.published or set(statuses) - {401, 429}, "nothing is done after 401 or 429", mark)
+        for mark, got in answers.items():
+            self.counts["confirmed changes"] += 200 in got
+            self.require(mark not in self.published or set(got) - {401, 429}, "nothing is done after 401 or 429", mark)
 
     def orders(self):
         self.counts["confirmed orders"] = sum(e["stands"] is not None for e in self.events["known"]) + 2 * len(self.events["held"])

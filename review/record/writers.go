@@ -105,12 +105,12 @@ func (r *recorder) submitWrong(count int) {
 // useToken makes a named token, for the recorder's name or for another, sends changes with
 // it, revokes it, and then sends a change with it to every replica: at once, and again much later.
 func (r *recorder) useToken(ours bool) {
-	first, secret, scope := r.change(0), cryptorand.Text(), r.Name
+	first, secret, scope := r.change(0), "halden2-"+cryptorand.Text(), r.Name
 	name, sum := strings.ToLower(first.Key), format.Sum([]byte(secret))
 	if !ours {
 		first.Refuse, scope = OutOfScope, "other-"+r.Name
 	}
-	token, _ := json.Marshal(map[string]any{"name": name, "sha256": sum[:], "names": []string{scope}})
+	token, _ := json.Marshal(map[string]any{"name": name, "sha256": sum[:], "secret": secret, "names": []string{scope}})
 	if r.settle(Exchange{Path: "/tokens", Sent: string(token), secret: r.token})/100 != 2 {
 		return
 	}

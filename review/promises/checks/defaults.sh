@@ -53,6 +53,15 @@ harmful-zones() {
 	expect "B20 D191" "nor once the leader has been restarted" spurns DS --file edits
 }
 
+# own_servers APEX SUFFIX takes the address of one of a zone's two servers away. BIND loads no such zone from a file.
+own_servers() {
+	printf '%s\n' "$1 60 SOA a$2 b. 1 1 1 1 1" "$1 60 NS "{a,b}"$2" {a,b}"$2 60 A 192.0.2.1" >first.zone && network --zone "$out/first.zone" --witnesses 4
+	expect D190 "the gate refuses the loss of the address of one of the zone's two servers" spurns address "remove b$2"
+	expect D190 "unless its NS record goes too" put "remove a$2" "remove $1 NS a$2"
+}
+own-servers() { own_servers tld. .tld.; }
+own-servers-of-the-root() { own_servers . .; }
+
 # handover-and-history gives every replica limits, so that none is known to keep the log.
 handover-and-history() {
 	network

@@ -34,6 +34,42 @@ large-changes() {
 	must 10 answered 40 && moves r0 && settle r0 && account r0
 }
 
+# queued-batches sends batches in an outage, and kills the leader that has queued them.
+queued-batches() {
+	network && elect "${replicas[@]}" && pause w{6..9} && sleep 3
+	local standby=${others[0]} i node sum senders=()
+	large() { WAIT=30 ask "$1" /changes -H "$(bearer)" -H 'Prefer: respond-async' -H "Idempotency-Key: $2" -D "$2.head" --data-binary "$(change_of "$2")"; }
+	queued() { is 503 large "$@" && grep -qi '^Halden-Queued:' "$2.head"; }
+	# Up to eight are drafted. The last is only in the queue.
+	for i in {1..20}; do queued "$standby" "large$i" && touch "queued$i" & senders+=($!) && sleep 0.1; done
+	wait "${senders[@]}"
+	expect "D28 D407" "in an outage each batch gets 503 with its sum" eval '[ "$(ls queued* | wc -l)" = 20 ]'
+	sum=$(sed -n 's/^Halden-Queued: \([0-9a-f]*\).*/\1/Ip' large20.head)
+	asked() { ask "$1" "/changes/large20?sum=$sum" -H "$(bearer)"; }
+	elect "${replicas[@]}"
+	expect D407 "a repeat gets 429, or 503 if another leader has queued it anew" eval 'is 429 large "$leader" large20 && grep -qi ^Retry-After: large20.head || grep -qi ^Halden-Queued: large20.head'
+	expect D407 "it has no receipt" is '202|503' asked "$leader"
+	crash "$leader" && start "$leader" && resume w{6..9} && moves "$leader" 60 || give_up "the log stands"
+	for node in "${replicas[@]}"; do
+		expect D407 "after the leader's death, $node has its receipt or says 404" within 30 is '200|404' asked "$node"
+	done
+	for i in {1..20}; do echo "mark-large$i- 503"; done >>sent
+	settle r0 && account r0
+}
+
+# hung-up sends changes to a replica that cannot reach the leader, and hangs up before it can again.
+hung-up() {
+	network && elect "${replicas[@]}"
+	local standby=${others[0]} name senders=()
+	cut_off "$standby"
+	for name in small{1..10} large{1..10}; do WAIT=0.7 send "$standby" "$name" & senders+=($!); done
+	wait "${senders[@]}" && sleep 1 && heal
+	(($(grep -c ' 000' sent) >= 10)) || give_up "too few senders had to hang up"
+	must 30 all_vote && publish "$standby" later 'add later. 60 TXT x' && moves "$standby" && sleep 5
+	expect D408 "no change whose sender hung up before it was queued is published" test "$(copies "$leader" mark-)" = 0
+	settle "$standby" && account "$standby"
+}
+
 # Forty large changes wait in an outage, while every replica's disk is replaced, one at a time.
 replaced-disks() {
 	network --interval 200ms && pause w{6..9} && sleep 3

@@ -42,6 +42,20 @@ signed-zones() {
 	expect "D14 D146" "a resolver with an empty folder refuses a zone whose key-signing key does not sign" eval 'within 10 held_back && ! fed SOA'
 }
 
+# first-signatures has a signer's first version displace an unsigned placeholder of the root zone, in a log that is no replay.
+first-signatures() {
+	local ksk zsk
+	ksk=$(ldns-keygen -a ECDSAP256SHA256 -k .) && zsk=$(ldns-keygen -a ECDSAP256SHA256 .) || give_up "no ldns-keygen"
+	zone 1 old old 20 >first.zone && network --zone "$out/first.zone" --witnesses 4
+	crash "${replicas[@]}" && sed -i '/^replay = /d' "$net"/authority-?/authority.toml && start "${replicas[@]}" && moves r0 || give_up "no restart"
+	sign() { { zone 2 old old 0 && seq -f 'm%.0f. 60 NS old.' 200; } >plain.zone && ldns-signzone -o . -f signed.zone "$@" plain.zone "$ksk" "$zsk" 2>>tools.log || give_up "no signatures"; }
+	sign -i 20200101 -e 20200201
+	expect D42 "the gate refuses a first signed version whose signatures have expired" spurns expired --zone signed.zone
+	sign -A -i 20200101 && awk -v tag="$((10#${ksk##*+}))" '!($4 == "RRSIG" && $11 == tag)' signed.zone >next.zone
+	expect D42 "and one that its key-signing key has not signed" spurns key-signing --zone next.zone
+	expect D42 "a sound one is taken" put --zone signed.zone
+}
+
 unsigned-zones() {
 	zone 1 old old 1 >first.zone && network --zone "$out/first.zone" --witnesses 4 && feed running
 	texts() { printf " \"%0250d\"" $(seq "$1"); }

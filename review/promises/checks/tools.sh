@@ -68,6 +68,10 @@ policy() {
 	elect "${replicas[@]}" && crash "$leader" && sleep 3 && start "$leader" && sleep 6
 	expect D52 "a follower stops while the witness that it demands is away" test "$(tail -1 followed | jq .number)" -le $last
 	expect D52 "and so does a lookup" not exits 0 timeout 20 "$halden" lookup x. "${reading[@]}" --server "${url[${others[0]}]}" --policy policy.txt --max-age 5s
+	printf '%s\n' begin 'signers 7' end >lax.txt && printf '%s\n' begin 'signers 7' >cut.txt && echo 'signers 7' >bare.txt
+	looks_up() { "$halden" lookup x. "${reading[@]}" --server "${url[${others[0]}]}" --policy "$1" >said 2>&1; }
+	looks_up lax.txt || give_up "$(cat said)"
+	for n in cut bare; do expect D52 "a policy that may have lost its last rule is refused ($n)" eval '! looks_up $n.txt && grep -qw end said'; done
 	start w0 && n=$(tip "${others[0]}")
 	expect D52 "it resumes by itself" within 30 eval '(($(tail -1 followed | jq .number) > n))'
 	expect B12 "without a gap" in_turn followed
