@@ -91,10 +91,35 @@ func parseRecord(wire []byte, at int) (rr dns.RR, next int, err error) {
 	return rr, next, nil
 }
 
-// hasItsNames is false for data that ends before a name that the rules read, which the library allows.
+// hasItsNames is false for data that ends before its last name. The library allows that, and would write what follows in the name's place.
 func hasItsNames(rr dns.RR) bool {
-	sig, isSignature := rr.(*dns.RRSIG)
-	return !isSignature || sig.SignerName != ""
+	switch rr := rr.(type) {
+	case *dns.RRSIG:
+		return rr.SignerName != ""
+	case *dns.SIG:
+		return rr.SignerName != ""
+	case *dns.SOA:
+		return rr.Mbox != ""
+	case *dns.MINFO:
+		return rr.Email != ""
+	case *dns.MX:
+		return rr.Mx != ""
+	case *dns.RP:
+		return rr.Txt != ""
+	case *dns.AFSDB:
+		return rr.Hostname != ""
+	case *dns.RT:
+		return rr.Host != ""
+	case *dns.PX:
+		return rr.Mapx400 != ""
+	case *dns.NAPTR:
+		return rr.Replacement != ""
+	case *dns.SRV:
+		return rr.Target != ""
+	case *dns.KX:
+		return rr.Exchanger != ""
+	}
+	return true
 }
 
 func (m *message) sections() [3]*[]dns.RR { return [3]*[]dns.RR{&m.Answer, &m.Ns, &m.Extra} }
