@@ -65,12 +65,15 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	if err != nil {
 		return err
 	}
-	keys := []crypto.Signer{machine.Key}
+	identity := transport.Config{Self: core.Replica(c.Advertise), Authority: []crypto.Signer{machine.Key}}
 	if machine.NextKey != nil {
-		keys = append(keys, machine.NextKey)
+		identity.Authority = append(identity.Authority, machine.NextKey)
+	}
+	if machine.Theft != nil {
+		identity.SoleVoucher = machine.Theft.AuthorityKey()
 	}
 
-	n, err := open(&c.Node, transport.Config{Self: core.Replica(c.Advertise), Authority: keys}, hooks)
+	n, err := open(&c.Node, identity, hooks)
 	if err != nil {
 		return err
 	}

@@ -196,6 +196,22 @@ func TestReplicasBelieveNoRetiredAuthority(t *testing.T) {
 	w.insist(t, thief, datagram(6)) // an authority that has yet to hear of its own handover
 }
 
+// F3307: with a backup of a replica's folder and the stolen key, a thief kept that replica's name past the declaration.
+func TestAfterATheftOnlyTheNextKeyVouchesForAReplica(t *testing.T) {
+	t.Parallel()
+	stolen, next := network.Authority.PrivateKey(), testnet.Generation(2, 1, 1).Authority.PrivateKey()
+	address := freeAddress()
+	door := startIn(t, t.TempDir(), Config{
+		Self: core.Replica(address), Listen: address, Authority: []crypto.Signer{stolen, next}, SoleVoucher: next.Public().(ed25519.PublicKey),
+	})
+	other := replicaWith(t, stolen, next)
+	_, forged := vouched(other.self, time.Now())
+	if door.keyring.offer(forged, time.Now()) {
+		t.Error("the stolen key has vouched for a replica")
+	}
+	other.insist(t, door, stream(1))
+}
+
 func TestNoCopyOfAFolderOutlastsTheAuthoritysKey(t *testing.T) {
 	t.Parallel()
 	old, key := network.Roster, testnet.Generation(2, 1, 1).Authority

@@ -30,8 +30,9 @@ import (
 // Anyone can claim a name, so all arithmetic is done once and kept. The rosters and
 // maxCredentials bound what is kept.
 type keyring struct {
-	self core.Peer
-	own  []ownKey
+	self        core.Peer
+	own         []ownKey
+	soleVoucher ed25519.PublicKey // see [Config.SoleVoucher]
 
 	mu          sync.Mutex
 	rosters     []*cosign.Roster
@@ -97,6 +98,9 @@ func (k *keyring) admit(rosters []*cosign.Roster) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.rosters, k.authorities, k.witnesses = rosters, authoritiesOf(rosters, k.self), map[id]core.Peer{}
+	if k.soleVoucher != nil {
+		k.authorities = []ed25519.PublicKey{k.soleVoucher}
+	}
 	for _, r := range rosters {
 		for i := range r.Witnesses {
 			k.witnesses[idOf(core.Witness(r, i))] = core.Witness(r, i)

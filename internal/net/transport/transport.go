@@ -49,6 +49,8 @@ type Config struct {
 	// that vouches for it, and then the one that is to replace that, if any. They are
 	// called about once a day, and may fail or hang.
 	Authority []crypto.Signer
+	// SoleVoucher is nil, unless the key in office is stolen. It is then the next key, and no other can vouch for a replica.
+	SoleVoucher ed25519.PublicKey
 	// Dir is the folder in which to keep a replica's key and others' credentials, or "".
 	Dir    string
 	Listen string // a UDP address
@@ -152,6 +154,7 @@ func Listen(c Config) (*Transport, error) {
 		c.Keys = []ed25519.PrivateKey{t.takeIdentity(c.Authority)}
 	}
 	t.keyring = newKeyring(c.Self, c.Keys)
+	t.keyring.soleVoucher = c.SoleVoucher
 	if saved := new(credentials); wire.Unmarshal(t.readFile(credentialsFile), saved) == nil {
 		t.keyring.remember(*saved)
 	}
