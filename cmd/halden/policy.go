@@ -57,5 +57,5 @@ func (f *policyFlag) checkWhole(store client.Store) error {
 			return nil
 		}
 	}
-	return fmt.Errorf(`nothing shows that %s is whole: check that it has all your rules, and add the line "begin" before them and the line "end" after them`, f.path)
+	return errors.New(`nothing shows that the file of --policy is whole: check that it has all your rules, and add the line "begin" before them and the line "end" after them`)
 }
