@@ -209,6 +209,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A sync that nobody waits for](a-sync-that-nobody-waits-for.md) | Syncs in the background were holding up those of the round |
 | [A ledger that opens in constant time](a-ledger-that-opens-in-constant-time.md) | One history file is the truth, and the rest can be rebuilt from it |
 | [Disks that do not fill](disks-that-do-not-fill.md) | An empty statement takes 453 bytes in place of 1,003, and history can be pruned |
+| [A share of the history](a-share-of-the-history.md) | A witness whose disk fills up keeps a twentieth of the old log, by the roster, and goes on signing. Five quiet years fit on 40 GB |
 | [Room for trials](room-for-trials.md) | A refused or overtaken batch gives its pages back |
 
 ## Go's runtime

@@ -39,6 +39,13 @@ groups:
         annotations:
           summary: 'The disk will be full in {{ $value | printf "%.0f" }} days.'
           action: Make room, or limit the node's history with [keep] in its configuration.
+      - alert: HaldenWitnessWillThin
+        expr: halden_disk_until_thinned_seconds / 86400 < 30
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: 'In {{ $value | printf "%.0f" }} days the witness begins to delete old history that is not its share.'
+          action: Make room if it should keep everything. Otherwise do nothing, since it goes on signing.
       - alert: HaldenDiskNearlyFull
         expr: halden_disk_until_full_seconds / 86400 < 2 or halden_disk_free_bytes < 256 * 1024 * 1024
         for: 10m

@@ -31,12 +31,15 @@ tests:
       - {series: 'halden_disk_until_full_seconds{instance="well"}', values: 4e7x300 2e6x119}
       - {series: 'halden_disk_free_bytes{instance="well"}', values: 2e10x420}
       - {series: 'halden_disk_until_full_seconds{instance="ill"}', values: 2e6x400 8e4x19}
+      - {series: 'halden_disk_until_thinned_seconds{instance="well"}', values: 4e7x300 2e6x119}
+      - {series: 'halden_disk_until_thinned_seconds{instance="ill"}', values: 2e6x420}
     promql_expr_test:
       - expr: *firing
         eval_time: 7h
         exp_samples:
           - {labels: '{alertname="HaldenDiskFilling", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenDiskNearlyFull", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenWitnessWillThin", instance="ill"}', value: 1}
 
   - name: witnesses
     interval: 15s

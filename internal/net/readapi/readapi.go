@@ -299,7 +299,7 @@ func refuse(w http.ResponseWriter, err error) {
 	case ok:
 	case errors.Is(err, ledger.ErrUnpublished):
 		f = failure{http.StatusNotFound, "not known here to be published"}
-	case errors.Is(err, ledger.ErrPruned): // under limits that have since been lifted
+	case errors.Is(err, ledger.ErrPruned): // by a witness that has thinned, or under limits that have since been lifted
 		f = failure{http.StatusServiceUnavailable, "this node has pruned that part of the log: ask another"}
 	case errors.Is(err, ledger.ErrMissing), errors.Is(err, context.Canceled):
 		f = failure{http.StatusServiceUnavailable, "this node is still fetching that part of the log: ask another"}

@@ -9,7 +9,8 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// Keep limits the history that a node holds. By default it holds all.
+// Keep limits the history that a node holds. By default a replica holds all, and so does a witness until its
+// disk fills up, when it thins old history to its share (journal/a-share-of-the-history.md). With a limit it keeps no share.
 //
 // A limit bounds a disk that otherwise grows by 453 bytes for each empty statement, and by every change. It is off
 // because what is pruned must then come from an archive, and is gone if nobody keeps it. Set one if the disk would

@@ -58,6 +58,9 @@ func (e *exam) checkDisk(ctx context.Context) Finding {
 			f.Verdict = Bad
 		}
 		return f.fix("make room, or limit its history with [keep] in its configuration")
+	case status.Disk.DaysUntilThinned(free) < fewDays:
+		f.Verdict = Note
+		return f.fix("make room, if the witness should keep more than its share of the old history")
 	case took > slowSync:
 		f.Verdict = Note
 		return f.fix("use a faster disk: every signature waits for a sync")
@@ -77,6 +80,9 @@ func forecast(u ledger.Usage, keep config.Keep, free int64) (float64, string) {
 	days := u.DaysUntilFull(free)
 	if math.IsInf(days, 1) {
 		return days, fmt.Sprintf("%s the log will stop at %.1f GB, and fits", pace, float64(u.MostBytes)/1e9)
+	}
+	if until := u.DaysUntilThinned(free); !math.IsInf(until, 1) {
+		pace += fmt.Sprintf(" the witness begins to thin its old history in %.0f days, and", math.Floor(until))
 	}
 	return days, fmt.Sprintf("%s the disk is full in %.0f days", pace, math.Floor(days))
 }

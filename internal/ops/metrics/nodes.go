@@ -123,8 +123,9 @@ func (m Sheet) statements(c authority.Counters) {
 func (m Sheet) Disk(u ledger.Usage, free int64) {
 	gauge(m, "disk_free_bytes", "Room on the disk of the data folder.", free)
 	gauge(m, "disk_until_full_seconds", "How long that lasts at the pace of the last week; +Inf if the node's limits stop it sooner.", u.DaysUntilFull(free)*24*3600)
-	gauge(m, "ledger_bytes", "The history that the node holds, without the snapshot.", u.Bytes)
-	gauge(m, "ledger_oldest_statement", "The lowest number that has not been pruned.", u.Oldest)
+	gauge(m, "disk_until_thinned_seconds", "How long a witness goes on keeping everything; +Inf if it has begun to thin its old history, or will not.", u.DaysUntilThinned(free)*24*3600)
+	gauge(m, "ledger_bytes", "The history that the node holds, without the snapshot and a witness's share of older history.", u.Bytes)
+	gauge(m, "ledger_oldest_statement", "The lowest number from which nothing has been pruned.", u.Oldest)
 }
 
 // Transport writes the metrics of a node's socket.

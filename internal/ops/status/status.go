@@ -104,6 +104,9 @@ func (s *Summary) common(evidence int, clockOffset time.Duration, t transport.St
 // history says what a node holds of the log, and what it is fetching.
 func (s *Summary) history(d node.DiskStatus, c catchup.Status) {
 	s.line("history", "from statement %d, in %.2f GB; %.1f GB are free", d.Oldest, float64(d.Bytes)/1e9, float64(d.Free)/1e9)
+	if d.Share > 0 && d.Oldest > 1 {
+		s.line("share", "about %.0f%% of the older statements", 100*d.Share)
+	}
 	if missing := max(c.MissingStatements, c.MissingCertificates); missing > 0 {
 		s.line("filling", "up to %d old statements have yet to be fetched", missing)
 	}

@@ -174,6 +174,10 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 		first = last + 1 - uint64(len(answer.List))
 		answer.Certificate, _ = v.ledger.CertificateAt(last)
 	}
+	// Thinning leaves a few statements just below a share, without the hashes that lead to them.
+	for m.Old && len(answer.List) > 1 && v.isPrunedBefore(first) {
+		answer.List, first = answer.List[1:], first+1
+	}
 	for !m.Old && len(answer.List) > 0 && answer.Certificate == nil {
 		var err error
 		if answer.Certificate, err = v.ledger.CertificateAt(first + uint64(len(answer.List)) - 1); err != nil {
@@ -189,6 +193,14 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 	}
 	answer.Before = before.Bytes()
 	return answer, size
+}
+
+func (v *server) isPrunedBefore(n uint64) bool {
+	if n >= v.ledger.Floor() {
+		return false
+	}
+	_, err := v.ledger.FrontierAt(n - 1)
+	return err != nil
 }
 
 // unservedEntry answers a peer that is filling a hole above this node's head.

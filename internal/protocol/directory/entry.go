@@ -41,7 +41,8 @@ type Entry struct {
 	caughtUp     bool         // its ledger was within [maxLag] of this replica's
 	head         uint64
 	wholeTo      uint64 // it lacked nothing up to here
-	keepsAll     bool   // it had no limits, and had pruned nothing
+	shareTo      uint64 // or nothing of its share, if it had thinned
+	keepsAll     bool   // it had no limits
 	nextKey      []byte
 	release      wire.Release
 	deaf         bool          // it did not hear this replica
@@ -57,7 +58,7 @@ func (e *Entry) Head() uint64 { return e.head }
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
 	e.heard, e.head, e.release, e.deaf = now, h.Head, h.Release, h.Deaf
-	e.wholeTo, e.keepsAll = h.WholeTo, h.KeepsAll
+	e.wholeTo, e.shareTo, e.keepsAll = h.WholeTo, h.ShareTo, h.KeepsAll
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}

@@ -30,6 +30,8 @@ type Server struct {
 	editions     [2]edition           // likewise
 	books        *budget.Share        // the pages that witnesses may still have
 
+	shares shares // under roster, once a handover has needed them
+
 	recent   uint64       // a ledger that goes so far is caught up
 	welcome  wire.Welcome // the answer to a hello
 	replicas []core.Peer  // the others

@@ -66,7 +66,8 @@ type Hello struct {
 	Deaf      bool // the replica has answered none of its last several hellos
 
 	WholeTo  uint64 // up to here it has every statement and certificate
-	KeepsAll bool   // it has pruned nothing, and will not
+	KeepsAll bool   // it has no limits, and keeps at least its share
+	ShareTo  uint64 // in place of WholeTo, once it has thinned: up to here it has its share, and all that is newer
 }
 
 func (m *Hello) Code(c *Codec) {
@@ -83,6 +84,7 @@ func (m *Hello) Code(c *Codec) {
 	c.Bool(&m.Deaf)
 	Number(c, &m.WholeTo)
 	c.Bool(&m.KeepsAll)
+	c.Optional(&m.ShareTo)
 }
 
 // Keyless follows each [Hello] of a witness none of whose keys is in the roster in office. Such a one

@@ -326,7 +326,8 @@ const strandedAfter = 10 * time.Second
 // updateReadiness tells the tree what it can expect.
 func (w *Witness) updateReadiness() {
 	w.directory.SetStatus(w.obstacle() == "", w.head.Number)
-	w.directory.SetHistory(w.ledger.WholeTo())
+	wholeTo, keepsAll := w.ledger.WholeTo()
+	w.directory.SetHistory(wholeTo, keepsAll, w.ledger.Floor() > 1)
 	w.directory.SetKeyless(w.signer == nil)
 	w.directory.SetHindered(w.hindrance() != "")
 }

@@ -26,7 +26,7 @@ type cutting struct {
 // cut raises the floor past the statements of the oldest segment that are beyond the limits, if the disk is full, the log stands still, or
 // a crash has brought back a floor below what was thinned. It reports whether it has. A crash would lose all that the
 // full disk has refused, so it leaves the last statements of those that the ledger was opened with.
-func (l *Ledger) cut(g segments) bool {
+func (l *Ledger) cut(g segments, limits Limits) bool {
 	c, least := &l.cutting, uint64(l.config.SaveEvery)
 	low, high := l.Floor(), c.opened-min(c.opened, least)
 	if g.secondAt > g.oldest {
@@ -46,7 +46,7 @@ func (l *Ledger) cut(g segments) bool {
 	for low <= high {
 		middle := (low + high) / 2
 		switch age, known := l.ageOf(middle); {
-		case l.config.Limits.exceeded(l.size(g, l.store.floor), age) && !(still && l.isRecent(age)):
+		case limits.exceeded(l.size(g, l.store.floor), age) && !(still && l.isRecent(age)):
 			floor, low = middle+1, middle+1
 		case known:
 			high = middle - 1

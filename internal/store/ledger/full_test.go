@@ -34,7 +34,7 @@ func (d *smallDisk) used() (total int64) {
 	for _, name := range testnet.Must(d.List()) {
 		data := testnet.Must(disk.ReadFile(d.Memory, name))
 		for block := range slices.Chunk(data, len(discarded)) {
-			if !strings.HasPrefix(name, "ledger.history.") || !bytes.Equal(block, discarded[:]) {
+			if !strings.Contains(name, ".history.") || !bytes.Equal(block, discarded[:]) {
 				total += int64(len(block))
 			}
 		}

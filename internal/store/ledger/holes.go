@@ -21,16 +21,18 @@ const (
 // Hole passes over up to limit numbers that are whole, going down from the highest that is at most
 // from and may be in a hole. If the next lack what is asked about, it returns up to
 // limit of them. next is where to look next, or 0 if there is nothing further down.
+// While a witness lacks its [Reserve], it returns only those of the last [Config.SaveEvery] statements: signing comes before fetching.
 func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count int, next uint64) {
 	l.mu.RLock()
 	s, ok := l.holes[lack].highest(min(from, l.head.Number))
+	old := s.last+uint64(l.config.SaveEvery) <= l.head.Number
 	l.mu.RUnlock()
-	if !ok {
+	if !ok || old && l.lacksReserve.Load() {
 		return 0, 0, 0
 	}
 	n, failure := s.last, l.fsys.Watch() // after a failed read, a stray may pass for held
 	for left := limit; n >= s.first && left > 0 && !l.Lacks(lack, n) && failure() == nil; left-- {
-		n--
+		n = max(l.wantedUpTo(n-1), s.first-1)
 	}
 	l.mu.Lock()
 	l.holes[lack].remove(n+1, s.last)
@@ -44,7 +46,7 @@ func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count in
 // Lacks takes a published number. It looks at history itself, and not at the head's copies
 // in memory. What pruning would delete too soon counts as lacking.
 func (l *Ledger) Lacks(lack Lack, n uint64) bool {
-	if n < l.Floor() {
+	if !l.wants(n) {
 		return false
 	}
 	if lack == Certificates {
@@ -80,10 +82,10 @@ func (l *Ledger) Holes(lack Lack) (count uint64) {
 	return count
 }
 
-// WholeTo returns the number up to which no hole is listed, and whether the ledger keeps
-// everything from the first statement on. It is for the writing goroutine.
+// WholeTo returns the number up to which no hole is listed, and whether the ledger keeps everything from
+// the first statement on, or else its share of what is below the floor. It is for the writing goroutine.
 func (l *Ledger) WholeTo() (number uint64, keepsAll bool) {
-	keepsAll = l.config.Limits == Limits{} && l.Floor() == 1
+	keepsAll = l.config.Limits == Limits{} && l.lowestWanted() == 1
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	number = l.head.Number

@@ -28,12 +28,16 @@ func (s slot) offset() int64  { return int64(s%volumeSlots) * placeSize }
 
 // note needs s.mu, unless the store is being opened.
 func (s *store) note(r record, at place) {
-	switch {
-	case r.kind >= indexedKinds:
-	case r.number < s.floor:
-		s.kept[slotOf(r.kind, r.number)] = at
-	default:
-		s.places[slotOf(r.kind, r.number)] = at
+	if r.kind >= indexedKinds {
+		return
+	}
+	i := slotOf(r.kind, r.number)
+	indexed := r.number >= s.floor || s.duty.Load().owes(r.number)
+	if indexed {
+		s.places[i] = at
+	}
+	if !indexed || s.kept[i] != 0 {
+		s.kept[i] = at
 	}
 }
 
@@ -47,8 +51,9 @@ func (s *store) unindexed(k kind, n uint64) bool {
 // find returns 0 if there is no such record.
 func (s *store) find(i slot) (place, error) {
 	s.mu.RLock()
-	at, pruned := s.places[i], i.number() < s.floor
-	if pruned {
+	at, below := s.places[i], i.number() < s.floor
+	pruned := below && s.duty.Load() == nil // otherwise it may be of the share under any roster so far
+	if pruned || below && s.kept[i] != 0 {
 		at = s.kept[i]
 	}
 	s.mu.RUnlock()

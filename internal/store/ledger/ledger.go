@@ -20,7 +20,7 @@
 // for a run of statements, or where the disk has damaged a record. The ledger
 // lists them, and package catchup fills them. A scrub finds the damage that no reader has (scrub.go).
 //
-// With [Limits], the oldest history is pruned (prune.go).
+// With [Limits], the oldest history is pruned (prune.go). Without, a witness thins it to its share when the disk fills up (share.go).
 //
 // One goroutine writes to a ledger. Any number may read.
 //
@@ -61,6 +61,8 @@ type Config struct {
 	LeastAge time.Duration
 	// Free, if not nil, says how many bytes the disk has left. LeastAge then holds only while that is more than the ledger takes.
 	Free func() (int64, error)
+	// Witness, if not empty, is the name by which the ledger has a share of the log. Without Limits, it thins down to that as Free runs out.
+	Witness string
 	// Recall is how many statements a ledger with limits fetches behind a jump, as far as
 	// [Limits.Bytes] leaves room. It fetches SaveEvery whatever this says.
 	Recall uint64
@@ -97,6 +99,8 @@ type Ledger struct {
 	pages  *pages.Store
 	keeper Keeper // pages, unless [Config.Keeper] stands in for them
 	opened atomic.Bool
+	// lacksReserve is set while the disk of a witness that thins has less free than its [Reserve].
+	lacksReserve atomic.Bool
 	// startedOver is set if it was opened without its state, and has not scanned its history.
 	startedOver bool
 
@@ -120,6 +124,7 @@ type Ledger struct {
 	standstill standstill    // likewise
 	emptyTo    [2]uint64     // by Lack: see [Ledger.Extent]; likewise
 	filled     place         // the end of the last record that may have filled a hole; likewise
+	warned     bool          // it has said that the disk is filling up; likewise
 	settling   bool          // [Ledger.Settle] has begun a sync; likewise
 	loads      atomic.Uint64 // see [Ledger.RosterLoads]
 	damaged    sync.Map      // the numbers whose payloads have been found so since the start
@@ -161,6 +166,9 @@ func open(fsys disk.FS, roster *cosign.Roster, config Config) (*Ledger, error) {
 	config.SaveEvery = cmp.Or(config.SaveEvery, 600)
 	config.Recent = cmp.Or(config.Recent, 32)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.keepsShare() {
+		fsys = shareFS{fsys}
+	}
 	l := &Ledger{fsys: &disk.Watched{FS: fsys}, config: config, pinned: roster}
 	if config.Rand != nil {
 		l.plan.phase = config.Rand.Uint64N(uint64(config.SaveEvery))
@@ -355,6 +363,7 @@ func (l *Ledger) wrote() {
 		l.changed = nil
 	}
 	l.mu.Unlock()
+	l.followRoster()
 	l.tendSegments()
 	l.saveIfDue()
 }

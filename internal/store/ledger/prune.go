@@ -11,6 +11,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/share"
 )
 
 // ErrPruned means that something published is older than this node keeps.
@@ -50,12 +51,13 @@ func (l *Ledger) tendSegments() {
 	if l.time == 0 {
 		return
 	}
-	limits, g, head := l.config.Limits, l.segments, l.head.Number
+	limits, segmentBytes := l.measureRoom()
+	g, head := l.segments, l.head.Number
 	if g.newest.time == 0 {
 		g.newest.time = l.time
 	}
 	size, age := l.store.weight-g.newest.weight, l.time-g.newest.time
-	if len(l.store.unwritten) == 0 && (size > maxSegment || limits.exceeded(size*segmentsToLimit, age*segmentsToLimit)) {
+	if len(l.store.unwritten) == 0 && (size > segmentBytes || l.config.Limits.exceeded(size*segmentsToLimit, age*segmentsToLimit)) {
 		next := preface{generation: g.newest.generation, roster: g.newest.roster, weight: l.store.weight, head: head, time: l.time}
 		if l.store.begin(next) == nil { // or the present one goes on
 			g.newest = next
@@ -64,11 +66,11 @@ func (l *Ledger) tendSegments() {
 	cut := false
 	if limits != (Limits{}) && head >= g.retryAt {
 		failure := l.fsys.Watch()
-		pruned, err := l.prune(g)
+		pruned, err := l.prune(g, limits)
 		if l.noteUnread(&l.unprunable, "history cannot be pruned", err, failure()); err == nil {
 			g = pruned
 			l.stopRecalling(g)
-			cut = l.cut(g)
+			cut = l.cut(g, limits)
 		} else {
 			l.config.Log.Warn("cannot prune history, and will try again", "error", err)
 			g.retryAt = head + uint64(l.config.SaveEvery)
@@ -76,12 +78,14 @@ func (l *Ledger) tendSegments() {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.plan.due = l.plan.due || cut || g.oldest > l.segments.oldest
+	if cut || g.oldest > l.segments.oldest {
+		l.plan.due, l.plan.unswept = true, true
+	}
 	l.segments = g
 }
 
 // prune raises the floor past the segments that are beyond the limits, and returns g without them.
-func (l *Ledger) prune(g segments) (segments, error) {
+func (l *Ledger) prune(g segments, limits Limits) (segments, error) {
 	floor, oldest, failure := l.store.floor, g.oldest, l.fsys.Watch()
 	for {
 		for next := g.oldest + 1; g.secondAt <= g.oldest && next <= l.store.written.segment(); next++ {
@@ -92,7 +96,7 @@ func (l *Ledger) prune(g segments) (segments, error) {
 			}
 		}
 		if g.secondAt <= g.oldest || g.second.head+uint64(l.config.SaveEvery) > l.head.Number || l.isRecent(l.time-g.second.time) ||
-			!l.config.Limits.exceeded(l.size(g, floor), l.time-g.second.time) ||
+			!limits.exceeded(l.size(g, floor), l.time-g.second.time) ||
 			l.holdsRecent(g.second.head+1) { // the oldest that stays must show that none of the pruned was recent
 			break
 		}
@@ -180,7 +184,7 @@ func (l *Ledger) holdsRecent(n uint64) bool {
 
 // raiseFloor gives up the numbers below floor, and the places before start. What must stay
 // of them is written again at the end of history. No hole below the floor is ever
-// filled, so it does without what is damaged or missing, but fails if any read does.
+// filled, but in the share, so it does without what is damaged or missing, but fails if any read does.
 func (l *Ledger) raiseFloor(floor uint64, start place) error {
 	failure := l.fsys.Watch()
 	var copies []record
@@ -224,7 +228,7 @@ func (l *Ledger) raiseFloor(floor uint64, start place) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for lack := range l.holes {
-		l.holes[lack].remove(0, floor-1)
+		l.holes[lack].remove(0, l.lowestWanted()-1)
 	}
 	return nil
 }
@@ -249,6 +253,11 @@ func (l *Ledger) landmarks(floor uint64) []slot {
 		}
 	}
 	provable(floor - 1)
+	if l.config.keepsShare() {
+		for stripe := range share.Stripes(1, floor) {
+			slots[slotOf(kindHashes, stripe.First-1)] = true
+		}
+	}
 	for _, e := range l.eras {
 		if n := e.handover; n > 0 {
 			provable(n - 1)
@@ -260,7 +269,7 @@ func (l *Ledger) landmarks(floor uint64) []slot {
 	return slices.Sorted(maps.Keys(slots))
 }
 
-// Floor returns the lowest number that has not been pruned.
+// Floor returns the lowest number from which nothing has been pruned.
 func (l *Ledger) Floor() uint64 {
 	l.store.mu.RLock()
 	defer l.store.mu.RUnlock()
@@ -269,7 +278,7 @@ func (l *Ledger) Floor() uint64 {
 
 // absent returns the error for a record of a published number that is not there.
 func (l *Ledger) absent(k kind, n uint64) error {
-	if n < l.Floor() {
+	if !l.wants(n) {
 		return fmt.Errorf("%v %d: %w", k, n, ErrPruned)
 	}
 	return fmt.Errorf("%v %d: %w", k, n, ErrMissing)
@@ -288,10 +297,14 @@ func (g *growth) add(bytes, ms int64) {
 // Usage says what a ledger takes of its disk.
 type Usage struct {
 	Oldest      uint64 `json:"oldest_statement"`
-	Bytes       int64  `json:"bytes"`         // of history, batches, index and trail
+	Bytes       int64  `json:"bytes"`         // of history, batches, index and trail, without the share
 	BytesPerDay int64  `json:"bytes_per_day"` // 0 until it has seen ten seconds of the log
 	// MostBytes is where its limits will stop it at that pace, or 0 if they will not.
 	MostBytes int64 `json:"most_bytes"`
+	// Share is the part of its old history that a witness keeps, on average, and Reserve the free bytes
+	// below which it thins to that. Both are 0 for a ledger that does not thin.
+	Share   float64 `json:"share,omitzero"`
+	Reserve int64   `json:"reserve_bytes,omitzero"`
 }
 
 // Usage may be called from any goroutine.
@@ -305,6 +318,9 @@ func (l *Ledger) Usage() Usage {
 		perDay = float64(l.growth.bytes) / float64(l.growth.ms) * float64((24 * time.Hour).Milliseconds())
 	}
 	u = u.At(perDay, l.config.Limits)
+	if d := l.store.duty.Load(); d != nil && d.fraction() < 1 {
+		u.Share, u.Reserve = d.fraction(), Reserve(u.Bytes, int64(l.head.Snapshot.Size()))
+	}
 	_, onTop := l.trailSize(u.Oldest)
 	if u.Bytes += onTop; l.config.Trail && u.MostBytes > 0 { // the trail grows on, so this looks a year ahead, at a statement a second
 		counted, onTop := l.trailSize(u.Oldest + 365*24*60*60)
@@ -328,5 +344,15 @@ func (u Usage) DaysUntilFull(free int64) float64 {
 	if u.BytesPerDay == 0 || u.MostBytes > 0 && u.MostBytes-u.Bytes < free {
 		return math.Inf(1)
 	}
-	return float64(free) / float64(u.BytesPerDay)
+	kept := cmp.Or(u.Share, 1)
+	return (float64(free) + float64(u.Bytes)*(1-kept)) / (float64(u.BytesPerDay) * kept)
+}
+
+// DaysUntilThinned returns how long a witness with so many free bytes goes on keeping everything. That is for ever
+// if it does not thin, and also if it has begun, when there is nothing left to warn of.
+func (u Usage) DaysUntilThinned(free int64) float64 {
+	if u.BytesPerDay == 0 || u.Share == 0 || u.Oldest > 1 {
+		return math.Inf(1)
+	}
+	return float64(max(0, free-u.Reserve)) / float64(u.BytesPerDay+u.BytesPerDay/reserveToHistory)
 }

@@ -60,10 +60,10 @@ func (l *Ledger) read(k kind, n uint64) ([]byte, error) {
 // noteMissing lists what could not be read as a hole, whether it was never there or
 // the disk has damaged it.
 func (l *Ledger) noteMissing(k kind, n uint64, err error) error {
-	floor := l.Floor()
+	floor := l.lowestWanted()
 	if err == nil {
 		return nil
-	} else if n < floor {
+	} else if !l.wants(n) {
 		return l.absent(k, n)
 	}
 	if k == kindPayload && err != errAbsent {

@@ -46,6 +46,7 @@ func (l *Ledger) recover() error {
 			return err
 		}
 	}
+	l.takeUpDuty(names)
 	if err := l.noteShortVolumes(); err != nil {
 		return err
 	}
@@ -60,6 +61,7 @@ func (l *Ledger) recover() error {
 		return fmt.Errorf("its history and %s disagree; delete the files ledger.*, and the log will be fetched again: %w", stateFile, err)
 	}
 	l.setHead(l.head, l.certificate)
+	l.followRoster()
 	l.segments.newest, _ = l.store.preface(l.store.written.segment()) // without it, the segment ends early
 	l.segments.newest.generation, l.segments.newest.roster = first.generation, first.id
 	return nil

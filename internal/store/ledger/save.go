@@ -37,6 +37,7 @@ type savePlan struct {
 	periods int    // that have ended since the last save
 	due     bool   // whatever their number
 	thin    bool   // the next save is followed by thinning, even if the disk takes it
+	unswept bool   // something has been pruned that no save has yet tried to delete
 	weight  int64  // of the store at the last save
 	wait    int    // writes to go before a failed save is tried again
 	refused bool   // that save could only make room, since history was not written
@@ -205,6 +206,9 @@ func (l *Ledger) save(s *state) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if s.oldest == l.segments.oldest && max(s.floor, 1) == l.Floor() {
+		l.plan.unswept = false
+	}
 	if err != nil {
 		l.plan.due, l.plan.wait, l.plan.refused = true, retryAfter, s.refused != nil
 		return err

@@ -57,13 +57,19 @@ func (l *Ledger) stepScrub(now time.Time) {
 	if s.job != nil && s.job.Done() {
 		s.job, s.next = nil, s.next-min(s.next, scrubStep)
 	}
+	if s.job == nil {
+		s.next = l.wantedUpTo(s.next)
+	}
 	switch {
 	case s.job != nil:
-	case s.next >= l.Floor():
+	case s.next > 0:
 		last := s.next
 		s.job = l.fsys.Background(func() {
 			v := sieve{store: l.store}
-			for n := max(l.Floor(), last+1-min(last, scrubStep)); n <= last; n++ {
+			for n := max(l.lowestWanted(), last+1-min(last, scrubStep)); n <= last; n++ {
+				if !l.wants(n) {
+					continue
+				}
 				if empty := v.find(slotOf(kindStatement, n)) == 0 && l.isListed(Statements, n) && l.isListed(Certificates, n); !empty && !v.passes(n) {
 					l.readBack(n)
 				}

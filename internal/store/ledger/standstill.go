@@ -25,7 +25,10 @@ func (l *Ledger) pruneIfStill() {
 		s.head, s.calls = l.head.Number, 0
 	}
 	s.calls++
-	if !l.standsStill() || l.config.Limits == (Limits{}) {
+	if !l.standsStill() {
+		return
+	}
+	if limits, _ := l.measureRoom(); limits == (Limits{}) && !l.isUnswept() {
 		return
 	}
 	if s.calls%stillRetry == 2 {

@@ -25,6 +25,8 @@ var errAbsent = errors.New("never stored")
 type store struct {
 	fsys    disk.FS
 	scanned place // where history ended when it was opened
+	// duty is nil unless a share of the numbers below the floor stays. The index has those.
+	duty atomic.Pointer[duty]
 
 	mu        sync.RWMutex
 	files     []*segment     // those that may not be synced; the last is being written

@@ -11,14 +11,23 @@ import (
 // sweep deletes the files to which a durable state no longer refers. An error with one holds up no other.
 // What a crash or an error leaves behind, the next sweep finds.
 func (l *Ledger) sweep(s *state) error {
-	names, err := l.fsys.List()
+	names, err := l.listForSweep()
+	d := l.store.duty.Load()
 	for _, segment := range disk.Numbered(names, segmentPrefix) {
-		if segment < s.oldest {
+		switch {
+		case segment >= s.oldest:
+		case d != nil:
+			err = errors.Join(err, l.thinToShare(segment, s.floor, d))
+		default:
 			err = errors.Join(err, l.deleteSegment(segment, s.floor))
 		}
 	}
 	for _, volume := range disk.Numbered(names, volumePrefix) {
-		if i := slot(volume) * volumeSlots; (i + volumeSlots).number() <= s.floor {
+		switch i := slot(volume) * volumeSlots; {
+		case (i + volumeSlots).number() > s.floor:
+		case d.sparesVolume(i):
+			err = errors.Join(err, l.fsys.Rename(i.volume(), shareName(i.volume())))
+		default:
 			err = errors.Join(err, l.fsys.Remove(i.volume()))
 		}
 	}
@@ -72,12 +81,14 @@ func (l *Ledger) makeRoom(s *state, synced bool) error {
 	for _, k := range s.kept {
 		kept[k.slot] = true
 	}
+	d := l.store.duty.Load()
+	always := func(r record) bool { return r.kind == kindRoster || d.sparesRecord(r) }
 	stays := func(r record) bool {
-		return r.kind == kindRoster || r.kind < indexedKinds && (r.number >= s.floor || kept[slotOf(r.kind, r.number)])
+		return always(r) || r.kind < indexedKinds && (r.number >= s.floor || kept[slotOf(r.kind, r.number)])
 	}
-	needed := func(r record) bool { return r.kind == kindRoster || !synced && stays(r) }
+	needed := func(r record) bool { return always(r) || !synced && stays(r) }
 	old := min(l.saved, l.store.scanned)
-	names, err := l.fsys.List()
+	names, err := l.listForSweep()
 	for _, segment := range disk.Numbered(names, segmentPrefix) {
 		switch {
 		case segment < min(s.oldest, l.saved.segment()):

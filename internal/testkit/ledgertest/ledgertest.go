@@ -64,7 +64,11 @@ func (g *Log) Batch(names int) { g.add(Changes(g.random, names, 10*names), nil) 
 // Handover publishes a handover to the next generation.
 func (g *Log) Handover() {
 	r := g.Network.Roster
-	next := testnet.Generation(r.Generation+1, len(r.Witnesses), r.Threshold)
+	g.HandOverTo(testnet.Generation(r.Generation+1, len(r.Witnesses), r.Threshold))
+}
+
+// HandOverTo publishes a handover to a network of the next generation.
+func (g *Log) HandOverTo(next *testnet.Network) {
 	g.add(next.Roster.Bytes(), g.Network.Approve(next.Roster))
 	g.Network = next
 }
