@@ -1,0 +1,12 @@
+# F3300, F3301, F3303, F3305: the first declared theft did not always end the theft
+
+**Found by** reading [the new rule](../a-theft-is-declared.md) for what a thief leaves behind, and by following the guide word for word.
+
+| | what happened | cause | fix |
+| --- | --- | --- | --- |
+| F3300 | One plan from the thief stopped the log for good | It named a later generation, or a head that never comes, and the journal kept it across the declaration | Of a plan from before the reset, only the orders count |
+| F3301 | After every fail-over, for ever, changes without `Halden-Sent` got 503 for ten minutes | The reset kept the thief's refusals, which bound until a far statement | It drops those that no replica could have written |
+| F3303 | The guide's fetch of the roster got no answer, and left `roster.now` empty | The thief had removed that replica, which then serves nothing | The guide fetches into another file, and from a witness if need be |
+| F3305 | The first replica to replace its key file after the handover no longer heard the others | They proved only the retired key, or the declaration, of which it no longer knew | After the handover they also give the usual proof with the new key |
+
+**Tests.** `TestAThiefsPlanDoesNotOutlastADeclaration` and `TestAThiefsOrdersDoNotOutlastADeclaration`, and in `deploy`, `TestTheGuideToAStolenKeyWorksAsWritten`.

@@ -1,0 +1,13 @@
+# F3302, F3304: an upgrade lost changes that had a 202
+
+**Found by** reading [the migration of the queue](../a-queue-ends-with-its-leader.md), and then upgrading the real release 7 with a long interval, which keeps changes waiting.
+No release had these bugs.
+
+**F3304.** Three changes waited. They were published if the leader was upgraded last, or all replicas at once. None was in any other order, or after a second fail-over or a rollback.
+
+- A successor of release 7 moves the changes into a new feed. Upgraded standbys then forgot the old one, and had the new one only in memory. They now save the feed of such a leader.
+- An upgraded leader let the replicas forget the changes once it had queued them. They now keep them until they are published.
+
+**F3302.** The converter of versions 5 and 6 removed the two files of the old log one after the other. After a crash in between, the older passed for the newest, and its changes took the places of those that waited. It now empties the log first.
+
+**Tests.** `TestChangesWithA202OutlastAnUpgradeNodeByNode` in `deploy`, and `TestACrashAmongTheConvertersRemovalsLosesNothing`.
