@@ -30,7 +30,7 @@ func TestTheGuideToAStolenKeyWorksAsWritten(t *testing.T) {
 	}
 	n.shell("a", n.quoted("authority.md", heading, "openssl rand -hex 32 >token"))
 	block, _, _ := strings.Cut(commands("authority.md", heading)[0], "```") // its fence is indented
-	n.shell("a", "SERVER=$MIRROR\n"+block) // a replica that was removed serves no roster
+	n.shell("a", "SERVER=$MIRROR\n"+block)                                  // a replica that was removed serves no roster
 	n.copy(a.path(n.quoted("authority.md", heading, "authority.key.next")), b.dir)
 	n.copy(a.path("token"), b.dir)
 	for _, name := range []string{"a", "b"} {
