@@ -31,6 +31,13 @@ func (m *machine) addZone(apex, signing, records string) *site {
 	return s
 }
 
+func (m *machine) removeRootsAnchor() {
+	m.sh(map[string]string{
+		"unbound": "rm /etc/unbound/unbound.conf.d/root-auto*", "bind": "sed -i /^trust-anchors/d /etc/bind/named.conf.options",
+		"kresd": `echo "trust_anchors.remove('.')" >>/etc/knot-resolver/kresd.conf`, "pdns": "echo 'clearTA()' >/etc/powerdns/recursor.lua",
+	}[m.kind])
+}
+
 // F2052, F1042, F2518, F2661: each zone has one thing that a DNS server misreads in a copy of its own, and comes after setup.
 func TestAnswersAreRightForZonesThatACopyWouldSpoil(t *testing.T) {
 	type story struct {
@@ -52,11 +59,14 @@ func TestAnswersAreRightForZonesThatACopyWouldSpoil(t *testing.T) {
 		{"unsigned", "*.w TXT wild\nshop.co.w NS ns\n", "", []string{"free.co.w TXT", "NXDOMAIN 0"}},
 	}
 	t.Parallel()
-	for name, stories := range map[string][]story{"tld. signed": signed, ". signed": signed, "tld. unsigned": unsigned} {
+	for name, stories := range map[string][]story{"tld. signed": signed, ". signed": signed, "tld. unsigned": unsigned, ". unsigned": unsigned} {
 		t.Run(name, func(t *testing.T) {
 			onEachResolver(t, func(m *machine) {
 				s := m.addZone(strings.Fields(name)[0], stories[0].signing, "")
 				m.serveFiles(childHost, s.below("kid"), m.signed(s.below("kid"), "", "@ NS ns\nns A "+childHost+"\nhost A 192.0.2.77\nhost A 192.0.2.78\n"))
+				if name == ". unsigned" {
+					m.removeRootsAnchor()
+				}
 				m.setUp(s, "")
 				for _, c := range stories {
 					s.publishSigned(c.signing, "kid NS ns.kid\nns.kid A "+childHost+"\n"+c.records)
@@ -64,9 +74,7 @@ func TestAnswersAreRightForZonesThatACopyWouldSpoil(t *testing.T) {
 						s.log.Publish(fmt.Sprintf("add %s NSEC %s A", s.below(c.spare), s.below("ns")))
 					}
 					awaitText(m.t, fmt.Sprintf("from statement %d", s.log.Ledger.Head().Number), func() string { return m.sh("curl -s 127.0.0.1:9530/readyz") })
-					// Both keep what they have been told.
-					m.sh("systemctl stop " + resolverUnits[m.kind] + "; systemctl restart halden-guard")
-					m.restart()
+					m.restartBoth()
 					for i := 0; i < len(c.wants); i += 2 {
 						labels, rrtype, _ := strings.Cut(c.wants[i], " ")
 						m.want(s.below(labels)+" "+rrtype, c.wants[i+1])
@@ -135,10 +143,7 @@ func TestTheRootServersHaveNoSayInACosignedRoot(t *testing.T) {
 func TestALyingParentPlantsNothing(t *testing.T) {
 	onEachResolver(t, func(m *machine) {
 		s := m.addLog("tld.", "unsigned", shopRecords+"shop NS ns2.shop\nns2.shop AAAA 2001:db8::1\n@ NS own\nown A "+thiefHost+"\n@ TXT cosigned\n")
-		m.sh(map[string]string{
-			"unbound": "rm /etc/unbound/unbound.conf.d/root-auto*", "bind": "sed -i /^trust-anchors/d /etc/bind/named.conf.options",
-			"kresd": `echo "trust_anchors.remove('.')" >>/etc/knot-resolver/kresd.conf`, "pdns": "echo 'clearTA()' >/etc/powerdns/recursor.lua",
-		}[m.kind])
+		m.removeRootsAnchor()
 		m.mock(rootHost, func(name string, rrtype uint16) *dns.Msg {
 			sure := dns.MsgHdr{Authoritative: true}
 			switch {
@@ -228,7 +233,7 @@ func TestAForwarderForEverythingGetsNoQuestionOfTheZone(t *testing.T) {
 			return saying("forwarded")(name, rrtype)
 		})
 		if m.kind == "bind" {
-			m.sh("sed -i '/^options/a forward only; forwarders { " + forwarderHost + "; };' /etc/bind/named.conf.options")
+			m.addBINDOptions("forward only; forwarders { " + forwarderHost + "; };")
 		} else {
 			m.forward(".")
 		}

@@ -199,10 +199,7 @@ func TestNotReadyOnceTheZonesSignaturesHaveExpired(t *testing.T) {
 	onEachResolver(t, func(m *machine) {
 		s, _ := m.withBank()
 		m.setUp(s, "")
-		s.serial++
-		text := fmt.Sprintf("$ORIGIN tld.\n$TTL 3600\n@ SOA ns h 2 1800 900 604800 3600\n@ NS ns\nns A 127.0.0.9\nchild NS ns\n%s", must(os.ReadFile(s.key+".key")))
-		s.run("dnssec-signzone", "-n", "1", "-zP", "-s", "now-30d", "-e", "now-2d", "-X", "now+7d", "-o", s.apex, write(m.t, s.path("zone"), text), s.key)
-		publishSnapshot(s.log, must(zone.LoadFile(s.path("zone.signed"))))
+		s.publishLapsed()
 		awaitText(m.t, "signatures have expired", m.readyz(s, 0))
 	}, "unbound", "bind")
 }

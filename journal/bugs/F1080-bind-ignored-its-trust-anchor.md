@@ -7,3 +7,5 @@
 **Fix.** The copy is in a view of its own, which the resolving view asks: [BIND asks itself](../bind-asks-itself.md). `/readyz` fails for a resolver that answers for a signed zone with authority, or rejects its keys.
 
 **Tests.** `TestTheDNSServerKeepsItsTrustAnchor`, `TestNotReadyWhileBINDBelievesTheZone`. `TestBINDDoesNotFallBack` holds what the old file got right.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestNotReadyWhileTheResolverDoesNotValidate` plays this in place of `TestNotReadyWhileBINDBelievesTheZone`.

@@ -7,3 +7,5 @@
 **Fix.** An empty zone `_halden` beside the copy, whose SOA record must come back in a denial. It needs a static-stub zone of its own: without one, BIND denies the name from a cached NSEC record, even with `validate-except`. The view with the copy turns both options off. A view that does not answer 127.0.0.1 is still not seen.
 
 **Tests.** `TestNotReadyWhileAViewGoesAroundTheCopy` and `TestBINDsOptionsForClientsSpareTheCopy`.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestNotReadyWhileAForwarderAnswersForTheWholeZone` plays this in place of `TestNotReadyWhileAViewGoesAroundTheCopy`.

@@ -11,3 +11,5 @@
 **Cost.** One more question, where a parent's server has the zone.
 
 **Test.** `TestKnotResolverTakesNothingOfTheZoneFromItsParentsServer`.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestALyingParentPlantsNothing` plays this in place of `TestKnotResolverTakesNothingOfTheZoneFromItsParentsServer`.

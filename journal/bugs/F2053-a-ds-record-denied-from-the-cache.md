@@ -11,3 +11,5 @@
 **Cost.** In a signed zone, a repeated question about an absent name takes a request each second, as with Knot Resolver.
 
 **Test.** `TestUnboundDeniesNoDSRecordFromAnotherNamesDenial`.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestNoCachedDenialUnderOptOutHidesANewDSRecord` plays this in place of `TestUnboundDeniesNoDSRecordFromAnotherNamesDenial`.

@@ -11,3 +11,5 @@
 **Cost.** The transfer over loopback is not checked a second time.
 
 **Test.** `TestUnboundKeepsASoundCopyWithALargeRRset`.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestADigestTakesTheZoneFromNoResolver` plays this in place of `TestUnboundKeepsASoundCopyWithALargeRRset`.

@@ -18,3 +18,5 @@
 | `cache-min-ttl: 0` in Unbound's file | The test passes, if that file is read last. But it would silently undo the operator's setting for all zones, and that setting asks for old answers |
 
 **Tests.** `TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial`, which failed before. `TestBugAnUnboundWithALeastTTLDeniesADSRecordFromAnotherNamesDenial` is expected to fail.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestNoCachedDenialHidesANameOfALightResolver` plays this in place of `TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial`.

@@ -11,3 +11,5 @@
 **Cost.** One more question for such an alias. Operators must install the new file.
 
 **Test.** `TestKnotResolverFollowsNoParentsAliasIntoTheZone`, which failed before.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestALyingParentPlantsNothing` plays this in place of `TestKnotResolverFollowsNoParentsAliasIntoTheZone`.

@@ -12,4 +12,6 @@ The signatures of an answer that no anchor covers stay with the request, unjudge
 
 **Cost.** Operators must install the new file.
 
-**Test.** `TestKnotResolverValidatesUnderASignedParentWithoutAnAnchor`, which failed before.
+**Still open.** That file went when [the guard](../setting-the-guard-up.md) came. Behind it, a first question may get SERVFAIL, and the apex's records come without the AD bit. An unsigned answer for a signed child is still refused.
+
+**Tests.** `TestBugKnotResolverDoesNotValidateWithoutTheRootsAnchor` shows it, and `TestKnotResolverValidatesUnderAParentThatHasTheZone` is its control.

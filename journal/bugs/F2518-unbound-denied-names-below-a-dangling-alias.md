@@ -11,3 +11,5 @@
 **Cost.** Operators must run `halden setup resolver` again. The setting holds for all zones, so Unbound may ask other servers a little more.
 
 **Test.** `TestUnboundsCopyKeepsTheNamesBelowADanglingAlias`, which failed before.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestAnswersAreRightForZonesThatACopyWouldSpoil` plays this in place of `TestUnboundsCopyKeepsTheNamesBelowADanglingAlias`.

@@ -11,3 +11,5 @@
 **Cost.** That limit no longer slows a flood of questions on its way to halden.
 
 **Test.** `TestUnboundsRateLimitSparesHalden`, which failed before.
+
+**Since [the guard](../setting-the-guard-up.md),** `TestAForwarderForEverythingGetsNoQuestionOfTheZone` plays this in place of `TestUnboundsRateLimitSparesHalden`.

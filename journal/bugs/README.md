@@ -427,7 +427,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
 | [F2513](F2513-knot-resolver-followed-the-parents-alias.md) | Knot Resolver followed the parent's alias into the zone | fixed |
 | [F2514](F2514-a-cut-within-a-statement-cost-the-zone.md) | a cut within a statement cost the whole zone | fixed |
-| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | fixed |
+| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | **open** |
 | [F2516](F2516-a-monitor-watched-typographic-marks.md) | a monitor watched a name with typographic marks | fixed |
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |

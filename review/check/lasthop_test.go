@@ -70,6 +70,9 @@ func TestPlantedInTheLastHop(t *testing.T) {
 		{"a broken zone held back", "", "", forced, func(t *tale) { t.force(); t.hold(22, 503, 8) }},
 		{"a broken zone passed on", LastHop, "signatures are broken", forced, func(t *tale) { t.force(); t.hold(10, 503, 9) }},
 		{"ready with a broken zone", LastHop, "newest zone was broken", forced, func(t *tale) { t.force(); t.hold(22, 200, 8) }},
+		{"only unguarded with a broken zone", LastHop, "newest zone was broken", forced, func(t *tale) { t.force(); t.holdUnguarded(22, "", 8) }},
+		{"only unguarded with a stale zone", LastHop, "no fresh snapshot", tale{}, func(t *tale) { t.holdUnguarded(75, "", 9) }},
+		{"unguarded, and said to be stale", "", "", tale{}, func(t *tale) { t.holdUnguarded(75, "\nbesides, a DNS server has not taken it", 9) }},
 
 		{"not the primary's zone", Zones, "not the primary's zone", serials, func(t *tale) { t.primary(9, 8) }},
 		{"a serial goes back", Zones, "went back in statement 9", adding(format.Replacement("x", "\x00", soa(2))), func(t *tale) { t.primary(3, 3) }},

@@ -206,6 +206,12 @@ func (t *tale) hold(when, status, n int) {
 	t.serve("r0", fmt.Sprint("/entry/", length+1), max(length, when+4), 204, nil)
 }
 
+// holdUnguarded is like hold, for a resolver that says that it has no guard, and then the rest.
+func (t *tale) holdUnguarded(when int, rest string, n int) {
+	t.hold(when, 503, n)
+	t.Exchanges[len(t.Exchanges)-3].Body = []byte("nothing shows that the resolver is guarded" + rest)
+}
+
 // transferred finds the last zone of the DNS server.
 func (t *tale) transferred() *record.Exchange { return &t.Exchanges[len(t.Exchanges)-2] }
 
