@@ -40,6 +40,8 @@ A model that had not written the guard attacked it with the root's key and the r
 | A denial affects only the names that it spans | PowerDNS denies a whole top-level domain once the root denies any name in it (F3342) | That denial is refused |
 | A zone that falls back harms only itself | Its replies spoke for a guarded zone above it (F3344) | It is screened as that zone's child |
 | A child can sign only its own names | Knot Resolver answered for siblings from a wildcard above the signer (F3346) | That signature is refused |
+| A resolver reads a reply's whole code | Three read only the header, so an extended code hid an NXDOMAIN (F3351) | A failure keeps no records, and an unknown extended code becomes SERVFAIL |
+| A short TTL ends what came in unguarded | A false DS record vouched for answers that lasted a day (F3349) | Replies expire with the last unguarded one |
 | Either lock alone is enough | A VPN's earlier routing rule and a firewall's reload let a false answer into the cache (F3347) | The loss of either flushes the resolver |
 | An ancestor may deny a zone that it does not list | Three resolvers then denied the zone's names, in spite of its anchor | No ancestor may. Absent neighbours get SERVFAIL |
 

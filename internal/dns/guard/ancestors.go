@@ -95,10 +95,15 @@ func (z *zone) checkNSEC3Signer(sig *dns.RRSIG, reply *message) error {
 		return nil
 	case signer == root:
 		return errors.New("the root has signed an NSEC3 record")
-	case owner == signer || owner.Parent() != signer || signedOwner(owner, sig.Labels) != owner:
+	case owner == signer || owner.Parent() != signer || signedOwner(owner, sig.Labels) != owner || !isHash(owner[1:1+owner[0]]):
 		return fmt.Errorf("%v has signed an NSEC3 record at %v", signer, owner)
 	}
 	return nil
+}
+
+// isHash reports whether a label is 32 digits of base32hex. PowerDNS would decode others too, to a hash that the guard did not compare.
+func isHash(label snapshot.Name) bool {
+	return len(label) == 32 && strings.Trim(string(label), "0123456789abcdefghijklmnopqrstuv") == ""
 }
 
 // keepHashesUncached gives an ancestor's NSEC3 records a TTL of 0, so that a resolver does not keep one that stands for a name in the zone.

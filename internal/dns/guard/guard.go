@@ -83,7 +83,11 @@ func (g *Guard) answer(r *request) *message {
 	if r.Question[0].Qclass != dns.ClassINET {
 		return r.failure(dns.RcodeRefused)
 	}
-	return g.screened(r, z, g.answerInZone(r, z))
+	reply := g.answerInZone(r, z)
+	if reply != nil && !reply.cosigned {
+		z.endWithUnguarded(reply)
+	}
+	return g.screened(r, z, reply)
 }
 
 var (
@@ -290,10 +294,20 @@ func (g *Guard) askUnguarded(r *request, z *zone) *message {
 	} else {
 		reply = g.ask(r, server)
 	}
+	z.unguardedAt.Store(time.Now().UnixNano())
 	if reply != nil {
 		reply.capTTLs(unguardedTTL, anyRecord)
 	}
 	return reply
+}
+
+// endWithUnguarded makes a reply expire with the last unguarded one, which may have been a false DS record that now vouches for it.
+// For as long again the TTL is 0, since a resolver may keep a record a little longer.
+func (z *zone) endWithUnguarded(reply *message) {
+	elapsed := int64(time.Since(time.Unix(0, z.unguardedAt.Load())) / time.Second)
+	if elapsed < 2*unguardedTTL {
+		reply.capTTLs(uint32(max(0, unguardedTTL-elapsed)), anyRecord)
+	}
 }
 
 // ask returns a server's reply with its records read, or the guard's stand-in for a failure, or nil for silence.
@@ -309,7 +323,10 @@ func (g *Guard) ask(r *request, server netip.Addr) *message {
 		return r.truncated()
 	case reply.parseRecords(at) != nil:
 		return g.refuse(r, dns.RcodeServerFailure, errMalformed)
-	case len(reply.Question) == 0:
+	case reply.Rcode > 15 && reply.Rcode != dns.RcodeBadVers && reply.Rcode != dns.RcodeBadCookie:
+		// Most resolvers read only the four bits in the header, which may say NXDOMAIN.
+		return r.failure(dns.RcodeServerFailure)
+	case reply.isFailure():
 		reply.drop(anyRecord)
 	}
 	if err := checkWildcards(reply); err != nil {

@@ -262,12 +262,13 @@ var outsidersReplies = map[string]struct {
 	"a DS record above":          {"gov.tld.", []string{"tld. DS 1 8 2 00"}, passes},
 	"an odd DS record above":     {"gov.tld.", []string{"tld. DS 1 200 2 00"}, isRefusedIfSigned},
 
-	"NSEC3 by the root":              {"tld.", []string{nsec3("other.", 0, 0, "www.bank.tld.", "A"), sig("h.other.", "NSEC3", ".")}, isRefused},
-	"NSEC3 by the parent":            {"gov.tld.", []string{sig("h.tld.", "NSEC3", "tld.")}, passes},
-	"NSEC3 by the parent, too deep":  {"gov.tld.", []string{sig("h.x.tld.", "NSEC3", "tld.")}, isRefused},
-	"the root's denial of a sibling": {"gov.tld.", []string{"NXDOMAIN", "bait. CNAME edu.tld.", "|", "." + soaData}, isRefused},
-	"the root's denial of another":   {"gov.tld.", []string{"NXDOMAIN", "|", "." + soaData}, passes},
-	"a wildcard above its signer":    {"tld.", []string{"x.evil. RRSIG A 13 0 1 20400101000000 20200101000000 1 evil. AAAA"}, isRefused},
+	"NSEC3 by the root":                {"tld.", []string{nsec3("other.", 0, 0, "www.bank.tld.", "A"), sig("h.other.", "NSEC3", ".")}, isRefused},
+	"NSEC3 by the parent":              {"gov.tld.", []string{sig(strings.Repeat("V", 32)+".tld.", "NSEC3", "tld.")}, passes},
+	"NSEC3 at a label that is no hash": {"gov.tld.", []string{sig(strings.Repeat("v", 31)+`\000.tld.`, "NSEC3", "tld.")}, isRefused},
+	"NSEC3 by the parent, too deep":    {"gov.tld.", []string{sig("h.x.tld.", "NSEC3", "tld.")}, isRefused},
+	"the root's denial of a sibling":   {"gov.tld.", []string{"NXDOMAIN", "bait. CNAME edu.tld.", "|", "." + soaData}, isRefused},
+	"the root's denial of another":     {"gov.tld.", []string{"NXDOMAIN", "|", "." + soaData}, passes},
+	"a wildcard above its signer":      {"tld.", []string{"x.evil. RRSIG A 13 0 1 20400101000000 20200101000000 1 evil. AAAA"}, isRefused},
 
 	"NSEC3 of the cut":            {"gov.tld.", []string{nsec3("tld.", 1, 5, "gov.tld.", "NS DS")}, passes},
 	"NSEC3 of the parent's apex":  {"gov.tld.", []string{nsec3("tld.", 1, 0, "tld.", "NS SOA")}, passes},
@@ -442,6 +443,15 @@ func TestFallingBackToOrdinaryDNSSEC(t *testing.T) {
 		if err := b.checkZone(b.zones[0]); !errors.Is(err, errUnguarded) {
 			t.Errorf("the check for readiness: %v", err)
 		}
+
+		b.logSays = nil
+		b.serve(bankServer, "AA", wwwRecord)
+		for _, want := range []uint32{10, 0, 3600} {
+			time.Sleep(50 * time.Second)
+			if ttl := b.get(bankServer, "www.bank.tld.").Answer[0].Header().Ttl; ttl != want {
+				t.Errorf("after the log's return, a TTL is %d, want %d", ttl, want)
+			}
+		}
 	})
 }
 
@@ -477,6 +487,16 @@ func TestAnObserverReadsAReferralBeforeItJudgesWhereThatLed(t *testing.T) {
 			t.Errorf("it reports:\n%s", &reports)
 		}
 	})
+}
+
+func TestAnExtendedCodeHidesNothing(t *testing.T) {
+	for rcode, want := range map[int]string{16 + dns.RcodeNameError: "SERVFAIL", dns.RcodeBadCookie: "BADCOOKIE"} {
+		b := newBench("gov.tld.")
+		m := reply("|", "."+soaData).SetEdns0(1232, true)
+		m.Rcode = rcode
+		b.servers[stranger] = must(m.Pack())
+		b.expect(t, stranger, "edu.tld.", want, stranger)
+	}
 }
 
 func TestAnAncestorsNSEC3IsNotCached(t *testing.T) {

@@ -31,13 +31,14 @@ type zone struct {
 	island bool
 	log    source
 
-	cuts      cache[snapshot.Name, *delegation]
-	parents   cache[netip.Addr, time.Time] // servers of this zone or of one above, each with when that was last seen
-	own       atomic.Pointer[[]netip.Addr] // the addresses of the zone's own servers at the last survey, or nil
-	keys      atomic.Pointer[keySet]       // the last that the log gave, or nil
-	silentAt  atomic.Int64                 // when a question for another zone's sake last went unanswered, in Unix nanoseconds
-	surveyed  atomic.Pointer[survey]       // the latest search for parents, or nil
-	lastProof atomic.Pointer[proof]        // of the resolver's last question that only the zone can answer, or nil
+	cuts        cache[snapshot.Name, *delegation]
+	parents     cache[netip.Addr, time.Time] // servers of this zone or of one above, each with when that was last seen
+	own         atomic.Pointer[[]netip.Addr] // the addresses of the zone's own servers at the last survey, or nil
+	keys        atomic.Pointer[keySet]       // the last that the log gave, or nil
+	silentAt    atomic.Int64                 // when a question for another zone's sake last went unanswered, in Unix nanoseconds
+	unguardedAt atomic.Int64                 // when a reply last passed unguarded, in Unix nanoseconds
+	surveyed    atomic.Pointer[survey]       // the latest search for parents, or nil
+	lastProof   atomic.Pointer[proof]        // of the resolver's last question that only the zone can answer, or nil
 }
 
 // ask returns the cosigned answer to a question.
