@@ -11,3 +11,6 @@ No release had these bugs.
 **F3302.** The converter of versions 5 and 6 removed the two files of the old log one after the other. After a crash in between, the older passed for the newest, and its changes took the places of those that waited. It now empties the log first.
 
 **Tests.** `TestChangesWithA202OutlastAnUpgradeNodeByNode` in `deploy`, and `TestACrashAmongTheConvertersRemovalsLosesNothing`.
+
+**Two faults of those fixes.** A piece of the feed that came after a gap was saved out of order, so an earlier change undid a later one (F3308). And to drop one change closed the feed to a successor at once, with all that still waited before it.
+The leader now publishes those first. To leave the feed open was tried: a successor with a shorter copy cannot tell that a later change has passed the dropped one.

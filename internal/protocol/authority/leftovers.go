@@ -53,6 +53,7 @@ func (r *Replica) gatherLeftovers() {
 	}
 	own := cmp.Or(s.leftovers, &wire.Taken{Feed: feed, First: 1})
 	more := r.backlog.Piece(own.Last+1, math.MaxInt)
+	more.Changes = slices.DeleteFunc(more.Changes, func(c wire.Change) bool { return c.Seq > more.Last }) // those have come after a gap
 	if len(more.Changes) == 0 {
 		return
 	}
@@ -123,9 +124,11 @@ func (r *Replica) newReplay(leftovers *wire.Taken, f *paxos.Findings) replay {
 func (r *Replica) replayLeftovers() bool {
 	d := &r.leading.desk
 	for range 256 { // about 10 ms
+		isDrained := r.backlog.Oldest() > r.backlog.Fed
 		if len(d.replay.changes) == 0 {
-			return r.backlog.Oldest() > r.backlog.Fed
+			return isDrained
 		}
+		unfit := ""
 		c := &intake.Change{Change: d.replay.changes[0]}
 		switch {
 		case d.gate.Has(c.ID):
@@ -133,21 +136,27 @@ func (r *Replica) replayLeftovers() bool {
 		case r.hasTaken(c.ID):
 			d.replay.next()
 		case r.obstacleTo(c) != nil || d.binding(c) != nil:
-			r.dropLeftover("it is refused, too old, or of a revoked token")
+			unfit = "it is refused, too old, or of a revoked token"
 		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
 			if !r.isLost(c.Stored, leftoverBatchWait) {
 				return false
 			}
-			r.dropLeftover("no replica in touch has all of it")
+			unfit = "no replica in touch has all of it"
 		case c.Promised && d.replay.open: // once one is dropped, the rest may be wrong without it
 			r.backlog.Take(c)
 			r.noteTaken(c)
 		case r.now.Before(d.replay.offerAt):
 			return false
 		case !d.replay.giveUpAt.IsZero() && r.now.After(d.replay.giveUpAt):
-			r.dropLeftover("the gate keeps putting it off")
+			unfit = "the gate keeps putting it off"
 		default:
 			r.offerLeftover(c)
+		}
+		if unfit != "" && d.replay.open && !isDrained {
+			return false // a drop closes the feed to successors, so all before it are published first
+		}
+		if unfit != "" {
+			r.dropLeftover(unfit)
 		}
 	}
 	r.again()

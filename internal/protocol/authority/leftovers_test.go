@@ -123,3 +123,39 @@ func TestACrashAmongTheConvertersRemovalsLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// F3308: a piece of the feed of a leader of release 7 comes after the next one. The audit holds the log to their order.
+func TestLeftoversKeepTheirOrderAcrossAGapInTheFeed(t *testing.T) {
+	for name, gap := range map[string]bool{"control": false, "gap": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			leader, losing := n.leader(), false
+			changes := []snapshot.Change{n.largeChange("a"), n.change("a7"), n.change("a7")}
+			n.drop = func(from, _ core.Peer, m wire.Message) bool {
+				switch m := m.(type) {
+				case *wire.Keepalive:
+					if from == leader.peer {
+						m.Release.Version = 7
+					}
+				case *wire.Taken:
+					return losing && len(m.Changes) > 0 && m.Changes[0].ID == changes[1].ID
+				case *wire.Have:
+					return true
+				}
+				return false
+			}
+			n.Run(time.Second)
+			for i, c := range changes {
+				losing = gap && i > 0
+				n.must(n.offerWith(leader, nil, c))
+				n.Run(300 * time.Millisecond)
+			}
+			losing = false
+			n.Run(500 * time.Millisecond)
+			n.acked = changes
+			n.kill(leader)
+			n.drop = nil
+			n.publishes(8, time.Minute)
+		})
+	}
+}
