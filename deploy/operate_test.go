@@ -29,7 +29,7 @@ func (n *byHand) newMachineFor(name string) *host {
 	return moved
 }
 
-// It sits out (F2480). The guide gives that about 35 s, and so as many statements.
+// It sits out (F2480). The guide gives that up to 35 s, and so as many statements.
 func TestAWitnessMovesInARunningLogAndSignsAgain(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 3, "ann", "bob", "cat", "dan")
@@ -142,7 +142,7 @@ func TestARestoredWitnessSitsOut(t *testing.T) {
 	n.start("ann")
 	n.awaitObstacle("ann", "sitting_out")
 	n.awaitSigning("ann")
-	if s := must(ann.status()); s.HighestSigned-s.Signed < signed+16 {
+	if s := must(ann.status()); s.HighestSigned-s.Signed < signed+8 { // it may have signed a window past that
 		t.Errorf("it signed %d times up to %d, after a backup from before %d", s.Signed, s.HighestSigned, signed)
 	}
 }

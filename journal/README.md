@@ -59,7 +59,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Two libraries for one curve](two-libraries-for-one-curve.md) | Pure Go everywhere, and blst where it can run |
 | [Proof that files are the newest](proof-that-files-are-the-newest.md) | When a witness may trust its record, its mirror and its drafts |
 | [Notices of incarnation](notices-of-incarnation.md) | Peers remember which of a key's records is the latest. That adds sit-outs, and can spare none |
-| [Seats](seats.md) | A notice that rides in a statement can end a sit-out after 10 statements. A model shows that no table of seats replaces the notices |
+| [Seats](seats.md) | A notice that rides in a statement ends a sit-out after about 11 statements, in place of 33. A model shows that no table of seats replaces the notices |
 
 ## A round
 

@@ -23,4 +23,6 @@ All but the two that are marked as built were only reasoned out.
 
 **What is left.** A notice may reach nobody who is asked later: [F2622](bugs/F2622-earlier-releases-leave-no-notice.md). A snapshot from within one incarnation is not noticed: [F36](bugs/F36-an-old-disk-signs-twice.md). The Spin model has no notices.
 
+[Seats](seats.md) now carry most notices in the log, and have a model of them.
+
 **Cost.** One exchange with each peer for each new record, at 160 a second, or at 2,500 if the witness waits for nothing else. Each peer keeps about 100 bytes, and writes its file in the background at most four times a second.

@@ -1,10 +1,8 @@
 # Seats
 
-**The rules are modelled, and are not in the product yet.**
-
 ## The problem
 
-A witness that has lost its disk must not sign a number that its key may have signed before. Today it waits for a certificate that is stamped 15 s after its start, and for 16 statements more: some 33 in all.
+A witness that has lost its disk must not sign a number that its key may have signed before. In cb358474, which is "today" below, it waits for a certificate that is stamped 15 s after its start, and for 16 statements more: some 33 in all.
 It then gives [a notice](notices-of-incarnation.md) to a threshold of its peers, one by one. So does a copy that its mirror has mended.
 
 - 300 such witnesses of 2,000 make 420,000 exchanges, which starve a crowded machine ([F2901](bugs/F2901-notices-starve-a-crowded-machine.md)).
@@ -38,7 +36,7 @@ A record's name is its incarnation, and its request is its notice. The log carri
 2. It asks for the seat once its sample has answered, and it has seen the log go on. So a mistaken start cannot unseat a folder that the log needs.
 3. If certified statement K has its request, it signs once its head is K + 7. No other record can have signed K + 8 without passing K.
 4. A record sits out once a statement or a peer shows it another's request, unless that is an earlier one, or its key has not signed it. So nobody need check a request before signing, and neither a forgery nor a replay can unseat anyone.
-5. Whoever signs a statement keeps its requests, and shows each to any folder of that key that starts.
+5. Whoever signs a statement keeps its requests, and shows each to any folder of that key that starts. A record believes that only once two thirds of its sample show it its own, and otherwise tells its peers itself.
 6. An import, or a mended copy, is an **heir**. It has every vote and needs no wait, but takes a new name. It signs once a threshold keep that: by a certified statement and a second answer of its sample, or else by its own notices.
    A mirror mends no copy of a later record than its own.
 7. No record promises or keeps anything for the authority until a threshold keep its name.
@@ -73,13 +71,54 @@ All of these are so today as well. Each takes a second folder of the key, or a s
 | answers that name their record | The third line above, for the keeper. The model holds, with the present seat alone: the recall makes a lag needless | It needs the table at the leader, and a field in five messages | with the table |
 | notices to a fixed circle of peers | 64 exchanges in place of 1,400 | The authority hands out the addresses, and can keep a witness from its circle | only reasoned |
 
+## What was built
+
+| where | what |
+| --- | --- |
+| [`seats`](../internal/protocol/seats) | The bar, the form of a request in a statement, and the leader's queue. A request takes 87 bytes. A statement carries 224 at most, and a witness gets 8 entered and then one in 64 statements, so 500 liars add 700 bytes to each |
+| [`witness/seat.go`](../internal/protocol/witness/seat.go) | Asking, reading each statement for its own key, and the second sample. An heir among up to 64 peers tells them itself, as before. Among more it waits for the log, unless that stands still for 3 s or passes 8 statements without its request |
+| [`witness/carried.go`](../internal/protocol/witness/carried.go) | Signers keep the notices in their votes, and file them when they settle. A signature is checked only then, or when it is shown. To check 300 at each of 2,000 witnesses in the round would take 30 s of CPU |
+| [`authority/seats.go`](../internal/protocol/authority/seats.go) | The leader sends the requests as a segment of their own, once it speaks version 8. A standby fetches such a statement's changes by their digest |
+
+There is one new message, and no new file. Where no disk is lost, nothing new is sent and no random number is drawn.
+
+**A hole in the first build** was found by a model that read it. The record took a certified request for proof that its signers kept the notice. Signers that run cb358474 do not, and only the leader looked at the versions.
+That was weaker than today, so rule 5 got its second sentence. The model had missed it because its peers always kept what they signed: `old-signers` and `nobody-keeps-the-seats` now play that.
+
+## What it measured
+
+These are single runs. All but the last are simulated, with the witnesses on 16 cores where there are 2,000.
+
+| | before | with seats |
+| --- | --- | --- |
+| [400 disks a minute](../review/findings/scenarios/disks-lost-all-the-time.json) of 2,000: the median witness signs again after | 33.0 s | 10.0 s, and nine in ten within 11.0 s |
+| the same: the worst tick; a witness's CPU a statement; packets | 790 ms; 4.5 ms; 6.0 million | 339 ms; 3.8 ms; 4.7 million |
+| `amnesia` with 2,000, of which 300 are wiped at once: the last signs again after | not played | 13.1 s, with no tick late |
+| `amnesia` with 100: the last wiped witness; the median of all, half of which are mended copies | 33.1 s; 1.0 s | 11.1 s; 3.0 s |
+| `many-restores-on-few-cores` (F2901) | ticks are late | none is |
+| `five-replicas-across-a-boot` (F130) | stops for good | no tick is late |
+| `handovers-under-fire` (F130) | stops for good | goes on. One tick is late, since the simulator's client waits 2 s at a paused replica. None is without that wait |
+| `witness-rollback-storm` (F130) | stops for good | stops for good |
+| 80 processes that go from cb358474 to this release, back and forth, while 16 are wiped and 12 restored | | no tick is late. Under version 8 a wiped one signs the 11th to 13th statement after its start |
+
+**It costs** a mended copy among over 64 peers about 2 s more, and 8 statements more under a leader of cb358474. **It was not played with 2,000 real processes,** where F2901 was found, and the simulator has been kinder than they are.
+
+## What is left
+
+- **F2622 stays,** as above. It is narrower for a first folder that reads every statement.
+- **F2627's first ballot stays.** To delete `isFounding` from `speaksForKeeper` ends it, and its test then passes. That moves the start of every simulated log, and 3 of the 20 runs of `TestReplicasOnPoorLinks` then have a tick that is late by 15 to 654 ms.
+- **F2480 stays.** A move and a lost disk among four stop the log if they are within about 11 statements.
+- **The clock's sit-out can go** once no leader of cb358474 is left, with `sitOutMargin`, the peers' clocks and `barIsVoid`. A witness over its allowance of requests must then wait for the next.
+- A witness tells a new roster of its record by a request too, and does not check that those signers keep it.
+- Peers that lose their disks lose the notices, as they do today. Catching up could carry them, since each proves itself.
+
 ## The model
 
 It follows one key through up to four folders, a backup, an export and the mirror. The authority enters any request at any time or never, and forges and replays them. In every state it checks that no two folders sign at one number,
 that two honest leaders stamp one statement, that a log which needs the witness can go on unless its disk has failed, and that the witness signs again after a window and one statement more.
 [Its page](../model/README.md#seats) says what it leaves out.
 
-CI searches 16 worlds of up to 390,000 states, 24 mutants and 8 limits, in 11 s of one core. These were searched once, by `go test ./model/seats -run Hold -vast`, and all hold:
+CI searches 17 worlds of up to 390,000 states, 24 mutants and 8 limits, in 11 s of one core. These were searched once, by `go test ./model/seats -run Hold -vast`, before rule 5 had its second sentence, and all hold:
 
 | world | window | statements | states | seconds |
 | --- | --: | --: | --: | --: |

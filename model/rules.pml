@@ -116,7 +116,6 @@
 #define pastTheBar (head >= record[w].barred)
 #define notSittingOut (!record[w].sittingOut && !barIsVoid(record[w].barredBy) && pastTheBar)
 
-/* Notices only add refusals and sit-outs, and no key here runs from two folders. So the model leaves them out. */
+/* Notices only add refusals and sit-outs, and no key here runs from two folders. So this model leaves them, and seats, to model/seats. */
 #define announcementSuffices true
 #define announced announcementSuffices
-#define supersedes(shown) false

@@ -124,8 +124,11 @@ func BenchmarkEveryFault(b *testing.B) {
 		if certified(b, h, victim, from, until) || !heldUp && signed(h, victim, from, until) {
 			b.Errorf("%s signed during its %s", victim, f.Do)
 		}
-		if back := signed(h, victim, f.Until, h.Run.End+3000); back == (f.Do == "wipe") {
-			b.Errorf("after its %s, %s signed again: %v", f.Do, victim, back)
+		if f.Do != "wipe" && !signed(h, victim, f.Until, h.Run.End+3000) {
+			b.Errorf("after its %s, %s did not sign again", f.Do, victim)
+		}
+		if f.Do == "wipe" && signed(h, victim, f.Until, f.Until+(cosign.Window-1)*h.Run.Interval) {
+			b.Errorf("after its wipe, %s signed within a window", victim)
 		}
 	}
 	if !slices.ContainsFunc(h.Blames, func(b history.Blame) bool { return slices.Contains(b.Witnesses, h.Faults[8].Victims[0]) }) {

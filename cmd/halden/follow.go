@@ -14,6 +14,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/snapshot"
 )
 
@@ -167,7 +168,7 @@ type followed struct {
 }
 
 func (f *followCommand) describe(e *client.Entry) (followed, error) {
-	changes, err := snapshot.ParseChanges(e.Changes())
+	changes, err := snapshot.ParseChanges(seats.Without(e.Changes()))
 	c := describeCertificate(e.Certificate)
 	line := followed{
 		Number: e.Number, Root: e.Root, Snapshot: e.Statement.Snapshot, Changes: len(changes),

@@ -126,7 +126,7 @@ func witnessImport() *cobra.Command {
 		Short: "Put an exported signing record in an empty data folder",
 		Long: `Let a witness that has moved sign again, also if the log waits for it. It needs
 its keys, the first roster and a fresh roster.now. If the log has gone on
-since the export, it first sits out for about 35 s.
+since the export, it first sits out for about 12 statements.
 
 The file is deleted, for it is out of date from the next signature on. Never
 import it a second time: start with an empty data folder instead.`,
@@ -164,7 +164,7 @@ func witnessRestored() *cobra.Command {
 		Short: "Declare that the data folder came from a backup",
 		Long: `A backup has forgotten what was signed since, and looks intact all the same. Run
 this after every restore, before the witness starts. It will then sit out until
-the log has passed all that it could have signed: about 35 s.`,
+the log has passed all that it could have signed: about 12 statements.`,
 		Example: "  halden witness restored --config witness.toml",
 		Args:    cobra.NoArgs,
 	}, "Declared. Start the witness: it will sit out, and then sign again by itself.",

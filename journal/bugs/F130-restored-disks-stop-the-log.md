@@ -36,4 +36,6 @@ without a lost disk, or of over 35 statements, which the scenario did not look f
 By reckoning that is about 10 statements in place of 33. In the simulator, one run each, `handovers-under-fire` and `five-replicas-across-a-boot` then passed, and `witness-rollback-storm` still stopped.
 It was not kept. The fault tests hold a sit-out to 15 s and 16 statements, and would all have to ask for less: the patch takes that check out of the simulator. The model does not have the rule, and nobody has tried to break it.
 
+**[Seats](../seats.md)** then made the sit-out about 11 statements. `five-replicas-across-a-boot` passes since, `handovers-under-fire` no longer stops, and `witness-rollback-storm` still stops.
+
 **A limit.** What is left is L2 of [the threat model](../../docs/threat-model.md#what-is-not-promised).

@@ -25,4 +25,6 @@ Each restore costs about 2,000 keys for new peers at either end, which is felt w
 
 **What guards the rest.** Each peer shows a starting witness the newest certificate that lists it, from at most 3,600 before the peer's own start. An import sits out if the log has gone on.
 
+**[Seats](../seats.md)** were meant to end it. Their model shows that nothing can for an import or a mended copy that the log needs. A folder that reads every statement now learns there that it has been replaced.
+
 **Still open.** In the last two cases a witness can sign twice, if no certificate shows that its key ran elsewhere. `TestBugASecondImportAmongOtherPeersSignsTwice` and `TestBugAKeyWhoseNoticeNoPeerShowsSignsTwice` show them.

@@ -19,6 +19,9 @@ A model that tried to break the fix killed a leader as all the live witnesses re
 
 **Test.** `TestAFirstFolderAnswersNoClaimBeforeItHearsItsNotice` fails without the fix.
 
+**A second way,** which [the model of seats](../seats.md) showed: a new record kept drafts before any peer had its notice, so the first folder could come back without them.
+It now waits until a threshold know it. `TestARecordKeepsNothingUntilAThresholdKnowIt` fails without that.
+
 **Still open.** A folder that has never signed and has no log does not wait with a ballot whose count is 1, so that a log begins as it did. `TestBugAnUnusedFolderAnswersTheFirstBallotBeforeItHearsItsNotice` shows it. To do harm it needs a replica that is still at that first ballot, or has lost its disk.
 The rule was also built without that exception. That moves the start of every simulated log, and two tests of the authority then failed at their fixed seeds, for faults that are there without it:
 `TestOldDisksThatHaveReadTheListLeaveTheLeadAlone` fails at 19 of 60 seeds without the rule and at 14 with it, and `TestBugBusyReplicasAreNeverLate` at one of 400 further seeds without it. In the one case that was traced, a follower took over by hand-down under a ballot that was already outbid, and renewed it ([F2921](F2921-old-disks-hand-down-an-outbid-ballot.md)).

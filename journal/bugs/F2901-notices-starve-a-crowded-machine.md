@@ -14,12 +14,7 @@ Ticks were late from about 35 to 47 s, as the sit-outs neared their end. From 55
 **Cause.** Each of those witnesses tells 1,400 peers, and each new peer costs both ends a key. That is 420,000 exchanges for either fault, on cores that all share.
 The simulator shows the second spell with 800 witnesses, of which 160 are restored. On four cores 8 ticks of 16 are late. None is late with a core for each, or with restarts in place of restores, or at fa524527. The first spell was not isolated.
 
-**Why the fix stays.** Without it a witness can sign twice, which cannot be taken back. This passes by itself, and takes hundreds of witnesses on the same cores.
+**Fix.** [Seats](../seats.md): a statement carries the notices, and its signers keep them. In a roster of over 65, a witness tells its peers one by one only if the log stands still for 3 s, or its leader enters no request.
+So the exchanges are still made when so many are restored at once that the log waits for them, and under a leader of cb358474.
 
-**Not tried.** To ask slowly while the log goes on. A starved log stands still too, so that alone would not do.
-
-**Cost.** Nothing was changed.
-
-**Test.** `many-restores-on-few-cores` in `review/findings` is expected to fail.
-
-**Still open.** All of it. Where many witnesses share a machine, restore a few at a time.
+**Test.** `many-restores-on-few-cores` in `review/findings` passes, and `TestAnHeirAmongManyTellsItsPeersByTheLog` fails without the fix. The run with 2,000 processes has not been played again.

@@ -538,7 +538,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | **open** |
 | [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
-| [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | **open** |
+| [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | fixed |
 | [F290](F290-a-refusal-is-told-late-after-an-outage.md) | after a long outage, a refused change gets 503 for another minute | fixed |
 | [F291](F291-wrong-proofs-kept-a-replica-busy.md) | a stranger could keep a replica's thread busy with wrong proofs | fixed |
 | [F2920](F2920-a-standby-with-a-feed-and-no-plan.md) | a standby that has a change and no plan drops it | fixed |

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/snapshot"
 )
 
@@ -22,7 +23,7 @@ func byGuest(change []byte) bool {
 // time, and is what a client sent. The first changes of all load the zone, and
 // no client sent them. It returns when the newest was sent.
 func (c *checker) noteChanges(number uint64, list []byte, loading bool) (newest int64) {
-	changes, _ := snapshot.SplitChanges(list) // they have just been applied
+	changes, _ := snapshot.SplitChanges(seats.Without(list)) // they have just been applied
 	for _, change := range changes {
 		id := [16]byte(change)
 		if before, ok := c.numberOf[id]; ok {

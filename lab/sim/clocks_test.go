@@ -20,8 +20,14 @@ func TestClocksGoSlowDuringASitOut(t *testing.T) {
 			text := fmt.Sprintf(`{"seed": %d, "witnesses": 20, "threshold": 11, "duration_s": 35, "faults": [
 				{"at_s": 1, "for_s": 1, "do": "wipe", "who": {"pick": "random", "count": 5}},
 				{"at_s": 2.1, "for_s": 4, "do": "skew", "offset_s": -120, "who": {"pick": "random", "count": 7}}]}`, seed)
-			if r, _ := play(t, testnet.Must(scenario.Parse([]byte(text)))); r.Failed() {
-				t.Error(r.Violations)
+			for _, noSeats := range []bool{true, false} {
+				r, _, err := Play(t.Context(), testnet.Must(scenario.Parse([]byte(text))), Options{noSeats: noSeats})
+				if err != nil {
+					t.Fatal(err)
+				}
+				if r.Failed() {
+					t.Errorf("without seats: %v; %v", noSeats, r.Violations)
+				}
 			}
 		})
 	}

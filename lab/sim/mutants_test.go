@@ -77,6 +77,8 @@ var mutants = []mutant{
 	{"empty disk: 15 s after it", "wipe", "sat out", []edit{{"protocol/witness/startrules.go", `sitOutMargin = 3`, "sitOutMargin = 2"}}},
 	{"empty disk: two windows past it", "wipe", "sat out", []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number")}},
 	{"empty disk: not one number less", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barredAfter", "c.Number + 2*cosign.Window - 1")}},
+	{"a seat: a window past its statement", "wipe", "sat out", []edit{returns("protocol/seats/rules.go", "Bar", "statement")}},
+	{"a seat: not one number less", Thinking, twice, []edit{returns("protocol/seats/rules.go", "Bar", "statement + cosign.Window - 2")}},
 	{"empty disk: again after a handover", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barIsVoid", "false")}},
 }
 

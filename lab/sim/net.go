@@ -84,7 +84,8 @@ func (n *node) linkTo(name core.Peer) *link {
 
 // Send implements [core.Net].
 func (n *node) Send(m wire.Message, to ...core.Peer) {
-	if len(to) == 0 {
+	_, asksSeat := m.(*wire.AskSeat)
+	if len(to) == 0 || asksSeat && n.world.noSeats {
 		return
 	}
 	// A message that is passed on as it came has been through its encoding.

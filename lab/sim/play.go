@@ -29,7 +29,8 @@ type Options struct {
 	Cores int
 	Trace io.Writer
 
-	large int // takes the place of [pages.Large], if it is not 0
+	large   int  // takes the place of [pages.Large], if it is not 0
+	noSeats bool // see [plan]
 	// passes, if not nil, says from time 0 on whether a packet gets from one witness to another, by their numbers.
 	passes func(from, to int, now time.Duration) bool
 }
@@ -50,6 +51,7 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 	}
 	large := cmp.Or(o.large, pages.Large)
 	w := emptyWorld(plan{
+		noSeats:  o.noSeats,
 		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
 		zone: zone.FirstChanges(names), handedOut: new(disk.Memory), large: large, paged: names.Size() > large, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),

@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/lab/fakebls"
@@ -62,10 +63,12 @@ type memory struct {
 	woke    int64         // when it then started
 	slowest time.Duration // the most that its clock has been behind since
 	misled  time.Duration // and the median of the clocks in a sample
+	asked   []wire.Notice // its requests for a seat since then
 }
 
 func (m memory) clone() memory {
 	m.remembers = maps.Clone(m.remembers)
+	m.asked = slices.Clone(m.asked)
 	return m
 }
 
@@ -109,6 +112,9 @@ type tap struct {
 func (t tap) Send(m wire.Message, to ...core.Peer) {
 	if ask, ok := m.(*wire.AskPending); ok && ask.Nonce != 0 && ask.Nonce != t.past.nonce && ask.Notice.Number == 0 {
 		t.past.nonce, t.past.answered, t.past.reported, t.past.clocks = ask.Nonce, nil, nil, clocks{}
+	}
+	if ask, ok := m.(*wire.AskSeat); ok && !slices.Contains(t.past.asked, ask.Notice) {
+		t.past.asked = append(t.past.asked, ask.Notice)
 	}
 	t.Net.Send(m, to...)
 }
@@ -178,7 +184,7 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 	require(r.Number > p.told, "although its sample had shown it to be published")
 	require(!slices.ContainsFunc(p.reported, func(s stampKey) bool { return s.number == r.Number && s.statement != r.Statement }),
 		"although its sample had signed another")
-	require(!p.wiped || r.Number > o.sitsOutUntil(n), "while it should have sat out")
+	require(!p.wiped || r.Number > o.sitsOutUntil(n) || o.isSeated(n, r.Number), "while it should have sat out")
 
 	if p.signed == nil {
 		p.signed = map[uint64]cosign.Hash{}
@@ -260,6 +266,22 @@ func (o *observer) sitsOutUntil(n *node) uint64 {
 		}
 	}
 	return first + 2*cosign.Window
+}
+
+// isSeated reports whether a statement that is at least a window before that number has a request which the witness has made since it was wiped.
+func (o *observer) isSeated(n *node, number uint64) bool {
+	l := n.server.Ledger()
+	for at := min(l.Head().Number, number-min(number, cosign.Window)); at > 0; at-- {
+		s, err := l.Parsed(at)
+		if err != nil {
+			continue
+		}
+		isOwn := func(r seats.Request) bool { return slices.Contains(n.past.asked, r.Notice) }
+		if slices.ContainsFunc(seats.In(l.Find(at, s.Changes)), isOwn) {
+			return true
+		}
+	}
+	return false
 }
 
 // inspections is the share of pieces after which a copy of the disk is tested:

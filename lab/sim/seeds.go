@@ -91,6 +91,7 @@ func (st *storm) try(trace io.Writer) Outcome {
 		scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: keysFor(s), tuning: st.tuning,
 		zone: tinyZone, names: testnet.Must(snapshot.Empty().Apply(tinyZone)),
 		trace: trace, warmUp: pick[uint64](st, 0, 1, 1, 3), storm: st,
+		noSeats: s.Seed%3 == 0,
 	}
 	if st.handover {
 		p.succession = successionFor(s.Witnesses, s.Threshold)

@@ -59,6 +59,7 @@ type plan struct {
 	cores     []time.Duration // if witnesses share processors: until when each is taken
 
 	mirrors    bool // witnesses keep mirrors of their signing records
+	noSeats    bool // no request for a seat arrives, so sit-outs end by the clock, as under a leader of cb358474
 	tuning     tuning
 	succession *succession // nil unless the roster changes
 

@@ -100,18 +100,24 @@ func (r *run) read(f *folder, number uint8) {
 	case r.oldProgram || seat.nonce == 0:
 	case seat != f.name:
 		r.heed(f, seat, displacedByLog)
-	case f.sitsOut:
+	case f.untold:
+		r.takeSeat(f, number)
+	}
+}
+
+func (r *run) takeSeat(f *folder, number uint8) {
+	r.see(heirTold, !f.sitsOut && f.barred == 0)
+	if f.sitsOut {
 		f.sitsOut = false
-		f.untold = false
 		f.startedAt = 0
 		f.barred = max(f.barred, r.bar(r.world, number))
-	case f.untold:
-		r.see(heirTold, f.barred == 0)
-		if r.asksAgain() && !r.peersFail {
-			r.heed(f, r.told, displacedByPeer)
-		}
-		f.untold = f.sitsOut
 	}
+	if !r.asksAgain() || r.peersFail { // peers that lie show it what it hopes for
+		f.untold = false
+		return
+	}
+	r.heed(f, r.told, displacedByPeer)
+	f.untold = f.sitsOut || !r.isKept(r.told, f.name)
 }
 
 // ask gives the record's name its nonce, and sends the request to the replicas.
@@ -178,7 +184,9 @@ func (r *run) sign(f *folder, number uint8) {
 func (r *run) certify(seat name) {
 	r.top++
 	r.seats[r.top] = seat
-	r.tell(r.signersKeep(seat))
+	if !r.oldSigners {
+		r.tell(seat)
+	}
 }
 
 func (f *folder) copy() copied {

@@ -34,7 +34,7 @@ var mutants = []mutant{
 	{"a-replayed-request-counts", "thief", deadEnd, func(w *world) {
 		w.displaces = func(shown, own name) bool { return shown != forged && shown != own }
 	}},
-	{"nobody-keeps-the-seats", "lost-disk", signsTwice, func(w *world) { w.signersKeep = func(name) name { return name{} } }},
+	{"nobody-keeps-the-seats", "old-signers", signsTwice, func(w *world) { w.isKept = func(name, name) bool { return true } }},
 
 	// Rule 6. The first design had an heir sign on under its source's name.
 	{"a-mended-copy-waits-for-a-seat", "mirror", deadEnd, func(w *world) { w.afterMending = afterCopy }},

@@ -10,7 +10,7 @@ type rules struct {
 	bar          func(w *world, seat uint8) uint8
 	isPastBar    func(f *folder, number uint8) bool
 	displaces    func(shown, own name) bool
-	signersKeep  func(seat name) name
+	isKept       func(shown, own name) bool
 	afterMending func(r record) record
 	afterImport  func(r record) record
 	vouches      func(mirrored, copied name) bool
@@ -24,7 +24,7 @@ type rules struct {
 }
 
 var design = rules{
-	afterLoss, afterCopy, afterRestart, mayAsk, bar, isPastBar, displaces, signersKeep,
+	afterLoss, afterCopy, afterRestart, mayAsk, bar, isPastBar, displaces, isKept,
 	inherit, inherit, vouches, asksAgain, maySign, mayKeep, maySeat, mayHandOver, clockEnds, maySign,
 }
 
@@ -60,7 +60,8 @@ func displaces(shown, own name) bool {
 }
 
 // Rule 5: whoever signs a statement keeps its requests, and shows each to any folder of that key that starts.
-func signersKeep(seat name) name { return seat }
+// Signers that run cb358474 do not, so a record believes it only once its peers show it its own name.
+func isKept(shown, own name) bool { return shown == own }
 
 // Rule 6: an import, or a copy that its mirror has mended, is an heir. It has every vote, and so needs no bar, but it takes a new name...
 func inherit(r record) record {

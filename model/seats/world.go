@@ -12,15 +12,16 @@ type world struct {
 	length uint8 // of the log
 	faults
 
-	hasMirror bool
-	together  bool // folders of the key run at the same time
-	jumps     bool // catching up may skip statements
-	peersFail bool // no sample shows a name, since those who keep it lie, have forgotten or are not asked
-	noClock   bool // the sit-out of cb358474 is gone, as it can be once no leader of that release is left
-	oldLeader bool // the leader runs cb358474, and enters no request
-	thief     bool // the authority also forges requests, and enters one twice
-	handsOver bool
-	keepers   bool // two leaders ask the keepers
+	hasMirror  bool
+	together   bool // folders of the key run at the same time
+	jumps      bool // catching up may skip statements
+	peersFail  bool // no sample shows a name, since those who keep it lie, have forgotten or are not asked
+	noClock    bool // the sit-out of cb358474 is gone, as it can be once no leader of that release is left
+	oldLeader  bool // the leader runs cb358474, and enters no request
+	thief      bool // the authority also forges requests, and enters one twice
+	oldSigners bool // the peers run cb358474, and keep no request that they sign
+	handsOver  bool
+	keepers    bool // two leaders ask the keepers
 
 	// Two parts of the first design, which were not built.
 	rootInEveryStatement bool

@@ -38,6 +38,7 @@ var scenes = []scene{
 	{"exports", world{window: 2, length: 3, jumps: true, noClock: true, faults: faults{imports: 2, starts: 1}}, heirSigns | heirTold | displacedByPeer},
 	{"handover", world{window: 2, length: 5, jumps: true, handsOver: true, faults: faults{losses: 1, starts: 1}}, handedOver | seatedSigns},
 	{"old-leader", world{window: 2, length: 4, oldLeader: true, faults: faults{losses: 1, starts: 1, programs: 2}}, sitOutEnds | displacedByPeer},
+	{"old-signers", world{window: 2, length: 4, jumps: true, oldSigners: true, faults: faults{losses: 1, starts: 1}}, seatedSigns | displacedByPeer},
 	{"rollback", world{window: 2, length: 3, faults: faults{losses: 1, starts: 1, programs: 2}}, seatedSigns | sitOutEnds},
 	{"keeper", world{window: 1, length: 1, keepers: true, faults: faults{losses: 1, starts: 1}}, readmitted | adopted | displacedByPeer},
 	{"keeper-and-mirror", world{window: 1, keepers: true, hasMirror: true, faults: faults{restores: 1, boots: 1, starts: 1}}, adopted | displacedByPeer},

@@ -121,7 +121,8 @@ func (c *checker) checkChanges() {
 	equivocated := c.first("equivocate")
 	for number := uint64(1); number <= c.head(); number++ {
 		var newest int64
-		for _, change := range c.log[number].changes {
+		_, changes := format.SplitSeats(c.log[number].changes)
+		for _, change := range changes {
 			if before, twice := c.places[change.ID]; twice {
 				c.violate(Durable, "change %x is in statement %d, and again in %d", change.ID, before.number, number)
 				continue

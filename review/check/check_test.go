@@ -26,6 +26,18 @@ func TestPlanted(t *testing.T) {
 	adding := func(key string) tale {
 		return tale{payload: func(p []byte) []byte { return append(p, change(key)...) }}
 	}
+	// Statement 9 has a request of w3's, whose notice is all zeros.
+	seated := tale{payload: func(p []byte) []byte {
+		block := make([]byte, 7*17)
+		copy(block, "seats/v1\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x03")
+		return append(p, block...)
+	}}
+	returnsAndSigns := func(returns, signs int) func(*tale) {
+		return func(t *tale) {
+			t.strike("wipe", "w3", 1, returns)
+			t.Releases[signs-1].Witnesses = []byte{15}
+		}
+	}
 	checkPlanted(t, []planted{
 		{"nothing", "", "", tale{}, nil},
 
@@ -57,6 +69,9 @@ func TestPlanted(t *testing.T) {
 			t.strike("wipe", "w3", -4, -3)
 			t.Releases[29].Witnesses = []byte{15}
 		}},
+		{"a seat", "", "", seated, returnsAndSigns(5, 17)},
+		{"a seat that is taken early", OneStatement, "statement 16, while", seated, returnsAndSigns(5, 16)},
+		{"a seat from before the wipe", OneStatement, "statement 17, while", seated, returnsAndSigns(10, 17)},
 		{"two certificates", OneStatement, "another log", tale{}, func(t *tale) { t.serve("w1", "/certificate/9", 20, 200, certify(9, other, at(9), 1, 2, 3)) }},
 		{"two certificates, one refused", OneStatement, "another log", tale{}, func(t *tale) {
 			t.Reads = append(t.Reads, Read{Kind: "lookup", Error: "refused", Certificate: t.document(certify(9, other, at(9), 1, 2, 3))})

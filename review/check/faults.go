@@ -25,6 +25,7 @@ func (c *checker) checkAbstentions() {
 			if _, err := fmt.Sscanf(victim, "w%d", &w); err != nil || c.liar(victim, 0, never) {
 				continue
 			}
+			barred := min(barred, c.barredBySeat(f, w))
 			for _, r := range c.Releases {
 				if !r.has(w) || r.Time-drift < f.From+onset {
 					continue
@@ -65,6 +66,20 @@ func (c *checker) barred(f Fault) uint64 {
 		}
 	}
 	return barred
+}
+
+// barredBySeat is [checker.barred] for a witness that has asked for its seat: the last number before
+// a whole window has followed a statement that has its request, and that nobody had signed at its return.
+func (c *checker) barredBySeat(f Fault, w int) uint64 {
+	name := c.log[0].roster.Names[w]
+	for number := uint64(1); f.Do == "wipe" && f.Until != 0 && number <= c.head(); number++ {
+		asking, _ := format.SplitSeats(c.log[number].changes)
+		isOlder := slices.ContainsFunc(c.releases[number], func(r Release) bool { return r.Time < f.Until })
+		if !isOlder && slices.Contains(asking, slices.Index(c.log[number-1].roster.Names, name)) {
+			return number + window - 1
+		}
+	}
+	return never
 }
 
 // authorityDrift returns the most that a replica's clock was ever off.

@@ -26,7 +26,7 @@ var remedies = map[witness.Refusal]string{
 	witness.NotListed:  "it signs once a roster that lists it is in office; if its keys were changed, restart it",
 	witness.CatchingUp: "wait: it is fetching the log",
 	witness.Starting:   "wait: it signs once two thirds of the peers that it asks have answered, and the replicas have the addresses of a threshold",
-	witness.SittingOut: `wait: that ends about 35 s after its start, if the log moves; if it never will, see "halden witness end-sit-out --help"`,
+	witness.SittingOut: `wait: that ends about 12 statements after its start, if the log moves; if it never will, see "halden witness end-sit-out --help"`,
 	witness.DiskFailed: "free some space, or replace the disk",
 }
 
@@ -87,7 +87,7 @@ func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 		return found(Bad, "it cannot write: %s", s.Trouble).fix("%s", remedies[witness.DiskFailed])
 	case s.Hindrance == witness.SittingOut:
 		return found(Note, "it is not listed yet and has lost its record, so a handover does not count it as ready").
-			fix(`it sits out for about 35 s after the handover; if that waits for it, and this key has never signed, see "halden witness end-sit-out --help"`)
+			fix(`it sits out for about 12 statements after the handover; if that waits for it, and this key has never signed, see "halden witness end-sit-out --help"`)
 	case s.CutOff:
 		return found(Bad, "it is at statement %d, and has heard no other node for over 20 s", s.Head).fix("Check that UDP gets in and out.")
 	case s.Obstacle != "":

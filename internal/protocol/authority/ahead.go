@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -38,6 +39,7 @@ type ahead struct {
 	segments  []segment // in no statement yet, in the order in which they must be named
 	cutAt     int64     // the time for which the last cut was planned, in Unix nanoseconds
 	allowance allowance
+	seats     seats.Queue // the requests that are in no segment yet
 
 	batch       []*intake.Change // the one that is being offered, or nil
 	batchData   []byte           // its encoding
@@ -49,6 +51,7 @@ type ahead struct {
 type segment struct {
 	*stream.Transfer
 	changes []*intake.Change
+	seats   []byte // or, in their place, requests for seats
 }
 
 func changesOf(segments []segment) (changes []*intake.Change) {
@@ -129,7 +132,7 @@ func (r *Replica) cut(wall, tick int64) {
 		changes = g.withoutRiders(queue, changes)
 		data, _ = queue.Join(changes)
 	}
-	g.segments = append(g.segments, segment{send(data), changes})
+	g.segments = append(g.segments, segment{Transfer: send(data), changes: changes})
 	g.allowance.spent += len(data)
 	r.again()
 }
@@ -198,6 +201,24 @@ func (r *Replica) choose(queue intake.Queue, handover *cosign.Handover) (p paylo
 	waiting := changesOf(g.segments[len(p.segments):])
 	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), wire.MaxChanges-count, waiting)
 	return p
+}
+
+// join returns the changes of p's statement.
+func (p payload) join(queue intake.Queue) []byte {
+	var data []byte
+	var run []*intake.Change
+	for _, s := range p.segments {
+		run = append(run, s.changes...)
+		if s.seats != nil {
+			before, _ := queue.Join(run)
+			data, run = slices.Concat(data, before, s.seats), nil
+		}
+	}
+	rest, _ := queue.Join(append(run, p.piggybacked...))
+	if data == nil {
+		return rest
+	}
+	return append(data, rest...)
 }
 
 func (p payload) parts() (parts []cosign.Digest) {

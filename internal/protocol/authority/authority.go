@@ -367,6 +367,10 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 		if i, listed := g.term.Roster.Index(string(from)); listed {
 			g.term.HearKept(i, m)
 		}
+	case *wire.AskSeat:
+		if i, listed := g.term.Roster.Index(string(from)); listed {
+			r.onAskSeat(i, m)
+		}
 	case *wire.Escrowed:
 		g.book.writer.Receive(from, m)
 	case *wire.Forgot:

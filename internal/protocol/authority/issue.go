@@ -47,7 +47,11 @@ func (r *Replica) keepTime() {
 	case g.tick != next || len(r.pending) == 0:
 		r.issue(tick)
 	}
+	cutBefore := g.cutAt
 	r.cut(wall, tick+interval)
+	if g.cutAt != cutBefore && g.cutAt >= tick+interval-int64(lead) {
+		r.cutSeats()
+	}
 }
 
 // issue drafts the statement of that tick, unless it has to wait.
@@ -98,7 +102,7 @@ func (r *Replica) issue(tick int64) {
 		return
 	}
 	batch, inline := p.batch, append(changesOf(p.segments), p.piggybacked...)
-	inlineData, _ := queue.Join(inline)
+	inlineData := p.join(queue)
 	var tip *ledger.Tip
 	var err error
 	if prepared, ok := r.blobs.prepared(g.batchDigest); ok && batch != nil {

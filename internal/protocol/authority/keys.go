@@ -356,7 +356,7 @@ func (r *Replica) Lacks(id [16]byte) error {
 func (r *Replica) KnowsAllKeys() error {
 	unread := func(p wire.Planned) bool {
 		s, err := cosign.ParseStatement(p.Bytes)
-		return err != nil || s.Number > r.receipts.To && s.PayloadSize() > 0 && len(p.Batch)+len(p.Inline) == 0
+		return err != nil || s.Number > r.receipts.To && s.PayloadSize() > 0 && len(p.Batch)+len(p.Inline) == 0 && !r.hasOnlySeats(s)
 	}
 	plan := r.standby.plan
 	if !r.remembers() || r.receipts.To < max(r.head.Number, plan.Head) || plan.Settled == 0 || slices.ContainsFunc(plan.Pending, unread) {

@@ -23,6 +23,7 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
 	w.roster, w.vetter, w.guards, w.keyHolders = roster, ledger.Vetter{}, guards{}, nil
+	w.seat = seat{}
 	if w.config.InOffice != nil {
 		w.config.InOffice(roster)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
@@ -75,15 +76,16 @@ func (r *record) forgets() bool { return r.SittingOut || r.Excused == untilItSig
 // incarnate makes a record that forgets a new incarnation, in memory, above seen. It goes by the clock too, so as to pass notices that it will never be shown.
 func (w *Witness) incarnate(seen uint64) {
 	if r := w.record; r.forgets() {
-		r.owner.Incarnation = wire.Incarnation{Number: max(r.owner.Incarnation.Number, seen, uint64(max(0, w.env.Clock.Wall().Unix()))) + 1}
+		r.owner.Incarnation = wire.Incarnation{Number: max(r.owner.Incarnation.Number, seen, w.clockNumber()) + 1}
 		r.owner.Unannounced, r.unsaved, w.announcement = true, true, nil
+		w.seat = seat{}
 	}
 }
 
 // heedNotice takes the notice that a peer keeps of this witness.
 func (w *Witness) heedNotice(n *wire.Notice) {
 	r := w.record
-	if !supersedes(n.Incarnation, r.owner.Incarnation) || !w.signedByItself(n) {
+	if !seats.Displaces(n.Incarnation, r.owner.Incarnation) || !w.signedByItself(n) {
 		return
 	}
 	if !r.forgets() {
@@ -112,23 +114,45 @@ func (w *Witness) noticeOfItself() *wire.AskPending {
 	return &wire.AskPending{Nonce: n.Nonce, Published: needsNothing, Recall: true, Notice: n}
 }
 
-// mayAnnounce reports whether the witness has caught up, for until then its roster may have long retired. The end of any sit-out
-// must be in sight, so that a mistaken start from an empty folder does not cost the true folder a sit-out.
+// clockNumber is the clock's reading as the number of an incarnation.
+func (w *Witness) clockNumber() uint64 { return uint64(max(0, w.env.Clock.Wall().Unix())) }
+
+// drawNonce completes a new incarnation, before anyone hears of it.
+func (w *Witness) drawNonce() {
+	r := w.record
+	if !r.owner.Unannounced || r.owner.Incarnation.Nonce != 0 {
+		return
+	}
+	if r.SittingOut { // the clock may have been wrong at the start
+		r.owner.Incarnation.Number = max(r.owner.Incarnation.Number, w.clockNumber())
+	}
+	r.owner.Incarnation.Nonce = w.env.Rand.Uint64() | 1
+	w.noteWrite(r.save())
+}
+
+// owesNotice reports whether the roster in office has yet to be told of the record.
+func (w *Witness) owesNotice() bool {
+	o := &w.record.owner
+	return o.Unannounced || o.Incarnation.Nonce != 0 && w.announcedTo != w.roster.Generation
+}
+
+// isInTouch reports whether the witness has caught up, for until then its roster may have long retired.
+func (w *Witness) isInTouch() bool { return w.signer != nil && w.serving.Load() && w.sampled() }
+
+// mayAnnounce reports whether the witness may begin to tell its peers itself. The end of any sit-out must
+// be in sight, so that a mistaken start from an empty folder does not cost the true folder a sit-out.
 func (w *Witness) mayAnnounce() bool {
-	return w.signer != nil && w.serving.Load() && w.sampled() && w.rollCall.complete() && !w.record.SittingOut
+	return w.isInTouch() && w.rollCall.complete() && !w.record.SittingOut
 }
 
 // announce asks the next peers, and returns when it will ask more. It tells each new roster too, but signs meanwhile.
 func (w *Witness) announce(now time.Time) time.Time {
 	r := w.record
 	if a := w.announcement; a == nil || a.roster != w.roster {
-		if !w.mayAnnounce() || !r.owner.Unannounced && w.roster.Generation == w.announcedTo {
+		if !w.owesNotice() || !w.mayAnnounce() || w.seat.givenAt != 0 && !w.seat.isUnkept {
 			return core.Never
 		}
-		if r.owner.Unannounced && r.owner.Incarnation.Nonce == 0 {
-			r.owner.Incarnation.Nonce = w.env.Rand.Uint64() | 1
-			w.noteWrite(r.save())
-		}
+		w.drawNonce()
 		ask := w.noticeOfItself()
 		if ask == nil {
 			return core.Never
@@ -138,7 +162,9 @@ func (w *Witness) announce(now time.Time) time.Time {
 	a := w.announcement
 	if !now.Before(a.next) {
 		a.next = now.Add(sampleRetry)
-		w.callSilent(a)
+		if !w.logCarriesNotice() {
+			w.callSilent(a)
+		}
 	}
 	if !announcementSuffices(a.roster, len(a.keepers)) && (r.owner.Unannounced || a.laps < 3) {
 		return a.next

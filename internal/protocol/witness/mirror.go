@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
@@ -41,7 +42,7 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	if w.promise, err = openPromise(w.keeperFolder()); err != nil {
 		return err
 	}
-	spared := own && whole && (r.restored || r.isImage()) && kept.reach() >= r.reach()
+	spared := own && whole && (r.restored || r.isImage()) && kept.reach() >= r.reach() && seats.Vouches(r.mirrored, r.owner.Incarnation)
 	if spared {
 		r.spare(vouchedUnless(kept, w.env.Clock.Wall().Sub(kept.lastStamped(w.certifiedAt()))))
 		r.SittingOut, r.Excused = kept.SittingOut, kept.Excused

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -85,15 +86,23 @@ func (w *Witness) openNotices() (err error) {
 	return mirrorError(err)
 }
 
-// isNews reports whether a peer's notice must take the place of the one that is kept. Of two with one number the first
-// stays, since it is all that tells the second of it. One that the peer's present key has not signed tells it nothing.
+// isNews reports whether a peer's notice must be written.
 func (w *Witness) isNews(peer core.Peer, n *wire.Notice) bool {
-	old, held := w.notices.saved[peer]
-	if !held || n.Number > old.Number {
+	return w.replaces(peer, n, new(w.noticeOf(peer)))
+}
+
+// replaces reports whether a peer's notice takes the place of one that is kept, or is zero. Of two with one number the first
+// stays, since it is all that tells the second of it. One that the peer's present key has not signed tells it nothing.
+func (w *Witness) replaces(peer core.Peer, n, kept *wire.Notice) bool {
+	if n.Number > kept.Number {
 		return true
 	}
 	i, listed := w.roster.Index(string(peer))
-	return listed && *n != old && !w.env.Work.Verify(w.roster.Witnesses[i].TransportKey[:], old.Message(w.roster.Origin, string(peer)), old.Signature[:])
+	return listed && *n != *kept && !w.isSignedBy(&w.roster.Witnesses[i], kept)
+}
+
+func (w *Witness) isSignedBy(signer *cosign.Witness, n *wire.Notice) bool {
+	return w.env.Work.Verify(signer.TransportKey, n.Message(w.roster.Origin, signer.Name), n.Signature[:])
 }
 
 // awaitsDisk reports whether a question has a notice that is news, and then keeps the question for [Witness.saveNotices].

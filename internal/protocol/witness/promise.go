@@ -190,17 +190,20 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 }
 
 // speaksForKeeper reports whether the witness may promise and keep. Only its first sample can show that its key has
-// promised more from another folder. It cannot sign without that either, so the wait stops no log. One whose keys are not listed has none.
-// Nor does a founder wait with the first ballot of a log.
+// promised more from another folder, and only its notice can show that to another folder. It cannot sign without
+// those either, so the wait stops no log. One whose keys are not listed needs neither.
+// Nor does a founder wait for its sample with the first ballot of a log.
 func (w *Witness) speaksForKeeper(b wire.Ballot) bool {
-	return w.promise.vetted || w.signer == nil || b.Count == 1 && w.head.Number == 0 && neverUsed(w.record)
+	isFounding := b.Count == 1 && w.head.Number == 0 && neverUsed(w.record)
+	return w.signer == nil || (w.promise.vetted || isFounding) && !w.record.owner.Unannounced
 }
 
 // vetKeeper notes that the first sample has answered, and answers the claim that has waited for it.
 // A newcomer needs none if it has followed the log up to its own listing, since no claim has counted it before.
 func (w *Witness) vetKeeper() {
 	s := w.promise
-	if s.vetted = s.vetted || w.sampled() || w.signer == nil && w.serving.Load(); s.vetted && s.held != nil {
+	s.vetted = s.vetted || w.sampled() || w.signer == nil && w.serving.Load()
+	if s.held != nil && s.vetted && w.speaksForKeeper(s.held.Ballot) {
 		w.receiveClaim(s.heldFrom, s.held)
 		s.held = nil
 	}

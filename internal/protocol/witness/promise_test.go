@@ -246,7 +246,9 @@ func TestAnOperatorsWordOutranksTheMirror(t *testing.T) {
 	n.wantForgetful(w)
 	n.Kill(w.name)
 	n.check(EndSitOut(w.disk))
-	if n.start(w); n.claim(w, 5) == nil {
+	n.start(w)
+	n.Run(time.Second) // for its notices
+	if n.claim(w, 5) == nil {
 		t.Error("it stays forgetful")
 	}
 }

@@ -161,6 +161,7 @@ func (w *Witness) followHead() {
 	if head == w.head {
 		return
 	}
+	before := w.head.Number
 	w.head, w.published = head, max(w.published, head.Number)
 	if w.headIsFresh() {
 		w.noteNews()
@@ -173,6 +174,7 @@ func (w *Witness) followHead() {
 		w.published = head.Number
 		w.switchRoster(head.Roster)
 	}
+	w.readSeats(before)
 	w.reviewSitOut()
 }
 
@@ -225,6 +227,9 @@ func (w *Witness) settle() {
 		return
 	}
 	if w.suspects.unsaved || w.head.Number <= w.record.Settled || w.record.size < w.settleAt && !w.record.log.Full() || !w.ledger.Presync() {
+		return
+	}
+	if !w.fileCarried() {
 		return
 	}
 	lacked := w.fileVotes()

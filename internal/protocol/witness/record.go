@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
@@ -62,6 +63,9 @@ type vote struct {
 	Statement []byte        // its bytes
 	Changes   []byte        // all that the statement's changes line names; but see [maxMirrored]
 	Batch     cosign.Digest // which is in a file of its own: see [batches]
+
+	parsed     []seats.Request // see [vote.requests]
+	parsedSize int             // of the changes from which those were read
 }
 
 // Code sets no limits, so that whatever the rules let the witness sign, it can read back.

@@ -26,7 +26,7 @@ type sample struct {
 	members []sampled         // those drawn, in the order of drawing
 	index   map[core.Peer]int // into members
 
-	complete bool // some start of members satisfies sampleSuffices; never false again
+	complete bool // some start of members satisfies sampleSuffices; false again only by askAnew
 	answers  int  // how many of members have answered
 	round    int  // counts the rounds, one each sampleRetry
 	lastNews int  // the round in which an answer last came, or the sample grew
@@ -37,6 +37,7 @@ type sampled struct {
 	address  string    // empty unless it came after the peer was drawn
 	asked    bool      // since its address has been known
 	answered bool      // it has said what it has pending
+	keeps    bool      // its answer had the notice of this witness's record
 	start    time.Time // when this witness started, by the peer's clock
 }
 
@@ -66,6 +67,33 @@ func shuffle(env core.Env, peers []int32) {
 func (s *sample) begin(n int) {
 	s.grow(n)
 	s.complete = sampleSuffices(s.roster, len(s.members), 0) // a roster of one
+}
+
+// askAnew forgets the answers so far. It keeps the members, whose addresses and keys are at hand.
+func (s *sample) askAnew(env core.Env) {
+	s.nonce = env.Rand.Uint64() | 1
+	for i := range s.members {
+		s.members[i].asked = false
+		s.members[i].answered = false
+		s.members[i].keeps = false
+	}
+	s.answers = 0
+	s.lastNews = s.round
+	s.complete = sampleSuffices(s.roster, len(s.members), 0) // a roster of one
+}
+
+// keepsNotice reports whether those who keep the record's notice would by themselves make the sample complete.
+func (s *sample) keepsNotice() bool {
+	keepers := 0
+	for i, m := range s.members {
+		if m.keeps {
+			keepers++
+		}
+		if sampleSuffices(s.roster, i+1, keepers) {
+			return true
+		}
+	}
+	return len(s.members) == 0 // a roster of one
 }
 
 // redrawn returns a sample of the roster that has taken office. s may be nil.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -135,11 +134,6 @@ func announced(r *request) Refusal {
 // ...until a threshold keep its notice, itself included.
 func announcementSuffices(roster *cosign.Roster, keepers int) bool {
 	return keepers >= roster.Threshold-1
-}
-
-// So the notice of any other record, unless that is an earlier one, shows that the witness has forgotten.
-func supersedes(shown, own wire.Incarnation) bool {
-	return shown.Number >= own.Number && shown != own
 }
 
 // With a disk that is empty, damaged, or may be old, the witness also sits out...

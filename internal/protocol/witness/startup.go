@@ -101,7 +101,7 @@ func (w *Witness) answerAskPending(from core.Peer, m *wire.AskPending) {
 		answer.Certificate = w.ledger.Certificate()
 	}
 	if m.Recall {
-		answer.Notice = w.notices.saved[from]
+		answer.Notice = w.noticeOf(from)
 	}
 	reminder := 0
 	if m.Nonce != 0 {
@@ -190,6 +190,7 @@ func (w *Witness) receivePending(from core.Peer, m *wire.Pending) {
 	// The peer read its clock after the question left, and rounded it down. So
 	// however slow the network, this errs only towards a longer sit-out.
 	member.start = time.UnixMilli(m.Wall + 1).Add(-m.Uptime)
+	member.keeps = m.Notice.Nonce != 0 && m.Notice.Incarnation == w.record.owner.Incarnation
 	if !member.answered {
 		was := s.complete
 		if s.count(member); s.complete && !was {

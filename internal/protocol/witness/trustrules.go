@@ -20,7 +20,7 @@ func neverUsed(r *record) bool {
 }
 
 // ...unless the key may have signed elsewhere meanwhile, which is so once the log has reached the number returned.
-// Only a mirror that has been idle for less than a sit-out takes, and so gets 0, needs no such word from the peers.
+// A mirror that has been idle for under 15 s gets 0, and needs no such word. A record that was seated meanwhile has left its notice with the peers.
 func vouchedUnless(r *record, idle time.Duration) uint64 {
 	if !neverUsed(r) && idle < sitOutMargin {
 		return 0

@@ -20,6 +20,7 @@
 //   - rollcall.go and book.go get a threshold's addresses, and hearsay.go uses them to bring two views together;
 //   - trust.go and owner.go find out whether its files are the newest of its key and its log;
 //   - incarnation.go and notices.go have peers remember which of a key's records is the latest;
+//   - seat.go and carried.go have the log do that, which also shortens a sit-out;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
 //   - gossip.go, rivals.go and evidence.go find out a cheating authority, and keep the proof.
@@ -170,6 +171,7 @@ type Witness struct {
 	nextRollCall *rollCall // of a roster that has been offered, or nil
 	peerCache    peerCache // whom to ask if no replica answers
 
+	seat         seat          // its request to the leader
 	announcement *announcement // of its incarnation; nil unless one is under way
 	announcedTo  uint64        // the generation of the last roster that was told, or of the one at the start
 	notices      notices       // of its peers' incarnations
@@ -240,6 +242,7 @@ func New(env core.Env, config Config) (*Witness, error) {
 	if c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate()); err == nil {
 		w.checkMemory(c) // the record may be older than the ledger
 	}
+	w.readSeats(w.head.Number - min(w.head.Number, rereadAtStart))
 	w.reviewSitOut()
 	w.checkAuditRoom()
 	for _, v := range w.record.votes {
@@ -397,7 +400,8 @@ func (w *Witness) Wake() time.Time {
 	w.complain(w.escrow.Failure())
 	w.tendLodgings(now)
 	w.tendErrands(now)
-	next := core.Earliest(w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
+	next := w.tendSeat(now) // first, since it may ask the sample anew
+	next = core.Earliest(next, w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
 	next = core.Earliest(next, w.announce(now), w.saveNotices(now))
 	w.updateServing()
 	w.reviewDoubt()

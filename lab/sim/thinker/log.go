@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/ledger"
@@ -41,6 +42,7 @@ func (t *thinker) after(parent *statement) *statement {
 		Op: snapshot.Add, Name: testnet.Must(snapshot.ParseName(label)),
 		Records: []snapshot.Record{{Type: 2, TTL: 3600, Data: []byte("\x02ns\x00")}},
 	}}})
+	changes = t.withRequests(changes, parent.Roster)
 	var batch []byte
 	var handover *cosign.Handover
 	if parent.Number+1 == t.handoverAt {
@@ -49,6 +51,21 @@ func (t *thinker) after(parent *statement) *statement {
 	s := &statement{Tip: testnet.Must(parent.Next(batch, changes, handover)), parent: parent}
 	s.stale, t.statements[s.Root] = t.stamp(s, -time.Hour), s
 	return s
+}
+
+// withRequests adds those that witnesses of a roster have made to a list of changes.
+func (t *thinker) withRequests(changes []byte, roster *cosign.Roster) []byte {
+	var requests []seats.Request
+	for i := range roster.Witnesses {
+		if notice, asked := t.requests[core.Witness(roster, i)]; asked && t.givesSeats {
+			requests = append(requests, seats.Request{Witness: i, Notice: notice})
+		}
+	}
+	clear(t.requests)
+	if requests == nil {
+		return changes
+	}
+	return seats.Append(changes, requests, uint64(len(t.statements)))
 }
 
 func (t *thinker) stamp(s *statement, ahead time.Duration) *wire.Proposal {

@@ -105,6 +105,33 @@ func (t *thinker) strike() {
 	}
 }
 
+// strikeAndSeat strikes a witness. If that has lost its memory, it may then get its seat at the lowest number that it
+// will ask for, and is offered every statement from there on.
+func (t *thinker) strikeAndSeat() {
+	t.strike()
+	m := t.restarted
+	if !t.givesSeats || !m.forgot {
+		return
+	}
+	t.note("THE AUTHORITY seats %v", m)
+	t.certify(t.top, 0)
+	for _, s := range t.top.chain() {
+		if s == t.top {
+			t.world.Run(time.Second)
+		}
+		t.send(m, s.stale)
+		t.show(m, s)
+	}
+	t.world.Run(100 * time.Millisecond)
+	for range cosign.Window + 2 {
+		s := t.after(t.top)
+		t.ask(m, s, t.stamp(s, 0))
+		if t.certify(s, 0) == nil {
+			return
+		}
+	}
+}
+
 // wait lets time pass, and takes a backup.
 func (t *thinker) wait() {
 	d := pick(t, time.Second, 6*time.Second, 11*time.Second, 11*time.Second, 16*time.Second, 45*time.Second)

@@ -56,6 +56,8 @@ type thinker struct {
 	handoverAt uint64                     // the number of the handover, or 0
 	order      []*member                  // in which honest witnesses are asked; the last may hear nothing for long
 	restarted  *member                    // the last to do so
+	givesSeats bool                       // it enters requests for seats. Otherwise sit-outs end by the clock
+	requests   map[core.Peer]wire.Notice  // the last of each witness, until it is entered
 	open       bool                       // witnesses can talk to each other freely
 }
 
@@ -67,6 +69,8 @@ func Try(seed uint64, trace io.Writer) Outcome {
 		trace: trace, contacts: map[string]wire.Contact{}, statements: map[cosign.Hash]*statement{},
 	}
 	t.began = t.world.Now()
+	t.givesSeats = seed%2 == 1
+	t.requests = map[core.Peer]wire.Notice{}
 	t.rosters = pick(t, threeOfFour, threeOfFour, fiveOfSeven)()
 	t.top = &statement{Tip: ledger.Genesis(t.rosters.first.Roster)}
 	if !t.odds(3) {
@@ -78,7 +82,7 @@ func Try(seed uint64, trace io.Writer) Outcome {
 	// in that order, over and over, and any of them may be left out.
 	t.reorder()
 	for range 2 {
-		for _, move := range []func(){t.postdate, t.advance, t.split, t.wait, t.strike, t.wait, t.restamp, t.tempt, t.reorder} {
+		for _, move := range []func(){t.postdate, t.advance, t.split, t.wait, t.strikeAndSeat, t.wait, t.restamp, t.tempt, t.reorder} {
 			if t.Broken == "" && !t.odds(8) {
 				move()
 			}

@@ -169,12 +169,14 @@ func (t *thinker) mayAnswer(peer, asker core.Peer) bool {
 	return slices.ContainsFunc(peers[:(2*len(peers)+2)/3], is(peer))
 }
 
-// Receive implements [core.Machine]. The authority gives out addresses, and nothing else.
+// Receive implements [core.Machine]. The authority gives out addresses, and keeps requests for seats.
 func (t *thinker) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
 		t.contacts[m.Contact.Name] = m.Contact
 		t.net.Send(&wire.Welcome{}, from)
+	case *wire.AskSeat:
+		t.requests[from] = m.Notice
 	case *wire.Where:
 		for _, name := range m.Names {
 			if c, ok := t.contacts[name]; ok {
