@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Tests.** `TestBugAnOldDiskDoesNotPublishItsBacklogAgain`, and `TestABacklogFromBeforeAllThatIsReadBackIsDropped` for a disk that is older than the hour which is now read back.
+**Tests.** `TestBugAnOldDiskDoesNotPublishItsBacklogAgain`, and `TestLeftoversFromBeforeAllThatIsReadBackAreDropped` for a disk that is older than the hour which is now read back.
 
-**Attack.** `TestABacklogFromBeforeAllThatIsReadBackIsDropped` fails without the fix. The backlog now goes before every adoption: F190.
+**Attack.** `TestLeftoversFromBeforeAllThatIsReadBackAreDropped` fails without the fix. The backlog now goes before every adoption: F190.

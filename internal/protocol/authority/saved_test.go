@@ -45,6 +45,23 @@ func TestAnOrderThatHasNoFileOutlastsARestart(t *testing.T) {
 	}
 }
 
+// F2027: the witnesses never get the order, so only the journals have it.
+func TestAnOrderThatHasNoFileAndNoEscrowOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	for name, logSize := range map[string]int{"appended": 0, "compacted": 4 << 10} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3, func(n *network) { n.config.LogSize = logSize })
+			n.refuseNewFiles()
+			n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Escrow); return is }
+			if err := n.addToken("alice"); err != authority.ErrNotSafe {
+				t.Fatal(err)
+			}
+			n.restartWithRoom()
+			n.hasTokens("alice")
+		})
+	}
+}
+
 func TestTheLogGoesOnWithoutADraftedBatchThatNoReplicaHasSaved(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{1, 3} {

@@ -124,8 +124,14 @@ func TestBugARemovedReplicaErasesTheLogsOfTheOthers(t *testing.T) {
 
 			n.untilPhase(300 * time.Millisecond)
 			c := n.change("a")
-			n.must(n.confirm(leader, c))
+			n.must(n.submit(leader, c))
+			for _, r := range rest {
+				n.await(100*time.Millisecond, "the feed", func() bool { return r.Place(c.ID).Serial != 0 })
+				r.SaveQueue() // so only the journals have it
+			}
+			n.Run(100 * time.Millisecond)
 			n.kill(rest...)
+			n.unconfirmed = nil
 			n.start(rest...)
 			for _, r := range rest {
 				if sends {

@@ -59,6 +59,25 @@ func (s *storm) check() {
 	}
 }
 
+// checkQueue demands that a leader, if there is one, has dropped nothing that it has queued.
+func (s *storm) checkQueue(leader *replica) {
+	if leader == nil {
+		return
+	}
+	for _, c := range s.submissions {
+		if c.queue != leader.Feed() || c.left {
+			continue
+		}
+		number, known := leader.Receipt(c.ID)
+		c.left = number != 0 || !known
+		if !known {
+			s.t.Errorf("%s has queued %s, still leads, and has dropped it at %s", leader.peer, c.name, s.Now().Format("04:05.000"))
+		} else if number != 0 {
+			s.reach("a queued change is published by its leader")
+		}
+	}
+}
+
 // checkOrder demands that c follows no change that was first sent after c was queued, unless a gate may have met c again. All touch one name.
 func (s *storm) checkOrder(before []*submission, c *submission) {
 	if c.copies != 1 || c.queuedAt.IsZero() || s.signed || !c.touchesFirstName() {

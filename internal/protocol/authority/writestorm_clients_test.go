@@ -48,6 +48,7 @@ type submission struct {
 	copies    int         // that have reached a replica, or have been forwarded late
 	queuedAt  time.Time   // when it was first said to be in a leader's queue
 	queue     wire.Ballot // the last such queue
+	left      bool        // it has been seen to leave that queue
 }
 
 type token struct {

@@ -23,7 +23,8 @@ var (
 func TestEveryAnswerHoldsThroughAStorm(t *testing.T) {
 	t.Parallel()
 	playStorms(t, *firstWriteStorm, *writeStorms, "a change is confirmed", "an order is confirmed", "a refusal is told", "a difference is stale",
-		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used", "a head is given")
+		"a late copy is forwarded", "a batch is kept from a replica", "a plan is kept from a replica", "a revoked token is used", "a head is given",
+		"a queued change is published by its leader")
 }
 
 // playStorms demands that the storms bring about each situation, if two dozen or more are played.
@@ -150,7 +151,7 @@ func (s *storm) play(d time.Duration, requests int) {
 			s.request()
 		}
 		if s.Now().Sub(s.Now().Truncate(250*time.Millisecond)) < step {
-			s.newestLeader()
+			s.checkQueue(s.newestLeader())
 			s.noteLeaders()
 		}
 		due := s.agenda
