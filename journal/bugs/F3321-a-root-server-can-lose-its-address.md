@@ -10,4 +10,4 @@ The real root is not affected, since its servers' names are below the delegation
 
 **Tests.** `TestBugAnEditLeavesNoServerOfTheRootWithoutAnAddress`, and `by-hand own-servers-of-the-root`.
 
-**Still open.** Remove the NS record in the same change.
+**Fix.** The rule for edits holds for the root too.

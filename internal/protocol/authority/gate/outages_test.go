@@ -11,7 +11,6 @@ import (
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
@@ -233,9 +232,6 @@ func TestWhatBINDWouldNotLoadFromAnExportIsRefused(t *testing.T) {
 }
 
 func TestBugAnEditLeavesNoServerOfTheRootWithoutAnAddress(t *testing.T) {
-	if knownbug.Open(t, "F3321", `got <nil>, want "no address"`) {
-		return
-	}
 	root := testzone.Edit(snapshot.Empty(), "add . 60 SOA a. b. 1 1 1 1 1", "add . 60 NS a.", "add . 60 NS b.", "add a. 60 A 192.0.2.1", "add b. 60 A 192.0.2.2")
 	wantForcible(t, Policy{}, root, parse("remove b."), "no address")
 }

@@ -208,7 +208,7 @@ func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
 	if lost.bare != nil && len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
 		return errors.New("none of the zone's own name servers would have an address: keep one, or name other servers" + orForce)
 	}
-	if len(apex) <= 1 || p.wholeZone {
+	if apex == "" || p.wholeZone {
 		return nil
 	}
 	for _, server := range serversOf(next, apex) {
