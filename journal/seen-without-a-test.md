@@ -2,9 +2,9 @@
 
 [The last check](the-whole-check-with-cheaper-approvals.md) and [an earlier one](the-whole-check-of-one-consensus.md#what-is-new) have the first two.
 
-- With 35 nodes under load on one core, the log stands still, and [changes with a 202](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
+- With 35 nodes under load on one core, the log stands still, and [changes](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
 - With liars on slow paths, single ticks have taken 3.5 s.
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
 - A leader that loses four packets in five [keeps the lead for over 3 s](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) about once in 400 runs, and more often on full cores.
-- A replica that returns with an outrun plan, and leads alone, [drops changes with a 202](storms-behind-the-losses.md#four-seeds-with-no-excuse) that its own disk has: write storm 4102215 at 0eaf791e.
+- Five of 2,570 seeds of the simulator's storms with a last replica fail, in 0.7.1 too: 359, 935, 1178, 2610 and 2638. Four follow a silent rollback of all or nearly all witnesses ([F36](bugs/F36-an-old-disk-signs-twice.md)). Seed 2610 has not been traced.
