@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"embed"
 	"fmt"
+	"slices"
 	"text/template"
 )
 
@@ -21,6 +22,7 @@ type Resolver struct {
 type Zone struct {
 	Name       string
 	Uncached   bool     // some denials of its names come with a TTL of 0, and must keep that
+	Deep       bool     // another zone may lie between it and the root, and sign NSEC3 records that stand for its names
 	Anchors    []Anchor // may be empty
 	Stub       string   // if not empty, the address at which the DNS server is to ask about the zone
 	SignerPort int      // if not 0, the port at which "halden resolver" signs the zone, in place of a guard
@@ -36,6 +38,11 @@ type Anchor struct {
 
 func (a Anchor) String() string {
 	return fmt.Sprintf("%d %d %d %s", a.KeyTag, a.Algorithm, a.DigestType, a.Digest)
+}
+
+// HasDeepZone reports whether any of the zones is [Zone.Deep].
+func (r Resolver) HasDeepZone() bool {
+	return slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Deep })
 }
 
 // Files returns the files for all four DNS servers, by their names in the folder "resolvers".

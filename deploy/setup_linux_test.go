@@ -1,12 +1,18 @@
 package deploy
 
 import (
+	"crypto"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // These tests are of "halden setup resolver" as a product. The guard's own have many more lies.
@@ -346,6 +352,96 @@ func TestSetupCanSignLocallyForAResolverThatForwards(t *testing.T) {
 			m.want("www.bank.tld TXT", "SERVFAIL 0")
 		}
 	}, "unbound")
+}
+
+// F3343: the root's denial of another name spans the zone.
+func TestTheRootCannotDenyALocallySignedZone(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s, _ := m.withBank()
+		m.setUp(s, "--sign-locally")
+		m.serveRoot("")
+		m.sh("systemctl stop halden-resolver") // whose own questions would put the zone in the cache first
+		m.restart()
+		m.want("zz. A", "NXDOMAIN ad 0")
+		m.sh("systemctl start halden-resolver")
+		m.awaitHead(s)
+		awaitText(m.t, "NOERROR ad 1", func() string { return m.outcome("www.bank.tld TXT") })
+	}, "unbound")
+}
+
+// signEach returns the records, each with its signature by the key that ldns-keygen wrote there.
+func signEach(key string, lines ...string) (records []dns.RR) {
+	public := recordsOf(string(must(os.ReadFile(key + ".key"))))[0].(*dns.DNSKEY)
+	private := must(public.NewPrivateKey(string(must(os.ReadFile(key + ".private"))))).(crypto.Signer)
+	now := uint32(time.Now().Unix())
+	for _, rr := range recordsOf(lines...) {
+		sig := &dns.RRSIG{Algorithm: public.Algorithm, KeyTag: public.KeyTag(), SignerName: public.Hdr.Name, Inception: now - 3600, Expiration: now + 3600}
+		sig.Hdr.Ttl = rr.Header().Ttl
+		must(0, sig.Sign(private, []dns.RR{rr}))
+		records = append(records, rr, sig)
+	}
+	return records
+}
+
+// The parent's denial of the bait has an NSEC3 record for the hash of the target, which is deep in the zone.
+const nsec3Bait, nsec3Target = "bait.tld.", "a.first.co.tld."
+
+// withHashingParent guards co.tld., has its parent tell that lie, and stops the log. So any answer for the target is the parent's.
+func (m *machine) withHashingParent() {
+	s := m.addLog("co.tld.", "NSEC", shopRecords)
+	key := m.root.path(m.root.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "tld."))
+	referTo := func(host string) {
+		m.serveRoot("tld. NS ns.tld.\nns.tld. A " + host + "\n" + string(must(os.ReadFile(key+".ds"))))
+	}
+	referTo(registryHost)
+	m.serveFiles(registryHost, "tld.", m.signed("tld.", key, "@ NS ns\nns A "+registryHost+"\n"+s.delegation()))
+	m.setUp(s, "")
+
+	// Each span is wide enough for Knot Resolver to keep it, and too narrow for the zone's own hash.
+	span := func(name, from, types string) string {
+		hash := dns.HashName(name, dns.SHA1, 0, "")
+		return fmt.Sprintf("%s%s.tld. NSEC3 1 0 0 - %sVVVVVVVV %s", hash[:32-len(from)], from, hash[:24], types)
+	}
+	denial := signEach(key, "tld. SOA ns.tld. h.tld. 1 1800 900 604800 3600", span("tld.", "", "NS SOA RRSIG DNSKEY"),
+		span(nsec3Bait, "00000000", "A"), span("*.tld.", "00000000", "A"), span(nsec3Target, "", "A RRSIG"))
+	keys := signEach(key, string(must(os.ReadFile(key+".key"))))
+	m.mock(thiefHost, func(_ string, rrtype uint16) *dns.Msg {
+		if rrtype == dns.TypeDNSKEY {
+			return &dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}, Answer: slices.Clone(keys)}
+		}
+		return &dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true, Rcode: dns.RcodeNameError}, Ns: slices.Clone(denial)}
+	})
+	referTo(thiefHost)
+	m.sh("systemctl stop halden-resolver")
+	m.restart()
+}
+
+// F3345
+func TestAParentsNSEC3RecordDoesNotStayToDenyANameOfTheZone(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		m.withHashingParent()
+		m.want(nsec3Bait+" A", "NXDOMAIN ad 0")
+		if m.kind == "kresd" {
+			time.Sleep(2 * time.Second) // F3352
+		}
+		m.want(nsec3Target+" TXT", "SERVFAIL 0")
+	}, "pdns", "kresd")
+}
+
+// Knot Resolver keeps a record with a TTL of 0 until the second ends.
+func TestBugKnotResolverUsesAParentsNSEC3RecordWithinItsSecond(t *testing.T) {
+	needMachines(t)
+	if knownbug.Open(t, "F3352", "the parent has denied the name") {
+		return
+	}
+	m := newMachine(t, "kresd")
+	m.withHashingParent()
+	for range 50 {
+		if strings.Contains(m.dig(nsec3Bait+" A "+nsec3Target+" TXT"), "status: NOERROR") {
+			t.Fatal("the parent has denied the name")
+		}
+		m.restart()
+	}
 }
 
 func TestSetupCanLeaveAStaleZoneToOrdinaryDNSSEC(t *testing.T) {

@@ -181,6 +181,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Who relies on a name](who-relies-on-a-name.md) | An index lets the gate count exactly the delegations that a change strands |
 | [A guard on the way out](a-guard-on-the-way-out.md) | A TUN device takes the resolver's packets. For a server that it does not know, the guard asks a right one, so it needs no state |
 | [Setting the guard up](setting-the-guard-up.md) | One command for four resolvers, in place of six files. The trust anchor follows only keys that it has signed, or that the parent lists |
+| [A forger's try](a-forgers-try.md) | The registry's key alone did not get past a running guard. Cached denials, fallbacks and a lost lock did, and one second in Knot Resolver still does |
 | [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |
 
 ## The network

@@ -4,7 +4,7 @@
 -- The cache outlasts a restart, and may hold answers that no guard has seen.
 event.after(0, function() cache.clear() end)
 {{range $zone := .Zones}}
-{{- if .Uncached}}
+{{- if or .Uncached .Deep}}
 cache.min_ttl(0) -- or a denial that has a TTL of 0 would answer for other names
 {{- end}}
 {{- range .Anchors}}

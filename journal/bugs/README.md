@@ -879,6 +879,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | **open** |
 | [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker | fixed |
 | [F3340 to F3342, F3344 to F3347, F3349, F3351](../a-guard-on-the-way-out.md#wrong-guesses) | false answers got past the first guard, before its release | fixed |
+| [F3343](../a-forgers-try.md) | the root could deny a locally signed zone | fixed |
+| [F3348, F3350](../a-forgers-try.md) | the guides hid two ways in which a resolver goes round the guard | now in the threat model |
+| [F3352](F3352-knot-resolver-keeps-a-parents-hash-for-a-second.md) | Knot Resolver keeps a parent's NSEC3 record for a second | **open** |
 | [F3320](F3320-a-policy-waits-for-a-full-certificate-in-an-outage.md) | a policy waits for a full certificate in an outage | **open** |
 | [F3321](F3321-a-root-server-can-lose-its-address.md) | a root zone's own server can lose its address | fixed |
 | [F3300, F3301, F3303, F3305, F3307](F3300-a-thief-outlasted-the-declaration.md) | the first declared theft did not always end the theft | fixed |

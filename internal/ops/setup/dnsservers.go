@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/miekg/dns"
+
 	"halden.example/halden/deploy"
 	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/ops/config"
@@ -133,7 +135,7 @@ func (p *plan) serverFiles() (fileSet, error) {
 		if p.Observe {
 			break
 		}
-		zone := deploy.Zone{Name: z.Name, Uncached: z.Light || z.Island, Anchors: z.Anchors}
+		zone := deploy.Zone{Name: z.Name, Uncached: z.Light || z.Island, Deep: dns.CountLabel(z.Name) > 1, Anchors: z.Anchors}
 		if z.SignLocally {
 			zone.SignerPort = z.port()
 		} else if z.Name != "." && !z.FallBack {
