@@ -877,7 +877,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |
 | [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md) | a light resolver said SERVFAIL on a full btrfs | fixed |
 | [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | **open** |
-| [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker | fixed |
+| [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker, and the storms missed three losses | fixed |
 | [F3340 to F3342, F3344 to F3347, F3349, F3351](../a-guard-on-the-way-out.md#wrong-guesses) | false answers got past the first guard, before its release | fixed |
 | [F3343](../a-forgers-try.md) | the root could deny a locally signed zone | fixed |
 | [F3348, F3350](../a-forgers-try.md) | the guides hid two ways in which a resolver goes round the guard | now in the threat model |

@@ -82,6 +82,52 @@ var mutants = []mutant{
 	{"empty disk: again after a handover", Thinking, twice, []edit{returns("protocol/witness/startrules.go", "barIsVoid", "false")}},
 }
 
+// A shortcut is a mutant that would make the tick faster, and breaks a promise in a way that storms do not show.
+type shortcut struct {
+	mutant
+	dir, test string // the test that must catch it, and its folder in package internal
+}
+
+var shortcuts = []shortcut{
+	{dir: "protocol/authority", test: "TestServedCertificatesOutlastEveryReplicasDisk", mutant: mutant{
+		name: "shortcut: no hold", shows: "was served, and is on the disks of only",
+		edits: []edit{
+			{"protocol/authority/publish.go", `r.askToHold\(l, unsafe\)`, ""},
+			{"protocol/authority/publish.go", `return l.held\(\) && `, "return "},
+		},
+	}},
+	{dir: "protocol/witness", test: "TestAFalseCertificateOfItsOwnVoteMovesNoWitness", mutant: mutant{
+		name: "shortcut: a pairing for one certificate in four", shows: "without a threshold",
+		edits: []edit{{"protocol/witness/publish.go", `if w.env.Crypto.CheckCertificate\(roster, c\) != nil \{`, `
+			v := w.record.voted[c.Number]
+			trusted := v != nil && v.Stamp.Checkpoint == c.Checkpoint && c.Number%4 != 0 && roster.CheckClaim(c) == nil
+			if !trusted && w.env.Crypto.CheckCertificate(roster, c) != nil {`}},
+	}},
+	{dir: "protocol/witness", test: "TestASignerKeepsTheChangesWhateverIsLodged", mutant: mutant{
+		name: "shortcut: a vote leaves its changes to a draft", shows: "with rivals of its draft it has lost the changes",
+		edits: []edit{{"protocol/witness/sign.go", `err := w.record.cast\(votes\)`, `
+			for _, v := range votes {
+				if slices.ContainsFunc(w.drafts.kept, func(d *draft) bool { return slices.Equal(d.Statement, v.Statement) }) {
+					v.Changes = nil
+				}
+			}
+			${0}`}},
+	}},
+}
+
+// requireCaught runs the shortcut's test on the mutant. Its own package runs it on the product.
+func (s shortcut) requireCaught(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join("../../internal", s.dir)
+	test := exec.CommandContext(t.Context(), s.build(t, "test", "-c", "-vet=off", dir), "-test.run", "^"+s.test+"$")
+	test.Dir = dir
+	output, err := test.CombinedOutput()
+	if err == nil || !strings.Contains(string(output), s.shows) {
+		t.Fatalf("not caught: %v\n%s", err, output)
+	}
+	t.Logf("caught by %s", output)
+}
+
 // TestMutants shows that the simulator can fail. It builds the lab once for each
 // mutant, so it runs only when asked, as CI does:
 //
@@ -91,6 +137,9 @@ func TestMutants(t *testing.T) {
 		t.Skip("run with -mutants 20000")
 	}
 	t.Parallel()
+	for _, s := range shortcuts {
+		t.Run(s.name, s.requireCaught)
+	}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()

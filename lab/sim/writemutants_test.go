@@ -54,4 +54,7 @@ func TestMutantsFitTheSource(t *testing.T) {
 	for _, m := range append(writeMutants, mutants...) {
 		m.overlay(t)
 	}
+	for _, s := range shortcuts {
+		s.overlay(t)
+	}
 }
