@@ -7,4 +7,6 @@
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
 - A leader that loses four packets in five [keeps the lead for over 3 s](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) about once in 400 runs, and more often on full cores.
-- Five of 2,570 seeds of the simulator's storms with a last replica fail, in 0.7.1 too: 359, 935, 1178, 2610 and 2638. Four follow a silent rollback of all or nearly all witnesses ([F36](bugs/F36-an-old-disk-signs-twice.md)). Seed 2610 has not been traced.
+- Five of 2,570 seeds of the simulator's storms with a last replica fail, in 0.7.1 too: 359, 935, 1178, 2610 and 2638. Four follow a silent rollback of all or nearly all witnesses ([F36](bugs/F36-an-old-disk-signs-twice.md)). Seed 2610 is the same limit, [L1](../docs/threat-model.md#what-is-not-promised), traced at 31948006.
+  One witness of four is wiped, and the other three are rolled back to before the draft of statement 13. One replica is then rolled back, the other two die, and the operators end the three sit-outs. The last replica finds no draft of 13, and stamps 13 to 15 anew.
+  Gossip still has the first stamp of 15, so the witnesses serve evidence against an honest authority. Promise 6 excepts that, but the checker's `false_blame` does not. The first stamps had one signature between them, and nothing that was served or confirmed is lost.
