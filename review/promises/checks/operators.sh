@@ -147,7 +147,7 @@ varying-agent() {
 overdue() {
 	network && crash w{6..9} && sleep 2 && elect "${replicas[@]}"
 	says() { "$halden" status $(servers "$leader") >said 2>&1; [ $? = 1 ] && grep -q "$1" said; }
-	post "$leader" large "$(change_of large)" >/dev/null && tell "$leader" token add unsafe >>tools.log
+	WAIT=20 post "$leader" large "$(change_of large)" >/dev/null && tell "$leader" token add unsafe >>tools.log
 	expect D143 "status reports an order that too few witnesses keep" within 20 says 'order is not yet safe'
 	expect D143 "and a large change that has waited for five minutes" within 330 eval 'sleep 3; says "large change has waited"'
 }
