@@ -884,5 +884,6 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3352](F3352-knot-resolver-keeps-a-parents-hash-for-a-second.md) | Knot Resolver keeps a parent's NSEC3 record for a second | **open** |
 | [F3320](F3320-a-policy-waits-for-a-full-certificate-in-an-outage.md) | a policy waits for a full certificate in an outage | **open** |
 | [F3321](F3321-a-root-server-can-lose-its-address.md) | a root zone's own server can lose its address | fixed |
+| [F3322](F3322-an-order-waits-for-an-erased-certificate.md) | an order waits for an erased certificate | **open** |
 | [F3300, F3301, F3303, F3305, F3307](F3300-a-thief-outlasted-the-declaration.md) | the first declared theft did not always end the theft | fixed |
 | [F3302, F3304](F3302-an-upgrade-lost-waiting-changes.md) | an upgrade lost changes that had a 202 | fixed |

@@ -43,3 +43,42 @@ func TestBugAMoveAndALostDiskStopTheLog(t *testing.T) {
 		returnAndLoseADisk(t, true)
 	}
 }
+
+// eraseTheLastCertificates moves all witnesses without their ledgers, while the replicas go back by three statements.
+func eraseTheLastCertificates(t *testing.T, orderMeanwhile bool) {
+	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(4, 3) })
+	n.Run(5 * time.Second)
+	n.must(n.addToken("alice"))
+	n.Run(2 * time.Second)
+	old := n.backUpAll()
+	n.Run(3 * time.Second)
+	if orderMeanwhile {
+		n.must(n.addToken("bob"))
+	}
+	head := n.head()
+	var moved []*disk.Memory
+	for i := range 4 {
+		n.Kill(core.Witness(n.keys.Roster, i))
+		folder := new(disk.Memory)
+		n.must(witness.Import(folder, testnet.Must(witness.Export(n.witnessDisks[i].Clone()))))
+		moved = append(moved, folder)
+	}
+	n.restoreAll(old)
+	for i, folder := range moved {
+		n.runWitness(n.keys, i, folder)
+	}
+	n.Run(2 * time.Minute)
+	if n.head() <= head {
+		t.Errorf("two minutes later the log has not passed %d", head)
+	}
+}
+
+func TestTheLogOutlastsThreeErasedCertificates(t *testing.T) {
+	eraseTheLastCertificates(t, false)
+}
+
+func TestBugAnOrderAfterErasedCertificatesStopsTheLog(t *testing.T) {
+	if !knownbug.Open(t, "F3322", "two minutes later the log has not passed") {
+		eraseTheLastCertificates(t, true)
+	}
+}

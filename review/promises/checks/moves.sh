@@ -27,6 +27,18 @@ moved-witnesses() {
 	kill %%
 }
 
+# erased-certificates moves every witness too, and the replicas come back from two or three statements before an order.
+# With CONTROL, the order is from before their disks.
+erased-certificates() {
+	network --interval 2s
+	[ -z "${CONTROL:-}" ] || token r0 add early || give_up "the order was not confirmed"
+	save "${replicas[@]}" && moves r0 || give_up "the log stands"
+	[ -n "${CONTROL:-}" ] || token r0 add late || give_up "the order was not confirmed"
+	roll_back "${replicas[@]}" && crash w{0..9} && move w{0..9}
+	start w{0..9} "${replicas[@]}"
+	expect "B23 D178" "the log goes on, though no copy of its last certificates is left" moves r1 30
+}
+
 away-from-a-new-replica() {
 	network && crash w{7..9} && recruit r3 && lists r{0..3} && admit r0 r3 && start r3 && settled r{0..3}
 	must 60 eval '[ "$(field r3 reachable)" = 7 ]' && sleep 10 && start w{7..9}
