@@ -26,4 +26,5 @@ No document promises that pace. The check now asks for 1,000 statements in each 
 | --- | --- | --- |
 | `ordeal` chose its tokens' secrets | `token add` sets the file aside if that name was ever revoked, as at cb358474. The check then tried a secret that had never been added | It reads the secret that the command leaves. Every secret of every try must fail after the revocation |
 | `ordeal` called every exit a crash | A witness exits if its disk refuses a write at its start, as the guide says | Only that exit passes, with that message, after the check has filled that process's disk |
+| `overdue` gave a batch 6 s for its answer | A queued batch now stays open for 10 s, so the check never gave its order | It waits for the answer |
 | The recorder added tokens by their hash alone | A log that cb358474 began refuses that | It sends a secret with the prefix |
