@@ -31,3 +31,6 @@ With all 32 cores allowed, at a load of 80, it confirmed all of 10,000, and 10,6
 Nothing was measured on a quiet machine, or with a flood of lone requests, each of which costs nearly 300 µs to read.
 
 In virtual time, with a gate that passes 500 a second and 5,000 offered for 8 s, 1,676 were confirmed and 24,278 left in doubt. Now over 3,200 are confirmed, and none is in doubt.
+
+**Refused changes passed for a slow gate.** A refusal takes seconds to become final, and its change stays in the inbox meanwhile. With 1,500 bad changes a second, the first version told the good ones to wait too, and most ticks of `TestBugBadChangesKeepOrdersAndGoodChangesWaiting` had none.
+A change now counts as judged once the leader has taken a later one of the same token. That test's worst tick is 373 ms again. The runs above are of the first version.

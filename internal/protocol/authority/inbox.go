@@ -97,7 +97,7 @@ type request struct {
 	sends    int           // to this leader
 	taken    bool          // the leader's feed has a change with its ID
 	cameAt   time.Time     // for a change
-	ahead    int           // how many changes the leader had yet to take then
+	ahead    int           // how many changes waited for the gate then
 	verdict  *wire.Verdict // the leader's last, or nil
 }
 
@@ -173,7 +173,7 @@ func (r *Replica) addChange(q *request) {
 		r.enter(q)
 		q.change.Seq = q.number
 		q.cameAt = r.now
-		q.ahead = b.Count
+		q.ahead = b.pace.unreached(b.Count)
 		b.changes, b.fresh, b.byID[id] = append(b.changes, q), append(b.fresh, q), append(b.byID[id], q)
 		b.count(q, 1)
 	}
@@ -207,8 +207,10 @@ func (r *Replica) answerChanges(id [16]byte) {
 // noteTaken is called for each change that comes into the backlog.
 func (r *Replica) noteTaken(c *intake.Change) {
 	b := &r.inbox
-	for _, q := range b.byID[c.ID] {
-		b.pace.takenAt = r.now
+	for i, q := range b.byID[c.ID] {
+		if i == 0 {
+			b.pace.noteTaken(q, r.now)
+		}
 		b.setTaken(q, true)
 		if q.early {
 			b.queued = append(b.queued, c.ID)
