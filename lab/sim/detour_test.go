@@ -21,78 +21,59 @@ import (
 // The simulator has no detours. So this puts on the leader's link 77 Mbit/s of packets from 500 liars, and
 // passes on those that a real replica would: see TestBugDetoursTakeTheLeadersLink in package transport.
 // When it passed on all of them, the ticks were late.
-//
-// These paths take a tick to the edge of 3 s with no detour at all (F330), so the control is the measure.
 func TestBugDetoursMakeTicksLate(t *testing.T) {
 	long(t)
 	t.Parallel()
-	var dropped, passedOn report.Percentiles
-	t.Run("detours", func(t *testing.T) {
-		for name, waits := range map[string]*report.Percentiles{"dropped": &dropped, "passed on": &passedOn} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				*waits = playDetours(t, waits == &passedOn)
-			})
-		}
-	})
-	const noise, worstOfF330 report.Millis = 100, 3200
-	if passedOn.P50 > dropped.P50+noise || max(passedOn.Max, dropped.Max) > worstOfF330 {
-		t.Errorf("ticks waited %+v with detours passed on, and %+v without", passedOn, dropped)
-	}
-}
-
-// playDetours returns the waits of the ticks, all of which the promise must cover.
-func playDetours(t *testing.T, passedOn bool) report.Percentiles {
-	s := testnet.Must(scenario.Parse([]byte(`{"name": "detours", "seed": 1, "witnesses": 2000, "threshold": 1400, "authorities": 3,
-		"duration_s": 12, "interval_ms": 1000,
-		"network": {"rtt": "cities", "continents": {"EU": 30, "NA": 25, "AS": 25, "SA": 8, "OC": 6, "AF": 6},
-			"authority_sites": ["Amsterdam", "London", "Frankfurt"], "loss_percent": 1, "jitter_ms": 10, "witness_mbit_s": 100, "authority_mbit_s": 100},
-		"changes": {"per_s": 10, "zipf": 1.1},
-		"faults": [
-			{"at_s": 0.5, "do": "lie", "who": {"pick": "nearest", "count": 500}, "how": "scheme", "tactics": "ignore Proposal"},
-			{"at_s": 0.5, "do": "degrade", "who": {"pick": "random", "count": 1500}, "delay_ms": 300, "loss_percent": 10}]}`)))
-	names, _, err := s.FirstZone("")
-	if err != nil {
-		t.Fatal(err)
-	}
-	first, handedOut := zone.FirstChanges(names), new(disk.Memory)
-	if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
-		t.Fatal(err)
-	}
-	w := newWorld(plan{
-		scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
-		zone: first, handedOut: handedOut, names: names, warmUp: 10,
-	})
-	const perSecond, packet = 5000 + 500*5, 1280
-	shares, sent := map[*node]*budget.Detours{}, 0
-	for _, n := range w.nodes[len(w.nodes)-3:] {
-		shares[n] = budget.NewDetours(rand.New(rand.NewPCG(1, uint64(len(shares)))))
-	}
-	w.every(0, time.Second/perSecond, func() bool {
-		sent++
-		for _, n := range w.nodes[len(w.nodes)-3:] {
-			if !n.isReplica() {
-				panic("the replicas are the last nodes")
+	for name, passedOn := range map[string]bool{"control, dropped": false, "passed on": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := testnet.Must(scenario.Parse([]byte(`{"name": "detours", "seed": 1, "witnesses": 2000, "threshold": 1400, "authorities": 3,
+				"duration_s": 12, "interval_ms": 1000,
+				"network": {"rtt": "cities", "continents": {"EU": 30, "NA": 25, "AS": 25, "SA": 8, "OC": 6, "AF": 6},
+					"authority_sites": ["Amsterdam", "London", "Frankfurt"], "loss_percent": 1, "jitter_ms": 10, "witness_mbit_s": 100, "authority_mbit_s": 100},
+				"changes": {"per_s": 10, "zipf": 1.1},
+				"faults": [
+					{"at_s": 0.5, "do": "lie", "who": {"pick": "nearest", "count": 500}, "how": "scheme", "tactics": "ignore Proposal"},
+					{"at_s": 0.5, "do": "degrade", "who": {"pick": "random", "count": 1500}, "delay_ms": 300, "loss_percent": 10}]}`)))
+			names, _, err := s.FirstZone("")
+			if err != nil {
+				t.Fatal(err)
 			}
-			if w.zero > 0 && w.now > w.zero {
-				if _, ok := n.downlink.pass(w.now, packet); ok && passedOn {
-					if shares[n].Pass(core.Peer(fmt.Sprint("liar", sent%500)), packet, time.Unix(0, 0).Add(w.now)) {
-						n.uplink.pass(w.now, packet)
+			first, handedOut := zone.FirstChanges(names), new(disk.Memory)
+			if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
+				t.Fatal(err)
+			}
+			w := newWorld(plan{
+				scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
+				zone: first, handedOut: handedOut, names: names, warmUp: 10,
+			})
+			const perSecond, packet = 5000 + 500*5, 1280
+			shares, sent := map[*node]*budget.Detours{}, 0
+			for _, n := range w.nodes[len(w.nodes)-3:] {
+				shares[n] = budget.NewDetours(rand.New(rand.NewPCG(1, uint64(len(shares)))))
+			}
+			w.every(0, time.Second/perSecond, func() bool {
+				sent++
+				for _, n := range w.nodes[len(w.nodes)-3:] {
+					if !n.isReplica() {
+						panic("the replicas are the last nodes")
+					}
+					if w.zero > 0 && w.now > w.zero {
+						if _, ok := n.downlink.pass(w.now, packet); ok && passedOn {
+							if shares[n].Pass(core.Peer(fmt.Sprint("liar", sent%500)), packet, time.Unix(0, 0).Add(w.now)) {
+								n.uplink.pass(w.now, packet)
+							}
+						}
 					}
 				}
+				return true
+			})
+			w.play()
+			h, ticks, found, err := w.check()
+			if err != nil {
+				t.Fatal(err)
 			}
-		}
-		return true
-	})
-	w.play()
-	h, ticks, found, err := w.check()
-	if err != nil {
-		t.Fatal(err)
+			requireOnTimeAfterTheTurn(t, report.Measure(s, ticks, h, found))
+		})
 	}
-	r := report.Measure(s, ticks, h, found)
-	t.Logf("waits %+v; %d late; %d changes of leader", r.Publish, r.Late, len(w.leaders)-1)
-	if r.Covered < r.Due {
-		t.Errorf("%d of %d ticks were covered", r.Covered, r.Due)
-	}
-	return r.Publish
 }
