@@ -34,3 +34,5 @@ In virtual time, with a gate that passes 500 a second and 5,000 offered for 8 s,
 
 **Refused changes passed for a slow gate.** A refusal takes seconds to become final, and its change stays in the inbox meanwhile. With 1,500 bad changes a second, the first version told the good ones to wait too, and most ticks of `TestBugBadChangesKeepOrdersAndGoodChangesWaiting` had none.
 A change now counts as judged once the leader has taken a later one of the same token. That test's worst tick is 373 ms again. The runs above are of the first version.
+A second reader names what is left, and has not played it. If one token sends almost only bad changes while another's are taken, its few good ones get 429, and so do the other's unless that has little waiting.
+And changes that were overtaken while they wait for a slow check count as judged, so only the fixed limits bound those.

@@ -22,7 +22,7 @@ Each story needs several faults in one order, or a lie that no storm tells. A ne
 The first test demands today's promise. A design that lets the newest statement get another certificate fails it, and must change promise 3 first.
 
 **The bounds.** Twelve scenarios were played with three seeds each. The longest wait of a late case moved by up to a third, so a bound is about one and a half times the worst seen.
-`far-replicas-at-the-edge` first had 7 s, which was too near: five seeds take 5.0, 6.1, 6.9, 6.3 and 6.7 s at cb358474, and 7.7, 6.4, 5.3, 6.1 and 6.7 s with seats. It has 10 s.
+`far-replicas-at-the-edge` first had 7 s, which was too near: five seeds take 5.0, 6.1, 6.9, 6.3 and 6.7 s at cb358474, and 7.7, 6.4, 5.3, 6.1 and 6.7 s with seats. It has 8 s. Two of the newer five leave four ticks waiting at the end, and none of the older over one: that has not been traced.
 The time at which restored disks stop the log moved from 39 to 75 s, so a halt's bound only says that the log runs until the first fault.
 
 **What a bound cannot see.** Where the fault lasts to the end of the run, its last ticks still wait. The bound allows as many as fit in the longest wait. Likewise F83 and F173 end with changes unpublished, and their bounds only say how old those may be.

@@ -73,7 +73,10 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			requireOnTimeAfterTheTurn(t, report.Measure(s, ticks, h, found))
+			r := report.Measure(s, ticks, h, found)
+			if t.Logf("waits %+v; %d changes of leader", r.Publish, len(w.leaders)-1); r.Late > 0 || r.Covered < r.Due {
+				t.Errorf("%d of %d ticks were covered, and %d were late", r.Covered, r.Due, r.Late)
+			}
 		})
 	}
 }
