@@ -101,7 +101,37 @@ These are single runs. All but the last are simulated, with the witnesses on 16 
 | `witness-rollback-storm` (F130) | stops for good | stops for good |
 | 80 processes that go from cb358474 to this release, back and forth, while 16 are wiped and 12 restored | | no tick is late. Under version 8 a wiped one signs the 11th to 13th statement after its start |
 
-**It costs** a mended copy among over 64 peers about 2 s more, and 8 statements more under a leader of cb358474. **It was not played with 2,000 real processes,** where F2901 was found, and the simulator has been kinder than they are.
+**It costs** a mended copy among over 64 peers about 2 s more, and 8 statements more under a leader of cb358474.
+
+## With 2,000 real processes
+
+F2901 was found with real processes, and the simulator has been kinder than they are. So 0.7.1 (cb358474) and 0.8.0 (248d6c84) played the 400 disks a minute in turn, on a quiet AMD EPYC of 32 cores. These are all the runs, in their order. Times are in ms, and p99 is also the worst.
+
+    go run ./cmd/halden-lab run review/findings/scenarios/disks-lost-all-the-time.json --data DATA --out out/disks
+
+| release | late ticks of 90 | p50 | worst | a change's p99 | CPU a statement: a witness | the leader | cores busy, % |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 0.7.1 | **46** | 3,002 | 8,667 | 11,129 | 9.8 | 624 | 69 |
+| 0.8.0 | 0 | 359 | 946 | 2,120 | 7.2 | 251 | 58 |
+| 0.7.1 | **41** | 2,908 | 7,037 | 9,549 | 9.1 | 598 | 69 |
+| 0.8.0 | 0 | 368 | 859 | 1,981 | 7.3 | 261 | 59 |
+| 0.7.1 | **27** | 2,523 | 6,198 | 8,732 | 8.4 | 530 | 69 |
+| 0.8.0 | 0 | 337 | 1,152 | 2,326 | 7.0 | 235 | 55 |
+
+The lab found no other broken promise. Under 0.7.1 the wait rose from the 16th tick on, just after the first restores within a boot.
+
+Each run has 500 lost or restored disks. The next table counts statements, from the last one stamped before the witness started again to the first that it signed. They come from `faults.jsonl` and `releases.jsonl` in the run's `history/`.
+
+| release | wiped | restored across a boot | restored within one | took over 12 | had not signed at the end | hit again before it signed |
+| --- | --: | --: | --: | --: | --: | --: |
+| 0.7.1 | 30–40 | 15–38 | 4–34 | 363 | 87 | 29 |
+| 0.8.0 | 11–12 | 10–12 | 2–11 | 0 | 0 | 11 |
+| 0.7.1 | 31–41 | 14–39 | 5–35 | 341 | 109 | 29 |
+| 0.8.0 | 11–14 | 10–12 | 3–11 | **3** | 0 | 11 |
+| 0.7.1 | 33–43 | 21–41 | 2–37 | 347 | 103 | 29 |
+| 0.8.0 | 11–13 | 11–12 | 2–11 | **2** | 0 | 11 |
+
+**The aim of no late tick is met. That of 12 statements is narrowly missed:** of 1,467 witnesses that came back, four took 13 and one took 14. All five had been wiped, and why they took longer was not traced.
 
 ## What is left
 
