@@ -61,5 +61,16 @@ Knot Resolver 5.6 follows an unsigned alias in a signed zone, and gave up on a l
 
 The aim was 85%, and these runs do not show that it is met. Other work kept the load of the 32 cores at 100 to 350, except in Unbound's first pair of runs, where it was about 15. A name takes about two questions.
 
+On a quiet machine, at 222475dc, 15 of 16 pairs met the aim. A third round was cut off at 110 s, while the host took the processors away, and gave no figures.
+
+| | answers a second without the guard | with it, in the zone | outside the zone | the guard's CPU for a name, µs |
+| --- | --: | --: | --: | --: |
+| Unbound | 8,700 to 12,300 | 101%, 90% | 105%, 90% | 137 to 185 |
+| BIND | 2,500 to 6,400 | 97%, 100% | 97%, 88% | 183 to 314 |
+| Knot Resolver | 5,500 to 12,500 | **78%**, 112% | 105%, 120% | 166 to 221 |
+| PowerDNS | 3,500 to 6,400 | 91%, 101% | 113%, 124% | 175 to 263 |
+
+The guard had cores of its own there, and takes from 0.6 to 2.4 times the resolver's CPU.
+
 The guard's CPU for a name fell from about 210 µs to 125 µs with two settings. A garbage target of 800% gave 170 by itself, and with two threads 125, or with one 106. It has four threads at most, and 400%.
 In a profile before that, 37% was system calls, mostly for the new socket that each question needs against spoofing, and 24% was waking threads. Reading and writing messages was 10%.

@@ -17,4 +17,4 @@ The host took 4% of the very first run, and nothing of the others. In 40 s, `fai
 The median wait is as it was. **The worst wait in `failover` is 220 to 310 ms longer, and the leader takes about a third more CPU at the median.** Both hold in all three pairs, and neither cause was traced.
 Many lost disks [no longer make ticks late](seats.md#with-2000-real-processes).
 
-[The guard's rate](a-guard-on-the-way-out.md#what-it-costs) and [an overloaded authority on three cores](the-gates-pace.md) have still not been measured on a quiet machine.
+[An overloaded authority on three cores](the-gates-pace.md) has still not been measured on a quiet machine.
