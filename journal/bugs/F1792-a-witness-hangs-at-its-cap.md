@@ -22,4 +22,7 @@ The test asks for 160, and the 16 bytes for each name would stay. It was not kep
 
 **Tests.** `a-witness-holds-a-batch-whole` in `review/findings/` is expected to fail: its witnesses peak at 234 to 270 MiB. `TestStowedSymbolsStillRepairANeighbour` and the tests of `internal/bulk` hold what is fixed. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
 
-**Still open.** A witness still needs up to 350 MiB for a batch, where a snapshot takes 160: the first 64 MiB that arrive, 16 bytes for each name, and 64 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.
+**In 0.8.0** that script's peak was 279 MiB, beside 231 and 233 with 0.7.1, and 429 and 440 during two runs of all tests. The rise has not been traced, and 0.7.1 was not measured under that load.
+The peak depends on the machine, so the mark allows anything under 1,000 MiB.
+
+**Still open.** A witness still needs up to 440 MiB for a batch, where a snapshot takes 160: the first 64 MiB that arrive, 16 bytes for each name, and 64 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.

@@ -21,3 +21,5 @@ Of 250 seeds none is late now, and the worst takes 2,345 ms. The median seed's w
 **Tests.** `a-lossy-leader-is-late` in `review/findings/` plays 413 seeds with 40 witnesses, of which four were late. The fix had cut them to 100; a second reader found that less strict, and they are all back. Three tests of Raft each failed without their part of the fix. `TestALinkThatHasBeenMendedExcusesNoLeader` and `TestALeaderThatLosesEveryOtherBeatMakesNoTickLate` now hold the same from outside.
 
 **Attack.** Equal loss on long paths made ticks late, before this fix too: that is [F883](F883-equal-loss-on-long-paths-deposed-leaders.md).
+
+**Still open.** It is back in 0.8.0. Seeds 179 and 217 of the test have one tick of 3.4 to 3.5 s. Of about 630 further seeds, three have such a tick, and none with 0.7.1. The change that brought it back has not been found.
