@@ -197,8 +197,8 @@ func (r *race) startHalden() (string, error) {
 	if err := config.WriteSecret(key, "hmac-sha256:race:"+r.secret); err != nil {
 		return "", err
 	}
-	plan.Replica.Primary = config.Primary{Address: r.at.primary, Zone: apex, Key: key, Notify: r.at.replicas[0], BelieveIXFR: true} // as the secondary does
-	const mostBytes = 500                                                                                                           // of a delegation
+	plan.Replica.Primary = config.Primary{Address: r.at.primary, Zone: apex, Key: key, Notify: r.at.replicas[0], BelieveIXFR: r.BelieveIXFR}
+	const mostBytes = 500 // of a delegation
 	plan.Replica.ZoneLimitMiB = uint32(max(snapshot.MaxSize, int64(r.Delegations)*mostBytes) >> 20)
 	plan.Replica.Profile, plan.Witness.Profile = r.Profile, r.Profile
 	network, err := config.LayOut(plan)

@@ -22,6 +22,7 @@ type Options struct {
 	Rate        float64       `json:"updates_per_s"`
 	Duration    time.Duration `json:"-"` // of the updates
 	Witnesses   int           `json:"witnesses"`
+	BelieveIXFR bool          `json:"believe_ixfr"` // as the secondary does; the default checks each version
 
 	Patience time.Duration                    `json:"-"` // for any one step
 	Halden   string                           `json:"-"` // the program; by default it is built
