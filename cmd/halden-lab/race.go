@@ -53,6 +53,8 @@ It exits with 1 if they do not, or if Halden stops or does not catch up.`,
 	flags.Float64Var(&o.Rate, "rate", 50, "updates a second")
 	flags.DurationVar(&o.Duration, "duration", 30*time.Second, "how long the updates go on")
 	flags.IntVar(&o.Witnesses, "witnesses", 4, "how many witnesses")
+	flags.IntVar(&o.Replicas, "replicas", 3, "how many replicas, from 1 to 3")
+	flags.StringSliceVar(&o.Skip, "skip", nil, "leave out these `phases`: updates, re-signing")
 	flags.BoolVar(&o.BelieveIXFR, "believe-ixfr", false, "set believe_ixfr at the replicas, which otherwise have the default settings")
 	flags.DurationVar(&o.Patience, "patience", 30*time.Minute, "how long any one step may take")
 	flags.StringVar(&o.Halden, "halden", "", "run this `program` instead of building halden")

@@ -186,8 +186,8 @@ func (r *race) signAnew(ctx context.Context) error {
 // startHalden runs three replicas that follow the primary, the witnesses and a resolver. It returns a replica's URL.
 func (r *race) startHalden() (string, error) {
 	plan := config.Plan{Dir: filepath.Join(r.work, "nodes"), Program: r.Halden, Origin: "halden.example/race"}
-	for i := range len(r.at.replicas) + r.Witnesses {
-		if site := (config.Site{Listen: testport.Free(), HTTP: testport.Free()}); i < len(r.at.replicas) {
+	for i := range r.Replicas + r.Witnesses {
+		if site := (config.Site{Listen: testport.Free(), HTTP: testport.Free()}); i < r.Replicas {
 			plan.Replicas = append(plan.Replicas, site)
 		} else {
 			plan.Witnesses = append(plan.Witnesses, site)

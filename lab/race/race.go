@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ type Options struct {
 	Rate        float64       `json:"updates_per_s"`
 	Duration    time.Duration `json:"-"` // of the updates
 	Witnesses   int           `json:"witnesses"`
+	Replicas    int           `json:"replicas"`
+	Skip        []string      `json:"-"`            // the names of phases to leave out
 	BelieveIXFR bool          `json:"believe_ixfr"` // as the secondary does; the default checks each version
 
 	Patience time.Duration                    `json:"-"` // for any one step
@@ -49,6 +52,14 @@ type race struct {
 func Run(parent context.Context, o Options) (*Result, error) {
 	if o.Delegations < 1 || o.Witnesses < 1 || !(o.Rate*o.Duration.Seconds() >= 1) || o.Rate <= 0 {
 		return nil, errors.New("a race needs at least one delegation, one witness and one update")
+	}
+	if o.Replicas < 1 || o.Replicas > 3 {
+		return nil, errors.New("a race has 1 to 3 replicas")
+	}
+	for _, name := range o.Skip {
+		if name != "updates" && name != "re-signing" {
+			return nil, fmt.Errorf("only updates and re-signing can be left out, not %q", name)
+		}
 	}
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
@@ -96,6 +107,9 @@ func (r *race) play(ctx context.Context) error {
 		name string
 		play func(context.Context) ([]step, error)
 	}{{"first load", r.load}, {"updates", r.stream}, {"re-signing", r.resign}} {
+		if slices.Contains(r.Skip, phase.name) {
+			continue
+		}
 		r.Say("%s", phase.name)
 		before := r.costs()
 		steps, err := phase.play(ctx)

@@ -30,11 +30,12 @@ type Phase struct {
 
 // A Cost is that of one process in a phase or, in a [Phase], the most that any with its role had.
 type Cost struct {
-	Role string        `json:"role"`
-	CPU  report.Millis `json:"cpu_ms"`
-	MiB  int64         `json:"mib"`          // resident at the end
-	Peak int64         `json:"peak_mib"`     // since the process began
-	Own  int64         `json:"own_peak_mib"` // likewise, without the pages of files, which the system can take back
+	Role    string        `json:"role"`
+	CPU     report.Millis `json:"cpu_ms"`
+	MiB     int64         `json:"mib"`          // resident at the end
+	Peak    int64         `json:"peak_mib"`     // since the process began
+	Own     int64         `json:"own_peak_mib"` // likewise, without the pages of files, which the system can take back
+	Written int64         `json:"written_mib"`  // to files
 }
 
 // sample follows p's own memory, of which the system keeps no peak.
@@ -52,7 +53,14 @@ func (p player) sample(ended <-chan struct{}) {
 func (f *field) costs() (all []Cost) {
 	for _, p := range f.players {
 		status := fmt.Sprintf("/proc/%d/status", p.Pid)
-		all = append(all, Cost{p.role, report.Of(report.CPU(p.Pid)), report.ReadNumber(status, `VmRSS:\s*(\d+)`) >> 10, report.ReadNumber(status, `VmHWM:\s*(\d+)`) >> 10, p.own.Load()})
+		all = append(all, Cost{
+			Role:    p.role,
+			CPU:     report.Of(report.CPU(p.Pid)),
+			MiB:     report.ReadNumber(status, `VmRSS:\s*(\d+)`) >> 10,
+			Peak:    report.ReadNumber(status, `VmHWM:\s*(\d+)`) >> 10,
+			Written: report.ReadNumber(fmt.Sprintf("/proc/%d/io", p.Pid), `\nwrite_bytes:\s*(\d+)`) >> 20,
+			Own:     p.own.Load(),
+		})
 	}
 	return all
 }
@@ -62,10 +70,11 @@ func since(now, before []Cost) (byRole []Cost) {
 	for i, c := range now {
 		if i < len(before) {
 			c.CPU -= before[i].CPU
+			c.Written -= before[i].Written
 		}
 		if last := len(byRole) - 1; last >= 0 && byRole[last].Role == c.Role {
 			was := byRole[last]
-			byRole[last] = Cost{c.Role, max(c.CPU, was.CPU), max(c.MiB, was.MiB), max(c.Peak, was.Peak), max(c.Own, was.Own)}
+			byRole[last] = Cost{c.Role, max(c.CPU, was.CPU), max(c.MiB, was.MiB), max(c.Peak, was.Peak), max(c.Own, was.Own), max(c.Written, was.Written)}
 		} else {
 			byRole = append(byRole, c)
 		}
@@ -84,9 +93,9 @@ func (r *Result) Table(to io.Writer) error {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.2f\n", p.Name, seconds(p.Knot), seconds(p.Halden), seconds(p.Behind), float64(p.LongestGap)/1000)
 	}
 	for _, p := range r.Phases {
-		fmt.Fprintf(w, "\n%s\tCPU, s\tMiB\tpeak so far\twithout files\n", p.Name)
+		fmt.Fprintf(w, "\n%s\tCPU, s\tMiB\tpeak so far\twithout files\twritten\n", p.Name)
 		for _, c := range p.Costs {
-			fmt.Fprintf(w, "  %s\t%.2f\t%d\t%d\t%d\n", c.Role, float64(c.CPU)/1000, c.MiB, c.Peak, c.Own)
+			fmt.Fprintf(w, "  %s\t%.2f\t%d\t%d\t%d\t%d\n", c.Role, float64(c.CPU)/1000, c.MiB, c.Peak, c.Own, c.Written)
 		}
 	}
 	return w.Flush()
