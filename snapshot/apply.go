@@ -23,7 +23,12 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 func (s *Snapshot) follow(c script, steps []step) *applier {
 	a := newApplier(s, c, steps)
 	a.moving = sweeping(s, steps)
-	root := a.apply(s.root, 0, steps)
+	var root *node
+	if len(steps) > shardAbove {
+		root = a.applyInShards(s.root, steps)
+	} else {
+		root = a.apply(s.root, 0, steps)
+	}
 	a.root = a.settle(&a.Snapshot, root, 0, 0) // in case the saves have fallen behind
 	return a
 }
@@ -49,6 +54,8 @@ type applier struct {
 	runSize   int
 	moving    bool // what the steps leave alone is copied too: see [sweeping]
 	reapplied int  // see [Prepared.Reapplied]
+
+	overflowed Name // the first at which an edit had no effect, because of [MaxRecords]; or empty
 
 	ahead map[*page]*node // not nil within a subtree that [applier.readAhead] has been through
 
@@ -107,13 +114,16 @@ func (a *applier) apply(n *node, depth int, steps []step) *node {
 		}
 		next = build(entries, depth, a.runSize)
 	}
+	return a.replace(n, next, depth, loose)
+}
+
+// replace returns next in the place of n, unless they are equal. So much was loose before next was begun.
+func (a *applier) replace(n, next *node, depth, loose int) *node {
 	if next.sum() == n.sum() {
 		a.loose = loose
 		return n
 	}
-	if a.loose += 2 * nodeBytes; a.pager == nil {
-		return next
-	}
+	a.loose += 2 * nodeBytes
 	return a.settle(&a.Snapshot, next, depth, loose)
 }
 
@@ -183,6 +193,9 @@ func (a *applier) merge(n *node, steps []step) []entry {
 		}
 		for a.reviser.begin(records); len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
 			a.reviser.edit(a.script.edits(steps[0]), len(name))
+		}
+		if a.reviser.overflowed && a.overflowed == "" {
+			a.overflowed = Name(name)
 		}
 		if records = a.reviser.end(); len(records) > 0 {
 			start := len(a.edited)

@@ -110,7 +110,7 @@ func CheckWork(changes []byte) error {
 		return nil
 	}
 	edits := 0
-	scanChanges(changes, func([16]byte) {}, func(rawEdit, int, int) { edits++ }) // Apply reports an error
+	skimChanges(changes, func(rawEdit, int, int) { edits++ }) // Apply reports an error
 	if edits > MaxEdits {
 		return ErrTooManyEdits
 	}

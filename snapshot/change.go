@@ -125,37 +125,40 @@ func ChangesAt(data []byte, name Name) ([]Change, error) {
 // ChangeIDs checks a list of changes as [ParseChanges] does, but returns only
 // their IDs, which is much cheaper.
 func ChangeIDs(data []byte) ([][16]byte, error) {
-	var ids [][16]byte
-	if err := scanChanges(data, func(id [16]byte) { ids = append(ids, id) }, func(rawEdit, int, int) {}); err != nil {
+	starts, err := changeStarts(data)
+	if err != nil {
 		return nil, err
+	}
+	var ids [][16]byte
+	for _, at := range starts {
+		ids = append(ids, [16]byte(data[at:]))
 	}
 	return ids, nil
 }
 
 // SplitChanges returns each of a list of changes. They share memory with data.
 func SplitChanges(data []byte) (changes [][]byte, err error) {
-	for c := (cursor{data: data}); c.more(); {
-		from := c.at
-		c.take(16)
-		for n := c.number(math.MaxUint32); n > 0 && c.err == nil; n-- {
-			c.edit()
-		}
-		if c.err != nil {
-			return nil, fmt.Errorf("malformed changes: %w", c.err)
-		}
-		changes = append(changes, data[from:c.at])
+	starts, err := changeStarts(data)
+	if err != nil {
+		return nil, err
+	}
+	for i, end := range append(starts, len(data))[1:] {
+		changes = append(changes, data[starts[i]:end])
 	}
 	return changes, nil
 }
 
 // Removals returns those edits of a list of changes that remove single records. They share memory with data.
-func Removals(data []byte) (edits []Edit, err error) {
-	err = scanChanges(data, func([16]byte) {}, func(e rawEdit, _, _ int) {
-		if e.op == Remove && len(e.records) > 0 {
-			edits = append(edits, e.decode())
-		}
+func Removals(data []byte) ([]Edit, error) {
+	stretches, _ := stretchesOf(data)
+	return gather(nil, stretches, func(edits []Edit, s scanner) ([]Edit, error) {
+		err := s.scan(func([16]byte) {}, func(e rawEdit, _, _ int) {
+			if e.op == Remove && len(e.records) > 0 {
+				edits = append(edits, e.decode())
+			}
+		})
+		return edits, err
 	})
-	return edits, err
 }
 
 // ParseEdits decodes what [AppendEdits] wrote. The records share memory with data.
@@ -174,27 +177,6 @@ func (l Limit) ParseEdits(data []byte) ([]Edit, error) {
 		}
 	}
 	return edits, nil
-}
-
-// scanChanges checks a list of changes without allocating, and reports the
-// start of each change, and each edit with its place.
-func scanChanges(data []byte, begin func(id [16]byte), edit func(e rawEdit, from, to int)) error {
-	c := cursor{data: data}
-	for c.more() {
-		var id [16]byte
-		copy(id[:], c.take(len(id)))
-		begin(id)
-		for n := c.number(math.MaxUint32); n > 0 && c.err == nil; n-- {
-			from := c.at
-			if e := c.edit(); c.err == nil {
-				edit(e, from, c.at)
-			}
-		}
-	}
-	if c.err != nil {
-		return fmt.Errorf("malformed changes: %w", c.err)
-	}
-	return nil
 }
 
 // A selection is the part of a name's records that an edit is about.

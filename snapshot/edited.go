@@ -38,7 +38,12 @@ func AddsFunc(changes []byte, wanted func(Record) bool) (found bool) {
 
 // AddsUntyped reports whether a list of changes has an add that selects no type.
 func AddsUntyped(changes []byte) (found bool) {
-	scanChanges(changes, func([16]byte) {}, func(e rawEdit, _, _ int) { found = found || e.op == Add && e.rrtype == 0 }) // what is malformed adds nothing
+	isUntyped := func(e rawEdit, _, _ int) { found = found || e.op == Add && e.rrtype == 0 }
+	skimChanges(changes, isUntyped)
+	if found {
+		found = false
+		scanChanges(changes, func([16]byte) {}, isUntyped) // what is malformed adds nothing
+	}
 	return found
 }
 

@@ -270,7 +270,7 @@ func (w *spiller) spill(s *Snapshot, n *node, depth int) (*node, error) {
 // settle returns n, paged if that is due. s is the snapshot so far, of which so much was loose before n was begun.
 func (w *spiller) settle(s *Snapshot, n *node, depth, before int) *node {
 	const chunks = 128 // so a subtree of up to 256 KiB waits for its parent, if snapshots are large from 32 MiB
-	if depth%pageLevels != 0 || w.refused || !n.isBranch() || !s.Large() {
+	if s.pager == nil || depth%pageLevels != 0 || w.refused || !n.isBranch() || !s.Large() {
 		return n
 	}
 	if w.spilling = w.spilling || s.loose > 2*s.pager.above; !w.spilling || s.loose-before <= s.pager.above/chunks {

@@ -38,16 +38,12 @@ func plan(lists ...[]byte) (script, []step, error) {
 	if len(all) == 0 {
 		return nil, nil, nil
 	}
-	steps := make([]step, 0, all.room())
+	var steps []step
 	listAt := 0
 	for _, changes := range lists {
-		var name []byte // of the last step, while that may grow
-		err := scanChanges(changes, func([16]byte) { name = nil }, func(e rawEdit, from, to int) {
-			if !bytes.Equal(e.name, name) || steps[len(steps)-1].size > maxStep {
-				name, steps = e.name, append(steps, step{at: listAt + from, start: startOf(e.name)})
-			}
-			steps[len(steps)-1].size += uint32(to - from)
-		})
+		stretches, room := stretchesOf(changes)
+		var err error
+		steps, err = gather(grown(steps, room), stretches, func(steps []step, s scanner) ([]step, error) { return s.appendSteps(steps, listAt) })
 		if err != nil {
 			return nil, nil, err
 		}
@@ -56,21 +52,24 @@ func plan(lists ...[]byte) (script, []step, error) {
 	return all, all.sort(steps), nil
 }
 
-// wholeZone bytes of changes have so many steps that their memory matters.
-const wholeZone = 32 << 20
-
-// room returns how many steps to expect.
-func (c script) room() (steps int) {
-	if len(c) < wholeZone {
-		return 1 + len(c)/100 // enough for most delegations
+// grown is [slices.Grow], which Go could not interrupt for a whole zone.
+func grown(steps []step, room int) []step {
+	if steps == nil {
+		return make([]step, 0, room)
 	}
-	var name []byte
-	scanChanges(c, func([16]byte) { name = nil }, func(e rawEdit, _, _ int) { // plan reports an error
-		if !bytes.Equal(e.name, name) {
-			name, steps = e.name, steps+1
+	return slices.Grow(steps, room)
+}
+
+// appendSteps appends those of a stretch, whose list begins at that place in the script.
+func (s *scanner) appendSteps(steps []step, listAt int) ([]step, error) {
+	var name []byte // of the last step, while that may grow
+	err := s.scan(func([16]byte) { name = nil }, func(e rawEdit, from, to int) {
+		if !bytes.Equal(e.name, name) || steps[len(steps)-1].size > maxStep {
+			name, steps = e.name, append(steps, step{at: listAt + from, start: startOf(e.name)})
 		}
+		steps[len(steps)-1].size += uint32(to - from)
 	})
-	return steps + len(c)/maxStep
+	return steps, err
 }
 
 func (c script) compare(a, b step) int {

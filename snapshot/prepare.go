@@ -1,5 +1,7 @@
 package snapshot
 
+import "fmt"
+
 // A Prepared is a list of changes that has been applied to one snapshot, and so is
 // cheap to apply to others that are much the same. It never changes, and refers to
 // the changes for as long as it lives.
@@ -8,6 +10,7 @@ type Prepared struct {
 	steps        []step
 	base, result *Snapshot
 	reapplied    int
+	overflowed   Name // see [applier]
 }
 
 // Prepare is [Snapshot.Apply], for changes that may turn out to belong after others.
@@ -17,7 +20,16 @@ func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
 		return nil, err
 	}
 	s = s.Rebased()
-	return &Prepared{script, steps, s, s.follow(script, steps).finish(), 0}, nil
+	a := s.follow(script, steps)
+	return &Prepared{script, steps, s, a.finish(), 0, a.overflowed}, nil
+}
+
+// Overflow returns the error that [Snapshot.Weigh] would, on the snapshot on which the changes were first prepared.
+func (p *Prepared) Overflow() error {
+	if p.overflowed == "" {
+		return nil
+	}
+	return fmt.Errorf("%v: %w", p.overflowed, ErrOverflow)
 }
 
 // Result returns the snapshot after the changes.
@@ -40,7 +52,7 @@ func (p *Prepared) On(s *Snapshot) *Prepared {
 	}
 	a.paged, a.spilled, a.loose = a.paged || s.paged, a.spilled || s.spilled, a.loose+max(0, s.Loose()-p.base.Loose())
 	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
-	return &Prepared{p.script, p.steps, s, a.finish(), a.reapplied}
+	return &Prepared{p.script, p.steps, s, a.finish(), a.reapplied, p.overflowed}
 }
 
 // reapply is apply, knowing that the steps make done of base. What they make of a

@@ -117,6 +117,8 @@ type cursor struct {
 	data []byte
 	at   int
 	err  error
+
+	skims bool // it does not look into names and lists of records
 }
 
 func (c *cursor) more() bool { return c.at < len(c.data) }
@@ -158,6 +160,13 @@ func (c *cursor) number(limit uint64) uint64 {
 func (c *cursor) bytes() []byte { return c.take(int(c.number(MaxRecords))) }
 
 func (c *cursor) name() []byte {
+	if c.skims {
+		end := c.at
+		for end < len(c.data) && c.data[end] != 0 {
+			end += 1 + int(c.data[end])
+		}
+		return c.take(end + 1 - c.at)
+	}
 	n := nameLength(c.data[c.at:])
 	if n == 0 {
 		c.fail(errName)
@@ -173,6 +182,9 @@ func (c *cursor) record() Record {
 // lies within a selection.
 func (c *cursor) records(within selection) []byte {
 	data := c.bytes()
+	if c.skims {
+		return data
+	}
 	var last Record
 	for list := (cursor{data: data}); list.more(); {
 		r := list.record()

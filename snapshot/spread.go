@@ -12,19 +12,29 @@ const (
 	// So many shares are done on the caller's goroutine before any other is started.
 	ownShares = 4
 	// So many may be under way or waiting for the caller, so that a slow one leaves no processor idle.
-	mostAhead = 64
+	mostAhead = 128
 )
 
 // Spread divides the [Differences] of two snapshots into shares, and yields in their order what work makes
 // of each. If they are many, work runs on all processors but one, and some shares ahead of the caller.
 func Spread[T any](old, next *Snapshot, work func(iter.Seq[Difference]) T) iter.Seq[T] {
+	return inOrder(func(yield func(func() T) bool) {
+		shares(old.root, next.root, 0, bits.Len(uint(max(old.names, next.names)/shareNames)), func(a, b *node) bool {
+			return yield(func() T { return work(func(yield func(Difference) bool) { differences(a, b, yield) }) })
+		})
+	})
+}
+
+// inOrder yields the results of jobs in their order. After the first few, they run on all processors but one, and
+// ahead of the caller. None outlives the call, and a job's [*DamageError] is the caller's panic.
+func inOrder[T any](jobs iter.Seq[func() T]) iter.Seq[T] {
 	type outcome struct {
 		value  T
 		damage error
 	}
 	return func(yield func(T) bool) {
 		var ahead []chan outcome
-		defer func() { // no work outlives the call
+		defer func() {
 			for _, c := range ahead {
 				<-c
 			}
@@ -32,39 +42,43 @@ func Spread[T any](old, next *Snapshot, work func(iter.Seq[Difference]) T) iter.
 		yieldAllBut := func(n int) bool {
 			for len(ahead) > n {
 				o := <-ahead[0]
-				if ahead = ahead[1:]; o.damage != nil {
+				ahead = ahead[1:]
+				if o.damage != nil {
 					panic(o.damage)
-				} else if !yield(o.value) {
+				}
+				if !yield(o.value) {
 					return false
 				}
 			}
 			return true
 		}
 		count, ended, running := 0, make(chan struct{}, mostAhead), 0
-		going := shares(old.root, next.root, 0, bits.Len(uint(max(old.names, next.names)/shareNames)), func(a, b *node) bool {
-			share := func(yield func(Difference) bool) { differences(a, b, yield) }
-			if count++; count <= ownShares {
-				return yield(work(share))
+		for job := range jobs {
+			count++
+			workers := min(runtime.GOMAXPROCS(0)-1, mostAhead) // a replica changes that number as it runs
+			if count <= ownShares || workers == 0 {
+				if !yieldAllBut(0) || !yield(job()) {
+					return
+				}
+				continue
 			}
-			if !yieldAllBut(mostAhead - 1) {
-				return false
+			if !yieldAllBut(min(4*workers, mostAhead) - 1) {
+				return
 			}
-			for ; running >= min(max(1, runtime.GOMAXPROCS(0)-1), mostAhead); running-- { // a replica changes that number as it runs
+			for ; running >= workers; running-- {
 				<-ended
 			}
 			c := make(chan outcome, 1)
-			ahead, running = append(ahead, c), running+1
+			ahead = append(ahead, c)
+			running++
 			go func() {
 				var o outcome
-				o.damage = CatchDamage(func() error { o.value = work(share); return nil })
+				o.damage = CatchDamage(func() error { o.value = job(); return nil })
 				c <- o
 				ended <- struct{}{}
 			}()
-			return true
-		})
-		if going {
-			yieldAllBut(0)
 		}
+		yieldAllBut(0)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -40,31 +41,42 @@ func FirstChanges(s *snapshot.Snapshot) []byte {
 // Apex returns the name of the zone in s. It fails unless s has exactly one SOA
 // record, and no name outside that record's zone.
 func Apex(s *snapshot.Snapshot) (snapshot.Name, error) {
-	var apex snapshot.Name
-	for name, records := range s.All() {
-		for _, r := range records {
-			if r.Type != dns.TypeSOA {
-				continue
+	type finding struct {
+		soas    []snapshot.Difference // the first two, each as the one new record
+		outside snapshot.Name         // the first
+	}
+	likely := FindApex(s)
+	look := func(share iter.Seq[snapshot.Difference]) (f finding) {
+		for d := range share {
+			if f.outside == "" && !d.Name.Within(likely) {
+				f.outside = d.Name
 			}
+			for i, r := range d.New {
+				if r.Type == dns.TypeSOA && len(f.soas) < 2 {
+					f.soas = append(f.soas, snapshot.Difference{Name: d.Name, New: d.New[i : i+1]})
+				}
+			}
+		}
+		return f
+	}
+	var apex, outside snapshot.Name
+	for f := range snapshot.Spread(snapshot.Empty(), s, look) {
+		outside = cmp.Or(outside, f.outside)
+		for _, soa := range f.soas {
 			if apex != "" {
-				return "", fmt.Errorf("it has two SOA records, at %v and %v; a zone has one", apex, name)
+				return "", fmt.Errorf("it has two SOA records, at %v and %v; a zone has one", apex, soa.Name)
 			}
-			if _, err := RR(name, r); err != nil {
+			if _, err := RR(soa.Name, soa.New[0]); err != nil {
 				return "", err
 			}
-			apex = name
+			apex = soa.Name
 		}
 	}
-	if apex == "" {
+	switch {
+	case apex == "":
 		return "", errors.New("it has no SOA record")
-	}
-	if len(apex) == 1 {
-		return apex, nil // all is within the root
-	}
-	for name := range s.Names() {
-		if !name.Within(apex) {
-			return "", fmt.Errorf("%v is outside the zone %v", name, apex)
-		}
+	case outside != "":
+		return "", fmt.Errorf("%v is outside the zone %v", outside, apex)
 	}
 	return apex, nil
 }

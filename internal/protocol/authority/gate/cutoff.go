@@ -15,7 +15,7 @@ import (
 // checkHidden refuses new cuts that hide as many delegations as may not be removed, alone or with those that are hidden already.
 // The zone itself says how many those are, so a cut that is removed gives its share back.
 func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inquiry) error {
-	if lost.cuts == nil {
+	if lost.cuts == nil || old.Delegations() == 0 {
 		return nil
 	}
 	index, err := q.of(next)

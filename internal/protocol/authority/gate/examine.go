@@ -80,28 +80,30 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 		return err
 	}
 	work.Charge(core.Checking, len(data))
-	weight, err := x.base.Weigh(data, limit)
-	switch x.weight = weight; {
+	if quick || limit < x.base.Size() { // otherwise it may touch the whole zone
+		x.weight, err = x.base.Weigh(data, limit)
+	}
+	switch {
 	case err != nil:
 		return fmt.Errorf("%w: give that name fewer", err)
-	case quick && weight > limit:
+	case quick && x.weight > limit:
 		return errSlow
 	}
-	if err := cmp.Or(checkWeight(weight, len(data)), checkAdvance(x.policy.token, x.base, data)); err != nil {
+	if err := cmp.Or(checkWeight(x.weight, len(data)), checkAdvance(x.policy.token, x.base, data)); err != nil {
 		return err
 	}
 	if x.settled, err = settle(x.base, data); err != nil {
 		return err
 	} else if x.settled != nil {
 		data = x.settled
-		if _, err := x.base.Weigh(data, limit); err != nil { // a longer TTL takes more room
-			return fmt.Errorf("%w: give that name fewer", err)
-		}
 	}
 	if x.tried, err = work.Prepare(x.base, data); err != nil {
 		return err
 	}
-	x.data, x.setsSOA = data, !x.policy.anySerial && snapshot.Adds(data, dns.TypeSOA)
+	if err := x.tried.Overflow(); err != nil {
+		return fmt.Errorf("%w: give that name fewer", err)
+	}
+	x.data, x.setsSOA = data, !x.policy.anySerial && x.base.Len() > 0 && snapshot.Adds(data, dns.TypeSOA)
 	next := x.tried.Result()
 	if next.Size() > x.policy.limit.Size() { // before the minutes that its signatures would take
 		return x.policy.checkResult(next)
