@@ -105,13 +105,7 @@ var shortcuts = []shortcut{
 	}},
 	{dir: "protocol/witness", test: "TestASignerKeepsTheChangesWhateverIsLodged", mutant: mutant{
 		name: "shortcut: a vote leaves its changes to a draft", shows: "with rivals of its draft it has lost the changes",
-		edits: []edit{{"protocol/witness/sign.go", `err := w.record.cast\(votes\)`, `
-			for _, v := range votes {
-				if slices.ContainsFunc(w.drafts.kept, func(d *draft) bool { return slices.Equal(d.Statement, v.Statement) }) {
-					v.Changes = nil
-				}
-			}
-			${0}`}},
+		edits: []edit{{"protocol/witness/sign.go", `w.drafts.pin\(v\)`, "${0}; w.drafts.pinned = nil"}, {"protocol/witness/drafts.go", `s.pinned = append\(s.pinned, d\)`, "s.pinned = s.kept"}},
 	}},
 }
 

@@ -88,6 +88,8 @@ type draftStore struct {
 	draftsHeader
 	log  *disk.Log // on disk: the header, and then the drafts, some of which may have been dropped since
 	kept []*draft  // by number, and within one by ballot; all are on disk
+	// pinned are those that have the changes of a vote. They stay on disk even if they are no longer kept: see pins.go.
+	pinned []*draft
 	// appendable says that the log has the present header, and that the last write to it worked.
 	appendable bool
 	written    bool           // the log has a header
@@ -114,6 +116,7 @@ func openDrafts(folder disk.Mirrored, published *ledger.Ledger, now time.Time) (
 	for _, entry := range entries[1:] {
 		if d, err := parseDraft(entry, now); err == nil {
 			s.kept = s.with(d)
+			s.pinned = append(s.pinned, d) // until the record has shown which are needed
 		} else {
 			lost = true
 		}
@@ -164,7 +167,7 @@ func (s *draftStore) keep(d *draft) (err error) {
 
 func (s *draftStore) rewrite(drafts []*draft) error {
 	entries := [][]byte{s.entry()}
-	for _, d := range drafts {
+	for _, d := range append(s.pinnedBesides(drafts), drafts...) {
 		entries = append(entries, wire.Marshal(d))
 	}
 	err := s.log.Rewrite(entries...)
@@ -217,9 +220,10 @@ func (s *draftStore) changes(d cosign.Digest) []byte {
 // unsettled syncs the ledger, and deletes the drafts that its head then stands for. No draft may leave the disk
 // sooner: the signers of a certificate may all have answered a claim before they voted.
 func (s *draftStore) unsettled(drafts []*draft) []*draft {
-	if len(drafts) == 0 || s.ledger.Sync() != nil {
+	if len(drafts)+len(s.pinned) == 0 || s.ledger.Sync() != nil {
 		return drafts
 	}
+	s.unpinPublished()
 	return slices.DeleteFunc(drafts, func(o *draft) bool {
 		settled := o.statement.Number <= s.ledger.Head().Number
 		if settled {

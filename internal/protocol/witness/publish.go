@@ -174,6 +174,9 @@ func (w *Witness) followHead() {
 		w.published = head.Number
 		w.switchRoster(head.Roster)
 	}
+	if w.drafts.log.Full() {
+		w.ledger.SyncSoon() // or the next draft would wait for that
+	}
 	w.readSeats(before)
 	w.reviewSitOut()
 }

@@ -64,6 +64,9 @@ type vote struct {
 	Changes   []byte        // all that the statement's changes line names; but see [maxMirrored]
 	Batch     cosign.Digest // which is in a file of its own: see [batches]
 
+	// inDraft says that Changes are left out on disk, because a pinned draft or the synced ledger has them.
+	inDraft bool
+
 	parsed     []seats.Request // see [vote.requests]
 	parsedSize int             // of the changes from which those were read
 }
@@ -74,6 +77,15 @@ func (v *vote) Code(c *wire.Codec) {
 	c.Bytes(&v.Statement, math.MaxInt)
 	c.Bytes(&v.Changes, math.MaxInt)
 	c.Digest(&v.Batch)
+}
+
+// entry returns v as it is written.
+func (v *vote) entry() []byte {
+	written := *v
+	if v.inDraft {
+		written.Changes = nil
+	}
+	return wire.Marshal(&written)
 }
 
 // A record is the witness's memory of what it has signed.
@@ -214,7 +226,7 @@ func parseRecord(entries [][]byte) (*record, error) {
 func (r *record) entries() [][]byte {
 	entries := [][]byte{disk.Seal(recordFormat, wire.Marshal(&r.recordHeader))}
 	for _, v := range r.votes {
-		entries = append(entries, wire.Marshal(v))
+		entries = append(entries, v.entry())
 	}
 	return entries
 }
@@ -249,7 +261,7 @@ func (r *record) cast(votes []*vote) error {
 	for _, v := range votes {
 		if _, known := r.voted[v.Stamp.Number]; !known {
 			r.remember(v)
-			fresh = append(fresh, wire.Marshal(v))
+			fresh = append(fresh, v.entry())
 		}
 	}
 	if r.unsaved {

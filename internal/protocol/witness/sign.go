@@ -189,7 +189,9 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 			}
 		}
 		if !w.votedFor(c) {
-			votes = append(votes, &vote{Stamp: c.Stamp, Statement: c.Statement, Changes: c.Changes, Batch: c.statement.Batch})
+			v := &vote{Stamp: c.Stamp, Statement: c.Statement, Changes: c.Changes, Batch: c.statement.Batch}
+			w.drafts.pin(v)
+			votes = append(votes, v)
 		} else if v := w.record.voted[c.number()]; len(v.Changes) < len(c.Changes) { // the mirror had left them out
 			v.Changes, w.record.unsaved = c.Changes, true
 		}

@@ -11,6 +11,7 @@
 //   - record.go and batches.go remember on disk what was signed;
 //   - promise.go says which of the authority's leaders it serves, and answers their claims;
 //   - lodge.go and drafts.go keep statements for a leader that has yet to stamp them;
+//   - pins.go lets a vote leave its changes in a draft;
 //   - keeper.go finds out whether any of that is lost, and takes it along in a move;
 //   - payload.go puts a statement's changes together from what the stream has brought;
 //   - prepare.go does the heavy work on a batch ahead of its statement;

@@ -395,12 +395,19 @@ func (l *Ledger) Presync() bool {
 		l.presync = nil
 		return true
 	}
-	if l.presync != nil || !l.saving.TryLock() {
-		return false
+	if l.presync == nil {
+		l.presync = l.SyncSoon()
 	}
-	l.presync = l.fsys.Background(func() {
+	return false
+}
+
+// SyncSoon syncs in the background, so that a later [Ledger.Sync] has little to do. It returns nil if such work is under way already.
+func (l *Ledger) SyncSoon() *disk.Job {
+	if !l.saving.TryLock() {
+		return nil
+	}
+	return l.fsys.Background(func() {
 		defer l.saving.Unlock()
 		l.store.sync() // a failure is for Sync to make up for, or to report
 	})
-	return false
 }
