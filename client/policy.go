@@ -118,20 +118,25 @@ func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certif
 		unmet = fmt.Errorf("%w, and there is no full certificate of it: %w", unmet, err)
 	}
 
-	if data, err = s.get("/full/checkpoint", cosign.MaxCertificate); err == nil {
-		if later, _ := cosign.PeekCheckpoint(data); later.Number <= e.Number {
-			err = unmet
-		} else if next != nil {
+	const newestFull = "/full/checkpoint"
+	// An outage leaves the last few statements without full certificates.
+	for _, path := range []string{newestFull, "/checkpoint"} {
+		data, err := s.get(path, cosign.MaxCertificate)
+		later, _ := cosign.PeekCheckpoint(data)
+		if err != nil || later.Number <= e.Number {
+			continue
+		}
+		if next != nil {
 			full, err = s.vouchForHandover(e, next, data)
 		} else {
 			full, err = s.advanceTo(data)
 		}
-	}
-	if _, isFatal := errors.AsType[fatal](err); err == nil || isFatal {
-		return full, err
-	}
-	if errors.Is(err, cosign.ErrPolicy) {
-		unmet = err // the newer news
+		if _, isFatal := errors.AsType[fatal](err); err == nil || isFatal {
+			return full, err
+		}
+		if errors.Is(err, cosign.ErrPolicy) && path == newestFull {
+			unmet = err // the newer news. A first certificate lacks signers that are only slow
+		}
 	}
 	if next == nil {
 		next = s.Roster()
@@ -142,7 +147,7 @@ func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certif
 	return nil, unmet
 }
 
-// advanceTo moves the mark to a full certificate, if that meets the policy.
+// advanceTo moves the mark to a certificate, if that meets the policy.
 func (s server) advanceTo(data []byte) (*cosign.Certificate, error) {
 	full, err := s.openCertificate(data)
 	if err == nil {
@@ -158,7 +163,7 @@ func (s server) advanceTo(data []byte) (*cosign.Certificate, error) {
 	return full, s.accept(entries...)
 }
 
-// vouchForHandover checks that a later full certificate extends the handover e, and
+// vouchForHandover checks that a later certificate extends the handover e, and
 // meets the policy by keys that can be trusted: see [cosign.Policy.CheckAfter].
 func (s server) vouchForHandover(e *Entry, next *cosign.Roster, data []byte) (*cosign.Certificate, error) {
 	trusted := e.Certificate.Roster()

@@ -15,7 +15,6 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -231,11 +230,8 @@ func TestAPolicyDatesNothingAfterTheCertificateThatVouchesForIt(t *testing.T) {
 	}
 }
 
-// An outage leaves the last few statements without full certificates.
-func TestBugALaterFirstCertificateVouchesInAnOutage(t *testing.T) {
-	if knownbug.Open(t, "F3320", "statement 2 is held back") {
-		return
-	}
+// F3320: an outage leaves the last few statements without full certificates.
+func TestALaterFirstCertificateVouchesInAnOutage(t *testing.T) {
 	virtually(t, func(t *testing.T) {
 		log := logOf(1)
 		log.Close(0, 4)
