@@ -15,7 +15,8 @@ var resolverTemplates = template.Must(template.ParseFS(resolverFolder, "resolver
 
 // A Resolver is what a DNS server's files say.
 type Resolver struct {
-	Zones []Zone // without any, the files change nothing
+	Zones      []Zone // without any, the files change nothing
+	AnyAddress string // one at which the guard answers for every zone
 }
 
 // A Zone is one that the DNS server takes from Halden. Names are as in a zone file, with any quote escaped.
@@ -43,6 +44,11 @@ func (a Anchor) String() string {
 // HasDeepZone reports whether any of the zones is [Zone.Deep].
 func (r Resolver) HasDeepZone() bool {
 	return slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Deep })
+}
+
+// HasUncachedZone reports whether any of the zones is [Zone.Uncached].
+func (r Resolver) HasUncachedZone() bool {
+	return slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached })
 }
 
 // Files returns the files for all four DNS servers, by their names in the folder "resolvers".

@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testlog"
@@ -272,19 +273,63 @@ func TestNoCachedDenialHidesANameOfALightResolver(t *testing.T) {
 }
 
 // F2364: the operator's own file has Unbound keep every record for an hour.
-func TestBugAnUnboundWithALeastTTLDeniesADSRecordFromAnotherNamesDenial(t *testing.T) {
-	needMachines(t)
-	if knownbug.Open(t, "F2364", `got NXDOMAIN`) {
-		return
-	}
-	m := newMachine(t, "unbound")
-	s := m.addZone("tld.", "NSEC", "a TXT x\n")
-	m.put("/etc/unbound/unbound.conf.d/least.conf", "server: cache-min-ttl: 3600\n")
-	m.setUp(s, "--light")
-	m.dig("tld. SOA fake.tld. A")
-	s.publishSigned("NSEC", fmt.Sprintf("a TXT x\nfresh NS ns\nfresh DS 1 13 2 %s\n", strings.Repeat("ab", 32)))
-	m.awaitHead(s)
-	m.want("fresh.tld DS", "NOERROR ad 1")
+func TestAnUnboundWithALeastTTLDeniesNoDSRecordFromAnotherNamesDenial(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", "a TXT x\n")
+		m.put("/etc/unbound/unbound.conf.d/least.conf", "server: cache-min-ttl: 3600\n")
+		m.setUp(s, "--light")
+		m.dig("tld. SOA fake.tld. A a.tld. NSEC")
+		s.publishSigned("NSEC", fmt.Sprintf("a TXT x\nfresh NS ns\nfresh DS 1 13 2 %s\n", strings.Repeat("ab", 32)))
+		m.awaitHead(s)
+		time.Sleep(2 * time.Second) // a TTL is counted in whole seconds
+		m.want("fresh.tld DS", "NOERROR ad 1")
+	}, "unbound")
+}
+
+// F2364: the operator's setting comes after setup's, or is one that setup leaves alone.
+func TestALightResolverIsNotReadyWhileDenialsAreKept(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", shopRecords)
+		m.setUp(s, "--light")
+		m.sh(map[string]string{
+			"unbound": "echo 'server: cache-min-ttl: 10' >>/etc/unbound/unbound.conf",
+			"bind":    "sed -i '/^options/a min-cache-ttl 10; min-ncache-ttl 10;' /etc/bind/named.conf.options",
+			"kresd":   "echo 'cache.min_ttl(10)' >>/etc/knot-resolver/kresd.conf",
+			"pdns":    "echo minimum-ttl-override=10 >>/etc/powerdns/recursor.d/own.conf",
+		}[m.kind])
+		m.restart()
+		awaitText(m.t, "keeps denials past their TTL", m.readyz(s, 0))
+	})
+}
+
+// F2517: nothing shows that co.tld. exists until a name below it has been asked for.
+func TestALightResolverOfAnOptOutZoneAnswersRightOrNotAtAll(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		records := "shop.co NS child\nchild A " + childHost + "\n"
+		for i := range 200 { // so that no proof shows shop.co by chance
+			records += fmt.Sprintf("n%d NS ns.example.\n", i)
+		}
+		s := m.addZone("tld.", "opt-out", records+"gone NS child\n")
+		m.mock(childHost, saying("cosigned"))
+		if said := m.setUp(s, "--light"); !strings.Contains(said, "SERVFAIL") {
+			m.t.Errorf("setup does not tell of the limit: %s", said)
+		}
+		m.want("a.shop.co.tld TXT", "NOERROR 1")
+		for i := range 30 {
+			if got := m.outcome(fmt.Sprintf("absent%d.tld A", i)); !strings.HasPrefix(got, "SERVFAIL") {
+				m.t.Error("an absent name gets ", got)
+			}
+		}
+		m.want("a.gone.tld TXT", "NOERROR 1")
+		s.publishSigned("opt-out", records)
+		m.awaitHead(s)
+		awaitText(m.t, "SERVFAIL", m.askBelow("gone.tld."))
+		m.want("b.shop.co.tld TXT", "NOERROR 1")
+		awaitText(m.t, "serving", m.readyz(s, 0))
+		if metrics := m.sh("curl -sS " + guard.DefaultHTTP + "/metrics"); !strings.Contains(metrics, "log_failures_total 0") {
+			m.t.Error(metrics)
+		}
+	})
 }
 
 // No packet shows a name for which the resolver answers by itself.

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -130,6 +131,7 @@ func (g gist) uncached() gist {
 	}
 	var records []string
 	for _, line := range g.records {
+		line = nsecAnswerLine.ReplaceAllString(line, "${1}0$2")
 		records = append(records, denialLine.ReplaceAllString(line, "${1}0$2"))
 	}
 	g.records = records
@@ -137,6 +139,7 @@ func (g gist) uncached() gist {
 }
 
 var denialLine = regexp.MustCompile(`^(1 [^\t]+\t)\d+(\t\w+\t(?:rrsig\t)?(?:soa|nsec|nsec3)\s)`)
+var nsecAnswerLine = regexp.MustCompile(`^(0 [^\t]+\t)\d+(\t\w+\t(?:rrsig\t)?nsec\s)`)
 
 // limitFor names the limit in docs/light.md that lets our answer differ from the right one, which is asked with DNSSEC.
 func limitFor(z *snapshot.Snapshot, ours, right gist, question string) string {
@@ -144,30 +147,20 @@ func limitFor(z *snapshot.Snapshot, ours, right gist, question string) string {
 	if zone.SealsOf(z).DNSSEC && !strings.Contains(text, "nsec3\t1 1 ") {
 		return ""
 	}
-	if ours.rcode == dns.RcodeSuccess && right.rcode == dns.RcodeNameError && strings.Contains(ours.String(), "\tsoa\t") {
-		return "NODATA for NXDOMAIN"
-	}
 	names := []string{question}
 	for _, line := range right.records {
 		if _, alias, ok := strings.Cut(line, "\tcname\t"); ok {
 			names = append(names, alias)
 		}
 	}
-	for _, text := range names {
-		for name := must(snapshot.ParseName(text)); !zone.Exists(z.Lookup(name)) && name != name.Parent(); name = name.Parent() {
-			if z.Lookup("\x01*"+name.Parent()) != nil && ours.rcode == dns.RcodeServerFailure {
-				return "SERVFAIL for a wildcard"
-			}
-		}
+	lacksRecords := func(name string) bool {
+		isDelegated := slices.ContainsFunc(right.records, func(line string) bool {
+			return line[0] == '1' && strings.Contains(line, "\tns\t") && dns.IsSubDomain(strings.Fields(line)[1], name)
+		})
+		return !isDelegated && !zone.Exists(z.Lookup(must(snapshot.ParseName(name))))
 	}
-	lacking := slices.DeleteFunc(slices.Clone(right.records), func(line string) bool { return slices.Contains(ours.records, line) })
-	for _, text := range names {
-		for name := must(snapshot.ParseName(text)); name != name.Parent() && len(lacking) == 2 && ours.rcode == right.rcode; name = name.Parent() {
-			owner := "1 " + strings.ToLower(dns.HashName(("\x01*"+name.Parent()).String(), dns.SHA1, 0, ""))
-			if strings.HasPrefix(lacking[0], owner) && strings.HasPrefix(lacking[1], owner) {
-				return "NODATA without the NSEC3 record of a wildcard that may not apply"
-			}
-		}
+	if ours.rcode == dns.RcodeServerFailure && slices.ContainsFunc(names, lacksRecords) {
+		return "SERVFAIL for a name without records"
 	}
 	return ""
 }
@@ -205,8 +198,8 @@ func onDrawnZones(t *testing.T, test func(s *site, names []string)) {
 	}
 }
 
-// Two sound zones differ only in unsigned delegations, whose names no reader could guess. A stock server tells them apart in each way
-// that limitFor allows, so only a proof of the whole zone could. A light resolver gives the answer that is true of both, or none.
+// Two sound zones differ only in unsigned delegations, whose names no reader could guess. A stock server tells them apart, so
+// only a proof of the whole zone could. A light resolver therefore gives no answer, unless its proof happens to show such a name.
 func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
 	need(t, "nsd", "ldns-keygen", "dnssec-signzone", "dnssec-verify")
 	t.Parallel()
@@ -230,7 +223,7 @@ func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
 					name := must(snapshot.ParseName(q.Name))
 					proof := must(snapshot.OpenPartial(z.Root(), must(new(light.Prover).Prove(z, name, func(int) error { return nil }))))
 					m := &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
-					if answer, err := light.Answer(proof, name, q.Qtype, true); err != light.ErrWildcard {
+					if answer, err := light.Answer(proof, name, q.Qtype, true); !errors.Is(err, light.ErrUndecided) {
 						must(0, m.Unpack(must(must(answer, err).Pack())))
 					}
 					ours[i] = append(ours[i], gistIn(m, s.apex))
@@ -238,11 +231,9 @@ func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
 				}
 			}
 			for q, differs := range []bool{true, true, signing == "opt-out"} {
-				want := theirs[1][q]
-				if q == 1 {
-					want = gist{rcode: dns.RcodeServerFailure}
-				}
-				if (theirs[0][q].String() != theirs[1][q].String()) != differs || ours[0][q].String() != want.String() || ours[1][q].String() != want.String() {
+				none := gist{rcode: dns.RcodeServerFailure}.String()
+				isRight := ours[0][q].String() == none && slices.Contains([]string{none, theirs[1][q].String()}, ours[1][q].String())
+				if (theirs[0][q].String() != theirs[1][q].String()) != differs || !isRight {
 					t.Errorf("question %d:\nhalden: %v%v\nNSD: %v%v", q, ours[0][q], ours[1][q], theirs[0][q], theirs[1][q])
 				}
 			}

@@ -109,11 +109,13 @@ func (s *site) neverGoesRound(t *testing.T, signing string) {
 		"x.first TXT": "NOERROR ad 1", "x.first A": "NOERROR ad 0", "second A": "NXDOMAIN ad 0", "child DS": "NOERROR ad 0", "bare A": "NOERROR ad 0",
 		"x.w A": "NOERROR ad 0",
 	}
-	if signing == "opt-out" { // no validator takes a denial by such a span for secure
-		wants["x.first TXT"] = "SERVFAIL 0"
-		for _, question := range []string{"x.first A", "second A", "child DS", "bare A", "x.w A"} {
-			wants[question] = "NOERROR 0"
+	if signing == "opt-out" {
+		for _, question := range []string{"x.first TXT", "x.first A", "second A", "x.w A"} {
+			wants[question] = "SERVFAIL 0"
 		}
+		s.outcome("a.bare DS") // which shows that bare exists
+		// No validator takes a denial by such a span for secure.
+		wants["child DS"], wants["bare A"] = "NOERROR 0", "NOERROR 0"
 	}
 	if s.kind == "kresd" && signing == "NSEC" { // it takes no denial by a wildcard without records, nor from Knot DNS
 		wants["x.w A"] = "SERVFAIL 0"

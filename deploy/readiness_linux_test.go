@@ -9,7 +9,6 @@ import (
 
 	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // These tests are of /readyz behind a guard: for a light resolver, for the root, and with an operator's own options.
@@ -160,12 +159,9 @@ func TestKnotResolverValidatesUnderAParentThatHasTheZone(t *testing.T) {
 	onEachResolver(t, func(m *machine) { m.underAParentWithTheZone("") }, "kresd")
 }
 
-func TestBugKnotResolverDoesNotValidateWithoutTheRootsAnchor(t *testing.T) {
-	needMachines(t)
-	if knownbug.Open(t, "F2515", `TXT: got (NOERROR 1|SERVFAIL 0), want`) {
-		return
-	}
-	newMachine(t, "kresd").underAParentWithTheZone("trust_anchors.remove('.')")
+// F2515
+func TestKnotResolverValidatesWithoutTheRootsAnchor(t *testing.T) {
+	onEachResolver(t, func(m *machine) { m.underAParentWithTheZone("trust_anchors.remove('.')") }, "kresd")
 }
 
 // F2053

@@ -12,7 +12,6 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // These tests are of "halden setup resolver" as a product. The guard's own have many more lies.
@@ -421,27 +420,21 @@ func TestAParentsNSEC3RecordDoesNotStayToDenyANameOfTheZone(t *testing.T) {
 	onEachResolver(t, func(m *machine) {
 		m.withHashingParent()
 		m.want(nsec3Bait+" A", "NXDOMAIN ad 0")
-		if m.kind == "kresd" {
-			time.Sleep(2 * time.Second) // F3352
-		}
 		m.want(nsec3Target+" TXT", "SERVFAIL 0")
 	}, "pdns", "kresd")
 }
 
-// Knot Resolver keeps a record with a TTL of 0 until the second ends.
-func TestBugKnotResolverUsesAParentsNSEC3RecordWithinItsSecond(t *testing.T) {
-	needMachines(t)
-	if knownbug.Open(t, "F3352", "the parent has denied the name") {
-		return
-	}
-	m := newMachine(t, "kresd")
-	m.withHashingParent()
-	for range 50 {
-		if strings.Contains(m.dig(nsec3Bait+" A "+nsec3Target+" TXT"), "status: NOERROR") {
-			t.Fatal("the parent has denied the name")
+// F3352: by itself, Knot Resolver keeps a record with a TTL of 0 until the second ends.
+func TestKnotResolverUsesNoParentsNSEC3RecordWithinItsSecond(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		m.withHashingParent()
+		for range 50 {
+			if strings.Contains(m.dig(nsec3Bait+" A "+nsec3Target+" TXT"), "status: NOERROR") {
+				m.t.Fatal("the parent has denied the name")
+			}
+			m.restart()
 		}
-		m.restart()
-	}
+	}, "kresd")
 }
 
 func TestSetupCanLeaveAStaleZoneToOrdinaryDNSSEC(t *testing.T) {

@@ -161,6 +161,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Answering an ISP](answering-an-isp.md) | Replies are written in wire form. A light resolver asks for 32 names a request, and keeps the parts of the trie that it has seen |
 | [Local signing](local-signing.md) | Where no guard can run, answers are signed with the resolver's own key, for five minutes, and each denial spans one hash |
 | [A trailer for empty names](a-trailer-for-empty-names.md) | It proves NXDOMAIN in any zone, but older witnesses cosign a false one |
+| [Absent names fail safe](absent-names-fail-safe.md) | Where no proof shows that a name is absent, a light resolver says SERVFAIL. Every delegation still resolves |
 | [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 25,000 lookups a second. A shortcut past `net/http` gave 42,000, and was not kept |
 | [Polling](polling.md) | A whole copy of the root for 4.7 MB a day, and no write while the zone stays as it is |
 | [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 18 s a run. History comes from an index that proves nothing |

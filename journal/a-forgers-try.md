@@ -31,12 +31,12 @@ Most of these need only a client that can be made to ask for a bait.
 | F3342, F3351 | the root's, for `co.tld.` | NXDOMAIN with AD from PowerDNS, once the root had denied any name in `tld.`. An extended code got round the first fix | Refused |
 | F3343 | the root's | NXDOMAIN with AD for a locally signed zone, from an NSEC record in Unbound's cache | `aggressive-nsec: no` |
 | F3344 | the registry's | A false record or NXDOMAIN, with AD, from all four, once a zone within the guarded one had fallen back | The inner zone's replies are screened |
-| F3345 | an ancestor's | NODATA with AD from PowerDNS and Knot Resolver, by a well-formed NSEC3 record for a name deep in the zone | A TTL of 0, and PowerDNS's cache of such records is off. [A second remains](bugs/F3352-knot-resolver-keeps-a-parents-hash-for-a-second.md) in Knot Resolver |
+| F3345 | an ancestor's | NODATA with AD from PowerDNS and Knot Resolver, by a well-formed NSEC3 record for a name deep in the zone | A TTL of 0, and PowerDNS's cache of such records is off. Knot Resolver [needed a rule of its own](bugs/F3352-knot-resolver-keeps-a-parents-hash-for-a-second.md) |
 | F3346 | a sibling's | SERVFAIL from Unbound for absent names, from a wildcard above its signer. A bare Knot Resolver gave a false record | Refused |
 | F3347 | the registry's | With a VPN's routing rule, a firewall's reload let false records into the cache, and they stayed | They still come in until the guard restarts, which now flushes them |
 | F3348 | the registry's | False records after a boot at which the guard installs no rules. `/readyz` fails | In the threat model |
 | F3349 | the registry's | A false record with a day's TTL, fetched in the minute after `--on-stale dnssec` had ended | It expires with that minute |
-| F3350 | the root's | PowerDNS's `zoneToCache` took an unwitnessed root over HTTP, and `/readyz` succeeded | In the threat model (L15) |
+| F3350 | the root's | PowerDNS's `zoneToCache` took an unwitnessed root over HTTP, and `/readyz` succeeded | `setup` refuses it. One that is added later is in the threat model (L15) |
 
 Six of them have one root. The guard judges a reply alone, and a resolver later answers other questions from the denials in it.
 

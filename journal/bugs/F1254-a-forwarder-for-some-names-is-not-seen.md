@@ -31,6 +31,13 @@ To ask for a new name below each delegation would send the children's servers on
 
 **Third fix,** which replaced those two. Behind [the guard](../setting-the-guard-up.md) a forwarder gets no question about the zone unless the operator has declared it.
 
-**Still open.** A local zone or a response policy for some names sends no packet, and so is not seen. That is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+**Fourth fix** (F3350). `setup` refuses a DNS server whose files load the zone, or one above it, from a file or over HTTP. Of all these cases, only that one lets somebody else's key answer.
 
-**Tests.** `TestAForwardZoneAnswersOnlyIfItIsDeclared` and `TestAForwarderForEverythingGetsNoQuestionOfTheZone`. `TestBugReadyWhileTheOperatorAnswersForSomeNames` is marked.
+| not chosen | why |
+| --- | --- |
+| The guard refuses the resolver's connections to ports 80 and 443 | Lists of blocked names come the same way, and would silently grow old. A copy in a file would stay |
+| `/readyz` fails while the files have a local zone or a response policy | An operator who must block names would never be ready. A policy that comes by transfer, or a rule in Lua, does not show its names there |
+
+**Still open.** A copy that is added after `setup`, or that a file in another place loads, is not seen. A local zone or a response policy for some names sends no packet, and so is not seen. That is L15 of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+
+**Tests.** `TestSetupRefusesACopyOfTheZoneOrOfOneAboveIt`, `TestAForwardZoneAnswersOnlyIfItIsDeclared` and `TestAForwarderForEverythingGetsNoQuestionOfTheZone`. `TestBugReadyWhileTheOperatorAnswersForSomeNames` is marked.

@@ -10,13 +10,17 @@
 
 **Cost.** The setting holds for all zones, so Unbound may ask once more for the DS record of an unsigned delegation.
 
-**Still open.** An operator's `cache-min-ttl` keeps the last denial in use for that long, so a new DS record of a name that nobody has asked for is denied. Two fixes were built.
+**What was left.** An operator's `cache-min-ttl` kept the last denial in use for that long, so a new DS record of a name that nobody has asked for is denied. Two fixes were built.
 
 | fix | outcome |
 | --- | --- |
 | Denials without an SOA record | Unbound 1.17.1 gives SERVFAIL for each absent name |
 | `cache-min-ttl: 0` in Unbound's file | The test passes, if that file is read last. But it would silently undo the operator's setting for all zones, and that setting asks for old answers |
 
-**Tests.** `TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial`, which failed before. `TestBugAnUnboundWithALeastTTLDeniesADSRecordFromAnotherNamesDenial` is expected to fail.
+**Second fix.** The second of those was taken after all, since a wrong answer is worse than an undone setting, and Knot Resolver's file already did the same.
 
-**Since [the guard](../setting-the-guard-up.md),** `TestNoCachedDenialHidesANameOfALightResolver` plays this in place of `TestABusyUnboundDeniesNoDSRecordFromAnotherNamesDenial`.
+- For a light zone or an island, `setup` writes `cache-min-ttl: 0` into `zz-halden.conf`, which Unbound reads late. The guide says so.
+- A light resolver's `/readyz` asks the DNS server for a denial, and fails if its NSEC or NSEC3 record has a TTL over a second. That finds a setting which comes later still, and those of the other three resolvers.
+- An NSEC record that is itself the answer now has a TTL of 0 too. Otherwise one question could have put it into the cache.
+
+**Tests.** `TestAnUnboundWithALeastTTLDeniesNoDSRecordFromAnotherNamesDenial`, `TestALightResolverIsNotReadyWhileDenialsAreKept` and `TestNoCachedDenialHidesANameOfALightResolver`.

@@ -12,6 +12,9 @@ The signatures of an answer that no anchor covers stay with the request, unjudge
 
 **Cost.** Operators must install the new file.
 
-**Still open.** That file went when [the guard](../setting-the-guard-up.md) came. Behind it, a first question may get SERVFAIL, and the apex's records come without the AD bit. An unsigned answer for a signed child is still refused.
+**It came back.** That file went when [the guard](../setting-the-guard-up.md) came. Behind it, a first question may get SERVFAIL, and the apex's records come without the AD bit. An unsigned answer for a signed child is still refused.
 
-**Tests.** `TestBugKnotResolverDoesNotValidateWithoutTheRootsAnchor` shows it, and `TestKnotResolverValidatesUnderAParentThatHasTheZone` is its control.
+**Second fix.** The guard answers for the zone at the parent's address too, and Knot Resolver then goes by the parent's lack of an anchor. Its file has two rules again.
+A reply that was asked of such a parent counts as a refusal, and the question is asked again with the cut at the zone's apex. And the signatures of earlier answers are marked, as above. The second rule alone left the apex without the AD bit.
+
+**Tests.** `TestKnotResolverValidatesWithoutTheRootsAnchor`, and its control `TestKnotResolverValidatesUnderAParentThatHasTheZone`.

@@ -2,7 +2,7 @@
 
 **Found by** the light resolver's author, in comparing it with stock servers. It is row D391 of the independent check.
 
-**How it shows.** An absent name gets NODATA, and a name under a wildcard gets SERVFAIL.
+**How it shows.** An absent name, or one under a wildcard, gets SERVFAIL. Up to 0.7.1 an absent name got NODATA, which was a wrong answer: [it now fails safe](../absent-names-fail-safe.md).
 
 **Cause.** The trie is in the order of hashes, so only all of it shows that a name has nothing below it. [Two zones show](../answers-from-proofs.md#what-cannot-be-proved) that nothing else in a snapshot does.
 
@@ -23,4 +23,4 @@ With a million delegations a change of leader also took 3.5 to 4.0 s, in place o
 
 **Still open.** An exact fix must show the reader that a threshold has checked. Another line in the statement does, and today's readers refuse it. A second aggregate signature in the certificate would too. Neither was built.
 
-**Test.** `TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards` is expected to fail.
+**Test.** `TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards` is expected to fail. `TestAnUnsignedZoneGetsTheRightAnswerOrNone` and `TestALightResolverOfAnOptOutZoneAnswersRightOrNotAtAll` show that no answer is wrong.

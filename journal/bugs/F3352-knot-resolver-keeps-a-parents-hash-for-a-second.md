@@ -8,7 +8,11 @@ Knot Resolver 5.6 then says, with AD set, that this name has no TXT record. The 
 **Cause.** The guard cannot tell which name a hash stands for, so it gives such records a TTL of 0. Knot Resolver keeps them until the second ends, and a further denial can bring them again.
 It looks at the parent's records only while it does not have the zone's own NS records, as after its start or while the log is down.
 
-**Still open.** We found no setting that stops Knot Resolver answering from cached NSEC3 records. The guard cannot refuse them, since an honest parent denies names with them.
+**No setting ends it.** We found no setting that stops Knot Resolver answering from cached NSEC3 records. The guard cannot refuse them, since an honest parent denies names with them.
 Unbound and BIND did not use such a record, and `setup` turns that cache off in PowerDNS. A top-level zone is not affected, because the guard lets the root sign no NSEC3 record.
 
-**Tests.** `TestBugKnotResolverUsesAParentsNSEC3RecordWithinItsSecond` is expected to fail. `TestAParentsNSEC3RecordDoesNotStayToDenyANameOfTheZone` asks two seconds later.
+**Fix.** Knot Resolver's file has a small Lua layer, which keeps every NSEC or NSEC3 record with a TTL of 0 out of the cache. The record still proves the reply that it came in.
+
+**Not chosen.** The guard could hold such a reply until the second has ended. That would delay each of the parent's denials, and was only reasoned.
+
+**Tests.** `TestKnotResolverUsesNoParentsNSEC3RecordWithinItsSecond` and `TestAParentsNSEC3RecordDoesNotStayToDenyANameOfTheZone`.

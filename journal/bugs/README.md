@@ -367,7 +367,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2361](F2361-a-far-server-was-judged-by-its-slow-start.md) | a far server was judged by its slow start | fixed |
 | [F2362](F2362-history-failed-at-a-handover-in-its-margin.md) | `history` failed at a handover in its margin | fixed |
 | [F2363](F2363-beginning-anew-just-after-a-fail-over.md) | beginning anew just after a fail-over brought back the old zone | fixed |
-| [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | **open** |
+| [F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md) | a busy Unbound still denied a new DS record | fixed |
 | [F2365](F2365-a-monitor-still-watches-a-misread-name.md) | a monitor still watched a misread name | fixed |
 | [F2366](F2366-a-restart-holds-back-the-standbys-version.md) | after any `halden serial`, a restart holds back the standby's version | fixed |
 | [F2367](F2367-a-healthy-witness-says-503-at-a-long-interval.md) | a healthy witness said 503 to followers at a long interval | fixed |
@@ -427,7 +427,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2512](F2512-a-damaged-mark-stopped-a-resolver.md) | a damaged mark kept a resolver from starting | fixed |
 | [F2513](F2513-knot-resolver-followed-the-parents-alias.md) | Knot Resolver followed the parent's alias into the zone | fixed |
 | [F2514](F2514-a-cut-within-a-statement-cost-the-zone.md) | a cut within a statement cost the whole zone | fixed |
-| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | **open** |
+| [F2515](F2515-knot-resolver-fails-under-a-signed-parent-without-an-anchor.md) | Knot Resolver fails under a signed parent for which it has no anchor | fixed |
 | [F2516](F2516-a-monitor-watched-typographic-marks.md) | a monitor watched a name with typographic marks | fixed |
 | [F2517](F2517-a-light-resolver-cannot-say-nxdomain.md) | in an unsigned or opt-out zone, a light resolver has no NXDOMAIN and no wildcards | **open** |
 | [F2518](F2518-unbound-denied-names-below-a-dangling-alias.md) | Unbound's copy denied the names below a dangling alias | fixed |
@@ -880,9 +880,9 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker, and the storms missed three losses | fixed |
 | [F3340 to F3342, F3344 to F3347, F3349, F3351](../a-guard-on-the-way-out.md#wrong-guesses) | false answers got past the first guard, before its release | fixed |
 | [F3343](../a-forgers-try.md) | the root could deny a locally signed zone | fixed |
-| [F3348, F3350](../a-forgers-try.md) | the guides hid two ways in which a resolver goes round the guard | now in the threat model |
-| [F3352](F3352-knot-resolver-keeps-a-parents-hash-for-a-second.md) | Knot Resolver keeps a parent's NSEC3 record for a second | **open** |
-| [F3320](F3320-a-policy-waits-for-a-full-certificate-in-an-outage.md) | a policy waits for a full certificate in an outage | **open** |
+| [F3348, F3350](../a-forgers-try.md) | the guides hid two ways in which a resolver goes round the guard | now in the threat model, and `setup` refuses a copy of the root |
+| [F3352](F3352-knot-resolver-keeps-a-parents-hash-for-a-second.md) | Knot Resolver keeps a parent's NSEC3 record for a second | fixed |
+| [F3320](F3320-a-policy-waits-for-a-full-certificate-in-an-outage.md) | a policy waits for a full certificate in an outage | fixed |
 | [F3321](F3321-a-root-server-can-lose-its-address.md) | a root zone's own server can lose its address | fixed |
 | [F3322](F3322-an-order-waits-for-an-erased-certificate.md) | an order waits for an erased certificate | **open** |
 | [F3300, F3301, F3303, F3305, F3307](F3300-a-thief-outlasted-the-declaration.md) | the first declared theft did not always end the theft | fixed |

@@ -2,6 +2,7 @@ package dnsserver
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/miekg/dns"
@@ -118,12 +119,21 @@ func (r *Response) count(section Section) {
 // Send ends the use of r.
 func (r *Response) Send() { r.sendWith(nil) }
 
-// Refuse replies REFUSED, with an Extended DNS Error (RFC 8914) if the query has EDNS.
-func (q *Query) Refuse(extendedError uint16) {
+// Fail replies with a code, and with an Extended DNS Error (RFC 8914) if the query has EDNS.
+func (q *Query) Fail(rcode int, extendedError uint16) {
 	option := be.AppendUint16(nil, dns.EDNS0EDE)
 	option = be.AppendUint16(option, 2)
 	option = be.AppendUint16(option, extendedError)
-	q.Respond(dns.RcodeRefused, false).sendWith(option)
+	q.Respond(rcode, false).sendWith(option)
+}
+
+// HasExtendedError reports whether a reply has that Extended DNS Error.
+func HasExtendedError(m *dns.Msg, code uint16) bool {
+	opt := m.IsEdns0()
+	return opt != nil && slices.ContainsFunc(opt.Option, func(option dns.EDNS0) bool {
+		extended, ok := option.(*dns.EDNS0_EDE)
+		return ok && extended.InfoCode == code
+	})
 }
 
 func (r *Response) sendWith(options []byte) {

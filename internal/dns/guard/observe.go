@@ -91,6 +91,8 @@ func (g *Guard) differenceInZone(r *request, z *zone, reply *message) error {
 		return z.checkAncestors(r, reply)
 	case d == nil && referral != "":
 		return fmt.Errorf("it delegates %v, and the log does not", referral)
+	case cosigned.isUndecided():
+		return nil
 	case d == nil && reply.Rcode != cosigned.Rcode && !slices.ContainsFunc(cosigned.Answer, isType(dns.TypeCNAME)):
 		return fmt.Errorf("it answers %s, and the log %s", dns.RcodeToString[reply.Rcode], dns.RcodeToString[cosigned.Rcode])
 	case d == nil && (r.rrtype == dns.TypeSOA || r.rrtype == dns.TypeANY):

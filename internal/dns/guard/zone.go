@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/snapshot"
 )
 
@@ -47,21 +48,19 @@ func (z *zone) ask(name snapshot.Name, rrtype uint16, dnssec bool, timeout time.
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("halden resolver for %v: %w", z.apex, err)
-	case m.Rcode == dns.RcodeRefused && givesUp(m):
+	case m.Rcode == dns.RcodeRefused && dnsserver.HasExtendedError(&m.Msg, dns.ExtendedErrorCodeNotAuthoritative):
 		return nil, errUnguarded
-	case m.isFailure():
+	case m.isFailure() && !m.isUndecided():
 		return nil, fmt.Errorf("halden resolver for %v answers %s", z.apex, dns.RcodeToString[m.Rcode])
 	}
 	m.cosigned = true
 	return m, nil
 }
 
-func givesUp(m *message) bool {
-	opt := m.IsEdns0()
-	return opt != nil && slices.ContainsFunc(opt.Option, func(option dns.EDNS0) bool {
-		extended, ok := option.(*dns.EDNS0_EDE)
-		return ok && extended.InfoCode == dns.ExtendedErrorCodeNotAuthoritative
-	})
+// isUndecided reports whether a light resolver has proved that no delegation holds the name, and cannot say if the name exists.
+// That is an answer and no outage, or the guard would go on using a delegation that has been removed.
+func (m *message) isUndecided() bool {
+	return dnsserver.HasExtendedError(&m.Msg, dns.ExtendedErrorCodeNotSupported)
 }
 
 // askAside is for a reply about another zone, which a hung "halden resolver" must not hold up for long.

@@ -13,6 +13,7 @@ type Cache struct {
 	shown snapshot.Gathering
 	apex  snapshot.Name   // as last found; only a hint
 	spans []snapshot.Name // owners that have been seen in the chain, in canonical order; only hints
+	Hints Hints           // outlast the proofs
 }
 
 // spanSize is about what a name takes in [Cache.spans].
@@ -21,11 +22,18 @@ const spanSize = 64
 // Size returns about how many bytes c takes.
 func (c *Cache) Size() int { return c.shown.Size() + len(c.spans)*spanSize }
 
+// Empty drops the proofs.
+func (c *Cache) Empty() {
+	c.shown = snapshot.Gathering{}
+	c.apex = ""
+	c.spans = nil
+}
+
 // Add takes in a proof. One that shows a malformed record empties c instead.
 func (c *Cache) Add(proof *snapshot.Partial) {
 	for name := range proof.Names() {
 		if _, err := (proven{proof}).lookup(name); err != nil {
-			*c = Cache{}
+			c.Empty()
 			return
 		}
 	}
@@ -76,6 +84,15 @@ func (c *Cache) lookup(name snapshot.Name) ([]snapshot.Record, error) {
 		return nil, ErrIncomplete
 	}
 	return records, nil
+}
+
+func (c *Cache) showsBelow(name snapshot.Name) (bool, error) {
+	hint := c.Hints.Below(name)
+	if hint == "" {
+		return false, nil
+	}
+	records, err := c.lookup(hint)
+	return zone.Exists(records), err
 }
 
 func (c *Cache) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {

@@ -12,7 +12,8 @@ import (
 
 // Only the trie says whether a name has records. But it cannot show that a name has nothing below it, on which
 // NXDOMAIN and wildcards depend. That is left to the zone's chain (RFC 4035, section 3.1.3, and RFC 5155,
-// section 7.2). Where there is none, or it opts out, the answer is NODATA, which is true either way.
+// section 7.2). Where there is none, or it opts out, there is no answer unless a name below is shown.
+// See journal/absent-names-fail-safe.md.
 
 // resolveAbsent is resolve for a name without records, under no delegation.
 func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
@@ -55,14 +56,31 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 	return ""
 }
 
-// denyRecords answers for a name that may or may not exist, as may each name between it and holder.
+// denyRecords answers for a name that the chain leaves open, as it does each name between it and holder.
 func (r *reply) denyRecords(name, holder snapshot.Name) {
+	r.answerFrom(name, name, nil)
+	if r.showsBelow(name) {
+		return
+	}
 	for _, above := range descent(holder, name.Parent()) {
 		if r.answeringType(r.lookup(zone.WildcardAt(above))) != dns.TypeNone {
 			r.fail(ErrWildcard)
 		}
 	}
-	r.answerFrom(name, name, nil)
+	r.fail(ErrUndecided)
+}
+
+// showsBelow is false for a prover, which cannot search its trie for the names below another.
+func (z *view) showsBelow(name snapshot.Name) bool {
+	partial, ok := z.source.(partialSource)
+	if !ok {
+		return false
+	}
+	shown, err := partial.showsBelow(name)
+	if err != nil {
+		z.fail(err)
+	}
+	return shown
 }
 
 // deny adds the SOA record, whose last field bounds its TTL here (RFC 2308).

@@ -3,7 +3,7 @@
 //
 // One algorithm runs at both ends (answer.go and denial.go). A [Prover] runs it on the whole zone, and proves
 // each name that it has read. [Answer] runs it on that proof, and fails if it reads a name that is hidden.
-// So an answer depends on the snapshot and the question, and on no choice of the prover's.
+// So an answer depends on the snapshot and the question. A prover can withhold it, and cannot change it.
 package light
 
 import (
@@ -12,14 +12,17 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
 var (
-	// ErrIncomplete is the fault of a proof. Any other error would be the same with any proof.
+	// ErrIncomplete is the fault of a proof. Any other error but [ErrUndecided] would be the same with any proof.
 	ErrIncomplete = errors.New("the proof is incomplete")
-	// ErrWildcard reports a wildcard that applies only if a name has nothing below it, in a zone that cannot show that.
-	ErrWildcard = errors.New("no proof can show that a wildcard applies in an unsigned zone, or in an opt-out span: this name needs a whole copy")
+	// ErrUndecided reports a name without records that may have others below it. A proof of one of those would decide it.
+	ErrUndecided = errors.New("the zone is unsigned or uses opt-out, so only a whole copy can show that a name does not exist")
+	// ErrWildcard is [ErrUndecided] for a name to which a wildcard would otherwise apply.
+	ErrWildcard = fmt.Errorf("%w, and that a wildcard applies", ErrUndecided)
 )
 
 // A source is a snapshot, or a part of one.
@@ -29,7 +32,13 @@ type source interface {
 	covering(z *view, owner snapshot.Name) (snapshot.Name, error)
 }
 
-// Check returns [ErrIncomplete] unless a proof shows the apex, and decides the answer to every question about a name.
+// A partialSource is one that can show a name to exist by another that it happens to hold.
+type partialSource interface {
+	// showsBelow reports whether it shows records below a name.
+	showsBelow(snapshot.Name) (bool, error)
+}
+
+// Check returns [ErrIncomplete] unless a proof shows the apex, and all that any question about a name depends on.
 func Check(proof *snapshot.Partial, name snapshot.Name) error {
 	z := readAll(proven{proof}, name)
 	if z.apex == "" {
@@ -93,6 +102,18 @@ func (p proven) lookup(name snapshot.Name) ([]snapshot.Record, error) {
 		return nil, fmt.Errorf("%w: it hides %v", ErrIncomplete, name)
 	}
 	return records, snapshot.CheckRecords(name, records)
+}
+
+func (p proven) showsBelow(name snapshot.Name) (bool, error) {
+	for other := range p.Names() {
+		if other == name || !other.Within(name) {
+			continue
+		}
+		if records, _ := p.Lookup(other); zone.Exists(records) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func (p proven) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {

@@ -81,8 +81,53 @@ func TestNoWildcardIsExpandedOnTrust(t *testing.T) {
 	if _, err := Answer(proof, name, dns.TypeTXT, true); !errors.Is(err, ErrWildcard) || Check(proof, name) != nil {
 		t.Error(err)
 	}
-	if m := must(Answer(proof, name, dns.TypeA, true)); m.Rcode != dns.RcodeSuccess || len(m.Answer) != 0 {
-		t.Error(m)
+	if m, err := Answer(proof, name, dns.TypeA, true); !errors.Is(err, ErrUndecided) {
+		t.Error(m, err)
+	}
+}
+
+// F2517: whichever further names a prover shows, and whatever a cache has seen, an answer is that of a whole copy.
+func TestAnUnsignedZoneGetsTheRightAnswerOrNone(t *testing.T) {
+	t.Parallel()
+	random, s := rand.New(rand.NewPCG(1, 1)), testzone.New(3)
+	draw := func() (text string) {
+		for range 1 + random.IntN(3) {
+			text += []string{"a.", "b.", "c.", "*."}[random.IntN(4)]
+		}
+		return text + "test."
+	}
+	var cache Cache
+	outcomes := map[string]int{}
+	for range 60 {
+		s = testzone.Edit(s, "remove "+draw(), "remove "+draw(), "remove "+draw(), "add "+draw()+" TXT x")
+		shape := (*zone.Shape)(nil).Next(s)
+		for range 50 {
+			name := nameOf(draw())
+			want := must(new(Prover).Answer(s, shape, name, dns.TypeTXT, false))
+			proof := must(snapshot.OpenPartial(s.Root(), must(new(Prover).Prove(s, name, free, nameOf(draw()), nameOf(draw())))))
+			cache.Add(proof)
+			fromProof, proofErr := ReplyFrom(proof, name, dns.TypeTXT)
+			fromCache, _ := cache.Reply(name, dns.TypeTXT)
+			if fromProof != nil {
+				cache.Hints.Note(fromProof)
+			}
+			for _, got := range []*Reply{fromProof, fromCache} {
+				if got != nil && got.Message(false).String() != want.String() {
+					t.Fatalf("%v:\n%v\nand not\n%v", name, got.Message(false), want)
+				}
+			}
+			switch {
+			case errors.Is(proofErr, ErrUndecided) && s.Lookup(name) == nil:
+				outcomes["undecided"]++
+			case proofErr != nil:
+				t.Fatal(name, proofErr)
+			case s.Lookup(name) == nil:
+				outcomes["empty"]++
+			}
+		}
+	}
+	if outcomes["undecided"] == 0 || outcomes["empty"] == 0 {
+		t.Error(outcomes)
 	}
 }
 
@@ -163,7 +208,7 @@ func TestAProofIsBounded(t *testing.T) {
 }
 
 func TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards(t *testing.T) {
-	if knownbug.Open(t, "F2517", "no proof can show that a wildcard applies|^free.test. .* NOERROR") {
+	if knownbug.Open(t, "F2517", "only a whole copy can show that a name does not exist") {
 		return
 	}
 	s := testzone.Edit(testzone.New(1000), "add *.w.test. TXT wild")

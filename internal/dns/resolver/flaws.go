@@ -15,7 +15,7 @@ import (
 // inspect asks a DNS server whether its clients get validated answers from v.
 // It records the flaw that it finds, or none, and reports whether the server has answered.
 func (r *Resolver) inspect(ctx context.Context, s *dnsServer, v *version, guarded bool) bool {
-	keys, err := s.askForKeys(ctx, v.apex.String())
+	keys, err := s.ask(ctx, v.apex.String(), dns.TypeDNSKEY)
 	if err != nil {
 		return false
 	}
@@ -26,14 +26,14 @@ func (r *Resolver) inspect(ctx context.Context, s *dnsServer, v *version, guarde
 	return true
 }
 
-// askForKeys asks for the zone's keys as a client would.
-func (s *dnsServer) askForKeys(ctx context.Context, apex string) (*dns.Msg, error) {
-	request := new(dns.Msg).SetQuestion(apex, dns.TypeDNSKEY).SetEdns0(1232, true)
-	keys, err := dns.ExchangeContext(ctx, request, s.address.String())
-	if err == nil && keys.Truncated {
-		keys, _, err = (&dns.Client{Net: "tcp"}).ExchangeContext(ctx, request, s.address.String())
+// ask puts a question as a client would that wants DNSSEC.
+func (s *dnsServer) ask(ctx context.Context, name string, rrtype uint16) (*dns.Msg, error) {
+	request := new(dns.Msg).SetQuestion(name, rrtype).SetEdns0(1232, true)
+	reply, err := dns.ExchangeContext(ctx, request, s.address.String())
+	if err == nil && reply.Truncated {
+		reply, _, err = (&dns.Client{Net: "tcp"}).ExchangeContext(ctx, request, s.address.String())
 	}
-	return keys, err
+	return reply, err
 }
 
 // below returns the name that labels, which end in a dot, have in the zone.

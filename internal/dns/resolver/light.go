@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,10 @@ import (
 // proofTimeout allows for a dead server or two, and then a full certificate.
 const proofTimeout = 4 * time.Second
 
+// UndecidedError is the Extended DNS Error that comes with SERVFAIL for [light.ErrUndecided].
+// It tells the guard that the log has answered, and has no delegation of the name.
+const UndecidedError = dns.ExtendedErrorCodeNotSupported
+
 var errTooManyQuestions = errors.New("too many questions are waiting for proofs")
 
 // A Light answers a DNS server's questions as the zone's authoritative server, from proofs.
@@ -27,6 +32,8 @@ type Light struct {
 	recent  *recentProofs
 	waiting waitingList
 	workers sync.WaitGroup // those of the waiting list
+
+	explainOnce sync.Once // logs the first [light.ErrUndecided]
 
 	lie      chan error    // takes the first
 	timedOut chan struct{} // holds a value once a request has, until [Light.keepUp] takes it
@@ -103,10 +110,23 @@ func (l *Light) send(q *dnsserver.Query, reply *light.Reply, err error) {
 	if l.base.stopped.Load() {
 		err = errors.New(string(cheated))
 	}
+	if errors.Is(err, light.ErrUndecided) {
+		l.explainOnce.Do(func() {
+			l.base.config.Log.Warn("answering SERVFAIL for every such name", "name", q.Name, "reason", err)
+		})
+		q.Fail(dns.RcodeServerFailure, UndecidedError)
+		return
+	}
+	if err == nil {
+		l.recent.hints().Note(reply)
+	}
 	// Nobody here has checked the zone's chain, so a resolver must not deny one name from the proof for another.
-	if err == nil && q.DNSSEC && len(reply.Proofs) > 0 && l.base.config.Signer == nil {
+	if err == nil && q.DNSSEC && l.base.config.Signer == nil {
+		keepFromCaches(reply.Answers, dns.TypeNSEC)
 		keepFromCaches(reply.Proofs, dns.TypeNSEC, dns.TypeNSEC3)
-		keepFromCaches(reply.Authority, dns.TypeSOA)
+		if len(reply.Proofs) > 0 {
+			keepFromCaches(reply.Authority, dns.TypeSOA)
+		}
 	}
 	l.base.desk.send(q, reply, err)
 }
@@ -163,7 +183,7 @@ func (l *Light) answerBatch(ctx context.Context, batch []waiter) (left []waiter)
 			if l.answerFromRecent(w.Query) {
 				continue
 			}
-			reply, err = light.ReplyFrom(proof.Partial, w.Name, l.base.desk.typeToAsk(w.Query))
+			reply, err = l.replyFrom(ctx, proof, w.Query)
 		}
 		if needed || failure == nil && !errors.Is(err, light.ErrIncomplete) {
 			l.send(w.Query, reply, err)
@@ -172,6 +192,22 @@ func (l *Light) answerBatch(ctx context.Context, batch []waiter) (left []waiter)
 		}
 	}
 	return left
+}
+
+// replyFrom is [light.ReplyFrom]. If that leaves open whether the name exists, it tries the proof of a name that was seen below it.
+// A DNS server needs that to validate a delegation below an empty non-terminal, and has asked for the delegation by then.
+func (l *Light) replyFrom(ctx context.Context, proof *client.Proof, q *dnsserver.Query) (*light.Reply, error) {
+	rrtype := l.base.desk.typeToAsk(q)
+	reply, err := light.ReplyFrom(proof.Partial, q.Name, rrtype)
+	below := l.recent.hints().Below(q.Name)
+	if !errors.Is(err, light.ErrUndecided) || below == "" {
+		return reply, err
+	}
+	proof, err = l.prove(ctx, below)
+	if err != nil {
+		return nil, err
+	}
+	return light.ReplyFrom(proof.Partial, q.Name, rrtype)
 }
 
 // prove returns a fresh proof that decides every question about a name, and perhaps about further ones.
@@ -252,4 +288,11 @@ func ProveApex(ctx context.Context, c *client.Client) (snapshot.Name, []snapshot
 	}
 	records, _ := proof.Lookup(apex)
 	return apex, records, nil
+}
+
+// IsUndecided reports whether the "halden resolver" at an address gives [UndecidedError] for a name that its zone lacks.
+func IsUndecided(ctx context.Context, address, apex string) bool {
+	question := new(dns.Msg).SetQuestion("halden_absent."+strings.TrimPrefix(apex, "."), dns.TypeA).SetEdns0(1232, false)
+	reply, _, err := (&dns.Client{Timeout: 2 * proofTimeout}).ExchangeContext(ctx, question, address)
+	return err == nil && dnsserver.HasExtendedError(reply, UndecidedError)
 }

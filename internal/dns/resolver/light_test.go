@@ -91,6 +91,29 @@ func TestALightAnswerTakesOneRequest(t *testing.T) {
 	l.says(t, "/metrics", fmt.Sprint("halden_resolver_statement ", log.Ledger.Head().Number))
 }
 
+// F2517: the zone is unsigned. Its other names keep the one below co. out of the proof of co.
+func TestAnEmptyNameExistsOnlyWhileOneBelowItIsProved(t *testing.T) {
+	t.Parallel()
+	log := newLog()
+	edits := []string{"add shop.co. TXT x"}
+	for i := range 1000 {
+		edits = append(edits, fmt.Sprintf("add n%d. TXT x", i))
+	}
+	log.Publish(edits...)
+	l := runLight(t, configFor(t, log, log.Serve(t)))
+	l.want(t, "absent.", "SERVFAIL")
+	l.want(t, "co.", "SERVFAIL")
+	l.want(t, "shop.co.", "x")
+	l.recent.mu.Lock()
+	l.recent.cache.Empty()
+	l.recent.mu.Unlock()
+	l.want(t, "co.", "NOERROR")
+
+	log.Publish("remove shop.co.")
+	must(l.prove(t.Context(), "\x00"))
+	l.want(t, "co.", "SERVFAIL")
+}
+
 func TestALiarGetsOnlySERVFAIL(t *testing.T) {
 	t.Parallel()
 	log := newLog()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -14,7 +15,10 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-const unproved trouble = "NOT SERVING: there is no fresh proof of a sound apex"
+const (
+	unproved trouble = "NOT SERVING: there is no fresh proof of a sound apex"
+	hoarding trouble = "the zone is verified, but a DNS server keeps denials past their TTL, and may deny a new name: remove its minimum TTL, such as cache-min-ttl"
+)
 
 // Handler is like [Resolver.Handler]. Each request has a proof fetched, and /readyz then asks the DNS servers.
 func (l *Light) Handler() http.Handler {
@@ -78,9 +82,26 @@ func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version, guar
 	if !guarded && l.base.canaries.release(v, ask) == nil {
 		return silent
 	}
-	keys, err := server.askForKeys(ctx, v.apex.String())
+	keys, err := server.ask(ctx, v.apex.String(), dns.TypeDNSKEY)
 	if err != nil {
 		return silent
 	}
-	return l.base.flawIn(keys, v, guarded)
+	flaw := l.base.flawIn(keys, v, guarded)
+	if flaw == none && guarded && server.keepsDenials(ctx, v) {
+		return hoarding
+	}
+	return flaw
 }
+
+// keepsDenials reports whether the server has raised the TTL of 0 that [Light.send] gives every NSEC and NSEC3 record.
+// PowerDNS always raises it to a second.
+func (s *dnsServer) keepsDenials(ctx context.Context, v *version) bool {
+	denial, err := s.ask(ctx, v.apex.String(), unusedType)
+	return err == nil && slices.ContainsFunc(denial.Ns, func(rr dns.RR) bool {
+		h := rr.Header()
+		return (h.Rrtype == dns.TypeNSEC || h.Rrtype == dns.TypeNSEC3) && h.Ttl > 1
+	})
+}
+
+// unusedType is for private use (RFC 6895). A zone that has it at its apex gives no denial, and so no false alarm.
+const unusedType = 65533

@@ -102,7 +102,8 @@ func TestAResolverAtAnotherAddressClearsTheMirrorOfOneThatHasStopped(t *testing.
 			l.Publish("remove a.", "advance .")
 			if l.Close(0, 4); second == "light" {
 				light := runLight(t, moved)
-				light.want(t, "a.", "NOERROR")
+				light.want(t, "a.", "SERVFAIL") // as for any absent name of an unsigned zone
+				light.says(t, "/metrics", "halden_resolver_statement 2")
 				light.stop()
 			} else {
 				r = run(t, moved)

@@ -31,7 +31,7 @@ func (r *Resolver) newDesk() desk {
 func (d desk) admit(q *dnsserver.Query) bool {
 	d.canaries.note(q)
 	if d.fallenBack.Load() && !d.stopped.Load() {
-		q.Refuse(FallbackError)
+		q.Fail(dns.RcodeRefused, FallbackError)
 		return false
 	}
 	return true

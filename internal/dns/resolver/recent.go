@@ -45,7 +45,7 @@ func (r *recentProofs) add(name snapshot.Name, proof *client.Proof, now time.Tim
 		return
 	}
 	if r.cache.Size() > recentBytes {
-		r.cache = light.Cache{}
+		r.cache.Empty()
 	}
 	r.cache.Add(proof.Partial)
 	r.head = proof.Head
@@ -56,6 +56,9 @@ func (r *recentProofs) add(name snapshot.Name, proof *client.Proof, now time.Tim
 	}
 	r.proved[name] = true
 }
+
+// hints have a lock of their own.
+func (r *recentProofs) hints() *light.Hints { return &r.cache.Hints }
 
 func (r *recentProofs) lastRenewed() time.Time {
 	r.mu.RLock()

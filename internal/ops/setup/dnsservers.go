@@ -33,7 +33,7 @@ type DNSServer struct {
 // DNSServers are those that setup can switch over.
 var DNSServers = []DNSServer{{
 	Name: "unbound", Title: "Unbound", user: "unbound", unit: "unbound.service", config: "/etc/unbound/unbound.conf.d",
-	copies: map[string]string{"unbound.conf": "/etc/unbound/unbound.conf.d/halden.conf"},
+	copies: map[string]string{"unbound.conf": "/etc/unbound/unbound.conf.d/halden.conf", "unbound-last.conf": "/etc/unbound/unbound.conf.d/zz-halden.conf"},
 	check:  []string{"unbound-checkconf"},
 }, {
 	Name: "bind", Title: "BIND", user: "bind", unit: "named.service", config: "/etc/bind/named.conf",
@@ -130,7 +130,7 @@ func (m Machine) put(files fileSet) (before fileSet, err error) {
 
 // serverFiles returns the files that follow from the plan: those for all four DNS servers, and the copies for the machine's.
 func (p *plan) serverFiles() (fileSet, error) {
-	var r deploy.Resolver
+	r := deploy.Resolver{AnyAddress: guard.StubAddress}
 	for _, z := range p.Zones {
 		if p.Observe {
 			break

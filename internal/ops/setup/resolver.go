@@ -135,7 +135,7 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 	if p.Observe && slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.SignLocally }) {
 		return errors.New("--observe is for the guard, and this machine signs a zone locally")
 	}
-	return errors.Join(m.checkKeepsPolicy(old, *z), m.checkNoEarlierViews(p))
+	return errors.Join(m.checkKeepsPolicy(old, *z), m.checkNoEarlierViews(p), m.checkNoCopy(p, *z))
 }
 
 // zoneOf returns the apex of the log's zone, and unless the machine is offline its keys.
@@ -242,7 +242,11 @@ func (m Machine) startZone(ctx context.Context, p *plan, z zonePlan, o ResolverO
 	if z.Instance != "" {
 		m.say("This machine now has %d zones. Watch this one at %s.", len(p.Zones), z.readyz())
 	}
-	return m.start(ctx, strings.TrimPrefix(z.unit(), "halden-"), z.readyz(), "serving", "the zone is verified")
+	err := m.start(ctx, strings.TrimPrefix(z.unit(), "halden-"), z.readyz(), "serving", "the zone is verified")
+	if err == nil && m.Root == "" && resolver.IsUndecided(ctx, z.address(), z.Name) {
+		m.say("This zone is unsigned or uses opt-out, so a light resolver gives SERVFAIL for names that do not exist. For NXDOMAIN, leave out --light.")
+	}
+	return err
 }
 
 // guardConfig has no zone if the machine needs no guard.

@@ -73,8 +73,8 @@ kept-proofs() {
 	pid[resolver]=$! && disown
 	local n node number edits=('remove turn.' 'replace turn. 60 TXT "one"' 'replace turn. 60 TXT "two"') values=('' one two)
 	value_in() { grep -oE '"(one|two)"' | tr -d '"'; }
-	# A light resolver uses a proof again for a moment. It must never get a false one.
-	dug() { dig @127.0.0.1 -p 5300 +time=3 +tries=1 turn. TXT >dug; ! grep SERVFAIL dug >>wrong && [ "$(value_in <dug)" = "${values[n % 3]}" ]; }
+	# A light resolver uses a proof again for a moment. It must never get a false one. In an unsigned zone, an absent name gets extended error 21.
+	dug() { dig @127.0.0.1 -p 5300 +time=3 +tries=1 turn. TXT >dug; { grep -q 'EDE: 21' dug || ! grep SERVFAIL dug >>wrong; } && [ "$(value_in <dug)" = "${values[n % 3]}" ]; }
 	while sleep 0.02; do for node in archive r1 w0; do get $node /lookup/turn. && get $node /answer/0/turn.; done; done >/dev/null &
 	for n in {1..24}; do
 		KEEP=1 publish r0 "turn$n" "${edits[n % 3]}" && number=$(receipt r0 "turn$n" | grep -o '"number": *[0-9]*' | tr -dc 0-9)
