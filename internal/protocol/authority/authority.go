@@ -15,7 +15,7 @@
 //	date.go       the gate waits while the date is in doubt
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
-//	publish.go    the statement is stamped and signed, and holders.go has its certificate stored
+//	publish.go    the statement is stamped and signed, holders.go has its certificate stored, and release.go says when that is served
 //	chain.go      every replica puts that in its ledger, and keys.go remembers the change's key
 //
 // The life of an order:

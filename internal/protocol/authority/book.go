@@ -202,7 +202,7 @@ func (r *Replica) tendBook() {
 
 // considerWriting begins the next write. Each waits until the last is safe, and orders that come meanwhile share it.
 func (r *Replica) considerWriting() {
-	g, head := r.leading, r.safeHead()
+	g, head := r.leading, r.heldHead()
 	b, t := &g.book, g.term
 	// Rule 9: behind a handover a ballot writes nothing.
 	if !t.MayWrite(head) || r.handingOver() || t.Roster != r.head.Roster || b.written != nil && b.kept < b.edition.Serial || r.now.Before(b.pausedUntil) {

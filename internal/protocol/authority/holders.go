@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// A certificate is served once an honest witness has it on disk. Then it outlives the whole
+// A certificate is held once an honest witness has it on disk. Then it outlives the whole
 // authority. A quarter of the witnesses may lie, and liars can answer first, so more than a
 // quarter must say that they hold it. Of a large roster 80 of a panel will do, which is drawn
 // for each certificate. Of 200, liars are 80 less than once in a million, and 150 are able.
@@ -48,7 +48,10 @@ func holdersNeeded(roster *cosign.Roster) int {
 
 func (h *holding) held() bool { return h.panel != nil && min(h.needed, h.anyMore) <= 0 }
 
-func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
+func (h *holding) isOverdue() bool { return h.asked > 3 && !h.held() }
+
+// askToHold sends l's certificate, behind the earlier ones that are not held either.
+func (r *Replica) askToHold(l *pendingStatement, earlier [][]byte) {
 	ask := r.nextToAsk(&l.holding)
 	if len(ask) == 0 {
 		return
@@ -60,11 +63,7 @@ func (r *Replica) askToHold(l *pendingStatement, earlier []*pendingStatement) {
 			r.env.Net.Send(proposal, ask...)
 		}
 	}
-	request := &wire.Published{Certificate: l.certificate.Bytes(), Hold: true}
-	for _, e := range earlier {
-		request.Earlier = append(request.Earlier, e.certificate.Bytes())
-	}
-	r.env.Net.Send(request, ask...)
+	r.env.Net.Send(&wire.Published{Certificate: l.Certificate, Hold: true, Earlier: earlier}, ask...)
 }
 
 // nextToAsk returns those whom it is time to ask, if any, and counts them as asked.
@@ -114,8 +113,9 @@ func (r *Replica) likelyHolders(h *holding) (ask []core.Peer) {
 
 // nearestHolders returns those who would be over a quarter sooner than the panel is enough, if there are such.
 // A statement that is slow already, or a link that is busy, has no room for more than the panel.
+// Nor is it worth it while the replicas' disks are quicker still.
 func (r *Replica) nearestHolders(h *holding) []int {
-	if r.stalledFor() >= slowPaths || !r.pacer.Ready(pacer.Batch) {
+	if r.leading != nil && r.leading.newest.servedEarly || r.stalledFor() >= slowPaths || !r.pacer.Ready(pacer.Batch) {
 		return nil
 	}
 	near, trip := r.root.Quickest(h.anyMore + h.anyMore/spareHolder)
@@ -129,7 +129,7 @@ func (r *Replica) nearestHolders(h *holding) []int {
 // twice, in vain. Relays bring pieces from witnesses that the leader
 // cannot reach, but holders must answer it themselves.
 func (r *Replica) lacksHolders() bool {
-	return len(r.pending) > 0 && r.pending[0].asked > 3 && !r.pending[0].held()
+	return r.leading.newest.isOverdue() || len(r.pending) > 0 && r.pending[0].isOverdue()
 }
 
 func (r *Replica) onHeld(from core.Peer, number uint64) {
@@ -142,6 +142,9 @@ func (r *Replica) onHeld(from core.Peer, number uint64) {
 	}
 	if h := &r.hearsay; h.Number == number {
 		h.hear(i)
+	}
+	if g := r.leading; g != nil && g.newest.number == number {
+		g.newest.hear(i)
 	}
 }
 

@@ -27,6 +27,7 @@ type leader struct {
 	followers
 	issuer
 	pace
+	newest   newest
 	desk     desk
 	book     book
 	verdicts verdicts

@@ -130,7 +130,11 @@ func (r *Replica) publish() {
 	}
 	// A witness that has seen a later certificate will not sign an earlier number
 	// again, so none goes out without those before it that are not safe yet.
-	var unsafe []*pendingStatement
+	var unsafe [][]byte
+	if !r.headIsHeld() {
+		r.holdHead()
+		unsafe = append(unsafe, r.ledger.Certificate())
+	}
 	for _, l := range r.pending {
 		if l.certificate == nil && l.result != nil {
 			if signature := r.sign(r.head.Roster, []byte(l.tip.Checkpoint.Text())); signature != nil {
@@ -144,20 +148,14 @@ func (r *Replica) publish() {
 		if l.certificate == nil || len(unsafe) > cosign.Window { // a leader may adopt more than one message can carry
 			break
 		}
-		if !l.held() {
-			r.leading.given = max(r.leading.given, l.Number)
-			r.askToHold(l, unsafe)
-			unsafe = append(unsafe, l)
-		}
 		if g := r.leading; l.plannedIn == 0 {
 			l.Certificate, l.plannedIn, g.dirty = l.certificate.Bytes(), g.serial+1, true
 		}
+		if !l.held() {
+			r.leading.given = max(r.leading.given, l.Number)
+			r.askToHold(l, unsafe)
+			unsafe = append(unsafe, l.Certificate)
+		}
 	}
-	for r.leading != nil && len(r.pending) > 0 && r.mayServe(r.pending[0]) && r.serve(r.pending[0].certificate) {
-	}
-}
-
-// mayServe reports whether l's certificate would outlast the authority, and any successor would find it.
-func (r *Replica) mayServe(l *pendingStatement) bool {
-	return l.held() && l.plannedIn != 0 && r.leading.term.Copied(l.plannedIn)
+	r.serveInOrder()
 }
