@@ -112,8 +112,8 @@ func (r *Replica) cut(wall, tick int64) {
 	changes := queue.Small(room, int(wire.MaxChanges*0.9*share/float64(cuts)))
 	data, _ := queue.Join(changes)
 	// Each segment wakes every witness several times. An early one is cut only if the last would be
-	// too large to be sure, and the last is left out if its changes are new and can ride in the proposal.
-	if len(data) == 0 || at < last && len(data) < stream.SureSize*3/4 || len(data) <= piggybackRoom && changes[0].Seq > g.seen {
+	// too large to be sure, and the last is left out if its changes are new and can ride.
+	if len(data) == 0 || at < last && len(data) < stream.SureSize*3/4 || changes[0].Seq > g.seen && g.mayRide(len(data)) {
 		return
 	}
 	if r.now.Before(g.opensAt) && len(data) <= r.roomBeside(payload{}, nil) {
@@ -182,7 +182,7 @@ func (r *Replica) batchProgress() *BatchProgress {
 type payload struct {
 	batch       []*intake.Change
 	segments    []segment
-	piggybacked []*intake.Change // these go in the proposal itself
+	piggybacked []*intake.Change // these ride with the statement
 }
 
 // choose returns what the next statement can name without making any witness wait.
@@ -199,7 +199,7 @@ func (r *Replica) choose(queue intake.Queue, handover *cosign.Handover) (p paylo
 		p.segments, count = g.segments[:i+1], count+len(s.changes)
 	}
 	waiting := changesOf(g.segments[len(p.segments):])
-	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(r.roomBeside(p, handover), wire.MaxChanges-count, waiting)
+	p.piggybacked = queue.Without(p.batch, changesOf(p.segments)).Smallest(max(r.roomBeside(p, handover), g.roomInDraft()), wire.MaxChanges-count, waiting)
 	return p
 }
 
@@ -226,18 +226,6 @@ func (p payload) parts() (parts []cosign.Digest) {
 		parts = append(parts, s.Digest)
 	}
 	return parts
-}
-
-// roomBeside returns how many bytes of changes a proposal of p can carry in one packet.
-func (r *Replica) roomBeside(p payload, handover *cosign.Handover) int {
-	top, longest := r.top(), cosign.Digest{Size: cosign.MaxBatch}
-	s := cosign.Statement{Origin: top.Origin, Number: top.Number + cosign.Window, Changes: longest, Handover: handover, Limit: max(top.Limit, r.leading.limit)}
-	if p.batch != nil || handover != nil {
-		s.Batch = cosign.Digest{Size: s.Limit.Batch()}
-	}
-	stamp := cosign.Stamp{Checkpoint: cosign.Checkpoint{Origin: s.Origin, Number: s.Number}, Time: r.env.Clock.Wall().UnixMilli()}
-	const unset = 110 // the length of the changes, and the group that the tree gives a relay
-	return wire.OnePacket - unset - len(wire.Encode(&wire.Proposal{Stamp: stamp, Statement: s.Bytes(), Parts: p.parts()}))
 }
 
 // named notes that a statement has taken p.

@@ -13,7 +13,7 @@
 //	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
 //	desk.go       the leader's gate takes it, or refusals.go remembers why not; turn.go gets a whole zone in
 //	date.go       the gate waits while the date is in doubt
-//	ahead.go      it is sent to the witnesses, at the pace of allowance.go
+//	ahead.go      it is sent to the witnesses, at the pace of allowance.go, unless riders.go finds room beside its statement
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
 //	publish.go    the statement is stamped and signed, holders.go has its certificate stored, and release.go says when that is served
 //	chain.go      every replica puts that in its ledger, and keys.go remembers the change's key
@@ -363,6 +363,12 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 		if i, listed := g.term.Roster.Index(string(from)); listed {
 			g.term.HearLodged(i, m)
 		}
+	case *wire.KeeperKey:
+		if i, listed := g.term.Roster.Index(string(from)); listed {
+			g.term.HearLodged(i, &m.Lodged)
+		}
+	case *wire.KeeperTags:
+		g.term.HearTags(from, m)
 	case *wire.Kept:
 		if i, listed := g.term.Roster.Index(string(from)); listed {
 			g.term.HearKept(i, m)

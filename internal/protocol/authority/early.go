@@ -27,6 +27,8 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= slowPaths, min(max(r.quorumTrip(), g.term.Takes()), usualHeadStart)
 	if slow {
 		headStart = lead
+	} else if g.term.Delivered {
+		headStart = min(max(r.quorumTrip(), g.term.Takes())+lookAgain, lead)
 	}
 	headStart = min(headStart, r.config.Interval/2)
 	switch {

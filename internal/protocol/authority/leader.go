@@ -62,7 +62,9 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		}
 	}
 	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
-	if term.Quickest, term.ByCouriers = r.root.Quickest, len(c.carried) > 0; !goesOn {
+	term.Quickest, term.Shorten = r.root.Quickest, r.shortenDraft
+	term.ByCouriers = len(c.carried) > 0
+	if !goesOn {
 		g = r.beginLeading(term, f, c.leftovers)
 	}
 	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil
@@ -169,6 +171,7 @@ func (r *Replica) stepDown(because string) {
 // lead is a leader's part of a step.
 func (r *Replica) lead() {
 	g := r.leading
+	g.term.Relays = r.relays()
 	r.tendDesk()
 	r.tendBook()
 	r.keepTime()
@@ -186,7 +189,7 @@ func (r *Replica) lead() {
 func (r *Replica) lodge(l *pendingStatement) {
 	g := r.leading
 	g.dirty = true
-	g.term.Lodge(wire.Draft{Statement: l.Bytes, Parts: l.Parts, Changes: riders(l.changes(), l.Parts)}, l.Number, g.serial+1)
+	g.term.Lodge(wire.Draft{Statement: l.Bytes, Parts: l.Parts, Changes: l.riders()}, l.Number, g.serial+1)
 }
 
 // noteLodged tells the standbys, so that a successor need not lodge the statement again.

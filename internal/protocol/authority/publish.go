@@ -102,18 +102,11 @@ func (r *Replica) proposal(l *pendingStatement, time int64) *wire.Proposal {
 	if copy(stamp.Signature[:], r.sign(r.head.Roster, stamp.Signed())) == 0 {
 		return nil
 	}
-	return &wire.Proposal{Stamp: *stamp, Statement: l.Bytes, Parts: l.Parts, Changes: riders(l.changes(), l.Parts)}
-}
-
-// riders returns those of a statement's changes that travel with it, after its segments.
-func riders(changes []byte, parts []cosign.Digest) []byte {
-	for _, part := range parts {
-		changes = changes[part.Size:]
+	p := &wire.Proposal{Stamp: *stamp, Statement: l.Bytes, Parts: l.Parts}
+	if r.ridersFit(l) { // otherwise they have come with the draft
+		p.Changes = l.riders()
 	}
-	if len(changes) > wire.OnePacket {
-		return nil // it was adopted, so its parts are not known: witnesses fetch it whole
-	}
-	return changes
+	return p
 }
 
 // publish turns aggregates into certificates, and releases those strictly in order.

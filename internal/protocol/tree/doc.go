@@ -25,7 +25,8 @@
 //	audit.go    finding the wrong ones, when a sum fails
 //	judge.go    what a round shows of the witnesses and their relays
 //	plan.go     making groups, and choosing relays
+//	delivery.go drafts, which take the same way before their round
 //
-// The witness's side is [Member], in member.go and relay.go. Both sides use sum.go,
+// The witness's side is [Member], in member.go, relay.go and drafts.go. Both sides use sum.go,
 // and both are deterministic parts of a core.Machine. testdata/ shows them at work.
 package tree

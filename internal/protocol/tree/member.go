@@ -53,7 +53,7 @@ func (m *Member) Neighbours() []core.Peer {
 }
 
 // Receive reports whether it has dealt with a message. Proposals that are not answered
-// yet, and certificates, are passed on and left for the witness as well.
+// yet, drafts and certificates are passed on and left for the witness as well.
 func (m *Member) Receive(from core.Peer, msg wire.Message) bool {
 	switch msg := msg.(type) {
 	case *wire.Proposal:
@@ -64,6 +64,11 @@ func (m *Member) Receive(from core.Peer, msg wire.Message) bool {
 		}
 	case *wire.Piece:
 		m.gather(from, msg)
+		return true
+	case *wire.RelayDraft:
+		m.carryDraft(from, msg)
+	case *wire.KeeperTag:
+		m.gatherTag(from, msg)
 		return true
 	}
 	return false
@@ -151,7 +156,8 @@ func (m *Member) Answer(s *cosign.Stamp, signature cosign.Signature) {
 
 // Wake does what is due, and returns when there will be more.
 func (m *Member) Wake() time.Time {
-	now, next := m.env.Clock.Now(), core.Never
+	now := m.env.Clock.Now()
+	next := m.reportTags(now)
 	for _, j := range m.jobs {
 		if now.Sub(j.began) < sweepFrom {
 			m.passProposal(j)

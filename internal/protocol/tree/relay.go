@@ -23,6 +23,7 @@ const (
 // relay is what a member keeps of its work as a relay. It needs none of it to begin.
 type relay struct {
 	jobs      []*job                 // oldest first; at most maxRounds
+	draftJobs []*draftJob            // oldest first; at most a window
 	marks     map[core.Peer]*penalty // members whose pieces it leaves to the leader
 	refreshAt time.Time
 	announced uint64 // the number of the last certificate that it has passed down
@@ -39,9 +40,27 @@ type job struct {
 	unknown  []core.Peer       // the others, whose addresses it is looking up
 	waiting  map[core.Peer]int // the members that it has yet to hear from, with their indices
 
-	fresh    []*part   // the pieces that have come since the last report
+	fresh []*part // the pieces that have come since the last report
+	schedule
+}
+
+// A schedule says when a relay reports.
+type schedule struct {
 	reportAt time.Time // when the next report is due
 	reports  int       // so far
+}
+
+// noteNews has an answer wait for others, unless it is the last.
+func (s *schedule) noteNews(now time.Time, last bool) {
+	s.reportAt = core.Earliest(s.reportAt, now.Add(reportAfter<<(s.reports/2)))
+	if last {
+		s.reportAt = now
+	}
+}
+
+func (s *schedule) noteReport() {
+	s.reportAt = core.Never
+	s.reports++
 }
 
 // carry sends a proposal on before the relay has judged it itself. Every member does
@@ -55,7 +74,7 @@ func (m *Member) carry(leader core.Peer, p *wire.Proposal) {
 	down.Group = nil
 	j := &job{
 		sum: newSum(m.env.Crypto, roster, &p.Stamp), round: round, proposal: &down, leader: leader, began: now,
-		waiting: make(map[core.Peer]int, len(p.Group)), reportAt: core.Never,
+		waiting: make(map[core.Peer]int, len(p.Group)), schedule: schedule{reportAt: core.Never},
 	}
 	for _, i := range p.Group {
 		if i >= len(roster.Witnesses) {
@@ -121,9 +140,7 @@ func (m *Member) gather(from core.Peer, piece *wire.Piece) {
 	}
 	j.fresh = append(j.fresh, newPiece(j.waiting[from], piece.Signature))
 	delete(j.waiting, from)
-	if j.reportAt = core.Earliest(j.reportAt, now.Add(reportAfter<<(j.reports/2))); len(j.waiting) == 0 {
-		j.reportAt = now
-	}
+	j.noteNews(now, len(j.waiting) == 0)
 }
 
 // identity is the sum of valid pieces whose keys cancel, as liars' may. It never verifies.
@@ -133,8 +150,7 @@ var identity = cosign.Signature{0xc0}
 // is wrong convicts the relay.
 func (m *Member) report(j *job, now time.Time) {
 	before, fresh := j.count, take(&j.fresh)
-	j.reportAt = core.Never
-	j.reports++
+	j.noteReport()
 	if j.add(fresh) != nil {
 		for _, p := range j.addSingly(fresh) {
 			m.markOf(core.Witness(j.roster, p.from)).impose(now, markFor)

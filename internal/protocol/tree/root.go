@@ -32,6 +32,7 @@ type Root struct {
 	lossy          bool     // the last round that closed was
 	finished, full []Result // until they are fetched
 	announcement   announcement
+	direct         penalty // no draft goes by the relays while this holds
 	counters       Counters
 }
 
@@ -42,6 +43,7 @@ type witness struct {
 	Index int     // in the roster that this record was made for, whatever becomes of the entry
 	mark  penalty // see [markFor]
 	state State
+	key   wire.TagKey // the last that it has given, or zero
 
 	// probation is how many more rounds the relays must report it on time, before it is left to them.
 	// It is at least 1 after a plan or a miss, and [trustAfter] after a miss when it was left to them.
@@ -147,6 +149,11 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 		if o, w := r.findSender(m.Round, from); w != nil {
 			r.onReport(o, w, m)
 		}
+	case *wire.KeeperKey:
+		if i, listed := r.roster.Index(string(from)); listed {
+			r.witnesses[i].key = m.TagKey
+		}
+		return false // it is also an answer to a draft
 	default:
 		return false
 	}

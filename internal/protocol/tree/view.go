@@ -25,6 +25,9 @@ type Counters struct {
 	Lies           uint64 `json:"lies"`
 	RelaysRelieved uint64 `json:"relays_relieved"`
 	Plans          uint64 `json:"plans"`
+
+	Deliveries       uint64 `json:"deliveries"`        // drafts sent by the relays
+	DeliveriesFailed uint64 `json:"deliveries_failed"` // those of them that the leader then sent itself
 }
 
 // A View is the tree as one replica sees it. Witnesses are named by roster index.

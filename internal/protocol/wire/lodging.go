@@ -71,12 +71,18 @@ const MaxDrafts = 2 * cosign.Window
 // is [Lodged] to a replica, and [Kept] to a witness.
 type Lodge struct {
 	Draft
-	Nonce uint64
+	Nonce    uint64
+	WantsKey bool // the answer to a replica is a [KeeperKey]
+	Relayed  bool // the answer to a witness is a [KeeperTag]
 }
 
 func (m *Lodge) Code(c *Codec) {
 	m.code(c)
 	m.codeRest(c)
+	if !m.Ballot.IsOld() && c.More(m.WantsKey || m.Relayed) {
+		c.Bool(&m.WantsKey)
+		c.Bool(&m.Relayed)
+	}
 }
 
 func (m *Lodge) codeRest(c *Codec) {

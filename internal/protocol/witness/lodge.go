@@ -60,11 +60,11 @@ func (w *Witness) receiveLodge(from core.Peer, m *wire.Lodge) {
 	}
 	l := w.lodgings[i]
 	if from.IsReplica() || !l.payload.from.IsReplica() {
-		l.Nonce, l.payload.from = m.Nonce, from
+		l.Nonce, l.WantsKey, l.payload.from = m.Nonce, m.WantsKey, from
 	}
 	l.until, w.eagerUntil = now.Add(cosign.Freshness), now.Add(cosign.Freshness)
 	if !from.IsReplica() {
-		l.courier = from
+		l.courier, l.Relayed = from, m.Relayed
 	}
 	if changes := w.pendingChanges(s.Changes); changes != nil {
 		l.payload.Changes = changes
@@ -119,9 +119,15 @@ func (w *Witness) tendLodgings(now time.Time) {
 
 func (w *Witness) sayKept(l *wire.Lodge, number uint64, to core.Peer) {
 	lodged := wire.Lodged{Number: number, Tag: l.Tag(), Nonce: l.Nonce}
-	if to.IsReplica() {
+	i, listed := w.roster.Index(string(w.env.Self))
+	switch {
+	case to.IsReplica() && l.WantsKey:
+		w.env.Net.Send(&wire.KeeperKey{Lodged: lodged, TagKey: w.tagKey.giveTo(to, l.Ballot, w.env.Rand)}, to)
+	case to.IsReplica():
 		w.env.Net.Send(&lodged, to)
-	} else if i, listed := w.roster.Index(string(w.env.Self)); listed {
+	case l.Relayed:
+		w.env.Net.Send(&wire.KeeperTag{Nonce: l.Nonce, Tag: w.tagKey.tag(l)}, to)
+	case listed:
 		m := &wire.Kept{Lodged: lodged, Keeper: i}
 		copy(m.Signature[:], w.directory.Sign(m.Signed(w.roster, &l.Draft)))
 		w.env.Net.Send(m, to)

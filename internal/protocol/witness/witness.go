@@ -149,6 +149,7 @@ type Witness struct {
 
 	pool       pool         // the stamped statements past head
 	lodgings   []*lodging   // at most a window, oldest first
+	tagKey     tagKey       // for its answers to those by way of a relay
 	errands    []*errand    // at most [maxErrands], oldest first
 	lastStamp  cosign.Stamp // of the last statement signed, or found valid
 	eagerUntil time.Time    // missing payloads are fetched until then
@@ -340,6 +341,8 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 		w.receiveProposal(from, m)
 	case *wire.Lodge:
 		w.receiveLodge(from, m)
+	case *wire.RelayDraft:
+		w.receiveLodge(from, &m.Lodge)
 	case *wire.PassOn:
 		w.receivePassOn(from, m)
 	case *wire.Kept:

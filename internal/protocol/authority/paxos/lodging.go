@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -32,6 +33,8 @@ const (
 
 	// checkRest, for each of a panel, parts two checks. Strangers can call for them.
 	checkRest = time.Millisecond
+	// watchEvery is how often a delivery is looked at.
+	watchEvery = askEvery / 3
 )
 
 // A lodging is a leader's progress with one draft, or with a check.
@@ -41,6 +44,8 @@ type lodging struct {
 	serial uint64    // of the first plan that has it
 	askAt  time.Time // when the panel is next asked
 	began  time.Time // when it first was; or zero
+
+	delivery *tree.Delivery // nil unless the relays were given the first try
 
 	panel   []int         // those whose word counts, by index in the roster: for a draft, all
 	unsent  []core.Peer   // whom the last ask has yet to reach, since the link was full
@@ -133,6 +138,7 @@ func (t *Term) Tend(sign func([]byte) []byte, lodged func(number uint64, took ti
 		}
 		if o.number > 0 {
 			t.lastTook, t.ByCouriers = now.Sub(o.began), o.keepers.Count()-o.brought < keepersNeeded(t.Roster)
+			t.Delivered = o.delivery != nil && o.asked == 0
 		}
 	}
 	for ; len(t.lodgings) > 0 && t.lodgings[0].done; t.lodgings = t.lodgings[1:] {
@@ -153,16 +159,24 @@ func (t *Term) quorum(o *lodging) (panel, needed int) {
 // isLodged reports whether enough of o's panel have answered.
 func (t *Term) isLodged(o *lodging) bool {
 	if o.news && !o.enough {
-		_, missing := t.quorum(o)
-		for _, i := range o.panel {
-			if o.keepers.Has(i) {
-				missing--
-			}
-		}
-		o.enough = missing <= 0
+		_, needed := t.quorum(o)
+		o.enough = o.answers() >= needed
 	}
 	o.news = false
 	return o.enough
+}
+
+// answers counts the keepers whose word counts.
+func (o *lodging) answers() (count int) {
+	if o.number > 0 {
+		return o.keepers.Count()
+	}
+	for _, i := range o.panel {
+		if o.keepers.Has(i) {
+			count++
+		}
+	}
+	return count
 }
 
 // ask sends o to those who have yet to keep it, if that is due.
@@ -173,7 +187,12 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 	if now.Before(o.askAt) {
 		return o.askAt
 	}
-	if t.isFlowing(o) {
+	if o.delivery != nil && o.asked == 0 {
+		if !o.delivery.IsBehind(o.keepers) {
+			o.askAt = now.Add(watchEvery)
+			return o.askAt
+		}
+	} else if t.isFlowing(o) {
 		o.askAt = now.Add(askEvery)
 		return o.askAt
 	}
@@ -184,7 +203,13 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 		return t.pacer.ReadyAt(pacer.Draft)
 	}
 	if o.began.IsZero() {
-		o.began = now
+		o.began, o.WantsKey = now, t.Relays != nil
+		if o.number > 0 && t.MayDeliver() {
+			return t.deliver(o)
+		}
+	}
+	if o.asked == 0 && o.number > 0 {
+		t.beginAsking(o)
 	}
 	if size, _ := t.quorum(o); o.asked%asksPerPanel == 0 {
 		o.panel, o.news = t.env.Rand.Perm(len(t.Roster.Witnesses))[:size], true
@@ -202,6 +227,29 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 		t.sendCouriers(o, silent)
 	}
 	return next
+}
+
+// MayDeliver reports whether a draft would now go by the relays. After a slow lodging none does.
+func (t *Term) MayDeliver() bool {
+	return t.Relays != nil && t.Takes() < slowLodging && !t.ByCouriers && t.Relays.MayDeliver(t.Ballot)
+}
+
+// deliver gives the relays their try.
+func (t *Term) deliver(o *lodging) time.Time {
+	o.delivery = t.Relays.Deliver(o.Lodge, o.number)
+	o.unsent = o.delivery.Keyless
+	o.askAt = o.began.Add(watchEvery)
+	return t.send(o)
+}
+
+// beginAsking readies a draft for the leader's own asks.
+func (t *Term) beginAsking(o *lodging) {
+	if o.delivery != nil {
+		o.delivery.GiveUp()
+	}
+	if t.Shorten != nil {
+		t.Shorten(o.number, &o.Draft)
+	}
 }
 
 // arrange puts first those whose answers should just make up a threshold, then the nearer, and then the rest. To ask thousands takes tens of milliseconds.
@@ -307,6 +355,15 @@ func (t *Term) HearLodged(witness int, m *wire.Lodged) {
 	if o := t.answered(m); o != nil && !o.keepers.Has(witness) {
 		o.took, o.news = t.env.Clock.Now().Sub(o.began), true
 		o.keepers.Add(witness)
+	}
+}
+
+// HearTags takes the answers that a relay has bundled.
+func (t *Term) HearTags(relay core.Peer, m *wire.KeeperTags) {
+	for _, o := range t.lodgings {
+		if o.delivery != nil && !o.done && o.delivery.Hear(relay, m, o.keepers) > 0 {
+			o.took, o.news = t.env.Clock.Now().Sub(o.began), true
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -22,9 +23,14 @@ type Term struct {
 	Lodged  uint64 // every statement up to here was stamped before, or is lodged under this ballot. None above is stamped
 
 	ByCouriers bool // the last draft was lodged, or else the claim won, with their help
+	Delivered  bool // the last draft was lodged by the relays alone
 
 	// Quickest, unless it is nil, lists so many of the nearest witnesses, nearest first. It decides only the order of the asks.
 	Quickest func(count int) ([]int, time.Duration)
+	// Relays, unless it is nil, may carry drafts.
+	Relays *tree.Root
+	// Shorten, unless it is nil, makes a draft fit one packet. It is called before the leader sends that to everyone.
+	Shorten func(number uint64, d *wire.Draft)
 
 	env       core.Env
 	pacer     *pacer.Pacer
