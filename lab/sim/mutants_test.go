@@ -93,7 +93,7 @@ var shortcuts = []shortcut{
 		name: "shortcut: no hold", shows: "was served, and is on the disks of only",
 		edits: []edit{
 			{"protocol/authority/publish.go", `r.askToHold\(l, unsafe\)`, ""},
-			{"protocol/authority/publish.go", `return l.held\(\) && `, "return "},
+			{"protocol/authority/release.go", `return r.head.Number == 0 \|\| `, "return true || "},
 		},
 	}},
 	{dir: "protocol/witness", test: "TestAFalseCertificateOfItsOwnVoteMovesNoWitness", mutant: mutant{

@@ -241,7 +241,7 @@ func (r *Replica) considerRenewal() {
 		r.resign("it has a successor", core.Peer(t.Set[c.highest.Sub%uint64(len(t.Set))].Name)) // a standby may still follow it
 	case outbid && c.highest.Claim() == t.Ballot.Claim():
 		r.stepDown("it has a successor")
-	case outbid && slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Head > r.top().Number }):
+	case outbid && slices.ContainsFunc(r.inTouch(), func(n peers.Neighbour) bool { return n.Head > t.Lodged }): // its own empty drafts may be the same
 		r.stepDown("another leader has published")
 	case outbid && (!r.hasMajority() || r.mayBeOutdone()):
 		r.stepDown("a higher ballot holds it up")

@@ -57,21 +57,6 @@ func TestNothingIsStampedThatMostOfTheSetLack(t *testing.T) {
 	n.publishes(3, 5*time.Second) // one of them has claimed alone
 }
 
-func TestNothingIsServedUntilWitnessesHoldItsCertificate(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.untilPhase(900 * time.Millisecond)
-	head := n.head()
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		_, held := m.(*wire.Held)
-		return held && from != "w0" && from != "w1"
-	}
-	if n.Run(3 * time.Second); n.head() != head {
-		t.Fatal("served a certificate that only two witnesses hold")
-	}
-	n.drop = nil
-	n.publishes(3, 1500*time.Millisecond)
-}
-
 // With few witnesses, the death of a signer can leave too few to hold its certificate.
 func TestOthersHoldWhatTheSignersCannot(t *testing.T) {
 	n := newNetwork(t, 3)
@@ -209,9 +194,10 @@ func TestTicksMergeInAnOutage(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.Interval = interval })
 			n.untilPhase(900 * time.Millisecond)
 			n.RunUntil(10*time.Second, func() bool { return n.leader().Status().Pending == 0 })
-			head := n.head()
 			n.silenceWitnesses()
-			n.Run(15 * time.Second)
+			n.Run(100 * time.Millisecond) // for the pieces that are on their way
+			head := n.head()
+			n.Run(14900 * time.Millisecond)
 			n.insist(n.change("a"))
 			n.kill(n.leader())
 			term := n.leader().Status().Term

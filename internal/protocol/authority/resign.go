@@ -133,13 +133,18 @@ func lagging(c contest) edge {
 func reaching(c contest) edge {
 	return edge{
 		better: c.other.Reach > 0 && c.poll.reach > 2*c.other.Reach+tooRemote, after: slowFor + c.doubt() + 2*pollEvery*time.Duration(rank(c.able > 1)),
-		unripe: !c.other.AsOf.After(c.since),
+		unripe: !c.other.AsOf.After(c.since) || c.isRenewing(),
 	}
 }
 
 // A small gain is taken between two statements.
 func nearness(c contest) edge {
 	return edge{better: c.quorumTrip() > c.other.Slowest*3/2+40*time.Millisecond, after: 3*time.Second + c.doubt(), unripe: len(c.pending) > 0}
+}
+
+// isRenewing reports whether a leader's claim is about to end. Until then there can be no hand-down, and a successor would have to claim as well.
+func (c contest) isRenewing() bool {
+	return c.leading != nil && c.claim != nil && c.now.Sub(c.claim.Began) < restampEvery
 }
 
 // doubt is added for the merits of a link, which can look bad for whoever leads.
