@@ -66,7 +66,7 @@ func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 	whole := map[string]Message{
 		"AskSeat": &AskSeat{Notice: notice},
 		"Welcome": &Welcome{IntervalNS: 1}, "Hello": &Hello{ShareTo: 1},
-		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
+		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}, Relayed: true}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
 		"Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
 		"Forward": &Forward{RaisesSerial: true, Conflicts: true}, "Keepalive": &Keepalive{Number: 1}, "Verdict": &Verdict{Given: 1},
 	}
