@@ -64,7 +64,7 @@ func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 	// A later release writes every field of this one, and these leave some out of a message of version 6.
 	b, notice := Ballot{Generation: 1}, Notice{Incarnation: Incarnation{Number: 1}}
 	whole := map[string]Message{
-		"AskSeat": &AskSeat{Notice: notice},
+		"AskSeat": &AskSeat{Notice: notice}, "RelayDraft": &RelayDraft{Lodge: Lodge{Draft: Draft{Ballot: b}, Relayed: true}},
 		"Welcome": &Welcome{IntervalNS: 1}, "Hello": &Hello{ShareTo: 1},
 		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}, Relayed: true}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
 		"Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
