@@ -40,7 +40,9 @@ func TestServedCertificatesOutlastEveryReplicasDisk(t *testing.T) {
 	const witnesses, threshold = 20, 14
 	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(witnesses, threshold) })
 	n.untilNewestVersion()
-	n.drop = func(_, to core.Peer, m wire.Message) bool { return givesCertificate(to, m) && !m.(*wire.Published).Hold }
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		return givesCertificate(to, m) && !m.(*wire.Published).Hold
+	}
 	leader := n.leader()
 	first := leader.head() + 1
 	n.publishes(20, 25*time.Second) // over two windows
