@@ -52,19 +52,19 @@ var ones = sync.OnceValue(func() (sum fr.Element) {
 	return sum
 })
 
-// appendTerms appends points whose sum is u·P.
-func (m *multiples) appendTerms(terms []point, u fr.Element) []point {
+// digitsOf returns for each row of a point's [multiples] the one that belongs to u times the point.
+func digitsOf(u *fr.Element) (d [digits]uint16) {
 	offset := ones()
-	words := u.Sub(&u, &offset).Bits()
-	for i := range m {
+	words := offset.Sub(u, &offset).Bits()
+	for i := range d {
 		word, shift := i*digitBits/64, i*digitBits%64
-		d := words[word] >> shift
+		bits := words[word] >> shift
 		if word+1 < len(words) {
-			d |= words[word+1] << (64 - shift)
+			bits |= words[word+1] << (64 - shift)
 		}
-		terms = append(terms, m[i][d%(1<<digitBits)])
+		d[i] = uint16(bits % (1 << digitBits))
 	}
-	return terms
+	return d
 }
 
 const claimSize = 2 * fr.Bytes
@@ -76,7 +76,16 @@ type claim struct {
 }
 
 // A p256Key checks many claims at a time, on any goroutine.
-type p256Key struct{ multiples func() *multiples }
+type p256Key struct{ solver func() solver }
+
+// An equation says that some multiples of the generator and of a key add up to a point whose x coordinate is r.
+type equation struct {
+	digits [2][digits]uint16 // of the generator, and of the key
+	r      [4]uint64         // from the lowest word up
+}
+
+// A solver belongs to one key. It clears the flag of each equation that is false, and of a rare few that are true.
+type solver func(equations []equation, holds []bool)
 
 // newP256Key returns nil unless public is a point of the curve, in the form of RFC 6605.
 func newP256Key(public []byte) *p256Key {
@@ -86,10 +95,8 @@ func newP256Key(public []byte) *p256Key {
 	var p point
 	p.X.SetBytes(public[:fp.Bytes])
 	p.Y.SetBytes(public[fp.Bytes:])
-	return &p256Key{sync.OnceValue(func() *multiples { return multiplesOf(p) })}
+	return &p256Key{sync.OnceValue(func() solver { return quickestSolver(p) })}
 }
-
-var spareTerms = sync.Pool{New: func() any { return new([]point) }}
 
 // prove reports for each claim that it is true, by FIPS 186-5, section 6.4.2, or that this is not known.
 func (k *p256Key) prove(claims []claim) []bool {
@@ -97,20 +104,43 @@ func (k *p256Key) prove(claims []claim) []bool {
 	for i, c := range claims {
 		proved[i] = r[i].SetBytesCanonical(c.signature[:fr.Bytes]) == nil && s[i].SetBytesCanonical(c.signature[fr.Bytes:]) == nil && !r[i].IsZero() && !s[i].IsZero()
 	}
-	spare := spareTerms.Get().(*[]point)
-	defer spareTerms.Put(spare)
-	terms := slices.Grow((*spare)[:0], len(claims)*2*digits)
+	equations := make([]equation, len(claims))
 	for i, inverse := range fr.BatchInvert(s) {
 		var u1, u2 fr.Element
-		terms = generatorMultiples().appendTerms(terms, *u1.SetBytes(claims[i].digest[:]).Mul(&u1, &inverse))
-		terms = k.multiples().appendTerms(terms, *u2.Mul(&r[i], &inverse))
+		u1.SetBytes(claims[i].digest[:]).Mul(&u1, &inverse)
+		u2.Mul(&r[i], &inverse)
+		equations[i] = equation{[2][digits]uint16{digitsOf(&u1), digitsOf(&u2)}, r[i].Bits()}
 	}
-	*spare = terms
-	addUp(terms, 2*digits, proved)
-	for i, c := range claims {
-		proved[i] = proved[i] && terms[i*2*digits].X.Bytes() == [fp.Bytes]byte(c.signature)
-	}
+	k.solver()(equations, proved)
 	return proved
+}
+
+var spareTerms = sync.Pool{New: func() any { return new([]point) }}
+
+// sumsAtOnce share their inversions. The terms of more would not stay in the processor's cache.
+const sumsAtOnce = 64
+
+func portableSolver(key point) solver {
+	tables := [2]*multiples{generatorMultiples(), multiplesOf(key)}
+	return func(equations []equation, holds []bool) {
+		spare := spareTerms.Get().(*[]point)
+		defer spareTerms.Put(spare)
+		for some := range slices.Chunk(equations, sumsAtOnce) {
+			terms := (*spare)[:0]
+			for _, e := range some {
+				for half, table := range tables {
+					for i, d := range e.digits[half] {
+						terms = append(terms, table[i][d])
+					}
+				}
+			}
+			addUp(terms, 2*digits, holds[:len(some)])
+			for i, e := range some {
+				holds[i] = holds[i] && terms[i*2*digits].X.Bits() == e.r
+			}
+			*spare, holds = terms, holds[len(some):]
+		}
+	}
 }
 
 // addUp leaves the sum of each so many terms in the first of them. It adds only points with different x

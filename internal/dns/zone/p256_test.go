@@ -50,10 +50,49 @@ func TestManySignaturesAreJudgedAsByTheStandardLibrary(t *testing.T) {
 			claims = append(claims, claim{claims[0].digest, signatureOf(r, s)})
 		}
 	}
-	for i, proved := range key.prove(claims) {
-		c := claims[i]
-		if want := ecdsa.Verify(&private.PublicKey, c.digest[:], number(c.signature[:32]), number(c.signature[32:])); proved != want {
-			t.Errorf("claim %d is proved: %v, want %v", i, proved, want)
+	quickest, portable := key.prove(claims), portableKey(private).prove(claims)
+	for i, c := range claims {
+		if want := isTrueClaim(private, c); quickest[i] != want || portable[i] != want {
+			t.Errorf("claim %d is proved: %v, and by the portable code: %v, want %v", i, quickest[i], portable[i], want)
+		}
+	}
+}
+
+func isTrueClaim(private *ecdsa.PrivateKey, c claim) bool {
+	return ecdsa.Verify(&private.PublicKey, c.digest[:], number(c.signature[:32]), number(c.signature[32:]))
+}
+
+func portableKey(private *ecdsa.PrivateKey) *p256Key {
+	public, _ := private.PublicKey.Bytes()
+	var p point
+	p.X.SetBytes(public[1:33])
+	p.Y.SetBytes(public[33:])
+	solve := portableSolver(p)
+	return &p256Key{func() solver { return solve }}
+}
+
+// With the generator or its opposite as the key, a forger can make two terms equal, or the sum the point at infinity.
+func TestNoFalseSignatureIsProvedUnderAnOddKey(t *testing.T) {
+	order := elliptic.P256().Params().N
+	for _, secret := range []*big.Int{big.NewInt(1), big.NewInt(2), big.NewInt(1 << digitBits), new(big.Int).Sub(order, big.NewInt(1))} {
+		private, key, claims := p256Claims(t, secret, 203)
+		for _, c := range claims[:100] {
+			r := number(c.signature[:32])
+			same := new(big.Int).Mod(new(big.Int).Mul(r, secret), order) // with this digest, both halves of the sum are equal
+			for _, digest := range []*big.Int{same, new(big.Int).Sub(order, same)} {
+				claims = append(claims, claim{[32]byte(digest.FillBytes(make([]byte, 32))), c.signature})
+			}
+		}
+		for _, k := range []*p256Key{key, portableKey(private)} {
+			count := 0
+			for i, proved := range k.prove(claims) {
+				if count += oneIf(proved); proved && !isTrueClaim(private, claims[i]) {
+					t.Errorf("with the secret %v, the false claim %d is proved", secret, i)
+				}
+			}
+			if count < 180 {
+				t.Errorf("with the secret %v, only %d of 203 true claims are proved", secret, count)
+			}
 		}
 	}
 }
@@ -80,6 +119,13 @@ func BenchmarkP256(b *testing.B) {
 	b.Run("by 64", func(b *testing.B) {
 		for i := 0; i < b.N; i += 64 {
 			key.prove(claims[i%len(claims):][:64])
+		}
+	})
+	b.Run("by 64, portable", func(b *testing.B) {
+		portable := portableKey(private)
+		b.ResetTimer()
+		for i := 0; i < b.N; i += 64 {
+			portable.prove(claims[i%len(claims):][:64])
 		}
 	})
 	b.Run("table", func(b *testing.B) {
