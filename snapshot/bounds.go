@@ -93,7 +93,7 @@ func (s *Snapshot) CheckWithin(l Limit) error {
 // CheckRecords returns a [*FormError] unless the records of one name are well-formed,
 // alone and together. With [Differences], it finds what [Snapshot.Check] has counted.
 func CheckRecords(name Name, records []Record) error {
-	var encoded []byte
+	encoded := make([]byte, 0, 1024) // on the stack
 	for _, r := range sorted(records) {
 		encoded = appendRecord(encoded, r)
 	}

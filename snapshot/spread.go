@@ -104,18 +104,5 @@ func shares(a, b *node, depth, deepest int, yield func(a, b *node) bool) bool {
 
 // CheckDifferences returns the first error that check finds in the [Differences]. It may run on many goroutines, as in [Spread].
 func CheckDifferences(old, next *Snapshot, check func(Difference) error) error {
-	first := func(share iter.Seq[Difference]) error {
-		for d := range share {
-			if err := check(d); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	for err := range Spread(old, next, first) {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return NewPass(old, next).Check(check)()
 }

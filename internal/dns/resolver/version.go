@@ -31,7 +31,7 @@ type version struct {
 
 	// verified lets the next version be checked by its difference. It is nil until v is checked or recalled.
 	verified *zone.Verified
-	shape    *zone.Shape // is set by [version.survey]
+	shape    *zone.Shape // is set by [version.check] or [version.survey]
 
 	// bases are the recent snapshots that IXFR may start from. Each is the only one
 	// that was ever offered under its serial: see [served].
@@ -82,11 +82,13 @@ func newVersion(at position, old *version) (*version, error) {
 // check returns an error if a DNS server would refuse v, load only part of it, or find
 // its signatures false. It looks at what differs from good, which has passed or is nil.
 func (v *version) check(good *version) (err error) {
-	old, verified := snapshot.Empty(), (*zone.Verified)(nil)
+	old, verified, shape := snapshot.Empty(), (*zone.Verified)(nil), (*zone.Shape)(nil)
 	if good != nil && good.apex == v.apex {
-		old, verified = good.snapshot, good.verified
+		old, verified, shape = good.snapshot, good.verified, good.shape
 	}
-	err = snapshot.CheckDifferences(old, v.snapshot, func(d snapshot.Difference) error {
+	pass := snapshot.NewPass(old, v.snapshot)
+	verify, survey := verified.Begin(pass), shape.Begin(pass)
+	err = pass.Check(func(d snapshot.Difference) error {
 		switch {
 		case len(d.New) > 0 && !d.Name.Within(v.apex):
 			return fmt.Errorf("%v is outside the zone %v", d.Name, v.apex)
@@ -96,11 +98,14 @@ func (v *version) check(good *version) (err error) {
 			return fmt.Errorf("%v has lost its NS records", d.Name)
 		}
 		return zone.CheckName(d)
-	})
+	})()
 	if err != nil {
 		return err
 	}
-	if v.verified, err = verified.Next(v.snapshot); err != nil {
+	if v.verified, err = verify(); err != nil {
+		return err
+	}
+	if v.shape, err = survey(); err != nil {
 		return err
 	}
 	if err := zone.CheckEntryKept(old, v.snapshot); err != nil || old.Len() > 0 {
@@ -115,7 +120,7 @@ func (v *version) check(good *version) (err error) {
 
 // survey finds the shape of v, which has passed, by its difference from old, which may be nil.
 func (v *version) survey(old *version) {
-	if old != nil {
+	if old != nil && v.shape == nil {
 		v.shape = old.shape
 	}
 	v.shape = v.shape.Next(v.snapshot)

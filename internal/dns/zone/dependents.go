@@ -38,19 +38,20 @@ func (d *Dependents) Zone() *snapshot.Snapshot {
 
 // Of returns those of another zone, at a cost that follows the difference.
 func (d *Dependents) Of(s *snapshot.Snapshot) *Dependents {
-	d, next := d.toward(s)
-	sum := adder{sum: d.keys}
-	for range snapshot.Spread(d.zone, s, func(share iter.Seq[snapshot.Difference]) bool {
-		var terms []counted
-		for diff := range share {
-			terms = next.appendTerms(terms, diff)
-		}
-		sum.add(terms)
-		return true
-	}) {
-	}
-	next.keys = sum.result()
+	next, _ := d.Begin(snapshot.NewPass(d.Zone(), s))() // only another reader could fail
 	return next
+}
+
+// Begin is [Dependents.Of] for the new snapshot of a pass.
+func (d *Dependents) Begin(pass *snapshot.Pass) func() (*Dependents, error) {
+	d, next := d.toward(pass.New)
+	sum := beginSum(pass.From(d.zone), d.keys, next.appendTerms)
+	return func() (_ *Dependents, err error) {
+		if next.keys, err = sum(); err != nil {
+			return nil, err
+		}
+		return next, nil
+	}
 }
 
 // IfNear is [Dependents.Of] if at most so many names differ, and otherwise returns nil.
@@ -69,7 +70,7 @@ func (d *Dependents) IfNear(s *snapshot.Snapshot, names int) *Dependents {
 		}
 		terms = next.appendTerms(terms, diff)
 	}
-	next.keys = d.keys.plus(total(terms))
+	next.keys = d.keys.plus(terms)
 	return next
 }
 

@@ -75,11 +75,17 @@ func beginsWithHash(name snapshot.Name) bool {
 // CheckForKnot returns an error if next has a new fault for which Knot refuses a zone, though other servers load it, or BIND only its file.
 // Its work follows the difference, unless a name gains a DNAME record: only a look at all names shows those below it.
 func CheckForKnot(old, next *snapshot.Snapshot) error {
+	return BeginForKnot(snapshot.NewPass(old, next))()
+}
+
+// BeginForKnot is [CheckForKnot] in a pass.
+func BeginForKnot(pass *snapshot.Pass) func() error {
+	next := pass.New
 	var mu sync.Mutex
 	redirected, apex := map[snapshot.Name]bool{}, FindApex(next)
 	isRedirected := func(n snapshot.Name) bool { return has(next.Lookup(n), dns.TypeDNAME) }
 	apexFault := sync.OnceValue(func() bool { return isRedirected(apex) || checkAncestors(apex, isRedirected) != nil })
-	err := snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
+	wait := pass.Check(func(d snapshot.Difference) error {
 		if fault := mixture(d.New); fault != "" && fault != mixture(d.Old) {
 			return fmt.Errorf("%v would have %s, and Knot loads no such zone", d.Name, fault)
 		}
@@ -102,15 +108,14 @@ func CheckForKnot(old, next *snapshot.Snapshot) error {
 		// A whole zone would look its apex up millions of times.
 		return checkAncestors(d.Name, func(n snapshot.Name) bool { return (apex == "" || !apex.Within(n) || apexFault()) && isRedirected(n) })
 	})
-	if err != nil || len(redirected) == 0 {
-		return err
-	}
-	for name := range next.Names() {
-		if err := checkAncestors(name, func(n snapshot.Name) bool { return redirected[n] }); err != nil {
+	return func() error {
+		if err := wait(); err != nil || len(redirected) == 0 {
 			return err
 		}
+		return snapshot.CheckDifferences(snapshot.Empty(), next, func(d snapshot.Difference) error {
+			return checkAncestors(d.Name, func(n snapshot.Name) bool { return redirected[n] })
+		})
 	}
-	return nil
 }
 
 // mixture describes records that Knot does not take together at one name, or returns "".

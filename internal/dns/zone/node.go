@@ -37,7 +37,7 @@ func viewOf(s *snapshot.Snapshot) view {
 // above yields the names between a name of the zone and the apex.
 func (v view) above(name snapshot.Name) iter.Seq[snapshot.Name] {
 	return func(yield func(snapshot.Name) bool) {
-		for above := name.Parent(); len(above) > len(v.apex) && yield(above); {
+		for above := name.Parent(); len(above) > max(len(v.apex), 1) && yield(above); {
 			above = above.Parent()
 		}
 	}

@@ -192,7 +192,13 @@ func (v view) findNames(names map[string]snapshot.Name, candidates iter.Seq[snap
 }
 
 func (s *step) visited(yield func(snapshot.Name) bool) {
-	s.names(func(d snapshot.Difference) bool { return yield(d.Name) })
+	for _, names := range []iter.Seq[snapshot.Difference]{snapshot.Differences(s.old.snapshot, s.next.snapshot), s.unchanged} {
+		for d := range names {
+			if !yield(d.Name) {
+				return
+			}
+		}
+	}
 }
 
 func (v *Verified) deepNames(yield func(snapshot.Name) bool) {

@@ -94,8 +94,27 @@ func (s *laneSum) add(x, y *lanes) {
 	subLanes(&s.y, &t, &s.y)
 }
 
+type lanePoint struct{ x, y limbs }
+
+// laneTerms are the next point of each lane, or nil for a lane that is idle.
+type laneTerms [laneCount]*lanePoint
+
+// prefetchLanes has the processor fetch the points, and does not wait for them.
+//
+//go:noescape
+func prefetchLanes(t *laneTerms)
+
+func (t *laneTerms) load(x, y *lanes) {
+	for lane, p := range t {
+		if p != nil {
+			x.set(lane, &p.x)
+			y.set(lane, &p.y)
+		}
+	}
+}
+
 // laneMultiples are [multiples] as coordinates. They take 2.1 MB.
-type laneMultiples [digits][1 << digitBits]struct{ x, y limbs }
+type laneMultiples [digits][1 << digitBits]lanePoint
 
 func laneMultiplesOf(p point) *laneMultiples {
 	m := new(laneMultiples)
@@ -122,22 +141,24 @@ func quickestSolver(key point) solver {
 func laneSolver(key point) solver {
 	tables := [2]*laneMultiples{generatorLaneMultiples(), laneMultiplesOf(key)}
 	return func(equations []equation, holds []bool) {
-		var terms [2 * digits]struct{ x, y lanes }
+		var terms [2 * digits]laneTerms
+		var x, y lanes
 		for at := 0; at < len(equations); at += laneCount {
 			some := equations[at:min(at+laneCount, len(equations))]
 			var r lanes
 			for lane := range some {
 				e := &some[lane]
-				for i := range terms { // all are fetched first, so that their waits for memory overlap
-					term := &tables[i%2][i/2][e.digits[i%2][i/2]]
-					terms[i].x.set(lane, &term.x)
-					terms[i].y.set(lane, &term.y)
+				for i := range terms {
+					terms[i][lane] = &tables[i%2][i/2][e.digits[i%2][i/2]]
 				}
 				r.set(lane, new(limbsOf(e.r)))
 			}
-			sum := laneSum{terms[0].x, terms[0].y, coordinateOne, coordinateOne}
+			sum := laneSum{zz: coordinateOne, zzz: coordinateOne}
+			terms[0].load(&sum.x, &sum.y)
 			for i := 1; i < len(terms); i++ {
-				sum.add(&terms[i].x, &terms[i].y)
+				prefetchLanes(&terms[min(i+2, len(terms)-1)])
+				terms[i].load(&x, &y)
+				sum.add(&x, &y)
 			}
 			var gap lanes // x - r·zz
 			mulLanes(&gap, &sum.x, &plainOne)

@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// These are the two operations on [lanes]: see p256_amd64.go. In limbs of 52 bits,
+// These are the operations on [lanes]: see p256_amd64.go. In limbs of 52 bits,
 // p+1 is 0, 2^44, 0, 2^36 and 2^48-2^16.
 
 #define MASK Z16
@@ -103,4 +103,13 @@ TEXT ·subLanes(SB), NOSPLIT, $0-24
 	CARRY(Z0, Z1, Z2, Z3, Z4)
 	STORE(Z0, Z1, Z2, Z3, Z4, DI)
 	VZEROUPPER
+	RET
+
+#define PREFETCH(lane) MOVQ (8*lane)(SI), AX; PREFETCHT0 0(AX); PREFETCHT0 79(AX)
+
+// func prefetchLanes(t *laneTerms)
+TEXT ·prefetchLanes(SB), NOSPLIT, $0-8
+	MOVQ t+0(FP), SI
+	PREFETCH(0); PREFETCH(1); PREFETCH(2); PREFETCH(3)
+	PREFETCH(4); PREFETCH(5); PREFETCH(6); PREFETCH(7)
 	RET

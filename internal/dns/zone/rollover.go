@@ -159,16 +159,22 @@ func (s succession) checkEntry(before, after view) error {
 // signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1). Both must be well-formed.
 // If old is signed and its SOA record has no current signature, resolvers cannot do worse, and anything may follow.
 func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.Time) error {
+	return BeginSuccession(snapshot.NewPass(old, next), recent, now)()
+}
+
+// BeginSuccession is [CheckSuccession] in a pass.
+func BeginSuccession(pass *snapshot.Pass, recent RecentKeys, now time.Time) func() error {
+	old, next := pass.Old, pass.New
 	s := succession{next: keyringOf(next), recent: recent.With(old, now), now: now}
 	before, after := view{snapshot: old}, viewOf(next)
 	if SealsOf(old).DNSSEC {
 		before, s.old = viewOf(old), keyringOf(old)
 		if s.relied = s.old.signing(old.Lookup(before.apex), dns.TypeSOA, now); s.relied.by == nil {
-			return nil
+			return func() error { return nil }
 		}
 	}
 	s.inBoth = s.old.shared(s.next)
-	return cmp.Or(snapshot.CheckDifferences(old, next, func(d snapshot.Difference) error {
+	wait := pass.Check(func(d snapshot.Difference) error {
 		for i, r := range d.New {
 			if i > 0 && r.Type == d.New[i-1].Type || r.Type == dns.TypeDNSKEY && d.Name == after.apex {
 				continue
@@ -179,7 +185,8 @@ func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.T
 			}
 		}
 		return nil
-	}), s.checkEntry(before, after))
+	})
+	return func() error { return cmp.Or(wait(), s.checkEntry(before, after)) }
 }
 
 // HasLapsed reports whether a zone is signed, and its SOA record has no current signature.

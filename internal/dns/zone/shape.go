@@ -10,19 +10,30 @@ type Shape struct {
 
 // Next returns the shape of s, whose records must be well-formed and lie under one SOA record. The cost follows the difference.
 func (old *Shape) Next(s *snapshot.Snapshot) *Shape {
-	z := &Shape{view: viewOf(s)}
-	if old == nil || old.apex != z.apex {
+	next, _ := old.Begin(snapshot.NewPass(snapshot.Empty(), s))() // only another reader could fail
+	return next
+}
+
+// Begin is [Shape.Next] for the new snapshot of a pass. That need not be sound until the result is asked for.
+func (old *Shape) Begin(pass *snapshot.Pass) func() (*Shape, error) {
+	apex := FindApex(pass.New)
+	if old == nil || old.apex != apex {
 		old = &Shape{view: view{snapshot: snapshot.Empty()}}
 	}
-	parents := adder{sum: old.parents}
-	for d := range snapshot.Differences(old.snapshot, s) {
+	sum := beginSum(pass.From(old.snapshot), old.parents, func(terms []counted, d snapshot.Difference) []counted {
 		sign := oneIf(Exists(d.New)) - oneIf(Exists(d.Old))
-		for name := d.Name.Parent(); sign != 0 && len(name) > len(z.apex); name = name.Parent() {
-			parents.add([]counted{{nameKey(name), sign}})
+		for name := d.Name.Parent(); sign != 0 && len(name) > max(len(apex), 1); name = name.Parent() {
+			terms = append(terms, counted{nameKey(name), sign})
 		}
+		return terms
+	})
+	return func() (*Shape, error) {
+		parents, err := sum()
+		if err != nil {
+			return nil, err
+		}
+		return &Shape{viewOf(pass.New), parents}, nil
 	}
-	z.parents = parents.result()
-	return z
 }
 
 func oneIf(b bool) int {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/miekg/dns"
@@ -23,6 +24,8 @@ type step struct {
 	settled map[keyID]bool // the IDs that name one key, which is the same in both
 	all     bool           // see [step.bearsOnAll]
 
+	cuts []snapshot.Name // the names that differ, and begin or cease to hide the names below them
+
 	sums [tables]adder // those of old at first, and in the end those of next
 	read atomic.Int64  // bytes of records
 
@@ -30,11 +33,15 @@ type step struct {
 }
 
 func (v *Verified) stepTo(next view, trusted bool) (*Verified, error) {
+	return v.beginStep(snapshot.NewPass(snapshot.Empty(), next.snapshot), next, trusted)()
+}
+
+func (v *Verified) beginStep(pass *snapshot.Pass, next view, trusted bool) func() (*Verified, error) {
 	if v == nil || v.apex != next.apex {
 		v = &Verified{view: view{snapshot: snapshot.Empty(), apex: next.apex}}
 	}
 	if err := next.chain.check(); err != nil {
-		return nil, err
+		return concluded(nil, err)
 	}
 	s := &step{old: v, next: next, trusted: trusted}
 	s.compareKeys()
@@ -42,11 +49,41 @@ func (v *Verified) stepTo(next view, trusted bool) (*Verified, error) {
 	for i := range s.sums {
 		s.sums[i].sum = v.tables[i]
 	}
-	if err := inBatches(s.names, s.visit); err != nil {
+	wait := snapshot.Join(pass.From(v.snapshot), s.visitShare, func(f finding) error {
+		s.cuts = append(s.cuts, f.cuts...)
+		return f.err
+	})
+	return func() (*Verified, error) {
+		if err := wait(); err != nil {
+			return nil, err
+		}
+		return s.conclude()
+	}
+}
+
+// A finding is what a share of the differences has shown.
+type finding struct {
+	err  error
+	cuts []snapshot.Name
+}
+
+func (s *step) visitShare(share []snapshot.Difference) (f finding) {
+	for _, d := range share {
+		if !s.all && d.Name != s.next.apex && hidesBelow(d.Old) != hidesBelow(d.New) && s.old.hasNamesBelow(d.Name) {
+			f.cuts = append(f.cuts, d.Name)
+		}
+	}
+	f.err = s.visit(share)
+	return f
+}
+
+// conclude follows the visits of the names that differ.
+func (s *step) conclude() (*Verified, error) {
+	if err := inBatches(s.unchanged, s.visit); err != nil {
 		return nil, err
 	}
 	s.addEmptyNonTerminals()
-	result := &Verified{view: next, read: int(s.read.Load())}
+	result := &Verified{view: s.next, read: int(s.read.Load())}
 	for i := range suspects {
 		result.tables[i] = s.sums[i].result()
 	}
@@ -72,7 +109,10 @@ func (s *step) compareKeys() {
 // bearsOnAll reports whether every name must be read: for another chain, a DNAME record at the apex, or a key that
 // comes or goes while names that do not change have its signatures. A signature that has passed is still not checked again.
 func (s *step) bearsOnAll() bool {
-	if s.old.snapshot.Len() == 0 || s.old.chain != s.next.chain || s.old.moved != s.next.moved {
+	if s.old.snapshot.Len() == 0 {
+		return false // every name differs
+	}
+	if s.old.chain != s.next.chain || s.old.moved != s.next.moved {
 		return true
 	}
 	elsewhere := 0
@@ -92,65 +132,74 @@ func (s *step) bearsOnAll() bool {
 	return elsewhere > 0
 }
 
-// names yields, once each, the names on which the change bears: those that differ, and those that it hides or uncovers.
-func (s *step) names(yield func(snapshot.Difference) bool) {
+// unchanged yields, once each, the names that do not differ and on which the change bears: all, or those that it hides or uncovers.
+func (s *step) unchanged(yield func(snapshot.Difference) bool) {
+	old, next := s.old.snapshot, s.next.snapshot
 	if s.all {
-		s.allNames(yield)
+		inOld := func(share iter.Seq[snapshot.Difference]) (same []snapshot.Difference) {
+			for d := range share {
+				d.Old = old.Lookup(d.Name)
+				if slices.EqualFunc(d.Old, d.New, snapshot.Record.Equal) {
+					same = append(same, d)
+				}
+			}
+			return same
+		}
+		flatten(snapshot.Spread(snapshot.Empty(), next, inOld))(yield)
 		return
 	}
-	old, next, seen := s.old.snapshot, s.next.snapshot, map[string]bool{}
-	for d := range flatten(snapshot.Spread(old, next, slices.Collect)) {
-		if !yield(d) {
-			return
-		}
-		if d.Name == s.next.apex || hidesBelow(d.Old) == hidesBelow(d.New) {
-			continue
-		}
-		top := nameKey(d.Name)
-		for key := range s.old.tables[deepNames].from(top) {
-			if !strings.HasPrefix(key, top) {
-				break
+	seen := map[snapshot.Name]bool{}
+	for _, cut := range s.cuts {
+		for name := range s.old.namesFrom(cut) {
+			records := old.Lookup(name)
+			if seen[name] || !slices.EqualFunc(records, next.Lookup(name), snapshot.Record.Equal) {
+				continue
 			}
-			name := nameAt(key)
-			if records := old.Lookup(name); !seen[key] && slices.EqualFunc(records, next.Lookup(name), snapshot.Record.Equal) {
-				if seen[key] = true; !yield(snapshot.Difference{Name: name, Old: records, New: records}) {
-					return
-				}
+			seen[name] = true
+			if !yield(snapshot.Difference{Name: name, Old: records, New: records}) {
+				return
 			}
 		}
 	}
 }
 
-func (s *step) allNames(yield func(snapshot.Difference) bool) {
-	old, next := s.old.snapshot, s.next.snapshot
-	withOld := func(share iter.Seq[snapshot.Difference]) (all []snapshot.Difference) {
-		for d := range share {
-			d.Old = old.Lookup(d.Name)
-			all = append(all, d)
-		}
-		return all
-	}
-	for d := range flatten(snapshot.Spread(snapshot.Empty(), next, withOld)) {
-		if !yield(d) {
-			return
-		}
-	}
-	if old.Len() == 0 {
-		return
-	}
-	for d := range flatten(snapshot.Spread(old, next, slices.Collect)) {
-		if len(d.New) == 0 && !yield(d) {
-			return
+// namesFrom yields those of v's [deepNames] that are at or below a name.
+func (v *Verified) namesFrom(name snapshot.Name) iter.Seq[snapshot.Name] {
+	return func(yield func(snapshot.Name) bool) {
+		top := nameKey(name)
+		for key := range v.tables[deepNames].from(top) {
+			if !strings.HasPrefix(key, top) || !yield(nameAt(key)) {
+				return
+			}
 		}
 	}
 }
+
+func (v *Verified) hasNamesBelow(name snapshot.Name) bool {
+	if v.tables[deepNames] == nil {
+		return false
+	}
+	for range v.namesFrom(name) {
+		return true
+	}
+	return false
+}
+
+var spareSums = sync.Pool{New: func() any { return new(terms) }}
 
 // visit checks what each name shows alone, and replaces its terms. It runs on many goroutines.
 func (s *step) visit(batch []snapshot.Difference) error {
-	var t terms
+	t := spareSums.Get().(*terms)
+	defer spareSums.Put(t)
+	for i := range t {
+		t[i] = t[i][:0]
+	}
 	read, pairs := 0, make([]pair, len(batch))
 	for i, d := range batch {
-		pairs[i] = pair{s.old.node(d.Name, d.Old), s.next.node(d.Name, d.New)}
+		pairs[i] = pair{was: s.old.node(d.Name, d.Old), is: s.next.node(d.Name, d.New)}
+		if !s.trusted {
+			pairs[i].signed = pairs[i].is.signed()
+		}
 	}
 	proved := s.proveTogether(pairs)
 	for i, d := range batch {
@@ -164,12 +213,12 @@ func (s *step) visit(batch []snapshot.Difference) error {
 		}
 		t.addNode(s.old.view, was, oldLinks, -1)
 		t.addNode(s.next, is, links, +1)
-		s.noteForLater(&t, was, is, links)
+		s.noteForLater(t, was, is, links)
 		for _, r := range d.New {
 			read += len(r.Data)
 		}
 	}
-	s.add(&t)
+	s.add(t)
 	s.read.Add(int64(read))
 	return nil
 }
@@ -181,15 +230,17 @@ func (s *step) add(t *terms) {
 }
 
 // A pair is one name in the old zone and in the next.
-type pair struct{ was, is node }
+type pair struct {
+	was, is node
+	signed  []uint16 // the types of is whose signatures are to be checked
+}
 
 // passed returns what reports whether a signature of one of p's RRsets was found true in the old zone.
 func (s *step) passed(p pair, rrtype uint16) func(rrsig) bool {
-	same := slices.Contains(p.was.signed(), rrtype) && slices.EqualFunc(p.was.rrset(rrtype), p.is.rrset(rrtype), snapshot.Record.Equal)
 	return func(signature rrsig) bool {
-		return same && s.settled[signature.keyID()] && slices.ContainsFunc(p.was.records, func(r snapshot.Record) bool {
-			return r.Type == dns.TypeRRSIG && bytes.Equal(r.Data, signature)
-		})
+		isOld := func(r snapshot.Record) bool { return r.Type == dns.TypeRRSIG && bytes.Equal(r.Data, signature) }
+		return slices.ContainsFunc(p.was.records, isOld) && s.settled[signature.keyID()] &&
+			slices.Contains(p.was.signed(), rrtype) && slices.EqualFunc(p.was.rrset(rrtype), p.is.rrset(rrtype), snapshot.Record.Equal)
 	}
 }
 
@@ -207,16 +258,15 @@ func (s *step) proveTogether(pairs []pair) map[proof]bool {
 	if s.trusted {
 		return nil
 	}
-	proved := map[proof]bool{}
+	proved := make(map[proof]bool, len(pairs))
 	for i, k := range s.next.keys {
 		named := func(other key) bool { return other.id == k.id }
 		if k.p256 == nil || slices.ContainsFunc(s.next.keys[:i], named) || slices.ContainsFunc(s.next.keys[i+1:], named) {
 			continue
 		}
-		var claims []claim
-		var proofs []proof
+		claims, proofs := make([]claim, 0, len(pairs)), make([]proof, 0, len(pairs))
 		for _, p := range pairs {
-			for _, rrtype := range p.is.signed() {
+			for _, rrtype := range p.signed {
 				for signature := range signaturesOf(p.is.records, rrtype) {
 					if signature.keyID() != k.id || s.passed(p, rrtype)(signature) {
 						continue
@@ -237,10 +287,7 @@ func (s *step) proveTogether(pairs []pair) map[proof]bool {
 }
 
 func (s *step) checkSignatures(p pair, proved map[proof]bool) error {
-	if s.trusted {
-		return nil
-	}
-	for _, rrtype := range p.is.signed() {
+	for _, rrtype := range p.signed {
 		known := func(signature rrsig) bool {
 			return proved[proof{p.is.name, &signature[0]}] || s.passed(p, rrtype)(signature)
 		}

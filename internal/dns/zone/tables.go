@@ -78,7 +78,8 @@ func typesKey(types ...uint16) string {
 // terms are what some names add to each table.
 type terms [tables][]counted
 
-func (t *terms) add(to table, key string, count int) { t[to] = append(t[to], counted{key, count}) }
+// add joins a term with the one before it, if that has the same key. Most signatures have the key and the dates of the last.
+func (t *terms) add(to table, key string, count int) { t[to] = appendTerm(t[to], counted{key, count}) }
 
 // addNode adds the terms of n and its links, as they are in v. With the sign -1 it takes them away.
 func (t *terms) addNode(v view, n node, links []link, sign int) {

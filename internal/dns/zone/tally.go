@@ -3,10 +3,15 @@ package zone
 import (
 	"encoding/binary"
 	"iter"
+	"runtime"
 	"slices"
 	"sort"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"halden.example/halden/snapshot"
 )
 
 // A tally gives a count to each of millions of keys, in their order. It is an immutable B-tree, so a changed copy shares
@@ -38,6 +43,22 @@ func (t *tally) scan(yield func(key []byte, count int) bool) {
 			return
 		}
 	}
+}
+
+// appendEntries appends those of a leaf. All their keys are one allocation.
+func (t *tally) appendEntries(entries []counted) []counted {
+	var ends, counts [fanOut]int
+	keys, n := make([]byte, 0, 4096), 0
+	for key, count := range t.scan {
+		keys = append(keys, key...)
+		ends[n], counts[n] = len(keys), count
+		n++
+	}
+	all, from := string(keys), 0
+	for i, end := range ends[:n] {
+		entries, from = append(entries, counted{all[from:end], counts[i]}), end
+	}
+	return entries
 }
 
 func newLeaf(entries []counted) *tally {
@@ -91,12 +112,12 @@ func appendTerm(sums []counted, term counted) []counted {
 	return sums
 }
 
-// plus returns t with the result of [total] added.
-func (t *tally) plus(sums []counted) *tally {
+// plus returns t with terms added. It may reorder and overwrite them.
+func (t *tally) plus(terms []counted) *tally {
 	if t == nil {
 		t = new(tally)
 	}
-	nodes := t.merge(sums)
+	nodes := t.deal(terms)
 	for len(nodes) > 1 {
 		nodes = divide(nodes, newBranch)
 	}
@@ -106,15 +127,43 @@ func (t *tally) plus(sums []counted) *tally {
 	return nodes[0]
 }
 
-// merge returns the nodes that take the place of t.
+// dealAbove terms take about a millisecond to merge.
+const dealAbove = 1 << 10
+
+// deal is [tally.merge] for terms in any order. Many are dealt out to the kids, and merged on all processors but one.
+func (t *tally) deal(terms []counted) []*tally {
+	if t.kids == nil || t.kids[0].kids == nil || len(terms) <= dealAbove {
+		return t.merge(total(terms))
+	}
+	hands, merged := make([][]counted, len(t.kids)), make([][]*tally, len(t.kids))
+	for i, kid := range t.kids {
+		hands[i] = make([]counted, 0, int(1.2*float64(len(terms))*float64(kid.size)/float64(t.size)))
+	}
+	for _, term := range terms {
+		i := t.kidFor(term.key)
+		hands[i] = append(hands[i], term)
+	}
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
+	for i, kid := range t.kids {
+		group.Go(func() error {
+			merged[i] = kid.deal(hands[i])
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	return divide(slices.Concat(merged...), newBranch)
+}
+
+// merge returns the nodes that take the place of t, once the result of [total] is added.
 func (t *tally) merge(sums []counted) []*tally {
 	if len(sums) == 0 {
 		return []*tally{t}
 	}
 	if t.kids == nil {
+		var olds [fanOut]counted
 		merged := make([]counted, 0, t.size+len(sums))
-		for key, count := range t.scan {
-			e := counted{string(key), count}
+		for _, e := range t.appendEntries(olds[:0]) {
 			for ; len(sums) > 0 && sums[0].key <= e.key; sums = sums[1:] {
 				merged = append(merged, sums[0])
 			}
@@ -194,39 +243,62 @@ func (t *tally) count(key string) int {
 type adder struct {
 	mu      sync.Mutex
 	pending []counted
-	enough  int // pending terms are added once they are a sixteenth of the sum, which bounds both memory and copying
+	enough  int // pending terms are added once they are an eighth of the sum, which bounds both memory and copying
 
 	merging sync.Mutex
 	sum     *tally
 }
 
 func (a *adder) add(terms []counted) {
+	if len(terms) == 0 {
+		return
+	}
 	terms = total(terms)
 	a.mu.Lock()
 	a.pending = append(a.pending, terms...)
 	var due []counted
 	if len(a.pending) > max(a.enough, fanOut*fanOut) {
-		due, a.pending = a.pending, nil
+		due, a.pending = a.pending, make([]counted, 0, len(a.pending)*5/4)
 	}
 	a.mu.Unlock()
 	if due != nil {
-		a.merge(total(due))
+		a.merge(due)
 	}
 }
 
-func (a *adder) merge(sums []counted) {
+func (a *adder) merge(terms []counted) {
 	a.merging.Lock()
 	defer a.merging.Unlock()
-	if a.sum = a.sum.plus(sums); a.sum != nil {
+	if a.sum = a.sum.plus(terms); a.sum != nil {
 		a.mu.Lock()
-		a.enough = a.sum.size / 16
+		a.enough = a.sum.size / 8
 		a.mu.Unlock()
 	}
 }
 
 // result must not run beside add.
 func (a *adder) result() *tally {
-	a.merge(total(a.pending))
+	a.merge(a.pending)
 	a.pending = nil
 	return a.sum
 }
+
+// beginSum adds to a tally the terms of each difference in a pass.
+func beginSum(pass *snapshot.Pass, to *tally, appendTerms func([]counted, snapshot.Difference) []counted) func() (*tally, error) {
+	sum := &adder{sum: to}
+	add := func(share []snapshot.Difference) error {
+		var terms []counted
+		for _, d := range share {
+			terms = appendTerms(terms, d)
+		}
+		sum.add(terms)
+		return nil
+	}
+	wait := snapshot.Join(pass, add, itself)
+	return func() (*tally, error) {
+		err := wait()
+		return sum.result(), err
+	}
+}
+
+func itself(err error) error { return err }

@@ -64,28 +64,51 @@ type Verified struct {
 // Whether s passes does not depend on v, but the cost does. It follows their difference, and large work uses all
 // cores. All names are read for a ZONEMD record, and as [step.bearsOnAll] says. An unsigned zone passes in constant time.
 func (v *Verified) Next(s *snapshot.Snapshot) (*Verified, error) {
-	next, err := v.advance(s, false)
-	if err != nil || !SealsOf(s).ZONEMD {
-		return next, err
+	return v.Begin(snapshot.NewPass(snapshot.Empty(), s))()
+}
+
+// Begin is [Verified.Next] for the new snapshot of a pass.
+func (v *Verified) Begin(pass *snapshot.Pass) func() (*Verified, error) {
+	s, advance := pass.New, v.beginAdvance(pass, false)
+	return func() (*Verified, error) {
+		next, err := advance()
+		if err != nil || !SealsOf(s).ZONEMD {
+			return next, err
+		}
+		if err := cmp.Or(next.checkDigestedSpares(), verifyDigest(s, FindApex(s))); err != nil {
+			return nil, err
+		}
+		next.read += s.Size()
+		return next, nil
 	}
-	if err := cmp.Or(next.checkDigestedSpares(), verifyDigest(s, FindApex(s))); err != nil {
-		return nil, err
-	}
-	next.read += s.Size()
-	return next, nil
 }
 
 // Recall is [Verified.Next] for a snapshot that is known to have passed. It checks no signature and no digest.
-func (v *Verified) Recall(s *snapshot.Snapshot) (*Verified, error) { return v.advance(s, true) }
+func (v *Verified) Recall(s *snapshot.Snapshot) (*Verified, error) {
+	return v.beginAdvance(snapshot.NewPass(snapshot.Empty(), s), true)()
+}
 
-func (v *Verified) advance(s *snapshot.Snapshot, trusted bool) (*Verified, error) {
+func (v *Verified) beginAdvance(pass *snapshot.Pass, trusted bool) func() (*Verified, error) {
+	s := pass.New
 	switch seals := SealsOf(s); {
 	case seals.Any() && s.CheckWithin(snapshot.MaxLimit) != nil:
-		return nil, s.CheckWithin(snapshot.MaxLimit)
+		return concluded(nil, s.CheckWithin(snapshot.MaxLimit))
 	case !seals.DNSSEC:
-		return &Verified{view: view{snapshot: s}}, nil
+		return concluded(&Verified{view: view{snapshot: s}}, nil)
 	}
-	return v.stepTo(viewOf(s), trusted)
+	return v.beginStep(pass, viewOf(s), trusted)
+}
+
+func concluded(v *Verified, err error) func() (*Verified, error) {
+	return func() (*Verified, error) { return v, err }
+}
+
+// Zone returns that of v.
+func (v *Verified) Zone() *snapshot.Snapshot {
+	if v == nil {
+		return snapshot.Empty()
+	}
+	return v.snapshot
 }
 
 // Read returns how many bytes of records were read to make v.

@@ -2,6 +2,9 @@
 // people use: zone files, the records of github.com/miekg/dns, and a text
 // format for edits. It also checks a zone as a DNS server would: begin at [CheckForm]
 // and [Verified.Next].
+//
+// A check that reads every name has a second form, whose name starts with Begin. That joins a
+// [snapshot.Pass], and returns the function that gives its result. So many checks cost one reading.
 package zone
 
 import (
@@ -11,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -41,13 +43,18 @@ func FirstChanges(s *snapshot.Snapshot) []byte {
 // Apex returns the name of the zone in s. It fails unless s has exactly one SOA
 // record, and no name outside that record's zone.
 func Apex(s *snapshot.Snapshot) (snapshot.Name, error) {
+	return BeginApex(snapshot.NewPass(snapshot.Empty(), s))()
+}
+
+// BeginApex is [Apex] for the new snapshot of a pass.
+func BeginApex(pass *snapshot.Pass) func() (snapshot.Name, error) {
 	type finding struct {
 		soas    []snapshot.Difference // the first two, each as the one new record
 		outside snapshot.Name         // the first
 	}
-	likely := FindApex(s)
-	look := func(share iter.Seq[snapshot.Difference]) (f finding) {
-		for d := range share {
+	likely := FindApex(pass.New)
+	look := func(share []snapshot.Difference) (f finding) {
+		for _, d := range share {
 			if f.outside == "" && !d.Name.Within(likely) {
 				f.outside = d.Name
 			}
@@ -60,25 +67,30 @@ func Apex(s *snapshot.Snapshot) (snapshot.Name, error) {
 		return f
 	}
 	var apex, outside snapshot.Name
-	for f := range snapshot.Spread(snapshot.Empty(), s, look) {
+	wait := snapshot.Join(pass.From(snapshot.Empty()), look, func(f finding) error {
 		outside = cmp.Or(outside, f.outside)
 		for _, soa := range f.soas {
 			if apex != "" {
-				return "", fmt.Errorf("it has two SOA records, at %v and %v; a zone has one", apex, soa.Name)
+				return fmt.Errorf("it has two SOA records, at %v and %v; a zone has one", apex, soa.Name)
 			}
 			if _, err := RR(soa.Name, soa.New[0]); err != nil {
-				return "", err
+				return err
 			}
 			apex = soa.Name
 		}
+		return nil
+	})
+	return func() (snapshot.Name, error) {
+		switch err := wait(); {
+		case err != nil:
+			return "", err
+		case apex == "":
+			return "", errors.New("it has no SOA record")
+		case outside != "":
+			return "", fmt.Errorf("%v is outside the zone %v", outside, apex)
+		}
+		return apex, nil
 	}
-	switch {
-	case apex == "":
-		return "", errors.New("it has no SOA record")
-	case outside != "":
-		return "", fmt.Errorf("%v is outside the zone %v", outside, apex)
-	}
-	return apex, nil
 }
 
 // SOA returns the SOA record among a name's records, or nil unless there is

@@ -56,7 +56,7 @@ func TestTheIndexFindsWhatReadingEveryNameFinds(t *testing.T) {
 		old, q := testzone.New(0), new(inquiry)
 		for range 40 {
 			next := testzone.Edit(old, rapid.SliceOfN(edit, 1, 3).Draw(r, "change")...)
-			lost, _ := strict.checkNames(old, next)
+			lost, _ := strict.checkNames(snapshot.NewPass(old, next))
 			before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
 			stranded, newly, hidden := 0, 0, 0
 			for name, is := range next.All() {

@@ -108,23 +108,57 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if next.Size() > x.policy.limit.Size() { // before the minutes that its signatures would take
 		return x.policy.checkResult(next)
 	}
+	return x.checkRules(work, s, quick)
+}
+
+// readers are the rules that look at each name that differs. They share one reading with [Policy.checkNames].
+type readers struct {
+	index      func() (*zone.Dependents, error) // nil unless it is to be moved on
+	forKnot    func() error
+	verify     func() (*zone.Verified, error) // nil unless the signatures are to be checked
+	succession func(losses) error             // likewise
+}
+
+func (x *examination) beginReaders(pass *snapshot.Pass, s state, quick bool) (r readers) {
 	if !quick && s.index != nil {
-		x.inquiry.index = s.index.Of(next) // the replica could not wait for that
+		r.index = s.index.Begin(pass) // the replica could not wait for that
 	}
-	if x.lost, err = x.policy.checkNames(x.base, next); err != nil || x.policy.Off {
+	r.forKnot = x.policy.beginForKnot(pass)
+	if !quick && pass.Old.Root() != pass.New.Root() && x.isSealed(pass.Old, pass.New) {
+		r.verify, r.succession = s.verified.Begin(pass), x.policy.beginSuccession(pass, s.published.RecentKeys, s.now)
+	}
+	return r
+}
+
+// checkRules is the examination of a change that has been tried.
+func (x *examination) checkRules(work core.Work, s state, quick bool) (err error) {
+	next := x.tried.Result()
+	if next.CheckWithin(snapshot.MaxLimit) != nil { // the other rules could not read its records
+		_, err := x.policy.checkNames(snapshot.NewPass(x.base, next))
+		return cmp.Or(err, x.policy.checkResult(next))
+	}
+	pass := snapshot.NewPass(x.base, next)
+	r := x.beginReaders(pass, s, quick)
+	if x.lost, err = x.policy.checkNames(pass); err != nil {
 		return err
 	}
-	if err := cmp.Or(x.checkTogether(next, data), x.policy.checkForKnot(x.base, next)); err != nil {
+	if r.index != nil {
+		x.inquiry.index, err = r.index()
+	}
+	if err != nil || x.policy.Off {
+		return err
+	}
+	if err := cmp.Or(x.checkTogether(next, x.data), r.forKnot()); err != nil {
 		return err
 	}
 	if x.isSealed(x.base, next) {
-		err = x.verify(work, s, quick)
+		err = x.verify(work, r, s.now, quick)
 	}
 	return cmp.Or(err, x.policy.checkSerial(x.base, next, x.setsSOA))
 }
 
 // verify is the rest of the examination, for a zone that is signed before or after the change.
-func (x *examination) verify(work core.Work, s state, quick bool) error {
+func (x *examination) verify(work core.Work, r readers, now time.Time, quick bool) error {
 	next := x.tried.Result()
 	if next.Root() == x.base.Root() {
 		return nil // it breaks nothing, even if the zone was broken by force; a primary's tag is such a change
@@ -135,13 +169,13 @@ func (x *examination) verify(work core.Work, s state, quick bool) error {
 		}
 		return errSlow
 	}
-	verified, err := checkSeals(x.base, next, s.verified)
+	verified, err := checkSeals(x.base, next, r.verify)
 	if err != nil {
 		return err
 	}
 	work.Charge(core.Checking, verified.Read())
-	x.verified, x.validAt = verified, verified.Inception(s.now)
-	return x.policy.checkSuccession(x.base, next, x.lost, s.published.RecentKeys, s.now)
+	x.verified, x.validAt = verified, verified.Inception(now)
+	return r.succession(x.lost)
 }
 
 // ErrOpenTTL refuses a large change in which an add leaves out a TTL that is not the default.
@@ -293,7 +327,7 @@ func (x *examination) agreesWith(next *snapshot.Snapshot) bool {
 			return false
 		}
 	}
-	return x.policy.checkForKnot(x.tried.Result(), next) == nil
+	return x.policy.beginForKnot(snapshot.NewPass(x.tried.Result(), next))() == nil
 }
 
 // Check returns why a gate with this policy would refuse a change to s, as the difference to a whole zone, if there is a reason.

@@ -22,7 +22,7 @@ func restsOnOthers(d snapshot.Difference, apex snapshot.Name, atApex []snapshot.
 	switch {
 	case apex == "":
 		return has(d.New, dns.TypeSOA)
-	case has(d.New, dns.TypeDNAME) && !has(d.Old, dns.TypeDNAME): // [Policy.checkForKnot]
+	case has(d.New, dns.TypeDNAME) && !has(d.Old, dns.TypeDNAME): // [Policy.beginForKnot]
 		return true
 	case d.Name == apex && (slices.ContainsFunc(d.Added(), isNS) || slices.ContainsFunc(d.Removed(), isNS)): // [checkOwnServers]
 		return true

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -83,16 +82,20 @@ func checkWeight(weight, size int) error {
 }
 
 // checkNames holds each name that differs to the rules for one name, and counts what the zone loses.
-func (p Policy) checkNames(old, next *snapshot.Snapshot) (lost losses, err error) {
-	apex, founds := zone.FindApex(old), false
-	atApex, shareOf := old.Lookup(apex), p.shareOf(apex)
+func (p Policy) checkNames(pass *snapshot.Pass) (lost losses, err error) {
+	apex, founds := zone.FindApex(pass.Old), false
+	atApex, shareOf := pass.Old.Lookup(apex), p.shareOf(apex)
+	var findApex func() (snapshot.Name, error)
+	if apex == "" {
+		findApex = zone.BeginApex(pass)
+	}
 	type finding struct {
 		fault, unlessForced error
 		lost                losses
 		founds              bool
 	}
-	look := func(share iter.Seq[snapshot.Difference]) (f finding) {
-		for d := range share {
+	look := func(share []snapshot.Difference) (f finding) {
+		for _, d := range share {
 			if f.fault = cmp.Or(checkForm(d), checkPlace(d, apex)); f.fault != nil {
 				break
 			}
@@ -105,15 +108,16 @@ func (p Policy) checkNames(old, next *snapshot.Snapshot) (lost losses, err error
 		}
 		return f
 	}
-	for f := range snapshot.Spread(old, next, look) {
-		if f.fault != nil { // what cannot be forced is said first
-			return lost, f.fault
-		}
+	fault := snapshot.Join(pass, look, func(f finding) error {
 		err, founds = cmp.Or(err, f.unlessForced), founds || f.founds
 		lost.add(f.lost)
+		return f.fault
+	})()
+	if fault != nil { // what cannot be forced is said first
+		return lost, fault
 	}
 	if founds {
-		if _, err := zone.Apex(next); err != nil {
+		if _, err := findApex(); err != nil {
 			return lost, fmt.Errorf("the result would be no zone, for %w: remove what is in the way in the same change", err)
 		}
 	}
@@ -153,13 +157,14 @@ func checkPlace(d snapshot.Difference, apex snapshot.Name) error {
 	return nil
 }
 
-// checkForKnot refuses what only Knot would not load. A whole zone is exempt: a registrant's DNAME
+// beginForKnot refuses what only Knot would not load. A whole zone is exempt: a registrant's DNAME
 // record at a hidden primary would otherwise stop the zone for all the servers that do load it.
-func (p Policy) checkForKnot(old, next *snapshot.Snapshot) error {
+func (p Policy) beginForKnot(pass *snapshot.Pass) func() error {
 	if p.Off || p.wholeZone {
-		return nil
+		return func() error { return nil }
 	}
-	return forcible(zone.CheckForKnot(old, next))
+	check := zone.BeginForKnot(pass)
+	return func() error { return forcible(check()) }
 }
 
 // ErrSerial is wrapped by the refusal of a change that does not raise the serial.
@@ -234,14 +239,20 @@ func (p Policy) checkSecured(old *snapshot.Snapshot, lost losses, lately, unseen
 	return nil
 }
 
-// checkSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step or a wait,
+// beginSuccession refuses expired signatures in place of current ones, and a key rollover that leaves out a step or a wait,
 // unless the time is not known. In a replay, a zone that takes the place of an unsigned placeholder may be an old root zone, as the first zone may.
-func (p Policy) checkSuccession(old, next *snapshot.Snapshot, lost losses, recent zone.RecentKeys, now time.Time) error {
-	displaced := lost.removed > p.allowance(float64(old.Delegations())) // see [Policy.checkRemovals]
-	if now.IsZero() || p.replay && displaced && !zone.SealsOf(old).DNSSEC && zone.IsOldRoot(next, now) {
-		return nil
+func (p Policy) beginSuccession(pass *snapshot.Pass, recent zone.RecentKeys, now time.Time) func(losses) error {
+	if now.IsZero() {
+		return func(losses) error { return nil }
 	}
-	return forcible(zone.CheckSuccession(old, next, recent, now))
+	old, check := pass.Old, zone.BeginSuccession(pass, recent, now)
+	return func(lost losses) error {
+		displaced := lost.removed > p.allowance(float64(old.Delegations())) // see [Policy.checkRemovals]
+		if p.replay && displaced && !zone.SealsOf(old).DNSSEC && zone.IsOldRoot(pass.New, now) {
+			return nil
+		}
+		return forcible(check())
+	}
 }
 
 // checkSize refuses a change that no statement of this log may have. It reports whether the statement must state a limit.
@@ -268,8 +279,8 @@ func (p Policy) checkResult(next *snapshot.Snapshot) error {
 	return nil
 }
 
-// checkSeals refuses a zone that validating resolvers would. It checks the difference from good, which may be nil.
-func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verified, error) {
+// checkSeals refuses a zone that validating resolvers would. verify is [zone.Verified.Begin]'s for next.
+func checkSeals(old, next *snapshot.Snapshot, verify func() (*zone.Verified, error)) (*zone.Verified, error) {
 	was, is := zone.SealsOf(old), zone.SealsOf(next)
 	switch {
 	case was.DNSSEC && !is.DNSSEC:
@@ -279,7 +290,7 @@ func checkSeals(old, next *snapshot.Snapshot, good *zone.Verified) (*zone.Verifi
 	case zone.Uncheckable(next) && !zone.Uncheckable(old): // after that, it goes on like an unsigned one
 		return nil, errors.New(uncheckable + orForce)
 	}
-	verified, err := good.Next(next)
+	verified, err := verify()
 	if err == nil && zone.CheckEntry(old) == nil { // a fault that was forced holds up nothing else
 		err = zone.CheckEntry(next)
 	}

@@ -225,7 +225,7 @@ func TestAYearOfGovPassesInNoTime(t *testing.T) {
 	}
 	atOnce := state{snapshot: first}
 	wantError(t, atOnce.become(Policy{}, s.snapshot), "")
-	t.Logf("%d days, from %d delegations to %d, of which %d were removed", len(days), first.Delegations(), s.snapshot.Delegations(), testnet.Must(Policy{}.checkNames(first, s.snapshot)).removed)
+	t.Logf("%d days, from %d delegations to %d, of which %d were removed", len(days), first.Delegations(), s.snapshot.Delegations(), testnet.Must(Policy{}.checkNames(snapshot.NewPass(first, s.snapshot))).removed)
 }
 
 // BenchmarkASmallChange should take much the same time in a zone of any size.

@@ -215,14 +215,14 @@ func TestAServersAddressDoesNotGoBeforeItsCustomersHaveMoved(t *testing.T) {
 func TestOnlyAnOldFirstZoneMayHaveExpiredSignatures(t *testing.T) {
 	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K:expired", "a")), start), "expired")
 	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, zone.FirstChanges(apexWith(3600, "Ka", "K", "a")), start), "")
-	wantError(t, Policy{replay: true}.checkSuccession(testzone.New(20), apexWith(3600, "Ka", "K:expired", "a"), losses{removed: 20}, zone.RecentKeys{}, start), "expired")
+	wantError(t, Policy{replay: true}.beginSuccession(snapshot.NewPass(testzone.New(20), apexWith(3600, "Ka", "K:expired", "a")), zone.RecentKeys{}, start)(losses{removed: 20}), "expired")
 }
 
 // F2104
 func TestOnlyARootZoneMayBeReplayed(t *testing.T) {
 	expired := apexWith(3600, "Ka", "K:expired", "a:expired")
 	wantError(t, Policy{replay: true}.CheckZone(core.Work{}, zone.FirstChanges(expired), start), "expired")
-	wantError(t, Policy{replay: true}.checkSuccession(testzone.New(20), expired, losses{removed: 20}, zone.RecentKeys{}, start), "expired")
+	wantError(t, Policy{replay: true}.beginSuccession(snapshot.NewPass(testzone.New(20), expired), zone.RecentKeys{}, start)(losses{removed: 20}), "expired")
 }
 
 // F2104
@@ -231,7 +231,7 @@ func TestAnExpiredRootZoneBeginsOnlyAReplay(t *testing.T) {
 	for replay, refusal := range map[bool]string{false: "expired", true: ""} {
 		policy := Policy{}.Replaying(replay)
 		wantError(t, policy.CheckZone(core.Work{}, zone.FirstChanges(expired), start), refusal)
-		wantError(t, policy.checkSuccession(testzone.New(20), expired, losses{removed: 20}, zone.RecentKeys{}, start), refusal)
+		wantError(t, policy.beginSuccession(snapshot.NewPass(testzone.New(20), expired), zone.RecentKeys{}, start)(losses{removed: 20}), refusal)
 	}
 }
 
