@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -159,4 +161,41 @@ func BenchmarkFullCertificatesBehindNginx(b *testing.B) {
 	if got := len(slices.DeleteFunc(arrived(), func(p string) bool { return p != path })); got == 0 || got > allowed {
 		b.Errorf("%d of %d requests reached a replica", got, readers)
 	}
+}
+
+// The only replica loses its disk, and an archive has the full certificates.
+func TestALeaderRefillsItsFullCertificatesFromAnArchive(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	n, archive := layOut(t, "", "a", 2, "ann", "bob", "cat"), testport.Free()
+	replica := n.hosts["a"]
+	write(t, replica.config(), fmt.Sprintf("keep.archive = \"http://%s\"\n", archive)+adapt(t, replica.config()))
+	for _, name := range n.all() {
+		n.start(name)
+	}
+	n.awaitSigning("ann", "bob", "cat")
+	start(t, "halden", "archive", "--roster", n.path("roster"), "--data", t.TempDir(), "--http", archive, n.server())
+	roster := must(config.ReadRoster(n.path("roster")))
+	var path, want string
+	eventually(t, func() error { // cat is late for a first certificate, so that cannot pass for the full one
+		n.hosts["cat"].cmd.Process.Signal(syscall.SIGSTOP)
+		number := n.head() + 1
+		path = fmt.Sprint("/certificate/", number)
+		awaitText(t, fmt.Sprintf("number %d\n", number), func() string { return fetch(fmt.Sprint(replica.url(), "/entry/", number)) })
+		n.hosts["cat"].cmd.Process.Signal(syscall.SIGCONT)
+		eventually(t, func() error {
+			want = fetch("http://" + archive + "/full" + path)
+			_, err := roster.OpenCertificate([]byte(want))
+			return err
+		})
+		if want == fetch(replica.url()+path) {
+			return fmt.Errorf("statement %d has no better certificate than its first", number)
+		}
+		return nil
+	})
+
+	n.stop("a")
+	n.check(os.RemoveAll(replica.path("data")))
+	n.start("a")
+	awaitText(t, want, func() string { return fetch(replica.url() + "/full" + path) })
 }

@@ -1,5 +1,7 @@
 # One full certificate
 
+[The replicas now choose among themselves](full-certificates-among-the-replicas.md). This page describes release 0.7.1.
+
 ## The problem
 
 A statement can get two full certificates: the one that its leader closes, and the first certificate, which a successor puts in that place. A liar can make a third, by adding its own signature.
@@ -8,7 +10,7 @@ and [F1520](bugs/F1520-a-leader-that-was-cut-off-deposited-too-late.md). It is a
 
 ## What was chosen
 
-[Five rules](../internal/protocol/authority/full/rules.go). A deposit is Paxos's second phase and a search its first, under the ballot and the promise that drafts and orders have. A statement that the leader has lodged itself needs no search.
+Five rules. A deposit is Paxos's second phase and a search its first, under the ballot and the promise that drafts and orders have. A statement that the leader has lodged itself needs no search.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |

@@ -129,6 +129,9 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	})
 	n.attach(watchedReplica{r, page})
 	defer n.follow(follower)()
+	if c.Keep.Archive != "" {
+		go n.refillerOf(r, c.Keep.Archive).run(ctx)
+	}
 
 	mux := n.newMux(r.Current, func() metrics.Source {
 		return ReplicaStatus{"authority", n.env.Self, r.Status(), n.transport.Stats(), n.diskStatus(r.Ledger()), follower.Status()}

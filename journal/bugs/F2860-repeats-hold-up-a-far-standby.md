@@ -5,7 +5,7 @@
 **How it shows.** The replicas are on three continents, and the leader dies again and again. The far replica has no fault, yet says 503 for about 5 s of full certificates that the others have served (D54). Nothing is lost or wrong, and no tick need be late.
 Three plays of three broke so at fa524527, on cores that were 85 to 99% busy. One with 12 witnesses held.
 
-**Cause.** Until a standby confirms a certificate, the leader offers it to all of them every 50 ms (`release` in [`coming.go`](../../internal/protocol/authority/full/coming.go)). The transport has only eight messages under way to a peer, which is about 37 a second over 215 ms.
+**Cause.** Until a standby confirms a certificate, the leader offered it to all of them every 50 ms (`release` in [`coming.go`](../../internal/protocol/authority/full/coming.go)). The transport has only eight messages under way to a peer, which is about 37 a second over 215 ms.
 While the near standby is dead the copies fill the queue to the far one, and what waits there dies with the leader. The far replica asks for those certificates only once they are overdue. The queue was not measured: this rests on the code, and on the last row below.
 
 | build, with 40 witnesses and a figure for each play | certificates of about 240 that the far replica served over 3 s after the first replica | the longest, in ms |
@@ -14,10 +14,8 @@ While the near standby is dead the copies fill the queue to the far one, and wha
 | 2b0540e1, whose play the check passed | 7 | 6,233 |
 | fa524527, with offers 500 ms apart | 0 | 523 |
 
-**Tried.** Only that last row. It was not kept, since the offer also asks for the confirmation, so it may delay every full certificate. That cost was not measured. To offer once, and repeat only the question, may be better.
+**Fix.** A replica sends its vote once, and the receiver says by itself when it serves the certificate. Only a small question is repeated, after 50, 150 and 350 ms. The vote goes again after 750 ms ([the design](../full-certificates-among-the-replicas.md)).
 
-**Test.** `TestBugAFarStandbyIsOfferedACertificateManyTimesInARoundTrip` shows the copies, and passes with offers 500 ms apart. `review/promises/check OUT all-at-once@40` shows the 503.
+**Test.** `TestAFarStandbyIsOfferedACertificateOnceInARoundTrip` failed before.
 
-**Cost.** None, as nothing was changed.
-
-**Still open.** All of it.
+**Cost.** None was found.

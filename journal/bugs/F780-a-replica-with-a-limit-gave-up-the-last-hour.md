@@ -10,7 +10,7 @@
 
 **Tests.** `TestARebuildWithLimitsRecognisesTheRepeatsOfAnHour`, `TestARebuildWithLimitsGetsBackTheFullCertificatesOfAnHour`, `TestAReplicaTakesTheFullCertificatesOfWhatItHasNoRoomFor`, `TestAJumpLeavesWhatIsToBeRecalled` and `TestRecallingStopsAtTheLimitOfBytes`.
 
-**Second fix** ([`search.go`](../../internal/protocol/authority/full/search.go)). A leader also asks the witnesses for the full certificates of statements that it has pruned or cannot get, and all replicas take those on their signatures. That costs one search in a term for each that nobody has.
+**Second fix** (`search.go`). A leader also asks the witnesses for the full certificates of statements that it has pruned or cannot get, and all replicas take those on their signatures. That costs one search in a term for each that nobody has.
 `TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates` and `TestARebuildGetsBackTheFullCertificatesOfStatementsThatNobodyHas` fail without it. The hole of a replica that cannot get its hour was [F871](F871-a-removal-waited-for-history-that-nobody-had.md).
 
 **Third fix** ([`readback.go`](../../internal/protocol/catchup/readback.go)). If the limits had no room for an hour, a rebuild still recognised only the repeats of what the replicas kept.

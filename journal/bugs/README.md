@@ -535,7 +535,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | fixed |
 | [F2847](F2847-imports-from-version-6-are-forgetful.md) | witnesses that version 5 or 6 exported keep a stopped log from going on | fixed |
 | [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | ended with old programs |
-| [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | **open** |
+| [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | fixed |
 | [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
 | [F2901](F2901-notices-starve-a-crowded-machine.md) | the notices of many restored witnesses starve a crowded machine | fixed |

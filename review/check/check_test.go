@@ -198,7 +198,7 @@ func TestPlanted(t *testing.T) {
 			t.last().Began, t.last().Ended = at(16), at(16)+50
 		}},
 		{"no full certificate in a fail-over", "", "", tale{}, func(t *tale) { t.strike("kill", "r1", 9, 10); t.serve("r0", "/full/certificate/9", 10, 404, nil) }},
-		{"no full certificate in an outage", "", "", tale{}, func(t *tale) { t.outage(10, 12); t.serve("r0", "/full/certificate/9", 11, 503, nil) }},
+		{"no full certificate in an outage", Full, "no replica had", tale{}, func(t *tale) { t.outage(10, 12); t.serve("r0", "/full/certificate/9", 11, 503, nil) }},
 		{"no full certificate after an outage", Full, "no replica had", tale{}, func(t *tale) { t.outage(10, 12); t.serve("r0", "/full/certificate/9", 20, 503, nil) }},
 		{"a full certificate forgotten", Full, "r1 had no full", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 20, 404, nil) }},
 		{"a full certificate that drops a signer", Full, "lacks one of its signers", tale{}, func(t *tale) { t.full(9, 0, 1, 3) }},

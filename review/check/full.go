@@ -56,14 +56,17 @@ func (c *checker) checkFulls() {
 		if published > e.Began || e.Ended-published > fullKept || c.liar(e.Server, e.Began-calm, e.Ended) {
 			continue
 		}
-		// Once it has been served, no fault excuses its loss. The release before took 5 s to save it, and one to sync.
+		if at, served := seen[number]; served && e.Status == http.StatusServiceUnavailable && c.mayBeLost(at, e.Began, e.Ended) {
+			continue
+		}
+		// Once it has been served, no other fault excuses its loss. The release before took 5 s to save it, and one to sync.
 		if at, served := seen[number]; served && at < e.Began-deadline && !(c.Mixed && c.replicasFaulty(at, at+6*second)) {
 			kind := "full certificates that had to be kept"
 			if e.Began-published > fullKept-60*second {
 				kind += " for 59 minutes"
 			}
 			c.require(kind, e.Status == http.StatusOK, Full, "%s had no full certificate of %d at %s, though one was served at %s", e.Server, number, clock(e.Began), clock(at))
-		} else if due := c.fullDueAt(number); (!served || at > due) && e.Status != http.StatusOK && c.ordinary(number) && (due == published+fullDue || e.Ended > due) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
+		} else if due := published + fullDue; (!served || at > due) && e.Status != http.StatusOK && c.ordinary(number) && !missing[number] && !c.faulty(e.Server, e.Began-calm, e.Ended) {
 			missing[number] = true
 			came := "it never came"
 			if served {
@@ -75,21 +78,26 @@ func (c *checker) checkFulls() {
 	c.checkFullSigners(fulls)
 }
 
-// fullDueAt returns when a statement's full certificate must be served. Witnesses must keep it first, so if an
-// outage comes between, it is due with that of the first statement that is published in calm again.
-func (c *checker) fullDueAt(number uint64) int64 {
-	for n := number; n <= c.head(); n++ {
-		at := c.log[n].seen
-		witnesses, _ := c.spared(func(f Fault) bool { return f.during(at, at+deadline) && slices.Contains(absences, f.Do) })
-		if witnesses >= c.log[0].roster.Threshold && (n == number || c.ordinary(n)) {
-			return at + fullDue
+// mayBeLost reports whether no replica need have a full certificate from began to ended. It was first served at the time served.
+// That takes a moment at which each replica either loses its disk, or may never have had the certificate, or else is away at the request.
+func (c *checker) mayBeLost(served, began, ended int64) bool {
+	isLoss := func(f Fault) bool {
+		return f.Victims[0][0] == 'r' && (f.Do == "wipe" || f.Do == "rollback") && served-deadline <= f.From && f.From <= ended
+	}
+	for _, last := range c.Faults {
+		if !isLoss(last) {
+			continue
+		}
+		_, keepers := c.spared(func(f Fault) bool {
+			lost := isLoss(f) && f.during(last.From-refilled, last.From)
+			return lost || f.during(served-calm, served+deadline) || f.during(began-refilled, ended)
+		})
+		if keepers == 0 {
+			return true
 		}
 	}
-	return never
+	return false
 }
-
-// absences are the faults under which a witness answers nothing.
-var absences = []string{"kill", "pause", "cut"}
 
 func (c *checker) replicasFaulty(from, until int64) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Victims[0][0] == 'r' && f.during(from, until) })

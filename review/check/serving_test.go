@@ -33,6 +33,13 @@ func (t *tale) loseFull(do string) {
 	t.serve("r1", "/full/certificate/9", 60, 404, nil)
 }
 
+// lackFullAfter has a fault hit some replicas after they served a full certificate. Minutes later r1 answers 503 for it.
+func (t *tale) lackFullAfter(do string, victims ...string) {
+	t.full(9, 0, 1, 2, 3)
+	t.Faults = []Fault{{Do: do, Victims: victims, From: at(18), Until: at(19)}}
+	t.serve("r1", "/full/certificate/9", 300, 503, nil)
+}
+
 // refill has r1 lose its disk, and at some time answer 503 for a full certificate.
 func (t *tale) refill(when int) {
 	t.full(9, 0, 1, 2, 3)
@@ -82,6 +89,9 @@ func TestPlantedInServing(t *testing.T) {
 			t.serve("r1", "/full/certificate/9", 20, 404, nil)
 		}},
 		{"a full certificate that was rolled back", Full, "r1 had no full", tale{}, func(t *tale) { t.loseFull("rollback") }},
+		{"a full certificate that goes with all the disks", "", "", tale{}, func(t *tale) { t.lackFullAfter("wipe", "r0", "r1", "r2") }},
+		{"one that goes with two of three", Full, "r1 had no full", tale{}, func(t *tale) { t.lackFullAfter("wipe", "r0", "r1") }},
+		{"one that goes with all the processes", Full, "r1 had no full", tale{}, func(t *tale) { t.lackFullAfter("kill", "r0", "r1", "r2") }},
 		{"a replica that is filling", "", "", tale{}, func(t *tale) { t.refill(200) }},
 		{"one that fills for ever", Full, "r1 had no full", tale{}, func(t *tale) { t.refill(300) }},
 		{"a full certificate gone after it", "", "", tale{}, func(t *tale) { t.full(9, 0, 1, 2, 3); t.serve("r1", "/full/certificate/9", 3610, 404, nil) }},

@@ -19,7 +19,7 @@ type Keep struct {
 	Days float64 `toml:"days,omitzero"`
 	GB   float64 `toml:"gb,omitzero"`
 	// Archive is the URL of a node that keeps more, or of a cache before one. Readers
-	// of older statements are sent there.
+	// of older statements are sent there, and a leader asks it for the full certificates that no replica has.
 	Archive string `toml:"archive"`
 }
 
@@ -31,7 +31,7 @@ func (k Keep) Limits() ledger.Limits {
 func (k Keep) check() error {
 	switch u, err := url.Parse(k.Archive); {
 	case k == Keep{}:
-	case !(0 <= k.Days && k.Days <= 36500 && 0 <= k.GB && k.GB <= 1e9) || k.Limits() == ledger.Limits{}:
+	case !(0 <= k.Days && k.Days <= 36500 && 0 <= k.GB && k.GB <= 1e9) || k.Limits() == ledger.Limits{} && k.Days+k.GB > 0:
 		return errors.New("keep needs a positive number as days or as gb; to keep everything, leave it out")
 	case err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.RawQuery+u.Fragment != "" || u.User != nil:
 		return fmt.Errorf("keep.archive is %q: set it to the URL of a node that keeps everything, such as https://log.example", k.Archive)

@@ -43,6 +43,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
@@ -214,10 +215,9 @@ func New(env core.Env, c Config) (*Replica, error) {
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Unserved: r.unserved, Premature: r.premature, Far: c.Far})
 	watched := &disk.Watched{FS: c.FS}
 	failure := watched.Watch()
-	if r.full = full.Open(env, paced, watched, r.ledger, c.Interval); failure() != nil {
+	if r.full = full.Open(env, watched, r.ledger, c.Interval); failure() != nil {
 		return nil, failure()
 	}
-	r.full.Keyless, r.full.Sign = r.directory.MayBeKeyless, r.sign
 	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
 		return nil, err
 	}
@@ -420,7 +420,6 @@ func (r *Replica) step() {
 		r.lead()
 	}
 	r.due(r.peers.Wake(r.others, r.keepalive))
-	r.full.Lead(r.adoptedUnder())
 	r.due(r.full.Wake(r.now))
 	if !r.now.Before(r.choresAt) {
 		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
@@ -442,9 +441,7 @@ func (r *Replica) chores() {
 	r.seekLater()
 	r.pollWitnesses()
 	r.saveEvidence()
-	r.full.Unaided = r.isUnaided()
-	r.full.Tend(r.now, r.keepers(), r.CaughtUp(), r.leading != nil)
-	r.full.GiveTo(r.now, r.approvedNext())
+	r.full.Tend(r.now, full.Standing{Others: r.others, Quorum: r.fullQuorum(), CaughtUp: r.CaughtUp(), Leading: r.leading != nil})
 	r.noteRefusedWrites()
 	r.judgeServing()
 	r.tendVersion()
@@ -471,26 +468,15 @@ func (r *Replica) sources() []core.Peer {
 	return append(r.neighbours(), r.root.Nearest(16, nil)...)
 }
 
-// adoptedUnder returns the ballot under which this replica leads, and the last statement that it has adopted. Both are zero unless it leads.
-func (r *Replica) adoptedUnder() (wire.Ballot, uint64) {
-	if r.leading == nil {
-		return wire.Ballot{}, 0
+// fullQuorum returns how many replicas must sync a full certificate: most of them. A leader that goes on
+// with fewer waits neither for those that are away, nor for those whose disks refuse writes.
+func (r *Replica) fullQuorum() int {
+	most, inTouch := (len(r.others)+1)/2+1, r.inTouch()
+	if r.leading == nil || !r.Current() || !paxos.IsMost(len(inTouch)+1, len(r.leading.term.Set)) {
+		return most
 	}
-	return r.leading.term.Ballot, r.leading.term.Adopted
-}
-
-// keepers lists the others that keep full certificates. A leader that is alone in its set does not wait for those that are away.
-func (r *Replica) keepers() []core.Peer {
-	if r.leading != nil && len(r.leading.term.Set) == 1 && r.Current() {
-		return r.neighbours()
-	}
-	return r.others
-}
-
-// isUnaided reports whether the replica leads, and the disks of all in touch refuse writes. It then waits for them no more than for the dead.
-func (r *Replica) isUnaided() bool {
-	others := r.inTouch()
-	return r.leading != nil && len(others) > 0 && r.Current() && !slices.ContainsFunc(others, func(n peers.Neighbour) bool { return !n.Cramped })
+	able := slices.DeleteFunc(inTouch, func(n peers.Neighbour) bool { return n.Cramped })
+	return min(most, len(able)+1)
 }
 
 // inTouch returns the other listed replicas that hear this one, and are heard by it.
@@ -533,6 +519,18 @@ func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
 
 // Full returns the full certificates. It is safe for concurrent use.
 func (r *Replica) Full() *full.Store { return r.full.Store }
+
+// MissingFulls lists the statements whose full certificates an archive should be asked for, the newest first.
+// Only a leader asks, and the others get them from it.
+func (r *Replica) MissingFulls() []uint64 {
+	if r.leading == nil {
+		return nil
+	}
+	return r.full.Missing()
+}
+
+// RefillFull takes a full certificate that an archive serves.
+func (r *Replica) RefillFull(certificate []byte) { r.full.Refill(certificate) }
 
 // Published returns the highest number that the replica knows to be published. It
 // is safe for concurrent use.

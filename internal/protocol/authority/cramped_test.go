@@ -107,7 +107,7 @@ func TestAReplicaKnowsThatItsNewestFullCertificateIsOutdated(t *testing.T) {
 				after, n.drop = 5, func(_, to core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full && to == r.peer }
 			}
 			want := n.head() + uint64(after)
-			if n.await(6*time.Second, "the statements", func() bool { return r.head() >= want }); !outdated() {
+			if n.await(6*time.Second, "the statements", func() bool { return r.head() >= want }); !outdated() || !r.Status().FullOverdue {
 				t.Error("it would give an old one as the newest")
 			}
 			n.drop = nil
@@ -188,7 +188,7 @@ func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
 	}
 	for _, fs := range n.witnessDisks {
 		fs.OnWrite(func(op disk.Op) disk.Fault {
-			if op.Kind == "create" || op.Kind == "write" && (strings.HasPrefix(op.Name, "escrow") || strings.HasPrefix(op.Name, "deposits")) {
+			if op.Kind == "create" || op.Kind == "write" && strings.HasPrefix(op.Name, "escrow") {
 				return disk.Lost
 			}
 			return disk.Works
@@ -197,7 +197,7 @@ func TestTheLeaderSaysWhatWaitsForWitnessesWithoutAFreeInode(t *testing.T) {
 	n.must(n.submit(leader, n.largeChange("a")))
 	n.must(inEffect(n.addToken("alice")))
 	n.publishes(10, 11*time.Second)
-	if s := leader.Status(); !s.FullOverdue || !s.OrderOverdue || s.Batch == nil || s.Batch.WaitedMS < 10_000 || s.Batch.WaitedMS > 30_000 {
+	if s := leader.Status(); s.FullOverdue || !s.OrderOverdue || s.Batch == nil || s.Batch.WaitedMS < 10_000 || s.Batch.WaitedMS > 30_000 {
 		t.Errorf("full certificates are overdue: %v, the order: %v, the batch: %+v", s.FullOverdue, s.OrderOverdue, s.Batch)
 	}
 	for _, fs := range n.witnessDisks {

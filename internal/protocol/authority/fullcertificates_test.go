@@ -2,13 +2,13 @@ package authority_test
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/lab/fakebls"
 )
 
@@ -56,100 +56,99 @@ func (n *network) loseAllReplicas() {
 	n.start(n.replicas...)
 }
 
-func TestFullCertificatesOutlastTheDisksOfAllReplicas(t *testing.T) {
-	prereq.Long(t)
-	t.Parallel()
-	for name, size := range map[string]int{"all keep them": 7, "a panel does": 104} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(size, (size*7+9)/10) })
-			n.Run(time.Duration(500/size) * time.Second)
-			served := n.justAfterAFull()
-			n.loseAllReplicas()
-			n.servesAgain(served, time.Minute)
-		})
-	}
-}
-
-// A liar answers first. It gives its certificates with one signer too many, and the honest are slow.
-func TestALiarCannotSpoilTheFullCertificatesThatComeBack(t *testing.T) {
-	n := newNetwork(t, 1)
-	n.Kill(core.Witness(n.keys.Roster, 6))
-	n.Run(10 * time.Second)
-	served := n.justAfterAFull()
-	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		d, ok := m.(*wire.Deposits)
-		if !ok {
-			return n.path(from, to, m)
-		} else if from != core.Witness(n.keys.Roster, 0) {
-			return m, time.Second
-		}
-		lie := &wire.Deposits{Nonce: d.Nonce}
-		for _, data := range d.Certificates {
-			c, _ := cosign.ParseCertificate(n.keys.Roster, data)
-			c.Aggregate.Signers.Add(6)
-			lie.Certificates = append(lie.Certificates, c.Bytes())
-		}
-		return lie, 0
-	}
-	n.loseAllReplicas()
-	n.servesAgain(served, 2*time.Minute)
-	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
-}
-
-func TestNoFullCertificateIsServedOnTheWordOfAQuarter(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		_, deposited := m.(*wire.Deposited)
-		return deposited && from != core.Witness(n.keys.Roster, 0)
-	}
-	number := n.head() + 1
-	if n.Run(12 * time.Second); n.servedFulls()[number] != nil {
-		t.Error("it is served")
-	}
-	n.drop = nil
-	n.await(2*time.Second, "it", func() bool { return n.servedFulls()[number] != nil })
-}
-
-// Two replicas of five go silent just as they serve a full certificate that the rest have not got.
+// Two replicas of five go silent just as they serve a full certificate that only one of the rest has got.
 func TestAFullCertificateThatOthersServeIsNotDenied(t *testing.T) {
 	n := newNetwork(t, 5)
 	n.Run(15 * time.Second) // no replica is filling any more
-	two := []*replica{n.leader(), n.followers()[0]}
-	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		_, full := m.(*wire.Full)
-		return full && to != two[0].peer && to != two[1].peer
-	}
-	n.Run(time.Second)
-	served := n.justAfterAFull()
+	served, two := n.serveAtTwoOfFive()
 	n.kill(two...)
 	n.drop = nil
 	n.servesAgain(served, 20*time.Second)
 }
 
-// After a handover the replicas lose their disks, and only the newcomers give anything back.
-func TestFullCertificatesOutlastTheWitnessesThatFirstKeptThem(t *testing.T) {
-	n := newNetwork(t, 1, withRealKeys)
-	r, old, next := n.replicas[0], n.keys.Roster, n.successor(n.keys.Authority)
-	n.Run(3 * time.Second)
-	served := n.justAfterAFull()
-	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
-	for i := range old.Threshold {
-		n.must(n.approve(r, i, i, next.Roster))
+// serveAtTwoOfFive runs until two replicas serve a full certificate. A third has only voted for it, and the rest know nothing.
+func (n *network) serveAtTwoOfFive() (served map[uint64][]byte, two []*replica) {
+	two, voter := []*replica{n.leader(), n.followers()[0]}, n.followers()[1]
+	n.justAfterAFull()
+	n.Run(100 * time.Millisecond)
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		_, full := m.(*wire.Full)
+		return full && to != two[0].peer && to != two[1].peer && (to != voter.peer || from != two[0].peer || !m.(*wire.Full).Vote)
 	}
-	n.startWitness(next, 3)
-	n.startWitness(next, 4)
-	n.await(time.Minute, "the handover", func() bool { return r.Status().Generation == 2 })
-	n.Run(5 * time.Second)
-	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-		_, wasListed := old.Index(string(from))
-		if d, ok := m.(*wire.Deposits); ok && wasListed {
-			m = &wire.Deposits{Nonce: d.Nonce}
+	return n.justAfterAFull(), two
+}
+
+// With one replica left, most replicas never sync a full certificate, and every client with a policy would stop.
+func TestAReplicaThatGoesOnAloneServesFullCertificates(t *testing.T) {
+	for _, survivor := range []string{"the leader", "a standby"} {
+		for _, replicas := range []int{2, 3, 5} {
+			t.Run(fmt.Sprint(survivor, " of ", replicas), func(t *testing.T) {
+				n := newNetwork(t, replicas)
+				n.Run(5 * time.Second)
+				served, all := n.justAfterAFull(), append(n.followers(), n.leader())
+				if survivor == "the leader" {
+					slices.Reverse(all)
+				}
+				n.kill(all[1:]...)
+				next := n.head() + 3
+				n.await(time.Minute, "its statements", func() bool { return all[0].head() >= next })
+				n.await(2*time.Second, "its own", func() bool { return all[0].Full().Certificate(next) != nil })
+				for number := uint64(1); number < next; number++ {
+					n.await(4*time.Second, "those that were left open", func() bool { return all[0].Full().Certificate(number) != nil })
+				}
+				n.servesAgain(served, time.Second)
+				served = n.servedFulls()
+				n.start(all[1:]...)
+				n.servesAgain(served, 20*time.Second)
+			})
 		}
-		return n.path(from, to, m)
 	}
+}
+
+func TestFullCertificatesGoOnAfterTheLossOfAllTheReplicasDisks(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.Run(5 * time.Second)
 	n.loseAllReplicas()
-	n.servesAgain(served, 2*time.Minute)
 	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
+	n.fullsFlow(4 * time.Second)
+}
+
+// fullsFlow requires the next statement to get a full certificate.
+func (n *network) fullsFlow(limit time.Duration) {
+	n.t.Helper()
+	number := n.head() + 1
+	n.await(limit, "a full certificate", func() bool { return n.servedFulls()[number] != nil })
+}
+
+// A quarter of the witnesses are dead. Then a leader dies with one open.
+func TestFullCertificatesGoOnWithoutAQuarterOfTheWitnesses(t *testing.T) {
+	n := newNetwork(t, 3, withWitnesses(8))
+	n.Kill(core.Witness(n.keys.Roster, 0))
+	n.Kill(core.Witness(n.keys.Roster, 1))
+	n.fullsFlow(4 * time.Second)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, full := m.(*wire.Full); return full }
+	n.Run(3 * time.Second)
+	n.kill(n.leader())
+	n.drop = nil
+	open := n.head() - 1
+	n.await(15*time.Second, "the one that was open", func() bool { return n.servedFulls()[open] != nil })
+}
+
+func withWitnesses(size int) func(*network) {
+	return func(n *network) { n.keys = fakebls.NewNetwork(size, (size*7+9)/10) }
+}
+
+func TestWitnessesKeepNoFullCertificates(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Deposit, *wire.Search:
+			t.Errorf("%s is sent a %T", to, m)
+		}
+		return false
+	}
+	n.kill(n.leader())
+	n.fullsFlow(10 * time.Second)
 }
 
 // F2811: no standby that runs can save one.
@@ -169,7 +168,10 @@ func TestFullCertificatesComeThoughTheStandbysDisksAreFull(t *testing.T) {
 				n.publishes(1, 2*time.Second)
 			}
 			served := n.servedFulls()
-			n.loseAllReplicas()
+			for _, r := range standbys {
+				r.disk.OnWrite(nil)
+			}
+			n.start(standbys[:dead]...)
 			n.servesAgain(served, time.Minute)
 		})
 	}

@@ -32,7 +32,7 @@ func (n *network) watchFulls(served map[uint64][]byte, d time.Duration) {
 	}
 }
 
-// Leaders are cut off, paused and killed, mostly while a statement is being signed. No disk is lost until the end.
+// Leaders are cut off, paused and killed, mostly while a statement is being signed. No disk is lost.
 func TestAStatementHasOneFullCertificateThroughAStormOfLeaders(t *testing.T) {
 	t.Parallel()
 	long(t)
@@ -66,21 +66,19 @@ func TestAStatementHasOneFullCertificateThroughAStormOfLeaders(t *testing.T) {
 					t.Fatalf("statement %d has no full certificate", number)
 				}
 			}
-			n.loseAllReplicas()
-			n.watchFulls(served, 30*time.Second)
 			n.servesAgain(served, time.Minute)
 		})
 	}
 }
 
-// The leader is cut off between a statement and its full certificate, and leads on. It reaches the witnesses again before it hears of its successor.
-func TestALeaderThatWasCutOffDepositsNoCertificateFromBefore(t *testing.T) {
+// The leader is cut off between a statement and its full certificate, and leads on. It reaches the other replicas again before it hears of its successor.
+func TestALeaderThatWasCutOffServesNoCertificateFromBefore(t *testing.T) {
 	n, served := newNetwork(t, 3), map[uint64][]byte{}
 	n.recovers()
 	old, closed := n.leader(), uint64(0)
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
-		if d, ok := m.(*wire.Deposit); ok && closed == 0 {
-			closed = d.Grade.Number
+		if f, ok := m.(*wire.Full); ok && f.Vote && closed == 0 {
+			closed = testnet.Must(cosign.PeekCheckpoint(f.Certificate)).Number
 		}
 		return closed != 0 && (from == old.peer || to == old.peer)
 	}
@@ -92,7 +90,5 @@ func TestALeaderThatWasCutOffDepositsNoCertificateFromBefore(t *testing.T) {
 	n.watchFulls(served, 2*time.Second)
 	n.drop = nil
 	n.watchFulls(served, 10*time.Second)
-	n.loseAllReplicas()
-	n.watchFulls(served, 30*time.Second)
 	n.servesAgain(served, time.Minute)
 }

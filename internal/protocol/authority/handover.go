@@ -305,7 +305,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.next == nil || !r.approved() || !r.sender().Kept(r.orders().Proposal.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
-	if !r.historyMayChangeHands() || !r.full.SafeWith(r.next) {
+	if !r.historyMayChangeHands() {
 		return nil, nil
 	}
 	if r.next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {

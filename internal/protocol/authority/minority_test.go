@@ -26,18 +26,12 @@ func TestBugAMinorityDoesNotFetchTheLastCertificate(t *testing.T) {
 	n.start(leader, followers[2], followers[3])
 }
 
-// Two replicas of five are cut off just as they serve a full certificate that the rest have not got.
+// Two replicas of five are cut off just as they serve a full certificate that only one of the rest has got.
 func TestAFullCertificateIsServedWithinThreeSecondsWithoutItsHolders(t *testing.T) {
 	n := newNetwork(t, 5)
 	n.Run(15 * time.Second) // no replica is filling any more
-	two := []core.Peer{n.leader().peer, n.followers()[0].peer}
-	n.justAfterAFull()
-	n.Run(100 * time.Millisecond)
-	n.drop = func(_, to core.Peer, m wire.Message) bool {
-		_, full := m.(*wire.Full)
-		return full && !slices.Contains(two, to)
-	}
-	served := n.justAfterAFull()
+	served, holders := n.serveAtTwoOfFive()
+	two := []core.Peer{holders[0].peer, holders[1].peer}
 	n.drop = func(from, to core.Peer, _ wire.Message) bool {
 		return slices.Contains(two, from) || slices.Contains(two, to)
 	}

@@ -49,30 +49,6 @@ func rebuildRecognisesARepeat(t *testing.T, n *network, limits ledger.Limits) {
 	}
 }
 
-func TestARebuildWithLimitsGetsBackTheFullCertificatesOfAnHour(t *testing.T) {
-	rebuildGetsBackFulls(newNetwork(t, 3), generous)
-}
-
-func TestARebuildWithoutRoomForAnHourGetsBackItsFullCertificates(t *testing.T) {
-	n := newNetwork(t, 3)
-	rebuildGetsBackFulls(n, tiny)
-	n.liftLimits()
-}
-
-func TestARebuildGetsBackTheFullCertificatesOfStatementsThatNobodyHas(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.witnessesForget(30)
-	rebuildGetsBackFulls(n, generous)
-}
-
-func rebuildGetsBackFulls(n *network, limits ledger.Limits) {
-	n.publishes(60, 2*time.Minute)
-	served := n.justAfterAFull()
-	n.limitReplicas(limits)
-	n.loseAllReplicas()
-	n.servesAgain(served, 2*time.Minute)
-}
-
 func TestAReplicaTakesTheFullCertificatesOfWhatItHasNoRoomFor(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.publishes(60, 2*time.Minute)

@@ -5,13 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/testnet"
 )
 
-// Giving the full certificates takes longer than anybody leads, as an hour's do with terms of under three minutes.
 func TestAHandoverInWhichNobodyStaysComesThoughLeadersKeepChanging(t *testing.T) {
 	long(t)
 	n := newNetwork(t, 3, withRealKeys)
@@ -29,8 +26,9 @@ func TestAHandoverInWhichNobodyStaysComesThoughLeadersKeepChanging(t *testing.T)
 		n.Run(3 * time.Second)
 		n.drop = nil
 	}
-	n.loseAllButTheNewcomers(next)
 	n.servesAgain(served, 2*time.Minute)
+	n.loseAllButTheNewcomers(next)
+	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
 }
 
 func TestAHandoverInWhichNobodyStaysComesThoughNoTermLastsSixSeconds(t *testing.T) {
@@ -48,8 +46,9 @@ func TestAHandoverInWhichNobodyStaysComesThoughNoTermLastsSixSeconds(t *testing.
 		n.Run(2 * time.Second)
 		n.drop = nil
 	}
-	n.loseAllButTheNewcomers(next)
 	n.servesAgain(served, 2*time.Minute)
+	n.loseAllButTheNewcomers(next)
+	n.await(2*time.Minute, "the end of the rebuild", n.allServe)
 }
 
 func TestFollowersWithStaleStoresDoNotHoldUpAHandover(t *testing.T) {
@@ -97,33 +96,4 @@ func TestFollowersWithStaleStoresDoNotHoldUpAHandover(t *testing.T) {
 			n.await(time.Minute, "the handover", n.hasHandedOver)
 		})
 	}
-}
-
-// Two leave. A third keeps its name, on a new machine with new keys.
-func TestAWitnessThatComesBackWithoutItsKeysDoesNotCountAsStaying(t *testing.T) {
-	long(t)
-	n := newNetwork(t, 1, withRealKeys)
-	r, old, more := n.leader(), n.keys, testnet.Generation(2, 6, 4)
-	listings := slices.Concat(more.Roster.Listings()[3:], old.Roster.Listings()[:1])
-	next := &testnet.Network{
-		Roster: testnet.Must(old.Roster.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, old.Authority.Verifier(), 3, listings))),
-		Keys:   more.Keys[3:], TransportKeys: more.TransportKeys[3:],
-	}
-	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next.Roster, done) }))
-	n.Kill(core.Witness(next.Roster, 0))
-	for i := range next.Keys {
-		n.startWitness(next, i)
-	}
-	n.drop = func(from, _ core.Peer, m wire.Message) bool {
-		i, listed := next.Roster.Index(string(from))
-		_, deposited := m.(*wire.Deposited)
-		return deposited && listed && i < len(next.Keys)
-	}
-	n.Run(5 * time.Second)
-	n.approveAll(next)
-	if n.Run(20 * time.Second); n.hasHandedOver() {
-		t.Fatal("it has handed over")
-	}
-	n.drop = nil
-	n.await(30*time.Second, "the handover", n.hasHandedOver)
 }

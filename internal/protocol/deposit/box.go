@@ -1,5 +1,5 @@
-// Package deposit is a witness's part in keeping the last hour's full certificates, so that those outlast
-// the disks of all the replicas. Nobody can make one again. The replica's part, and the rules, are in package full.
+// Package deposit keeps the last hour's full certificates at a witness, for a leader of release 0.7.1.
+// Later leaders keep them among the replicas, and no witness then opens a box.
 package deposit
 
 import (

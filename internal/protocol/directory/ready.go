@@ -33,12 +33,6 @@ func (s *Server) onKeyless(e *Entry, m *wire.Keyless) {
 	e.keyless = keyless{m.Boot, s.env.Clock.Now(), offset.Abs() > maxClockOffset}
 }
 
-// MayBeKeyless reports whether a witness in office has not lately said that it can sign, and has that next key too.
-func (s *Server) MayBeKeyless(p core.Peer, next []byte) bool {
-	e := s.byPeer[p]
-	return e != nil && e.Index >= 0 && !(e.able && e.heardLately(s.env.Clock.Now()) && bytes.Equal(e.nextKey, next))
-}
-
 // Ready counts the witnesses of roster that would sign if it took office now.
 func (s *Server) Ready(roster *cosign.Roster) (n int) {
 	now := s.env.Clock.Now()

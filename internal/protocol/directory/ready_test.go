@@ -154,25 +154,3 @@ func TestANewcomerWithAWrongClockIsNotReady(t *testing.T) {
 		}
 	}
 }
-
-func TestAWitnessThatIsNotHeardMayHaveLostItsKeys(t *testing.T) {
-	n := newNetwork(4, "somewhere")
-	s := n.servers[0]
-	e := s.Find("w0")
-	hello := func(able bool) {
-		s.Receive("w0", &wire.Hello{Contact: e.Contact, Boot: e.boot + 1, Serial: 1, Able: able, NextKey: []byte("next")})
-	}
-	n.Kill("w0")
-	if hello(false); !s.MayBeKeyless("w0", []byte("next")) {
-		t.Error("it counts on one that cannot sign, and has not said why")
-	}
-	if hello(true); s.MayBeKeyless("w0", []byte("next")) {
-		t.Error("it doubts one that can")
-	}
-	if !s.MayBeKeyless("w0", []byte("other")) {
-		t.Error("it counts on one that does not have the next key")
-	}
-	if n.Run(forgottenAfter); !s.MayBeKeyless("w0", []byte("next")) {
-		t.Error("it counts on one that is gone")
-	}
-}

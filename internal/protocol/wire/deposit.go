@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/cosign"
 )
 
+// Only a leader of release 0.7.1 sends or heeds these. They go when [Oldest] rises to 8.
 func init() {
 	register(111, Datagram, new(Deposited), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 5000}})
 	register(113, Datagram, new(Deposits), Rule{From: Witnesses, Size: MaxSize, Work: Pairing, Rate: Rate{Sure: 2, Each: 20, All: 500}})

@@ -8,10 +8,21 @@ func init() {
 	register(106, Datagram, new(Counted), Rule{From: Replicas, Size: 32, Work: Lookup})
 }
 
-// Full carries a full certificate from one replica to another.
-type Full struct{ Certificate []byte }
+// Full carries a full certificate from one replica to another. The sender has synced it.
+type Full struct {
+	Certificate []byte
+	Vote        bool // the sender does not serve it yet
+}
 
-func (m *Full) Code(c *Codec) { c.Bytes(&m.Certificate, cosign.MaxCertificate) }
+func (m *Full) Code(c *Codec) {
+	c.Bytes(&m.Certificate, cosign.MaxCertificate)
+	if c.More(m.Vote) {
+		c.Bool(&m.Vote)
+		if !m.Vote {
+			c.fail(errNumber)
+		}
+	}
+}
 
 // MaxAskFull bounds the span of an [AskFull]. It is over an hour at ten statements a second.
 const MaxAskFull = 1 << 16

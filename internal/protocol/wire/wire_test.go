@@ -67,7 +67,7 @@ func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 		"AskSeat": &AskSeat{Notice: notice}, "RelayDraft": &RelayDraft{Lodge: Lodge{Draft: Draft{Ballot: b}, Relayed: true}},
 		"Welcome": &Welcome{IntervalNS: 1}, "Hello": &Hello{ShareTo: 1},
 		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}, Relayed: true}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
-		"Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
+		"Full": &Full{Vote: true}, "Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
 		"Forward": &Forward{RaisesSerial: true, Conflicts: true}, "Keepalive": &Keepalive{Number: 1}, "Verdict": &Verdict{Given: 1},
 	}
 	for _, k := range Kinds() {

@@ -131,7 +131,7 @@ type Witness struct {
 	batches  *batches       // the batches that those two name, and a few spare
 	evidence *evidenceStore // against the authority
 	suspects suspects       // what may yet become evidence
-	deposits *deposit.Box   // the full certificates that it keeps for the authority
+	deposits *deposit.Box   // nil until a leader of version 7 has asked for it
 
 	head   *ledger.Tip    // the ledger's, when the witness last looked
 	roster *cosign.Roster // that signs the statement after head
@@ -293,7 +293,6 @@ func (w *Witness) open() (err error) {
 	if err := w.openNotices(); err != nil {
 		return err
 	}
-	w.deposits = deposit.Open(w.env, watched, files)
 	return failure()
 }
 
@@ -400,7 +399,7 @@ func (w *Witness) Wake() time.Time {
 	w.followHead()
 	w.review()
 	w.answerHolds()
-	w.complain(w.deposits.Wake())
+	w.tendDeposits()
 	w.complain(w.escrow.Failure())
 	w.tendLodgings(now)
 	w.tendErrands(now)

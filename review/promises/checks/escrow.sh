@@ -36,13 +36,10 @@ orders-and-all-disks() {
 orders-and-a-new-key() {
 	network && token r0 add thief && give_orders r0 && next_key
 	"$halden" roster fetch "${reading[@]}" $(servers r0) >"$net/roster.now" 2>>tools.log || give_up "roster fetch"
-	local n
-	n=$(($(tip r0) - 12)) && must 10 get r0 "/full/certificate/$n" >full
 	wipe "${replicas[@]}" && mv "$net/authority.key.next" "$net/authority.key" && FLAGS=--rebuild start "${replicas[@]}"
 	thieve "${replicas[@]}" &
 	orders_stand "D34 D82" "a rebuild with the new key alone" r0
 	kill %%
-	expect "D54 D85" "a full certificate of the roster before is served again" within 180 eval 'get r1 "/full/certificate/$n" | cmp -s - full'
 }
 
 # orders-in-an-outage gives orders while too few witnesses are there, and loses the disks as soon as one is confirmed.
@@ -76,20 +73,20 @@ forged-approval() {
 	expect "B23 D96" "seven true ones hand over, and the log goes on" eval 'within 60 handed_over "$leader" && moves "$leader"'
 }
 
-# deposits takes all the replicas' disks while three witnesses are away. The full certificates have more signers than the first ones.
-deposits() {
+# lost-full-certificates takes the disks of two replicas, and then of all. The full certificates have more signers than the first ones.
+lost-full-certificates() {
 	network && must 30 past r0 15
-	local how last
+	local how last node
 	fulls() { curl -s -m 60 -w '%{http_code}\n' "${url[$1]}/full/certificate/[3-$last]"; }
 	again() { fulls "$1" >now; grep -aE '^(200|404)$' now >>statuses; cmp -s now fulls; }
 	for how in roll_back wipe; do
 		save "${replicas[@]}" && must 20 all_vote && moves r0 && moves r0 && moves r0 && last=$(tip r0)
 		must 20 eval '[ "$(fulls r0 | tee fulls | grep -acx 200)" = $((last - 2)) ]'
-		crash w{0..9} && $how "${replicas[@]}" && start w{3..9}
-		FLAGS=$([ $how = roll_back ] || echo --rebuild) start "${replicas[@]}"
+		$how r1 r2 && start r1 r2
 		moves r0 100 || give_up "the log does not go on"
-		for node in "${replicas[@]}"; do expect "B8 D54 D85" "$how of all: $node serves the same $((last - 2)) full certificates again" within 120 again "$node"; done
-		start w0 w1 w2 && sleep 5
+		for node in "${replicas[@]}"; do expect "B8 D54 D85" "$how of two: $node serves the same $((last - 2)) full certificates again" within 120 again "$node"; done
 	done
+	wipe "${replicas[@]}" && FLAGS=--rebuild start "${replicas[@]}" && moves r0 100 || give_up "the log does not go on"
+	for node in "${replicas[@]}"; do expect "B23 D85" "wipe of all: $node serves new ones" within 60 is 200 ask "$node" /full/checkpoint; done
 	expect D70 "and none was denied meanwhile" not grep -qx 404 statuses
 }

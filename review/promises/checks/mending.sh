@@ -10,13 +10,11 @@ nobody-stays() {
 			--authorities "$(address r0),$(address r1),$(address r2)" >"w$i.line" 2>>tools.log || give_up keygen
 	done
 	"$halden" roster next "$net/roster" w1?.line --remove=witness-{0..3} >roster.next 2>>tools.log && tell r0 roster propose roster.next >>tools.log || give_up "roster propose"
-	fulls() { curl -s -m 60 -w '%{http_code}\n' "${url[$1]}/full/certificate/[3-$last]"; }
-	last=$(tip r0) && sum=$(log_of r0 "$last") && must 20 eval '[ "$(fulls r0 | tee fulls | grep -acx 200)" = $((last - 2)) ]'
+	last=$(tip r0) && sum=$(log_of r0 "$last")
 	id=$(openssl dgst -sha256 -binary roster.next | base64) && start "${next[@]}" && approve r0 w{0..2}
-	expect "D127 D152" "the roster takes office within four minutes" within 240 handed_over r0
+	expect D127 "the roster takes office within four minutes" within 240 handed_over r0
 	crash w{0..3} && moves r0 && "$halden" roster fetch "${reading[@]}" $(servers r0) >"$net/roster.now" 2>>tools.log || give_up "roster fetch"
 	wipe "${replicas[@]}" && FLAGS=--rebuild start "${replicas[@]}" && moves r0 100 || give_up "the rebuild"
-	for node in "${replicas[@]}"; do expect "D54 D85 D152" "$node serves the same $((last - 2)) full certificates again" within 120 eval 'fulls $node | cmp -s - fulls'; done
 	expect "B8 B30 D167" "and the whole log is there" within 60 whole r0 "$last" "$sum"
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	fileFormat = "halden-full/v1"
 	fileCount  = 64 // one for each minute of keptFor, and a few to spare
+	// votesFile has those that the replica has voted for, and of which it does not know the outcome.
+	votesFile = "full.votes"
 )
 
 // files keeps each minute's certificates in a file of their own, and uses it again
@@ -40,29 +42,44 @@ func (f *file) Code(c *wire.Codec) {
 	})
 }
 
-// load returns what the intact files hold, in rising order. They were checked before
-// they were written, and a certificate does not become false with age.
+// read returns what a file holds, if it is intact. That was checked before
+// it was written, and a certificate does not become false with age.
+func (f *files) read(name string) file {
+	data, err := disk.ReadFile(f.fs, name)
+	if err == nil {
+		data, err = disk.Unseal(fileFormat, data)
+	}
+	var contents file
+	if err != nil || wire.Unmarshal(data, &contents) != nil {
+		return nil
+	}
+	return contents
+}
+
+func (f *files) write(name string, contents file) error {
+	return disk.WriteFile(f.fs, name, disk.Seal(fileFormat, wire.Marshal(&contents)))
+}
+
+// load returns those that were served, in rising order.
 func (f *files) load() (all []*held) {
 	for minute := range int64(fileCount) {
-		data, err := disk.ReadFile(f.fs, fileOf(minute))
-		if err == nil {
-			data, err = disk.Unseal(fileFormat, data)
-		}
-		var contents file
-		if err == nil && wire.Unmarshal(data, &contents) == nil {
-			all = append(all, contents...)
-		}
+		all = append(all, f.read(fileOf(minute))...)
 	}
 	slices.SortFunc(all, func(a, b *held) int { return cmp.Compare(a.number, b.number) })
 	return all
 }
 
-// save writes the files of some minutes, with all that belongs in each. After a wrong time,
+// add writes the file of each added certificate's minute, with all that belongs in it. After a wrong time,
 // that is of more than one minute.
-func (f *files) save(minutes []int64, all []*held) error {
-	for _, minute := range minutes {
-		contents := file(slices.DeleteFunc(slices.Clone(all), func(h *held) bool { return minuteOf(h.time)%fileCount != minute%fileCount }))
-		if err := disk.WriteFile(f.fs, fileOf(minute), disk.Seal(fileFormat, wire.Marshal(&contents))); err != nil {
+func (f *files) add(added, served []*held) error {
+	var minutes []int64
+	for _, h := range added {
+		minutes = append(minutes, minuteOf(h.time)%fileCount)
+	}
+	slices.Sort(minutes)
+	for _, minute := range slices.Compact(minutes) {
+		contents := slices.DeleteFunc(slices.Concat(served, added), func(h *held) bool { return minuteOf(h.time)%fileCount != minute })
+		if err := f.write(fileOf(minute), contents); err != nil {
 			return err
 		}
 	}

@@ -1,8 +1,6 @@
 package full_test
 
 import (
-	"cmp"
-	"crypto"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -13,10 +11,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/full"
-	"halden.example/halden/internal/protocol/ballot"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/deposit"
-	"halden.example/halden/internal/protocol/pacer"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -34,64 +29,35 @@ const leader, standby = core.Peer("@leader"), core.Peer("@standby")
 // A replica is a keeper with no more around it than it needs.
 type replica struct {
 	*full.Keeper
-	env     core.Env
-	ballot  wire.Ballot // zero unless it thinks that it leads
-	adopted uint64
+	env core.Env
+	full.Standing
 }
 
 func (r *replica) Receive(from core.Peer, m wire.Message) { r.Keeper.Receive(from, m) }
 
 func (r *replica) Wake() time.Time {
 	now := r.env.Clock.Now()
-	r.Lead(r.ballot, r.adopted)
-	r.Tend(now, slices.DeleteFunc([]core.Peer{leader, standby}, func(p core.Peer) bool { return p == r.env.Self }), true, !r.ballot.IsOld())
+	r.Tend(now, r.Standing)
 	return core.Earliest(r.Keeper.Wake(now), now.Add(100*time.Millisecond))
 }
 
-// A pair is two replicas that share a ledger.
+// A pair is two replicas that share a ledger, and any others that it was made with.
 type pair struct {
 	*testworld.World
-	log       *testlog.Log
-	replicas  map[core.Peer]*replica
-	disks     map[core.Peer]*disk.Memory
-	witnesses []*witness
-	ballots   uint64 // how many have been used
+	log      *testlog.Log
+	names    []core.Peer
+	replicas map[core.Peer]*replica
+	disks    map[core.Peer]*disk.Memory
 }
 
-func newPair() *pair {
-	p := &pair{testworld.New(1), testlog.New(network), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{leader: {}, standby: {}}, nil, 0}
-	for i := range network.Roster.Witnesses {
-		p.Start(core.Witness(network.Roster, i), nil, func(env core.Env) core.Machine {
-			p.witnesses = append(p.witnesses, &witness{box: deposit.Open(env, new(disk.Memory), nil)})
-			return p.witnesses[i]
-		})
+func newPair(others ...core.Peer) *pair {
+	p := &pair{testworld.New(1), testlog.New(network), append([]core.Peer{leader, standby}, others...), map[core.Peer]*replica{}, map[core.Peer]*disk.Memory{}}
+	for _, name := range p.names {
+		p.disks[name] = new(disk.Memory)
+		p.start(name)
 	}
-	p.start(leader)
-	p.start(standby)
 	return p
 }
-
-// A witness only keeps deposits, and its promise.
-type witness struct {
-	box *deposit.Box
-	ballot.Promise
-}
-
-func (w *witness) Receive(from core.Peer, m wire.Message) {
-	var b wire.Ballot
-	switch m := m.(type) {
-	case *wire.Deposit:
-		b = m.Seal.Writ.Ballot
-	case *wire.Search:
-		b = m.Writ.Ballot
-	}
-	if w.Admits(b) {
-		w.Promise = w.Kept(b)
-		w.box.Receive(from, m)
-	}
-}
-
-func (w *witness) Wake() time.Time { return testnet.Must(core.Never, w.box.Wake()) }
 
 // publish adds a statement that is stamped now.
 func (p *pair) publish() *ledger.Tip { return p.publishAt(p.Wall()) }
@@ -102,24 +68,23 @@ func (p *pair) publishAt(stamped time.Time) *ledger.Tip {
 	return testnet.Must(tip, p.log.Ledger.Publish([]*ledger.Tip{tip}, network.CertifyBy(tip.Checkpoint, stamped.UnixMilli(), 0, 7)))
 }
 
-// start starts a replica. The leader claims a ballot at each start.
 func (p *pair) start(self core.Peer) {
+	others := slices.DeleteFunc(slices.Clone(p.names), func(o core.Peer) bool { return o == self })
 	p.Start(self, new(core.BLS), func(env core.Env) core.Machine {
-		r := &replica{Keeper: full.Open(env, pacer.New(env), p.disks[self], p.log.Ledger, time.Second), env: env}
-		r.Sign = func(_ *cosign.Roster, message []byte) []byte {
-			return testnet.Must(network.Authority.Sign(nil, message, crypto.Hash(0)))
-		}
-		if p.replicas[self] = r; self == leader {
-			p.claim(self)
-		}
-		return r
+		standing := full.Standing{Others: others, Quorum: len(p.names)/2 + 1, CaughtUp: true, Leading: self == leader}
+		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second), env, standing}
+		return p.replicas[self]
 	})
 }
 
-// claim gives a replica the highest ballot. No other hears of that.
-func (p *pair) claim(self core.Peer) {
-	p.ballots++
-	p.replicas[self].ballot, p.replicas[self].adopted = wire.Ballot{Generation: 1, Count: p.ballots}, p.log.Ledger.Head().Number
+// cut loses all that is sent to or by some replicas, and nothing else.
+func (p *pair) cut(names ...core.Peer) {
+	p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if slices.Contains(names, from) || slices.Contains(names, to) {
+			return nil, 0
+		}
+		return m, time.Millisecond
+	}
 }
 
 // close has the leader close a checkpoint, with the signers up to end.
@@ -181,6 +146,7 @@ func TestGapsAreFilledAndRestartsLoseNothing(t *testing.T) {
 	p := newPair()
 	p.play(3, 10)
 	p.Kill(standby)
+	p.replicas[leader].Quorum = 1
 	p.play(80, 10)
 	p.disks[standby] = new(disk.Memory)
 	p.start(standby)
@@ -223,6 +189,9 @@ func TestWhatWasServedOutlastsAPowerCutOfAllAndOneDisk(t *testing.T) {
 			p.Kill(standby)
 			p.disks[survivor].Crash(nil)
 			p.start(survivor)
+			p.replicas[survivor].Quorum = 1 // it goes on alone
+			p.Wake(survivor)
+			p.Run(time.Millisecond)
 			p.holds(t, survivor, 1, 80)
 		}
 	}
@@ -320,53 +289,96 @@ func TestACertificateThatOnlyOneReplicaHasGivesWayToOneThatIsServed(t *testing.T
 	}
 }
 
-// The leader has closed a certificate, and its deposits are held up. It never hears that a successor has put the first in that place.
+// The leader has voted for its own, and is cut off. It never hears that a successor has put the first in that place.
 func TestAFormerLeaderCannotReplaceACertificate(t *testing.T) {
 	for name, resume := range map[string]func(*pair){
-		"it leads on":    func(*pair) {},
-		"it leads again": func(p *pair) { p.claim(leader) },
+		"it leads on": func(*pair) {},
+		"it restarts": func(p *pair) { p.start(leader) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, cut := newPair(), true
-			whole := p.Path
-			p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				if cut && (from == leader || to == leader) || from.IsReplica() && to == leader {
-					return nil, 0
-				}
-				return m, time.Millisecond
-			}
+			p := newPair("@third")
+			p.cut(leader)
 			p.play(1, 9)
-			p.claim(standby)
+			p.replicas[standby].Leading = true
 			p.Run(10 * time.Second)
-			cut = false
 			resume(p)
 			p.Run(10 * time.Second)
-			p.Path = whole
-			// A replica that restarts serves all that its disk has.
-			first := testnet.Must(p.log.Ledger.CertificateAt(1))
-			p.Kill(standby)
-			if p.start(leader); p.replicas[leader].Certificate(1) != nil && !slices.Equal(p.replicas[leader].Certificate(1), first) {
-				t.Error("it serves its own")
-			}
-			p.disks[leader], p.disks[standby] = new(disk.Memory), new(disk.Memory)
-			p.start(leader)
-			p.start(standby)
-			if p.Run(15 * time.Second); !slices.Equal(p.replicas[leader].Certificate(1), first) {
-				t.Error("the first has not come back")
+			p.holds(t, leader, 0, 0)
+			p.cut()
+			p.Run(5 * time.Second)
+			for name, r := range p.replicas {
+				if !slices.Equal(r.Certificate(1), testnet.Must(p.log.Ledger.CertificateAt(1))) {
+					t.Errorf("%s does not serve the first", name)
+				}
 			}
 		})
 	}
 }
 
-func TestALeaderThatRenewsItsBallotKeepsWhatItHasClosed(t *testing.T) {
-	p := newPair()
-	tip := p.publish()
-	p.claim(leader)
-	p.close(tip.Checkpoint, 9)
+func TestNoneIsServedUntilMostHaveSyncedIt(t *testing.T) {
+	p := newPair("@c", "@d", "@e")
+	p.cut("@d", "@e")
+	p.disks["@c"].OnWrite(func(disk.Op) disk.Fault { return disk.Lost })
+	p.play(1, 10)
+	p.Run(10 * time.Second)
+	p.holds(t, leader, 0, 0)
+	p.holds(t, standby, 0, 0)
+	p.disks["@c"].OnWrite(nil)
 	p.Run(time.Second)
-	if c, err := network.Roster.OpenCertificate(p.replicas[standby].Certificate(1)); err != nil || c.Aggregate.Signers.Count() != 9 {
-		t.Errorf("a second later it is not served: %v", err)
+	p.holds(t, leader, 1, 1)
+	p.holds(t, standby, 1, 1)
+}
+
+// A replica of version 7 takes a vote for the outcome, and says nothing until it is asked.
+func TestAVoterAsksForTheOutcome(t *testing.T) {
+	p, answering := newPair(), false
+	p.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		_, asks := m.(*wire.AskFull)
+		answering = answering || asks
+		if from == standby && !answering {
+			return nil, 0
+		}
+		return m, time.Millisecond
 	}
+	p.close(p.publish().Checkpoint, 10)
+	p.Wake(leader)
+	p.Run(100 * time.Millisecond)
+	p.holds(t, leader, 1, 1)
+}
+
+// The leader has lost its disk, and goes on alone for a while.
+func TestNoFirstCertificateTakesThePlaceOfAnOldOne(t *testing.T) {
+	prereq.Long(t)
+	p := newPair()
+	p.play(100, 10)
+	p.cut(leader)
+	p.disks[leader] = new(disk.Memory)
+	p.start(leader)
+	p.replicas[leader].Quorum = 1
+	p.Run(20 * time.Second)
+	p.holds(t, leader, 41, 100)
+	if missing := p.replicas[leader].Missing(); len(missing) != 40 || missing[0] != 40 {
+		t.Errorf("an archive would be asked for %v", missing)
+	}
+	p.cut()
+	p.Run(20 * time.Second)
+	if !slices.Equal(p.replicas[leader].Certificate(40), p.replicas[standby].Certificate(40)) {
+		t.Error("the replicas serve different certificates")
+	}
+}
+
+func TestAnArchiveIsBelievedNoMoreThanAReplica(t *testing.T) {
+	p := newPair()
+	p.replicas[leader].Leading = false
+	tip := p.publish()
+	padded := network.CertifyBy(tip.Checkpoint, 1, 0, 9)
+	padded.Aggregate.Signers.Add(9)
+	p.replicas[leader].Refill(padded.Bytes())
+	p.Run(time.Second)
+	p.holds(t, leader, 0, 0)
+	p.replicas[leader].Refill(network.CertifyBy(tip.Checkpoint, 1, 0, 9).Bytes())
+	p.Run(time.Second)
+	p.holds(t, leader, 1, 1)
 }
 
 func TestOnlyTheStampThatWasPublishedIsClosed(t *testing.T) {
@@ -379,173 +391,63 @@ func TestOnlyTheStampThatWasPublishedIsClosed(t *testing.T) {
 	}
 }
 
-// servesAfterLosingAll wipes both replicas, and expects the same full certificate of the first statement as before.
-func (p *pair) servesAfterLosingAll(t *testing.T) {
-	t.Helper()
-	served := p.replicas[leader].Certificate(1)
-	for _, r := range []core.Peer{leader, standby} {
-		p.disks[r] = new(disk.Memory)
-		p.start(r)
-	}
-	if p.Run(15 * time.Second); served != nil && !slices.Equal(p.replicas[leader].Certificate(1), served) {
-		t.Error("the one that was served has not come back")
-	}
-}
-
-func TestWhatALeaderServesAfterARestartOutlastsItsDisk(t *testing.T) {
-	p := newPair()
-	p.Kill(standby)
-	p.play(1, 10)
-	p.start(leader)
-	p.holds(t, leader, 1, 1)
-	p.servesAfterLosingAll(t)
-}
-
-// The deposit reaches only the first few witnesses. Then three of those are down, and two deny it.
-func TestASearchNeedsNoAnswerBeyondAThreshold(t *testing.T) {
-	for reached := 1; reached <= 6; reached++ {
-		p, searching := newPair(), false
-		p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-			receiver, _ := network.Roster.Index(string(to))
-			sender, _ := network.Roster.Index(string(from))
-			switch d, answer := m.(*wire.Deposits); {
-			case !searching && !to.IsReplica() && receiver >= reached, answer && sender < 3:
-				return nil, 0
-			case answer && sender < 5:
-				m = &wire.Deposits{Nonce: d.Nonce}
-			}
-			return m, time.Millisecond
-		}
-		if p.play(1, 10); reached == 6 {
-			p.holds(t, leader, 1, 1)
-		}
-		searching = true
-		p.servesAfterLosingAll(t)
-	}
-}
-
-// The leader dies when its deposit has reached one witness, which is silent until the first certificate has taken that place.
-func TestASearchFindsNoCertificateThatWasNeverServed(t *testing.T) {
-	p, only := newPair(), core.Witness(network.Roster, 0)
-	cut := func(lost func(to core.Peer) bool) {
-		p.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-			if lost(to) {
-				return nil, 0
-			}
-			return m, time.Millisecond
-		}
-	}
-	cut(func(to core.Peer) bool { return to != only })
-	p.play(1, 10)
-	p.start(leader)
-	cut(func(to core.Peer) bool { return to == only })
-	p.Run(20 * time.Second)
-	cut(func(core.Peer) bool { return false })
-	p.servesAfterLosingAll(t)
-}
-
-// The last witness was too late for the round. It adds its signature to the certificate that it gives back.
-func TestALiarCannotAddItsSignatureToADeposit(t *testing.T) {
-	for name, seal := range map[string]func(*wire.Seal){
-		"under the seal":     func(*wire.Seal) {},
-		"with no seal":       func(s *wire.Seal) { *s = wire.Seal{} },
-		"as chosen":          func(s *wire.Seal) { s.Chosen = true },
-		"of a higher ballot": func(s *wire.Seal) { s.Writ.Ballot.Sub++ },
-	} {
-		t.Run(name, func(t *testing.T) {
-			p, lied := newPair(), false
-			p.play(1, 9)
-			p.holds(t, leader, 1, 1)
-			p.Path = func(from, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
-				d, ok := m.(*wire.Deposits)
-				if !ok || from != core.Witness(network.Roster, 9) || len(d.Certificates) == 0 {
-					return m, 50 * time.Millisecond
+// Any replica may think that it leads. Paths are cut, packets are late by many seconds, and the power fails.
+func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := newPair([]core.Peer{"@c", "@d", "@e"}[:1+seed%2*2]...)
+			random, served, lost := rand.New(rand.NewPCG(seed, 0)), map[uint64][]byte{}, map[[2]core.Peer]bool{}
+			p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if late := random.IntN(4) == 0; lost[[2]core.Peer{from, to}] && late {
+					return m, time.Duration(random.Int64N(int64(30 * time.Second)))
+				} else if lost[[2]core.Peer{from, to}] {
+					return nil, 0
 				}
-				c := testnet.Must(network.Roster.OpenCertificate(d.Certificates[0]))
-				lie := &wire.Deposits{Nonce: d.Nonce, Certificates: [][]byte{network.CertifyBy(c.Checkpoint, c.Time, 0, 10).Bytes()}, Seals: slices.Clone(d.Seals)}
-				seal(&lie.Seals[0])
-				lied = true
-				return lie, 0
+				return m, time.Millisecond
 			}
-			if p.servesAfterLosingAll(t); !lied {
-				t.Error("it was not asked")
+			for turn := range 12 {
+				for _, name := range p.names {
+					if random.IntN(3) == 0 {
+						p.Kill(name)
+						p.disks[name].Crash(nil)
+						p.start(name)
+					}
+					p.replicas[name].Leading = random.IntN(3) == 0
+					for _, other := range p.names {
+						lost[[2]core.Peer{name, other}] = random.IntN(10) < 8
+					}
+				}
+				if turn%3 == 0 {
+					p.close(p.publish().Checkpoint, 9)
+				}
+				p.watch(t, served, time.Duration(random.IntN(50))*100*time.Millisecond)
+			}
+			clear(lost)
+			p.replicas[leader].Leading = true
+			p.watch(t, served, 15*time.Second)
+			for _, name := range p.names {
+				p.holds(t, name, 1, 4)
 			}
 		})
 	}
 }
 
-// Both replicas think that they lead, claim at random and lose their disks. Paths are cut, packets are late by many seconds,
-// and two witnesses give back only the first deposit that was ever sent.
-func TestNoTimingGivesAStatementTwoFullCertificates(t *testing.T) {
-	prereq.Long(t)
-	total := 0
-	for seed := range 40 {
-		p, served, lost := newPair(), map[uint64][]byte{}, map[[2]core.Peer]bool{}
-		random, firsts := rand.New(rand.NewPCG(uint64(seed), 0)), map[uint64]*wire.Deposit{}
-		isLiar := func(w core.Peer) bool {
-			return w == core.Witness(network.Roster, 0) || w == core.Witness(network.Roster, 1)
-		}
-		p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
-			switch d := m.(type) {
-			case *wire.Deposit:
-				firsts[d.Grade.Number] = cmp.Or(firsts[d.Grade.Number], d)
-			case *wire.Deposits:
-				if isLiar(from) {
-					lie := &wire.Deposits{Nonce: d.Nonce}
-					if first := firsts[1+random.Uint64N(4)]; first != nil {
-						lie.Certificates, lie.Seals = [][]byte{first.Certificate}, []wire.Seal{first.Seal}
-					}
-					m = lie
-				}
-			}
-			if late := random.IntN(2) == 0; lost[[2]core.Peer{from, to}] && late {
-				return m, time.Duration(random.Int64N(int64(30 * time.Second)))
-			} else if lost[[2]core.Peer{from, to}] {
-				return nil, 0
-			}
-			return m, time.Millisecond
-		}
-		var closing func() // a round may close in a later term
-		for turn := range 12 {
-			r, loss := []core.Peer{leader, standby}[random.IntN(2)], 3+4*random.IntN(2)
-			for i := range network.Roster.Witnesses {
-				w := core.Witness(network.Roster, i)
-				lost[[2]core.Peer{leader, w}], lost[[2]core.Peer{standby, w}] = !isLiar(w) && random.IntN(10) < loss, !isLiar(w) && random.IntN(10) < loss
-			}
-			if turn%3 == 2 || random.IntN(3) == 0 {
-				p.disks[leader], p.disks[standby] = new(disk.Memory), new(disk.Memory)
-				p.start(leader)
-				p.start(standby)
-			}
-			if p.claim(r); turn%3 == 0 {
-				stamp := &cosign.Stamp{Checkpoint: p.publish().Checkpoint, Roster: network.Roster.ID(), Time: p.Wall().UnixMilli()}
-				for _, w := range p.witnesses[2:9] {
-					w.Promise = w.Kept(p.replicas[r].ballot) // as its lodging would
-				}
-				closing = func() { p.replicas[r].Close(stamp, network.Sign(stamp.Message(), 0, 9)) }
-			}
-			if closing != nil && random.IntN(3) > 0 {
-				closing()
-				closing = nil
-			}
-			for range random.IntN(120) {
-				p.Run(100 * time.Millisecond)
-				for n := range uint64(5) {
-					for _, r := range p.replicas {
-						if c := r.Certificate(n); served[n] == nil {
-							served[n] = c
-						} else if c != nil && !slices.Equal(c, served[n]) {
-							t.Fatalf("seed %d: statement %d has two", seed, n)
-						}
-					}
+// watch runs for a while. It fails the test if a replica serves other bytes for a statement than any has before.
+func (p *pair) watch(t *testing.T, served map[uint64][]byte, d time.Duration) {
+	t.Helper()
+	for end := p.Now().Add(d); p.Now().Before(end); {
+		p.Run(100 * time.Millisecond)
+		for n := range p.log.Ledger.Head().Number + 1 {
+			for _, r := range p.replicas {
+				if c := r.Certificate(n); served[n] == nil {
+					served[n] = c
+				} else if c != nil && !slices.Equal(c, served[n]) {
+					t.Fatalf("statement %d has two", n)
 				}
 			}
 		}
-		for _, c := range served {
-			total += min(len(c), 1)
-		}
-	}
-	if total < 80 {
-		t.Errorf("only %d of 160 were served", total)
 	}
 }

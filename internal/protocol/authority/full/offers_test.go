@@ -6,7 +6,6 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 )
 
 // A farStandby notes each offer of a full certificate. Its answer is still on its way.
@@ -24,10 +23,7 @@ func (s *farStandby) Receive(_ core.Peer, m wire.Message) {
 func (s *farStandby) Wake() time.Time { return core.Never }
 
 // The transport repeats what is lost, and has only eight messages under way to a peer. Copies only hold up what follows them.
-func TestBugAFarStandbyIsOfferedACertificateManyTimesInARoundTrip(t *testing.T) {
-	if knownbug.Open(t, "F2860", `offered \d+ times`) {
-		return
-	}
+func TestAFarStandbyIsOfferedACertificateOnceInARoundTrip(t *testing.T) {
 	const roundTrip = 220 * time.Millisecond
 	p, far := newPair(), new(farStandby)
 	p.Start(standby, nil, func(env core.Env) core.Machine {

@@ -120,8 +120,8 @@ func (s *Store) Outdated(head uint64) bool {
 // Filling reports whether the other replicas may still have certificates that are missing here.
 func (s *Store) Filling() bool { return s.filling.Load() }
 
-// MayCome reports whether a published statement's full certificate must not be denied. Each of the last hour's
-// gets one in the end, and until then nothing shows that a replica which is out of touch does not serve it.
+// MayCome reports whether a published statement's full certificate must not be denied. For each
+// of the last hour's, nothing shows that a replica which is out of touch does not serve it.
 func (s *Store) MayCome(number uint64) bool {
 	oldest := s.oldest.Load()
 	return s.Filling() || 0 < oldest && oldest <= number
