@@ -103,18 +103,25 @@ func TestWitnessesOnSmallDisksKeepTheLogBetweenThem(t *testing.T) {
 	n.start("a")
 
 	t.Log("four disks are nearly full, and three to the last byte")
-	for i, name := range witnesses {
-		n.hosts[name].cmd.Process.Signal(syscall.SIGSTOP)
-		n.check(disks[name].leave([]int64{128 << 10, 0}[i%2]))
-		n.hosts[name].cmd.Process.Signal(syscall.SIGCONT)
+	fill := func(i int) {
+		process := n.hosts[witnesses[i]].cmd.Process
+		process.Signal(syscall.SIGSTOP)
+		n.check(disks[witnesses[i]].leave([]int64{128 << 10, 0}[i%2]))
+		process.Signal(syscall.SIGCONT)
 	}
-	for _, name := range witnesses {
+	for i := range witnesses {
+		fill(i)
+	}
+	for i, name := range witnesses {
 		eventually(t, func() error {
 			s, err := n.hosts[name].status()
-			if err == nil && s.Disk.Oldest < 384 {
-				err = fmt.Errorf("%s has not thinned: %+v", name, s.Disk)
+			if err != nil || s.Disk.Oldest >= 384 {
+				return err
 			}
-			return err
+			if s.Disk.Free >= s.Disk.Reserve { // it was replacing a file as the disk was filled, and has got that room back
+				fill(i)
+			}
+			return fmt.Errorf("%s has not thinned: %+v", name, s.Disk)
 		})
 		awaitText(t, "the disk is filling up", n.hosts[name].log)
 	}
