@@ -274,6 +274,40 @@ func TestAFalseIXFRIsMendedThoughEveryReplicaIsKilled(t *testing.T) {
 	awaitText(t, "proved absent", func() string { return n.lookup("revoked.") })
 }
 
+// Knot restarts with an edited file under its old serial, and then makes a version. No statement may have both the new name and the revoked one.
+func TestAnEditUnderAnOldSerialIsNeverMixedWithTheNextVersion(t *testing.T) {
+	prereq.Long(t)
+	need(t, "knotd", "knotc", "dig")
+	t.Parallel()
+	for name, c := range map[string]struct{ halden, knot string }{
+		"by default":                     {"", "zonefile-load: difference"},
+		"with the settings of the guide": {"believe_ixfr = true\n", "zonefile-load: difference-no-serial, journal-content: all, dnssec-signing: on"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, "--interval", "200ms")
+			p := n.startServer("Knot", exampleWith(2, "revoked. NS ns.example."), "zonefile-load: difference", c.knot)
+			n.followPrimaryWith(c.halden, p.address, p.notify, primarySecret, primarySecret, primarySecret)
+			n.awaitAtEachReplica("revoked.", "ns.example.")
+			p.stop(syscall.SIGTERM)
+			write(t, p.file, exampleWith(2, ""))
+			must(0, os.Chtimes(p.file, time.Time{}, time.Unix(1, 0))) // Knot reads a file again only if its time is another
+			p.process = start(t, p.cmd.Args...)
+			awaitText(t, "NXDOMAIN", func() string { return dig(p.address, "revoked.") })
+			write(t, p.file, exampleWith(3, "mark. TXT new"))
+			must(output("knotc", "-c", p.cmd.Args[2], "zone-reload"))
+			n.awaitAtEachReplica("mark.", `"new"`)
+			awaitText(t, "proved absent", func() string {
+				got := n.lookup("revoked.")
+				if strings.Contains(got, "ns.example.") {
+					t.Fatalf("the false IXFR was published:\n%s", got)
+				}
+				return got
+			})
+		})
+	}
+}
+
 // BIND sends its zone only over TLS, knows only the second key, and is the standby of a primary that is gone.
 func TestAStandbyPrimaryIsFollowedOverTLSWithASecondKey(t *testing.T) {
 	prereq.Long(t)

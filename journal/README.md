@@ -175,6 +175,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [An IXFR across a restart](an-ixfr-across-a-restart.md) | The mirror vouches for the serials, so a restart costs BIND 22 ms in place of 4 s |
 | [Who raises the serial](who-raises-the-serial.md) â€  | An edit that adds one, which cannot race |
 | [The highest serial](the-highest-serial.md) | A version is published only if its serial is higher than any before, and no version waits for an order |
+| [A version is checked by a sum](a-version-is-checked-by-a-sum.md) | One replica adds up an AXFR as it arrives, so the strict default lags by about one AXFR |
 | [Believing an IXFR](believing-an-ixfr.md) | An update takes 1.1 ms in a million names, and the whole zone is compared in the background |
 | [Rollovers by real signers](rollovers-by-real-signers.md) | New keys, algorithms and salts of Knot and BIND reach a validating Unbound with no failed answer |
 | [Forty million resolvers](forty-million-resolvers.md) | 5,000 followers behind nginx cost the origin one request a statement. Thousands who returned at once made ticks late, until runs were read in turns |

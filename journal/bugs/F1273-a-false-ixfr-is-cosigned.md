@@ -6,6 +6,6 @@
 
 **Fix.** An IXFR now only shows whether there is a new version, which is then transferred whole. `believe_ixfr`, which is off, brings back the old way.
 
-**Cost.** Each replica transfers each version whole, so a version takes time in proportion to the zone.
+**Cost.** Each replica transfers each version whole, so a version takes time in proportion to the zone. [A sum](../a-version-is-checked-by-a-sum.md) has since cut that to one AXFR, at one replica.
 
 **Test.** `TestBugAZoneThatThePrimaryNeverHadIsCosigned`.

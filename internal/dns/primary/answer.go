@@ -1,10 +1,12 @@
 package primary
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/miekg/dns"
@@ -27,6 +29,9 @@ const (
 // An answer is the records of one transfer, as they arrive. None is authentic until [answer.end] has said so.
 type answer struct {
 	conn     net.Conn
+	in       *bufio.Reader // of conn
+	message  []byte        // the last one
+	parser   parser
 	apex     string
 	key      Key
 	verifier *verifier
@@ -47,7 +52,7 @@ func send(conn net.Conn, key Key, m *dns.Msg) (*answer, error) {
 	}
 	conn.SetDeadline(time.Now().Add(silenceLimit))
 	_, err = conn.Write(append(be.AppendUint16(nil, uint16(len(packed))), packed...))
-	a := &answer{conn: conn, apex: m.Question[0].Name, key: key, verifier: v, patience: silenceLimit}
+	a := &answer{conn: conn, in: bufio.NewReaderSize(conn, 64<<10), apex: m.Question[0].Name, key: key, verifier: v, patience: silenceLimit}
 	if m.Question[0].Qtype == dns.TypeAXFR {
 		a.patience = pauseLimit
 	}
@@ -83,16 +88,14 @@ func (a *answer) end() error {
 func (a *answer) readMessage() error {
 	a.conn.SetDeadline(time.Now().Add(a.patience))
 	a.patience = pauseLimit
-	message := make([]byte, 2)
-	_, err := io.ReadFull(a.conn, message)
+	message, err := a.read(2)
 	if err == nil {
-		message = make([]byte, be.Uint16(message))
-		_, err = io.ReadFull(a.conn, message)
+		message, err = a.read(int(be.Uint16(message)))
 	}
 	if err != nil {
 		return fmt.Errorf("the transfer broke off after %d records: %w", a.count, err)
 	}
-	records, tsigAt, err := parseMessage(message)
+	records, tsigAt, err := a.parser.parse(message)
 	if err != nil {
 		return fmt.Errorf("the transfer is malformed: %w", err)
 	}
@@ -119,8 +122,23 @@ func (a *answer) readMessage() error {
 	return nil
 }
 
-// parseMessage returns the records of a message's answer section, and the offset of its TSIG record, or 0.
-func parseMessage(message []byte) (answers []zone.WireRecord, tsigAt int, err error) {
+// read returns the next bytes, which are valid until the next call.
+func (a *answer) read(size int) ([]byte, error) {
+	a.message = slices.Grow(a.message[:0], size)[:size]
+	_, err := io.ReadFull(a.in, a.message)
+	return a.message, err
+}
+
+// A parser uses the same memory for one message after another.
+type parser struct {
+	wire    zone.WireReader
+	answers []zone.WireRecord
+}
+
+// parse returns the records of a message's answer section, and the offset of its TSIG record, or 0.
+func (p *parser) parse(message []byte) (answers []zone.WireRecord, tsigAt int, err error) {
+	p.wire.Reset()
+	answers = p.answers[:0]
 	if len(message) < headerSize {
 		return nil, 0, dns.ErrShortRead
 	}
@@ -133,7 +151,7 @@ func parseMessage(message []byte) (answers []zone.WireRecord, tsigAt int, err er
 		at += 4 // the question's type and class
 	}
 	for left := count(1) + count(2) + count(3); left > 0; left-- {
-		r, end, err := zone.ReadRecord(message, at)
+		r, end, err := p.wire.Read(message, at)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -147,5 +165,6 @@ func parseMessage(message []byte) (answers []zone.WireRecord, tsigAt int, err er
 		}
 		at = end
 	}
+	p.answers = answers
 	return answers, tsigAt, nil
 }

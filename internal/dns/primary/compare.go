@@ -9,8 +9,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// An IXFR names its base only by a serial, and is false if the primary has had two zones under that serial, or has left a
-// change out of its journal. So the whole zone is transferred in the background, and takes the place of the copy.
+// A copy can be false, and so can the primary change its zone without a new serial. So the copy is compared with the whole zone
+// in the background, by [Follower.wholeLike].
 
 const (
 	compareEvery = time.Minute // at most
@@ -20,20 +20,57 @@ const (
 	falseIXFR = "the primary's whole zone is not what its IXFR made, and takes its place"
 )
 
-// takeWholes hands whole transfers to [Follower.fetch].
+// A datedCopy is the copy as the last transfer has left it.
+type datedCopy struct {
+	heard[*snapshot.Snapshot]
+	since time.Time // it has had its serial
+}
+
+// offerCopy hands the copy to [Follower.takeWholes].
+func (f *Follower) offerCopy() {
+	if f.copy == nil {
+		f.offered.Store(nil)
+		return
+	}
+	next := &datedCopy{heard[*snapshot.Snapshot]{f.followed.Load(), f.copy}, time.Now()}
+	last := f.offered.Load()
+	if last != nil && serialOf(last.value, f.Zone) == serialOf(f.copy, f.Zone) {
+		next.since = last.since
+	}
+	f.offered.Store(next)
+}
+
+// untilComparison returns how long a comparison that is due can wait.
+func (f *Follower) untilComparison(last *datedCopy) time.Duration {
+	switch {
+	case f.loading.Load(): // it would find nothing, and might double the memory
+		return compareEvery
+	case f.BelieveIXFR || last == nil || f.health.awaitsComparison():
+		return 0
+	}
+	return compareEvery - time.Since(last.since) // some replica has checked that version
+}
+
+// takeWholes hands whole zones to [Follower.fetch].
 func (f *Follower) takeWholes(ctx context.Context) {
 	for pause := compareEvery; sleep(ctx, pause); {
-		began, from := time.Now(), f.followed.Load()
-		if f.loading.Load() { // it would find nothing, and double the memory
+		began, from, last := time.Now(), f.followed.Load(), f.offered.Load()
+		pause = f.untilComparison(last)
+		if pause > 0 {
+			continue
+		}
+		var guess *snapshot.Snapshot
+		if last != nil && last.from == from {
+			guess = last.value
+		}
+		whole, _, err := f.wholeLike(ctx, f.servers[from], guess)
+		f.health.tookWhole(err == nil)
+		pause = max(compareEvery, restFactor*time.Since(began))
+		if err != nil {
+			f.Log.Warn("cannot compare the primary's whole zone", "reason", err)
 			pause = compareEvery
 			continue
 		}
-		whole, err := f.servers[from].transfer(ctx, nil, nil)
-		if f.health.tookWhole(err == nil); err != nil {
-			f.Log.Warn("cannot compare the primary's whole zone", "reason", err)
-			continue
-		}
-		pause = max(compareEvery, restFactor*time.Since(began))
 		select {
 		case f.wholes <- heard[*snapshot.Snapshot]{from, whole}:
 			f.wake()
@@ -42,13 +79,40 @@ func (f *Follower) takeWholes(ctx context.Context) {
 	}
 }
 
-// fetch returns the primary's present zone. If a whole transfer has come, it brings that up to the same serial, and compares the two.
+// fetchChecked is [Follower.fetch] for a zone that the primary has surely had.
+func (f *Follower) fetchChecked(ctx context.Context) (*snapshot.Snapshot, error) {
+	version, err := f.fetch(ctx)
+	if err != nil || !f.needsCheck(version) {
+		return version, err
+	}
+	began := time.Now()
+	version, guessed, err := f.wholeLike(ctx, f.servers[f.followed.Load()], version)
+	if err != nil {
+		return nil, err
+	}
+	if !guessed {
+		f.trimmed = nil // its chain may have been broken
+	}
+	f.vouched, f.wholeTook = version.Root(), time.Since(began)
+	return version, nil
+}
+
+// advance is [server.transfer] from the followed server, and notes a zone that comes whole.
+func (f *Follower) advance(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+	began := time.Now()
+	next, isWhole, err := f.servers[f.followed.Load()].transfer(ctx, base, until)
+	if err == nil && isWhole {
+		f.vouched, f.wholeTook = next.Root(), time.Since(began)
+	}
+	return next, err
+}
+
+// fetch returns the primary's present zone. If a whole one has come, it brings that up to the same serial, and compares the two.
 func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 	var whole *snapshot.Snapshot
-	from := f.followed.Load()
 	select {
 	case h := <-f.wholes:
-		if h.from == from {
+		if h.from == f.followed.Load() {
 			whole = h.value
 		}
 	default:
@@ -57,7 +121,7 @@ func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 	if f.wasSilent {
 		base, whole = nil, nil
 	}
-	believed, err := f.servers[from].transfer(ctx, base, nil)
+	believed, err := f.advance(ctx, base, nil)
 	if f.wasSilent = errors.Is(err, errSilent); err != nil {
 		return nil, err
 	}
@@ -66,7 +130,10 @@ func (f *Follower) fetch(ctx context.Context) (*snapshot.Snapshot, error) {
 	if whole == nil || f.copy == nil {
 		return believed, nil
 	}
-	if whole, err = f.servers[from].transfer(ctx, whole, &serial); err != nil || serialOf(whole, f.Zone) != serial {
+	if serialOf(whole, f.Zone) == serial {
+		f.vouched = whole.Root()
+	}
+	if whole, err = f.advance(ctx, whole, &serial); err != nil || serialOf(whole, f.Zone) != serial {
 		return whole, err // the primary has merged its steps
 	}
 	isFalse := !sameVersion(believed, whole)

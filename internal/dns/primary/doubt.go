@@ -243,7 +243,7 @@ func (f *Follower) believe(ctx context.Context, o writeapi.SerialOrder, servers 
 
 // wholeOf returns a server's zone as it would be published.
 func (f *Follower) wholeOf(ctx context.Context, server int32) (*snapshot.Snapshot, error) {
-	version, err := f.servers[server].transfer(ctx, nil, nil)
+	version, _, err := f.servers[server].transfer(ctx, nil, nil)
 	if err != nil {
 		return nil, err
 	}

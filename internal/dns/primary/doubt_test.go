@@ -322,7 +322,7 @@ func TestAReplicaThatCannotReadBackBelievesNoOldServer(t *testing.T) {
 // A slow server takes two seconds to send the zone that it had when it was asked.
 type slow struct{ *livePrimary }
 
-func (s slow) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+func (s slow) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, bool, error) {
 	defer sleep(ctx, 2*time.Second)
 	return s.livePrimary.transfer(ctx, base, until)
 }

@@ -44,7 +44,7 @@ func (p *livePrimary) load(text string) {
 	}
 }
 
-func (p *livePrimary) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+func (p *livePrimary) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, bool, error) {
 	p.mu.Lock()
 	next, takes := p.zone, time.Duration(0)
 	if next != nil && until != nil {
@@ -57,9 +57,19 @@ func (p *livePrimary) transfer(ctx context.Context, base *snapshot.Snapshot, unt
 		next = must(zone.Apply(base, snapshot.Diff(p.journal[serialOf(base, root)], next)))
 	}
 	if p.mu.Unlock(); !sleep(ctx, takes) || next == nil {
-		return nil, errors.New("192.0.2.53 is down")
+		return nil, false, errors.New("192.0.2.53 is down")
 	}
-	return next, nil
+	return next, base == nil, nil
+}
+
+func (p *livePrimary) sum(ctx context.Context) (uint32, sum, error) { return sumOfTransfer(ctx, p) }
+
+func sumOfTransfer(ctx context.Context, s server) (uint32, sum, error) {
+	whole, _, err := s.transfer(ctx, nil, nil)
+	if err != nil {
+		return 0, sum{}, err
+	}
+	return serialOf(whole, root), new(runningSum).of(whole), nil
 }
 
 func (p *livePrimary) serial(context.Context) (uint32, error) {

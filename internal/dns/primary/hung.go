@@ -52,19 +52,16 @@ func (w watched) Read(p []byte) (int, error) {
 	return w.Conn.Read(p)
 }
 
-// fetchUnlessHung is [Follower.fetch], until [Follower.cutShort].
-func (f *Follower) fetchUnlessHung(ctx context.Context) (*snapshot.Snapshot, error) {
+// unlessHung runs a transfer until [Follower.cutShort], which spares it if asked to, or [Follower.giveUp].
+func (f *Follower) unlessHung(ctx context.Context, spared bool, transfer func(context.Context) (*snapshot.Snapshot, error)) (*snapshot.Snapshot, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	a := &attempt{cancel: cancel, spared: f.wasCut}
+	a := &attempt{cancel: cancel, spared: spared}
 	f.looking.Store(a)
 	defer f.looking.Store(nil)
-	version, err := f.fetch(context.WithValue(ctx, attemptKey{}, a))
-	if f.wasCut = err != nil && context.Cause(ctx) == errHung; f.wasCut {
-		return nil, errHung
-	}
-	if err != nil && context.Cause(ctx) == errSilent {
-		return nil, errSilent
+	version, err := transfer(context.WithValue(ctx, attemptKey{}, a))
+	if cause := context.Cause(ctx); err != nil && (cause == errHung || cause == errSilent) {
+		return nil, cause
 	}
 	return version, err
 }

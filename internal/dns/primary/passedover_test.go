@@ -297,12 +297,12 @@ type halting struct {
 	times int
 }
 
-func (h halting) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+func (h halting) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, bool, error) {
 	for range h.times {
 		heard := attemptIn(ctx).await()
 		sleep(ctx, h.pause)
 		if heard(); ctx.Err() != nil {
-			return nil, ctx.Err()
+			return nil, false, ctx.Err()
 		}
 	}
 	return h.livePrimary.transfer(ctx, base, until)

@@ -88,16 +88,18 @@ type resigning struct {
 	expiry *string
 }
 
-func (r resigning) transfer(_ context.Context, base *snapshot.Snapshot, _ *uint32) (*snapshot.Snapshot, error) {
+func (r resigning) transfer(_ context.Context, base *snapshot.Snapshot, _ *uint32) (*snapshot.Snapshot, bool, error) {
 	if base != nil {
-		return base, nil
+		return base, false, nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.wholes++
 	signature := must(dns.NewRR(fmt.Sprintf("a. 60 RRSIG TXT 13 1 60 %s 20000101000000 1 . %04d", *r.expiry, r.wholes)))
-	return collect(append(records("2 a"), signature))
+	return must(collect(append(records("2 a"), signature))), true, nil
 }
+
+func (r resigning) sum(ctx context.Context) (uint32, sum, error) { return sumOfTransfer(ctx, r) }
 
 // F3011. New dates under the old serial are a fault, since the published signatures will expire.
 func TestOtherSignaturesOfTheSameDatesAreTheSameVersion(t *testing.T) {

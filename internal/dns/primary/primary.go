@@ -3,11 +3,12 @@
 //
 // It acts as a secondary, with NOTIFY, IXFR and AXFR, all under TSIG. Only a transfer that is complete and
 // authentic is ever submitted, as one change, so every failure leaves the published zone as it was.
-// The leader publishes each version. The other replicas keep their copies current, and publish what the leader has not.
+// The leader checks and publishes each version. The other replicas keep their copies current by IXFR, and do so only if the leader has not.
 //
 // Begin at primary.go.
 //
-//   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go and steps.go put the zone together;
+//   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go, whole.go, steps.go and moves.go put the zone together;
+//   - sum.go checks it against an AXFR, and standin.go says which replica does;
 //   - version.go says whether to publish it, by the rules of serial.go and resigned.go, and publish.go submits it;
 //   - compare.go and unchecked.go find an IXFR that was false, standby.go and hung.go choose between two servers, doubt.go says which of them to believe, and status.go says how far the log is behind.
 package primary
@@ -38,10 +39,6 @@ const (
 	// The primary is asked this often in any case, since a NOTIFY can be lost.
 	pollEvery  = 30 * time.Second
 	firstRetry = time.Second
-	// A replica leaves a version to the leader for as long as a change may take.
-	standbyWait = 3 * time.Second
-	// One that has stood in waits again after this long. The leader's change may have been the same, and then both get its receipt.
-	standInFor = time.Minute
 )
 
 // A Config names a primary, and what follows it.
@@ -52,7 +49,7 @@ type Config struct {
 	Keys    []Key
 	TLS     *tls.Config // nil for plain TCP
 	Listen  string      // for NOTIFY
-	// BelieveIXFR has versions made from the steps of an IXFR, which may be false. Without it each is transferred whole.
+	// BelieveIXFR has versions published as the steps of an IXFR make them, which may be false. Without it each is first checked by a sum.
 	BelieveIXFR bool
 
 	Folder    disk.FS // the replica's data
@@ -84,15 +81,21 @@ type Follower struct {
 	notified    chan struct{}
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
 	loading     atomic.Bool                    // the copy is being transferred whole, or is not published yet after that
+	offered     atomic.Pointer[datedCopy]      // nil while there is no copy
+	sums        runningSum
 	counter     counter
 	health      health
 	sighted     sync.Mutex  // guards sightings
 	sightings   [2]sighting // of each server
 
+	// These belong to [Follower.follow], and to [Follower.readAhead] while that runs.
+	vouched   snapshot.Hash // the root of the last zone that an AXFR has shown
+	wholeTook time.Duration // for the last AXFR of a version
+
 	// The rest belongs to [Follower.follow].
 	copy      *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
 	trimmed   *snapshot.Snapshot // an earlier copy as [Follower.trim] left it, which bounds the work for the next; or nil
-	stepped   bool               // an IXFR may have moved the copy on, since it was last known to be true
+	stepped   bool               // an IXFR that is believed may have moved the copy on, since it was last known to be true
 	believed  *snapshot.Hash     // [recordsOf] a copy that IXFRs have made false, and that may have been published; or nil
 	unchecked unchecked          // as on disk
 	judged    bool               // a version has been
@@ -103,7 +106,7 @@ type Follower struct {
 	highest   uint32             // the highest serial taken, at the last look
 	refused   bool               // no look has succeeded since a version was refused
 	standsIn  bool               // it has published the last version itself
-	waitedAt  time.Time          // when it last left a version to the leader
+	waitedAt  time.Time          // until when it last left a version to the leader
 }
 
 // Open opens the port for NOTIFY.
@@ -192,17 +195,37 @@ var errNoTransfer = errors.New("the published zone stays as it was")
 // An inDoubtError is no fault of the primary's: the authority has neither published its version, nor refused it.
 type inDoubtError struct{ error }
 
-// refresh brings the copy up to date, and publishes it if that is still to do.
+// refresh brings the copy up to date, and publishes it if that is still to do. Only then is it checked, so one replica's AXFR serves all.
 func (f *Follower) refresh(ctx context.Context) error {
+	err := f.look(ctx, false)
+	if errors.Is(err, errUnchecked) {
+		err = f.look(ctx, true)
+	}
+	f.offerCopy()
+	if f.copy != nil {
+		f.sums.keepUp(f.copy)
+	}
+	return err
+}
+
+func (f *Follower) look(ctx context.Context, checks bool) error {
 	if f.health.looking(); f.copy == nil {
 		f.trimmed = nil // its chain may have been broken
 		f.loading.Store(true)
 		defer f.loading.Store(false)
 	}
 	doubted := f.doubts(f.followed.Load()) // a zone from before the server was believed may be its old one
-	version, err := f.fetchUnlessHung(ctx)
+	began, fetch := time.Now(), f.fetch
+	if checks {
+		fetch = f.fetchChecked
+	}
+	version, err := f.unlessHung(ctx, f.wasCut, fetch)
+	f.wasCut = err == errHung
 	if err == nil {
 		f.trimmed, err = f.trim(version)
+		if err != nil {
+			f.copy = nil // its IXFR may be at fault
+		}
 	}
 	if err != nil {
 		f.health.failed("no transfer from the primary succeeds: this replica's log says why")
@@ -217,18 +240,23 @@ func (f *Follower) refresh(ctx context.Context) error {
 	serial, isNews := serialOf(version, f.Zone), !f.judged || zone.Newer(serialOf(version, f.Zone), f.highest)
 	wasBelow := f.judged && zone.Newer(f.highest, serial) // already before the transfer
 	f.health.offered(serial)
+	f.copy = version
+	f.offerCopy()
+	isUnchecked := f.needsCheck(version)
+	patience := f.patience(time.Since(began), isUnchecked)
 	stopReading := f.readAhead(ctx, version)
-	if f.copy = version; (isNews || f.believed != nil) && (!f.standsIn || time.Since(f.waitedAt) > standInFor) && !f.Leads(ctx) {
-		f.waitedAt = time.Now()
-		sleep(ctx, standbyWait)
+	if !checks && (isNews || f.believed != nil) {
+		f.leaveToLeader(ctx, serial, patience)
 	}
-	number, err := f.publish(ctx, f.trimmed, doubted)
+	number, err := f.publish(ctx, f.trimmed, doubted, isUnchecked)
 	if ahead := stopReading(); ahead != version && f.copy != nil {
-		f.copy, f.stepped = ahead, true
+		f.copy, f.stepped = ahead, f.BelieveIXFR
 	}
 	_, refused := errors.AsType[*writeapi.Refusal](err)
 	_, badSerial := errors.AsType[serialError](err)
 	switch {
+	case errors.Is(err, errUnchecked):
+		return err
 	case errors.Is(err, errOvertaken) && wasBelow && zone.Newer(f.highest, serial):
 		f.health.failed(f.notAbove(serial, f.highest, isSigned(version)).Error())
 	case err == nil, errors.Is(err, errOvertaken):
@@ -263,9 +291,7 @@ func (f *Follower) refresh(ctx context.Context) error {
 // readAhead answers each NOTIFY with a transfer until stop, which returns the newest version. A primary's journal
 // can be shorter than the wait for a statement: Knot's has 20 versions by default, and then it sends the whole zone.
 func (f *Follower) readAhead(ctx context.Context, version *snapshot.Snapshot) (stop func() *snapshot.Snapshot) {
-	if !f.BelieveIXFR {
-		return func() *snapshot.Snapshot { return version }
-	}
+	advance := func(ctx context.Context) (*snapshot.Snapshot, error) { return f.advance(ctx, version, nil) }
 	stopped, notified := make(chan struct{}), false
 	go func() {
 		for {
@@ -274,7 +300,7 @@ func (f *Follower) readAhead(ctx context.Context, version *snapshot.Snapshot) (s
 				return
 			case <-f.notified:
 				notified = true
-				if next, err := f.servers[f.followed.Load()].transfer(ctx, version, nil); err == nil {
+				if next, err := f.unlessHung(ctx, false, advance); err == nil {
 					version = next
 				}
 			}

@@ -92,7 +92,7 @@ func (a Authority) change(ctx context.Context, plan func(published *snapshot.Sna
 		if err != nil || delta == nil {
 			return 0, err
 		}
-		key := fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
+		key := keyOf(base, used)
 		receipt, err := a.submit(ctx, key, *delta)
 		number, ours := receipt.Number, err == nil
 		switch refusal, refused := errors.AsType[*writeapi.Refusal](err); {
@@ -122,6 +122,10 @@ func (a Authority) change(ctx context.Context, plan func(published *snapshot.Sna
 			used = baseNumber // the old key stays refused
 		}
 	}
+}
+
+func keyOf(base *snapshot.Snapshot, used uint64) string {
+	return fmt.Sprintf("%s%v after %d", writeapi.ZoneKey, base.Root(), used)
 }
 
 // after returns a published snapshot, once there is one at or after a number.

@@ -37,9 +37,11 @@ func (s *site) replica() *Follower { return s.followerAsGiven(Config{}, s) }
 
 func (s *site) serial(context.Context) (uint32, error) { return serialOf(s.offered, root), nil }
 
-func (s *site) transfer(context.Context, *snapshot.Snapshot, *uint32) (*snapshot.Snapshot, error) {
-	return s.offered, nil
+func (s *site) transfer(context.Context, *snapshot.Snapshot, *uint32) (*snapshot.Snapshot, bool, error) {
+	return s.offered, true, nil
 }
+
+func (s *site) sum(ctx context.Context) (uint32, sum, error) { return sumOfTransfer(ctx, s) }
 
 func (s *site) offer(f *Follower, version string) error {
 	s.offered = zoneOf(version)

@@ -21,9 +21,11 @@ const transferLimit = time.Hour
 
 // A server is the primary, or its standby.
 type server interface {
-	// transfer returns its zone. With a base, it believes what the server says has changed since that one's serial.
+	// transfer returns its zone, and whether that came whole. With a base, it believes what the server says has changed since that one's serial.
 	// It stops at the version with the serial until, if that is not nil and the server tells of it.
-	transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error)
+	transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (_ *snapshot.Snapshot, isWhole bool, err error)
+	// sum returns the serial and the sum of its whole zone.
+	sum(ctx context.Context) (uint32, sum, error)
 	// serial returns that of its zone.
 	serial(ctx context.Context) (uint32, error)
 }
@@ -34,15 +36,11 @@ type remote struct {
 	address string
 }
 
-var (
-	// errSteps ends an IXFR whose steps are not to be believed.
-	errSteps = errors.New("the primary has sent only a difference")
-	// errSilent ends a look, so that a standby need not wait for an AXFR to time out too. The next look tries that.
-	errSilent = errors.New("the primary has fallen silent")
-)
+// errSilent ends a look, so that a standby need not wait for an AXFR to time out too. The next look tries that.
+var errSilent = errors.New("the primary has fallen silent")
 
-// transfer lets an IXFR that fails, does not fit its base or is not to be believed give way to an AXFR.
-func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (next *snapshot.Snapshot, err error) {
+// transfer lets an IXFR that fails, or does not fit its base, give way to an AXFR.
+func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (next *snapshot.Snapshot, isWhole bool, err error) {
 	request := new(dns.Msg).SetAxfr(r.Zone.String())
 	if base != nil {
 		have := zone.SOA(r.Zone, base.Lookup(r.Zone))
@@ -50,37 +48,30 @@ func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *ui
 	}
 	reached := false
 	err = r.ask(ctx, request, func(read recordReader) (err error) {
-		if reached = true; base != nil && !r.BelieveIXFR {
-			read = withoutSteps(read)
-		}
-		next, err = assemble(read, r.Zone, base, until, r.limit())
+		reached = true
+		next, isWhole, err = assemble(read, r.Zone, base, until, r.limit())
 		return err
 	})
 	switch {
 	case err == nil:
-		return next, nil
+		return next, isWhole, nil
 	case next != nil && next == base:
-		return base, nil // the first record says so, and is signed; OpenDNSSEC then repeats it
+		return base, false, nil // the first record says so, and is signed; OpenDNSSEC then repeats it
 	case base == nil || !reached || ctx.Err() != nil:
-		return nil, err
+		return nil, false, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, fmt.Errorf("%w: %w", errSilent, err)
-	case !errors.Is(err, errSteps):
-		r.Log.Info("taking the primary's whole zone, since its IXFR has failed", "reason", err)
+		return nil, false, fmt.Errorf("%w: %w", errSilent, err)
 	}
+	r.Log.Info("taking the primary's whole zone, since its IXFR has failed", "reason", err)
 	return r.transfer(ctx, nil, nil)
 }
 
-// withoutSteps fails at an SOA record in the second place, with which steps begin.
-func withoutSteps(read recordReader) recordReader {
-	count := 0
-	return func() (zone.WireRecord, error) {
-		r, err := read()
-		if count++; count == 2 && err == nil && r.Type == dns.TypeSOA {
-			err = errSteps
-		}
-		return r, err
-	}
+func (r remote) sum(ctx context.Context) (serial uint32, total sum, err error) {
+	err = r.ask(ctx, new(dns.Msg).SetAxfr(r.Zone.String()), func(read recordReader) (err error) {
+		serial, total, err = sumWhole(read, r.Zone)
+		return err
+	})
+	return serial, total, err
 }
 
 func (r remote) serial(ctx context.Context) (serial uint32, err error) {

@@ -134,6 +134,13 @@ func (h *health) probed(ok bool) (lost bool) {
 	return lost
 }
 
+// awaitsComparison reports whether there is a problem that only a comparison ends.
+func (h *health) awaitsComparison() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.wasFalse || h.wholesFailed > 0
+}
+
 func (h *health) compared(isFalse bool) {
 	h.note(func() {
 		if h.wasFalse = isFalse; isFalse {

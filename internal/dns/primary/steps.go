@@ -2,16 +2,11 @@ package primary
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/errgroup"
 
-	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
@@ -38,7 +33,7 @@ func applySteps(read recordReader, soa zone.WireRecord, base *snapshot.Snapshot,
 			return nil, fmt.Errorf("a step starts at serial %d, not %d", from, at)
 		}
 		if at == last {
-			return moves.applyTo(base, movedAtOnce)
+			return moves.applyTo(base, apex, movedAtOnce, fitSteps)
 		}
 		closed = closed || until != nil && at == *until
 		if err := half(snapshot.Remove); err != nil {
@@ -54,97 +49,15 @@ func applySteps(read recordReader, soa zone.WireRecord, base *snapshot.Snapshot,
 	}
 }
 
-// moves are the records that some steps remove and add, by the first byte of their names' paths. Each is
-// op ‖ type ‖ TTL ‖ the lengths of its name and data ‖ name ‖ data, which leaves the collector nothing to visit.
-type moves struct {
-	bulk.Piles
-	last []byte
-}
-
-const moveHeader = 1 + 2 + 4 + 1 + 4
-
-type move struct {
-	path uint64 // the start of it
-	op   snapshot.Op
-	name []byte
-	snapshot.Record
-}
-
-func pathOf(name []byte) uint64 {
-	sum := sha256.Sum256(name)
-	return be.Uint64(sum[:])
-}
-
-func (m *moves) add(op snapshot.Op, r zone.WireRecord) {
-	m.last = be.AppendUint32(append(be.AppendUint32(be.AppendUint16(append(m.last[:0], byte(op)), r.Type), r.TTL), byte(len(r.Name))), uint32(len(r.Data)))
-	m.last = append(append(m.last, r.Name...), r.Data...)
-	m.Add(byte(pathOf([]byte(r.Name))>>56), m.last)
-}
-
-// sortedMoves returns those of one list in order of path, in which a zone on disk is read page by page. Those of one name keep their order.
-func sortedMoves(list []byte) (all []move) {
-	for len(list) > 0 {
-		name, size := list[moveHeader:][:list[7]], be.Uint32(list[8:])
-		rest := list[moveHeader+len(name):]
-		all = append(all, move{pathOf(name), snapshot.Op(list[0]), name, snapshot.Record{Type: be.Uint16(list[1:]), TTL: be.Uint32(list[3:]), Data: rest[:size]}})
-		list = rest[size:]
-	}
-	slices.SortFunc(all, func(a, b move) int {
-		if a.path != b.path {
-			return cmp.Compare(a.path, b.path)
-		}
-		return cmp.Or(bytes.Compare(a.name, b.name), cap(b.name)-cap(a.name)) // an earlier one has more of the list behind it
-	})
-	return all
-}
-
-// movedAtOnce bounds the bytes of the moves that are in memory, but for one pile's.
-const movedAtOnce = 64 << 20
-
-// applyTo returns what the moves make of base, and leaves none. It applies about so many bytes of them at a time.
-func (m *moves) applyTo(base *snapshot.Snapshot, atOnce int) (next *snapshot.Snapshot, err error) {
-	next, apex := base, zone.FindApex(base)
-	for pile := 0; pile < 256 && err == nil; {
-		var group errgroup.Group
-		var changes [256][]byte
-		group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
-		for size := 0; pile < 256 && size < atOnce; pile++ {
-			if list, change := m.Take(byte(pile)), &changes[pile]; list != nil {
-				size += len(list)
-				group.Go(func() (err error) {
-					*change, err = changeOf(sortedMoves(list), base, apex)
-					return err
-				})
-			}
-		}
-		if err := group.Wait(); err != nil {
+// fitSteps is the [rule] of an IXFR.
+func fitSteps(records []snapshot.Record, moves []move) (_ []snapshot.Record, err error) {
+	for _, m := range moves {
+		records, err = m.applyTo(records)
+		if err != nil {
 			return nil, err
 		}
-		next, err = next.Apply(bytes.Join(changes[:], nil))
 	}
-	return next, err
-}
-
-// changeOf returns a change that has the effect of sorted moves on base.
-func changeOf(moves []move, base *snapshot.Snapshot, apex snapshot.Name) (_ []byte, err error) {
-	var edits []snapshot.Edit
-	for len(moves) > 0 {
-		e := snapshot.Edit{Op: snapshot.Replace, Name: snapshot.Name(moves[0].name)}
-		for e.Records = base.Lookup(e.Name); len(moves) > 0 && string(moves[0].name) == string(e.Name); moves = moves[1:] {
-			if e.Records, err = moves[0].applyTo(e.Records); err != nil {
-				return nil, err
-			}
-		}
-		if len(e.Records) == 0 {
-			e.Op = snapshot.Remove
-		} else if !e.Name.Within(apex) {
-			return nil, fmt.Errorf("%v is outside the zone %v", e.Name, apex)
-		}
-		edits = append(edits, e)
-	}
-	change := snapshot.AppendChange(nil, snapshot.Change{Edits: edits})
-	_, err = snapshot.Empty().Weigh(change, 0) // an edit that overflows would do nothing
-	return change, err
+	return records, nil
 }
 
 // applyTo refuses a move that has no effect, for then the base is not the zone that the primary takes it for.

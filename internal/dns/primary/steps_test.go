@@ -25,7 +25,7 @@ func TestMovesMakeTheSameZoneAFewAtATime(t *testing.T) {
 			m.add(op, zone.WireRecord{Name: name, Record: record})
 			want = must(zone.Apply(want, []snapshot.Edit{{Op: op, Name: name, Records: []snapshot.Record{record}}}))
 		}
-		if got, err := m.applyTo(base, atOnce); err != nil || got.Root() != want.Root() {
+		if got, err := m.applyTo(base, root, atOnce, fitSteps); err != nil || got.Root() != want.Root() {
 			t.Errorf("%d bytes at a time make another zone, or none: %v", atOnce, err)
 		}
 	}

@@ -154,7 +154,7 @@ func TestKeysAreTriedInTurn(t *testing.T) {
 
 // reader returns the answers of a message, as the follower reads them.
 func reader(message []byte) recordReader {
-	all, _, _ := parseMessage(message)
+	all, _, _ := new(parser).parse(message)
 	return func() (r zone.WireRecord, _ error) {
 		if len(all) == 0 {
 			return r, io.EOF
@@ -164,6 +164,11 @@ func reader(message []byte) recordReader {
 	}
 }
 
+func assembled(read recordReader, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
+	s, _, err := assemble(read, root, base, until, 0)
+	return s, err
+}
+
 func packed(rrs []dns.RR) []byte { return must((&dns.Msg{Answer: rrs, Compress: true}).Pack()) }
 
 func TestCompressedNamesAreExpandedInTheirOwnCapitals(t *testing.T) {
@@ -171,14 +176,14 @@ func TestCompressedNamesAreExpandedInTheirOwnCapitals(t *testing.T) {
 	for _, line := range []string{`Sub.A. 60 NS Ns.Sub.A.`, `a\.\000\255. 60 MX 1 M.a\.\000\255.`, `m. 60 MINFO Ns.Sub.A. B.Sub.A.`, `n. 60 NAPTR 1 2 "a" "" "c" Sub.A.`} {
 		rrs = append(rrs, must(dns.NewRR(line)))
 	}
-	if must(assemble(reader(packed(append(rrs, rrs[0]))), root, nil, nil, 0)).Root() != must(collect(rrs)).Root() {
+	if must(assembled(reader(packed(append(rrs, rrs[0]))), nil, nil)).Root() != must(collect(rrs)).Root() {
 		t.Error("the zone is another")
 	}
 }
 
 func TestAnRRsetWithTwoTTLsGetsTheLower(t *testing.T) {
 	rrs := slices.Insert(records("1 a 1"), 1, must(dns.NewRR("a. 90 TXT w")), must(dns.NewRR("a. 90 TXT y")), must(dns.NewRR("a. 90 MX 1 a.")))
-	got := zone.Lines("\x01a\x00", must(assemble(reader(packed(rrs)), root, nil, nil, 0)).Lookup("\x01a\x00"))
+	got := zone.Lines("\x01a\x00", must(assembled(reader(packed(rrs)), nil, nil)).Lookup("\x01a\x00"))
 	if want := []string{"a. 90 IN MX 1 a.", `a. 60 IN TXT "w"`, `a. 60 IN TXT "x"`, `a. 60 IN TXT "y"`}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
 	}
@@ -201,7 +206,7 @@ func TestStepsMakeEachVersionAsAWholeTransferWould(t *testing.T) {
 			steps += fmt.Sprintln(serial(i), only(i, i+1), serial(i+1), only(i+1, i))
 		}
 		stop := rapid.IntRange(0, last).Draw(r, "until")
-		got := must(assemble(reader(packed(records(fmt.Sprint(steps, serial(last))))), root, whole(0), new(serial(stop)), 0))
+		got := must(assembled(reader(packed(records(fmt.Sprint(steps, serial(last))))), whole(0), new(serial(stop))))
 		if got.Root() != whole(stop).Root() {
 			r.Fatalf("these steps make another zone:\n%s", steps)
 		}
@@ -216,12 +221,12 @@ func FuzzAssemble(f *testing.F) {
 	old := zoneOf("1 a")
 	f.Fuzz(func(t *testing.T, message []byte) {
 		for _, from := range []*snapshot.Snapshot{nil, old} {
-			if s, err := assemble(reader(message), root, from, nil, 0); err == nil && must(zone.Apex(s)) != root {
+			if s, err := assembled(reader(message), from, nil); err == nil && must(zone.Apex(s)) != root {
 				t.Fatal("another zone was accepted")
 			}
 		}
 		_, v, _ := wrongKey.ask(new(dns.Msg))
-		if _, at, _ := parseMessage(message); at != 0 && v.check(message, at) == nil {
+		if _, at, _ := new(parser).parse(message); at != 0 && v.check(message, at) == nil {
 			t.Fatal("a false signature was accepted")
 		}
 	})
@@ -270,7 +275,7 @@ func BenchmarkOneUpdate(b *testing.B) {
 
 func TestAStepAddsToAnRRsetAndBesideOne(t *testing.T) {
 	added := []dns.RR{must(dns.NewRR("a. 60 TXT y")), must(dns.NewRR("a. 5 NS b."))}
-	got, err := assemble(reader(packed(slices.Insert(records("2 1 2 2"), 3, added...))), root, zoneOf("1 a"), nil, 0)
+	got, err := assembled(reader(packed(slices.Insert(records("2 1 2 2"), 3, added...))), zoneOf("1 a"), nil)
 	if err != nil || got.Root() != must(collect(append(records("2 a"), added...))).Root() {
 		t.Errorf("it makes another zone, or none: %v", err)
 	}
@@ -278,7 +283,7 @@ func TestAStepAddsToAnRRsetAndBesideOne(t *testing.T) {
 
 func TestATTLWithItsHighestBitSetIsZero(t *testing.T) {
 	rrs := slices.Insert(records("1 1"), 1, must(dns.NewRR("a. 4294967295 NS b.")))
-	if got := must(assemble(reader(packed(rrs)), root, nil, nil, 0)).Lookup("\x01a\x00"); got[0].TTL != 0 {
+	if got := must(assembled(reader(packed(rrs)), nil, nil)).Lookup("\x01a\x00"); got[0].TTL != 0 {
 		t.Errorf("the gate would refuse %v", got)
 	}
 }

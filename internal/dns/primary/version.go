@@ -34,13 +34,13 @@ func (f *Follower) notAbove(own, highest uint32, signed bool) error {
 var errOvertaken = errors.New("another version came first")
 
 // publish publishes a version, if its serial is higher than any before. It returns the number of its statement, or 0
-// if it needs none.
-func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot, wasDoubted bool) (uint64, error) {
+// if it needs none. One that is unchecked is neither submitted nor refused: that takes another look, after [errUnchecked].
+func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot, wasDoubted, isUnchecked bool) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, publishLimit+time.Duration(version.Size()>>20)*time.Second)
 	defer cancel()
 	apex := f.Zone
 	own := serialOf(version, apex)
-	return f.Authority.change(ctx, func(published *snapshot.Snapshot, number uint64) (*zone.Delta, error) {
+	judge := func(published *snapshot.Snapshot, number uint64) (*zone.Delta, error) {
 		if !hasSOA(published, apex) {
 			return &zone.Delta{Old: published, New: version}, CheckSerial(published, version, apex)
 		}
@@ -76,6 +76,14 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot, wasD
 			return nil, f.notAbove(own, t.highest, isSigned(version))
 		}
 		return versionEdits(published, version, apex), nil
+	}
+	return f.Authority.change(ctx, func(published *snapshot.Snapshot, number uint64) (*zone.Delta, error) {
+		delta, err := judge(published, number)
+		_, badSerial := errors.AsType[serialError](err)
+		if isUnchecked && (delta != nil || badSerial) {
+			return nil, errUnchecked
+		}
+		return delta, err
 	})
 }
 

@@ -62,12 +62,16 @@ func inBoth(old, next []snapshot.Record) map[spelling]snapshot.Record {
 
 func folded(data []byte) string {
 	lower := slices.Clone(data)
-	for i, c := range lower {
+	fold(lower)
+	return string(lower)
+}
+
+func fold(data []byte) {
+	for i, c := range data {
 		if 'A' <= c && c <= 'Z' {
-			lower[i] += 'a' - 'A'
+			data[i] += 'a' - 'A'
 		}
 	}
-	return string(lower)
 }
 
 func isDuplicate(name snapshot.Name, a, b snapshot.Record) bool {

@@ -76,7 +76,7 @@ func FuzzReadRecord(f *testing.F) {
 		f.Add(must((&dns.Msg{Answer: []dns.RR{must(dns.NewRR(line))}, Compress: true}).Pack()))
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		r, _, err := ReadRecord(message, 12)
+		r, _, err := new(WireReader).Read(message, 12)
 		if _, hasNames := foldedNames[r.Type]; err == nil && (!r.Name.Valid() || !hasNames && !strings.Contains(string(message), string(r.Data))) {
 			t.Fatalf("%v was not in the message", r)
 		}

@@ -144,7 +144,6 @@ func (b *Builder) addAll(in io.ByteReader, zoneName func() (snapshot.Name, error
 // A Builder collects the records of a whole zone. The zero value is empty.
 type Builder struct {
 	Limit snapshot.Limit // on the zone
-	Spill bool           // a large zone is to take little memory, and may be slower to read
 
 	// edits has one for each record, followed by its length, by the first byte of its name's path. That leaves the collector nothing to visit.
 	edits   bulk.Piles
@@ -157,9 +156,6 @@ type Builder struct {
 	unfit     error            // what is wrong with the first of those
 	unfitLine int
 }
-
-// spillBytes of edits are applied at a time, with [Builder.Spill].
-const spillBytes = 8 << 20
 
 // OrRaiseLimit ends a refusal for the log's limit.
 const OrRaiseLimit = "or raise zone_limit_mib in every replica's configuration"
@@ -214,15 +210,12 @@ func (b *Builder) take(first, bytes int) (change []byte, next int) {
 
 // Snapshot returns the zone, which must pass [Apex]. It leaves b empty.
 func (b *Builder) Snapshot() (*snapshot.Snapshot, error) {
-	if b.Spill && b.bytes > scratchAbove {
-		return b.build(snapshot.NewPager(new(scratch), scratchAbove).Empty(), spillBytes)
-	}
 	return b.build(snapshot.Empty(), b.bytes)
 }
 
 // build applies the edits to s, which is empty, about so many bytes at a time.
 func (b *Builder) build(s *snapshot.Snapshot, bytes int) (_ *snapshot.Snapshot, err error) {
-	defer func() { *b = Builder{Limit: b.Limit, Spill: b.Spill} }()
+	defer func() { *b = Builder{Limit: b.Limit} }()
 	for pile := 0; pile < 256; {
 		var change []byte
 		change, pile = b.take(pile, bytes)

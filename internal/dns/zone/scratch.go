@@ -17,6 +17,14 @@ type scratch struct {
 // scratchAbove bytes, such a zone is paged.
 const scratchAbove = 32 << 20
 
+// EmptyFor returns an empty snapshot that is to grow to about so many bytes. A large one takes little memory, and is slower to read.
+func EmptyFor(size int) *snapshot.Snapshot {
+	if size <= scratchAbove/2 { // the size may leave out the names
+		return snapshot.Empty()
+	}
+	return snapshot.NewPager(new(scratch), scratchAbove).Empty()
+}
+
 func (s *scratch) Append(page []byte) (snapshot.Place, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

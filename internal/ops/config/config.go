@@ -112,8 +112,8 @@ type Primary struct {
 	Notify  string `toml:"notify"`   // the address at which this replica takes NOTIFY
 
 	Standby string `toml:"standby,omitempty"` // the HOST:PORT of a second server with the same zone, if there is one
-	// BelieveIXFR has a version cost only its difference, and not a whole transfer to each replica. It is off because a primary that uses a serial twice,
-	// or leaves a change out of its journal, then has a zone cosigned that it never had. Set it if whole transfers are too slow. See journal/believing-an-ixfr.md.
+	// BelieveIXFR has a version published without waiting for an AXFR, which takes 3 s for each million delegations. It is off because a primary that uses a serial twice,
+	// or leaves a change out of its journal, then has a zone cosigned that it never had. Set it if that wait is too long. See journal/a-version-is-checked-by-a-sum.md.
 	BelieveIXFR bool `toml:"believe_ixfr,omitempty"`
 	// TLSRoots is the file of the certificates to trust for transfers over TLS. That hides the zone on its way here; TSIG
 	// authenticates it in any case. It is off because the primary must be set up for it, and its cost was not measured.
