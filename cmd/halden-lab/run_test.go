@@ -15,6 +15,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/phases"
 )
 
 // programs is the folder of the built programs.
@@ -58,6 +59,18 @@ func checked(t testing.TB, dir string) *history.History {
 		}
 	}
 	return h
+}
+
+// checkTable fails if the nodes' timelines have left out a phase, as they would if its messages changed.
+func checkTable(t testing.TB, dir string) {
+	var saved struct{ Phases phases.Table }
+	data, _ := os.ReadFile(filepath.Join(dir, "report.json"))
+	if err := json.Unmarshal(data, &saved); err != nil {
+		t.Fatal(err)
+	}
+	if table := &saved.Phases; len(table.Phases) < 13 || len(table.Answers) < 3 || len(table.Leader) < 3 {
+		t.Errorf("rows are missing:\n%v", table)
+	}
 }
 
 // signed reports whether a witness released a piece that was stamped between two times.
@@ -134,6 +147,7 @@ func BenchmarkEveryFault(b *testing.B) {
 	if !slices.ContainsFunc(h.Blames, func(b history.Blame) bool { return slices.Contains(b.Witnesses, h.Faults[8].Victims[0]) }) {
 		b.Error("the liar was not caught")
 	}
+	checkTable(b, dir)
 	if left := running(dir); len(left) > 0 {
 		b.Errorf("processes %v were left", left)
 	}
@@ -213,6 +227,7 @@ func BenchmarkPretendHosts(b *testing.B) {
 	p.lab(b, "merge", at("layout"), at("fetched"), "--faults", write("faults.json", object{"faults": []object{fault}}), "--out", at("merged")).Run()
 
 	h := checked(b, at("merged"))
+	checkTable(b, at("merged"))
 	for _, victim := range h.Faults[0].Victims {
 		if !signed(h, victim, 0, h.Faults[0].From) || !signed(h, victim, h.Faults[0].Until, h.Run.End+3000) {
 			b.Errorf("the record of %s does not span the power cut", victim)

@@ -3,6 +3,7 @@ package node
 import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 )
 
 // Hooks let a test or the lab stand between a machine and the world. The
@@ -14,6 +15,9 @@ type Hooks struct {
 
 	// Machine may wrap the machine, before it is driven.
 	Machine func(core.Machine) core.Machine
+
+	// Disk may wrap the data folder, before the machine is made with it.
+	Disk func(disk.FS) disk.FS
 }
 
 // A RawSender sends bytes as if they were an encoded message, whatever their

@@ -23,9 +23,11 @@ import (
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/node/slack"
+	"halden.example/halden/internal/node/timeline"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 )
 
 // A node is what a witness and a replica have in common.
@@ -37,6 +39,8 @@ type node struct {
 	later     *cosign.Roster // or nil
 	replicas  []core.Peer
 	folder    *disk.Folder
+	fs        disk.FS            // the folder, as the machine gets it
+	timeline  *timeline.Recorder // or nil
 	listener  net.Listener
 	transport *transport.Transport
 	alarm     *slack.Alarm
@@ -93,13 +97,26 @@ func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error
 	if hooks.Env != nil {
 		n.env = hooks.Env(n.env, n.transport)
 	}
+	n.fs = n.folder
+	if hooks.Disk != nil {
+		n.fs = hooks.Disk(n.fs)
+	}
+	if path := os.Getenv(timeline.Variable); path != "" {
+		if n.timeline, err = timeline.Open(path, who.Self); err != nil {
+			return nil, err
+		}
+		n.env.Net, n.fs = n.timeline.Net(n.env.Net), n.timeline.Disk(n.fs)
+	}
 	return n, nil
 }
 
 // attach gives the node its machine.
-func (n *node) attach(m core.Machine) {
+func (n *node) attach(m core.Machine, l *ledger.Ledger) {
 	if n.hooks.Machine != nil {
 		m = n.hooks.Machine(m)
+	}
+	if n.timeline != nil {
+		m = n.timeline.Machine(m, l.Head)
 	}
 	n.driver = newDriver(m, n.env, n.alarm, n.transport.Urgent(), n.transport.Inbox())
 	n.driver.worked = n.folder.Worked()
@@ -133,6 +150,9 @@ func (n *node) run(ctx context.Context, handler http.Handler, listeners ...net.L
 }
 
 func (n *node) close() {
+	if n.timeline != nil {
+		n.timeline.Close()
+	}
 	if n.alarm != nil {
 		n.alarm.Close()
 	}

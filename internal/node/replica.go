@@ -88,7 +88,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 		defer secure.Close()
 		listeners = append(listeners, secure)
 	}
-	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
+	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.fs, n.replicas
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
 	if mirror := openReplicaMirror(n.roster, string(n.env.Self), n.env.Log); mirror != nil {
 		defer mirror.Close()
@@ -127,7 +127,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 		Self: n.env.Self, Replica: r, Send: n.env.Net.Send,
 		Do: do, Primary: follower.Status,
 	})
-	n.attach(watchedReplica{r, page})
+	n.attach(watchedReplica{r, page}, r.Ledger())
 	defer n.follow(follower)()
 	if c.Keep.Archive != "" {
 		go n.refillerOf(r, c.Keep.Archive).run(ctx)

@@ -69,7 +69,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 		return err
 	}
 	defer n.close()
-	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.folder, n.replicas
+	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.fs, n.replicas
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
 	machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
 	machine.Ledger.Witness = key.Name
@@ -97,12 +97,15 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	later := &laterRoster{config: &c.Node, log: n.env.Log}
 	defer later.writes.Wait()
 	machine.InOffice = later.keep
+	if audit := machine.Audit; audit != nil && n.timeline != nil {
+		machine.Audit = func(e witness.AuditEntry) error { n.timeline.Released(e.Number); return audit(e) }
+	}
 	w, err := witness.New(n.env, machine)
 	if err != nil {
 		return err
 	}
 	n.makeReserve()
-	n.attach(w)
+	n.attach(w, w.Ledger())
 	n.exchangeRosters(ctx, stop, w.Ledger(), func() bool { return false }) // it serves on while it is cut off
 	go keepHeapSmall(ctx, w.Ledger())
 

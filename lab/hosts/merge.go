@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/node/timeline"
 	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/phases"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 )
@@ -54,7 +56,9 @@ func (l *Layout) Merge(faults string, scripted bool, dirs []string, out string) 
 		return r.Kind == history.Fetch && r.Error != "" && excused[r.Server]
 	})
 
-	r, err := report.Check(s, l.list.world(l.places), h, m.Start, strikes, m.Leaders.At, out)
+	r, err := report.Check(phases.Run{
+		Scenario: s, World: l.list.world(l.places), History: h, Start: m.Start, Strikes: strikes, Timelines: l.timelines(packs), OwnClocks: true,
+	}, m.Leaders.At, out)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +161,21 @@ func (l *Layout) addReleases(h *history.History, packs []*pack) error {
 	}
 	h.Releases = recorder.History().Releases
 	return nil
+}
+
+// timelines returns the longest that a pack has of each node.
+func (l *Layout) timelines(packs []*pack) [][]timeline.Event {
+	all := make([][]timeline.Event, len(l.places))
+	for node := range all {
+		longest := ""
+		for _, p := range packs {
+			if len(p.Timelines[node]) > len(longest) {
+				longest = p.Timelines[node]
+			}
+		}
+		all[node] = timeline.Parse([]byte(longest))
+	}
+	return all
 }
 
 func (l *Layout) addCosts(r *report.Report, h *history.History, packs []*pack) {

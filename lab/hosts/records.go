@@ -25,10 +25,11 @@ import (
 
 // The files in a node's folder of records.
 const (
-	configFile = "node.toml"
-	auditFile  = "audit.log"
-	costsFile  = "costs.jsonl"
-	pidFile    = "pid" // of its last process, so that the owner can hit one node of several
+	configFile   = "node.toml"
+	auditFile    = "audit.log"
+	costsFile    = "costs.jsonl"
+	timelineFile = "timeline"
+	pidFile      = "pid" // of its last process, so that the owner can hit one node of several
 )
 
 // openLines opens a file of lines for appending. A power cut may have torn the
@@ -96,6 +97,8 @@ type pack struct {
 	Rounds  []round          `json:"rounds"`
 	Samples map[int][]sample `json:"samples"` // by node
 	Damaged int              `json:"damaged"` // lines that could not be read
+
+	Timelines map[int]string `json:"timelines,omitempty"` // by node
 }
 
 // A round is a [history.Release]. Hashes do not compress, and whole ones would be
@@ -121,7 +124,7 @@ func (l *Layout) Pack(share Share) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := pack{Version: packVersion, Roster: roster.ID(), Host: share.Host, Samples: map[int][]sample{}}
+	p := pack{Version: packVersion, Roster: roster.ID(), Host: share.Host, Samples: map[int][]sample{}, Timelines: map[int]string{}}
 	recorder := history.NewRecorder(roster, l.Scenario.Authorities, 0)
 	for _, node := range nodes {
 		dir := filepath.Join(share.Records, l.name(node))
@@ -136,6 +139,8 @@ func (l *Layout) Pack(share Share) ([]byte, error) {
 				p.Samples[node] = append(p.Samples[node], s)
 			}
 		}
+		timeline, _ := os.ReadFile(filepath.Join(dir, timelineFile)) // a program of before 0.8.0 has written none
+		p.Timelines[node] = string(timeline)
 		audit, err := os.ReadFile(filepath.Join(dir, auditFile))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"halden.example/halden/internal/node/timeline"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
@@ -154,6 +155,7 @@ func (l *Layout) keep(ctx context.Context, node int, share Share, faults *script
 		}
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		cmd.Env = append(os.Environ(), "GOMAXPROCS="+cmp.Or(os.Getenv("GOMAXPROCS"), fmt.Sprint(max(1, runtime.NumCPU()/crowd))))
+		cmd.Env = append(cmd.Env, timeline.Variable+"="+filepath.Join(records, timelineFile))
 		if err := cmd.Start(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/phases"
 	"halden.example/halden/lab/scenario"
 )
 
@@ -50,9 +51,10 @@ func Annotate(h *history.History, s *scenario.Scenario, start time.Time, strikes
 
 // Check ends a run of real processes: it annotates the history, saves it in
 // dir/history, checks it and measures it.
-func Check(s *scenario.Scenario, w *scenario.World, h *history.History, start time.Time, strikes []*scenario.Strike, leader func(time.Time) int, dir string) (*Report, error) {
-	ticks := scenario.Ticks(s, w, strikes, func(at time.Duration) int { return leader(start.Add(at)) })
-	Annotate(h, s, start, strikes, ticks)
+func Check(run phases.Run, leader func(time.Time) int, dir string) (*Report, error) {
+	s, h := run.Scenario, run.History
+	ticks := scenario.Ticks(s, run.World, run.Strikes, func(at time.Duration) int { return leader(run.Start.Add(at)) })
+	Annotate(h, s, run.Start, run.Strikes, ticks)
 	if err := h.Save(filepath.Join(dir, "history")); err != nil {
 		return nil, err
 	}
@@ -60,7 +62,9 @@ func Check(s *scenario.Scenario, w *scenario.World, h *history.History, start ti
 	if err != nil {
 		return nil, err
 	}
-	return Measure(s, ticks, h, found), nil
+	r := Measure(s, ticks, h, found)
+	r.measurePhases(run, ticks)
+	return r, nil
 }
 
 // Measure makes the report of an annotated and checked history. What only the

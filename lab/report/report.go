@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"halden.example/halden/lab/history"
+	"halden.example/halden/lab/phases"
 	"halden.example/halden/lab/scenario"
 )
 
@@ -55,6 +56,8 @@ type Report struct {
 	Busiest        *Busiest  `json:"busiest,omitempty"`
 	Setup          float64   `json:"setup_s"`
 	Start          int64     `json:"start_unix_ms"`
+
+	Phases *phases.Table `json:"phases,omitempty"` // in a run of real processes
 
 	Versions []Version `json:"versions,omitempty"` // in a run with upgrades
 

@@ -57,6 +57,9 @@ func (r *Report) Verdict() string {
 
 // Summarize writes the figures for a person at a terminal.
 func (r *Report) Summarize(w io.Writer) {
+	if r.Phases != nil {
+		fmt.Fprintf(w, "\n%v", r.Phases)
+	}
 	fmt.Fprintf(w, "\n%s: %s\n", r.Scenario.Name, r.Verdict())
 	for _, l := range r.lines() {
 		fmt.Fprintf(w, "  %-16s %s\n", l.Label, l.Text)

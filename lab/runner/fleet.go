@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halden.example/halden/internal/node/timeline"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/history"
 )
@@ -178,6 +179,17 @@ func (f *fleet) readAudits(recorder *history.Recorder) error {
 		}
 	}
 	return f.auditors.Wait()
+}
+
+// timelines returns each node's. A program of before 0.8.0 has written none.
+func (f *fleet) timelines() [][]timeline.Event {
+	all := make([][]timeline.Event, len(f.processes))
+	f.each(func(node int, p *process) error {
+		file, _ := os.ReadFile(p.timelineFile())
+		all[node] = timeline.Parse(file)
+		return nil
+	})
+	return all
 }
 
 // list writes nodes.json, as "halden dev" does, with each node's site.

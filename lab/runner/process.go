@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halden.example/halden/internal/node/slack"
+	"halden.example/halden/internal/node/timeline"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/lab/liar"
 )
@@ -42,6 +43,8 @@ func (p *process) String() string { return fmt.Sprintf("%s %d", p.Role, p.Index)
 
 func (p *process) logFile() string { return filepath.Join(p.Dir, "log") }
 
+func (p *process) timelineFile() string { return filepath.Join(p.Dir, "timeline") }
+
 func (p *process) mirror() string { return config.MirrorBeside(p.Data) }
 
 // environment returns the process's variables. Of two with one name, the first counts.
@@ -50,7 +53,8 @@ func (p *process) environment(processors int) []string {
 	if p.mirrored {
 		mirror = p.mirror()
 	}
-	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processors), config.MirrorVariable + "=" + mirror}, os.Environ()...)
+	own := []string{"GOMAXPROCS=" + strconv.Itoa(processors), config.MirrorVariable + "=" + mirror, timeline.Variable + "=" + p.timelineFile()}
+	return append(own, os.Environ()...)
 }
 
 // A spawner forks from threads that last as long as it does, because a child

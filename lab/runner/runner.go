@@ -25,6 +25,7 @@ import (
 	"halden.example/halden/lab/emulator"
 	"halden.example/halden/lab/liar"
 	"halden.example/halden/lab/load"
+	"halden.example/halden/lab/phases"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
@@ -91,7 +92,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	}
 
 	r.say("checking the history")
-	result, err := report.Check(s, r.world, r.load.Recorder.History(), r.start, r.director.Strikes, r.load.Leaders().At, r.Out)
+	result, err := report.Check(phases.Run{
+		Scenario: s, World: r.world, History: r.load.Recorder.History(), Start: r.start, Strikes: r.director.Strikes, Timelines: r.fleet.timelines(),
+	}, r.load.Leaders().At, r.Out)
 	if err != nil {
 		return nil, err
 	}

@@ -98,6 +98,6 @@ type meter struct {
 // share returns how much of one processor has been used since the last call.
 func (m *meter) share(now time.Time) float64 {
 	last := *m
-	*m = meter{now, timeUsed()}
+	*m = meter{now, TimeUsed()}
 	return float64(m.used-last.used) / float64(now.Sub(last.at))
 }

@@ -4,5 +4,5 @@ package procs
 
 import "time"
 
-// timeUsed is not known here, where only the verifier's tests run.
-func timeUsed() time.Duration { return 0 }
+// TimeUsed is not known here, where only the verifier's tests run.
+func TimeUsed() time.Duration { return 0 }

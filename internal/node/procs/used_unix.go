@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// timeUsed returns the processor time of this process so far.
-func timeUsed() time.Duration {
+// TimeUsed returns the processor time of this process so far.
+func TimeUsed() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on wrong arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
