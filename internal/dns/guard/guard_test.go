@@ -426,6 +426,21 @@ func TestWhileTheLogFails(t *testing.T) {
 	})
 }
 
+// F2517: a light resolver of an unsigned zone cannot say NXDOMAIN for it.
+func TestARemovedDelegationEndsThoughItsNameIsUndecided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.serve(bankServer, "AA", wwwRecord)
+		b.expect(t, parentServer, "bank.tld.", referralToBank)
+		b.logSays = reply("SERVFAIL").SetEdns0(1232, true)
+		b.logSays.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_EDE{InfoCode: dns.ExtendedErrorCodeNotSupported}}
+		time.Sleep(freshFor)
+		for range 2 {
+			b.expect(t, bankServer, "www.bank.tld.", "SERVFAIL")
+		}
+	})
+}
+
 func TestFallingBackToOrdinaryDNSSEC(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench("tld.")
