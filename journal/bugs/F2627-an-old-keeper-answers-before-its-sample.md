@@ -26,3 +26,13 @@ It now waits until a threshold know it. `TestARecordKeepsNothingUntilAThresholdK
 The rule was also built without that exception. That moves the start of every simulated log, and two tests of the authority then failed at their fixed seeds, for faults that are there without it:
 `TestOldDisksThatHaveReadTheListLeaveTheLeadAlone` fails at 19 of 60 seeds without the rule and at 14 with it, and `TestBugBusyReplicasAreNeverLate` at one of 400 further seeds without it. In the one case that was traced, a follower took over by hand-down under a ballot that was already outbid, and renewed it ([F2921](F2921-old-disks-hand-down-an-outbid-ballot.md)).
 Those were not mended, so the exception stays. To take it out, delete the last term of `speaksForKeeper`.
+
+**Measured again with seats.** Seats do not end it, and deleting `isFounding` does. That makes no more ticks late. These are the runs of `TestReplicasOnPoorLinks` that have a late tick, of 200 seeds:
+
+| story | with the exception | without |
+| --- | --: | --: |
+| the only majority has a slow leader | 27 | 26 |
+| five far replicas die and return two at a time | 22 | 24 |
+
+But other seeds are then the late ones, and three of them are among the test's own. So the exception can go once those two stories are on time at every seed.
+A run of the authority's tests that was cut short also failed `TestANewLeaderKnowsWhoseTheLossesWere`, `TestALeaderThatHearsLittleGivesWay` and `TestOneCutLinkLeavesTheLeadAloneAtALongInterval`. Those were not traced.
