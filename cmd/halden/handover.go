@@ -93,8 +93,11 @@ func rosterPropose() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "propose FILE",
 		Short: "Put a roster up for the operators' approval",
-		Long: `Propose the roster that "halden roster next" wrote, in place of any other
-proposal and its approvals. Its new witnesses can connect and catch up from now on.`,
+		Long: `Propose the roster that "halden roster next" wrote, in place of any other.
+Its new witnesses can connect and catch up from now on.
+
+An approval is of one exact roster. Those of the replaced roster are kept, and count
+again if you propose that same file again.`,
 		Example: "  halden roster propose roster.next --server http://127.0.0.1:7480 --token-file token",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -103,16 +106,28 @@ proposal and its approvals. Its new witnesses can connect and catch up from now 
 		if err != nil {
 			return err
 		}
-		if err := replicas.ProposeRoster(ctx, next.Bytes()); err != nil {
-			return err
-		}
-		fmt.Fprintln(cmd.OutOrStdout(), next.ID())
-		cmd.PrintErrf("Roster %d is proposed. Tell the operators this id, and follow their approvals with \"halden roster proposal\".\n", next.Generation)
-		if h, err := replicas.Handover(ctx); err == nil { // the proposal stands in any case
-			cmd.PrintErr(status.Obstacles(authority.Obstacles{Advice: h.Advice}))
-		}
-		return nil
+		return proposeRoster(ctx, cmd, replicas, next)
 	})
+}
+
+// proposeRoster prints the roster's id, and says what has become of the approvals of the last proposal.
+func proposeRoster(ctx context.Context, cmd *cobra.Command, replicas *writeapi.Client, next *cosign.Roster) error {
+	if err := replicas.ProposeRoster(ctx, next.Bytes()); err != nil {
+		return err
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), next.ID())
+	cmd.PrintErrf("Roster %d is proposed, and the witnesses tell their operators. Follow the approvals with \"halden roster proposal\".\n", next.Generation)
+	// The proposal stands, whatever becomes of these questions.
+	if h, err := replicas.Handover(ctx); err == nil {
+		cmd.PrintErr(status.Obstacles(authority.Obstacles{Advice: h.Advice}))
+	}
+	all, _ := replicas.Approvers(ctx)
+	for _, a := range all {
+		if !a.Proposed {
+			cmd.PrintErrf("The %d approvals of %s do not count for this roster. They count again if you propose that one again.\n", len(a.Witnesses), a.Roster)
+		}
+	}
+	return nil
 }
 
 func rosterWithdraw() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -56,22 +57,11 @@ func openRoster(old *cosign.Roster, data []byte) (*cosign.Roster, error) {
 	if err := wire.Unmarshal(data, &p); err != nil {
 		return nil, err
 	}
-	x, err := cosign.ParseExcerpt(p.excerpt)
+	h, err := succession.OpenHandover(old, p.excerpt)
 	if err != nil {
 		return nil, err
 	}
-	c, err := old.OpenCertificate(x.Certificate)
-	if err != nil {
-		return nil, err
-	}
-	leaves, err := x.Leaves(c)
-	if err != nil {
-		return nil, err
-	}
-	if len(leaves) != 1 || leaves[0].Statement.Handover == nil {
-		return nil, errors.New("it is no handover")
-	}
-	return old.OpenHandover(leaves[0].Statement.Handover, p.roster)
+	return old.OpenHandover(h, p.roster)
 }
 
 // giveHandovers returns a function for [transport.Transport.GiveHandovers].

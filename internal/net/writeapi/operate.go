@@ -56,7 +56,7 @@ func (s Server) byRoster(ctx context.Context, try func(present *cosign.Roster) (
 	}
 }
 
-// WithdrawRoster drops the proposal, and its approvals.
+// WithdrawRoster drops the proposal.
 func (c *Client) WithdrawRoster(ctx context.Context) error {
 	return c.call(ctx, request{method: "DELETE", path: "/handover"}, nil)
 }

@@ -57,6 +57,7 @@ func Register(mux *http.ServeMux, s Server) {
 		"DELETE /handover/history":    s.guarded(s.deleteHistory),
 		"GET /handover":               paced(s.getHandover),
 		"GET /handover/roster":        paced(s.getProposedRoster),
+		"GET /handover/approvals":     paced(s.getApprovers),
 		"POST /handover/approvals":    s.postApproval(newPacer(10 * time.Millisecond)),
 		"GET /replicas":               s.guarded(s.getReplicas),
 		"PUT /replicas/{address}":     s.guarded(s.putReplica),

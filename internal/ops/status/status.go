@@ -68,6 +68,9 @@ func (s *Summary) String() string {
 	return text.String()
 }
 
+// Printable returns a stranger's text in a form that is safe for a terminal.
+func Printable(text string) string { return strings.Map(printable, text) }
+
 func printable(r rune) rune {
 	if unicode.IsPrint(r) {
 		return r

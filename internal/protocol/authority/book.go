@@ -164,6 +164,7 @@ func (r *Replica) tendBook() {
 	if p := b.current.Proposal; p != nil && p.From != r.head.Roster.ID() { // it has taken office
 		o := b.current.Clone()
 		o.Propose(nil)
+		o.Shelved = nil
 		o.Revision = r.env.Rand.Uint64()
 		r.revise(o, true)
 	}

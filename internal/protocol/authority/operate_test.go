@@ -77,7 +77,8 @@ func TestTheRosterAndTheAuthoritysKeyChangeWithoutAGap(t *testing.T) {
 	n.recovers()
 }
 
-func TestAWithdrawnRosterLosesItsApprovals(t *testing.T) {
+// A replica of version 7 could not read the orders if they kept them.
+func TestAWithdrawnRosterLosesItsApprovalsBeforeVersion8(t *testing.T) {
 	n := newNetwork(t, 1, withRealKeys)
 	r, next := n.replicas[0], n.successor(n.keys.Authority).Roster
 	propose := func(roster *cosign.Roster) error {
@@ -93,8 +94,8 @@ func TestAWithdrawnRosterLosesItsApprovals(t *testing.T) {
 		t.Errorf("an approval of nothing: %v", err)
 	}
 	n.must(propose(next))
-	if h, _, _ := r.Handover(); len(h.Approved) != 0 {
-		t.Errorf("approved by %v", h.Approved)
+	if h, _, _ := r.Handover(); len(h.Approved) != 0 || r.Status().Version != 7 {
+		t.Errorf("approved by %v, in version %d", h.Approved, r.Status().Version)
 	}
 }
 

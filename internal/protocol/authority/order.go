@@ -129,6 +129,7 @@ func (r *Replica) carryOut(order orders.Order, revision uint64, d *debt) error {
 	case changed && !approves && revision != next.Revision:
 		return errOvertaken
 	}
+	r.shelveApprovals(g.book.current, next)
 	if renewed := r.affirm(next, order); !approves {
 		next.Revision = r.env.Rand.Uint64() // a repeat too keeps out the earlier orders that are still on their way
 		r.revise(next, true)

@@ -125,6 +125,7 @@ func (r *Replica) afterTheft(o *orders.Orders) *orders.Orders {
 	reset.Revision = r.env.Rand.Uint64()
 	reset.ProposedTo = present
 	reset.Propose(&orders.Proposal{Nonce: r.env.Rand.Uint64(), From: present, Roster: r.config.Theft.ID(), File: r.theft.digest, AfterTheft: true})
+	reset.Shelved = nil
 	reset.Summed = r.genuineApprovals(o)
 	// No replica writes a refusal that binds for so long.
 	reset.DropBeyond(r.head.Number+2*r.statementsIn(bindsFor), r.env.Clock.Wall().Add(longestCaching).Unix())

@@ -26,6 +26,7 @@ const (
 	removedEntry
 	annexEntry
 	summedEntry
+	shelvedEntry
 )
 
 // detailEntry is a [detail], just before the last entry. Earlier releases stop at a kind that they do not know.
@@ -63,6 +64,9 @@ func (o *Orders) Entries() (entries [][]byte) {
 	if o.Summed.Approvals.Signers.Count() > 0 {
 		add(summedEntry, (*summed)(&o.Summed))
 	}
+	for _, sum := range o.Shelved {
+		add(shelvedEntry, (*summed)(&sum))
+	}
 	for _, r := range o.Refusals {
 		add(refusalEntry, &r)
 	}
@@ -95,6 +99,9 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 			m = &o.Approvals[len(o.Approvals)-1]
 		case entry[0] == summedEntry:
 			m = (*summed)(&o.Summed)
+		case entry[0] == shelvedEntry:
+			o.Shelved = append(o.Shelved, cosign.Handover{})
+			m = (*summed)(&o.Shelved[len(o.Shelved)-1])
 		case entry[0] == refusalEntry:
 			o.Refusals = append(o.Refusals, Refusal{})
 			m = &o.Refusals[len(o.Refusals)-1]

@@ -76,6 +76,7 @@ func (e *Propose) Apply(o *Orders, nonce uint64) (bool, error) {
 		return false, nil
 	}
 	o.Propose(&Proposal{Nonce: nonce, From: e.From, Roster: e.Roster, File: e.File})
+	o.unshelve()
 	o.ProposedTo = e.From
 	return true, nil
 }

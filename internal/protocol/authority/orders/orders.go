@@ -36,6 +36,8 @@ type Orders struct {
 	Approvals  []Approve   // of Proposal, in order of arrival
 	// Summed is the sum of further approvals, or zero. Witnesses keep only that: one by one, 1,400 would cost the leader 360 MB.
 	Summed cosign.Handover
+	// Shelved has the sums of other rosters that were proposed to the one in office, oldest first. Each counts again if its roster is proposed again.
+	Shelved []cosign.Handover
 
 	Refusals []Refusal // oldest first
 	Annexes  []Annex   // likewise
