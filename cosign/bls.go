@@ -59,6 +59,15 @@ func (k *SecretKey) ProvePossession() Signature {
 	return bls.Default.Sign(&k.scalar, public[:], possessionDomain)
 }
 
+// Verify checks one key's signature. The key need not be in any roster.
+func (key PublicKey) Verify(message []byte, s Signature) error {
+	var point bls.Key
+	if !bls.Default.Open(&point, (*[bls.KeySize]byte)(&key)) {
+		return errBadKey
+	}
+	return bls.Default.Verify(&point, message, signatureDomain, s)
+}
+
 // Add sums signatures. It fails if one is not a point of the curve. Whether the
 // sum is in the subgroup is left to [Roster.Verify], which then checks it once.
 func Add(signatures []Signature) (Signature, error) {

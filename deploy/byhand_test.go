@@ -33,6 +33,7 @@ type byHand struct {
 	authorities []string
 	servers     []string // the replicas' URLs
 	program     string   // if it is not this tree's halden
+	env         []string // further variables for its commands
 }
 
 type host struct {
@@ -152,6 +153,7 @@ func (n *byHand) try(args ...string) (stdout, all string, err error) {
 	var out, complaints bytes.Buffer
 	cmd := exec.Command(cmp.Or(n.program, "halden"), args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = n.dir, &out, &complaints
+	cmd.Env = append(os.Environ(), n.env...)
 	err = cmd.Run()
 	return out.String(), out.String() + complaints.String(), err
 }

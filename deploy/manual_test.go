@@ -6,13 +6,22 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"halden.example/halden/internal/testkit/prereq"
 )
 
 // The script says what is played. Its machines are namespaces, which end with it.
-func TestTheGuidesWorkAsWrittenFromARelease(t *testing.T) {
+func TestTheGuidesWorkAsWrittenFromARelease(t *testing.T) { playOnMachines(t, "play") }
+
+func TestAPilotWorksAsWrittenFromARelease(t *testing.T) { playOnMachines(t, "pilot") }
+
+var release = sync.OnceValues(func() (string, error) {
+	return output("env", "VERSION=1.0", "SOURCE_DATE_EPOCH=1800000000", "./release", filepath.Join(scratch, "release"), "linux/"+runtime.GOARCH)
+})
+
+func playOnMachines(t *testing.T, script string) {
 	if prereq.Long(t); testing.Short() || runtime.GOOS != "linux" {
 		t.Skip("it builds a release, and plays a dozen machines for minutes")
 	}
@@ -21,12 +30,11 @@ func TestTheGuidesWorkAsWrittenFromARelease(t *testing.T) {
 		prereq.Missing(t, "it takes root, and namespaces: %s", out)
 	}
 	t.Parallel()
-	dir := t.TempDir()
-	if out, err := output("env", "VERSION=1.0", "SOURCE_DATE_EPOCH=1800000000", "./release", dir, "linux/"+runtime.GOARCH); err != nil {
+	if out, err := release(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	out, err := output("timeout", "--signal=KILL", "15m", "unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
-		"testdata/guides/play", filepath.Join(dir, "halden_1.0_linux_"+runtime.GOARCH+".tar.gz"))
+		"testdata/guides/"+script, filepath.Join(scratch, "release", "halden_1.0_linux_"+runtime.GOARCH+".tar.gz"))
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

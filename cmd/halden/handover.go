@@ -155,12 +155,20 @@ it back before the handover, withdraw the proposal.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
-		id, err := tlog.ParseHash(args[0])
+		id, err := parseRosterID(args[0])
 		if err != nil {
-			return fmt.Errorf(`%q is not a roster's id: "halden roster proposal" shows that`, args[0])
+			return err
 		}
 		return replicas.AbandonHistory(ctx, id)
 	})
+}
+
+func parseRosterID(text string) (cosign.Hash, error) {
+	id, err := tlog.ParseHash(text)
+	if err != nil {
+		return id, fmt.Errorf(`%q is not a roster's id: "halden roster proposal" shows that`, text)
+	}
+	return id, nil
 }
 
 func rosterProposal() *cobra.Command {
@@ -192,7 +200,7 @@ func rosterProposal() *cobra.Command {
 				}
 			}
 		default:
-			text, _ := describeChange(cmd.Context(), present, next)
+			text, _ := describeChange(cmd.Context(), replicas, present, next)
 			fmt.Fprintf(out, "%s\napproved by %d operators (it takes %d)\n%d of its witnesses are ready (it takes %d)\n",
 				text, len(progress.Approved), progress.Needed, progress.Ready, progress.ReadyNeeded)
 			fmt.Fprint(out, status.Obstacles(progress.Obstacles))
@@ -216,7 +224,7 @@ after vouches for a different line.`,
       --config witness.toml --server https://root.example`,
 		Args: cobra.ExactArgs(1),
 	}
-	file := cmd.Flags().String("config", "witness.toml", "the witness's configuration `file`")
+	file := addWitnessConfig(cmd)
 	// It keeps one domain's outdated file from holding up a handover; there is no figure for that. It is off because a
 	// domain that vouches for another line means a mistake or an impostor. Give it once that witness's operator has
 	// confirmed the line in another way. See journal/who-is-op8.md.
@@ -255,15 +263,14 @@ after vouches for a different line.`,
 		if _, stays := next.Index(name); stays && config.ListedIn(next, keys) == nil {
 			return fmt.Errorf("the proposed roster lists %s with keys that are neither in %s nor in %s: unless you made them, someone is taking your place", name, c.Key, c.NextKeyFile())
 		}
-		text, denied := describeChange(cmd.Context(), present, next)
+		text, denied := describeChange(cmd.Context(), replicas, present, next)
 		if cmd.PrintErrln(text); len(denied) > 0 && !*despite {
 			return fmt.Errorf("nothing was approved, for these domains vouch for other lines than the proposed ones: %s. Ask their operators; --despite-domains approves all the same", strings.Join(denied, ", "))
 		}
-		// Asking many domains may have used up the time.
-		timeout, _ := cmd.Flags().GetDuration("timeout")
-		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		ctx, cancel := withTimeout(cmd) // asking many domains may have used up the time
 		defer cancel()
-		if err := replicas.Approve(ctx, name, key.Signing.Sign(cosign.ApprovalMessage(present.ID(), next.ID()))); err != nil {
+		approval := key.Signing.Sign(cosign.ApprovalMessage(present.ID(), next.ID()))
+		if err := approveByHand(cmd, c, next, func() error { return replicas.Approve(ctx, name, approval) }); err != nil {
 			return err
 		}
 		cmd.PrintErrf("%s has approved roster %d.\n", name, next.Generation)

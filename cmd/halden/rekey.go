@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/internal/ops/application"
 	"halden.example/halden/internal/ops/config"
 )
 
@@ -30,7 +31,8 @@ After the handover, move it over the old file, which destroys the retired keys.`
 			if err != nil {
 				return err
 			}
-			makeNext, advice := nextWitnessLine, "Restart the witness, and send the line to the authority."
+			makeNext := func(*config.Node) (string, error) { return nextWitnessLine(file) }
+			advice := "Restart the witness. If it has applied to the authority, it sends the line itself. Otherwise send the line."
 			if isReplica {
 				makeNext = func(c *config.Node) (string, error) { return nextAuthorityLine(c, source) }
 				advice = `Copy that file to every replica, restart each in turn, and give the line to "halden roster next".`
@@ -75,19 +77,26 @@ func addKeySource(cmd *cobra.Command, s *config.KeySource) {
 	}
 }
 
-func nextWitnessLine(c *config.Node) (string, error) {
-	keys, err := config.ReadKeys(c, config.ReadWitnessKey)
+func nextWitnessLine(file string) (string, error) {
+	c, err := config.ReadWitness(file)
 	if err != nil {
 		return "", err
 	}
-	if len(keys) > 1 {
-		return keys[1].Listing().String(), nil
-	}
-	next, err := config.GenerateWitnessKey(keys[0].Name, keys[0].Country)
+	keys, err := config.ReadKeys(&c.Node, config.ReadWitnessKey)
 	if err != nil {
 		return "", err
 	}
-	return next.Listing().String(), next.Write(c.NextKeyFile())
+	if len(keys) == 1 {
+		next, err := config.GenerateWitnessKey(keys[0].Name, keys[0].Country)
+		if err == nil {
+			err = next.Write(c.NextKeyFile())
+		}
+		if err != nil {
+			return "", err
+		}
+		keys = append(keys, next)
+	}
+	return keys[1].Listing().String(), application.EndorseNext(c, keys[0], keys[1])
 }
 
 func nextAuthorityLine(c *config.Node, source config.KeySource) (string, error) {

@@ -27,18 +27,24 @@ func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, r
 		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the authority's main token")
 		addPlainHTTP(cmd, &replicas)
 	}
-	timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying")
+	flags.Duration("timeout", 30*time.Second, "how long to keep trying")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		if needsToken {
 			if replicas.Token, err = config.ReadToken(tokenFile); err != nil {
 				return fmt.Errorf("%w: name the authority's token with --token-file", err)
 			}
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		ctx, cancel := withTimeout(cmd)
 		defer cancel()
 		return run(ctx, &replicas, args)
 	}
 	return cmd
+}
+
+// withTimeout gives a command of [asking] its whole --timeout, from now.
+func withTimeout(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	timeout, _ := cmd.Flags().GetDuration("timeout")
+	return context.WithTimeout(cmd.Context(), timeout)
 }
 
 func addPlainHTTP(cmd *cobra.Command, c *writeapi.Client) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -127,20 +126,11 @@ func rosterShow() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			describeRoster(cmd.OutOrStdout(), r)
-			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "\nindex\tcountry\tname")
 			var findings map[string]vouch.Finding
 			if ask {
 				findings = vouch.Checker{}.CheckAll(cmd.Context(), r.Listings())
 			}
-			for i, w := range r.Witnesses {
-				if fmt.Fprintf(table, "%d\t%s\t%s", i, w.Country, w.Name); ask {
-					fmt.Fprint(table, "\t", findings[w.Name])
-				}
-				fmt.Fprintln(table)
-			}
-			return table.Flush()
+			return listWitnesses(cmd.OutOrStdout(), r, findings)
 		},
 	}
 	// It shows who stands behind each name; there is no figure for that. It is off because it asks every witness's domain

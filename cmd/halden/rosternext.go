@@ -35,15 +35,19 @@ witness new keys, and an authority's line changes the authority's key.`,
 			if err != nil {
 				return err
 			}
-			text, _ := describeChange(cmd.Context(), present, next)
+			text, _ := describeChange(cmd.Context(), nil, present, next)
 			cmd.PrintErr(text)
 			_, err = cmd.OutOrStdout().Write(next.Bytes())
 			return err
 		},
 	}
+	addAmendmentFlags(cmd, &a)
+	return cmd
+}
+
+func addAmendmentFlags(cmd *cobra.Command, a *succession.Amendment) {
 	listVar(cmd.Flags(), &a.Remove, "remove", "the `names` of witnesses to leave out")
 	cmd.Flags().IntVar(&a.Threshold, "threshold", 0, "how many witnesses must sign (default the roundest share that gives the present one, such as 70%)")
-	return cmd
 }
 
 func rosterDiff() *cobra.Command {
@@ -59,7 +63,7 @@ func rosterDiff() *cobra.Command {
 			}
 			next, err := parseRosterFile(args[1], cosign.PeekRoster)
 			if err == nil {
-				text, _ := describeChange(cmd.Context(), old, next)
+				text, _ := describeChange(cmd.Context(), nil, old, next)
 				fmt.Fprint(cmd.OutOrStdout(), text)
 			}
 			return err

@@ -3,14 +3,10 @@ package main
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"halden.example/halden/cosign"
-	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/setup"
 )
 
@@ -37,55 +33,19 @@ func addTrustFlags(cmd *cobra.Command) *setup.Trust {
 	return t
 }
 
-func setupWitness(m *setup.Machine) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "witness [NAME]",
-		Short: "Make a witness's keys, print its roster line, and start it",
-		Long: `The first run makes the keys. The witness starts as soon as a run is also given the
-log's first roster. Later runs keep the keys and the configuration, and need no NAME.
-For each further log that the machine is to witness, give --instance and another port.`,
-		Example: `  halden setup witness alice.example --country NL --address alice.example:7400 \
-      --authorities a.root.example:7400,b.root.example:7400,c.root.example:7400 \
-      --server https://root.example --roster-id $ID > witness.line`,
-		Args: cobra.MaximumNArgs(1),
-	}
-	var place placement
-	place.addAddressFlags(cmd)
-	cmd.Flags().StringVar(&place.address, "address", "", "the UDP `address` at which other nodes reach this witness")
-	country, trust := cmd.Flags().String("country", "", "the ISO 3166 `code` of its country, such as NL"), addTrustFlags(cmd)
-	instance := cmd.Flags().String("instance", "", "a short `name`, such as gov, for the witness of a further log")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		create := func(dir string) error {
-			if len(args) == 0 || *country == "" || place.address == "" || len(place.authorities) == 0 {
-				return errors.New("a new witness needs a NAME, --country, --address and --authorities")
-			}
-			file := filepath.Join(dir, "witness.toml")
-			node, err := place.node(file, "witness.key")
-			if err == nil {
-				err = m.Beside(&node, !cmd.Flags().Changed("http"))
-			}
-			if err == nil {
-				_, err = config.CreateWitness(dir, args[0], *country)
-			}
-			if err != nil {
-				return err
-			}
-			return config.Write(file, &config.Witness{Node: node})
-		}
-		return m.Witness(cmd.Context(), *instance, *trust, create, func(l cosign.Listing) { fmt.Fprintln(cmd.OutOrStdout(), l) })
-	}
-	return cmd
-}
-
 func setupAuthority(m *setup.Machine) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "authority ORIGIN FILE...",
+		Use:   "authority ORIGIN [FILE...]",
 		Short: "Begin a log: make its key, print its roster, and start the first replica",
 		Long: `Begin the log named ORIGIN, with the witnesses whose lines are in the files. This
-machine is the first of --authorities. For the others, see "halden setup replica".`,
+machine is the first of --authorities. For the others, see "halden setup replica".
+
+With --own-witness and no files, the log begins with one witness, on this machine.
+Others can then apply, and "halden roster admit" brings them in.
+For each further log on the same machines, give --instance and other ports.`,
 		Example: `  halden setup authority halden.example/root lines/* --zone root.zone \
       --authorities a.root.example:7400,b.root.example:7400,c.root.example:7400 > roster`,
-		Args: cobra.MinimumNArgs(2),
+		Args: cobra.MinimumNArgs(1),
 	}
 	var place placement
 	var log setup.Log
@@ -94,6 +54,8 @@ machine is the first of --authorities. For the others, see "halden setup replica
 	// Off by default: Replica.Replay in package config says why, and when to give it.
 	cmd.Flags().BoolVar(&log.Replay, "replay", false, "for a trial, let the zone be a root zone whose signatures have expired")
 	cmd.Flags().IntVar(&log.Threshold, "threshold", 0, "how many witnesses must sign (default 70%, rounded up)")
+	cmd.Flags().StringVar(&log.OwnWitness, "own-witness", "", "run a witness on this machine too, in the country with this ISO 3166 `code`")
+	addInstance(cmd, m)
 	addKeySource(cmd, &log.Key)
 	cmd.MarkFlagRequired("zone")
 	cmd.MarkFlagRequired("authorities")
@@ -101,6 +63,9 @@ machine is the first of --authorities. For the others, see "halden setup replica
 		log.Origin, place.address = args[0], cmp.Or(place.authorities...)
 		if _, log.Witnesses, err = readRosterLines(args[1:]); err != nil {
 			return err
+		}
+		if len(args) == 1 && log.OwnWitness == "" {
+			return errors.New("a log needs witnesses: name the files of their lines, or give --own-witness")
 		}
 		if log.Node, err = place.node("", "authority.key"); err != nil {
 			return err
@@ -116,7 +81,7 @@ machine is the first of --authorities. For the others, see "halden setup replica
 }
 
 func setupExport(m *setup.Machine) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "export",
 		Short:   `Write what "halden setup replica" needs, the authority's secrets included`,
 		Example: "  halden setup export | ssh b.root.example halden setup replica b.root.example:7400",
@@ -128,6 +93,8 @@ func setupExport(m *setup.Machine) *cobra.Command {
 			return m.Export(os.Stdout)
 		},
 	}
+	addInstance(cmd, m)
+	return cmd
 }
 
 func setupReplica(m *setup.Machine) *cobra.Command {
@@ -138,6 +105,7 @@ func setupReplica(m *setup.Machine) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	http := cmd.Flags().String("http", "", "the TCP `address` at which to serve clients (default that of the original)")
+	addInstance(cmd, m)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return m.Replica(cmd.Context(), cmd.InOrStdin(), args[0], *http)
 	}

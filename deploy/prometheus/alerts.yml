@@ -70,6 +70,20 @@ groups:
         annotations:
           summary: The witness is not in the full certificates, so clients that depend on it are standing still.
           action: See halden status. If the witness signs, its pieces are lost or over a second late, or the authority leaves them out.
+      - alert: HaldenApprovalWanted
+        expr: halden_witness_approval_wanted == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The authority has proposed a roster, and your approval is wanted.
+          action: halden status says what would change. Read halden roster proposal, and then approve or object.
+      - alert: HaldenConsentWaiting
+        expr: halden_witness_consent_waiting == 1
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: The authority has proposed a roster, which your standing consent will approve.
+          action: halden status says what would change, and when. Do nothing, or run halden roster object.
       - alert: HaldenStatementPending
         expr: halden_witness_pending_alarm == 1
         for: 1m

@@ -41,6 +41,20 @@ tests:
           - {labels: '{alertname="HaldenDiskNearlyFull", instance="ill"}', value: 1}
           - {labels: '{alertname="HaldenWitnessWillThin", instance="ill"}', value: 1}
 
+  - name: rosters
+    interval: 1m
+    input_series:
+      - {series: 'halden_witness_approval_wanted{instance="well"}', values: 0x17 1x2}
+      - {series: 'halden_witness_consent_waiting{instance="well"}', values: 1x10 0x9}
+      - {series: 'halden_witness_approval_wanted{instance="asked"}', values: 0x9 1x10}
+      - {series: 'halden_witness_consent_waiting{instance="told"}', values: 0x9 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HaldenApprovalWanted", instance="asked"}', value: 1}
+          - {labels: '{alertname="HaldenConsentWaiting", instance="told"}', value: 1}
+
   - name: witnesses
     interval: 15s
     input_series:

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -173,3 +174,14 @@ type systemClock struct{}
 
 func (systemClock) Now() time.Time  { return time.Now() }
 func (systemClock) Wall() time.Time { return time.Now().Round(0) }
+
+// inBackground calls run on a goroutine. The function that it returns ends that, and waits for it.
+func inBackground(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}

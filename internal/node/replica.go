@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"time"
 
 	"halden.example/halden/internal/dns/primary"
@@ -16,11 +17,14 @@ import (
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/net/writeapi"
+	"halden.example/halden/internal/ops/application"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/metrics"
+	"halden.example/halden/internal/ops/registrar"
 	"halden.example/halden/internal/ops/statuspage"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/pages"
 )
@@ -43,14 +47,15 @@ func (s ReplicaStatus) Measure(m metrics.Sheet) {
 	m.Disk(s.Disk.Usage, s.Disk.Free)
 }
 
-// A watchedReplica is a replica with its status page, which has messages of its own.
+// A watchedReplica is a replica with its status page and its desk for applications, which have messages of their own.
 type watchedReplica struct {
 	*authority.Replica
 	page *statuspage.Page
+	desk *application.Desk
 }
 
 func (r watchedReplica) Receive(from core.Peer, m wire.Message) {
-	if !r.page.Receive(from, m) {
+	if !r.page.Receive(from, m) && !r.desk.Receive(from, m) {
 		r.Replica.Receive(from, m)
 	}
 }
@@ -126,8 +131,13 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	page := statuspage.New(statuspage.Config{
 		Self: n.env.Self, Replica: r, Send: n.env.Net.Send,
 		Do: do, Primary: follower.Status,
+		Ailments: func(view tree.View) registrar.Ailments { return registrar.AilmentsAt(r, view) },
 	})
-	n.attach(watchedReplica{r, page}, r.Ledger())
+	desk := application.OpenDesk(application.DeskConfig{
+		File: filepath.Join(c.Data, "applications"), Self: n.env.Self, Replica: r, Do: do, Send: n.env.Net.Send, Log: n.env.Log,
+	})
+	n.attach(watchedReplica{r, page, desk}, r.Ledger())
+	defer inBackground(ctx, desk.Run)()
 	defer n.follow(follower)()
 	if c.Keep.Archive != "" {
 		go n.refillerOf(r, c.Keep.Archive).run(ctx)
@@ -143,7 +153,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	})
 	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)
-	writeapi.Register(mux, writes)
+	writeapi.Register(mux, writes, append(desk.Routes(), writeapi.Route{Pattern: "GET /ailments", Guarded: true, Handle: page.Health})...)
 	n.readers = newReaderLimiter(readapi.ReplicaLimits.Connections(), readerRequests, writes.Authorized)
 	err = n.run(ctx, mux, listeners...)
 	return errors.Join(err, unbegun(), r.Ledger().Close())

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/net/readapi"
 	"halden.example/halden/internal/net/transport"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/internal/ops/deputy"
 	"halden.example/halden/internal/ops/metrics"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -23,6 +24,7 @@ type WitnessStatus struct {
 	Name    string       `json:"name"`
 	Release wire.Release `json:"release"`
 	witness.Status
+	deputy.Report
 	Transport transport.Stats `json:"transport"`
 	Disk      DiskStatus      `json:"disk"`
 }
@@ -30,6 +32,7 @@ type WitnessStatus struct {
 // Measure implements [metrics.Source].
 func (s WitnessStatus) Measure(m metrics.Sheet) {
 	m.Witness(s.Status)
+	m.Deputy(s.Report)
 	m.Transport(s.Transport)
 	m.Disk(s.Disk.Usage, s.Disk.Free)
 }
@@ -108,9 +111,11 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	n.attach(w, w.Ledger())
 	n.exchangeRosters(ctx, stop, w.Ledger(), func() bool { return false }) // it serves on while it is cut off
 	go keepHeapSmall(ctx, w.Ledger())
+	operator := deputy.New(deputy.Config{Settings: c, Keys: secrets, Witness: w, Do: n.driver.do, Log: n.env.Log})
+	stopDeputy := inBackground(ctx, operator.Run)
 
 	status := func() WitnessStatus {
-		return WitnessStatus{"witness", key.Name, wire.ReleaseCalled(n.env.Release), w.Status(), n.transport.Stats(), n.diskStatus(w.Ledger())}
+		return WitnessStatus{"witness", key.Name, wire.ReleaseCalled(n.env.Release), w.Status(), operator.Report(), n.transport.Stats(), n.diskStatus(w.Ledger())}
 	}
 	mux := n.newMux(w.Ready, func() metrics.Source { return status() })
 	mux.Handle("GET /{$}", shared(plain(func(ctx context.Context) ([]byte, error) {
@@ -127,5 +132,6 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	})
 	n.readers = newGuestLimiter(readapi.WitnessLimits)
 	err = n.run(ctx, mux, meter(n.listener, 8000))
+	stopDeputy()
 	return errors.Join(err, w.Close())
 }

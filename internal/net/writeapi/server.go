@@ -42,7 +42,7 @@ type Server struct {
 }
 
 // Register adds the API to mux.
-func Register(mux *http.ServeMux, s Server) {
+func Register(mux *http.ServeMux, s Server, further ...Route) {
 	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), s.newCatchUps(), make(chan struct{}, 1)
 	s.replays = new(replays)
 	mux.HandleFunc("POST /bundle", s.postBundle)
@@ -69,6 +69,13 @@ func Register(mux *http.ServeMux, s Server) {
 		"DELETE /tokens/{name}":       s.guarded(s.deleteToken),
 	} {
 		mux.Handle(pattern, h)
+	}
+	for _, route := range further {
+		h := handler(route.Handle)
+		if route.Guarded {
+			h = s.guarded(h)
+		}
+		mux.Handle(route.Pattern, h)
 	}
 }
 

@@ -60,6 +60,8 @@ type Witness struct {
 	// off because the file grows without limit, and the witness abstains if it cannot write there. Set it for a trial, as
 	// the lab does. Neither gain nor cost was measured; journal/independent-review.md tells of its use.
 	AuditLog string `toml:"audit_log,omitempty"`
+
+	dir string // of the configuration file
 }
 
 // Replica configures a replica of the authority.
@@ -183,7 +185,7 @@ func read[C any](path string, parse func(text, dir string) (*C, error)) (*C, err
 }
 
 func parseWitness(text, dir string) (*Witness, error) {
-	c := new(Witness)
+	c := &Witness{dir: dir}
 	if err := c.parse(text, dir, c, &c.AuditLog); err != nil {
 		return nil, err
 	}

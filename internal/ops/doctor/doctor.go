@@ -57,6 +57,7 @@ type exam struct {
 	pinned        *cosign.Roster
 	present       *cosign.Roster // nil unless a server has shown it
 	stranger      bool           // neither that nor the proposed one lists its keys
+	isProposed    bool           // only the proposed one does
 	running       bool
 	answering     string // the address of a replica that does, or ""
 	reach         *writeapi.Reach

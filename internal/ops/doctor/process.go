@@ -88,6 +88,8 @@ func (e *exam) judgeWitness(s *node.WitnessStatus) Finding {
 	case s.Hindrance == witness.SittingOut:
 		return found(Note, "it is not listed yet and has lost its record, so a handover does not count it as ready").
 			fix(`it sits out for about 12 statements after the handover; if that waits for it, and this key has never signed, see "halden witness end-sit-out --help"`)
+	case s.CutOff && s.Obstacle == witness.NotListed && !e.isProposed:
+		return found(Note, "it runs, and no other node answers it").fix("none will until the authority proposes a roster that lists it")
 	case s.CutOff:
 		return found(Bad, "it is at statement %d, and has heard no other node for over 20 s", s.Head).fix("Check that UDP gets in and out.")
 	case s.Obstacle != "":

@@ -112,6 +112,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 		e.stranger = true
 		return found(Bad, "%v", err).fix("it does not list these keys; unless the log has stopped, name another --server")
 	case which < 0 && next != nil && e.listed(next) >= 0:
+		e.isProposed = true
 		return found(Note, "only the proposed roster %d lists these keys", next.Generation).fix("keep the node running: it starts to sign at the handover")
 	case which < 0:
 		e.stranger = true

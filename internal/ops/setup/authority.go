@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
@@ -53,6 +55,8 @@ type Log struct {
 	Node      config.Node
 	AnyHTTP   bool // the operator has not chosen the HTTP port, so it may give way to another node's
 	Key       config.KeySource
+	// OwnWitness, unless it is "", is the country of a witness that is made on this machine, and listed too.
+	OwnWitness string
 }
 
 func (l Log) roster(authority string) (*cosign.Roster, error) {
@@ -62,13 +66,23 @@ func (l Log) roster(authority string) (*cosign.Roster, error) {
 
 // Authority makes the key, the first roster and the first replica of a new log, and starts that.
 func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster, err error) {
-	// All that can be wrong with the input is found before a key is written.
+	role, err := m.role("authority")
+	if err != nil {
+		return nil, err
+	}
+	if exists(filepath.Join(m.Dir(role), replicaConfig)) {
+		return nil, fmt.Errorf("%s has a replica already: start it with systemctl, and never begin a new log to end an outage. For a further zone, give --instance", m.Dir(role))
+	}
+	// All that can be wrong with the input is found before the authority's key is written.
 	trial, err := cosign.GenerateAuthorityKey(rand.Reader, log.Origin)
 	if err == nil {
-		_, err = log.roster(trial.Verifier())
+		_, err = zone.LoadFile(log.Zone)
+	}
+	if err == nil && log.OwnWitness != "" {
+		err = m.makeOwnWitness(&log)
 	}
 	if err == nil {
-		_, err = zone.LoadFile(log.Zone)
+		_, err = log.roster(trial.Verifier())
 	}
 	if err != nil {
 		return nil, err
@@ -77,10 +91,7 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	if err != nil {
 		return nil, err
 	}
-	err = m.asService("authority", func(dir string) error {
-		if exists(filepath.Join(dir, replicaConfig)) {
-			return fmt.Errorf("%s has a replica already: start it with systemctl, and never begin a new log to end an outage", dir)
-		}
+	err = m.asService(role, func(dir string) error {
 		if err := m.Beside(&log.Node, log.AnyHTTP); err != nil {
 			return err
 		}
@@ -106,15 +117,72 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	if err != nil {
 		return nil, err
 	}
-	return roster, m.start(ctx, "authority", "http://"+log.Node.HTTP+"/healthz", "ok")
+	if err := m.start(ctx, role, "http://"+log.Node.HTTP+"/healthz", "ok"); err != nil || log.OwnWitness == "" {
+		return roster, err
+	}
+	trust := Trust{File: filepath.Join(m.Dir(role), "roster")}
+	return roster, m.Witness(ctx, WitnessPlan{Trust: trust, Announce: func(cosign.Listing) {}})
+}
+
+// makeOwnWitness adds to the log a witness that is named after the first replica's host. It keeps the keys of a run that failed later.
+func (m Machine) makeOwnWitness(log *Log) error {
+	role, _ := m.role("witness")
+	return m.asService(role, func(dir string) error {
+		if exists(filepath.Join(dir, "roster")) {
+			return fmt.Errorf("%s has the witness of another log: give this log a name with --instance", dir)
+		}
+		file := filepath.Join(dir, "witness.toml")
+		if !exists(file) {
+			if err := allOrNone(dir, func() error { return m.createOwnWitness(file, log) }); err != nil {
+				return err
+			}
+		}
+		key, err := config.ReadWitnessKey(filepath.Join(dir, "witness.key"))
+		if err != nil {
+			return err
+		}
+		log.Witnesses = append(log.Witnesses, key.Listing())
+		return nil
+	})
+}
+
+func (m Machine) createOwnWitness(file string, log *Log) error {
+	replica := log.Node.Authorities[0]
+	address, err := m.FreeAddress(replica)
+	if err != nil {
+		return err
+	}
+	n := config.Node{Key: "witness.key", Roster: "roster", Data: "data", Authorities: log.Node.Authorities}
+	n.Listen, n.Advertise = config.Endpoints(address)
+	n.HTTP = ownWitnessHTTP(log.Node.HTTP)
+	if err := m.Beside(&n, true); err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(replica)
+	if _, err := config.CreateWitness(filepath.Dir(file), strings.ToLower(strings.ReplaceAll(host, ":", "-")), log.OwnWitness); err != nil {
+		return err
+	}
+	m.say("This machine's witness has the address %s: open that UDP port too.", address)
+	return config.Write(file, &config.Witness{Node: n})
+}
+
+// ownWitnessHTTP returns the local address two ports above the replica's. The one between is an archive's.
+func ownWitnessHTTP(replica string) string {
+	_, digits, _ := net.SplitHostPort(replica)
+	port, _ := strconv.Atoi(digits)
+	return fmt.Sprint("127.0.0.1:", port+2)
 }
 
 // Export writes this machine's replica as a tar file for [Machine.Replica]. It is secret.
 func (m Machine) Export(w io.Writer) error {
-	if !exists(filepath.Join(m.Dir("authority"), replicaConfig)) {
-		return fmt.Errorf("%s has no replica", m.Dir("authority"))
+	role, err := m.role("authority")
+	if err != nil {
+		return err
 	}
-	return m.asService("authority", func(dir string) error {
+	if !exists(filepath.Join(m.Dir(role), replicaConfig)) {
+		return fmt.Errorf("%s has no replica", m.Dir(role))
+	}
+	return m.asService(role, func(dir string) error {
 		c, err := config.ReadReplica(filepath.Join(dir, replicaConfig))
 		if err != nil {
 			return err
@@ -160,6 +228,10 @@ func addFile(archive *tar.Writer, name, path string) error {
 // Replica makes a further replica of an export, at an address of its own, and starts it.
 // An empty http keeps that of the original, unless another node here has it.
 func (m Machine) Replica(ctx context.Context, export io.Reader, address, http string) error {
+	role, err := m.role("authority")
+	if err != nil {
+		return err
+	}
 	if err := config.CheckAddress(address); err != nil {
 		return err
 	}
@@ -212,11 +284,11 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 		m.say(`%s is not one of %v. Add it with "halden replica add", unless you have already.`, address, c.Authorities)
 		c.Authorities = append(c.Authorities, address)
 	}
-	err = m.asService("authority", func(dir string) error {
+	err = m.asService(role, func(dir string) error {
 		// The configuration comes last, so a run that was cut short can be made again with the same key.
 		key, err := os.ReadFile(filepath.Join(dir, "authority.key"))
 		if exists(filepath.Join(dir, replicaConfig)) || !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(key, files["authority.key"]) {
-			return fmt.Errorf("%s has a replica already", dir)
+			return fmt.Errorf("%s has a replica already: for a further zone, give --instance", dir)
 		}
 		if err := m.Beside(&c.Node, http == ""); err != nil {
 			return err
@@ -231,7 +303,7 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	if err != nil {
 		return err
 	}
-	return m.start(ctx, "authority", "http://"+c.HTTP+"/healthz", "ok")
+	return m.start(ctx, role, "http://"+c.HTTP+"/healthz", "ok")
 }
 
 // ownAddress returns where this machine is to listen for what the original takes at address. It is

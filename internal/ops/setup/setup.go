@@ -35,6 +35,8 @@ type Machine struct {
 	// built. Files then belong to the caller, and nothing is started.
 	Root string
 	Log  io.Writer // hears of each step
+	// Instance names the witness or the replica of a further log. It is "" for the machine's first.
+	Instance string
 }
 
 const (

@@ -12,21 +12,41 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/ops/application"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/ops/vouch"
 )
 
-// Witness calls create to make the keys and the configuration, unless the machine has
-// them, and gives announce the witness's line. Once it has a roster it starts the witness.
-// The machine's first witness has the instance "". Each further one has a name, and keys of its own.
-func (m Machine) Witness(ctx context.Context, instance string, trust Trust, create func(dir string) error, announce func(cosign.Listing)) error {
-	role, again := "witness", "halden setup witness"
-	if instance != "" {
-		if !plainInstance.MatchString(instance) {
-			return fmt.Errorf("--instance takes a short name such as gov, of small letters, digits, dots and hyphens, not %q", instance)
-		}
-		role, again = role+"@"+instance, again+" --instance "+instance
+// A WitnessPlan says how to set one up.
+type WitnessPlan struct {
+	Trust    Trust
+	Operator application.Operator // what the operator has said in this run
+
+	Create   func(dir string) error // makes the keys and the configuration, unless the machine has them
+	Announce func(cosign.Listing)   // is given the witness's line
+}
+
+// role returns what stands for "witness" or "authority" in the names of the instance's folder and unit.
+func (m Machine) role(kind string) (string, error) {
+	if m.Instance == "" {
+		return kind, nil
+	}
+	if !plainInstance.MatchString(m.Instance) {
+		return "", fmt.Errorf("--instance takes a short name such as gov, of small letters, digits, dots and hyphens, not %q", m.Instance)
+	}
+	return kind + "@" + m.Instance, nil
+}
+
+// Witness sets one up. Once that has a roster, it applies to the authority and starts.
+func (m Machine) Witness(ctx context.Context, plan WitnessPlan) error {
+	role, err := m.role("witness")
+	if err != nil {
+		return err
+	}
+	trust, again := plan.Trust, "halden setup witness"
+	if m.Instance != "" {
+		again += " --instance " + m.Instance
 	}
 	first, err := trust.roster(ctx)
 	if err != nil {
@@ -40,7 +60,7 @@ func (m Machine) Witness(ctx context.Context, instance string, trust Trust, crea
 		file := filepath.Join(dir, "witness.toml")
 		fresh := !exists(file)
 		if fresh {
-			if err := allOrNone(dir, func() error { return create(dir) }); err != nil {
+			if err := allOrNone(dir, func() error { return plan.Create(dir) }); err != nil {
 				return err
 			}
 		} else {
@@ -53,15 +73,9 @@ func (m Machine) Witness(ctx context.Context, instance string, trust Trust, crea
 		if err != nil {
 			return err
 		}
-		announce(key.Listing())
+		plan.Announce(key.Listing())
 		if fresh {
 			m.say("Back up %s, which is secret, and %s.", c.Key, file)
-		}
-		if !lists(first, key.Listing()) {
-			m.say("Send the roster line to the authority, unless you have already.")
-			if succession.Domain(key.Name) != "" {
-				m.say("To show the other operators that it is yours, %s", vouch.Advice(key.Listing()))
-			}
 		}
 		if first != nil {
 			pinned, _ := os.ReadFile(c.Roster) // pin says why it cannot be read
@@ -72,10 +86,22 @@ func (m Machine) Witness(ctx context.Context, instance string, trust Trust, crea
 				return err
 			}
 		}
-		if !exists(c.Roster) || len(trust.Servers) == 0 {
-			return nil
+		if exists(c.Roster) && len(trust.Servers) > 0 {
+			if err := m.fetchPresent(ctx, &c.Node, trust.Servers); err != nil {
+				return err
+			}
 		}
-		return m.fetchPresent(ctx, &c.Node, trust.Servers)
+		applied, err := m.apply(ctx, plan, c, key)
+		if err != nil || lists(first, key.Listing()) {
+			return err
+		}
+		if !applied {
+			m.say("Send the roster line to the authority, unless you have already.")
+		}
+		if form, _ := application.ReadForm(c); succession.Domain(key.Name) != "" && (!applied || len(form.Endorsements) == 0) {
+			m.say("To show the other operators that it is yours, %s", vouch.Advice(key.Listing()))
+		}
+		return nil
 	})
 	switch {
 	case err != nil:
@@ -93,28 +119,16 @@ func (m Machine) Witness(ctx context.Context, instance string, trust Trust, crea
 // anyHTTP it first moves the node's HTTP port up to one that is free. The port after the usual one is an archive's.
 func (m Machine) Beside(n *config.Node, anyHTTP bool) error {
 	port := func(address string) string { _, port, _ := net.SplitHostPort(address); return port }
-	folders, err := os.ReadDir(m.Dir(""))
+	nodes, err := m.nodes()
 	if err != nil {
 		return err
 	}
 	var tcp []string
-	for _, folder := range folders {
-		file := filepath.Join(m.Dir(folder.Name()), "witness.toml")
-		if folder.Name() == "authority" {
-			file = filepath.Join(m.Dir(folder.Name()), replicaConfig)
-		} else if !strings.HasPrefix(folder.Name(), "witness") {
-			continue
-		}
-		if !exists(file) {
-			continue
-		}
-		other, _, err := config.ReadNode(file)
-		if err != nil {
-			return err
-		}
-		if tcp = append(tcp, other.HTTP); clash(other.Listen, n.Listen) {
+	for file, other := range nodes {
+		if clash(other.Listen, n.Listen) {
 			return fmt.Errorf("the node of %s has the UDP port %s: give this one an address with another port", file, port(n.Listen))
 		}
+		tcp = append(tcp, other.HTTP)
 	}
 	wanted := n.HTTP
 	taken := func() bool { return slices.ContainsFunc(tcp, func(other string) bool { return clash(other, n.HTTP) }) }
@@ -129,6 +143,26 @@ func (m Machine) Beside(n *config.Node, anyHTTP bool) error {
 		m.say("Another node here has the TCP port %s, so this one serves clients at %s.", port(wanted), n.HTTP)
 	}
 	return nil
+}
+
+// nodes returns the machine's witnesses and replicas, by their configuration files.
+func (m Machine) nodes() (map[string]*config.Node, error) {
+	folders, err := os.ReadDir(m.Dir(""))
+	if err != nil {
+		return nil, err
+	}
+	nodes := map[string]*config.Node{}
+	for _, folder := range folders {
+		kind, _, _ := strings.Cut(folder.Name(), "@")
+		file := filepath.Join(m.Dir(folder.Name()), kind+".toml")
+		if kind != "witness" && kind != "authority" || !exists(file) {
+			continue
+		}
+		if nodes[file], _, err = config.ReadNode(file); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
 }
 
 // clash reports whether two nodes may be unable to listen at these addresses at once.

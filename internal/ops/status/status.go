@@ -147,11 +147,14 @@ func (s *Summary) witness(w node.WitnessStatus) {
 		s.line("disk", "a sync takes %v, at worst %v", (w.SyncTime / time.Duration(w.Syncs)).Round(precision), w.SlowestSync.Round(precision))
 	}
 	s.history(w.Disk, w.Catchup)
+	s.deputy(w.Report)
 	s.common(w.Evidence, w.ClockOffset, w.Transport)
 	s.troubleIf(w.Obstacle != "", "It cannot sign (%s): %s.", w.Obstacle, cmp.Or(advice[w.Obstacle], "see its log"))
 	s.troubleIf(w.Forgetful, "It may have lost drafts or orders, so it keeps none and answers no claim: a leader readmits it within seconds, once the log moves.")
 	s.troubleIf(!w.Serving, "It serves no readers, for it has not caught up with the log.")
-	s.troubleIf(w.CutOff, "It has heard no other node for over 20 s, and may be far behind: check that UDP gets in and out.")
+	isStranger := w.Obstacle == witness.NotListed // nodes answer only those whom a roster lists
+	s.troubleIf(w.CutOff && isStranger, `No other node answers it, and none will until the authority proposes a roster that lists it. If that has happened, run "halden doctor".`)
+	s.troubleIf(w.CutOff && !isStranger, "It has heard no other node for over 20 s, and may be far behind: check that UDP gets in and out.")
 	s.troubleIf(w.Stopped && !w.CutOff, "It has had no new statement for over 20 s: the log has stopped, or does not reach this witness.")
 	s.troubleIf(w.Trouble != "", "The disk says: %s", w.Trouble)
 	s.troubleIf(w.Alarm, "A statement has had no certificate for %v: the network has stalled, or this witness is cut off from it.", w.PendingFor.Round(time.Second))

@@ -24,6 +24,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/primary"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/ops/registrar"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/core"
@@ -54,6 +55,8 @@ type Config struct {
 	Send func(m wire.Message, to ...core.Peer)
 	// Primary, unless it is nil, returns the status of the hidden primary, or nil.
 	Primary func() *primary.Status
+	// Ailments, unless it is nil, is called on the machine's goroutine.
+	Ailments func(tree.View) registrar.Ailments
 }
 
 // A Page is one replica's status page.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/ops/registrar"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/tree"
 )
@@ -15,6 +16,8 @@ type places struct {
 	Generation   uint64           `json:"generation"`
 	Groups       []tree.GroupView `json:"groups"`
 	RoundTripsMS []int64          `json:"round_trips_ms"`
+	// Health is missing if the leader has an earlier release.
+	Health *registrar.Ailments `json:"health,omitempty"`
 }
 
 func (p *Page) placesNow() *places {
@@ -23,7 +26,22 @@ func (p *Page) placesNow() *places {
 	for _, w := range view.Witnesses {
 		all.RoundTripsMS = append(all.RoundTripsMS, w.RoundTripMS)
 	}
+	if p.Ailments != nil {
+		all.Health = new(p.Ailments(view))
+	}
 	return all
+}
+
+// Health returns who would not sign now, as the leader has said in the last 10 s. If none answers, it is this replica's own word.
+func (p *Page) Health(*http.Request) (any, error) {
+	all, err := p.places.get()
+	if err == nil && all.Health == nil {
+		all, err = p.places.local()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return all.Health, nil
 }
 
 // A profile is what the page shows of one witness, besides its state.

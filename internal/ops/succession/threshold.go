@@ -6,26 +6,26 @@ import (
 	"halden.example/halden/internal/ops/config"
 )
 
-// nextThreshold returns what [keepShare] does, if the way back leads to the present threshold. A smaller
+// nextThreshold returns what [KeepShare] does, if the way back leads to the present threshold. A smaller
 // roster has fewer thresholds, so not every share can be kept, and the choice is then the operator's.
 func nextThreshold(threshold, present, next int) (int, error) {
-	kept := keepShare(threshold, present, next)
+	kept := KeepShare(threshold, present, next)
 	if next == 0 {
 		return kept, nil // the roster is refused
 	}
-	if back := keepShare(kept, next, present); back != threshold {
+	if back := KeepShare(kept, next, present); back != threshold {
 		return 0, fmt.Errorf("the threshold cannot keep its share: %d of %d would become %d of %d, and that %d of %d: give --threshold, now and if the number of witnesses changes back",
 			threshold, present, kept, next, back, present)
 	}
 	return kept, nil
 }
 
-// keepShare returns the threshold for next witnesses, given that for the present number.
+// KeepShare returns the threshold for next witnesses, given that for the present number.
 //
 // A threshold is a share that was rounded up, so to round up its own share again would raise it with every
 // roster. The share that counts is the roundest one above half that gives the present threshold: 70% if
 // that does, or else a multiple of 10%, of 5%, of 1% and so on, and of those the highest.
-func keepShare(threshold, present, next int) int {
+func KeepShare(threshold, present, next int) int {
 	if threshold == config.DefaultThreshold(present) {
 		return config.DefaultThreshold(next)
 	}

@@ -32,12 +32,12 @@ func TestNoThresholdCreeps(t *testing.T) {
 			threshold := first
 			for i := range 200 {
 				other := n - 1 + i%2*2
-				between := keepShare(threshold, n, other)
-				if threshold = keepShare(between, other, n); between <= other/2 || between > other || threshold <= n/2 || threshold > n {
+				between := KeepShare(threshold, n, other)
+				if threshold = KeepShare(between, other, n); between <= other/2 || between > other || threshold <= n/2 || threshold > n {
 					t.Fatalf("%d of %d became %d of %d, and then %d", first, n, between, other, threshold)
 				}
 			}
-			if keepShare(first, n, n) != first || max(threshold-first, first-threshold) > 2 || first == 1400 && threshold != 1400 {
+			if KeepShare(first, n, n) != first || max(threshold-first, first-threshold) > 2 || first == 1400 && threshold != 1400 {
 				t.Errorf("%d of %d became %d", first, n, threshold)
 			}
 		}

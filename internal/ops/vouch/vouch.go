@@ -85,6 +85,9 @@ func (f Finding) String() string {
 type Checker struct {
 	Transport http.RoundTripper
 	Resolver  *net.Resolver
+	// Endorsers, unless it is nil, returns the lines whose keys have signed a line. A vouch for one of those counts for the line.
+	// That is for an operator who joins a further log. It must not be given for a change of keys, whose old key may be stolen.
+	Endorsers func(cosign.Listing) []cosign.Listing
 }
 
 // Check asks one domain. HTTPS has the last word, since a DNS answer is only as good as
@@ -95,19 +98,23 @@ func (c Checker) Check(ctx context.Context, l cosign.Listing) Finding {
 	}
 	lines, httpsErr := c.fetch(ctx, l.Name)
 	if httpsErr == nil {
-		return judge("HTTPS", lines, l.String())
+		return c.judge("HTTPS", lines, l, cosign.Listing.String)
 	}
 	values, dnsErr := c.lookUp(ctx, l.Name)
 	if dnsErr == nil {
-		return judge("DNS", values, txtValue(l))
+		return c.judge("DNS", values, l, txtValue)
 	}
 	// The reasons hold a stranger's words, which must not steer the terminal.
 	return Finding{Silent, fmt.Sprintf("HTTPS: %+.100q; DNS: %+.100q", httpsErr, dnsErr)}
 }
 
-func judge(way string, found []string, want string) Finding {
-	if slices.Contains(found, want) {
+func (c Checker) judge(way string, found []string, l cosign.Listing, spell func(cosign.Listing) string) Finding {
+	isFound := func(l cosign.Listing) bool { return slices.Contains(found, spell(l)) }
+	if isFound(l) {
 		return Finding{Vouched, way}
+	}
+	if c.Endorsers != nil && slices.ContainsFunc(c.Endorsers(l), isFound) {
+		return Finding{Vouched, way + ", through another of its keys"}
 	}
 	return Finding{Denied, way}
 }
@@ -155,8 +162,8 @@ func (c Checker) lookUp(ctx context.Context, name string) ([]string, error) {
 	return values, nil
 }
 
-// CheckAll returns the finding for each line, by name.
-func (c Checker) CheckAll(ctx context.Context, listings []cosign.Listing) map[string]Finding {
+// CheckEach returns the finding for each line, in their order.
+func (c Checker) CheckEach(ctx context.Context, listings []cosign.Listing) []Finding {
 	findings := make([]Finding, len(listings))
 	var group errgroup.Group
 	group.SetLimit(atOnce)
@@ -164,7 +171,12 @@ func (c Checker) CheckAll(ctx context.Context, listings []cosign.Listing) map[st
 		group.Go(func() error { findings[i] = c.Check(ctx, l); return nil })
 	}
 	group.Wait()
-	byName := map[string]Finding{}
+	return findings
+}
+
+// CheckAll returns the finding for each line, by name.
+func (c Checker) CheckAll(ctx context.Context, listings []cosign.Listing) map[string]Finding {
+	findings, byName := c.CheckEach(ctx, listings), map[string]Finding{}
 	for i, l := range listings {
 		byName[l.Name] = findings[i]
 	}

@@ -84,7 +84,7 @@ func TestCheck(t *testing.T) {
 	for name := range want {
 		listings = append(listings, line(name, 0))
 	}
-	findings := Checker{transport, resolver}.CheckAll(t.Context(), listings)
+	findings := Checker{Transport: transport, Resolver: resolver}.CheckAll(t.Context(), listings)
 	for name, text := range want {
 		if got := findings[name].String(); !strings.Contains(got, text) {
 			t.Errorf("%s: got %s, want %s", name, got, text)

@@ -22,3 +22,6 @@ func (r *Replica) tendVersion() {
 
 // Runners says which release each witness runs.
 func (r *Replica) Runners() []directory.Runner { return r.directory.Runners() }
+
+// Ailments says which witnesses would not sign now, and why.
+func (r *Replica) Ailments() []directory.Ailment { return r.directory.Ailments() }
