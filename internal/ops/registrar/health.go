@@ -19,7 +19,7 @@ type Ailments struct {
 
 // AilmentsAt is for a replica's own goroutine. view is its tree, which knows who has lied.
 func AilmentsAt(r *authority.Replica, view tree.View) Ailments {
-	a := Ailments{All: r.Ailments()}
+	a := Ailments{All: r.Ailments(func(i int) bool { return i < len(view.Witnesses) && view.Witnesses[i].State == tree.Absent })}
 	if _, proposed, _ := r.Handover(); proposed != nil {
 		a.Proposed = proposed.ID()
 	}

@@ -24,4 +24,6 @@ func (r *Replica) tendVersion() {
 func (r *Replica) Runners() []directory.Runner { return r.directory.Runners() }
 
 // Ailments says which witnesses would not sign now, and why.
-func (r *Replica) Ailments() []directory.Ailment { return r.directory.Ailments() }
+func (r *Replica) Ailments(isAbsent func(index int) bool) []directory.Ailment {
+	return r.directory.Ailments(isAbsent)
+}

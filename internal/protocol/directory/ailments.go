@@ -17,10 +17,11 @@ type Ailment struct {
 }
 
 // Ailments lists the witnesses in office that are not expected to sign, and then the new lines of the next roster that are not ready.
-func (s *Server) Ailments() (all []Ailment) {
+// isAbsent reports whether a witness has left the leader's last question unanswered. While the log stands still, no round ends to show that.
+func (s *Server) Ailments(isAbsent func(index int) bool) (all []Ailment) {
 	now := s.env.Clock.Now()
 	for _, e := range s.entries {
-		if !e.Expected(now) {
+		if !e.Expected(now) || s.leading && isAbsent(e.Index) && e.silence(now, freshFor) != "" {
 			all = append(all, Ailment{string(e.Peer), false, e.ailment(now), e.Contact.Address})
 		}
 	}
