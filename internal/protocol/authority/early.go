@@ -27,7 +27,7 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= slowPaths, min(max(r.quorumTrip(), g.term.Takes()), usualHeadStart)
 	if slow {
 		headStart = lead
-	} else if g.term.Delivered {
+	} else if g.term.Relays != nil { // its changes may ride, and otherwise it waits for their segment
 		headStart = min(max(r.quorumTrip(), g.term.Takes())+lookAgain, lead)
 	}
 	headStart = min(headStart, r.config.Interval/2)

@@ -15,8 +15,8 @@ import (
 const (
 	// fewestForDelivery is the largest roster that the leader always asks itself.
 	fewestForDelivery = 100
-	// One more witness must be likely to answer for every spareMember that are needed. The way there and back has four hops that can lose.
-	spareMember = 7
+	// One more witness must be likely to answer for every spareMember that are needed. A loss of 1% on each hop costs about 3% of the answers.
+	spareMember = 14
 	// directFor is how long the relays carry no draft after their first failure.
 	directFor = 8 * time.Second
 )

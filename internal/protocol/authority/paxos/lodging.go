@@ -138,7 +138,6 @@ func (t *Term) Tend(sign func([]byte) []byte, lodged func(number uint64, took ti
 		}
 		if o.number > 0 {
 			t.lastTook, t.ByCouriers = now.Sub(o.began), o.keepers.Count()-o.brought < keepersNeeded(t.Roster)
-			t.Delivered = o.delivery != nil && o.asked == 0
 		}
 	}
 	for ; len(t.lodgings) > 0 && t.lodgings[0].done; t.lodgings = t.lodgings[1:] {

@@ -23,7 +23,6 @@ type Term struct {
 	Lodged  uint64 // every statement up to here was stamped before, or is lodged under this ballot. None above is stamped
 
 	ByCouriers bool // the last draft was lodged, or else the claim won, with their help
-	Delivered  bool // the last draft was lodged by the relays alone
 
 	// Quickest, unless it is nil, lists so many of the nearest witnesses, nearest first. It decides only the order of the asks.
 	Quickest func(count int) ([]int, time.Duration)
