@@ -41,26 +41,32 @@ func (n *network) followPrimaryWith(settings, primary string, listen []string, s
 	return replicas
 }
 
-func TestFollowingKnot(t *testing.T) {
-	prereq.Long(t)
-	need(t, "knotd", "knotc", "dig")
-	t.Parallel()
-	n, dir, address := startNetwork(t), t.TempDir(), testport.Free()
-	secret, wrong := base64.StdEncoding.EncodeToString([]byte(rand.Text())), base64.StdEncoding.EncodeToString([]byte(rand.Text()))
-	listen := []string{testport.Free(), testport.Free(), testport.Free()}
-	file := write(t, filepath.Join(dir, "root.zone"), exampleWith(2, "first. TXT whole"))
+// startKnotPrimary serves a root zone with the shipped file. reload replaces the zone.
+func startKnotPrimary(t *testing.T, address, secret string, listen []string, first string) (knot *process, file string, reload func(string)) {
+	dir := t.TempDir()
+	file = write(t, filepath.Join(dir, "root.zone"), first)
 	config := write(t, filepath.Join(dir, "knot.conf"), adapt(t, "knot/primary.conf",
 		"192.0.2.53@53", at(address)+"\n    rundir: "+dir+"\n    udp-workers: 1\n    tcp-workers: 1\n    background-workers: 1",
 		"SECRET", secret, "/var/lib/knot/root.zone", file,
 		"192.0.2.1@5353", at(listen[0]), "192.0.2.2@5353", at(listen[1]), "192.0.2.3@5353", at(listen[2]),
 	)+"database:\n    storage: "+dir+"\nlog:\n  - target: stderr\n    any: info\n")
-	knot := start(t, "knotd", "-c", config)
-	reload := func(text string) {
+	knot = start(t, "knotd", "-c", config)
+	return knot, file, func(text string) {
 		write(t, file, text)
 		if out, err := output("knotc", "-c", config, "-b", "zone-reload", "."); err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
 	}
+}
+
+func TestFollowingKnot(t *testing.T) {
+	prereq.Long(t)
+	need(t, "knotd", "knotc", "dig")
+	t.Parallel()
+	n, address := startNetwork(t), testport.Free()
+	secret, wrong := base64.StdEncoding.EncodeToString([]byte(rand.Text())), base64.StdEncoding.EncodeToString([]byte(rand.Text()))
+	listen := []string{testport.Free(), testport.Free(), testport.Free()}
+	knot, file, reload := startKnotPrimary(t, address, secret, listen, exampleWith(2, "first. TXT whole"))
 	s := n.startResolver(testport.Free(), n.urls("witness"))
 	dryRun := func(file, serial string) string {
 		n.awaitAtEachReplica(".", " "+serial+" 1800 ")

@@ -3,16 +3,21 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
+	"halden.example/halden/snapshot"
 )
 
 func init() {
@@ -23,10 +28,16 @@ func init() {
 		Long: `Fetch the zone of the newest statement, check it as "halden resolver" would, and write
 every record to FILE, or else to the standard output. FILE is replaced whole or not
 at all, so it stays as it was if the head is stale or the zone is broken, or if
-another run has written a later zone to it meanwhile.`,
+another run has written a later zone to it meanwhile.
+
+With --at, write the zone as it was on a date, whether or not it was sound. That reads
+the log from its start, so it needs the first roster and a server that keeps everything.
+A date is 2027-01-31, which is the end of that day in UTC, or a time such as
+2027-01-31T09:30:00+01:00.`,
 		Example: "  halden export root.zone --roster roster.txt --server https://cache.example --state state",
 		Args:    cobra.MaximumNArgs(1),
 	}
+	at := cmd.Flags().String("at", "", "the `date` as of which to write the zone (default now)")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if err := checkDestination(args, flags.json); err != nil {
 			return err
@@ -35,7 +46,18 @@ another run has written a later zone to it meanwhile.`,
 		if len(args) > 0 {
 			was = firstLine(args[0])
 		}
-		file, of, err := exportZone(cmd, &flags)
+		fetch := newestZone
+		if cmd.Flags().Changed("at") {
+			date, err := parseDate("--at", cmp.Or(*at, " "), 24*time.Hour-time.Nanosecond)
+			if err != nil {
+				return err
+			}
+			if flags.policy.Policy != nil {
+				return errNoPolicyOfThePast
+			}
+			fetch = zoneAt(cmd, date)
+		}
+		file, of, err := exportZone(cmd, &flags, fetch)
 		if err != nil {
 			return withEvidence(err)
 		}
@@ -91,18 +113,41 @@ func checkDestination(args []string, asJSON bool) error {
 	return nil
 }
 
+// A zoneFetch returns a zone, and the statement that it is of.
+type zoneFetch func(context.Context, *client.Client) (*snapshot.Snapshot, *client.Entry, error)
+
+func newestZone(ctx context.Context, c *client.Client) (*snapshot.Snapshot, *client.Entry, error) {
+	s, head, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := resolver.CheckZone(s); err != nil {
+		return nil, nil, fmt.Errorf("the zone of statement %d is cosigned but broken, so tell the authority: %w", head.Number, err)
+	}
+	return s, head, nil
+}
+
+func zoneAt(cmd *cobra.Command, date time.Time) zoneFetch {
+	toldAt := time.Now()
+	return func(ctx context.Context, c *client.Client) (*snapshot.Snapshot, *client.Entry, error) {
+		return monitor.ZoneAt(ctx, c, date, func(number, last uint64) {
+			if time.Since(toldAt) >= 10*time.Second {
+				toldAt = time.Now()
+				cmd.PrintErrf("Statement %d of %d is applied.\n", number, last)
+			}
+		})
+	}
+}
+
 // exportZone returns the zone file, and the statement that it is of.
-func exportZone(cmd *cobra.Command, flags *readingFlags) (_ []byte, of certified, err error) {
+func exportZone(cmd *cobra.Command, flags *readingFlags, fetch zoneFetch) (_ []byte, of certified, err error) {
 	c, err := flags.client(nil)
 	if err != nil {
 		return nil, of, err
 	}
-	s, head, err := c.Snapshot(cmd.Context())
+	s, head, err := fetch(cmd.Context(), c)
 	if err != nil {
 		return nil, of, err
-	}
-	if err := resolver.CheckZone(s); err != nil {
-		return nil, of, fmt.Errorf("the zone of statement %d is cosigned but broken, so tell the authority: %w", head.Number, err)
 	}
 	of = describeCertificate(head.Certificate)
 	file := bytes.NewBufferString(fmt.Sprintf(exportHeading+"%v\n", of))

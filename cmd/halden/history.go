@@ -46,7 +46,7 @@ type historyCommand struct {
 
 func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if h.policy.Policy != nil {
-		return errors.New("no policy can be asked of the past, for servers keep full certificates only for an hour: leave out --policy")
+		return errNoPolicyOfThePast
 	}
 	history := monitor.History{Replay: h.replay, Report: func(e monitor.Event) error { return show(cmd.OutOrStdout(), h.json, monitored(e)) }}
 	if history.Name, err = zone.ParseName(args[0]); err != nil {
@@ -80,6 +80,8 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	return nil
 }
+
+var errNoPolicyOfThePast = errors.New("no policy can be asked of the past, for servers keep full certificates only for an hour: leave out --policy")
 
 // parseDate returns zero for "". A day stands for the time that far into it.
 func parseDate(flag, text string, into time.Duration) (time.Time, error) {

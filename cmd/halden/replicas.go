@@ -24,7 +24,7 @@ func asking(cmd *cobra.Command, needsToken bool, run func(ctx context.Context, r
 	listVar(flags, &replicas.Servers, "server", "the `URL` of a replica (required; may be repeated)")
 	cmd.MarkFlagRequired("server")
 	if needsToken {
-		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the authority's main token")
+		flags.StringVar(&tokenFile, "token-file", "token", "the `file` of the main token, or of an administrator's")
 		addPlainHTTP(cmd, &replicas)
 	}
 	flags.Duration("timeout", 30*time.Second, "how long to keep trying")

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -29,11 +28,11 @@ is not followed until it has the same records.`,
 	}
 	from := cmd.Flags().String("from", "", "the `server` that has the right zone, if there are two: primary, standby or both")
 	root.AddCommand(asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
-		serial, err := strconv.ParseUint(args[0], 10, 32)
+		serial, err := parseSerial(args[0])
 		if err != nil {
-			return fmt.Errorf("a serial is a number from 0 to 4294967295, not %q", args[0])
+			return err
 		}
-		if err = replicas.SetHighestSerial(ctx, uint32(serial), *from); err == nil {
+		if err = replicas.SetHighestSerial(ctx, serial, *from); err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "the primary's versions above %d will be published, but a signed one only if it is also above the published serial\n", serial)
 		}
 		return err

@@ -285,6 +285,11 @@ func (f *submitFlags) sendZone(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	return f.sendVersion(cmd, loaded)
+}
+
+// sendVersion makes the published zone equal to a whole one.
+func (f *submitFlags) sendVersion(cmd *cobra.Command, loaded *snapshot.Snapshot) error {
 	target, err := zone.Publishable(loaded, nil)
 	if err != nil {
 		return err

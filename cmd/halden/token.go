@@ -24,8 +24,8 @@ func init() {
 		Use:   "token",
 		Short: "Give, list and revoke the tokens of those who submit changes",
 		Long: `A named token lets its bearer submit changes, to the whole zone or to some names, and
-nothing else. The replicas log each change with the name of its token. These
-commands need the main token, and take effect on all replicas at once.`,
+an administrator's also lets it give orders. The replicas log each with the name of its
+token. These commands need the right to give orders, and take effect on all replicas at once.`,
 		Example: "  halden token list --server http://127.0.0.1:7480 --token-file token",
 	}
 	token.AddCommand(tokenAdd(), tokenList(), tokenRevoke())
@@ -48,6 +48,9 @@ has been revoked, the file may be that token's: it becomes NAME.token.old.`,
 	// It lets a submitter mend a zone without the main token; there is no figure for that. It is off because whoever can force can
 	// replace the zone's keys. Give it only for a token that is kept like the main one. See journal/bugs/F981-any-token-could-force.md.
 	mayForce := cmd.Flags().Bool("may-force", false, "let it override the gate's policy with --force")
+	// With it, the replicas' logs say which person gave each order; there is no figure for that. It is off because such a token can
+	// propose rosters, and remove replicas and other tokens. Give it for each administrator. See journal/a-roster-that-runs-itself.md.
+	mayOrder := cmd.Flags().Bool("admin", false, "let it give orders, as the main token may")
 	return asking(cmd, true, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		if cmd.Flags().Changed("only") && len(*only) == 0 {
 			return errors.New("--only names nothing: leave it out if the token is for the whole zone")
@@ -66,7 +69,7 @@ has been revoked, the file may be that token's: it becomes NAME.token.old.`,
 			return err
 		}
 		token := writeapi.NewToken(args[0], secret, *only)
-		token.MayForce = *mayForce
+		token.MayForce, token.MayOrder = *mayForce, *mayOrder
 		err = replicas.PostToken(ctx, token)
 		if _, refused := errors.AsType[*writeapi.Refusal](err); refused && isNew {
 			os.Remove(file)
@@ -119,6 +122,9 @@ func tokenList() *cobra.Command {
 			rights := cmp.Or(strings.Join(t.Names, " "), "the whole zone")
 			if t.MayForce {
 				rights += ", also with --force"
+			}
+			if t.MayOrder {
+				rights += "; it may give orders"
 			}
 			fmt.Fprintf(table, "%s\t%s\n", t.Name, rights)
 		}

@@ -35,6 +35,7 @@ func (s Server) putHandover(r *http.Request) (any, error) {
 		if err != nil {
 			return nil, &Refusal{http.StatusUnprocessableEntity, err.Error()}
 		}
+		s.orderLog(r).Info("a roster is to be proposed", "generation", next.Generation, "id", next.ID())
 		return s.order(r, func(done func(error)) { s.Replica.ProposeRoster(next, done) })
 	})
 }

@@ -253,19 +253,6 @@ func measure(r *http.Request, most int) error {
 	return err
 }
 
-// guarded lets in only the main token, and logs what it does.
-func (s Server) guarded(h handler) handler {
-	return s.forBearers(func(r *http.Request, by bearer) (any, error) {
-		if by != mainToken {
-			return nil, &Refusal{http.StatusForbidden, fmt.Sprintf("the token %s can only submit changes: this needs the main token", by.label)}
-		}
-		if r.Method != http.MethodGet {
-			s.Log.Info("an operator's request", "token", by.label, "from", r.RemoteAddr, "request", r.Method+" "+r.URL.Path)
-		}
-		return h(r)
-	})
-}
-
 // await starts a request on the machine's thread, and waits for its outcome.
 func (s Server) await(ctx context.Context, start func(done func(error))) error {
 	outcome := make(chan error, 1)

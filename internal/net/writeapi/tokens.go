@@ -134,6 +134,7 @@ type Token struct {
 	Secret string `json:"secret,omitempty"`
 
 	MayForce bool `json:"may_force,omitempty"` // it may override the gate's policy
+	MayOrder bool `json:"may_order,omitempty"` // it may give orders, as an administrator
 }
 
 // NewToken returns the token for a secret.
@@ -179,10 +180,14 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token's name has up to %d of a-z, 0-9, dots and hyphens, and begins with a letter or a digit", orders.MaxTokenName)}
 	case t.MayForce && len(t.Names) > 0:
 		return nil, &Refusal{http.StatusBadRequest, "a token that is limited to some names cannot force a change"}
+	case t.MayOrder && len(t.Names) > 0:
+		return nil, &Refusal{http.StatusBadRequest, "a token that is limited to some names cannot give orders"}
+	case t.MayOrder && giverOf(r) != mainToken: // or one administrator could give orders under another's name
+		return nil, &Refusal{http.StatusForbidden, "only the main token can add an administrator's"}
 	case len(t.Names) > orders.MaxScope:
 		return nil, &Refusal{http.StatusBadRequest, fmt.Sprintf("a token can be limited to at most %d names: make several", orders.MaxScope)}
 	}
-	token := orders.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256), MayForce: t.MayForce}
+	token := orders.Token{Name: t.Name, Hash: [sha256.Size]byte(t.SHA256), MayForce: t.MayForce, MayOrder: t.MayOrder}
 	for _, text := range t.Names {
 		name, err := zone.ParseName(text)
 		if err != nil {
@@ -190,7 +195,7 @@ func (s Server) postToken(r *http.Request) (any, error) {
 		}
 		token.Scope = append(token.Scope, name)
 	}
-	s.Log.Info("a token is to be added", "name", token.Name, "names", token.Scope, "may_force", token.MayForce)
+	s.orderLog(r).Info("a token is to be added", "name", token.Name, "names", token.Scope, "may_force", token.MayForce, "may_order", token.MayOrder)
 	return s.order(r, func(done func(error)) {
 		if !t.hasNewSecret() && s.mayHaveRevoked(token.Hash) {
 			done(errOldSecret)
@@ -250,7 +255,7 @@ func (s Server) getTokens(r *http.Request) (any, error) {
 	}
 	all := []Token{}
 	for _, t := range tokens {
-		listed := Token{Name: t.Name, SHA256: t.Hash[:], MayForce: t.MayForce}
+		listed := Token{Name: t.Name, SHA256: t.Hash[:], MayForce: t.MayForce, MayOrder: t.MayOrder}
 		for _, name := range t.Scope {
 			listed.Names = append(listed.Names, name.String())
 		}

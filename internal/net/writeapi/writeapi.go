@@ -23,7 +23,7 @@
 //	POST   /tokens             * add the [Token] in the body
 //	DELETE /tokens/NAME        * revoke one
 //
-// Requests marked * need "Authorization: Bearer TOKEN" with the main token, and those
+// Requests marked * need "Authorization: Bearer TOKEN" with the main token or an administrator's, and those
 // marked + with any. Those marked *, but for GET, are orders, and get 428 without Halden-Sent. Each named token has idempotency keys of its own. A change also needs an
 // Idempotency-Key, and is either text as package zone reads it or, with the type
 // application/octet-stream, what [snapshot.AppendEdits] writes. The status 422

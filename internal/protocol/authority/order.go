@@ -154,6 +154,10 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 	case *orders.Withdraw:
 		d.after, d.strikes = r.leading.strays, true
 		return false, r.admitsProposal(e.From, cosign.Hash{})
+	case *orders.AddToken:
+		if e.MayOrder && r.version.InUse() < orders.FirstMayOrder {
+			return false, fmt.Errorf(`%w: an administrator's token needs version %d of the protocol: "halden status" says who must upgrade`, ErrConflict, orders.FirstMayOrder)
+		}
 	case *orders.RevokeToken:
 		d.strikes = true
 	case *orders.Approve:

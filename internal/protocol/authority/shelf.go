@@ -5,14 +5,11 @@ import (
 	"halden.example/halden/internal/protocol/authority/orders"
 )
 
-// firstShelf is the first version of the protocol whose replicas can read [orders.Orders.Shelved].
-const firstShelf = 8
-
 // shelveApprovals keeps in next the approvals of a proposal that an order has just replaced or withdrawn.
 func (r *Replica) shelveApprovals(before, next *orders.Orders) {
 	was, is := before.Proposal, next.Proposal
 	hasEnded := was != nil && (is == nil || is.Roster != was.Roster)
-	if hasEnded && was.From == r.head.Roster.ID() && r.version.InUse() >= firstShelf {
+	if hasEnded && was.From == r.head.Roster.ID() && r.version.InUse() >= orders.FirstShelf {
 		next.Shelve(r.sum(before).Summed)
 	}
 }

@@ -1,11 +1,14 @@
 package authority_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -42,4 +45,18 @@ func TestApprovalsAreKeptByTheRostersID(t *testing.T) {
 	n.must(n.approve(n.leader(), 3, 3, first.Roster))
 	n.await(time.Minute, "the handover", n.hasHandedOver)
 	n.await(time.Minute, "an empty shelf", func() bool { _, sums := n.leader().Shelved(); return len(sums) == 0 })
+}
+
+// A replica of version 7 could not read such orders.
+func TestNoAdministratorIsAddedBeforeVersion8(t *testing.T) {
+	n := newNetwork(t, 1)
+	r := n.replicas[0]
+	add := func(done func(error)) {
+		r.AddToken(orders.Token{Name: "carol", Hash: [32]byte{1}, MayOrder: true}, done)
+	}
+	if err := n.call(r, add); !errors.Is(err, authority.ErrConflict) || r.Status().Version != 7 {
+		t.Errorf("in version %d: %v", r.Status().Version, err)
+	}
+	n.await(time.Minute, "the newest version", func() bool { return r.Status().Version == wire.Version })
+	n.must(n.call(r, add))
 }

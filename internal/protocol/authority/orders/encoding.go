@@ -29,6 +29,9 @@ const (
 	shelvedEntry
 )
 
+// These are the first versions of the protocol whose replicas can read [Orders.Shelved] and [Token.MayOrder].
+const FirstShelf, FirstMayOrder = 8, 8
+
 // detailEntry is a [detail], just before the last entry. Earlier releases stop at a kind that they do not know.
 // This one they read as a [rest], which the last entry then replaces.
 const detailEntry = restEntry
@@ -232,7 +235,7 @@ func (t *Token) Code(c *wire.Codec) {
 	c.String(&t.Name, MaxTokenName)
 	c.Fixed(t.Hash[:])
 	wire.List(c, &t.Scope, MaxScope, func(n *snapshot.Name) { c.String((*string)(n), 255) })
-	c.Bool(&t.MayForce)
+	c.Bools(&t.MayForce, &t.MayOrder)
 	wire.Number(c, &t.Nonce)
 }
 

@@ -24,12 +24,13 @@ type Token struct {
 	Scope []snapshot.Name   // it may edit these names and those below them; if there are none, all
 
 	MayForce bool   // it may override the gate's policy
+	MayOrder bool   // it may give orders, as the main token may
 	Nonce    uint64 // tells it from any other, also with its name and secret; the leader draws it
 }
 
 // Equal reports whether other, which may be nil, is the same token with the same rights.
 func (t *Token) Equal(other *Token) bool {
-	return other != nil && t.Name == other.Name && t.Hash == other.Hash && slices.Equal(t.Scope, other.Scope) && t.MayForce == other.MayForce
+	return other != nil && t.Name == other.Name && t.Hash == other.Hash && slices.Equal(t.Scope, other.Scope) && t.MayForce == other.MayForce && t.MayOrder == other.MayOrder
 }
 
 // ID tells t from an earlier or a later token of the same name, unless that has the same secret.
