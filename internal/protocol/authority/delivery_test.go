@@ -157,3 +157,41 @@ func TestASuccessorLodgesADraftWithLongRiders(t *testing.T) {
 		t.Errorf("the change is in statement %d, and not in %d", got, next)
 	}
 }
+
+// F3560. The members have yet to hear that the last draft is published. Relays show them its statement again, with the new
+// draft's signature and nonce. A witness checks no signature of a draft that it has. The leader's own asks are lost.
+func TestATagForAnOlderDraftCountsForNothing(t *testing.T) {
+	n := newDelivering(t)
+	var older []byte
+	n.rewrite(func(_, _ core.Peer, m wire.Message) wire.Message {
+		if d, ok := m.(*wire.RelayDraft); ok {
+			older = d.Statement
+		}
+		return m
+	})
+	n.drop = func(_, to core.Peer, m wire.Message) bool { return givesCertificate(to, m) }
+	n.publishes(1, time.Second)
+	next, tags := n.head()+1, 0
+	n.rewrite(func(from, _ core.Peer, m wire.Message) wire.Message {
+		draft, ok := m.(*wire.Lodge)
+		if !ok || from.IsReplica() {
+			return m
+		}
+		swapped := *draft
+		swapped.Statement = older
+		return &swapped
+	})
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		if _, ok := m.(*wire.KeeperTag); ok {
+			tags++
+		}
+		_, draft := m.(*wire.Lodge)
+		return draft && from.IsReplica() || givesCertificate(to, m)
+	}
+	n.Run(1500 * time.Millisecond)
+	if _, stamped := n.stamped[next]; stamped || tags < 77 {
+		t.Fatalf("after %d tags for the draft before, stamped is %v", tags, stamped)
+	}
+	n.Path, n.drop = n.path, nil
+	n.recovers()
+}

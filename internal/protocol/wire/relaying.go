@@ -3,7 +3,7 @@ package wire
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"fmt"
+	"encoding/binary"
 )
 
 func init() {
@@ -40,11 +40,12 @@ type Tag [16]byte
 // Equal takes a time that shows nothing of either tag.
 func (t Tag) Equal(other Tag) bool { return hmac.Equal(t[:], other[:]) }
 
-// Tag returns the answer that the draft is on disk.
+// Tag returns the answer that the draft is on disk. The key must be that of its ballot.
+// The tag covers the statement itself, since a witness that has the draft already does not check the signature.
 func (k *TagKey) Tag(m *Lodge) Tag {
 	mac := hmac.New(sha256.New, k.Secret[:])
-	// The signature covers the ballot and the statement.
-	mac.Write(fmt.Appendf(m.Signature[:len(m.Signature):len(m.Signature)], "kept %d", m.Nonce))
+	mac.Write(binary.BigEndian.AppendUint64(nil, m.Nonce))
+	mac.Write(m.Statement)
 	return Tag(mac.Sum(nil))
 }
 
