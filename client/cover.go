@@ -96,7 +96,7 @@ func (c *Client) coverHolds(ctx context.Context, cover *Answer, above []*Answer,
 		return false, err
 	}
 	for _, was := range above {
-		is, err := was.after(edits[was])
+		is, err := was.After(edits[was])
 		if err != nil || is.role() != was.role() || was == cover && !reflect.DeepEqual(is.Records, was.Records) {
 			return false, err
 		}
@@ -131,8 +131,8 @@ func (c *Client) editsSince(ctx context.Context, answers []*Answer, last uint64)
 	return edits, nil
 }
 
-// after returns the name's records after some edits of it, without a proof or a head.
-func (a *Answer) after(edits []snapshot.Edit) (*Answer, error) {
+// After returns the name's records after some edits of it, without a proof or a head.
+func (a *Answer) After(edits []snapshot.Edit) (*Answer, error) {
 	if len(edits) == 0 {
 		return a, nil
 	}

@@ -27,6 +27,8 @@ type Proof struct {
 	*snapshot.Partial
 	Head *Entry
 	Size int // the bytes that it came in
+	// Bytes is what [snapshot.OpenPartial] took.
+	Bytes []byte
 }
 
 // Prove asks for all the names that a DNS server reads to answer questions about one: those above it, their glue, the
@@ -101,7 +103,7 @@ func (s server) proofFor(mark uint64, name snapshot.Name, further ...snapshot.Na
 	}
 	end := 1 + int(attached[0])*hashSize
 	partial, err := snapshot.OpenPartial(head.Statement.Snapshot, attached[end:])
-	return &Proof{partial, head, len(data)}, attached[1:end], err
+	return &Proof{partial, head, len(data), attached[end:]}, attached[1:end], err
 }
 
 // maxAlso bytes of a header leave room for the rest of a request, in the 8 KiB that a node or nginx takes.

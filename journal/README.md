@@ -167,6 +167,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [An archive is a client](an-archive-is-a-client.md) | Anyone can serve the whole log. A core gives 25,000 lookups a second. A shortcut past `net/http` gave 42,000, and was not kept |
 | [Polling](polling.md) | A whole copy of the root for 4.7 MB a day, and no write while the zone stays as it is |
 | [Watching one name, or a million](watching-one-name-or-a-million.md) | A light monitor keeps 5 kB. A million names take 18 s a run. History comes from an index that proves nothing |
+| [Telling the owner](telling-the-owner.md) | One alert in place of 500, within 0.1 s, from an outbox on the disk. A proof is a text file |
+| [Comparing the DNS with the log](comparing-the-dns-with-the-log.md) | An answer is right if the log has it at some time within 30 s. Asking again until both agree would forgive a short hijack |
 | [Several zones, and Knot Resolver](several-zones-and-knot-resolver.md) | A process for each zone. Knot Resolver 5 has no stub zone, so its file steps into the choice of a server |
 | [BIND asks itself](bind-asks-itself.md) | Two views keep validation and allow no fall-back, and an empty zone shows whether Unbound forwards |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |

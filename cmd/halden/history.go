@@ -9,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/dns/monitor"
+	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
 )
 
 func init() {
@@ -35,20 +37,28 @@ between the dates, from any server that has them. docs/owners.md is the guide.`,
 	// It proves that no change is missing. It is off because it reads about 20 MB for each day, and all that day's changes. Give it
 	// in a dispute, or without an archive. See journal/watching-one-name-or-a-million.md.
 	cmd.Flags().BoolVar(&h.replay, "replay", false, "read every statement between the dates, which proves that no change is missing")
+	cmd.Flags().StringVar(&h.save, "save", "", "also write the proof of these edits to this `file`, for \"halden verify\"")
 	root.AddCommand(cmd)
 }
 
 type historyCommand struct {
 	readingFlags
-	from, to string
-	replay   bool
+	from, to, save string
+	replay         bool
 }
 
 func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if h.policy.Policy != nil {
 		return errNoPolicyOfThePast
 	}
-	history := monitor.History{Replay: h.replay, Report: func(e monitor.Event) error { return show(cmd.OutOrStdout(), h.json, monitored(e)) }}
+	var maker proof.Maker
+	var file proof.File
+	history := monitor.History{Replay: h.replay, Report: func(e monitor.Event) error {
+		if err := show(cmd.OutOrStdout(), h.json, e); err != nil || h.save == "" {
+			return err
+		}
+		return maker.AddEdits(cmd.Context(), &file, e.Step.Entry)
+	}}
 	if history.Name, err = zone.ParseName(args[0]); err != nil {
 		return err
 	}
@@ -64,6 +74,7 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if history.Client, err = h.client(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))); err != nil {
 		return err
 	}
+	maker.Client, file.Names = history.Client, []snapshot.Name{history.Name}
 	what := history.Name.String()
 	if h.from != "" || h.to != "" {
 		what += " between those dates"
@@ -78,7 +89,12 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	default:
 		cmd.PrintErrf("No archive lists another edit of %v in statements %d to %d. Only --replay proves that none is missing.\n", what, first, last)
 	}
-	return nil
+	if h.save == "" {
+		return nil
+	} else if len(file.Edits) == 0 {
+		return fmt.Errorf("there is no edit to prove, so %s is not written: \"halden lookup --save\" proves the present records", h.save)
+	}
+	return saveProof(h.save, &file)
 }
 
 var errNoPolicyOfThePast = errors.New("no policy can be asked of the past, for servers keep full certificates only for an hour: leave out --policy")

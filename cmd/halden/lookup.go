@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -8,11 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
 )
 
 func init() {
 	var flags readingFlags
+	var save string
 	cmd := &cobra.Command{
 		Use:   "lookup NAME",
 		Short: "Look up a name, with proof",
@@ -41,6 +44,11 @@ wildcard if this name, or one between the two, has names below it.`,
 			if err != nil {
 				return withEvidence(err)
 			}
+			if save != "" {
+				if err := saveAnswers(cmd.Context(), c, save, answer, cover); err != nil {
+					return withEvidence(err)
+				}
+			}
 			result := describeAnswer(answer)
 			if cover != nil {
 				result.Cover = describeAnswer(cover)
@@ -50,7 +58,23 @@ wildcard if this name, or one between the two, has names below it.`,
 		},
 	}
 	flags.addTo(cmd)
+	cmd.Flags().StringVar(&save, "save", "", "also write the proof to this `file`, for \"halden verify\"")
 	root.AddCommand(cmd)
+}
+
+// saveAnswers skips those that are nil.
+func saveAnswers(ctx context.Context, c *client.Client, path string, answers ...*client.Answer) error {
+	maker, file := proof.Maker{Client: c}, new(proof.File)
+	for _, a := range answers {
+		if a == nil {
+			continue
+		}
+		file.Names = append(file.Names, a.Name)
+		if err := maker.AddRecords(ctx, file, a.Head, a.Proof); err != nil {
+			return err
+		}
+	}
+	return saveProof(path, file)
 }
 
 type lookedUp struct {

@@ -12,6 +12,7 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/ops/config"
 )
 
@@ -134,4 +135,4 @@ func (c certified) String() string {
 		c.Number, c.Origin, c.Time.Format(stampLayout), c.Signers, c.Witnesses, c.Threshold)
 }
 
-const stampLayout = "2006-01-02T15:04:05.000Z"
+const stampLayout = monitor.StampLayout

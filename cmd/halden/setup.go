@@ -14,14 +14,14 @@ func init() {
 	m := &setup.Machine{Log: os.Stderr}
 	cmd := &cobra.Command{
 		Use:   "setup",
-		Short: "Make this machine a witness, a resolver, an archive or a replica, and start it",
+		Short: "Make this machine a witness, a resolver, an archive, a monitor or a replica, and start it",
 		Long: `Put a node's keys, roster and configuration where its systemd unit expects them,
 and start it. Run this as root, on a machine that has halden's package or archive.
 Keys, and a roster that is trusted, are never replaced.`,
 		Example: "  halden setup resolver --server https://192.0.2.10 --roster-id $ID",
 	}
 	cmd.PersistentFlags().StringVar(&m.Root, "root", "", "write below this `folder`, as for an image, and start nothing")
-	cmd.AddCommand(setupWitness(m), setupResolver(m), setupArchive(m), setupAuthority(m), setupExport(m), setupReplica(m))
+	cmd.AddCommand(setupWitness(m), setupResolver(m), setupArchive(m), setupMonitor(m), setupAuthority(m), setupExport(m), setupReplica(m))
 	root.AddCommand(cmd)
 }
 

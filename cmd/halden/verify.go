@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -15,8 +16,10 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
+	"halden.example/halden/internal/ops/watch"
 	"halden.example/halden/internal/userfile"
 )
 
@@ -24,20 +27,26 @@ func init() {
 	var v verifyCommand
 	cmd := &cobra.Command{
 		Use:   "verify FILE...",
-		Short: "Check a certificate or evidence, offline",
-		Long: `Check certificates, or evidence against the authority, with nothing but the roster.
-The file - is standard input. Given two conflicting certificates, it names the
+		Short: "Check a proof, a certificate or evidence, offline",
+		Long: `Check proofs, certificates, or evidence against the authority, with nothing but the
+roster. The file - is standard input. Given two conflicting certificates, it names the
 witnesses that signed both.
+
+A proof comes from an alert, from "halden check", or from lookup or history with --save.
+A saved answer to /lookup/NAME or /entry/N is one too. What it shows is printed, with
+the time of each statement. It may be of any age, unless you give --max-age.
 
 A certificate must be fresh, or any server could pass the past off as the present.
 For a saved one, give --max-age 0. Evidence and conflicting certificates never age.
 
-The roster must be the one that was in office at the time. For evidence, you can give
-an earlier one and --server, from which the later ones are fetched and verified.
+The roster must be the one that was in office at the time, or for a proof the one with
+which it was saved. For a proof or evidence, you can give any earlier one and --server,
+from which the later ones are fetched and verified.
 
 The exit status is 0 if every file is valid, and 1 if not. Valid evidence means
 that the authority has cheated.`,
-		Example: `  curl -s https://cache.example/checkpoint | halden verify --roster roster.txt -
+		Example: `  halden verify --roster roster.txt bank.proof
+  curl -s https://cache.example/checkpoint | halden verify --roster roster.txt -
   halden verify --roster roster.txt --server https://cache.example evidence.txt
   curl -s https://cache.example/full/checkpoint | halden verify --roster roster.txt --policy policy.txt -
   halden verify --roster roster.txt mine.txt theirs.txt`,
@@ -49,11 +58,12 @@ that the authority has cheated.`,
 	listVar(cmd.Flags(), &v.servers, "server", "the `URL` of a replica, witness or cache that has the later rosters (may be repeated)")
 	cmd.Flags().DurationVar(&v.maxAge, "max-age", client.DefaultMaxAge, "refuse a certificate that is older than this; 0 takes one of any age")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON, one object a line")
+	listVar(cmd.Flags(), &v.names, "name", "a `name` that each proof must also show, such as an absent one in an answer to /lookup/NAME")
 	cmd.MarkFlagRequired("roster")
 	root.AddCommand(cmd)
 }
 
-const handedOver = "If the roster has been handed over, give the generation that signed it or, for evidence, --server"
+const handedOver = "If the roster has been handed over, give the generation that signed it or, for a proof or evidence, --server"
 
 type verifyCommand struct {
 	rosterFile string
@@ -61,15 +71,22 @@ type verifyCommand struct {
 	servers    []string
 	maxAge     time.Duration
 	json       bool
+	names      []string
 
-	roster  *cosign.Roster
-	line    []*cosign.Roster // roster and its successors
-	seen    map[uint64]*cosign.Certificate
-	refused map[uint64]error // for each number whose certificate is too old or fails the policy, and is in no conflict so far
-	out     io.Writer
+	lists     watch.Lists // has the names
+	proofsAge bool        // --max-age was given, and so holds for proofs too
+	roster    *cosign.Roster
+	line      []*cosign.Roster // roster and its successors
+	seen      map[uint64]*cosign.Certificate
+	refused   map[uint64]error // for each number whose certificate is too old or fails the policy, and is in no conflict so far
+	out       io.Writer
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
+	v.proofsAge = cmd.Flags().Changed("max-age") && v.maxAge > 0
+	if err := v.lists.Add(v.names); err != nil {
+		return err
+	}
 	if v.roster, err = config.ReadRoster(v.rosterFile); err != nil {
 		return err
 	}
@@ -113,10 +130,12 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 	}
 	const evidenceHeader = "halden-evidence/"
 	buffered, limit := bufio.NewReaderSize(in, cosign.EvidenceStart), userfile.Small
-	start, _ := buffered.Peek(len(evidenceHeader))
-	isEvidence := string(start) == evidenceHeader
+	start, _ := buffered.Peek(cosign.EvidenceStart)
+	if isProof(start) {
+		return v.proof(buffered)
+	}
+	isEvidence := bytes.HasPrefix(start, []byte(evidenceHeader))
 	if isEvidence {
-		start, _ = buffered.Peek(cosign.EvidenceStart)
 		limit = cosign.EvidenceBound(start)
 	}
 	data, err := userfile.Read(buffered, limit)
@@ -217,7 +236,7 @@ func (e validEvidence) String() string {
 		text += fmt.Sprintf("\nthe key that did so was retired after roster %d", e.Generation)
 	}
 	if len(e.DoubleSigners) > 0 {
-		text += fmt.Sprintf("\nthese %d witnesses signed both:%s", len(e.DoubleSigners), indented("  ", e.DoubleSigners))
+		text += fmt.Sprintf("\nthese %d witnesses signed both:%s", len(e.DoubleSigners), monitor.Indented("  ", e.DoubleSigners))
 	}
 	return text
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
@@ -83,8 +85,10 @@ func (m *Monitor) reportRecords(ctx context.Context, names []snapshot.Name, made
 		}
 		event.Number, shown[name] = m.knownAt(name), true
 		event.Name, event.Added = name.String(), zone.Lines(name, m.view.Lookup(name))
+		event.Below = m.delegationAbove(name)
 		m.Report(event)
 	}
+	event.Below = ""
 	taken := func(name snapshot.Name, records []snapshot.Record) ([]snapshot.Record, snapshot.Name) {
 		return restedOn(records, func(r snapshot.Record) snapshot.Name { return of.on(name, r) })
 	}
@@ -109,12 +113,33 @@ func (m *Monitor) reportRecords(ctx context.Context, names []snapshot.Name, made
 	}
 }
 
+// delegationAbove returns the highest delegation above a name that has no records, or "".
+func (m *Monitor) delegationAbove(name snapshot.Name) (cut string) {
+	if len(m.view.Lookup(name)) > 0 {
+		return ""
+	}
+	for name != name.Parent() {
+		name = name.Parent()
+		records := m.view.Lookup(name)
+		if has(records, dns.TypeSOA) {
+			break
+		} else if has(records, dns.TypeNS) {
+			cut = name.String()
+		}
+	}
+	return cut
+}
+
 // advance moves to the snapshot of the next statement. It reports every change at or
 // below a watched name, and every change to what one of those rests on, before the
 // statement or after it. It returns the statement's date, which is fetched once if it is needed.
 func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snapshot) (made func() time.Time) {
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
 	old, next := m.around(differences, s)
+	step := &Step{Entry: e}
+	if !m.Light {
+		step.Before, step.After = m.view.Snapshot, s
+	}
 	m.at, m.view = e.Checkpoint, &view{s, next}
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
 	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
@@ -122,15 +147,33 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
 		added, second := restedOn(d.Added(), watcher)
+		if !m.Signatures {
+			removed, added = ofSubstance(d, removed), ofSubstance(d, added)
+		}
 		if len(removed)+len(added) == 0 {
 			continue
 		}
-		event := Event{Kind: Change, Number: e.Number, Time: made(), Name: d.Name.String()}
+		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step}
+		if expected := m.Expected[d.Name]; expected != nil && !expected.departs(&event, d.Name, d.New) && !isAlarming(d) {
+			continue
+		}
+		event.Time = made()
 		if !m.isWatched(d.Name) {
 			event.For = cmp.Or(first, second).String()
 		}
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
-		m.Report(event)
+		m.reportChange(d.Name, event)
 	}
 	return made
+}
+
+func (m *Monitor) reportChange(name snapshot.Name, event Event) {
+	if !m.compared && len(event.Unexpected)+len(event.Missing) > 0 {
+		if m.departed == nil {
+			m.departed = map[snapshot.Name]bool{}
+		}
+		m.departed[name] = true
+	}
+	m.changes++
+	m.Report(event)
 }

@@ -123,7 +123,7 @@ func (h History) replay(ctx context.Context, first, last uint64) error {
 
 // eventOf dates a statement only if it edits the name, and only by its own certificate.
 func (h History) eventOf(ctx context.Context, e *client.Entry) (Event, error) {
-	event := Event{Kind: Change, Number: e.Number, Name: h.Name.String()}
+	event := Event{Kind: Change, Number: e.Number, Name: h.Name.String(), Step: &Step{Entry: e}}
 	edits, err := snapshot.EditsOf(e.Changes(), func(name []byte) bool { return string(name) == string(h.Name) })
 	if err != nil || len(edits) == 0 {
 		return event, err

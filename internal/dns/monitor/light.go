@@ -197,7 +197,7 @@ func (m *Monitor) takeEdits(ctx context.Context, e *client.Entry) error {
 	slices.SortStableFunc(edits, func(a, b snapshot.Edit) int { return zone.Compare(a.Name, b.Name) })
 	for len(edits) > 0 {
 		name := edits[0].Name
-		event := Event{Kind: Change, Number: e.Number, Time: made(), Name: name.String()}
+		event := Event{Kind: Change, Number: e.Number, Name: name.String(), Step: &Step{Entry: e}}
 		if !m.isWatched(name) {
 			event.For = watcher(edits[0]).String()
 		}
@@ -205,8 +205,13 @@ func (m *Monitor) takeEdits(ctx context.Context, e *client.Entry) error {
 		for count < len(edits) && edits[count].Name == name {
 			count++
 		}
-		event.Edits, edits = zone.FormatEdits(edits[:count]), edits[count:]
-		if m.Report(event); len(m.since) < maxKept {
+		own := slices.DeleteFunc(edits[:count], func(edit snapshot.Edit) bool { return !m.Signatures && zone.IsSignersOwn(edit.Type) })
+		edits = edits[count:]
+		if len(own) > 0 {
+			event.Time, event.Edits = made(), zone.FormatEdits(own)
+			m.reportChange(name, event)
+		}
+		if len(m.since) < maxKept {
 			m.want(name)
 		}
 	}

@@ -26,11 +26,13 @@ import (
 type Kind string
 
 const (
-	Records  Kind = "records"  // those of a watched name, and those that it rests on, when watching starts
-	Change   Kind = "change"   // to a watched name, one below it, or a record that they rest on
-	Evidence Kind = "evidence" // that the authority cheated
-	Server   Kind = "server"   // one is down, stale or lying
-	Checked  Kind = "checked"  // the end of a pass
+	Records    Kind = "records"    // those of a watched name, and those that it rests on, when watching starts
+	Change     Kind = "change"     // to a watched name, one below it, or a record that they rest on
+	Unexpected Kind = "unexpected" // records that were not as [Monitor.Expected] has them, when that was given
+	Served     Kind = "dns"        // records that the zone's DNS servers give otherwise than the log, from package compare
+	Evidence   Kind = "evidence"   // that the authority cheated
+	Server     Kind = "server"     // one is down, stale or lying
+	Checked    Kind = "checked"    // the end of a pass
 )
 
 // An Event is something that the owner should hear of.
@@ -43,16 +45,34 @@ type Event struct {
 	Removed []string  `json:"removed,omitempty"`
 	Added   []string  `json:"added,omitempty"`
 	Edits   []string  `json:"edits,omitempty"` // in place of those two, from a light monitor that did not have the name's records
-	Server  string    `json:"server,omitempty"`
-	Text    string    `json:"text,omitempty"`
-	File    string    `json:"file,omitempty"` // the evidence, for "halden verify"
+	// How the name's records now depart from the expected ones, or the served ones from the log's.
+	Unexpected []string `json:"unexpected,omitempty"`
+	Missing    []string `json:"missing,omitempty"`
+	Signed     bool     `json:"signed,omitempty"` // the zone's key has signed served records that differ
+	// Below is a delegation above a watched name that has no records. Those are then the child zone's, and not in the log.
+	Below  string `json:"below,omitempty"`
+	Server string `json:"server,omitempty"`
+	Text   string `json:"text,omitempty"`
+	File   string `json:"file,omitempty"` // the evidence, for "halden verify"
+
+	Step *Step `json:"-"` // of a change
+}
+
+// A Step is a statement with its payload, and the zone before and after it if the monitor has that.
+type Step struct {
+	Entry         *client.Entry
+	Before, After *snapshot.Snapshot
 }
 
 // A Monitor is for one goroutine.
 type Monitor struct {
 	Client *client.Client
 	Names  []snapshot.Name
-	Store  client.Store // keeps its place between runs; may be nil
+	// Expected, which may be nil, is for some of Names. Their changes are reported only if they depart from it.
+	Expected Expected
+	// Signatures has it also report the signer's routine work: see substance.go.
+	Signatures bool
+	Store      client.Store // keeps its place between runs; may be nil
 	// Replay has a monitor without a place start at statement 1, not at the head.
 	Replay bool
 	// Light has it keep only the names that it watches, and those that they rest on. It cannot be given with Replay.
@@ -72,6 +92,10 @@ type Monitor struct {
 	lostMark    bool                     // the client had no mark when a pass began, so the one that it has now says nothing of the place
 	fresh       bool                     // this pass has seen a fresh statement
 	inZone      bool                     // an earlier pass has found all of Names in the zone. A change of its apex is reported as any other
+	moved       bool                     // the place differs from the stored one
+	changes     int                      // how many have been reported
+	compared    bool                     // all of Expected has been held against the view
+	departed    map[snapshot.Name]bool   // until then, the names whose departure a change has reported
 	reported    map[charge]bool
 	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 }
@@ -82,8 +106,15 @@ const patience = 2 * time.Minute
 // Pass compares the servers, and reports what has happened up to the highest statement
 // that is known. An error means that the owner cannot be told that all is well.
 func (m *Monitor) Pass(ctx context.Context) error {
-	m.fresh, m.lostMark = false, m.lostMark || m.Client.Mark() == nil
-	views := m.Client.Survey(ctx)
+	m.noteLostMark()
+	return m.conclude(ctx, m.Client.Survey(ctx))
+}
+
+func (m *Monitor) noteLostMark() { m.lostMark = m.lostMark || m.Client.Mark() == nil }
+
+// conclude is the rest of a pass, once the servers have been compared.
+func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
+	m.fresh = false
 	if !m.survey(ctx, views) {
 		return errors.New("no server has a valid head")
 	}
@@ -94,9 +125,11 @@ func (m *Monitor) Pass(ctx context.Context) error {
 		if err = m.replay(ctx, m.Client.Mark().Number); err == nil && m.Light {
 			err = m.learn(ctx)
 		}
-		if m.at.Number > from || !maps.Equal(m.since, knew) {
-			err = errors.Join(err, m.save())
+		if err == nil {
+			m.reportDepartures()
 		}
+		m.moved = m.moved || m.at.Number > from || !maps.Equal(m.since, knew)
+		err = errors.Join(err, m.saveIfMoved())
 	}
 	if fork, ok := errors.AsType[*client.ForkError](err); ok {
 		m.reportFork(fork, "")
@@ -187,8 +220,8 @@ func (m *Monitor) start(ctx context.Context) error {
 	if m.view != nil {
 		return nil
 	}
-	if m.Light && (m.Replay || len(m.Names) > MaxLightNames) {
-		return fmt.Errorf("a light monitor starts at the head, and watches at most %d names", MaxLightNames)
+	if err := m.checkLight(); err != nil {
+		return err
 	}
 	if err := m.load(); err != nil {
 		return err
@@ -213,11 +246,22 @@ func (m *Monitor) start(ctx context.Context) error {
 	return m.save()
 }
 
-func (m *Monitor) replay(ctx context.Context, head uint64) error {
-	follower := m.Client.Resume(m.at)
-	if m.lostMark {
-		follower = m.Client.Follow(m.at)
+func (m *Monitor) checkLight() error {
+	if m.Light && (m.Replay || len(m.Names) > MaxLightNames) {
+		return fmt.Errorf("a light monitor starts at the head, and watches at most %d names", MaxLightNames)
 	}
+	return nil
+}
+
+func (m *Monitor) follower() *client.Follower {
+	if m.lostMark {
+		return m.Client.Follow(m.at)
+	}
+	return m.Client.Resume(m.at)
+}
+
+func (m *Monitor) replay(ctx context.Context, head uint64) error {
+	follower := m.follower()
 	if err := follower.CheckPlace(ctx); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// maxNamesFile is enough for ten million names of the usual length.
-const maxNamesFile = 256 << 20
+// MaxList bounds a file of names or of expected records. It is enough for ten million names of the usual length.
+const MaxList = 256 << 20
 
 // A name that is misread has no records, and so would never change. So what may be more than a name is refused.
 var (
@@ -49,6 +50,22 @@ func ParseName(text string) (snapshot.Name, error) {
 		return "", fmt.Errorf(`%.80q is not one name: give each an argument or a line to itself, and write a space or a punctuation mark in one as \DDD`, text)
 	}
 	return name, err
+}
+
+// Spell returns a name as [ReadNames] takes it.
+func Spell(name snapshot.Name) string {
+	var text strings.Builder
+	for ; name != name.Parent(); name = name.Parent() {
+		for _, c := range []byte(name[1 : 1+name[0]]) {
+			if 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '_' {
+				text.WriteByte(c)
+			} else {
+				fmt.Fprintf(&text, `\%03d`, c)
+			}
+		}
+		text.WriteByte('.')
+	}
+	return cmp.Or(text.String(), ".")
 }
 
 // checkInZone fails if a watched name can have no records, because it lies beside the log's zone.
@@ -92,7 +109,7 @@ func (m *Monitor) findApex(ctx context.Context) (apex snapshot.Name) {
 
 // ReadNames returns the names in a file that has one on each line. A # or ; begins a comment.
 func ReadNames(path string) ([]snapshot.Name, error) {
-	data, err := userfile.Text(path, maxNamesFile)
+	data, err := userfile.Text(path, MaxList)
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +121,10 @@ func ReadNames(path string) ([]snapshot.Name, error) {
 			continue
 		}
 		name, err := ParseName(text)
-		if err == nil && !strings.HasSuffix(line, "\n") {
-			err = fmt.Errorf("the file ends in mid-line, so %.80q may be cut short: end it with a newline", text)
+		if err != nil && len(names) == 0 { // unquoted, for the file may be a secret that was named by mistake
+			err = errors.New(`this is not one name: give each a line to itself, and write a space or a punctuation mark in one as \DDD`)
+		} else if err == nil && !strings.HasSuffix(line, "\n") {
+			err = errors.New("the file ends in mid-line, so its last name may be cut short: end it with a newline")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", path, number, err)

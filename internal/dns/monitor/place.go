@@ -55,7 +55,16 @@ func (m *Monitor) save() error {
 	if m.Light {
 		place = append(place[:names], m.sealLight(place[names:])...)
 	}
-	return m.Store.Save(placeName, disk.Seal(placeFormat, place))
+	err = m.Store.Save(placeName, disk.Seal(placeFormat, place))
+	m.moved = m.moved && err != nil
+	return err
+}
+
+func (m *Monitor) saveIfMoved() error {
+	if !m.moved || m.view == nil {
+		return nil
+	}
+	return m.save()
 }
 
 // readPlace returns the two parts of the stored place. It fails unless the monitor watches all of the names.
@@ -94,7 +103,7 @@ func (m *Monitor) deliver() error {
 		return nil
 	}
 	if err := m.Flush(); err != nil {
-		m.at, m.view, m.reported = cosign.Checkpoint{}, nil, nil
+		m.at, m.view, m.reported, m.compared, m.departed = cosign.Checkpoint{}, nil, nil, false, nil
 		return fmt.Errorf("writing the report: %w", err)
 	}
 	return nil

@@ -15,10 +15,9 @@ import (
 
 // Archive starts "halden archive" at a TCP address, and waits until that is copying the log.
 func (m Machine) Archive(ctx context.Context, trust Trust, address string) error {
-	host, port, _ := net.SplitHostPort(address) // without a port, the next line fails
-	own, err := netip.ParseAddrPort(net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
-	if err != nil || own.Port() < 1024 {
-		return fmt.Errorf("--http takes an address such as :7481 or 127.0.0.1:7481, with a port from 1024 up, not %q", address)
+	own, err := ownAddress(address)
+	if err != nil {
+		return err
 	}
 	roster, _, err := trust.client(ctx)
 	if err != nil {
@@ -35,4 +34,14 @@ func (m Machine) Archive(ctx context.Context, trust Trust, address string) error
 		return err
 	}
 	return m.start(ctx, "archive", fmt.Sprintf("http://%v/readyz", own), "serving", "catching up")
+}
+
+// ownAddress returns where this machine reaches a service without privileges that listens at address.
+func ownAddress(address string) (netip.AddrPort, error) {
+	host, port, _ := net.SplitHostPort(address) // without a port, the next line fails
+	own, err := netip.ParseAddrPort(net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	if err != nil || own.Port() < 1024 {
+		return own, fmt.Errorf("--http takes an address such as :7481 or 127.0.0.1:7481, with a port from 1024 up, not %q", address)
+	}
+	return own, nil
 }

@@ -1,0 +1,305 @@
+// Package compare holds what a zone's ordinary DNS servers say against the log. Until resolvers take the zone
+// from the log, a registry could hijack a name on those servers alone.
+//
+// Either side may lead by up to [Checker.Lag]. So a served RRset is right if the log has it at any time within that of the
+// answer. The later versions come from following the log. The earlier ones cannot be had, since servers prove only the head:
+// so a name that was edited around then is asked for again, once the log has been followed for that long.
+//
+// Begin at [Checker.Check].
+package compare
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/light"
+	"halden.example/halden/internal/dns/monitor"
+	"halden.example/halden/internal/dns/proof"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// DefaultLag leaves room for a zone transfer of some million names, on the way to either side.
+const DefaultLag = 30 * time.Second
+
+// A Checker is safe for concurrent use.
+type Checker struct {
+	Maker   *proof.Maker     // with the client
+	Servers []netip.AddrPort // if empty, every address of the zone's own servers
+	Lag     time.Duration
+
+	// For tests.
+	otherPort uint16
+	resolve   func(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+func (c *Checker) port() uint16 { return cmp.Or(c.otherPort, 53) }
+
+// A Result is what one check has found.
+type Result struct {
+	Differing []monitor.Event // one for each name, with its proof as the File
+	Agreeing  int             // how many names some server has answered for, and none wrongly
+	Servers   int
+	// Problems are the servers that have not answered, and the names that could not be compared.
+	Problems []error
+}
+
+// atOnce names are asked for. At a round trip of 40 ms, a server then gets 200 queries a second.
+const atOnce = 8
+
+// A check is one call of [Checker.Check].
+type check struct {
+	*Checker
+	servers []*server
+
+	mu sync.Mutex
+	Result
+}
+
+// A suspect is a name for which a server has given something else than the log.
+type suspect struct {
+	name    snapshot.Name
+	proof   *client.Proof
+	answers []*answer // those that differ
+}
+
+// Check takes up to three times c.Lag longer if anything differs. It fails if the log cannot be read.
+func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, error) {
+	for _, name := range names {
+		err := c.Maker.Client.CheckInZone(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+	}
+	first, err := c.prove(ctx, names[0])
+	if err != nil {
+		return nil, err
+	}
+	apex, err := light.Apex(first.Partial)
+	if err != nil {
+		return nil, err
+	}
+	k := &check{Checker: c}
+	k.servers, err = c.findServers(ctx, apex)
+	if err != nil {
+		return nil, err
+	}
+	suspects, err := k.askAll(ctx, names)
+	if err == nil && len(suspects) > 0 {
+		err = k.judge(ctx, suspects)
+	}
+	k.Result.Servers = len(k.servers)
+	for _, s := range k.servers {
+		if s.unanswered > 0 {
+			k.Problems = append(k.Problems, fmt.Errorf("%s has not answered for %d of the names: %w", s.name, s.unanswered, s.problem))
+		}
+	}
+	return &k.Result, cmp.Or(err, ctx.Err())
+}
+
+func (c *Checker) prove(ctx context.Context, name snapshot.Name) (*client.Proof, error) {
+	return c.Maker.Client.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) })
+}
+
+// askAll returns the suspects in the order of the names.
+func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, error) {
+	suspects := make([]*suspect, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i, name := range names {
+		group.Go(func() error {
+			p, err := k.prove(ctx, name)
+			if err != nil {
+				return fmt.Errorf("looking up %v in the log: %w", name, err)
+			}
+			s := &suspect{name: name, proof: p}
+			answered, err := k.ask(ctx, s)
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			switch {
+			case len(s.answers) > 0:
+				suspects[i] = s
+			case err != nil:
+				k.Problems = append(k.Problems, fmt.Errorf("%v cannot be compared: %w", name, err))
+			case answered:
+				k.Agreeing++
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(suspects, func(s *suspect) bool { return s == nil }), err
+}
+
+// ask fills in the answers that differ.
+func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem error) {
+	questions, err := questionsAbout(s.name, s.proof.Partial)
+	if err != nil {
+		return false, err
+	}
+	answers, whole := make([][]*answer, len(k.servers)), make([]bool, len(k.servers))
+	var asking sync.WaitGroup
+	for i, server := range k.servers {
+		asking.Go(func() { answers[i], whole[i] = server.askAll(ctx, questions) })
+	}
+	asking.Wait()
+	for _, a := range slices.Concat(answers...) {
+		a.found, err = a.differences(s.proof.Partial)
+		problem = cmp.Or(problem, err)
+		if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.proof.Partial)) {
+			s.answers = append(s.answers, a)
+		}
+	}
+	return slices.Contains(whole, true), problem
+}
+
+// questionsAbout returns two for a delegated name: the first brings the referral with its glue. For any other name
+// they are for the types that it has, and those with which it could be taken.
+func questionsAbout(name snapshot.Name, p *snapshot.Partial) (questions []rrset, _ error) {
+	own, err := loggedReply(p, name, dns.TypeA)
+	if err != nil {
+		return nil, err
+	}
+	if isReferral(own) {
+		return []rrset{{name, dns.TypeA}, {own.End.Name, dns.TypeDS}}, nil
+	}
+	types := []uint16{dns.TypeA, dns.TypeAAAA, dns.TypeNS, dns.TypeMX, dns.TypeTXT}
+	if name != own.Apex {
+		types = append(types, dns.TypeDS)
+	}
+	records, _ := p.Lookup(name)
+	for _, r := range records {
+		if !zone.IsSignersOwn(r.Type) && !slices.Contains(types, r.Type) {
+			types = append(types, r.Type)
+		}
+	}
+	for _, rrtype := range types {
+		questions = append(questions, rrset{name, rrtype})
+	}
+	return questions, nil
+}
+
+// judge reports the suspects whose differences neither side's lead explains.
+func (k *check) judge(ctx context.Context, suspects []*suspect) error {
+	t := &timeline{client: k.Maker.Client, tracks: map[snapshot.Name]*track{}, from: time.Now()}
+	head := suspects[0].proof.Head
+	for _, s := range suspects {
+		for _, name := range slices.AppendSeq(s.restsOn(), s.proof.Names()) {
+			t.track(name, s.proof)
+		}
+		if s.proof.Head.Number < head.Number {
+			head = s.proof.Head
+		}
+		for _, a := range s.answers {
+			t.from = slices.MinFunc([]time.Time{t.from, a.Time, head.Time()}, time.Time.Compare)
+		}
+	}
+	t.from = t.from.Add(-k.Lag)
+	err := t.begin(ctx, head)
+	if err != nil {
+		return err
+	}
+	suspects, err = k.dismiss(ctx, t, suspects)
+	if err != nil {
+		return err
+	}
+	var again []snapshot.Name
+	for _, s := range suspects {
+		edited := func(name snapshot.Name) bool { return t.tracks[name] != nil && t.tracks[name].edited }
+		if slices.ContainsFunc(s.restsOn(), edited) {
+			again = append(again, s.name)
+		} else {
+			k.report(ctx, s, t.stalled)
+		}
+	}
+	suspects, err = k.askAll(ctx, again)
+	if err == nil {
+		suspects, err = k.dismiss(ctx, t, suspects)
+	}
+	for _, s := range suspects {
+		k.report(ctx, s, t.stalled)
+	}
+	return err
+}
+
+// restsOn returns the names whose edits could change the log's answers.
+func (s *suspect) restsOn() []snapshot.Name {
+	apex, _ := light.Apex(s.proof.Partial)
+	names := []snapshot.Name{s.name}
+	for name := s.name; len(name) > len(apex) && name != name.Parent(); name = name.Parent() {
+		names = append(names, name, zone.WildcardAt(name.Parent()))
+	}
+	for _, a := range s.answers {
+		for _, d := range a.found {
+			names = append(names, d.owner)
+		}
+	}
+	return names
+}
+
+// dismiss follows the log for k.Lag, and returns the suspects with the differences that are left.
+func (k *check) dismiss(ctx context.Context, t *timeline, suspects []*suspect) ([]*suspect, error) {
+	until := time.Now()
+	for _, s := range suspects { // this machine's clock may be behind the log's
+		until = slices.MaxFunc([]time.Time{until, s.proof.Head.Time()}, time.Time.Compare)
+	}
+	count := len(suspects)
+	err := t.readPast(ctx, until.Add(k.Lag), func() bool {
+		for _, s := range suspects {
+			for _, a := range s.answers {
+				a.found = slices.DeleteFunc(a.found, func(d difference) bool { return t.explains(d, a.Time.Add(-k.Lag)) })
+			}
+			s.answers = slices.DeleteFunc(s.answers, func(a *answer) bool { return len(a.found) == 0 })
+		}
+		suspects = slices.DeleteFunc(suspects, func(s *suspect) bool { return len(s.answers) == 0 })
+		return len(suspects) == 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	k.Agreeing += count - len(suspects)
+	return suspects, nil
+}
+
+// report saves the answers with the log's word from before them, and from now.
+func (k *check) report(ctx context.Context, s *suspect, stalled bool) {
+	event := describe(s.name, s.proof.Partial, s.proof.Head.Number, s.answers)
+	if stalled {
+		event.Text += "\nThe log has stalled, or its servers have, so it may only be late."
+	}
+	file := proof.File{Names: []snapshot.Name{shownOf(s.name, s.proof.Partial)}}
+	for _, a := range s.answers {
+		file.Answers = append(file.Answers, a.Answer)
+	}
+	err := k.Maker.AddRecords(ctx, &file, s.proof.Head, s.proof.Bytes)
+	later, noLater := k.prove(ctx, s.name)
+	if noLater == nil && later.Head.Number > s.proof.Head.Number {
+		err = errors.Join(err, k.Maker.AddRecords(ctx, &file, later.Head, later.Bytes))
+	}
+	if err != nil {
+		k.Problems = append(k.Problems, fmt.Errorf("the proof for %v is not whole: %w", s.name, err))
+	}
+	event.File = string(file.Bytes())
+	k.Differing = append(k.Differing, event)
+}
+
+// shownOf returns the name, or the delegation above it if a proof ends there.
+func shownOf(name snapshot.Name, p *snapshot.Partial) snapshot.Name {
+	for {
+		_, shown := p.Lookup(name)
+		if shown || name == name.Parent() {
+			return name
+		}
+		name = name.Parent()
+	}
+}

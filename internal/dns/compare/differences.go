@@ -1,0 +1,171 @@
+package compare
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/dns/light"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+type rrset struct {
+	owner  snapshot.Name
+	rrtype uint16
+}
+
+// A reply is a DNS server's answer to one question.
+type reply struct {
+	question      rrset
+	rcode         int
+	authoritative bool
+	records       map[rrset][]snapshot.Record
+	additional    map[rrset]bool // the sets that are only in that section
+}
+
+func parseReply(message []byte) (*reply, error) {
+	const headerSize = 12
+	field := func(at int) int { return int(binary.BigEndian.Uint16(message[at:])) }
+	if len(message) < headerSize || field(4) != 1 {
+		return nil, errors.New("the reply does not have one question")
+	}
+	text, at, err := dns.UnpackDomainName(message, headerSize)
+	if err != nil || at+4 > len(message) {
+		return nil, errors.New("the reply's question is malformed")
+	}
+	name, err := snapshot.ParseName(text)
+	if err != nil {
+		return nil, err
+	}
+	r := &reply{rrset{name, uint16(field(at))}, field(2) & 0xf, field(2)&0x400 != 0, map[rrset][]snapshot.Record{}, map[rrset]bool{}}
+	at += 4
+	for i := range field(6) + field(8) + field(10) {
+		var record zone.WireRecord
+		record, at, err = new(zone.WireReader).Read(message, at)
+		if err != nil {
+			return nil, fmt.Errorf("the reply is malformed: %w", err)
+		}
+		set := rrset{record.Name, record.Type}
+		if record.Type == dns.TypeOPT || record.Class != dns.ClassINET || len(zone.Lacking([]snapshot.Record{record.Record}, r.records[set])) == 0 {
+			continue
+		}
+		if r.records[set] == nil {
+			r.additional[set] = i >= field(6)+field(8)
+		}
+		r.records[set] = append(r.records[set], record.Record)
+	}
+	return r, nil
+}
+
+// A difference is an RRset that a server gives otherwise than the log's zone would. Either side may be empty.
+type difference struct {
+	rrset
+	served, logged []snapshot.Record
+	direct         bool // logged is proved to be the owner's own records of that type, and comes of no wildcard
+	usurped        bool // the server has answered for the child at this delegation
+}
+
+// differences holds a reply against the one that the log's zone gives. It leaves out TTLs, and the SOA
+// record and the signer's own, which may differ between two good copies. A server need not give any glue.
+func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ error) {
+	own, err := loggedReply(proof, r.question.owner, r.question.rrtype)
+	if err != nil {
+		return nil, err
+	}
+	logged, compared := map[rrset][]snapshot.Record{}, maps.Clone(r.records)
+	for _, s := range slices.Concat(own.Answers, own.Authority, own.Additional) {
+		logged[rrset{s.Owner, s.Type}] = s.Data()
+	}
+	for _, s := range own.Answers {
+		if s.Owner == r.question.owner {
+			compared[rrset{s.Owner, s.Type}] = nil
+		}
+	}
+	cut := rrset{own.End.Name, dns.TypeNS}
+	if isReferral(own) {
+		compared[cut] = nil
+	}
+	for _, set := range slices.SortedFunc(maps.Keys(compared), compareSets) {
+		all, shown := proof.Lookup(set.owner)
+		if own.Apex == "" || !set.owner.Within(own.Apex) || set.rrtype == dns.TypeSOA || zone.IsSignersOwn(set.rrtype) || !shown && r.additional[set] {
+			continue
+		}
+		d := difference{rrset: set, served: r.records[set], logged: ofType(all, set.rrtype), direct: shown}
+		if d.logged == nil && logged[set] != nil {
+			d.logged, d.direct = logged[set], false
+		}
+		if !sameSet(d.served, d.logged) {
+			found = append(found, d)
+		}
+	}
+	if isReferral(own) && r.authoritative && len(found) == 0 {
+		found = append(found, difference{rrset: cut, logged: logged[cut], direct: true, usurped: true})
+	}
+	return found, nil
+}
+
+// loggedReply takes a name that may or may not exist for one without records, since only records are compared.
+func loggedReply(proof *snapshot.Partial, name snapshot.Name, rrtype uint16) (*light.Reply, error) {
+	own, err := light.ReplyFrom(proof, name, rrtype)
+	if !errors.Is(err, light.ErrUndecided) || errors.Is(err, light.ErrWildcard) {
+		return own, err
+	}
+	apex, err := light.Apex(proof)
+	return &light.Reply{Apex: apex, Authoritative: true}, err
+}
+
+func isReferral(r *light.Reply) bool {
+	return r.Apex != "" && !r.Authoritative && len(r.Answers) == 0
+}
+
+func compareSets(a, b rrset) int {
+	return cmp.Or(zone.Compare(a.owner, b.owner), cmp.Compare(a.rrtype, b.rrtype))
+}
+
+func sameSet(a, b []snapshot.Record) bool {
+	return len(zone.Lacking(a, b))+len(zone.Lacking(b, a)) == 0
+}
+
+func ofType(records []snapshot.Record, rrtype uint16) (some []snapshot.Record) {
+	for _, r := range records {
+		if r.Type == rrtype {
+			some = append(some, r)
+		}
+	}
+	return some
+}
+
+// isSigned reports whether the reply has a signature of some of its records, by one of the zone's keys in the log.
+// That of a wildcard does not count, since it holds for any name.
+func (r *reply) isSigned(set rrset, proof *snapshot.Partial) bool {
+	apex, err := light.Apex(proof)
+	if err != nil {
+		return false
+	}
+	atApex, _ := proof.Lookup(apex)
+	records := decoded[dns.RR](set.owner, r.records[set])
+	for _, signature := range decoded[*dns.RRSIG](set.owner, r.records[rrset{set.owner, dns.TypeRRSIG}]) {
+		verifies := func(key *dns.DNSKEY) bool { return signature.Verify(key, records) == nil }
+		ofThisName := int(signature.Labels) == dns.CountLabel(set.owner.String())
+		if ofThisName && slices.ContainsFunc(decoded[*dns.DNSKEY](apex, atApex), verifies) {
+			return true
+		}
+	}
+	return false
+}
+
+func decoded[T dns.RR](owner snapshot.Name, records []snapshot.Record) (all []T) {
+	for _, r := range records {
+		rr, _ := zone.RR(owner, r)
+		if typed, is := rr.(T); is {
+			all = append(all, typed)
+		}
+	}
+	return all
+}

@@ -1,0 +1,123 @@
+package compare
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/snapshot"
+)
+
+// A timeline has what the log did to some names around the time at which they were asked for.
+type timeline struct {
+	client   *client.Client
+	tracks   map[snapshot.Name]*track
+	follower *client.Follower
+	from     time.Time // earlier edits do not count
+	stalled  bool      // the log did not get as far as it should have
+}
+
+// A track is one name's.
+type track struct {
+	since    uint64    // the statement that has its first version
+	versions []version // all from then on
+	edited   bool      // in more than the signer's own records, at any time that has been read
+}
+
+type version struct {
+	records []snapshot.Record
+	until   time.Time // zero for the present one
+}
+
+// stallLimit is how long the log may take to pass a time, once that has come.
+const stallLimit = 15 * time.Second
+
+// track begins a name's track with the earliest proof that shows it.
+func (t *timeline) track(name snapshot.Name, p *client.Proof) {
+	records, shown := p.Lookup(name)
+	known := t.tracks[name]
+	if shown && (known == nil || p.Head.Number < known.since) {
+		t.tracks[name] = &track{since: p.Head.Number, versions: []version{{records: records}}}
+	}
+}
+
+// begin goes back from a head to a statement that was stamped before t.from.
+func (t *timeline) begin(ctx context.Context, head *client.Entry) error {
+	first, stamp := head.Number, head.Time()
+	for step := uint64(max(stamp.Sub(t.from).Seconds(), 0)) + 1; first > 1 && stamp.After(t.from); step *= 2 {
+		first -= min(step, first-1)
+		e, err := t.client.Statement(ctx, first)
+		if err != nil {
+			return fmt.Errorf("fetching statement %d: %w", first, err)
+		}
+		if e.Certificate.Number != e.Number { // it is from before the pinned roster
+			break
+		}
+		stamp = e.Time()
+	}
+	t.follower = t.client.FollowFrom(first)
+	return nil
+}
+
+// readPast reads until the log has passed a time, or enough says that no more is needed.
+func (t *timeline) readPast(ctx context.Context, until time.Time, enough func() bool) error {
+	waiting, cancel := context.WithDeadline(ctx, until.Add(stallLimit))
+	defer cancel()
+	for !enough() {
+		e, err := t.follower.Next(waiting)
+		if err != nil && waiting.Err() != nil {
+			t.stalled = true
+			return ctx.Err()
+		} else if err != nil {
+			return err
+		}
+		err = t.take(ctx, e)
+		if err != nil || e.AsOf.After(until) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *timeline) take(ctx context.Context, e *client.Entry) error {
+	edits, err := snapshot.EditsOf(e.Changes(), func(name []byte) bool { return t.tracks[snapshot.Name(name)] != nil })
+	if err != nil || len(edits) == 0 {
+		return err
+	}
+	made, byName := t.client.Date(ctx, e), map[snapshot.Name][]snapshot.Edit{}
+	for _, edit := range edits {
+		byName[edit.Name] = append(byName[edit.Name], edit)
+	}
+	for name, edits := range byName {
+		track := t.tracks[name]
+		track.edited = track.edited || !made.Before(t.from) && slices.ContainsFunc(edits, isOfSubstance)
+		if e.Number <= track.since {
+			continue
+		}
+		last := &track.versions[len(track.versions)-1]
+		after, err := (&client.Answer{Name: name, Records: last.records}).After(edits)
+		if err != nil {
+			return err
+		}
+		last.until = made
+		track.versions = append(track.versions, version{records: after.Records})
+	}
+	return nil
+}
+
+func isOfSubstance(e snapshot.Edit) bool {
+	return e.Op != snapshot.Advance && e.Type != dns.TypeSOA && !zone.IsSignersOwn(e.Type)
+}
+
+// explains reports whether the log has had the served records at some time since another.
+func (t *timeline) explains(d difference, since time.Time) bool {
+	track := t.tracks[d.owner]
+	return d.direct && track != nil && slices.ContainsFunc(track.versions, func(v version) bool {
+		return (v.until.IsZero() || !v.until.Before(since)) && sameSet(ofType(v.records, d.rrtype), d.served)
+	})
+}

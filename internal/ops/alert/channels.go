@@ -1,0 +1,112 @@
+package alert
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Channel is a way to the owner.
+type Channel struct {
+	Name string // as its flag is called
+	send func(context.Context, *saved) error
+}
+
+// A saved alert has its files.
+type saved struct {
+	Alert
+	json            []byte
+	file, proofFile string // the second may be ""
+}
+
+// The variables that may hold the monitor's URLs. Those are secrets, and anyone can see a program's arguments.
+const (
+	PostVariable      = "HALDEN_POST"
+	HeartbeatVariable = "HALDEN_HEARTBEAT"
+)
+
+const (
+	programTimeout = time.Minute
+	requestTimeout = 15 * time.Second
+)
+
+// Program returns a channel that runs a program, with no shell and no arguments. An alert is delivered if that exits with 0.
+func Program(name string) (Channel, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return Channel{}, fmt.Errorf("--exec takes the path of a program, without arguments: %w", err)
+	}
+	return Channel{"exec", func(ctx context.Context, a *saved) error {
+		ctx, cancel := context.WithTimeout(ctx, programTimeout)
+		defer cancel()
+		cmd := exec.CommandContext(ctx, path)
+		cmd.Env = append(slices.DeleteFunc(os.Environ(), isSecret),
+			"HALDEN_ID="+a.ID, "HALDEN_KIND="+string(a.Kind), "HALDEN_SUMMARY="+a.Summary, "HALDEN_JSON="+a.file, "HALDEN_PROOF="+a.proofFile)
+		cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(a.Plain), os.Stderr, os.Stderr
+		cmd.WaitDelay = time.Second
+		err := cmd.Run()
+		if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+			return fmt.Errorf("%s: %w", path, errors.Join(err, ctx.Err()))
+		}
+		return nil
+	}}, nil
+}
+
+func isSecret(setting string) bool {
+	variable, _, _ := strings.Cut(setting, "=")
+	return variable == PostVariable || variable == HeartbeatVariable
+}
+
+// Post returns a channel that posts each alert as JSON. It is delivered if the status is from 200 to 299.
+func Post(address string) (Channel, error) {
+	return Channel{"post", func(ctx context.Context, a *saved) error {
+		return request(ctx, http.MethodPost, address, a.json)
+	}}, CheckURL("--post", address)
+}
+
+// Beat tells a service that expects it that the monitor is well.
+func Beat(ctx context.Context, address string) error {
+	return request(ctx, http.MethodGet, address, nil)
+}
+
+// CheckURL does not repeat the URL in its error.
+func CheckURL(flag, address string) error {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("%s takes a URL that begins with https:// or http://", flag)
+	}
+	return nil
+}
+
+// A redirect would turn a POST into a GET, whose success would pass for a delivery.
+var web = &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// request names only the host in its errors.
+func request(ctx context.Context, method, address string, body []byte) error {
+	r, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+	if err != nil {
+		return errors.New("the URL is malformed")
+	}
+	if body != nil {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	response, err := web.Do(r)
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.URL.Host, errors.Unwrap(err))
+	}
+	defer response.Body.Close()
+	io.CopyN(io.Discard, response.Body, 4<<10) // so that the connection can be used again
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s answered with the status %d", r.URL.Host, response.StatusCode)
+	}
+	return nil
+}

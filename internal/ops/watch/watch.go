@@ -1,0 +1,222 @@
+// Package watch runs a monitor for its owner. It makes alerts of the monitor's events (raise.go), reads
+// the lists again when they change (lists.go), asks the zone's DNS servers (served.go), and shows whether it is itself well (health.go).
+//
+// Begin at [Watch.Run].
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"halden.example/halden/internal/dns/compare"
+	"halden.example/halden/internal/dns/monitor"
+	"halden.example/halden/internal/dns/proof"
+	"halden.example/halden/internal/ops/alert"
+	"halden.example/halden/internal/ops/metrics"
+	"halden.example/halden/snapshot"
+)
+
+// A Watch is run once.
+type Watch struct {
+	Monitor *monitor.Monitor // its Report and Flush are set here
+	Lists   *Lists           // which gave its names
+	Every   time.Duration    // between passes; 0 for only one
+	Follow  bool             // it also takes each statement as it comes
+
+	// Checker, unless it is nil, compares the zone's DNS servers with the log, with a pause of CompareEvery. It needs Outbox.
+	Checker      *compare.Checker
+	CompareEvery time.Duration
+
+	Print    func(monitor.Event)
+	Flush    func() error // fails unless all has been printed, and ends the watch then
+	Complain func(error)  // is called from several goroutines
+
+	Outbox    *alert.Outbox // may be nil
+	Heartbeat string        // a URL, or ""
+	Listener  net.Listener  // for /metrics and /readyz; may be nil
+
+	maker    proof.Maker
+	gathered []monitor.Event // for the next alert
+	unraised error           // an alert since the last flush could not be saved
+
+	mu      sync.Mutex
+	seen    map[monitor.Kind]bool
+	status  metrics.Monitor
+	names   []snapshot.Name
+	outages map[*outage]error // what keeps each task from being done
+	reading outage            // the passes
+	badList error             // why the present files are not in use
+}
+
+const (
+	// A list is read once it has stayed the same for so long, or half a file might pass for the whole.
+	settle = 500 * time.Millisecond
+	// lastTries is how long a watch that ends still tries to deliver. What is left waits for the next run.
+	lastTries = 2 * time.Minute
+)
+
+// Seen reports whether an event of some kind has been reported.
+func (w *Watch) Seen(kind monitor.Kind) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.seen[kind]
+}
+
+// Run returns the error of the last pass, and that of any alert which is not delivered.
+func (w *Watch) Run(ctx context.Context) error {
+	w.maker.Client, w.seen, w.names = w.Monitor.Client, map[monitor.Kind]bool{}, w.Monitor.Names
+	w.reading = outage{task: "read the log", since: time.Now()}
+	w.outages = map[*outage]error{&w.reading: errStarting}
+	w.status = metrics.Monitor{Alerts: map[string]uint64{}}
+	for _, kind := range alert.Kinds {
+		w.status.Alerts[string(kind)] = 0
+	}
+	w.Monitor.Report, w.Monitor.Flush = w.report, w.flush
+
+	running, stop := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	if w.Every > 0 && w.Outbox != nil {
+		helpers.Go(func() { w.Outbox.Run(running, w.Complain) })
+	}
+	if w.Every > 0 && w.Checker != nil {
+		c := newComparison()
+		w.outages[&c.outage] = errNotCompared
+		helpers.Go(func() { w.keepComparing(running, c) })
+	}
+	if w.Every > 0 && w.Heartbeat != "" {
+		helpers.Go(func() { w.keepBeating(running) })
+	}
+	if w.Listener != nil {
+		helpers.Go(func() { w.serve(running) })
+	}
+	err := w.passes(ctx)
+	stop()
+	helpers.Wait()
+
+	if w.Every == 0 && w.Checker != nil && err == nil {
+		err = w.compare(ctx, newComparison())
+	}
+	if w.Outbox != nil {
+		last, cancel := context.WithTimeout(ctx, lastTries)
+		defer cancel()
+		err = errors.Join(err, w.Outbox.Flush(last))
+	}
+	if err == nil && w.Every == 0 && w.Heartbeat != "" {
+		return w.beat(ctx)
+	}
+	return err
+}
+
+func (w *Watch) passes(ctx context.Context) error {
+	err := w.Monitor.Pass(ctx)
+	for {
+		w.raiseGathered() // evidence may end a pass before its reports are flushed
+		err = errors.Join(err, w.unraised)
+		if w.Every == 0 || ctx.Err() != nil || w.flushPrinted() != nil || w.Seen(monitor.Evidence) && !w.Follow {
+			return err
+		}
+		w.notePass(ctx, err)
+		err = w.nextPass(ctx, err)
+	}
+}
+
+// nextPass returns the last pass's error if ctx ends first.
+func (w *Watch) nextPass(ctx context.Context, last error) error {
+	if !w.Follow {
+		if w.pause(ctx) {
+			w.reload()
+		}
+		if ctx.Err() != nil {
+			return last
+		}
+		return w.Monitor.Pass(ctx)
+	}
+	var edited bool
+	err := w.Monitor.Follow(ctx, func() { edited = w.pause(ctx) })
+	if edited && ctx.Err() == nil {
+		w.reload()
+		err = w.Monitor.Follow(ctx, func() {})
+	}
+	if ctx.Err() != nil {
+		return last
+	}
+	return err
+}
+
+// pause waits until the next pass is due, and reports whether that is because a list has been edited.
+func (w *Watch) pause(ctx context.Context) (edited bool) {
+	wait := w.Every
+	if w.Follow && w.lastProblem() != nil {
+		wait = min(wait, afterFailure)
+	}
+	due, state := time.After(wait), w.Lists.state()
+	if state != w.Lists.read {
+		due = time.After(max(wait, 2*settle))
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-due:
+			return false
+		case <-time.After(settle):
+		}
+		before := state
+		state = w.Lists.state()
+		if state == before && state != w.Lists.read {
+			return true
+		}
+	}
+}
+
+// afterFailure is how soon a following monitor tries again, since it may not be following meanwhile.
+const afterFailure = 2 * time.Second
+
+// reload keeps the old lists if the new ones cannot be used.
+func (w *Watch) reload() {
+	names, expected, err := w.Lists.Read()
+	if err == nil {
+		err = w.Monitor.SetNames(names, expected)
+	}
+	if err != nil {
+		err = fmt.Errorf("the edited list is not in use, and the earlier one is still watched: %w", err)
+		w.Complain(err)
+		w.announce(alert.Failing, fmt.Sprintf("halden monitor on %s: %v", hostname(), err))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.badList, w.names = err, w.Monitor.Names
+}
+
+func (w *Watch) report(e monitor.Event) {
+	w.print(e)
+	w.gather(e)
+}
+
+func (w *Watch) print(e monitor.Event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seen[e.Kind] = true
+	if e.Kind == monitor.Checked {
+		w.status.Statement = e.Number
+	}
+	w.Print(e)
+}
+
+func (w *Watch) flushPrinted() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Flush()
+}
+
+// flush lets the monitor move its place only if all that it has reported is safe.
+func (w *Watch) flush() error {
+	w.raiseGathered()
+	err := errors.Join(w.unraised, w.flushPrinted())
+	w.unraised = nil
+	return err
+}
