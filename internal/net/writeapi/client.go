@@ -328,6 +328,10 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			asked++
 			awaits.end()
 			go persist(server)
+			if req.key != "" && copying < hedgeAfter && c.lane(c.Servers[server]).prober.silent.Load() {
+				next.Reset(0)
+				continue
+			}
 			if req.key != "" && asked < n {
 				awaits.begin(c, c.Servers[server])
 			}
@@ -344,6 +348,7 @@ func (c *Client) race(ctx context.Context, req request) ([]byte, error) {
 			}
 			if endsRace(a.err) {
 				c.favourite.Store(int32(a.server))
+				c.lane(c.Servers[a.server]).prober.silent.Store(false)
 				return a.body, a.err
 			}
 			if ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,10 @@ type prober struct {
 	watchers int                // changes that are under way to the replica
 	stop     context.CancelFunc // ends the probes; nil while there is no watcher
 	proved   time.Time          // when the last probe that got its 404 was sent
+
+	// silent is set from when a probe is overdue until the replica next answers that or a change. New changes
+	// then go to another replica too at once. Each would otherwise wait for this one, and miss a statement.
+	silent atomic.Bool
 }
 
 // A watch is one change's wait for a replica, which is probed meanwhile. The zero value waits for none.
@@ -77,7 +82,9 @@ func (c *Client) probe(ctx context.Context, server string, p *prober) {
 			return
 		}
 		began := time.Now()
+		overdue := time.AfterFunc(hedgeAfter+2*c.slowest.get(), func() { p.silent.Store(true) })
 		_, err := c.attempt(ctx, server, unused, began)
+		overdue.Stop()
 		refusal, refused := errors.AsType[*Refusal](err)
 		if refused && refusal.Status == http.StatusNotFound {
 			c.slowest.note(time.Since(began))
@@ -90,6 +97,7 @@ func (p *prober) prove(at time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.proved = at
+	p.silent.Store(false)
 }
 
 // trustLeft returns how long it is until the change should go to another replica too, if probes took no time.

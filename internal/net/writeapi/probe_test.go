@@ -72,3 +72,25 @@ func TestTheClientTellsASlowReplicaFromASlowStatement(t *testing.T) {
 		})
 	}
 }
+
+func TestNewChangesDoNotWaitForAReplicaThatHasFallenSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const statement = time.Second
+		client := &Client{Servers: []string{"http://paused", "http://second"}}
+		client.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			if r.Host == "paused" {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+			time.Sleep(statement)
+			return answerWith(http.StatusOK, `{"number": 1}`), nil
+		})}
+		go client.Submit(t.Context(), "first", nil)
+		time.Sleep(statement / 2)
+		began := time.Now()
+		if _, err := client.Submit(t.Context(), "next", nil); err != nil || time.Since(began) > statement {
+			t.Errorf("the next change took %v: %v", time.Since(began), err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
