@@ -69,5 +69,6 @@ func obey(l *liar.Liar) node.Hooks {
 	return node.Hooks{
 		Env:     func(env core.Env, raw node.RawSender) core.Env { return l.WrapEnv(env, raw) },
 		Machine: l.WrapMachine,
+		Disk:    l.WrapDisk,
 	}
 }

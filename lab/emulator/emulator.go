@@ -28,8 +28,9 @@ const (
 	// headers is the size of the IP and UDP headers, which count against a cap.
 	headers = 28
 
-	listenNet, advertiseNet = 1, 2 // the second byte of an address in 127/8
-	maxNodes                = 1<<16 - 2
+	advertiseNet = 2 // the second byte of an address in 127/8
+	listenPorts  = 22_000
+	maxNodes     = 1<<16 - 2
 )
 
 // Config describes a network.
@@ -45,6 +46,7 @@ type Config struct {
 type Node struct {
 	Site int
 	Mbit float64 // its cap, each way; 0 for none
+	NAT  bool    // it is behind a router of package nat
 }
 
 // A Condition is what is wrong with one node's connection. The zero value is health.
@@ -97,10 +99,13 @@ func (s *Switch) Close() { s.process.stop() }
 // send. It lies below the ephemeral ports, so nothing takes it while the node is
 // dead, and follows from the switch's port, so that two switches can run at once.
 func (s *Switch) Listen(node int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4(address(listenNet, node)), listenPort(s.port))
+	return netip.AddrPortFrom(netip.AddrFrom4(address(listenNet(s.port), node)), listenPort(s.port))
 }
 
-func listenPort(port uint16) uint16 { return 10_000 + port%22_000 }
+func listenPort(port uint16) uint16 { return 10_000 + port%listenPorts }
+
+// listenNet keeps two switches apart whose ports give the same [listenPort].
+func listenNet(port uint16) byte { return [2]byte{1, 4}[port/listenPorts%2] }
 
 // Advertise returns the address at which other nodes reach a node.
 func (s *Switch) Advertise(node int) netip.AddrPort {

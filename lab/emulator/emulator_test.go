@@ -310,3 +310,17 @@ func BenchmarkBurst(b *testing.B) {
 	b.ReportMetric(stats.Lateness(0.99).Seconds()*1000, "late-ms-p99")
 	b.ReportMetric(float64(stats.Overrun), "overrun")
 }
+
+func TestARouterLetsInOnlyAnswers(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Nodes: []Node{{NAT: true}, {}}, Delays: [][]time.Duration{{0}}})
+	n.send(1, 0, 100)
+	if got := n.collect(0, func(got int) bool { return got == 0 && n.Stats().Blocked == 0 }); len(got) > 0 {
+		t.Fatal("a packet got in unasked")
+	}
+	go n.echo(1)
+	n.send(0, 1, 100)
+	if got := n.collect(0, fewerThan(1)); len(got) != 1 {
+		t.Fatal("the answer was kept out")
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"halden.example/halden/lab/nat"
 )
 
 // A fabric is the inside of the switch, in its own process.
@@ -21,6 +23,7 @@ type fabric struct {
 type port struct {
 	condition atomic.Pointer[Condition]
 	out, in   link
+	router    *nat.Router  // or nil
 	sent      atomic.Int64 // bytes
 }
 
@@ -60,6 +63,9 @@ func startFabric(c Config) (*fabric, error) {
 	f := &fabric{config: c, epoch: time.Now(), ports: make([]port, len(c.Nodes))}
 	for i, node := range c.Nodes {
 		f.ports[i].condition.Store(new(Condition))
+		if node.NAT {
+			f.ports[i].router = nat.NewRouter()
+		}
 		if node.Mbit > 0 {
 			f.ports[i].out.perByte = 8000 / node.Mbit
 			f.ports[i].in.perByte = 8000 / node.Mbit

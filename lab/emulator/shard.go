@@ -90,7 +90,7 @@ func (s *shard) admit(arrivals int) {
 	defer s.mu.Unlock()
 	for i := range arrivals {
 		a := s.socket.take(i)
-		from, knownFrom := s.nodeAt(listenNet, a.from)
+		from, knownFrom := s.nodeAt(listenNet(s.port), a.from)
 		to, knownTo := s.nodeAt(advertiseNet, a.to)
 		if !knownFrom || !knownTo {
 			continue
@@ -107,6 +107,7 @@ func (s *shard) depart(data []byte, from, to int, at time.Duration) {
 	s.counts.Packets++
 	s.ports[from].sent.Add(int64(len(data) + headers))
 	a, b := s.ports[from].condition.Load(), s.ports[to].condition.Load()
+	s.ports[from].router.Open(to, at)
 	left, queued := s.ports[from].out.pass(at, len(data))
 	switch {
 	case !queued:
@@ -148,7 +149,7 @@ func (s *shard) deliver() bool {
 	if len(s.outbox) == 0 {
 		return false
 	}
-	failed := s.socket.send(s.outbox, listenPort(s.port))
+	failed := s.socket.send(s.outbox)
 
 	// The last packet's time stands for all, so lateness is never understated.
 	now = time.Since(s.epoch)
@@ -175,7 +176,7 @@ func (s *shard) arrive(p *packet, now time.Duration) {
 	switch {
 	case p.due > now:
 		s.schedule(p)
-	case to.condition.Load().Down:
+	case to.condition.Load().Down || !to.router.Admits(p.from, s.ports[p.from].router, now):
 		s.counts.Blocked++
 		s.release(p)
 	default:

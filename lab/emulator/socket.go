@@ -137,14 +137,14 @@ func (s *socket) take(i int) arrival {
 	return a
 }
 
-// send delivers packets to the nodes that listen on port, and returns how many
+// send delivers packets to their nodes, and returns how many
 // the kernel refused.
-func (s *socket) send(packets []*packet, port uint16) (failed int) {
+func (s *socket) send(packets []*packet) (failed int) {
 	for chunk := range slices.Chunk(packets, batchSize) {
 		for i, p := range chunk {
 			peer := &s.out.peers[i]
-			peer.Family, peer.Addr = unix.AF_INET, address(listenNet, p.to)
-			binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&peer.Port))[:], port)
+			peer.Family, peer.Addr = unix.AF_INET, address(listenNet(s.port), p.to)
+			binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&peer.Port))[:], listenPort(s.port))
 			source := (*struct {
 				unix.Cmsghdr
 				unix.Inet4Pktinfo

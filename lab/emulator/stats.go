@@ -21,7 +21,7 @@ type Stats struct {
 	// These were dropped as the scenario says.
 	Lost    int64 // by chance
 	OverCap int64 // at the full queue of a link
-	Blocked int64 // by a cut, or because the receiver was down
+	Blocked int64 // by a cut or a router, or because the receiver was down
 
 	// Overrun counts those dropped because the switch could not keep up.
 	Overrun int64

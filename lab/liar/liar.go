@@ -1,4 +1,4 @@
-// Package liar makes a node dishonest, or its clock wrong, at run time.
+// Package liar makes a node dishonest, its clock wrong or its disk slow, at run time.
 //
 // A [Liar] stands between an honest machine and the world, with the node's own
 // keys. It sees all that the machine sends and receives, and withholds, alters
@@ -12,12 +12,14 @@ package liar
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/lab/strategy"
 )
@@ -52,6 +54,8 @@ const (
 type Orders struct {
 	How  string        `json:"how,omitempty"`
 	Skew time.Duration `json:"skew_ns,omitempty"` // added to the date
+	// SlowDisk is added to each sync, by [Liar.WrapDisk]. The simulator has disks of its own.
+	SlowDisk time.Duration `json:"slow_disk_ns,omitempty"`
 	// Accomplices are the indexes of the witnesses that lie with it: for the
 	// authority, those that sign anything.
 	Accomplices []int `json:"accomplices,omitempty"`
@@ -129,6 +133,19 @@ func (l *Liar) WrapEnv(env core.Env, raw RawSender) core.Env {
 	l.env, l.raw = env, raw
 	env.Clock, env.Net = clock{env.Clock, l}, network{env.Net, l}
 	return env
+}
+
+// WrapDisk returns the folder with which to make the machine. While it is slow, its syncs take turns.
+func (l *Liar) WrapDisk(fs disk.FS) disk.FS {
+	var turn sync.Mutex
+	return disk.AroundSyncs(fs, func(sync func() error) error {
+		if delay := l.orders.Load().SlowDisk; delay > 0 {
+			turn.Lock()
+			time.Sleep(delay)
+			turn.Unlock()
+		}
+		return sync()
+	})
 }
 
 // WrapMachine returns the machine to drive in place of m.

@@ -57,7 +57,7 @@ func (r *run) describe(victims []int) string {
 
 func (r *run) begin(strike *scenario.Strike) {
 	f := strike.Fault
-	condition := emulator.Condition{Down: f.Do.Kills(), Hears: f.OneWay, Delay: f.Delay.D(), Loss: f.LossPercent / 100}
+	condition := emulator.Condition{Down: f.Do.Kills(), Hears: f.OneWay, Delay: f.PathDelay(), Loss: f.LossPercent / 100}
 	if f.Do == scenario.Cut {
 		condition.Side = len(r.director.Strikes)
 	}
@@ -108,6 +108,8 @@ func (r *run) afflict(node int) error {
 		return p.fillDisk(true)
 	case scenario.Skew:
 		p.order(liar.Orders{Skew: f.Offset.D()})
+	case scenario.SlowDisk:
+		p.order(liar.Orders{SlowDisk: f.Delay.D()})
 	case scenario.Lie:
 		if !r.IsReplica(node) {
 			p.order(r.orders[node])
@@ -169,7 +171,7 @@ func (r *run) undo(strike *scenario.Strike) {
 				p.signal(syscall.SIGCONT)
 			case scenario.DiskFull:
 				return p.fillDisk(false)
-			case scenario.Skew, scenario.Lie:
+			case scenario.Skew, scenario.SlowDisk, scenario.Lie:
 				p.order(liar.Orders{})
 			}
 			return nil

@@ -49,7 +49,7 @@ func checkSize(s *scenario.Scenario, dir string) error {
 	if s.Does(scenario.DiskFull) {
 		files += 3 * n
 	}
-	if s.Does(scenario.Lie, scenario.Skew) {
+	if s.Does(scenario.Lie, scenario.Skew, scenario.SlowDisk) {
 		files += n
 	}
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {

@@ -140,7 +140,7 @@ func (r *road) travel(ctx context.Context, node int, delay time.Duration, there 
 			}
 		}
 		if f != nil {
-			delay += f.Delay.D()
+			delay += f.PathDelay()
 		}
 		return load.SleepUntil(ctx, time.Now().Add(delay))
 	}

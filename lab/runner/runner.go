@@ -4,7 +4,7 @@
 // send each other passes the switch of package emulator, and the clients of package
 // load do the measuring. The nodes are told nothing of the scenario: faults reach
 // them as signals, resource limits and changed folders, and only a node that must
-// lie or keep a wrong clock is not the released program.
+// lie, keep a wrong clock or have a slow disk is not the released program.
 //
 // Begin at [Run]. faults.go causes the faults, and process.go starts the nodes.
 package runner

@@ -39,12 +39,13 @@ func Build(ctx context.Context, path string) error {
 
 func (r *run) startSwitch() (err error) {
 	c := emulator.Config{Delays: r.world.Delays, Jitter: r.Network.Jitter.D(), Loss: r.Network.LossPercent / 100}
+	hidden := r.BehindNAT()
 	for node, site := range r.world.SiteOf {
 		mbit := r.Network.WitnessMbit
 		if r.IsReplica(node) {
 			mbit = r.Network.AuthorityMbit
 		}
-		c.Nodes = append(c.Nodes, emulator.Node{Site: site, Mbit: mbit})
+		c.Nodes = append(c.Nodes, emulator.Node{Site: site, Mbit: mbit, NAT: hidden[node]})
 	}
 	r.network, err = emulator.Start(c)
 	return err
@@ -100,11 +101,11 @@ func (r *run) handOutZone(network *config.Network) error {
 	return nil
 }
 
-// useLabBuild swaps the program of the nodes that may have to lie or keep a wrong clock.
+// useLabBuild swaps the program of the nodes that may have to lie, keep a wrong clock or have a slow disk.
 func (r *run) useLabBuild() error {
 	for _, replicas := range []bool{false, true} {
 		if !slices.ContainsFunc(r.Faults, func(f scenario.Fault) bool {
-			return (f.Do == scenario.Lie || f.Do == scenario.Skew) && f.Who.Pick.Replicas() == replicas
+			return f.Do.NeedsLabBuild() && f.Who.Pick.Replicas() == replicas
 		}) {
 			continue
 		}
@@ -118,7 +119,7 @@ func (r *run) useLabBuild() error {
 				p.labBuild, p.Argv, role = true, []string{self, "node", p.Role, p.Config}, p.Role
 			}
 		}
-		r.note("each %s process was the lab's build, which can lie and keep a wrong clock", role)
+		r.note("each %s process was the lab's build, which can lie, keep a wrong clock and slow its disk", role)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	actions       = []Action{Kill, Pause, Cut, Wipe, Rollback, Degrade, Skew, DiskFull, Lie}
+	actions       = []Action{Kill, Pause, Cut, Wipe, Rollback, Degrade, Skew, DiskFull, SlowDisk, Lie}
 	picks         = []Pick{Random, Relays, Nearest, Continent, Leader, Authorities}
 	continents    = []string{"AF", "AS", "EU", "NA", "OC", "SA"}
 	witnessLies   = []string{"bad_signature", "garbage", "swallow", "false_signers", "stall", "flood", "sign_anything", "misreport", "pester", Scheme}
@@ -65,6 +65,7 @@ func (s *Scenario) Check() error {
 	c.require(len(n.Continents) == 0 || total > 0, "network.continents", "every weight is 0")
 	within(c, "network.loss_percent", n.LossPercent, 0, 100)
 	within(c, "network.jitter_ms", n.Jitter, 0, 60_000)
+	within(c, "network.nat_percent", n.NATPercent, 0, 100)
 	for i, mbit := range []float64{n.WitnessMbit, n.AuthorityMbit} {
 		if mbit != 0 {
 			within(c, []string{"network.witness_mbit_s", "network.authority_mbit_s"}[i], mbit, 0.001, 1e9)
@@ -72,6 +73,13 @@ func (s *Scenario) Check() error {
 	}
 
 	within(c, "changes.per_s", s.Changes.PerSecond, 0, 1e5)
+	var previous Seconds
+	for i, r := range s.Changes.Rates {
+		path := fmt.Sprintf("changes.rates[%d].", i)
+		within(c, path+"at_s", r.At, previous, maxSeconds)
+		within(c, path+"per_s", r.PerSecond, 0, 1e5)
+		previous = r.At
+	}
 	within(c, "changes.delegations", s.Changes.Delegations, 0, maxDelegations)
 	c.require(s.Changes.Delegations == 0 || s.Zone+s.Changes.Zone == "", "changes.delegations", "a zone's file is given too; keep one")
 	if s.Signed() {
@@ -140,11 +148,12 @@ func (f *Fault) checkOptions(c *checker, path string) {
 		of   Action
 	}{
 		{"build", f.Build != "", Kill}, {"one_way", f.OneWay, Cut}, {"age_s", f.Age != 0, Rollback}, {"reboot", f.Reboot, Rollback},
-		{"delay_ms", f.Delay != 0, Degrade}, {"loss_percent", f.LossPercent != 0, Degrade},
+		{"delay_ms", f.Delay != 0 && f.Do != SlowDisk, Degrade}, {"loss_percent", f.LossPercent != 0, Degrade},
 		{"offset_s", f.Offset != 0, Skew}, {"how", f.How != "", Lie},
 	} {
 		c.require(!option.set || f.Do == option.of, path+option.name, "an option of %s, not of %s", option.of, f.Do)
 	}
+	c.require(f.Do != SlowDisk || f.Delay > 0, path+"delay_ms", "missing; say how much longer each sync takes")
 	if f.Build != "" {
 		oneOf(c, path+"build", f.Build, []Build{Old, New})
 	}

@@ -160,6 +160,8 @@ func (f *Fault) disables() bool {
 	switch f.Do {
 	case Degrade:
 		return f.Delay > 300 || f.LossPercent > 10
+	case SlowDisk:
+		return f.Delay > 50
 	case Skew:
 		return f.Offset.D().Abs() > 2*time.Second
 	}

@@ -50,6 +50,7 @@ type Network struct {
 	Jitter         Millis             `json:"jitter_ms"`
 	WitnessMbit    float64            `json:"witness_mbit_s"`
 	AuthorityMbit  float64            `json:"authority_mbit_s"`
+	NATPercent     float64            `json:"nat_percent,omitempty"` // of the witnesses
 }
 
 // Changes is the load on the authority's write API.
@@ -60,6 +61,13 @@ type Changes struct {
 	Delegations int          `json:"delegations,omitempty"` // or the number of names of a registry's zone, to be made up
 	Signed      signer.Chain `json:"signed,omitempty"`      // how that zone is signed, if it is
 	Bursts      []Burst      `json:"bursts,omitempty"`
+	Rates       []Rate       `json:"rates,omitempty"` // that follow PerSecond, in order
+}
+
+// A Rate of changes holds from its time until the next.
+type Rate struct {
+	At        Seconds `json:"at_s"`
+	PerSecond float64 `json:"per_s"`
 }
 
 // Signed reports whether the zone has true signatures. Only then is the gate's policy on: in other zones they are noise.
@@ -93,7 +101,7 @@ type Fault struct {
 	OneWay      bool    `json:"one_way,omitempty"`      // Cut
 	Age         Seconds `json:"age_s,omitempty"`        // Rollback
 	Reboot      bool    `json:"reboot,omitempty"`       // Rollback: the machine starts anew too, so a witness loses the mirror of its record
-	Delay       Millis  `json:"delay_ms,omitempty"`     // Degrade
+	Delay       Millis  `json:"delay_ms,omitempty"`     // Degrade, SlowDisk
 	LossPercent float64 `json:"loss_percent,omitempty"` // Degrade
 	Offset      Seconds `json:"offset_s,omitempty"`     // Skew
 	How         string  `json:"how,omitempty"`          // Lie
@@ -104,6 +112,14 @@ type Fault struct {
 // Colludes reports whether the victims of two faults are one gang.
 func (f *Fault) Colludes(with *Fault) bool {
 	return f.Do == Lie && f.How == with.How && f.Strategy == with.Strategy && f.Tactics == with.Tactics
+}
+
+// PathDelay is what the fault adds to its victims' packets, each way.
+func (f *Fault) PathDelay() time.Duration {
+	if f.Do != Degrade {
+		return 0
+	}
+	return f.Delay.D()
 }
 
 // Title names the fault in a word.
@@ -144,6 +160,7 @@ const (
 	Degrade  Action = "degrade"
 	Skew     Action = "skew"
 	DiskFull Action = "disk_full"
+	SlowDisk Action = "slow_disk"
 	Lie      Action = "lie"
 )
 
@@ -152,6 +169,9 @@ func (a Action) Kills() bool { return a == Kill || a == Wipe || a == Rollback }
 
 // Silences reports whether the victims stop answering the rest.
 func (a Action) Silences() bool { return a.Kills() || a == Pause || a == Cut }
+
+// NeedsLabBuild reports whether only the lab's build of a node can be a victim.
+func (a Action) NeedsLabBuild() bool { return a == Lie || a == Skew || a == SlowDisk }
 
 // Equivocate is the one lie after which the log is not expected to go on.
 const Equivocate = "equivocate"
@@ -241,6 +261,7 @@ const (
 	zoneStream
 	changeStream
 	lookupStream
+	natStream
 )
 
 func (s *Scenario) rand(stream uint64) *rand.Rand {

@@ -100,7 +100,7 @@ func (t *Traffic) Submissions() []Submission {
 		all = append(all, Submission{At: at, Key: Marker(i), Edits: []snapshot.Edit{edit}, Marker: true})
 	}
 	draw, present := zipf(m.Rand, t.names, s.Changes.Zipf), map[snapshot.Name]bool{}
-	for at := range arrivals(m.Rand, s.Changes.PerSecond, s.Duration.D()) {
+	for at := range s.Changes.arrivals(m.Rand, s.Duration.D()) {
 		name := draw()
 		if _, known := present[name]; !known {
 			present[name] = len(t.zone.Lookup(name)) > 0
@@ -173,6 +173,24 @@ func (t *Traffic) Lookups() iter.Seq[Lookup] {
 			}
 			if !yield(Lookup{At: at, Name: draw(), Server: server}) {
 				return
+			}
+		}
+	}
+}
+
+// arrivals yields the times of the changes, at each rate in turn.
+func (c *Changes) arrivals(rnd *rand.Rand, until time.Duration) iter.Seq[time.Duration] {
+	rates := append([]Rate{{PerSecond: c.PerSecond}}, c.Rates...)
+	return func(yield func(time.Duration) bool) {
+		for i, rate := range rates {
+			from, to := rate.At.D(), until
+			if i+1 < len(rates) {
+				to = min(until, rates[i+1].At.D())
+			}
+			for at := range arrivals(rnd, rate.PerSecond, to-from) {
+				if !yield(from + at) {
+					return
+				}
 			}
 		}
 	}

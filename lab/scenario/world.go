@@ -92,6 +92,16 @@ func (w *World) placeWitnesses(s *Scenario) error {
 	return nil
 }
 
+// BehindNAT reports, by node, which witnesses are hidden by a router.
+func (s *Scenario) BehindNAT() []bool {
+	hidden := make([]bool, s.Nodes())
+	count := int(math.Round(s.Network.NATPercent / 100 * float64(s.Witnesses)))
+	for _, node := range s.rand(natStream).Perm(s.Witnesses)[:count] {
+		hidden[node] = true
+	}
+	return hidden
+}
+
 // placeReplicas goes round the authority's sites. Without any, all the replicas
 // share the matrix's first.
 func (w *World) placeReplicas(s *Scenario) error {

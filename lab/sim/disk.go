@@ -24,7 +24,7 @@ func (n *node) onWrite(op disk.Op) disk.Fault {
 		}
 	}
 	if op.Kind == "sync" {
-		n.wait(syncWait + time.Duration(syncCost*float64(n.unsynced)))
+		n.wait(syncWait + n.extraSync + time.Duration(syncCost*float64(n.unsynced)))
 		n.unsynced = 0
 		n.giveWay()
 	}

@@ -27,6 +27,7 @@ type conditions struct {
 	cut            *scenario.Strike
 	extraDelay     time.Duration
 	extraLoss      float64
+	extraSync      time.Duration
 	diskFails      float64 // the share of calls
 	orders         liar.Orders
 
@@ -170,6 +171,8 @@ func (n *node) reckon() {
 			c.cut = s
 		case scenario.Degrade:
 			c.extraDelay, c.extraLoss = c.extraDelay+f.Delay.D(), c.extraLoss+f.LossPercent/100
+		case scenario.SlowDisk:
+			c.extraSync += f.Delay.D()
 		case scenario.Skew:
 			c.orders.Skew = f.Offset.D()
 		case scenario.DiskFull:

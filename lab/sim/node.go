@@ -18,6 +18,7 @@ import (
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
+	"halden.example/halden/lab/nat"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
@@ -42,6 +43,7 @@ type node struct {
 	replica bool
 	disk    *disk.Memory
 	mirror  *disk.Memory // of a witness's signing record; nil until it has started in this boot, and if the world has none
+	router  *nat.Router  // or nil
 	conditions
 	comeback *comeback // its last, or nil
 	past     past      // what the observer knows of a witness

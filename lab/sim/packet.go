@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"halden.example/halden/internal/protocol/wire"
+)
 
 // The network treats each packet as the switch of package emulator does: it waits
 // for the sender's link, may be lost, takes half a round trip and some jitter, and
@@ -53,10 +57,19 @@ func (l *link) launchAt(at time.Duration, bytes int, e event) {
 	w.packets++
 	n.sentBytes += bytes
 	n.written += int64(bytes)
-	if left, ok := n.uplink.pass(at, bytes); ok && l.passes() && !w.lost(n, l.peer) {
+	n.router.Open(l.peer.id, at)
+	if left, ok := n.uplink.pass(at, bytes); ok && l.passes() && l.passesRouter(e.parcel, at) && !w.lost(n, l.peer) {
 		e.node, e.boot, e.link = l.peer, l.peer.boot, l
 		w.push(left+w.delay(n, l.peer)+w.jitter(w.scenario.Network.Jitter.D()), e)
 	}
+}
+
+// passesRouter lets a kind that can take a detour through, as if that cost nothing. A ping or a receipt has no parcel.
+func (l *link) passesRouter(p *parcel, at time.Duration) bool {
+	if l.peer.router.Admits(l.from.id, l.from.router, at) {
+		return true
+	}
+	return p != nil && p.message != nil && !l.from.isReplica() && wire.KindOf(p.message).Detour != wire.Direct
 }
 
 // reaches reports whether n's packets get to peer.

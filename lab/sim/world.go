@@ -29,6 +29,7 @@ import (
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/history"
 	"halden.example/halden/lab/liar"
+	"halden.example/halden/lab/nat"
 	"halden.example/halden/lab/report"
 	"halden.example/halden/lab/scenario"
 	"halden.example/halden/snapshot"
@@ -143,8 +144,11 @@ func emptyWorld(p plan) *world {
 }
 
 func (w *world) populate() {
-	for id := range w.scenario.Nodes() {
+	for id, hidden := range w.scenario.BehindNAT() {
 		n := newNode(w, id)
+		if hidden {
+			n.router = nat.NewRouter()
+		}
 		w.nodes, w.byName[n.name] = append(w.nodes, n), n
 		if n.isReplica() {
 			w.replicas = append(w.replicas, n.name)
