@@ -19,8 +19,9 @@ import (
 
 const (
 	resubmitAfter = 250 * time.Millisecond
-	hedgePerByte  = 4 * time.Microsecond // as in package writeapi
-	confirmWithin = 2 * time.Second      // likewise
+	hedgePerByte  = 4 * time.Microsecond   // as in package writeapi
+	trustFor      = 600 * time.Millisecond // likewise: a replica that answers no probe for this long is passed over
+	confirmWithin = 2 * time.Second        // and any other after this
 	pollEvery     = time.Second
 	polled        = 20 // witnesses asked for evidence each time
 	fetchWithin   = 5 * time.Second
@@ -91,14 +92,58 @@ func (c *clients) send(s *scenario.Request, held bool) {
 	c.awaited[change.ID] = c.now
 	turn, ackedIn := c.rand.IntN(len(c.replicas)), -1
 	// A real client gives a replica time to copy a large change to the others, unless it fails.
-	var waitUntil time.Duration
+	var waitUntil, trustedUntil time.Duration
 	var boot int
 	takenIn := -1
+	var ask func()
+	ask = func() {
+		n := c.byName[c.replicas[turn]]
+		waitUntil, boot = c.now+time.Duration(len(record.Change))*hedgePerByte, n.boot
+		trustedUntil = waitUntil + trustFor
+		early := takenIn != c.resend // only so that the history shows when it was taken
+		if !early {
+			waitUntil += confirmWithin
+		}
+		asked := turn
+		n.call(func() {
+			r := n.server.(*authority.Replica)
+			submission := testnet.Must(authority.NewSubmission(core.Work{Meter: n}, change, false))
+			submission.Early = early
+			r.Take(submission, func(err error) {
+				waitUntil = 0
+				if takenIn != c.resend && (err == nil || err == authority.ErrPending) {
+					c.note("%s has taken %s", n, s.Key)
+					record.Acked, record.Number, takenIn = unix(n.time()), 0, c.resend
+					c.recorder.Submit(record)
+				}
+				switch {
+				case err == authority.ErrPending && early: // a real client's request would still be open at that replica
+					c.push(n.time(), event{node: n, boot: n.boot, do: func() {
+						turn = asked
+						ask()
+					}})
+				case err == nil && ackedIn != c.resend:
+					record.Number, _ = r.Receipt(change.ID)
+					ackedIn = c.resend
+					c.recorder.Submit(record)
+					for _, next := range c.outbox.Confirmed(s) {
+						c.at(n.time()+c.places.RoundTrip(n.id, c.scenario.Witnesses), func() { c.send(next, true) })
+					}
+				case errors.Is(err, authority.ErrInvalid) && c.scenario.Signed():
+					c.recorder.Refused(s.Key, err.Error())
+				}
+			})
+		})
+	}
 	c.every(c.now, resubmitAfter, func() bool {
 		if ackedIn == c.resend {
 			return c.storm != nil && c.storm.rebuilds && c.resend == 0
 		}
-		if c.now < waitUntil && c.byName[c.replicas[turn]].boot == boot {
+		awaited := c.byName[c.replicas[turn]]
+		if !awaited.paused() && awaited.cut == nil {
+			trustedUntil = max(trustedUntil, c.now+trustFor)
+		}
+		if c.now < min(waitUntil, trustedUntil) && awaited.boot == boot {
 			return true
 		}
 		// Like a real client, it passes straight over a replica that is down.
@@ -107,34 +152,7 @@ func (c *clients) send(s *scenario.Request, held bool) {
 				break
 			}
 		}
-		n := c.byName[c.replicas[turn]]
-		waitUntil, boot = c.now+time.Duration(len(record.Change))*hedgePerByte, n.boot
-		early := takenIn != c.resend
-		if !early {
-			waitUntil += confirmWithin
-		}
-		n.call(func() {
-			r := n.server.(*authority.Replica)
-			submission := testnet.Must(authority.NewSubmission(core.Work{Meter: n}, change, false))
-			submission.Early = early
-			r.Take(submission, func(err error) {
-				if waitUntil = 0; takenIn != c.resend && (err == nil || err == authority.ErrPending) {
-					c.note("%s has taken %s", n, s.Key)
-					record.Acked, record.Number, takenIn = unix(n.time()), 0, c.resend
-					c.recorder.Submit(record)
-				}
-				if err == nil && ackedIn != c.resend {
-					record.Number, _ = r.Receipt(change.ID)
-					ackedIn = c.resend
-					c.recorder.Submit(record)
-					for _, next := range c.outbox.Confirmed(s) {
-						c.at(n.time()+c.places.RoundTrip(n.id, c.scenario.Witnesses), func() { c.send(next, true) })
-					}
-				} else if errors.Is(err, authority.ErrInvalid) && c.scenario.Signed() {
-					c.recorder.Refused(s.Key, err.Error())
-				}
-			})
-		})
+		ask()
 		return true
 	})
 }
