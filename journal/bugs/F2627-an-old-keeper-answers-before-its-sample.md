@@ -22,17 +22,5 @@ A model that tried to break the fix killed a leader as all the live witnesses re
 **A second way,** which [the model of seats](../seats.md) showed: a new record kept drafts before any peer had its notice, so the first folder could come back without them.
 It now waits until a threshold know it. `TestARecordKeepsNothingUntilAThresholdKnowIt` fails without that.
 
-**Still open.** A folder that has never signed and has no log does not wait with a ballot whose count is 1, so that a log begins as it did. `TestBugAnUnusedFolderAnswersTheFirstBallotBeforeItHearsItsNotice` shows it. To do harm it needs a replica that is still at that first ballot, or has lost its disk.
-The rule was also built without that exception. That moves the start of every simulated log, and two tests of the authority then failed at their fixed seeds, for faults that are there without it:
-`TestOldDisksThatHaveReadTheListLeaveTheLeadAlone` fails at 19 of 60 seeds without the rule and at 14 with it, and `TestBugBusyReplicasAreNeverLate` at one of 400 further seeds without it. In the one case that was traced, a follower took over by hand-down under a ballot that was already outbid, and renewed it ([F2921](F2921-old-disks-hand-down-an-outbid-ballot.md)).
-Those were not mended, so the exception stays. To take it out, delete the last term of `speaksForKeeper`.
-
-**Measured again with seats.** Seats do not end it, and deleting `isFounding` does. That makes no more ticks late. These are the runs of `TestReplicasOnPoorLinks` that have a late tick, of 200 seeds:
-
-| story | with the exception | without |
-| --- | --: | --: |
-| the only majority has a slow leader | 27 | 26 |
-| five far replicas die and return two at a time | 22 | 24 |
-
-But other seeds are then the late ones, and three of them are among the test's own. So the exception can go once those two stories are on time at every seed.
-A run of the authority's tests that was cut short also failed `TestANewLeaderKnowsWhoseTheLossesWere`, `TestALeaderThatHearsLittleGivesWay` and `TestOneCutLinkLeavesTheLeadAloneAtALongInterval`. Those were not traced.
+**A third way.** A folder that had never signed and had no log did not wait with a ballot whose count is 1, so that a log would begin sooner. That exception is gone: `TestBugAnUnusedFolderAnswersTheFirstBallotBeforeItHearsItsNotice`.
+A new log begins about 0.2 s later, and no more ticks are late: 50 runs of 400 on poor links had one without the exception, and 49 with it.

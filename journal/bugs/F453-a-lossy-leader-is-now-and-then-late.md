@@ -22,4 +22,5 @@ Of 250 seeds none is late now, and the worst takes 2,345 ms. The median seed's w
 
 **Attack.** Equal loss on long paths made ticks late, before this fix too: that is [F883](F883-equal-loss-on-long-paths-deposed-leaders.md).
 
-**Still open.** It is back in 0.8.0. Seeds 179 and 217 of the test have one tick of 3.4 to 3.5 s. Of about 630 further seeds, three have such a tick, and none with 0.7.1. The change that brought it back has not been found.
+**It seemed to return** when a queue began to end with its leader: about one seed in 200 had a tick of 3.3 to 3.5 s. The statements were on time, and the tick's marker was not. The simulator's sender left the replica that had queued its change, and waited 2 s at the next, which was the lossy one.
+A real client keeps its request open, and that replica takes the change to the new leader. With a sender that does the same, none of 613 seeds is late, and the worst takes 2,511 ms.

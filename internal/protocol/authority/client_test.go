@@ -203,7 +203,7 @@ func (n *network) audit() {
 		return
 	}
 	n.drop = nil
-	n.await(20*time.Second, "the senders to repeat their changes", n.repeatLost)
+	n.await(20*time.Second, "the senders' receipts", func() bool { return n.repeatLost() && len(n.unconfirmed) == 0 })
 	n.publishes(6, 20*time.Second)
 	r := n.leader()
 	log, head := r.Ledger(), r.Ledger().Head()

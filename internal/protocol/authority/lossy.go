@@ -63,8 +63,12 @@ type answers struct {
 	missed uint16 // as in a [beatWatch]
 }
 
+// countAnswer takes the echo in a standby's message. One that is just short of a beat's stamp shows that the answer to that beat has left, and has not come.
 func (g *followers) countAnswer(from core.Peer, echo time.Duration) {
-	i := slices.Index(g.stamps, echo)
+	i, lost := slices.Index(g.stamps, echo), uint16(0)
+	if i < 0 {
+		i, lost = slices.Index(g.stamps, echo+1), 1
+	}
 	if i < 0 {
 		return
 	}
@@ -72,10 +76,13 @@ func (g *followers) countAnswer(from core.Peer, echo time.Duration) {
 		g.answers = map[core.Peer]answers{}
 	}
 	number := g.beats - uint64(len(g.stamps)-1-i)
-	if a := g.answers[from]; a.number == 0 {
+	switch a := g.answers[from]; {
+	case a.number == 0:
 		g.answers[from] = answers{number, 0}
-	} else if number > a.number {
-		g.answers[from] = answers{number, afterGap(a.missed, number-a.number)}
+	case number > a.number:
+		g.answers[from] = answers{number, afterGap(a.missed, number-a.number) | lost}
+	case lost == 0: // it was only overtaken
+		g.answers[from] = answers{a.number, a.missed &^ (1 << (a.number - number))}
 	}
 }
 

@@ -165,9 +165,6 @@ func TestAFirstFolderAnswersNoClaimBeforeItHearsItsNotice(t *testing.T) {
 
 // Likewise, but the first folder has never signed, and the ballot is the log's first.
 func TestBugAnUnusedFolderAnswersTheFirstBallotBeforeItHearsItsNotice(t *testing.T) {
-	if knownbug.Open(t, "F2627", "it answers from an old keeper") {
-		return
-	}
 	n := newNetwork(t, 4, 3)
 	w, home := n.nodes[0], n.nodes[0].disk.Clone()
 	n.sitOutElsewhere(n.advance(n.genesis, 2, n.nodes...))

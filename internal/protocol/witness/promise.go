@@ -176,7 +176,7 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	case w.record.inDoubt():
 	case w.shutsOut(b) && b.Generation <= w.roster.Generation:
 	case !from.IsReplica():
-		return w.speaksForKeeper(b) && b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
+		return w.speaksForKeeper() && b.Generation == w.roster.Generation && s.Admits(b) && ballot.Possible(b, w.env.Clock.Wall())
 	case b.Generation > w.roster.Generation:
 		w.catchup.Hint(w.head.Number+1, from)
 	case b.Generation < w.roster.Generation:
@@ -184,7 +184,7 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 	case !s.Admits(b):
 		w.env.Net.Send(&wire.Outbid{Warrant: s.warrant}, from)
 	default:
-		return w.speaksForKeeper(b) && ballot.Possible(b, w.env.Clock.Wall())
+		return w.speaksForKeeper() && ballot.Possible(b, w.env.Clock.Wall())
 	}
 	return false
 }
@@ -192,10 +192,8 @@ func (w *Witness) admits(from core.Peer, b wire.Ballot) bool {
 // speaksForKeeper reports whether the witness may promise and keep. Only its first sample can show that its key has
 // promised more from another folder, and only its notice can show that to another folder. It cannot sign without
 // those either, so the wait stops no log. One whose keys are not listed needs neither.
-// Nor does a founder wait for its sample with the first ballot of a log.
-func (w *Witness) speaksForKeeper(b wire.Ballot) bool {
-	isFounding := b.Count == 1 && w.head.Number == 0 && neverUsed(w.record)
-	return w.signer == nil || (w.promise.vetted || isFounding) && !w.record.owner.Unannounced
+func (w *Witness) speaksForKeeper() bool {
+	return w.signer == nil || w.promise.vetted && !w.record.owner.Unannounced
 }
 
 // vetKeeper notes that the first sample has answered, and answers the claim that has waited for it.
@@ -203,7 +201,7 @@ func (w *Witness) speaksForKeeper(b wire.Ballot) bool {
 func (w *Witness) vetKeeper() {
 	s := w.promise
 	s.vetted = s.vetted || w.sampled() || w.signer == nil && w.serving.Load()
-	if s.held != nil && s.vetted && w.speaksForKeeper(s.held.Ballot) {
+	if s.held != nil && s.vetted && w.speaksForKeeper() {
 		w.receiveClaim(s.heldFrom, s.held)
 		s.held = nil
 	}
@@ -227,7 +225,7 @@ func (w *Witness) undertake(next ballot.Promise, warrant wire.Warrant) bool {
 }
 
 func (w *Witness) receiveClaim(from core.Peer, m *wire.Claim) {
-	if !w.speaksForKeeper(m.Ballot) {
+	if !w.speaksForKeeper() {
 		w.promise.held, w.promise.heldFrom = m, from
 	}
 	if answer := w.promiseTo(from, m); answer != nil {
