@@ -455,7 +455,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2624](F2624-a-witness-without-its-audit-log-passes-for-able.md) | a witness that could not write its audit log passed for able | fixed |
 | [F2625](F2625-the-unit-has-no-place-for-the-audit-log.md) | the unit had no place for the audit log | fixed |
 | [F2626](F2626-notices-spared-a-second-import.md) | notices spared a second import its sit-out | fixed |
-| [F2627](F2627-an-old-keeper-answers-before-its-sample.md) | a folder whose key has run elsewhere answers claims before its peers answer it | **open** |
+| [F2627](F2627-an-old-keeper-answers-before-its-sample.md) | a folder whose key has run elsewhere answers claims before its peers answer it | fixed |
 | [F2628](F2628-a-newcomer-waits-before-each-old-payload.md) | a newcomer waited for witnesses before each old payload | fixed |
 | [F2640](F2640-an-empty-word-removed-all-records.md) | an empty word removed all records of a type | fixed |
 | [F2641](F2641-a-word-lost-its-brackets.md) | a word lost its brackets and backslashes | fixed |
@@ -607,7 +607,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F450](F450-two-old-disks-made-a-second-leader.md) | disks from before the group grew still made a second leader | fixed |
 | [F451](F451-a-leader-that-waited-used-old-answers.md) | an old disk that waited for the others undid a revocation | fixed |
 | [F452](F452-one-survivor-of-five-rebuilt-by-itself.md) | one survivor of five rebuilt by itself, and stamped a second statement | fixed |
-| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | **open** |
+| [F453](F453-a-lossy-leader-is-now-and-then-late.md) | a leader whose link turns very bad now and then makes one tick late | fixed |
 | [F45](F45-large-evidence-cannot-be-read.md) | a change hidden in a large batch left evidence that nothing could read | fixed |
 | [F460](F460-a-draft-that-only-a-panel-keeps.md) | in a large roster, an inquiry ignored a draft that had been lodged | fixed |
 | [F46](F46-no-evidence-around-a-change-of-key.md) | around a change of the authority's key, a fork left no evidence, and valid evidence was thrown away | fixed |
