@@ -181,25 +181,24 @@ func (r *record) timeOf(t ledTick, node int, e *timeline.Event) time.Time {
 	return e.At.Add(-r.ahead[pair{node, t.leader}])
 }
 
-// alignClocks takes the quickest way to a witness to be as long as the quickest way back.
+// alignClocks takes the way out to be as long as the way back, in the quickest quarter of a witness's trips.
 func (r *record) alignClocks(ticks []ledTick) {
-	out, back := map[pair]time.Duration{}, map[pair]time.Duration{}
-	lower := func(least map[pair]time.Duration, p pair, d time.Duration) {
-		if before, known := least[p]; !known || d < before {
-			least[p] = d
-		}
-	}
+	all := map[pair][]ways{}
 	for _, t := range ticks {
 		for _, x := range exchanges {
 			for _, trip := range r.trips(x, t) {
-				lower(out, pair{trip.witness, t.leader}, trip.out)
-				lower(back, pair{trip.witness, t.leader}, trip.back)
+				p := pair{trip.witness, t.leader}
+				all[p] = append(all[p], trip.ways)
 			}
 		}
 	}
 	r.ahead = map[pair]time.Duration{}
-	for p := range out {
-		r.ahead[p] = (out[p] - back[p]) / 2
+	for p, trips := range all {
+		slices.SortFunc(trips, func(a, b ways) int { return cmp.Compare(a.out+a.back, b.out+b.back) })
+		quickest := trips[:(len(trips)+3)/4]
+		slices.SortFunc(quickest, func(a, b ways) int { return cmp.Compare(a.out-a.back, b.out-b.back) })
+		middle := rank(quickest, 0.5)
+		r.ahead[p] = (middle.out - middle.back) / 2
 	}
 }
 

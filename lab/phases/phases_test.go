@@ -112,3 +112,15 @@ func TestNoTimelinesGiveNoTable(t *testing.T) {
 		t.Error(table)
 	}
 }
+
+func TestAnAnswerThatARelayMadeUpIsNoTrip(t *testing.T) {
+	run := madeUp(sameClock)
+	for i, e := range run.Timelines[leader] {
+		if slices.Contains(e.Witnesses, "w0") {
+			run.Timelines[leader][i].At = e.At.Add(-100 * ms)
+		}
+	}
+	if back := Measure(run).answer(First).Uses[WayBack]; back != 7 {
+		t.Errorf("the way back is %v", back)
+	}
+}

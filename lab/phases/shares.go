@@ -90,11 +90,14 @@ func (s *sum) shares() Shares {
 
 // A trip is one witness's part in an exchange.
 type trip struct {
-	witness   int
-	out, back time.Duration // from the question until the witness had it; from its answer until the leader had that
-	heard     time.Time
+	witness int
+	heard   time.Time
+	ways
 	bill
 }
+
+// ways are the times from a question until the witness had it, and from its answer until the leader had that.
+type ways struct{ out, back time.Duration }
 
 // trips returns those of which every step is recorded, in the order in which they ended.
 func (r *record) trips(x exchange, t ledTick) (trips []trip) {
@@ -104,7 +107,12 @@ func (r *record) trips(x exchange, t ledTick) (trips []trip) {
 		if asked == nil || got == nil || answered == nil || !t.inTime(heard) || r.askedBefore(x, t, asked) {
 			continue
 		}
-		p := trip{witness, r.timeOf(t, witness, got).Sub(asked.At), heard.Sub(r.timeOf(t, witness, answered)), heard, divide(got, answered)}
+		p := trip{witness: witness, heard: heard, bill: divide(got, answered)}
+		p.out = r.timeOf(t, witness, got).Sub(asked.At)
+		p.back = heard.Sub(r.timeOf(t, witness, answered))
+		if p.out+p.back < r.World.RoundTrip(t.leader, witness)*9/10 {
+			continue // a relay has lied that it had the answer
+		}
 		there := r.World.Delay(t.leader, witness)
 		waking := min(got.Waking, max(p.out-there, 0))
 		*p.of(Core) += waking
