@@ -25,6 +25,11 @@ const (
 	fillBackoff = 2 * time.Second
 	// tendEvery paces it to some 60 KB and 16 pairings a second.
 	tendEvery = 400 * time.Millisecond
+	// A year would take three weeks at that pace. So while over longHole numbers lack something, the rest is only longRest
+	// for each question, and certificates are asked for in longAsks questions at once. That is under 600 KB and 200 pairings a second.
+	longHole = 3600
+	longRest = 40 * time.Millisecond
+	longAsks = 4
 )
 
 // fillSize is how many numbers one question covers, by what they lack.
@@ -37,6 +42,7 @@ type fill struct {
 	first   uint64      // the first number
 	count   int         // how many numbers
 	wanted  bool        // by a reader, who needs the certificate too
+	extra   bool        // it goes along with a sweep's fill, for numbers below that one's
 	entries *entries    // verified, and waiting for a payload
 
 	others      []*source // outside the pool, and yet to be asked: the archives, or those whom a search has come to
@@ -50,19 +56,20 @@ type fill struct {
 // to pass, and newer ones must not wait for that. So two cursors take turns at each failure, and one stays near the top.
 // Nor must they wait for a long hole that can be filled, so the near cursor also gets a turn after [longRun] fills.
 type holeSweep struct {
-	at      time.Time // when the next fill may start; zero while there are no holes
-	cursors [2]uint64 // the deep one and the near one; 0 to start from the top
-	misses  int       // the fills that have failed. While that is odd, it is the near cursor's turn
-	fill    *fill     // the one under way, or nil
-	run     int       // the fills that have succeeded since a cursor last took its turn
-	leads   int       // for how many more fills an archive is asked first
-	search  search    // for an archive
+	at      time.Time     // when the next fill may start; zero while there are no holes
+	cursors [2]uint64     // the deep one and the near one; 0 to start from the top
+	misses  int           // the fills that have failed. While that is odd, it is the near cursor's turn
+	fill    *fill         // the one under way, or nil
+	rest    time.Duration // after that one
+	run     int           // the fills that have succeeded since a cursor last took its turn
+	leads   int           // for how many more fills an archive is asked first
+	search  search        // for an archive
 }
 
 // nearMisses of the near cursor send it back to the top.
 const nearMisses = 4
 
-// longRun fills take half a minute.
+// longRun fills take half a minute at most.
 const longRun = 64
 
 func (t *holeSweep) cursor() *uint64 { return &t.cursors[t.misses%2] }
@@ -90,11 +97,11 @@ func (c *Catchup) wakeFills(now time.Time) time.Time {
 			next = core.Earliest(next, at)
 		}
 	}
-	for _, t := range c.sweeps {
+	for lack, t := range c.sweeps {
 		if f := t.search.fill; f != nil && f.tries == 0 {
 			next = core.Earliest(next, now.Add(lookEvery))
 		}
-		if t.fill == nil && !t.at.IsZero() {
+		if !c.isSweeping(ledger.Lack(lack)) && !t.at.IsZero() {
 			next = core.Earliest(next, t.at)
 		}
 	}
@@ -109,17 +116,37 @@ func (c *Catchup) backOff(now time.Time) time.Time {
 func (c *Catchup) tend(now time.Time, lack ledger.Lack) {
 	t := &c.sweeps[lack]
 	switch {
-	case t.fill != nil || now.Before(t.at):
+	case c.isSweeping(lack) || now.Before(t.at):
 	case c.ledger.Holes(lack) == 0:
 		*t = holeSweep{}
 	case t.at.IsZero() || c.target > c.head+cosign.Window:
 		t.at = c.backOff(now)
 	default:
-		f := &fill{lack: lack, others: slices.Clone(c.archives), led: t.leads > 0}
-		f.first, f.count, *t.cursor() = c.ledger.Hole(lack, cmp.Or(*t.cursor(), math.MaxUint64), fillSize[lack])
-		if t.at = now.Add(lookEvery); f.count > 0 {
-			t.fill, c.fills = f, append(c.fills, f)
-		}
+		c.sweepOn(now, lack)
+	}
+}
+
+func (c *Catchup) isSweeping(lack ledger.Lack) bool {
+	return c.sweeps[lack].fill != nil || slices.ContainsFunc(c.fills, func(f *fill) bool { return f.extra && f.lack == lack })
+}
+
+// sweepOn starts the fills for the next numbers of a hole. The highest decides how the sweep goes on, and a later pass finds what the others miss.
+func (c *Catchup) sweepOn(now time.Time, lack ledger.Lack) {
+	t, asks, isLong := &c.sweeps[lack], 1, c.ledger.Holes(lack) > longHole
+	if isLong && lack == ledger.Certificates {
+		asks = longAsks // an answer with statements may be cut short, which would leave many small holes
+	}
+	t.at, t.rest = now.Add(lookEvery), tendEvery
+	if isLong {
+		t.rest = time.Duration(asks) * longRest
+	}
+	first, left, next := c.ledger.Hole(lack, cmp.Or(*t.cursor(), math.MaxUint64), asks*fillSize[lack])
+	*t.cursor() = next
+	for left > 0 {
+		count := min(left, fillSize[lack])
+		left -= count
+		f := &fill{lack: lack, first: first + uint64(left), count: count, extra: t.fill != nil, others: slices.Clone(c.archives), led: t.leads > 0}
+		t.fill, c.fills = cmp.Or(t.fill, f), append(c.fills, f)
 	}
 }
 
@@ -128,7 +155,7 @@ func (c *Catchup) endFill(now time.Time, f *fill) {
 	if t := &c.sweeps[f.lack]; t.fill == f {
 		t.fill, t.at = nil, c.backOff(now)
 		if f.done {
-			t.at = now.Add(tendEvery)
+			t.at = now.Add(t.rest)
 			t.succeeded(f)
 		} else if t.failed(); t.misses >= searchAfter {
 			c.searchFor(now, &t.search, f)

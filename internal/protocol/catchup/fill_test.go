@@ -83,3 +83,28 @@ func TestAShortAnswerDoesNotHalveThePaceOfFilling(t *testing.T) {
 		t.Errorf("the answers have %v certificates", counts)
 	}
 }
+
+func TestALongHistoryIsFilledFastAndEndsAtTheUsualPace(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	const length = longHole + 2000
+	g := ledgertest.New(testnet.New(witnesses, 7))
+	g.Grow(length)
+	w := worldOf(t, g, 0, length)
+	w.reach(length, 10*time.Second)
+	w.Run(3 * fillBackoff)
+	filledIn := func(d time.Duration) int {
+		before := w.nodes[self].ledger.Holes(ledger.Certificates)
+		w.Run(d)
+		filled := int(before - w.nodes[self].ledger.Holes(ledger.Certificates))
+		t.Log(filled)
+		return filled
+	}
+	if filled := filledIn(10 * time.Second); filled < 1000 || filled > 2000 {
+		t.Errorf("it has fetched %d certificates in 10 s", filled)
+	}
+	w.Run(15 * time.Second)
+	if filled := filledIn(10 * time.Second); filled < 100 || filled > 200 {
+		t.Errorf("with under an hour left, it has fetched %d certificates in 10 s", filled)
+	}
+}
