@@ -214,6 +214,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [Refilling history](refilling-history.md) | A witness fetches a year in three days, not 23, and an archive's index outlasts a crash |
 | [One sync, and how to write it](one-sync-and-how-to-write-it.md) | The way of writing hardly matters. A checksum in each sector tells a torn write from damage |
 | [The queue before an idle disk](the-queue-before-an-idle-disk.md) | Syncs queued in the kernel behind threads that had no core, so they are now asynchronous |
 | [A sync that nobody waits for](a-sync-that-nobody-waits-for.md) | Syncs in the background were holding up those of the round |

@@ -30,7 +30,7 @@ What is left: such a change outside still costs a look at all names, or two. Cou
 
 ## History
 
-An archive's index is in bbolt, with a name and a number as the key. It proves nothing, so that it can be thrown away and made anew, and a reader takes the union of all its archives' lists.
+An archive's index was in bbolt, with a name and a number as the key, and is now in [sorted files](refilling-history.md#an-archives-index). It proves nothing, so that it can be thrown away and made anew, and a reader takes the union of all its archives' lists.
 An index whose completeness could be proved would have to be in the statement.
 
 Dates become numbers by a search of the certificates. Three probes in four go by the log's pace, and the fourth halves the range.

@@ -12,4 +12,6 @@ A checksum for each key alone would miss a key that has gone. bbolt's own `Check
 
 **Cost.** The index is made anew after each crash, and once after the upgrade. A start and a stop each read the whole file. Each key takes 4 more bytes and a second write.
 
-**Tests.** `TestADamagedIndexGivesNoAnswer` failed before in all five stories. `TestASoundIndexOutlastsARestart` is its control.
+[Sorted files with checksums](../refilling-history.md#an-archives-index) have since replaced all of this.
+
+**Tests.** `TestADamagedIndexGivesNoAnswer` failed before in all five stories. `TestASoundIndexOutlastsARestartUnlessItIsOfAnotherLog` is its control.

@@ -2,7 +2,7 @@
 // on no list: it reads other servers as any client does, and stores only what it has verified.
 //
 // One goroutine follows the log (follow.go). The others fill the ledger's holes (mend.go), and copy the
-// full certificates (full.go) and the evidence (evidence.go), and list the statements that edit each name (index.go).
+// full certificates (full.go) and the evidence (evidence.go), and list the statements that edit each name (index.go, part.go).
 package archive
 
 import (
@@ -96,8 +96,8 @@ func Open(config Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), fuller: full.NewStore(), ledger: a.ledger}
-	a.index = &index{path: filepath.Join(config.Data, indexFile), ledger: a.ledger}
-	if err := a.index.unseal(); err != nil {
+	a.index, err = openIndex(config.Data, a.ledger)
+	if err != nil {
 		return nil, errors.Join(err, a.ledger.Close())
 	}
 	return a, nil
@@ -124,7 +124,7 @@ func (a *Archive) openClient(config Config) (*client.Client, error) {
 // Close releases all that [Open] took, once [Archive.Run] has returned.
 func (a *Archive) Close() error {
 	defer a.folder.Close()
-	return errors.Join(a.index.close(), a.ledger.Sync(), a.ledger.Close())
+	return errors.Join(a.ledger.Sync(), a.ledger.Close())
 }
 
 // Run follows the log until ctx ends. Servers that are down or lie only delay it, and so does a full disk.

@@ -39,6 +39,7 @@ type running struct {
 
 func run(t *testing.T, data string, servers ...string) running {
 	a, done := must(Open(Config{Roster: network.Roster, Servers: servers, Data: data})), make(chan error)
+	a.index.partStatements = 2 // so that the index has files
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { a.Run(ctx); done <- a.Close() }()
 	stop := sync.OnceFunc(func() { cancel(); must(0, <-done) })

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,34 +10,25 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
+// F2038
 func TestADamagedIndexGivesNoAnswer(t *testing.T) {
 	t.Parallel()
-	flipAfter := func(text string, offset int) func([]byte) {
-		return func(file []byte) {
-			for at := range file {
-				if bytes.HasPrefix(file[at:], []byte(text)) {
-					file[at+offset] ^= 1
-				}
-			}
-		}
-	}
-	ownChild := func(file []byte) {
-		for size, n := os.Getpagesize(), 2; n < len(file)/size; n++ {
-			const branch = 1
-			if page := file[n*size:]; binary.NativeEndian.Uint16(page[8:]) == branch {
-				binary.NativeEndian.PutUint64(page[16*binary.NativeEndian.Uint16(page[10:])+8:], uint64(n))
-			}
-		}
+	const last = 4 + len(partFormat) + 1 + 15 // the low byte of [span.Last]
+	reached := func(file []byte) { file[last] ^= 1 }
+	shop := hashOf([]byte("\x04shop\x00"))
+	name := func(file []byte) {
+		file[bytes.LastIndex(file, shop[:])+15] ^= 1
 	}
 	for name, c := range map[string]struct {
 		damage  func([]byte)
 		running bool
 	}{
-		"a bit of how far it has come":   {damage: flipAfter("\xffreached", 12)},
-		"that, while it runs":            {damage: flipAfter("\xffreached", 12), running: true},
-		"a bit of a name":                {damage: flipAfter("\x04shop\x00", 4)},
-		"a bit of a name, while it runs": {damage: flipAfter("\x04shop\x00", 4), running: true},
-		"a page that is its own child":   {damage: ownChild},
+		"a bit of how far it has come":   {damage: reached},
+		"that, while it runs":            {damage: reached, running: true},
+		"a bit of a name":                {damage: name},
+		"a bit of a name, while it runs": {damage: name, running: true},
+		"the length of its head":         {damage: func(file []byte) { file[0] = 0xff }},
+		"zeros":                          {damage: func(file []byte) { clear(file) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,32 +37,48 @@ func TestADamagedIndexGivesNoAnswer(t *testing.T) {
 				edits = append(edits, fmt.Sprintf("add d%d. NS ns.first.", i))
 			}
 			l.Publish(edits...)
+			l.Publish()
 			a := run(t, data, l.Serve(t))
-			if a.await("/edited/1/2/shop", "200 2\n"); !c.running {
+			if a.await("/edited/1/3/shop", "200 2\n"); !c.running { // so the first part is written
 				a.stop()
 			}
-			path := filepath.Join(data, indexFile)
-			contents, file := must(os.ReadFile(path)), must(os.OpenFile(path, os.O_WRONLY, 0))
-			defer file.Close()
+			path := must(filepath.Glob(filepath.Join(data, indexFolder, "*")))[0]
+			contents := must(os.ReadFile(path))
 			c.damage(contents)
-			if must(file.Write(contents)); !c.running {
+			if must(0, os.WriteFile(path, contents, 0o600)); !c.running {
 				a = run(t, data, l.Serve(t))
 			}
 			l.Publish("replace shop. NS ns.thief.")
-			a.await("/edited/1/3/shop", "200 2\n3\n")
+			a.await("/edited/1/4/shop", "200 2\n4\n")
 		})
 	}
 }
 
-func TestASoundIndexOutlastsARestart(t *testing.T) {
+func TestASoundIndexOutlastsARestartUnlessItIsOfAnotherLog(t *testing.T) {
 	t.Parallel()
-	data, origin := t.TempDir(), newLog().Serve(t)
-	a := run(t, data, origin)
-	a.await("/edited/1/1/a", "200 1\n")
-	a.stop()
-	again := must(Open(Config{Roster: network.Roster, Servers: []string{origin}, Data: data}))
-	defer again.Close()
-	must(os.Stat(filepath.Join(data, indexFile)))
+	var folders []string
+	for _, edit := range []string{"add a. TXT x", "add b. TXT x"} {
+		l, data := newLog(), t.TempDir()
+		l.Publish(edit)
+		l.Publish()
+		a := run(t, data, l.Serve(t))
+		a.await("/edited/1/3/a", "200 1\n")
+		a.stop()
+		folders = append(folders, data)
+	}
+	parts := func(data string) int {
+		a := must(Open(Config{Roster: network.Roster, Servers: []string{"http://127.0.0.1:1"}, Data: data}))
+		defer a.Close()
+		return len(a.index.parts)
+	}
+	if parts(folders[0]) != 1 {
+		t.Error("the index is gone")
+	}
+	must(0, os.RemoveAll(filepath.Join(folders[1], indexFolder)))
+	must(0, os.Rename(filepath.Join(folders[0], indexFolder), filepath.Join(folders[1], indexFolder)))
+	if parts(folders[1]) != 0 {
+		t.Error("another log's index is kept")
+	}
 }
 
 func TestADamagedMarkIsFetchedAgain(t *testing.T) {

@@ -1,202 +1,241 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
-	"runtime/debug"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"go.etcd.io/bbolt"
-
 	"halden.example/halden/client"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
 
-// An index lists the statements that edit each name. It is made from the ledger alone, so one that is lost or damaged is made anew.
-//
-// Its keys are a name in wire format, which begins no other, and a statement's number. bbolt has no checksums over
-// them. So the file is opened only if it is as it was closed (seal.go), and each key vouches for the next (chain.go).
+// An index lists the statements that edit each name. It is made from the ledger alone, so whatever is lost or damaged is made anew.
+// Old statements are in parts, on disk. The newest are in memory until they make a part, so a start reads only those again.
 type index struct {
-	path   string
-	ledger *ledger.Ledger
+	folder         string
+	ledger         *ledger.Ledger
+	partStatements uint64 // a part covers at most so many
 
-	mu sync.RWMutex // held for reading by whoever uses db, and for writing to replace it
-	db *bbolt.DB    // nil until the first update, and after damage
+	mu    sync.Mutex
+	parts []*part // in order; there is a gap where one was damaged. The slice is replaced, never altered
+	tail  stretch // it follows the parts
+}
+
+// A stretch is the edits of some consecutive statements, in their order. Edits are only ever appended.
+type stretch struct {
+	first, next uint64
+	edits       []edit
 }
 
 const (
-	indexFile = "edited.db"
-	// A transaction holds its pages in memory, so it takes at most so many keys. An update reads so many statements.
-	keysAtOnce, statementsAtOnce = 50_000, 20_000
+	indexFolder = "edited"
+	// A part ends after so many edits, which take 24 MiB in memory, or after so many statements.
+	partEdits, partStatements = 1 << 20, 1 << 16
 	// indexWait is how long a reader waits for the index to reach a statement.
 	indexWait = 4 * time.Second
 )
 
 var (
-	bucket = []byte("edited/v2")
-
-	errDamaged = errors.New("the index is damaged, and will be made anew")
 	errBehind  = errors.New("this archive's index has not come that far: try again, or ask another")
 	errTooMany = fmt.Errorf("over %d of those statements edit that name: ask about fewer", client.MaxEdited)
 )
 
-// guarded returns errDamaged for a panic or a fault, which is how bbolt meets a bad page.
-func guarded(use func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, r)
-		}
-	}()
-	return use()
-}
-
-// use runs a transaction, and throws the index away if that finds it damaged.
-func (x *index) use(begin func(*bbolt.DB, func(*bbolt.Tx) error) error, work func(chain) error) error {
-	x.mu.RLock()
-	db, err := x.db, errBehind
-	if db != nil {
-		err = guarded(func() error { return begin(db, func(tx *bbolt.Tx) error { return work(chain{tx.Bucket(bucket)}) }) })
+// openIndex keeps the parts that are of the ledger's log, and removes all else.
+func openIndex(data string, l *ledger.Ledger) (*index, error) {
+	x := &index{folder: filepath.Join(data, indexFolder), ledger: l, partStatements: partStatements, tail: stretch{first: 1, next: 1}}
+	unfit := []string{filepath.Join(data, "edited.db"), filepath.Join(data, "edited.db.seal")} // the index of 0.7.1
+	files, err := os.ReadDir(x.folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	if x.mu.RUnlock(); errors.Is(err, errDamaged) {
-		x.mu.Lock()
-		defer x.mu.Unlock()
-		if x.db == db {
-			go guarded(db.Close) // a panic may have left its locks held
-			x.db, err = nil, errors.Join(err, os.Remove(x.path))
+	for _, file := range files { // their names are in the order of their statements
+		path := filepath.Join(x.folder, file.Name())
+		p, err := readPart(path)
+		if err != nil || !x.fits(p) {
+			unfit = append(unfit, path)
+			continue
+		}
+		x.parts, x.tail = append(x.parts, p), stretch{first: p.Last + 1, next: p.Last + 1}
+	}
+	for _, path := range unfit {
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
 		}
 	}
-	return err
+	return x, nil
 }
 
-func (x *index) open() error {
+func (x *index) fits(p *part) bool {
+	root, err := x.ledger.RootAt(p.Last)
+	return err == nil && root == p.Root && p.First >= x.tail.first && p.path == x.pathOf(p.First)
+}
+
+func (x *index) pathOf(first uint64) string {
+	return filepath.Join(x.folder, fmt.Sprintf("%016d", first))
+}
+
+func (x *index) now() ([]*part, stretch) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.db != nil {
-		return nil
-	}
-	var db *bbolt.DB
-	err := guarded(func() (err error) {
-		if db, err = bbolt.Open(x.path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType}); err != nil {
-			return fmt.Errorf("%w: %w", errDamaged, err)
-		}
-		return db.Update(beginChain)
-	})
-	if err == nil {
-		x.db = db
-	} else if db != nil {
-		go guarded(db.Close)
-	}
-	if errors.Is(err, errDamaged) {
-		return errors.Join(err, os.Remove(x.path))
-	}
-	return err
+	return x.parts, x.tail
 }
 
-func (x *index) close() error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	db := x.db
-	if x.db = nil; db == nil {
-		return nil
-	}
-	// This writes the list of free pages afresh, which is read only at a start.
-	sound := guarded(func() error { return db.Update(beginChain) }) == nil
-	if err := guarded(db.Close); err != nil || !sound {
-		return err
-	}
-	return x.seal()
-}
-
-func keyOf(name []byte, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(name)+8), name...), number)
-}
-
-// update takes the index to the ledger's head, or to the first statement that the ledger lacks.
+// update takes the index to the ledger's head, and fills its gaps. A statement that the ledger lacks holds up only its own part. It is for one goroutine.
 func (x *index) update(ctx context.Context) error {
-	var at uint64
-	err := x.open()
-	if err == nil {
-		err = x.use((*bbolt.DB).View, func(c chain) (err error) { at, err = c.reached(); return err })
+	err := x.extendTail(ctx)
+	parts, tail := x.now()
+	first := uint64(1)
+	for _, p := range parts {
+		err, first = cmp.Or(x.fillGap(ctx, first, p.First), err), p.Last+1
 	}
-	for head := x.ledger.Head().Number; err == nil && at < head && ctx.Err() == nil; {
-		var keys [][]byte
-		var lacking error
-		for last := min(head, at+statementsAtOnce); at < last && len(keys) < keysAtOnce && lacking == nil; {
-			if keys, lacking = x.appendKeys(keys, at+1); lacking == nil {
-				at++
-			}
-		}
-		err = cmp.Or(x.add(ctx, keys, at), lacking)
-	}
-	return err
+	return cmp.Or(x.fillGap(ctx, first, tail.first), err)
 }
 
-func (x *index) appendKeys(keys [][]byte, number uint64) ([][]byte, error) {
-	statement, err := x.ledger.Parsed(number)
-	if err != nil || statement.PayloadSize() == 0 {
-		return keys, err
-	}
-	payload, err := x.ledger.Payload(number)
-	if err != nil {
-		return keys, err
-	}
-	var last []byte
-	err = snapshot.EditedNames(statement.ChangesIn(payload), func(name []byte, _ snapshot.Op) {
-		if !bytes.Equal(name, last) {
-			keys, last = append(keys, keyOf(name, number)), name
-		}
-	})
-	return keys, err
-}
-
-// add stores keys, and with the last of them that the index is whole up to a statement.
-func (x *index) add(ctx context.Context, keys [][]byte, upTo uint64) error {
-	slices.SortFunc(keys, bytes.Compare)
-	for some := range slices.Chunk(append(keys, reachedKey), keysAtOnce) {
-		err := x.use((*bbolt.DB).Update, func(c chain) error {
-			for _, key := range some {
-				if bytes.Equal(key, reachedKey) {
-					return c.setReached(upTo)
-				} else if err := c.insert(key); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+func (x *index) extendTail(ctx context.Context) error {
+	for {
+		_, tail := x.now()
+		tail, err := x.extend(ctx, tail, x.ledger.Head().Number+1)
+		x.mu.Lock()
+		x.tail = tail
+		x.mu.Unlock()
+		if err != nil || !x.isFull(tail) {
 			return err
 		}
+		if err := x.store(tail); err != nil {
+			return err
+		}
+	}
+}
+
+func (x *index) fillGap(ctx context.Context, first, end uint64) error {
+	for first < end {
+		r, err := x.extend(ctx, stretch{first: first, next: first}, end)
+		if err == nil {
+			err = x.store(r)
+		}
+		if err != nil {
+			return err
+		}
+		first = r.next
 	}
 	return nil
 }
 
+func (x *index) isFull(r stretch) bool {
+	return len(r.edits) >= partEdits || r.next-r.first >= x.partStatements
+}
+
+// extend adds the statements below end, until the stretch is full. With an error, it returns the stretch as far as it has come.
+func (x *index) extend(ctx context.Context, r stretch, end uint64) (stretch, error) {
+	for ; r.next < end && !x.isFull(r); r.next++ {
+		edits, err := x.appendEdits(r.edits, r.next)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return r, err
+		}
+		r.edits = edits
+	}
+	return r, nil
+}
+
+func (x *index) appendEdits(edits []edit, number uint64) ([]edit, error) {
+	statement, err := x.ledger.Parsed(number)
+	if err != nil || statement.PayloadSize() == 0 {
+		return edits, err
+	}
+	payload, err := x.ledger.Payload(number)
+	if err != nil {
+		return edits, err
+	}
+	var last []byte
+	err = snapshot.EditedNames(statement.ChangesIn(payload), func(name []byte, _ snapshot.Op) {
+		if string(name) != string(last) {
+			edits, last = append(edits, edit{hashOf(name), number}), name
+		}
+	})
+	return edits, err
+}
+
+// store makes a part of a stretch. If that is the tail, the next begins.
+func (x *index) store(r stretch) error {
+	root, err := x.ledger.RootAt(r.next - 1)
+	if err = cmp.Or(err, os.MkdirAll(x.folder, 0o700)); err != nil {
+		return err
+	}
+	p, err := writePart(x.pathOf(r.first), span{r.first, r.next - 1, root}, slices.Clone(r.edits)) // readers have the edits too
+	if err != nil {
+		return err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.parts = append(slices.Clone(x.parts), p)
+	slices.SortFunc(x.parts, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
+	if r.first == x.tail.first {
+		x.tail = stretch{first: r.next, next: r.next}
+	}
+	return nil
+}
+
+// drop leaves a gap, whose first part will take the place of the file.
+func (x *index) drop(damaged *part) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.parts = slices.DeleteFunc(slices.Clone(x.parts), func(p *part) bool { return p == damaged })
+}
+
 // list returns a line for each statement from first to last that edits a name.
 func (x *index) list(name snapshot.Name, first, last uint64) (lines []byte, err error) {
-	err = x.use((*bbolt.DB).View, func(c chain) error {
-		if reached, err := c.reached(); err != nil || reached < last {
-			return cmp.Or(err, errBehind)
+	parts, tail := x.now()
+	if last >= tail.next {
+		return nil, errBehind
+	}
+	hash, next, count := hashOf([]byte(name)), max(first, 1), 0
+	add := func(number uint64) {
+		if number >= next && number <= last {
+			lines, next, count = fmt.Appendln(lines, number), number+1, count+1
 		}
-		count := 0
-		return c.each(keyOf([]byte(name), first), keyOf([]byte(name), last), func(key []byte) error {
-			if count++; count > client.MaxEdited {
-				return errTooMany
-			}
-			lines = fmt.Appendln(lines, binary.BigEndian.Uint64(key[len(name):]))
-			return nil
-		})
-	})
-	return lines, err
+	}
+	for _, p := range parts {
+		if next > last || next < p.First || count > client.MaxEdited {
+			break
+		} else if next > p.Last {
+			continue
+		}
+		numbers, err := p.numbers(hash)
+		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+			x.drop(p)
+		}
+		if err != nil {
+			return nil, errBehind
+		}
+		for _, number := range numbers {
+			add(number)
+		}
+		next = p.Last + 1
+	}
+	hasGap := next <= last && next < tail.first
+	for _, e := range tail.edits {
+		if e.name == hash {
+			add(e.number)
+		}
+	}
+	switch {
+	case count > client.MaxEdited:
+		return nil, errTooMany
+	case hasGap:
+		return nil, errBehind
+	}
+	return lines, nil
 }
 
 // ServeHTTP answers /edited/{first}/{last}/{name...}.

@@ -1,11 +1,12 @@
 package archive
 
 import (
-	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/monitor"
+	"halden.example/halden/internal/testkit/ledgertest"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -98,26 +100,92 @@ func TestHistory(t *testing.T) {
 	}
 }
 
-func TestADamagedIndexIsMadeAnew(t *testing.T) {
+// The index is held against the edits that were sent, through restarts and damage to any byte of its files.
+func TestTheIndexListsExactlyTheStatementsOfAName(t *testing.T) {
 	t.Parallel()
-	l, data := newLog(), t.TempDir()
-	origin, want, page := l.Serve(t), "200 1\n", os.Getpagesize()
-	for _, damage := range []func([]byte) []byte{
-		func(file []byte) []byte { return file },
-		func(file []byte) []byte { return make([]byte, len(file)) },
-		func(file []byte) []byte {
-			return append(file[:2*page], bytes.Repeat([]byte{0xa5}, len(file)-2*page)...)
-		},
-		func(file []byte) []byte { return file[:2*page] },
-		nil,
-	} {
-		number := l.Publish(fmt.Sprint("add a. TXT ", len(want))).Number
-		a := run(t, data, origin)
-		want += fmt.Sprintln(number)
-		a.await(fmt.Sprintf("/edited/1/%d/a", number), want)
-		if a.stop(); damage != nil {
-			path := filepath.Join(data, indexFile)
-			must(0, os.WriteFile(path, damage(must(os.ReadFile(path))), 0o600))
+	r, l, data := rand.New(rand.NewPCG(1, 1)), newLog(), t.TempDir()
+	origin, edited := l.Serve(t), map[string][]uint64{}
+	a := run(t, data, origin)
+	for round := range 24 {
+		var lines []string
+		names := map[string]bool{}
+		for range r.IntN(3) * blockEdits {
+			name := fmt.Sprint("d", r.IntN(2000))
+			lines, names[name] = append(lines, fmt.Sprintf("replace %s. TXT %d", name, round)), true
 		}
+		head := l.Publish(lines...).Number
+		for name := range names {
+			edited[name] = append(edited[name], head)
+		}
+		a.await(fmt.Sprintf("/edited/%d/%[1]d/d0", head), "200")
+		restarts := r.IntN(3) == 0
+		if restarts {
+			a.stop()
+		}
+		if files := must(filepath.Glob(filepath.Join(data, indexFolder, "*"))); files != nil {
+			damage(r, files)
+		}
+		if restarts {
+			a = run(t, data, origin)
+		}
+		for i := range 300 {
+			name, first, last := fmt.Sprint("d", r.IntN(2000)), uint64(0), head
+			if i%2 == 1 {
+				first, last = r.Uint64N(head+1), r.Uint64N(head+1)
+			}
+			want := "200 "
+			for _, number := range edited[name] {
+				if first <= number && number <= last {
+					want += fmt.Sprintln(number)
+				}
+			}
+			path := fmt.Sprintf("/edited/%d/%d/%s", first, last, name)
+			a.await(path, "200")
+			if got := get(a, path); got != want {
+				t.Fatalf("round %d: %s gives %q, not %q", round, path, got, want)
+			}
+		}
+	}
+}
+
+func damage(r *rand.Rand, files []string) {
+	path := files[r.IntN(len(files))]
+	contents := must(os.ReadFile(path))
+	switch kind := r.IntN(5); {
+	case kind == 0 || len(contents) == 0:
+		must(0, os.Remove(path))
+		return
+	case kind == 1:
+		contents = contents[:r.IntN(len(contents))]
+	case kind == 2:
+		contents = must(os.ReadFile(files[r.IntN(len(files))]))
+	default:
+		contents[r.IntN(len(contents))] ^= 1
+	}
+	must(0, os.WriteFile(path, contents, 0o600))
+}
+
+func TestANamesEditsMayFillManyBlocks(t *testing.T) {
+	var edits []edit
+	for number := range uint64(3 * blockEdits) {
+		edits = append(edits, edit{nameHash{byte(number % 2 * 9)}, number + 7}, edit{nameHash{5}, number + 7})
+	}
+	path := filepath.Join(t.TempDir(), "part")
+	must(writePart(path, span{First: 7}, edits))
+	for name, want := range map[byte]int{0: 3 * blockEdits / 2, 4: 0, 5: 3 * blockEdits, 9: 3 * blockEdits / 2, 10: 0} {
+		if got := must(must(readPart(path)).numbers(nameHash{name})); len(got) != want || !slices.IsSorted(got) {
+			t.Errorf("name %d has %d statements, not %d", name, len(got), want)
+		}
+	}
+}
+
+// BenchmarkIndex indexes a log of 2.5 million edits from nothing.
+func BenchmarkIndex(b *testing.B) {
+	l, r := newLog(), rand.New(rand.NewPCG(1, 1))
+	for range 250 {
+		l.PublishBatch(ledgertest.Changes(r, 10_000, 1_000_000), nil)
+	}
+	for b.Loop() {
+		must(0, must(openIndex(b.TempDir(), l.Config().Ledger)).update(b.Context()))
 	}
 }
