@@ -151,6 +151,37 @@ func TestEachStockPrimaryIsFollowedByIXFR(t *testing.T) {
 	}
 }
 
+// If a true copy had another sum than the AXFR, each version would cost two.
+func TestEachStockPrimarysAXFRHasTheSumOfTheCopy(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	for server, stock := range stockPrimaries {
+		t.Run(server, func(t *testing.T) {
+			need(t, strings.Fields(stock.command)[0], "dig")
+			t.Parallel()
+			const kept = "Mixed. NS Ns.MIXED.\nns.Mixed. A 192.0.2.1\n"
+			n := startNetwork(t, "--interval", "200ms")
+			p := n.startPrimary(server, exampleWith(2, kept+"gone. NS ns.example.\nretimed. 60 TXT a"))
+			for i := range p.replicas {
+				n.awaitLook(i, 2)
+			}
+			write(t, p.file, exampleWith(3, kept+"retimed. 90 TXT a\nNew. NS NS.mixed."))
+			must(0, os.Chtimes(p.file, time.Time{}, time.Now().Add(time.Second))) // a server reads a file again only if its time is later
+			if server == "Knot" {
+				must(output("knotc", "-c", p.cmd.Args[2], "zone-reload"))
+			} else {
+				p.cmd.Process.Signal(syscall.SIGHUP)
+			}
+			awaitText(t, "proved absent", func() string { return n.lookup("gone.") })
+			for _, r := range p.replicas {
+				if strings.Contains(r.log(), "taking the primary's whole zone") {
+					t.Errorf("the steps were not enough:\n%s", r.log())
+				}
+			}
+		})
+	}
+}
+
 var historySeed = flag.Uint64("history-seed", 1, "draws the history of versions and changes by hand")
 
 // Knot offers versions with any serial, while the zone is changed and put back by hand, and replicas are killed.
