@@ -74,6 +74,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [Groups by round trip](groups-by-round-trip-not-by-region.md) | Relays next to the leader beat regional ones, and need no clustering |
 | [Full certificates](full-certificates.md) | A second later, everyone who answered is listed, at no cost to the first certificate |
 | [Full certificates among the replicas](full-certificates-among-the-replicas.md) | Each replica votes once, and witnesses keep none |
+| [A quick handover](a-quick-handover.md) | A roster travels as its difference, approvals are checked in the background, and vetting takes what the processor can spare |
 | [One full certificate](one-full-certificate.md) | Its bytes are chosen under the leader's ballot. A panel that no silence can hide cost too much |
 | [Rival trees](rival-trees.md) † | Two relays a group, chosen over one, three, a star and CoSi's tree |
 | [The star under the tree](the-star-under-the-tree.md) † | Asking directly covers every way in which a tree can be missing |

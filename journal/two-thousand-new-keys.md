@@ -54,4 +54,4 @@ step every 100 ms, as replicas do. That is a tenth of a processor, and seemed no
 
 We blamed the machine three times, since every node logged a stall in the same second, and twice it really was starved. Only the same number
 in two runs gave it away: 43 is where the 150 new keys are proposed. All the witnesses vet at once, and 150 tenths of a processor are
-more than 7. Witnesses that share a host would have met that too.
+more than 7. Witnesses that share a host would have met that too. [The pace now follows the processor](a-quick-handover.md#the-keys).

@@ -31,6 +31,9 @@ type Options struct {
 
 	large   int  // takes the place of [pages.Large], if it is not 0
 	noSeats bool // see [plan]
+	// succession, if not nil, has the keys of a change of roster, and operate is called at time 0 to bring that about.
+	succession *succession
+	operate    func(*world)
 	// passes, if not nil, says from time 0 on whether a packet gets from one witness to another, by their numbers.
 	passes func(from, to int, now time.Duration) bool
 }
@@ -50,13 +53,17 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 		return nil, "", err
 	}
 	large := cmp.Or(o.large, pages.Large)
+	keys := fakebls.NewNetwork(s.Witnesses, s.Threshold)
+	if o.succession != nil {
+		keys = o.succession.keys
+	}
 	w := emptyWorld(plan{
-		noSeats:  o.noSeats,
-		scenario: s, places: places, keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
+		noSeats: o.noSeats, succession: o.succession,
+		scenario: s, places: places, keys: keys,
 		zone: zone.FirstChanges(names), handedOut: new(disk.Memory), large: large, paged: names.Size() > large, trace: o.Trace, warmUp: 10,
 		cores: make([]time.Duration, o.Cores),
 	})
-	w.passes = o.passes
+	w.passes, w.operate = o.passes, o.operate
 	switch {
 	case o.SendZone:
 	case w.paged:

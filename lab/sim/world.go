@@ -93,6 +93,7 @@ type world struct {
 	weather  weather
 	shared   shared
 	passes   func(from, to int, now time.Duration) bool // see [Options]
+	operate  func(*world)                               // likewise
 
 	first     *ledger.Tip                          // nil unless the log was begun by [world.found]
 	snapshots map[snapshot.Hash]*snapshot.Snapshot // every head's, if the zone is paged
@@ -182,6 +183,9 @@ func (w *world) play() {
 	w.packets, w.overCap = 0, 0
 	w.scheduleFaults()
 	w.clients.schedule()
+	if w.operate != nil {
+		w.operate(w)
+	}
 	for w.now < w.zero+w.scenario.Duration.D() && w.sound() {
 		w.run(min(w.now+time.Second, w.zero+w.scenario.Duration.D())) // a storm may bring its end forward
 	}

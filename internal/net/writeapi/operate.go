@@ -142,7 +142,7 @@ func (c *Client) Approve(ctx context.Context, witness string, signature cosign.S
 }
 
 // postApproval takes a turn for each check of a signature. Anyone may send one,
-// and the checks share a thread with the statements.
+// and 500 a second take half a processor.
 func (s Server) postApproval(turns *pacer) handler {
 	return func(r *http.Request) (any, error) {
 		body, err := readBody(r, 1<<10)

@@ -58,7 +58,7 @@ func Register(mux *http.ServeMux, s Server, further ...Route) {
 		"GET /handover":               paced(s.getHandover),
 		"GET /handover/roster":        paced(s.getProposedRoster),
 		"GET /handover/approvals":     paced(s.getApprovers),
-		"POST /handover/approvals":    s.postApproval(newPacer(10 * time.Millisecond)),
+		"POST /handover/approvals":    s.postApproval(newPacer(2 * time.Millisecond)),
 		"GET /replicas":               s.guarded(s.getReplicas),
 		"PUT /replicas/{address}":     s.guarded(s.putReplica),
 		"DELETE /replicas/{address}":  s.guarded(s.deleteReplica),

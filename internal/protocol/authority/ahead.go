@@ -261,6 +261,6 @@ func (r *Replica) tendOffers() {
 		r.sender().Offer(c.Stored, r.blobs.get(c.Stored))
 	}
 	if r.next != nil && r.approved() {
-		r.sender().Offer(r.orders().Proposal.File, r.blobs.get(r.orders().Proposal.File))
+		r.sender().Offer(r.offeredRoster())
 	}
 }

@@ -1,7 +1,10 @@
 package authority_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -80,4 +83,75 @@ func TestARepeatedApprovalIsNotConfirmedByADraft(t *testing.T) {
 	n.drop = nil
 	n.await(time.Minute, "the handover", n.hasHandedOver)
 	n.must(propose())
+}
+
+// A watchfulCrypto counts the checks of approvals, and those of them that a tick could wait for.
+type watchfulCrypto struct {
+	core.BLS
+	all, inForeground *int
+}
+
+func (c *watchfulCrypto) Verify(r *cosign.Roster, message []byte, aggregates ...cosign.Aggregate) []bool {
+	if bytes.HasPrefix(message, []byte("halden-approval")) {
+		*c.all++
+		if !bytes.Contains(debug.Stack(), []byte(".Background(")) {
+			*c.inForeground++
+		}
+	}
+	return c.BLS.Verify(r, message, aggregates...)
+}
+
+// Each comes ten times at once to a standby, between forgeries. Both that standby and the leader check it.
+func TestApprovalsAreCheckedOnceAndInTheBackground(t *testing.T) {
+	var all, inForeground, taken, refused int
+	n := newNetwork(t, 3, withRealKeys, func(n *network) {
+		n.crypto = func() core.Crypto { return &watchfulCrypto{all: &all, inForeground: &inForeground} }
+	})
+	r, next := n.followers()[0], n.successor(n.keys.Authority).Roster
+	n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))
+	count := func(err error) {
+		if err == nil {
+			taken++
+		} else if errors.Is(err, authority.ErrInvalid) {
+			refused++
+		}
+	}
+	for i := range 20 {
+		name, message := n.keys.Roster.Witnesses[i%2].Name, cosign.ApprovalMessage(n.keys.Roster.ID(), next.ID())
+		r.Approve(name, n.keys.Keys[3].Sign(fmt.Append(message, i)), count)
+		r.Approve(name, n.keys.Keys[i%2].Sign(message), count)
+	}
+	n.Wake(r.peer)
+	n.await(5*time.Second, "the answers", func() bool { return taken+refused == 40 })
+	if taken != 20 || all != 20+2+2 || inForeground > 0 {
+		t.Errorf("%d were taken, after %d checks, of which %d were in the foreground", taken, all, inForeground)
+	}
+}
+
+// One witness of eight leaves. Until version 8 is in use, some of them may not know what a difference is.
+func TestARosterTravelsAsItsDifference(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"version 7": 0, "version 8": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 1, withRealKeys, func(n *network) { n.keys = testnet.New(8, 6) })
+			r, old := n.leader(), n.keys.Roster
+			next := testnet.Must(old.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, old.Authority, 5, old.Listings()[1:])))
+			n.Run(wait)
+			sizes := map[int]int{} // the first that was offered under each version
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				if o, ok := m.(*wire.Offer); ok && sizes[r.Status().Version] == 0 {
+					sizes[r.Status().Version] = o.Batch.Size
+				}
+				return false
+			}
+			n.must(n.call(r, func(done func(error)) { r.ProposeRoster(next, done) }))
+			for i, w := range old.Witnesses {
+				r.Approve(w.Name, n.keys.Keys[i].Sign(cosign.ApprovalMessage(old.ID(), next.ID())), func(error) {})
+			}
+			n.Wake(r.peer)
+			n.await(4*time.Second, "the handover", n.hasHandedOver)
+			if wait == 0 && sizes[7] != len(next.Bytes()) || wait > 0 && (sizes[8] == 0 || sizes[8] > 150) {
+				t.Errorf("for a roster of %d bytes, the witnesses were offered %v", len(next.Bytes()), sizes)
+			}
+		})
+	}
 }

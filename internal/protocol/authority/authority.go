@@ -156,6 +156,8 @@ type Replica struct {
 	access       access
 	refusedWrite error // see [Replica.noteRefusedWrites]
 	rosters
+	approvalChecks approvalChecks
+
 	poll      poll                      // of the witnesses, about this replica
 	evidence  evidence                  // against this authority; only what has been verified
 	keys      []*signer                 // Key, and NextKey if there is one
@@ -414,6 +416,7 @@ func (r *Replica) step() {
 	if r.leading != nil {
 		r.publish()
 	}
+	r.tendApprovalChecks()
 	r.tendReceipts()
 	r.tendRequests() // first, so that a new leader's first statement has them
 	if r.leading != nil {
@@ -497,6 +500,9 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 	}
 	if p := r.standby.payloads[d]; p != nil {
 		return p.data
+	}
+	if r.difference.Digest == d {
+		return r.difference.data
 	}
 	for _, l := range r.pending {
 		switch s := l.tip.Statement; d {

@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/escrow"
+	"halden.example/halden/internal/protocol/rosterdiff"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -45,6 +46,8 @@ type rosters struct {
 	rejected  cosign.Hash      // the id of the last proposed one that was invalid
 	nextReady margin           // whether enough of next's witnesses can sign
 	muster    directory.Muster // and whether they can at once
+
+	difference difference // of next from the present one; zero until it is needed
 
 	summed *orders.Orders // the last result of [Replica.sum]; or nil
 
@@ -173,8 +176,14 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		return
 	}
 	e := &orders.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
-	if !r.isGenuine(e) {
+	switch err := r.checkApproval(e, func() { r.Approve(witness, signature, done) }); {
+	case err == errWaiting:
+		return
+	case err == errForged:
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
+		return
+	case err != nil:
+		done(err)
 		return
 	}
 	if r.TheftIsDeclared() {
@@ -185,18 +194,6 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 		}
 	}
 	r.order(e, nil, done)
-}
-
-// isGenuine reports whether a witness of the present roster has signed an approval.
-func (r *Replica) isGenuine(e *orders.Approve) bool {
-	present := r.head.Roster
-	if e.Witness >= len(present.Witnesses) {
-		return false
-	}
-	piece := cosign.Aggregate{Signers: cosign.NewSet(len(present.Witnesses)), Signature: e.Signature}
-	piece.Signers.Add(e.Witness)
-	// Only these very bytes have been checked. Any others may yet enter the orders, if the proposal is made anew.
-	return slices.Contains(r.orders().Approvals, *e) || r.env.Crypto.Verify(present, cosign.ApprovalMessage(present.ID(), e.Roster), piece)[0]
 }
 
 // tendProposal forgets a roster that is no longer proposed.
@@ -221,7 +218,7 @@ func (r *Replica) tendRosters() {
 				r.peeked, _ = cosign.PeekRoster(file) // the vetter reports the error
 			}
 			var err error
-			if next, err = r.vetter.Vet(r.head.Roster, file, choresEvery, r.now); err != nil {
+			if next, err = r.vetter.Vet(r.head.Roster, file, choresEvery, r.env.Clock); err != nil {
 				r.env.Log.Error("the proposed roster is invalid", "error", err)
 				r.rejected = p.Roster
 			}
@@ -233,6 +230,7 @@ func (r *Replica) tendRosters() {
 	}
 	if next != r.next || expired {
 		r.next, r.nextReady, r.muster, r.guarding = next, margin{}, directory.Muster{}, guarding{}
+		r.difference = difference{}
 		r.admit()
 	}
 	r.tendHeirsNeed()
@@ -273,6 +271,7 @@ func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
 	r.rosters = rosters{retired: old, retiredAt: r.now}
 	r.noteOrders()
+	defer r.dropApprovalChecks()
 	if r.admit(); r.leading != nil {
 		r.root.Announce(r.head.Number, certificate) // to the newcomers too
 	}
@@ -291,6 +290,32 @@ func (r *Replica) approvedNext() *cosign.Roster {
 	return r.next
 }
 
+// A difference is what package rosterdiff makes, with its digest.
+type difference struct {
+	cosign.Digest
+	data []byte
+}
+
+// offeredRoster returns what the witnesses in office are sent of the next roster, which there must be:
+// its difference from the present one, unless that saves little or they may not understand it.
+func (r *Replica) offeredRoster() (cosign.Digest, []byte) {
+	d, file := &r.difference, r.orders().Proposal.File
+	if d.data == nil {
+		d.data = rosterdiff.Make(r.head.Roster.Bytes(), r.next.Bytes())
+		d.Digest = cosign.DigestOf(d.data)
+	}
+	if r.version.InUse() < rosterdiff.FirstVersion || d.Size > file.Size/2 {
+		return file, r.blobs.get(file)
+	}
+	return d.Digest, d.data
+}
+
+// nextIsKept reports whether enough witnesses in office have stored the next roster, and checked its keys.
+func (r *Replica) nextIsKept() bool {
+	offered, _ := r.offeredRoster()
+	return r.sender().Kept(offered)
+}
+
 func (r *Replica) nextIsReady() bool {
 	enough := r.nextReady.ready(r.now, r.directory.Ready(r.next), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
 	return r.directory.RanTogether(&r.muster, r.next) && enough
@@ -302,7 +327,7 @@ func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
-	if r.next == nil || !r.approved() || !r.sender().Kept(r.orders().Proposal.File) || !r.nextIsReady() || r.keyFor(r.next) == nil {
+	if r.next == nil || !r.approved() || !r.nextIsKept() || !r.nextIsReady() || r.keyFor(r.next) == nil {
 		return nil, nil
 	}
 	if !r.historyMayChangeHands() {

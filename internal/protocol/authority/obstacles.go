@@ -30,7 +30,7 @@ func (r *Replica) obstacles() (o Obstacles) {
 	have, needed := r.directory.Heirs(next, r.heirsNeed)
 	waitsIf(!abandoned && have < needed, `the next roster's witnesses to fetch the log's history (%d of %d have), or for "halden roster abandon-history"`, have, needed)
 	if r.leading != nil && r.approved() {
-		waitsIf(!r.sender().Kept(r.orders().Proposal.File), "the witnesses in office to fetch the next roster, and check its keys")
+		waitsIf(!r.nextIsKept(), "the witnesses in office to fetch the next roster, and check its keys")
 		waitsIf(len(o.WaitsFor) == 0 && !r.ordersInherited(), "the next roster to store the operators' orders")
 		waitsIf(next.Authority != present.Authority && (r.keyFor(next) == nil || !r.allHaveNextKey()), "every replica to be in touch, and to sign with authority.key.next")
 	}

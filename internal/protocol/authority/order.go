@@ -164,8 +164,8 @@ func (r *Replica) admitsOrder(order orders.Order, d *debt) (done bool, err error
 		if r.handingOver() && e.Roster == r.top().Roster.ID() && !r.orders().Approved(e.Witness) {
 			return false, errWaiting // nothing is written behind a handover, so it succeeds once that is published
 		}
-		if p := r.orders().Proposal; p != nil && p.Roster == e.Roster && p.From == present && d.peer != r.env.Self && !r.isGenuine(e) {
-			return false, fmt.Errorf("%w: no witness has signed that approval", ErrInvalid)
+		if p := r.orders().Proposal; p != nil && p.Roster == e.Roster && p.From == present && d.peer != r.env.Self {
+			return false, r.checkApproval(e, nil)
 		}
 		return e.Roster == present, nil
 	case *orders.AbandonHistory:

@@ -10,10 +10,15 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// All witnesses vet a roster at the same time, and many may share a processor, so
-// each spends half a percent of one. With 2,000 new keys, the handover then comes
-// four minutes after its last approval.
+// All witnesses vet a roster at the same time, and many may share a processor. So each begins
+// with half a percent of one, and takes more only while its steps stay quick.
 const vetEvery = 2 * time.Second
+
+// A rebuiltRoster is the last file that the witness has made from an offered difference.
+type rebuiltRoster struct {
+	difference, digest cosign.Digest
+	file               []byte
+}
 
 // switchRoster switches to the roster that signs from now on.
 func (w *Witness) switchRoster(roster *cosign.Roster) {
@@ -23,7 +28,7 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
 	w.roster, w.vetter, w.guards, w.keyHolders = roster, ledger.Vetter{}, guards{}, nil
-	w.seat = seat{}
+	w.seat, w.rebuilt = seat{}, rebuiltRoster{}
 	if w.config.InOffice != nil {
 		w.config.InOffice(roster)
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/rosterdiff"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -150,5 +152,19 @@ func TestAWitnessThatIsNotListedDeniesNothingByAHeadThatIsSecondsOld(t *testing.
 	n.send(proposal, w)
 	if n.send(certificate, w); !w.Serving() || w.Sure() {
 		t.Errorf("it serves: %v, and is sure: %v", w.Serving(), w.Sure())
+	}
+}
+
+func TestARosterIsRebuiltFromItsDifference(t *testing.T) {
+	n := newNetwork(t, 4, 3)
+	w, next := n.nodes[0], n.keys.Edited(2, func(i int, w *cosign.Witness) { w.Country = []string{"NO", w.Country}[min(i, 1)] }).Roster
+	n.advance(n.genesis, 1, n.nodes...)
+	offer := &wire.Offer{Batch: w.fetcher.Put(rosterdiff.Make(n.keys.Roster.Bytes(), next.Bytes()))}
+	if n.send(offer, w); !saysKept(n, w) {
+		t.Error("it does not say that it has kept the roster")
+	}
+	n.restart(w, w.disk)
+	if !bytes.Equal(w.find(0, cosign.DigestOf(next.Bytes())), next.Bytes()) {
+		t.Error("it has not stored the whole file")
 	}
 }

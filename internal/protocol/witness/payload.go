@@ -6,6 +6,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/rosterdiff"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -100,6 +101,9 @@ func (w *Witness) sendFor(c *candidate, d cosign.Digest, segments ...cosign.Dige
 
 // batchAtHand returns the batch d, or nil.
 func (w *Witness) batchAtHand(d cosign.Digest) []byte {
+	if d == w.rebuilt.digest {
+		return w.rebuilt.file
+	}
 	if data := w.stream.Get(d); data != nil {
 		w.fetcher.Drop(d)
 		return data
@@ -124,9 +128,12 @@ func (w *Witness) fetch(d cosign.Digest, number uint64, holder core.Peer) {
 }
 
 // keepOffered stores and applies a batch that the leader has offered: see
-// [stream.ReceiverConfig]. A roster must be vetted first. What is no valid roster is
+// [stream.ReceiverConfig]. A roster, which may come as its difference, must be vetted first. What is no valid roster is
 // stored all the same, and judged with its statement.
 func (w *Witness) keepOffered(d cosign.Digest, leader core.Peer) (held, kept bool) {
+	if d == w.rebuilt.difference {
+		d = w.rebuilt.digest
+	}
 	stored := w.batches.index(d)
 	if stored >= 0 && w.batches.stored[stored].prepared {
 		return true, true
@@ -144,7 +151,11 @@ func (w *Witness) keepOffered(d cosign.Digest, leader core.Peer) (held, kept boo
 		}
 		return false, false
 	}
-	next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock.Now())
+	if file, digest, err := rosterdiff.Apply(w.roster.Bytes(), data); err == nil && d != w.rebuilt.digest {
+		w.rebuilt = rebuiltRoster{d, digest, w.env.Work.Share(file)}
+		return w.keepOffered(digest, leader)
+	}
+	next, err := w.vetter.Vet(w.roster, data, vetEvery, w.env.Clock)
 	if next != nil {
 		w.expectRoster(next)
 	} else if err != nil {

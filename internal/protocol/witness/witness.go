@@ -141,6 +141,7 @@ type Witness struct {
 	retiresAt  time.Time        // when retired is shut out; zero until the new roster has published
 	keyHolders []*cosign.Roster // one for each key that the authority has had; nil until evidence needs them
 	vetter     ledger.Vetter    // of a roster that has been offered
+	rebuilt    rebuiltRoster
 
 	preparing *preparation   // in the background, or nil
 	prepared  []*preparation // oldest first
@@ -404,7 +405,7 @@ func (w *Witness) Wake() time.Time {
 	w.tendLodgings(now)
 	w.tendErrands(now)
 	next := w.tendSeat(now) // first, since it may ask the sample anew
-	next = core.Earliest(next, w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(now), w.escrow.Wake(), w.tendPromise(now))
+	next = core.Earliest(next, w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(), w.escrow.Wake(), w.tendPromise(now))
 	next = core.Earliest(next, w.announce(now), w.saveNotices(now))
 	w.updateServing()
 	w.reviewDoubt()
