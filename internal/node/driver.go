@@ -11,10 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 )
 
-// maxBurst bounds the messages between two calls of Wake, so that timers are
-// served under a flood.
-const maxBurst = 128
-
 // maxUrgent bounds the replicas' messages in a row. Without it, a node that cannot keep up
 // with its leader would hear one witness for each full queue of those.
 const maxUrgent = 16
@@ -86,7 +82,7 @@ func (d *driver) run(ctx context.Context) {
 // drain hands the machine what else is waiting.
 func (d *driver) drain() {
 	inARow := 0
-	for range maxBurst {
+	for range core.MaxBurst {
 		// Replicas go first, and then wait for one message of a witness.
 		if len(d.urgent) > 0 && inARow < maxUrgent {
 			m := <-d.urgent

@@ -48,7 +48,7 @@ func (t timer) Rung() <-chan struct{} { return t.rung }
 
 func TestDriver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		inbox := make(chan transport.Delivery, 10*maxBurst)
+		inbox := make(chan transport.Delivery, 10*core.MaxBurst)
 		for range cap(inbox) {
 			inbox <- transport.Delivery{Message: new(wire.Held)}
 		}
@@ -57,7 +57,7 @@ func TestDriver(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		go d.run(ctx)
 		synctest.Wait()
-		if machine.inputs != cap(inbox) || machine.longest < 2 || machine.longest > maxBurst+1 {
+		if machine.inputs != cap(inbox) || machine.longest < 2 || machine.longest > core.MaxBurst+1 {
 			t.Errorf("%d messages, in bursts of up to %d", machine.inputs, machine.longest)
 		}
 
@@ -106,7 +106,7 @@ func TestALeaderThatOutrunsANodeStarvesNeitherItsTimersNorWitnesses(t *testing.T
 		}
 		go newDriver(machine, core.Env{Clock: systemClock{}}, newTimer(), machine.urgent, inbox).run(t.Context())
 		synctest.Wait()
-		if len(inbox) > 0 || machine.longest > maxBurst+1 || machine.heardAfter > 2*maxUrgent*cap(inbox) {
+		if len(inbox) > 0 || machine.longest > core.MaxBurst+1 || machine.heardAfter > 2*maxUrgent*cap(inbox) {
 			t.Errorf("bursts of up to %d messages, and the last witness was heard after %d", machine.longest, machine.heardAfter)
 		}
 	})

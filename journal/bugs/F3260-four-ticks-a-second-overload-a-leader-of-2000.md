@@ -5,8 +5,9 @@
 **How it shows.** Only simulated. With 2,000 honest witnesses, no delay and an interval of 250 ms, none of eight ticks in 2 s is served. The leader spends 1.6 s of CPU and sends 72,000 messages meanwhile.
 With an authority that equivocates, 800 accomplices get no two certificates at that interval. So a run with 799 shows little there.
 
-**Cause.** Since that fix each draft goes to all witnesses and not to 400, and the leader drafts at every tick however far behind it is. The second half is a guess: the overload was not traced.
+**Cause.** A trace showed the leader sending 20,000 drafts in half a second, while it read 1,300 answers. It read at most 128 messages between two looks at its timers, and each look found thousands silent whose answers were in its queue. So it asked them again.
+Real leaders on a full machine did the same: see [the table](../where-the-time-goes-by-phase.md).
 
-**Tests.** `TestBugALeaderOfTwoThousandIsOverloadedAtFourTicksASecond` plays the 800 at 250 ms with `-large`. It is expected to fail, and allows no violation of a promise. `TestAccomplices` plays 799 at both intervals, and 800 at a second.
+**Fix.** While messages wait, a leader reads two for each ask that it sends (`pacer/asks.go`). With that and [drafts by the relays](../drafts-go-by-the-relays.md), the same run's worst tick takes 36 ms. With the relays alone it still collapsed, since they get no draft after a slow lodging.
 
-**Still open.** With 2,000 witnesses, keep the default interval of a second.
+**Tests.** `TestBugALeaderOfTwoThousandIsOverloadedAtFourTicksASecond`, with `-large`. `TestAccomplices` has its interval of 250 ms back.

@@ -876,7 +876,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3018](../repairs-where-few-paths-exist.md) | witnesses that could not reach each other held changes back | fixed |
 | [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |
 | [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md) | a light resolver said SERVFAIL on a full btrfs | fixed |
-| [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | **open** |
+| [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) | four ticks a second overload a leader of 2,000 | fixed |
 | [F3261](F3261-checks-that-had-become-weaker.md) | five checks had become weaker, and the storms missed three losses | fixed |
 | [F3340 to F3342, F3344 to F3347, F3349, F3351](../a-guard-on-the-way-out.md#wrong-guesses) | false answers got past the first guard, before its release | fixed |
 | [F3343](../a-forgers-try.md) | the root could deny a locally signed zone | fixed |

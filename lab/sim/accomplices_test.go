@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
@@ -20,7 +19,7 @@ func TestAccomplices(t *testing.T) {
 	t.Parallel()
 	cases := []conspiracy{{100, 39, 250}, {100, 40, 250}}
 	if large(t) {
-		cases = []conspiracy{{2000, 799, 1000}, {2000, 800, 1000}, {2000, 799, 250}}
+		cases = []conspiracy{{2000, 799, 250}, {2000, 800, 250}}
 	}
 	for _, c := range cases {
 		t.Run(fmt.Sprintf("%d at %d ms", c.accomplices, c.intervalMS), func(t *testing.T) {
@@ -30,15 +29,17 @@ func TestAccomplices(t *testing.T) {
 	}
 }
 
-// The mark allows no violation at all, so 800 accomplices may gain nothing else from the overload.
+// F3260: the leader asked again and again those whose answers it had yet to read.
 func TestBugALeaderOfTwoThousandIsOverloadedAtFourTicksASecond(t *testing.T) {
 	if !large(t) {
 		t.Skip("it needs thousands of witnesses: run with -large")
 	}
-	if knownbug.Open(t, "F3260", `^got violations \[\]$`) {
-		return
+	t.Parallel()
+	r, _ := play(t, testnet.Must(scenario.Parse([]byte(`{
+		"witnesses": 2000, "threshold": 1400, "authorities": 3, "duration_s": 2, "interval_ms": 250, "network": {"rtt": "none"}}`))))
+	if r.Failed() || r.Publish.Max > 250 {
+		t.Errorf("a tick has waited for %v: %v", r.Publish.Max, r.Violations)
 	}
-	conspiracy{2000, 800, 250}.check(t)
 }
 
 // A conspiracy is eight ticks of an authority that equivocates, with accomplices that sign anything.

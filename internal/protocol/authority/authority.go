@@ -125,6 +125,7 @@ type Replica struct {
 	now       time.Time   // by the steady clock, read at each Receive and step
 	startedAt time.Time   // likewise
 	wakeAt    time.Time   // the earliest time that any part has asked for in this step
+	burst     int         // the messages since the last call of Wake
 
 	peers     *peers.Peers      // the other replicas
 	ledger    *ledger.Ledger    // the published log
@@ -260,6 +261,7 @@ func (c *Config) check(self core.Peer) error {
 
 // Receive implements [core.Machine].
 func (r *Replica) Receive(from core.Peer, m wire.Message) {
+	r.burst++
 	if proof, ok := m.(*wire.Proof); ok {
 		r.onProof(from, proof)
 		return
@@ -391,6 +393,8 @@ func (r *Replica) Wake() time.Time {
 	// One step often makes work for a part that has had its turn, and a statement
 	// should not wait for the driver to come round again. But packets must not wait for long either.
 	began := r.env.Clock.Now()
+	r.pacer.NoteBurst(r.burst)
+	r.burst = 0
 	for range 8 {
 		r.wakeAt = core.Never
 		if r.step(); r.wakeAt.After(r.now) || r.env.Clock.Now().Sub(began) > longWake {

@@ -96,7 +96,7 @@ func (r *Replica) onOrder(from core.Peer, m *wire.Order) {
 	if r.leading == nil {
 		return
 	}
-	d := r.owe(asker{from, m.Request}, m.Sent, debt{unjudged: len(m.Body) > 0})
+	d := r.owe(asker{from, m.Request}, m.Sent, debt{unjudged: len(m.Body) > 0, harmless: len(m.Body) == 0})
 	r.leading.verdicts.settleAt = time.Time{}
 	if !d.unjudged {
 		return

@@ -37,12 +37,13 @@ type asker struct {
 
 // A debt is a verdict that the leader owes.
 type debt struct {
-	outcome error
-	version uint64   // of the orders that must be safe, or 0
-	refusal *refusal // must be safe and fresh, or nil
-	file    bool     // the witnesses must keep the proposed roster
-	after   uint64   // this statement must be published
-	strikes bool     // it is a revocation or a withdrawal, which no rival may have outranked
+	outcome  error
+	version  uint64   // of the orders that must be safe, or 0
+	refusal  *refusal // must be safe and fresh, or nil
+	file     bool     // the witnesses must keep the proposed roster
+	after    uint64   // this statement must be published
+	strikes  bool     // it is a revocation or a withdrawal, which no rival may have outranked
+	harmless bool     // the request changes nothing, so a repeat may be judged anew
 
 	asker
 	echo          time.Duration // of the request's last copy
@@ -139,7 +140,7 @@ func (r *Replica) tendVerdicts() {
 	v.settleAt = r.now.Add(settleEvery + time.Duration(len(v.debts))*2*time.Microsecond)
 	checked, confirmed, inEffect := r.checked(), g.book.confirmed(g.term), r.inEffect()
 	v.debts = slices.DeleteFunc(v.debts, func(d *debt) bool {
-		over := r.now.Sub(d.lastAt) > owedFor || d.refusal != nil && !d.refusal.isFresh(r.head.Number)
+		over := d.paid && d.harmless || r.now.Sub(d.lastAt) > owedFor || d.refusal != nil && !d.refusal.isFresh(r.head.Number)
 		if over {
 			delete(v.byAsker, d.asker)
 		}

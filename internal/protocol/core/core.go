@@ -32,6 +32,10 @@ type Machine interface {
 	Wake() time.Time
 }
 
+// MaxBurst bounds the messages between two calls of Wake, so that timers are served under a flood.
+// After a burst of so many, more are probably waiting.
+const MaxBurst = 128
+
 // An Env is all that a machine knows of the world.
 type Env struct {
 	Self    Peer         // this node's name

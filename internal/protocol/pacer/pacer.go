@@ -54,6 +54,8 @@ type Pacer struct {
 
 	probes []position // unanswered, oldest first: when each left, and its position
 	echoes []position // recent, oldest first: when each came, and the position that it proved
+
+	reading
 }
 
 // A position is how far the sending had got at one moment.

@@ -24,7 +24,7 @@ const (
 // A Delivery is one draft on its way through the relays.
 type Delivery struct {
 	// Keyless lists the witnesses that the leader must ask itself, since it could not check their tags.
-	Keyless []core.Peer
+	Keyless []int
 
 	root      *Root
 	witnesses []*witness // the root's, when it began
@@ -96,7 +96,7 @@ func (r *Root) Deliver(m wire.Lodge, number uint64) *Delivery {
 			}
 			route.expected++
 			if w.key.Ballot != m.Ballot {
-				d.Keyless = append(d.Keyless, w.Peer)
+				d.Keyless = append(d.Keyless, w.Index)
 			}
 		}
 		d.routes = append(d.routes, route)

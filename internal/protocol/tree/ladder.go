@@ -100,8 +100,8 @@ func (r *Root) climb(o *round, now time.Time) time.Time {
 		if next = t.askAt; now.Before(next) {
 			break
 		}
-		if !r.pacer.Ready(pacer.Ask) {
-			return r.pacer.ReadyAt(pacer.Ask)
+		if at, ready := r.pacer.AskAt(pacer.Ask); !ready {
+			return at
 		}
 		r.ask(o, t, now)
 	}
@@ -122,7 +122,7 @@ func (r *Root) ask(o *round, t *tally, now time.Time) {
 			o.asks[w.Index].sent++
 		}
 	}
-	r.pacer.Send(o.proposal, to...)
+	r.pacer.Ask(o.proposal, to...)
 	o.asked += len(to)
 	r.counters.AskedDirectly += uint64(len(to))
 

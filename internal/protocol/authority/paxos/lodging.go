@@ -48,7 +48,7 @@ type lodging struct {
 	delivery *tree.Delivery // nil unless the relays were given the first try
 
 	panel   []int         // those whose word counts, by index in the roster: for a draft, all
-	unsent  []core.Peer   // whom the last ask has yet to reach, since the link was full
+	unsent  []int         // whom the last ask has yet to reach, since the link was full
 	asked   int           // how often
 	chased  cosign.Set    // the witnesses that have had to be asked again
 	keepers cosign.Set    // the witnesses that have said that they keep the draft
@@ -215,8 +215,9 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 		t.arrange(o)
 	}
 	silent := slices.DeleteFunc(slices.Clone(o.panel), o.keepers.Has)
-	for _, i := range silent {
-		if o.unsent = append(o.unsent, core.Witness(t.Roster, i)); o.asked%asksPerPanel > 0 {
+	o.unsent = silent
+	if o.asked%asksPerPanel > 0 {
+		for _, i := range silent {
 			o.chased.Add(i)
 		}
 	}
@@ -278,11 +279,17 @@ func (t *Term) send(o *lodging) time.Time {
 		}
 	}
 	for len(o.unsent) > 0 {
-		if !t.pacer.Ready(priority) {
-			return t.pacer.ReadyAt(priority)
+		if at, ready := t.pacer.AskAt(priority); !ready {
+			return at
 		}
 		count := min(len(o.unsent), panelSize)
-		t.pacer.Send(m, o.unsent[:count]...)
+		var to []core.Peer
+		for _, i := range o.unsent[:count] {
+			if !o.keepers.Has(i) {
+				to = append(to, core.Witness(t.Roster, i))
+			}
+		}
+		t.pacer.Ask(m, to...)
 		o.unsent = o.unsent[count:]
 	}
 	return o.askAt
