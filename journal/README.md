@@ -59,6 +59,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A model, and an authority that thinks](a-model-and-an-authority-that-thinks.md) | The rules are checked in every state of a small world, and the code against a searching authority |
 | [Evidence that cannot frame](evidence-that-cannot-frame.md) | Proof of cheating rests on the authority's own signatures alone |
 | [What a certificate costs to check](what-a-certificate-costs-to-check.md) | About 1 ms, by starting from the last certificate's signers |
+| [A pairing in eight lanes](a-pairing-in-eight-lanes.md) | AVX-512 IFMA takes over half off the pairing, and a sixth off a quiet witness. Batches would make the head lag |
 | [Two libraries for one curve](two-libraries-for-one-curve.md) | Pure Go everywhere, and blst where it can run |
 | [Proof that files are the newest](proof-that-files-are-the-newest.md) | When a witness may trust its record, its mirror and its drafts |
 | [Notices of incarnation](notices-of-incarnation.md) | Peers remember which of a key's records is the latest. That adds sit-outs, and can spare none |

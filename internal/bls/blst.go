@@ -7,7 +7,10 @@ import (
 	"sync"
 	"unsafe"
 
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	c "github.com/supranational/blst/bindings/go"
+
+	"halden.example/halden/internal/bls/pairing"
 )
 
 // blst is the [Library] in C. It is built in on the two kinds of processor for
@@ -93,26 +96,44 @@ func (blst) Verify(key *Key, message, domain []byte, signature [SignatureSize]by
 	case *key == Key{}:
 		return ErrIdentity
 	}
-	pairing := c.PairingCtx(true, nil)
-	c.PairingRawAggregate(pairing, key.blst(), c.HashToG1(message, domain).ToAffine())
-	c.PairingRawAggregate(pairing, minusGenerator(), point)
-	c.PairingCommit(pairing)
-	if !c.PairingFinalVerify(pairing) {
+	if !blstPairs(c.HashToG1(message, domain).ToAffine(), key.blst(), point) {
 		return ErrMismatch
 	}
 	return nil
 }
 
+// inLanes says that package pairing does that part of [blst.Verify], in under half the time.
+var inLanes = pairing.Available()
+
+// blstPairs reports whether e(hash, key) = e(signature, generator).
+func blstPairs(hash *c.P1Affine, key *c.P2Affine, signature *c.P1Affine) bool {
+	if inLanes {
+		return pairing.Check([2]pairing.Pair{pairOf(hash, key), pairOf(signature, minusGenerator())})
+	}
+	product := c.PairingCtx(true, nil)
+	c.PairingRawAggregate(product, key, hash)
+	c.PairingRawAggregate(product, minusGenerator(), signature)
+	c.PairingCommit(product)
+	return c.PairingFinalVerify(product)
+}
+
+var _ [unsafe.Sizeof(curve.G1Affine{})]byte = [unsafe.Sizeof(c.P1Affine{})]byte{}
+
+// pairOf copies nothing. Both libraries keep x and then y, each in six words of Montgomery's form.
+func pairOf(p *c.P1Affine, q *c.P2Affine) pairing.Pair {
+	return pairing.Pair{P: (*curve.G1Affine)(unsafe.Pointer(p)), Q: (*curve.G2Affine)(unsafe.Pointer(q))}
+}
+
 func (blst) VerifyAll(claims []Claim, domain []byte) bool {
-	pairing := c.PairingCtx(true, domain)
+	product := c.PairingCtx(true, domain)
 	for _, claim := range claims {
 		point := blstValid(claim.Signature)
 		weight := new(c.Scalar).FromBEndian(slices.Concat(make([]byte, 16), claim.Weight[:]))
 		if point == nil || weight == nil ||
-			c.PairingMulNAggregatePkInG2(pairing, claim.Key.blst(), false, point, false, weight, 8*len(claim.Weight), claim.Message) != 0 {
+			c.PairingMulNAggregatePkInG2(product, claim.Key.blst(), false, point, false, weight, 8*len(claim.Weight), claim.Message) != 0 {
 			return false
 		}
 	}
-	c.PairingCommit(pairing)
-	return c.PairingFinalVerify(pairing)
+	c.PairingCommit(product)
+	return c.PairingFinalVerify(product)
 }

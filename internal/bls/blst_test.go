@@ -34,3 +34,18 @@ func describe(l Library, s Secret, valid bool) string {
 	}
 	return fmt.Sprint(s, l.PublicKey(&s), l.Sign(&s, nil, domain))
 }
+
+func TestBothPairingsGiveTheSameVerdict(t *testing.T) {
+	if len(native()) == 0 {
+		t.Skip("blst cannot run on this processor")
+	}
+	available := inLanes
+	defer func() { inLanes = available }()
+	l, message := blst{}, []byte("message")
+	key, signature := keyOf(l, secretOf(1)), l.Sign(secretOf(1), message, domain)
+	for _, inLanes = range []bool{false, available} {
+		if l.Verify(key, message, domain, signature) != nil || l.Verify(key, message[1:], domain, signature) != ErrMismatch {
+			t.Errorf("with lanes = %v, a verdict is wrong", inLanes)
+		}
+	}
+}
