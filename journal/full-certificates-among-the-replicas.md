@@ -22,6 +22,7 @@ With three replicas, a standby's own vote makes the majority, so it writes once,
 | --- | --- | --- |
 | one replica is left | a leader that is current, and hears most of its set, waits only for those that it hears | most replicas, always: every client with a policy stops. `TestAReplicaThatGoesOnAloneServesFullCertificates` plays that |
 | for which gaps the first certificate stands in | the last minute's | the last hour's: a leader with an empty disk would serve 3,600 others than the replicas that are away, and tell 600 witnesses that they were missed |
+| when it stands in | half a second after the leader has asked all the others for their votes | at once, as at first: if two of five died as they served one, the successor split the three votes that were left at half of the seeds |
 | who asks an archive | the leader, at `keep.archive` | every replica: an archive is trusted by nobody, and could give each another valid certificate |
 | a replica of 0.7.1 | takes a vote for the outcome, and is asked for its answer | a new message: it could not be sent until version 8 is in use |
 

@@ -451,3 +451,27 @@ func (p *pair) watch(t *testing.T, served map[uint64][]byte, d time.Duration) {
 		}
 	}
 }
+
+// Two of five have served one, and are gone. The third voter has long stopped repeating its vote often, and does not lead.
+func TestASuccessorDoesNotSplitTheVotes(t *testing.T) {
+	for delay := range time.Duration(8) {
+		p := newPair("@voter", "@d", "@e")
+		p.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			if to == "@d" || to == "@e" || to == "@voter" && from != leader {
+				return nil, 0
+			} else if f, ok := m.(*wire.Full); ok && to == "@voter" && !f.Vote {
+				return nil, 0
+			}
+			return m, time.Millisecond
+		}
+		p.play(1, 10)
+		p.Run(3*time.Second + delay*200*time.Millisecond)
+		served := p.replicas[leader].Certificate(1)
+		p.cut(leader, standby)
+		p.replicas["@d"].Leading = true
+		p.Run(time.Second)
+		if served == nil || !slices.Equal(p.replicas["@d"].Certificate(1), served) {
+			t.Errorf("after %v the successor does not serve what was served", delay*200*time.Millisecond)
+		}
+	}
+}

@@ -18,6 +18,8 @@ const (
 	standsInFor = time.Minute
 	// It waits until so long has brought no missing certificate.
 	quietFor = 2 * askEvery
+	// Then it asks all the others, and gives them so long to show a vote, which its own would split.
+	votesComeIn = 500 * time.Millisecond
 )
 
 // A seeker is a replica's state for filling its gaps.
@@ -31,6 +33,9 @@ type seeker struct {
 	inherited uint64 // the head when it last stood by; no leader closes a certificate up to there any more
 	asking    uint64 // the gaps up to here were in the last question
 	sought    uint64 // and up to here in the one before, so their rounds are over too
+
+	polled   uint64    // the leader has asked all the others for the recent gaps up to here
+	polledAt time.Time // when it last did
 }
 
 func (k *Keeper) tendGaps(now time.Time, s Standing) {
@@ -52,8 +57,11 @@ func (k *Keeper) tendGaps(now time.Time, s Standing) {
 	}
 	if !s.Leading {
 		k.inherited = k.head
-	} else if now.Sub(k.gained) >= quietFor {
-		k.standIn()
+	}
+	if !s.Leading || now.Sub(k.gained) < quietFor {
+		k.polled = 0
+	} else if now.Sub(k.polledAt) >= votesComeIn {
+		k.standIn(now)
 	}
 }
 
@@ -72,15 +80,22 @@ func (k *Keeper) Missing() (numbers []uint64) {
 
 // standIn makes the first certificate the candidate for each recent statement that has none.
 // Its leader died before it closed one, and no witness signs a statement again once it is published.
-func (k *Keeper) standIn() {
-	recent := max(uint64(standsInFor/k.interval), 2*cosign.Window)
-	for n := k.lastClosed(); n > 0 && n+recent > k.head && len(k.coming) < maxComing; n-- {
+func (k *Keeper) standIn(now time.Time) {
+	recent := min(max(uint64(standsInFor/k.interval), 2*cosign.Window), wire.MaxAskFull, k.head)
+	poll := &wire.AskFull{First: k.head - recent + 1, Wanted: cosign.NewSet(int(recent))}
+	for n := k.lastClosed(); n >= poll.First && len(k.coming) < maxComing; n-- {
 		if _, waits := k.waitingAt(n); waits || !k.lacks(n) {
 			continue
 		}
-		if c, err := k.first(n); err == nil {
+		if n > k.polled {
+			poll.Wanted.Add(int(n - poll.First))
+		} else if c, err := k.first(n); err == nil {
 			k.coming = append(k.coming, &coming{held: heldOf(c)})
 		}
+	}
+	if poll.Wanted.Count() > 0 {
+		k.polled, k.polledAt = k.lastClosed(), now
+		k.env.Net.Send(poll, k.others...)
 	}
 }
 
@@ -112,12 +127,24 @@ func (k *Keeper) gaps(now time.Time) *wire.AskFull {
 	return &wire.AskFull{First: first, Wanted: wanted}
 }
 
+// answer sends the newest of those that it serves, and any vote of which the asker may not know.
 func (k *Keeper) answer(to core.Peer, ask *wire.AskFull) {
-	left := perAnswer
-	for _, c := range slices.Backward(k.since(ask.First)) {
-		if i := c.number - ask.First; i < wire.MaxAskFull && ask.Wanted.Has(int(i)) && left > 0 {
-			k.env.Net.Send(&wire.Full{Certificate: c.bytes}, to)
-			left--
+	wants := func(h *held) bool {
+		i := h.number - ask.First
+		return i < wire.MaxAskFull && ask.Wanted.Has(int(i))
+	}
+	var answers []*wire.Full
+	for _, c := range k.comingIn(voted) {
+		if wants(c.held) && !slices.Contains(c.voters, to) {
+			answers = append(answers, &wire.Full{Certificate: c.bytes, Vote: true})
 		}
+	}
+	for _, h := range slices.Backward(k.since(ask.First)) {
+		if wants(h) && len(answers) < perAnswer {
+			answers = append(answers, &wire.Full{Certificate: h.bytes})
+		}
+	}
+	for _, m := range answers[:min(len(answers), perAnswer)] {
+		k.env.Net.Send(m, to)
 	}
 }
