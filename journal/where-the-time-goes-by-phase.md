@@ -12,6 +12,9 @@ Every run of real processes now prints [a table](../lab/README.md#where-the-time
 | counters in the protocol | They would change with every change of the protocol, and the simulator has no use for them |
 | **a wrapper around a node's messages and syncs** | Chosen. It writes a line for each step, with the kernel's counts of CPU time and of waiting for a core |
 
+**It costs a witness 1 to 4% of its CPU, and the leader 3 to 6%.** Three pairs of `steady` with 110 witnesses ran side by side on a busy machine, with and without `--no-table`.
+A witness took 5.97, 6.90 and 5.99 ms a statement without timelines, and 6.15, 6.95 and 6.25 with them. The leader took 89.5, 97.4 and 92.2, against 95.3, 102.6 and 95.4.
+
 ## The first tables
 
 They are of `778bb433` with these instruments: 2,000 processes on 32 virtual cores of an AMD EPYC, with the real root zone and `cities.csv`. Each is one run.
@@ -76,3 +79,4 @@ From the leader's question until it had the answer, for the mean witness.
 - **The worst tick, of 1,486, is the one after that.** The new leader drafted a statement at −198, but the marker was not in it. That statement was stamped at 195 and served at 661. The next was
   drafted only at 811, for the following tick. So the marker waited a whole interval.
   A log of a small run shows why. The submitter sent it at −500 to the paused leader, which had been the last to answer, and asked another replica only 265 to 350 ms later. The draft had left at −200.
+  A submitter now sends to a second replica at once while a probe of the first is overdue. In a small run with three pauses, that tick was then never among the three slowest.

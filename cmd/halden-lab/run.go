@@ -40,6 +40,9 @@ func init() {
 	// on one machine took about 65 s, against under 10 s for a zone of four records. Give it to try the start of a log.
 	// The gain was not measured. See journal/a-switch-among-two-thousand-processes.md.
 	flags.BoolVar(&o.SendZone, "send-zone", false, "have the leader send the first zone, instead of giving each witness a copy")
+	// It saves 2 to 3% of a witness's CPU. It is off because the table is worth more. Give it to compare CPU time
+	// with a release that keeps no timelines. See journal/where-the-time-goes-by-phase.md.
+	flags.BoolVar(&o.NoTable, "no-table", false, "have the nodes keep no timelines, and print no table of phases")
 	// It leaves the ledgers and signing records to be looked into. It is off because each node has a copy of the log. Give
 	// it to trace a failure. Neither gain nor cost was measured, and there is no journal entry.
 	flags.BoolVar(&o.Keep, "keep", false, "keep the nodes' data folders")

@@ -29,6 +29,7 @@ type process struct {
 	labBuild bool // takes orders on its standard input
 	crowded  bool // it is one of many witnesses to a core
 	piped    bool // writes no regular file outside its data folder and its mirror
+	timed    bool // it keeps a timeline
 	mirrored bool // it is a witness with a mirror of its signing record
 
 	queued chan struct{} // closed when all that was asked of it is done
@@ -53,7 +54,11 @@ func (p *process) environment(processors int) []string {
 	if p.mirrored {
 		mirror = p.mirror()
 	}
-	own := []string{"GOMAXPROCS=" + strconv.Itoa(processors), config.MirrorVariable + "=" + mirror, timeline.Variable + "=" + p.timelineFile()}
+	times := ""
+	if p.timed {
+		times = p.timelineFile()
+	}
+	own := []string{"GOMAXPROCS=" + strconv.Itoa(processors), config.MirrorVariable + "=" + mirror, timeline.Variable + "=" + times}
 	return append(own, os.Environ()...)
 }
 

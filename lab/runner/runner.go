@@ -39,6 +39,7 @@ type Options struct {
 	NewHalden string // the one that a scenario with upgrades goes to
 	Profile   bool   // have the nodes serve /debug/pprof/
 	SendZone  bool   // have the leader send the first zone, instead of handing it out
+	NoTable   bool   // have the nodes keep no timelines
 	Keep      bool   // leave the nodes' data folders
 	Force     bool   // even if the machine seems too small
 	Progress  io.Writer
@@ -157,6 +158,9 @@ func (r *run) withNodes(parent context.Context) (err error) {
 	r.fleet = newFleet(network, fail)
 	for _, p := range r.fleet.processes[:r.Witnesses] {
 		p.mirrored = r.RestoresWithinABoot()
+	}
+	for _, p := range r.fleet.processes {
+		p.timed = !r.NoTable
 	}
 	r.road = newRoad(r.Scenario, r.world, r.fleet)
 	c := load.Config{Scenario: r.Scenario, Zone: r.zone, Roster: network.Roster, Token: network.Token, Road: r.road, Silent: r.road.silent, Draining: r.draining}

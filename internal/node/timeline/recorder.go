@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A kill takes the lines that are not written yet. A leader's last ones are those that matter.
-	witnessWritesEvery, replicaWritesEvery = 2 * time.Second, 5 * time.Millisecond
+	// A kill takes the lines that are not written yet. So a replica writes its own steps at once.
+	writeEvery = 2 * time.Second
 
 	// sampleEvery bounds how much earlier waiting for a core can count as an event's [Event.Waking].
 	sampleEvery = 10 * time.Millisecond
@@ -38,7 +38,7 @@ type Recorder struct {
 	heard    []Event                  // in this turn
 	released []uint64                 // the numbers signed in this turn
 	lines    []byte                   // not yet written
-	since    time.Time                // when the first of those was added
+	writeAt  time.Time                // when those are due
 
 	spent     Spent // but for CPU, and the syncs under way
 	syncs     int   // under way
@@ -82,7 +82,7 @@ func (r *Recorder) write() {
 
 func (r *Recorder) add(e Event) {
 	if len(r.lines) == 0 {
-		r.since = e.At
+		r.writeAt = e.At.Add(writeEvery)
 	}
 	r.lines = e.Append(r.lines)
 }
@@ -106,6 +106,9 @@ func (r *Recorder) reach(step Step, number uint64) {
 		e.Disk += e.At.Sub(r.syncsFrom)
 	}
 	r.add(e)
+	if r.replica {
+		r.writeAt = e.At
+	}
 }
 
 // sample counts the wait for a core since the last sample, and returns it.
@@ -174,14 +177,11 @@ func (r *Recorder) endTurn(head *ledger.Tip) {
 		maps.DeleteFunc(r.nonces, func(number, _ uint64) bool { return !r.isNear(number) })
 	}
 
-	now, every := time.Now(), witnessWritesEvery
-	if r.replica {
-		every = replicaWritesEvery
-	}
+	now := time.Now()
 	if now.Sub(r.sampled) > sampleEvery {
 		r.sample(now)
 	}
-	if len(r.lines) > 0 && now.Sub(r.since) > every {
+	if len(r.lines) > 0 && !now.Before(r.writeAt) {
 		r.write()
 	}
 }

@@ -58,7 +58,9 @@ func (r *Recorder) replicaSends(m wire.Message) {
 		}
 	case *wire.Plan:
 		for _, p := range m.Pending {
-			r.reach(Certified, certified(p.Certificate))
+			if p.Certificate != nil {
+				r.reach(Certified, certified(p.Certificate))
+			}
 		}
 	}
 }
