@@ -314,6 +314,8 @@ func (c *Client) checkFreshAt(e *Entry, now time.Time) error {
 
 func (c *Client) checkAge(number uint64, stamped, now time.Time) error {
 	switch age := now.Sub(stamped); {
+	case age > c.config.MaxAge && c.Roster().IsClosed(now):
+		return fmt.Errorf("%w: the registry closed its log at %s", ErrStale, c.Roster().ClosesAt().Format(time.RFC3339))
 	case age > c.config.MaxAge:
 		return fmt.Errorf("%w: statement %d is %v old, and the limit is %v", ErrStale, number, age.Round(time.Millisecond), c.config.MaxAge)
 	case age < -max(c.config.MaxAge, 2*cosign.Freshness):

@@ -22,9 +22,14 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"halden.example/halden/cosign"
+	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/deputy"
 	"halden.example/halden/internal/ops/registrar"
+	"halden.example/halden/internal/testkit/testport"
 )
 
 func (n *byHand) awaitVersion8() {
@@ -333,4 +338,61 @@ func TestTheRegistrySeesWhoAppliesAndWhoIsUnhealthy(t *testing.T) {
 	n.check(os.RemoveAll(n.hosts["b"].path("data")))
 	n.start("b")
 	n.await("noc@bob", "roster", "health", "--server", n.servers[1])
+}
+
+func TestALogClosesOnlyWithConsentByHand(t *testing.T) {
+	need(t, "dig")
+	t.Parallel()
+	all := numbered(10)
+	n := setUp(t, "a", 7, all...)
+	n.review("1s", all...)
+	address, status, data := testport.Free(), testport.Free(), t.TempDir()
+	argv := []string{"halden", "resolver", "--roster", n.path("roster"), "--data", data, "--listen", address, "--http", status, n.server()}
+	resolver := start(t, argv...)
+	closeAt := func(in time.Duration, flags ...string) []string {
+		return append([]string{"roster", "close", time.Now().Add(in).Format(time.RFC3339), n.server()}, flags...)
+	}
+	n.refused("under two weeks", closeAt(time.Hour)...)
+	n.refused("has passed", closeAt(-time.Hour, "--short-notice")...)
+
+	t.Log("a date passes, and the operators have not approved")
+	id := strings.TrimSpace(n.halden(closeAt(5*time.Second, "--short-notice")...))
+	n.awaitProposal(id, deputy.Wanted, all...)
+	n.awaitStatus("w0", "it CLOSES THE LOG at")
+	n.await("which has passed", "roster", "approve", id, n.as("w0"), n.server())
+	awaitText(t, "status: NOERROR", func() string { return dig(address, ".", "SOA") })
+
+	t.Log("they approve a date, and then take it back")
+	command := closeAt(30*24*time.Hour, "--replace")
+	id = strings.TrimSpace(n.halden(command...))
+	n.await(id, command...)
+	n.refused("add --close-the-log", "roster", "approve", id, n.as("w0"), n.server())
+	agree := func(id string, names ...string) {
+		for _, name := range names {
+			n.halden("roster", "approve", id, "--close-the-log", n.as(name), n.server())
+		}
+	}
+	agree(id, all[:7]...)
+	awaitText(t, "the registry is closing its log", resolver.log)
+	n.await("10 of 10 witnesses are healthy, and the log needs 8", "roster", "health", n.server())
+	n.approve(strings.TrimSpace(n.halden("roster", "close", "--cancel", n.server())), all[:8]...)
+	awaitText(t, "no longer to close", resolver.log)
+	n.await("10 of 10 witnesses are healthy, and the log needs 7", "roster", "health", n.server())
+
+	t.Log("it closes, and stops")
+	// The command would refuse an approval that a slow machine sends after the date.
+	present := must(cosign.ParseRoster([]byte(fetch(n.servers[0] + "/roster"))))
+	id = strings.TrimSpace(n.halden(closeAt(5*time.Second, "--short-notice")...))
+	for _, name := range all[:7] {
+		approval := must(config.ReadWitnessKey(n.hosts[name].path("witness.key"))).Signing.Sign(cosign.ApprovalMessage(present.ID(), must(tlog.ParseHash(id))))
+		n.check((&writeapi.Client{Servers: n.servers}).Approve(t.Context(), name, approval))
+	}
+	awaitText(t, "CLOSED", func() string { return fetch("http://" + status + "/readyz") })
+	n.stop("a")
+	n.await("the registry closed its log at", "lookup", "halden.", "--roster", "roster", "--max-age", "1s", "--server", n.hosts["w0"].url())
+	n.stop(all...)
+	resolver.stop(syscall.SIGKILL)
+	start(t, argv...)
+	awaitText(t, "CLOSED", func() string { return fetch("http://" + status + "/readyz") })
+	awaitText(t, "EDE: 20", func() string { return dig(address, ".", "SOA") })
 }

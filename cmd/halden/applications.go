@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/ops/registrar"
 	"halden.example/halden/internal/ops/status"
@@ -111,12 +113,9 @@ a command that has failed can be repeated.`,
   halden roster admit dave.example --server http://127.0.0.1:7480 --token-file token`,
 	}
 	everyone := cmd.Flags().Bool("all", false, "admit every applicant that is vouched for and running")
-	replace := cmd.Flags().Bool("replace", false, "take the place of another proposal, whose approvals do not count for this one")
+	replace := addReplace(cmd)
 	addAmendmentFlags(cmd, &amendment)
 	return viewing(cmd, func(_ context.Context, replicas *writeapi.Client, v registrar.View, names []string) error {
-		if v.Unsure != nil {
-			return v.Unsure
-		}
 		asked := append([]string{}, names...)
 		if *everyone {
 			asked = nil
@@ -139,18 +138,30 @@ a command that has failed can be repeated.`,
 		if err != nil {
 			return err
 		}
-		if v.Proposed != nil && v.Proposed.ID() != next.ID() && !*replace {
-			return errors.New("another roster is proposed: wait for its handover, or give --replace, and the operators' approvals and waits begin anew")
-		}
-		ctx, cancel := withTimeout(cmd) // asking many domains may have used up the time
-		defer cancel()
-		if err := proposeRoster(ctx, cmd, replicas, next); err != nil {
-			return err
-		}
-		text, _ := describeChange(cmd.Context(), replicas, v.InOffice, next)
-		cmd.PrintErr("\n", text)
-		return nil
+		return proposeNext(cmd, replicas, v, next, *replace)
 	})
+}
+
+func addReplace(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("replace", false, "take the place of another proposal, whose approvals do not count for this one")
+}
+
+// proposeNext proposes a roster that a command has drafted, and says what it changes.
+func proposeNext(cmd *cobra.Command, replicas *writeapi.Client, v registrar.View, next *cosign.Roster, replace bool) error {
+	if v.Unsure != nil {
+		return v.Unsure
+	}
+	if v.Proposed != nil && v.Proposed.ID() != next.ID() && !replace {
+		return errors.New("another roster is proposed: wait for its handover, or give --replace, and the operators' approvals and waits begin anew")
+	}
+	ctx, cancel := withTimeout(cmd) // asking many domains may have used up the time
+	defer cancel()
+	if err := proposeRoster(ctx, cmd, replicas, next); err != nil {
+		return err
+	}
+	text, _ := describeChange(cmd.Context(), replicas, v.InOffice, next)
+	cmd.PrintErr("\n", text)
+	return nil
 }
 
 func rosterHealth() *cobra.Command {
@@ -165,13 +176,18 @@ Contacts come from the witnesses' applications.`,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a list in JSON")
 	return viewing(cmd, func(_ context.Context, _ *writeapi.Client, v registrar.View, _ []string) error {
-		all, healthy := v.Patients(), len(v.InOffice.Witnesses)
+		all, listed := v.Patients(), len(v.InOffice.Witnesses)
+		if at := v.InOffice.ClosesAt(); !at.IsZero() {
+			cmd.PrintErrf("The log closes at %s.\n", at.Format(time.RFC3339))
+			listed--
+		}
+		healthy := listed
 		for _, p := range all {
 			if !p.Proposed {
 				healthy--
 			}
 		}
-		cmd.PrintErrf("%d of %d witnesses are healthy, and the log needs %d.\n", healthy, len(v.InOffice.Witnesses), v.InOffice.Threshold)
+		cmd.PrintErrf("%d of %d witnesses are healthy, and the log needs %d.\n", healthy, listed, v.InOffice.Threshold)
 		return writeRows(cmd.OutOrStdout(), *asJSON, all, "name\tcountry\twhy\torganisation\thoster\tcontact", func(p registrar.Patient) []string {
 			why := p.Why
 			if p.Proposed {

@@ -229,6 +229,7 @@ after vouches for a different line.`,
 	// domain that vouches for another line means a mistake or an impostor. Give it once that witness's operator has
 	// confirmed the line in another way. See journal/who-is-op8.md.
 	despite := cmd.Flags().Bool("despite-domains", false, "approve even a line whose domain vouches for another")
+	closes := cmd.Flags().Bool("close-the-log", false, "agree to a roster that closes the log")
 	stopped := addStopped(cmd)
 	return asking(cmd, false, func(ctx context.Context, replicas *writeapi.Client, args []string) error {
 		// With 2,000 witnesses the command then ends before its first collection: see journal/a-trace-of-the-handover.md.
@@ -262,6 +263,9 @@ after vouches for a different line.`,
 		}
 		if _, stays := next.Index(name); stays && config.ListedIn(next, keys) == nil {
 			return fmt.Errorf("the proposed roster lists %s with keys that are neither in %s nor in %s: unless you made them, someone is taking your place", name, c.Key, c.NextKeyFile())
+		}
+		if err := checkClosing(present, next, *closes); err != nil {
+			return err
 		}
 		text, denied := describeChange(cmd.Context(), replicas, present, next)
 		if cmd.PrintErrln(text); len(denied) > 0 && !*despite {

@@ -69,6 +69,9 @@ func (r *Resolver) trouble(v *version) trouble {
 	if r.stopped.Load() {
 		return cheated
 	}
+	if r.isClosed() {
+		return closed
+	}
 	if r.fallenBack.Load() {
 		return fallenBack
 	}
@@ -170,7 +173,7 @@ func (r *Resolver) watch(ctx context.Context) {
 			log = log.With("at_work", *work)
 		}
 		switch now {
-		case fallenBack: // which watchSilence logs
+		case fallenBack, closed: // which watchSilence and watchClosing log
 		case none:
 			log.Info("the zone is up to date")
 		case ageing, behind:
@@ -214,6 +217,7 @@ func (r *Resolver) commonGauges() gauges {
 	g.addOfVersion("serial", "Serial of the zone.", 0, func(v *version) float64 { return float64(v.soa.Serial) })
 	g.addOfVersion("serving", "1 while the zone is served.", 0, func(*version) float64 { return asNumber[r.serving() != nil] })
 	g.add("fallen_back", "1 while the log is silent, and questions are left to ordinary DNSSEC.", func() float64 { return asNumber[r.fallenBack.Load()] })
+	g.add("closes_timestamp_seconds", "When the log closes, and the zone is left to ordinary DNSSEC; +Inf if it is not to.", r.closingTimestamp)
 	g.add("policy_unmet", "1 while no certificate of the next statement meets the policy.", func() float64 { return asNumber[r.client.Unmet() != nil] })
 	return g
 }
@@ -227,6 +231,7 @@ func (r *Resolver) Handler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(g, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /closed", r.sayIfClosed)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		v := r.current.Load()
 		r.sayIfReady(w, v, r.trouble(v))

@@ -71,6 +71,7 @@ func (l *Light) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { l.keepUp(serving); return nil })
 	group.Go(func() error { l.base.watchSilence(serving); return nil })
+	group.Go(func() error { l.base.watchClosing(serving); return nil })
 	var cheated error
 	select {
 	case lie := <-l.lie:
@@ -266,7 +267,7 @@ func (l *Light) keepUp(ctx context.Context) {
 }
 
 func (l *Light) warnIfAgeing() {
-	if news := l.base.lastNews(); time.Since(news) >= l.base.freshFor() && !l.base.fallenBack.Load() {
+	if news := l.base.lastNews(); time.Since(news) >= l.base.freshFor() && !l.base.fallenBack.Load() && !l.base.isClosed() {
 		l.base.config.Log.Error(string(ageing), "serving_stops_at", news.Add(l.base.config.MaxAge).Format(time.RFC3339))
 	}
 }

@@ -27,6 +27,7 @@ func (l *Light) Handler() http.Handler {
 		l.probe(r.Context()) // the gauges show a failure
 		metrics.ServeHTTP(w, r)
 	})
+	mux.HandleFunc("GET /closed", l.base.sayIfClosed)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		v, err := l.probe(r.Context())
 		l.base.sayIfReady(w, v, l.trouble(r.Context(), v, err))
@@ -58,6 +59,8 @@ func (l *Light) trouble(ctx context.Context, v *version, err error) trouble {
 	switch {
 	case l.base.stopped.Load():
 		return cheated
+	case l.base.isClosed():
+		return closed
 	case l.base.fallenBack.Load():
 		return fallenBack
 	case err != nil:

@@ -30,7 +30,7 @@ func (r *Resolver) newDesk() desk {
 // admit reports whether a question is for the log to answer. If not, it has replied.
 func (d desk) admit(q *dnsserver.Query) bool {
 	d.canaries.note(q)
-	if d.fallenBack.Load() && !d.stopped.Load() {
+	if d.isClosed() || d.fallenBack.Load() && !d.stopped.Load() {
 		q.Fail(dns.RcodeRefused, FallbackError)
 		return false
 	}

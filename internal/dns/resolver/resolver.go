@@ -93,6 +93,7 @@ type Resolver struct {
 
 	started    time.Time
 	fallenBack atomic.Bool // see stale.go
+	closed     atomic.Bool // see closing.go
 
 	desk     desk
 	prover   light.Prover
@@ -219,6 +220,7 @@ func (r *Resolver) Run(ctx context.Context) error {
 		return r.port.ServeQueries(ctx, dnsserver.Handlers{Query: r.answerQuery, Other: r.answer})
 	})
 	group.Go(func() error { r.watchSilence(ctx); return nil })
+	group.Go(func() error { r.watchClosing(ctx); return nil })
 	group.Go(func() error { r.watch(ctx); return nil })
 	for _, server := range r.servers {
 		group.Go(func() error { r.notify(ctx, server); return nil })

@@ -7,7 +7,7 @@ import (
 	"github.com/miekg/dns"
 )
 
-// FallbackError is the Extended DNS Error with which every question is refused while [Config.FallBack] is in force.
+// FallbackError is the Extended DNS Error with which every question is refused while [Config.FallBack] is in force, or the log is closed.
 // A guard then lets the question go to the zone's own servers.
 const FallbackError = dns.ExtendedErrorCodeNotAuthoritative
 
@@ -31,13 +31,13 @@ func (r *Resolver) watchSilence(ctx context.Context) {
 		if time.Since(news) < r.config.MaxAge {
 			heard = time.Now()
 		}
-		silent := time.Since(heard) >= r.freshFor() && !r.stopped.Load()
+		silent := time.Since(heard) >= r.freshFor() && !r.stopped.Load() && !r.isClosed()
 		was := r.fallenBack.Swap(silent)
 		switch {
 		case silent && (!was || time.Since(warned) >= repeatEvery):
 			r.config.Log.Error(string(fallenBack), "silent_since", news.Format(time.RFC3339))
 			warned = time.Now()
-		case was && !silent:
+		case was && !silent && !r.isClosed():
 			r.config.Log.Info("the log is back, and answers come from it again")
 		}
 	}

@@ -114,6 +114,9 @@ func (a Application) open(origin string) (cosign.Listing, error) {
 	if err != nil {
 		return l, err
 	}
+	if !cosign.ClosingTime(l.Name).IsZero() {
+		return l, errors.New("no witness can have that name")
+	}
 	if err := a.Operator.Check(); err != nil {
 		return l, err
 	}

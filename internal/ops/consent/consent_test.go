@@ -52,6 +52,7 @@ func TestWhatConsentNeverCovers(t *testing.T) {
 	for want, c := range map[string]consent.Case{
 		"changes the authority's key":   {InOffice: reviewed, Next: rosterOf(2, otherKey, 14, lines)},
 		"key has changed since":         {InOffice: rosterOf(2, otherKey, 14, lines), Next: rosterOf(3, otherKey, 14, lines)},
+		"the log is being closed":       {InOffice: reviewed, Next: rosterOf(2, authorityKey, 15, append(lines[:20:20], line(cosign.ClosingName(time.Now()), 0)))},
 		"its threshold is 13":           {InOffice: reviewed, Next: rosterOf(2, authorityKey, 13, lines)},
 		"too small a margin":            {InOffice: reviewed, Next: rosterOf(2, authorityKey, 17, lines)},
 		"3 of its witnesses are new":    {InOffice: reviewed, Next: rosterOf(2, authorityKey, 14, rekeyed)},

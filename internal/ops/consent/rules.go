@@ -36,6 +36,9 @@ func (c Case) Judge() error {
 	if c.Next.Authority != c.InOffice.Authority {
 		return errors.New("it changes the authority's key")
 	}
+	if !c.Next.ClosesAt().IsZero() || !c.InOffice.ClosesAt().IsZero() {
+		return errors.New("the log is being closed")
+	}
 	if c.InOffice.Authority != reviewed.Authority {
 		return errors.New("the authority's key has changed since your review")
 	}

@@ -16,6 +16,7 @@ import (
 type renewal struct {
 	form    application.Form
 	trouble string
+	listed  *config.WitnessKey // by the roster in office; or nil
 	nextAt  time.Time
 	failure string // or "" if it went well
 }
@@ -30,11 +31,11 @@ func (d *Deputy) renew(ctx context.Context, status witness.Status) string {
 		return ""
 	}
 	last, trouble := &d.renewal, troubleOf(status)
-	if time.Now().Before(last.nextAt) && trouble == last.trouble && reflect.DeepEqual(form, last.form) {
-		return last.failure
-	}
 	present, newest := d.inOffice(), d.Keys[len(d.Keys)-1]
 	keys, listed := []*config.WitnessKey{newest}, config.ListedIn(present, d.Keys)
+	if time.Now().Before(last.nextAt) && trouble == last.trouble && listed == last.listed && reflect.DeepEqual(form, last.form) {
+		return last.failure
+	}
 	if listed != nil && listed != newest {
 		keys = append(keys, listed)
 	}
@@ -51,7 +52,7 @@ func (d *Deputy) renew(ctx context.Context, status witness.Status) string {
 	if failure != "" || trouble != "" || listed != newest {
 		every = application.RenewWaiting
 	}
-	*last = renewal{form, trouble, time.Now().Add(every - rand.N(every/4)), failure}
+	*last = renewal{form, trouble, listed, time.Now().Add(every - rand.N(every/4)), failure}
 	return failure
 }
 

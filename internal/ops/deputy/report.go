@@ -74,6 +74,9 @@ func Describe(present, next *cosign.Roster, namesShown int) string {
 			parts = append(parts, verb+" "+strings.Join(names, ", "))
 		}
 	}
+	if closing := succession.DescribeClosing(present, next); closing != "" {
+		parts = append(parts, closing)
+	}
 	if next.Authority != present.Authority {
 		parts = append(parts, "CHANGES THE AUTHORITY'S KEY")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/application"
+	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/tree"
@@ -59,7 +60,7 @@ func (v View) Patients() []Patient {
 			continue
 		}
 		i, listed := roster.Index(ailment.Witness)
-		if !listed {
+		if !listed || succession.IsClosing(ailment.Witness) {
 			continue
 		}
 		r := byLine[roster.Listing(i).String()]

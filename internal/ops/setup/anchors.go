@@ -126,12 +126,13 @@ func (z zonePlan) nextAnchors(set keySet, parent func() parentsWord) ([]deploy.A
 
 // KeepAnchors has the DNS server's trust anchors follow the cosigned keys, until ctx ends.
 func (m Machine) KeepAnchors(ctx context.Context) error {
-	due, complaints := map[string]time.Time{}, map[string]string{}
+	due, releaseAt, complaints := map[string]time.Time{}, map[string]time.Time{}, map[string]string{}
 	for ticks := time.Tick(time.Second); ; {
 		err := m.unlessBusy(func(p *plan) error {
 			for i := range p.Zones {
 				z := &p.Zones[i]
-				if z.Name == "." || z.SignLocally || time.Now().Before(due[z.Name]) {
+				m.releaseIfClosed(ctx, p, z, releaseAt)
+				if z.Closed || z.Name == "." || z.SignLocally || time.Now().Before(due[z.Name]) {
 					continue
 				}
 				pause, err := m.keepAnchor(ctx, p, z)
@@ -184,15 +185,20 @@ func (m Machine) keepAnchor(ctx context.Context, p *plan, z *zonePlan) (pause ti
 
 // reloadServer writes the plan last, so that a crash cannot leave the DNS server behind it.
 func (m Machine) reloadServer(p *plan) error {
-	files, err := p.serverFiles()
-	if err != nil {
-		return err
-	}
-	if _, err := m.put(files); err != nil {
+	if err := m.writeServerFiles(p); err != nil {
 		return err
 	}
 	if err := m.run("systemctl", "try-reload-or-restart", p.server().unit); err != nil {
 		return err
 	}
 	return m.writePlan(p)
+}
+
+func (m Machine) writeServerFiles(p *plan) error {
+	files, err := p.serverFiles()
+	if err != nil {
+		return err
+	}
+	_, err = m.put(files)
+	return err
 }

@@ -135,6 +135,9 @@ func (p *plan) serverFiles() (fileSet, error) {
 		if p.Observe {
 			break
 		}
+		if z.Closed {
+			continue
+		}
 		zone := deploy.Zone{Name: z.Name, Uncached: z.Light || z.Island, Deep: dns.CountLabel(z.Name) > 1, Anchors: z.Anchors}
 		if z.SignLocally {
 			zone.SignerPort = z.port()

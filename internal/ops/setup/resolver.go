@@ -78,6 +78,9 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 	if err != nil {
 		return err
 	}
+	if c.Roster().IsClosed(time.Now()) {
+		return fmt.Errorf("the registry closed that log at %s", c.Roster().ClosesAt().Format(time.RFC3339))
+	}
 	var pins resolver.Pins
 	if !offline {
 		pins = lookUpPins(ctx, o.Trust.Servers)
@@ -118,8 +121,8 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 // choose puts the options into the plan.
 func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 	old := *z
-	z.ZoneOptions = o.ZoneOptions
-	if old.SignLocally != z.SignLocally {
+	z.ZoneOptions, z.Closed = o.ZoneOptions, false
+	if old.SignLocally != z.SignLocally || old.Closed {
 		z.Anchors = nil
 	}
 	p.User, p.Observe = cmp.Or(o.User, p.User), o.Observe
@@ -259,10 +262,17 @@ func (p *plan) guardConfig() guard.Config {
 		User: cmp.Or(p.User, s.user), Resolver: resolverAddress, Pass: p.Pass, Observe: p.Observe, HTTP: guard.DefaultHTTP,
 		Flush: []string{"systemctl", "try-restart", "--no-block", s.unit},
 	}
+	var closed []guard.Zone
 	for _, z := range p.Zones {
-		if !z.SignLocally {
-			c.Zones = append(c.Zones, guard.Zone{Name: z.Name, Server: z.address(), Island: z.Island})
+		guarded := guard.Zone{Name: z.Name, Server: z.address(), Island: z.Island}
+		if !z.SignLocally && z.Closed {
+			closed = append(closed, guarded)
+		} else if !z.SignLocally {
+			c.Zones = append(c.Zones, guarded)
 		}
+	}
+	if c.Zones == nil && closed != nil { // a guard needs a zone, and one that observes stands in nobody's way
+		c.Zones, c.Observe = closed, true
 	}
 	return c
 }
@@ -283,7 +293,11 @@ func (m Machine) switchOver(p *plan) error {
 	}
 	c := p.guardConfig()
 	if len(c.Zones) == 0 {
-		return errors.Join(m.removeGuard(), m.run("systemctl", "restart", p.server().unit))
+		return errors.Join(m.removeGuard(), m.runAll(
+			[]string{"systemctl", "restart", p.server().unit},
+			[]string{"systemctl", "enable", anchorsUnit}, // which waits for the log to close
+			[]string{"systemctl", "restart", anchorsUnit},
+		))
 	}
 	if err := m.writeTOML(guardFile, c); err != nil {
 		return err
@@ -336,7 +350,7 @@ func (m Machine) removeGuard() error {
 	if err != nil {
 		return err
 	}
-	if err := m.runAll([]string{"systemctl", "disable", "--now", guardUnit, anchorsUnit}, []string{self, "guard", "remove"}); err != nil {
+	if err := m.runAll([]string{"systemctl", "disable", "--now", guardUnit}, []string{self, "guard", "remove"}); err != nil {
 		return err
 	}
 	return os.Remove(m.path(guardFile))
@@ -388,7 +402,7 @@ func (m Machine) undo(p *plan, zoneName string) (err error) {
 
 // release takes all of Halden out of the DNS server's way. The plan goes last, so that a run that was cut short can be repeated.
 func (m Machine) release(s DNSServer) error {
-	if err := errors.Join(m.removeGuard(), m.releaseServer(s)); err != nil {
+	if err := errors.Join(m.run("systemctl", "disable", "--now", anchorsUnit), m.removeGuard(), m.releaseServer(s)); err != nil {
 		return err
 	}
 	if err := m.run("systemctl", "try-restart", s.unit); err != nil {

@@ -47,7 +47,8 @@ type zonePlan struct {
 	Index    int    `toml:"index"`    // is added to each port of the first
 	Roster   string `toml:"roster"`   // the id of the one that is pinned
 	ZoneOptions
-	Anchors []deploy.Anchor `toml:"anchor"` // none for the root, whose anchor is the DNS server's own, nor for an unsigned zone
+	Closed  bool            `toml:"closed,omitempty"` // its log is, so the DNS server and the guard leave it alone
+	Anchors []deploy.Anchor `toml:"anchor"`           // none for the root, whose anchor is the DNS server's own, nor for an unsigned zone
 }
 
 // ZoneOptions are an operator's choices for one zone.

@@ -18,7 +18,7 @@ import (
 // nothing, and are all in that company's hands.
 func Domain(name string) string {
 	labels := strings.Split(name, ".")
-	if slices.Contains(labels, "") || strings.Trim(labels[len(labels)-1], "0123456789") == "" {
+	if slices.Contains(labels, "") || strings.Trim(labels[len(labels)-1], "0123456789") == "" || IsClosing(name) {
 		return ""
 	}
 	suffix, icann := publicsuffix.PublicSuffix(name)

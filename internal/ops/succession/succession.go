@@ -31,6 +31,9 @@ func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
 		}
 	}
 	for _, l := range a.Listings {
+		if IsClosing(l.Name) {
+			return nil, fmt.Errorf(`a line named %s would close the log: if you mean that, see "halden roster close"`, l.Name)
+		}
 		if slices.Contains(mentioned, l.Name) {
 			return nil, fmt.Errorf("witness %s is named twice: give one line for it, or remove it", l.Name)
 		}
@@ -75,6 +78,9 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 	if old.Authority != next.Authority {
 		line("! the authority's key: %s, was %s", next.Authority, old.Authority)
 	}
+	if closing := DescribeClosing(old, next); closing != "" {
+		line("! it %s", closing)
+	}
 	fresh := 0
 	for _, w := range old.Witnesses {
 		if _, stays := next.Index(w.Name); !stays {
@@ -83,6 +89,8 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 	}
 	for _, l := range NewLines(old, next) {
 		switch i, known := old.Index(l.Name); {
+		case IsClosing(l.Name):
+			line("+ %s, which is no witness, and never signs", l.Name)
 		case !known:
 			fresh++
 			line("+ %s (%s): %s", l.Name, l.Country, vouching(l.Name))
@@ -95,8 +103,8 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 		}
 	}
 	line("\n%d of %d witnesses must sign (was %d of %d)", next.Threshold, len(next.Witnesses), old.Threshold, len(old.Witnesses))
-	line("the log goes on with %d absent (was %d)", len(next.Witnesses)-next.Threshold, len(old.Witnesses)-old.Threshold)
-	if n := len(next.Witnesses); n-next.Threshold < n/4 {
+	line("the log goes on with %d absent (was %d)", spares(next), spares(old))
+	if n := len(next.Witnesses); spares(next) < n/4 {
 		line("! it stops if a quarter of the witnesses are away: the usual threshold is %d", config.DefaultThreshold(n))
 	}
 	line("forking it takes the authority and %d dishonest witnesses (was %d)", forkers(next), forkers(old))
@@ -110,3 +118,11 @@ func Describe(old, next *cosign.Roster, vouching func(name string) string) strin
 
 // forkers returns how many signers any two certificates have in common.
 func forkers(r *cosign.Roster) int { return 2*r.Threshold - len(r.Witnesses) }
+
+// spares returns how many witnesses may be away. A closing line always is.
+func spares(r *cosign.Roster) int {
+	if !r.ClosesAt().IsZero() {
+		return len(r.Witnesses) - r.Threshold - 1
+	}
+	return len(r.Witnesses) - r.Threshold
+}

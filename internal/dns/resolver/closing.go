@@ -1,0 +1,71 @@
+package resolver
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+)
+
+const closed trouble = `CLOSED: the registry has closed its log, with the consent of its witnesses, so the zone is left to ordinary DNSSEC: run "halden setup resolver --undo"`
+
+// remindEvery is how often the log says that the log is to close, or has.
+const remindEvery = 24 * time.Hour
+
+// isClosed goes by the roster of the last handover that the client has verified, which is in the data folder. So
+// only a threshold of the witnesses' operators can bring it about, and it lasts when no server answers any more.
+func (r *Resolver) isClosed() bool { return r.closed.Load() && !r.stopped.Load() }
+
+// watchClosing tells the operator of the date, and notes when that has come.
+func (r *Resolver) watchClosing(ctx context.Context) {
+	var toldOf, toldAt time.Time
+	for {
+		roster := r.client.Roster()
+		at, is := roster.ClosesAt(), roster.IsClosed(time.Now())
+		was := r.closed.Swap(is)
+		if is != was || !at.Equal(toldOf) || !at.IsZero() && time.Since(toldAt) >= remindEvery {
+			toldOf, toldAt = at, time.Now()
+			r.tellOfClosing(at, is)
+		}
+		if !sleep(ctx, r.checkEvery()) {
+			return
+		}
+	}
+}
+
+func (r *Resolver) tellOfClosing(at time.Time, hasCome bool) {
+	switch {
+	case hasCome:
+		r.config.Log.Error(string(closed), "since", at.Format(time.RFC3339))
+	case at.IsZero():
+		r.config.Log.Info("the log is no longer to close")
+	default:
+		r.config.Log.Warn("the registry is closing its log, and the zone will then be left to ordinary DNSSEC", "at", at.Format(time.RFC3339))
+	}
+}
+
+func (r *Resolver) closingTimestamp() float64 {
+	if at := r.client.Roster().ClosesAt(); !at.IsZero() {
+		return float64(at.Unix())
+	}
+	return math.Inf(1)
+}
+
+// sayIfClosed is for halden-anchors, which then takes the zone out of the DNS server's configuration.
+func (r *Resolver) sayIfClosed(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, r.isClosed()) }
+
+// SaysClosed asks the "halden resolver" with that HTTP address whether its log is closed.
+func SaysClosed(ctx context.Context, address string) (is bool) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/closed", nil)
+	if err != nil {
+		return false
+	}
+	response, err := guardClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, err = fmt.Fscanln(response.Body, &is)
+	return err == nil && is && response.StatusCode == http.StatusOK
+}
