@@ -201,9 +201,10 @@ func TestTheRosterChangesEveryWeekWithTwoReviews(t *testing.T) {
 	// Each half brings as many newcomers as consent covers. In the other weeks, a witness leaves or comes back.
 	half := *weeks / 2
 	newcomers := max(1, half/4)
-	size := 10 * (newcomers + 1)
-	if newcomers == 1 {
-		size = 10
+	size := 10 * newcomers
+	mayLeave := newcomers > 1
+	if mayLeave {
+		size += 10 // whose margin is for the one that is away
 	}
 	listed := numbered(size)
 	n := setUp(t, "abc", config.DefaultThreshold(size), listed...)
@@ -223,7 +224,7 @@ func TestTheRosterChangesEveryWeekWithTwoReviews(t *testing.T) {
 			listed = append(listed[1:], name)
 		case away != "":
 			args, listed, away = []string{away}, append(listed, away), ""
-		case size == 10 || left == newcomers+1:
+		case !mayLeave || left == newcomers+1:
 			args = []string{"--threshold", fmt.Sprint(config.DefaultThreshold(len(listed)))}
 		default:
 			away, listed = listed[0], listed[1:]

@@ -147,6 +147,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Who keeps the history through a handover](who-keeps-the-history.md) | A replica must have it all, or an operator give it up. A wait for the newcomers that time-outs ended failed |
 | [Two thousand new keys](two-thousand-new-keys.md) | They are checked ahead of the handover, 16 at a time |
 | [Who is op8?](who-is-op8.md) | A witness's domain vouches for its line in the roster |
+| [A roster that runs itself](a-roster-that-runs-itself.md) | Applications as soft state, and standing consent that a patient authority cannot wear down. A year of weekly changes took two reviews |
+| [Closing a log](closing-a-log.md) | The date is a line in the roster, so it takes a handover's consent and no change to the protocol |
 | [Old programs go](old-programs-go.md) | A network has only the last release and later, and an older folder signs on its operator's word |
 | [Upgrades without a halt](upgrades-without-a-halt.md) | The leader takes up a version once nearly all have it, and can give it up again |
 | [From a clean system](from-a-clean-system.md) | A package and `halden setup` replace 10 to 18 commands for each role |

@@ -32,7 +32,7 @@ change the date, or with --cancel to keep the log open. Either needs approvals t
 	}
 	cancel := cmd.Flags().Bool("cancel", false, "keep open a log that is to close")
 	// It ends a trial quickly; there is no figure for that. It is off because a resolver that is down until the log has stopped never
-	// learns of the closing. Give it if you know every resolver. See journal/a-roster-that-runs-itself.md.
+	// learns of the closing. Give it if you know every resolver. See journal/closing-a-log.md.
 	shortNotice := cmd.Flags().Bool("short-notice", false, "allow a date that is under two weeks away")
 	replace := addReplace(cmd)
 	rosterCommand.AddCommand(viewing(cmd, func(_ context.Context, replicas *writeapi.Client, v registrar.View, args []string) (err error) {

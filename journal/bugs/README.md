@@ -554,6 +554,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3011, F3020](F3011-powerdns-was-not-followed.md) | PowerDNS was not followed | fixed |
 | [F3012](F3008-the-status-said-what-it-did-not-know.md) | a label on each replica made the alert for no leader fire | fixed |
 | [F3019](F3019-readers-shut-out-health-checks.md) | 300 followers shut out a witness's health checks | fixed |
+| [F3021 to F3023](F3021-operators-were-not-told.md) | operators were not told of a proposal, a newcomer was told to check UDP, and an amendment erased approvals | fixed |
 | [F301](F301-a-power-cut-during-a-replacement.md) | a power cut just after one of two replicas is removed stops the log until the newcomer runs | fixed |
 | [F302](F302-an-old-disk-after-one-of-two-was-replaced.md) | after one of two replicas was replaced, an old disk of the other stops the log | fixed |
 | [F30](F30-a-hijack-unseen-by-the-monitor.md) | the authority could hijack a name unseen by the monitor | fixed |

@@ -31,6 +31,8 @@ const (
 	perMessage = 30
 	// A replica goes through its whole book for the others, a message a second, and begins again after roundEvery.
 	roundEvery = 30 * time.Second
+	// lookEvery spares the machine's goroutine, since a status goes through the whole roster.
+	lookEvery = 5 * time.Second
 	// saveEvery is how old the renewals in the file may be.
 	saveEvery = 10 * time.Minute
 )
@@ -50,7 +52,7 @@ type DeskConfig struct {
 type Desk struct {
 	DeskConfig
 	book     Book
-	proposed atomic.Pointer[cosign.Roster] // as of the last turn
+	proposed atomic.Pointer[cosign.Roster] // as of the last look
 
 	renewals, newKeys, lists *rate.Limiter
 	fresh                    chan Record // from witnesses, for the other replicas
@@ -61,6 +63,8 @@ type Desk struct {
 	roundAt, savedAt time.Time
 	tidied           Rosters // those of the last tidying
 	unsaved          bool
+	status           authority.Status // of the replica, at lookedAt
+	lookedAt         time.Time
 }
 
 // OpenDesk reads the file. If that is damaged, the witnesses and the other replicas fill it again.
@@ -203,10 +207,11 @@ func (d *Desk) look(ctx context.Context) (status authority.Status, err error) {
 }
 
 func (d *Desk) takeTurn(ctx context.Context) {
-	status, err := d.look(ctx)
-	if err != nil {
-		return
+	if time.Since(d.lookedAt) >= lookEvery {
+		d.status, _ = d.look(ctx) // which fails only at the end
+		d.lookedAt = time.Now()
 	}
+	status := d.status
 	// A replica that is catching up has an old roster, and would take today's witnesses for applicants.
 	isRoundDue := len(d.round) == 0 && time.Since(d.roundAt) >= roundEvery
 	if rosters := d.rosters(); status.Serving && (isRoundDue || rosters != d.tidied) {

@@ -67,17 +67,22 @@ func (d *Deputy) Run(ctx context.Context) {
 			return
 		case <-time.After(pause):
 		}
-		var status witness.Status
-		var proposed cosign.Digest
-		err := d.Do(ctx, func() { status, proposed = d.Witness.Status(), d.Witness.ProposedRoster() })
-		if err != nil {
-			return
-		}
-		d.follow(ctx, proposed)
-		report := d.consider(ctx, status, pause)
-		report.Application = d.renew(ctx, status)
-		d.report.Store(&report)
+		d.takeTurn(ctx, pause)
 	}
+}
+
+// takeTurn does all that is due. pause is the time since the last turn.
+func (d *Deputy) takeTurn(ctx context.Context, pause time.Duration) {
+	var status witness.Status
+	var proposed cosign.Digest
+	err := d.Do(ctx, func() { status, proposed = d.Witness.Status(), d.Witness.ProposedRoster() })
+	if err != nil {
+		return // the node is stopping
+	}
+	d.follow(ctx, proposed)
+	report := d.consider(ctx, status, pause)
+	report.Application = d.renew(ctx, status)
+	d.report.Store(&report)
 }
 
 func (d *Deputy) inOffice() *cosign.Roster { return d.Witness.Ledger().Head().Roster }

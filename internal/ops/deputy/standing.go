@@ -35,7 +35,7 @@ type standing struct {
 	approvedAt    time.Time // when the authority last confirmed the approval, or zero
 }
 
-// consider applies the operator's decisions to the proposal. pause is the time since the last turn.
+// consider applies the operator's decisions to the proposal.
 func (d *Deputy) consider(ctx context.Context, status witness.Status, pause time.Duration) (r Report) {
 	p := &d.proposal
 	decisions, err := consent.Read(d.Settings)
