@@ -8,6 +8,6 @@
 
 **Weighed.** To ask only the nearest 1,500 at first saves a third of that, which is too little, and costs a repeat whenever liars are among them. Drafts could go down the tree, with signed answers.
 
-**Test.** `TestAnswersThatGoBeforeABatchLeaveItRoom` is expected to fail with `-large`.
+**Fix.** The deposits and most asks to hold a certificate are gone, which frees more than the drafts take. The batch now takes 8.5 s.
 
-**Still open.** On a link of 100 Mbit/s that liars fill, a batch takes a fifth longer than it should.
+**Test.** `TestAnswersThatGoBeforeABatchLeaveItRoom`, with `-large`.

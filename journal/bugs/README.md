@@ -443,7 +443,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2600](F2600-a-leader-that-cannot-publish-kept-the-lead.md) | a leader that could not publish kept the lead while the standbys lacked the next key | fixed |
 | [F2601](F2601-the-last-replica-that-signed-was-removed.md) | the last replica that could sign was removed | fixed |
 | [F2602](F2602-the-key-slash-was-denied.md) | a change with the key `/` was denied | fixed |
-| [F2603](F2603-drafts-take-a-batchs-room-on-a-thin-link.md) | drafts take a batch's room on a thin link | **open** |
+| [F2603](F2603-drafts-take-a-batchs-room-on-a-thin-link.md) | drafts take a batch's room on a thin link | fixed |
 | [F2604](F2604-replicas-disagreed-on-a-forced-changes-attempt.md) | a forced copy escaped its refusal at a replica that had not met a dead one | fixed |
 | [F2605](F2605-two-blind-replicas-kept-out-the-third.md) | two replicas that reached no witness kept out the one that reached all | fixed |
 | [F2606](F2606-a-repeat-got-the-stand-ins-reason.md) | a repeat of a refused forced change got the stand-in's reason | fixed |

@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
@@ -106,9 +105,6 @@ func TestAnswersThatLiarsHoldBackDoNotFillTheLink(t *testing.T) {
 
 // Addresses, repairs, welcomes and refusals do not wait for a batch. Liars draw all of those that they may.
 func TestAnswersThatGoBeforeABatchLeaveItRoom(t *testing.T) {
-	if large(t) && knownbug.Open(t, "F2603", `^waits |^12 of 12 ticks were covered, and the batch took 1[0-2]\d{3} ms; violations \[\]$`) {
-		return
-	}
 	s := thinLink(12, false)
 	s.Changes.Bursts = []scenario.Burst{{At: 1, Delegations: 1000}}
 	names, _, _ := s.FirstZone("")

@@ -69,6 +69,10 @@ func (r *Replica) askToHold(l *pendingStatement, earlier [][]byte) {
 // nextToAsk returns those whom it is time to ask, if any, and counts them as asked.
 func (r *Replica) nextToAsk(h *holding) (ask []core.Peer) {
 	if !r.now.Before(h.askAgain) {
+		if !r.pacer.Ready(pacer.Ask) {
+			r.due(r.pacer.ReadyAt(pacer.Ask))
+			return nil
+		}
 		if h.asked%asksPerPanel == 0 {
 			r.drawPanel(h)
 		}
