@@ -232,6 +232,11 @@ func (r *Roster) SameLine(i int, other *Roster) (int, bool) {
 // Key returns the BLS key of witness i. It must not be called after [PeekRoster].
 func (r *Roster) Key(i int) PublicKey { return bls.Default.Compress(&r.keys[i]) }
 
+// UncompressedKey is [Roster.Key] with both coordinates, x first.
+func (r *Roster) UncompressedKey(i int) [2 * len(PublicKey{})]byte {
+	return bls.Default.Save(&r.keys[i])
+}
+
 // Names returns the names of the witnesses in s, which must fit the roster.
 func (r *Roster) Names(s Set) []string {
 	names := make([]string, 0, s.Count())

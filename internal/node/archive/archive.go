@@ -24,6 +24,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/node/archivepage"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
@@ -169,7 +170,7 @@ func (a *Archive) write(change func() error) error {
 	return change()
 }
 
-// Handler serves the read API, the index, and /readyz.
+// Handler serves the read API, the index, the page, and /readyz.
 func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	readapi.Register(mux, readapi.Config{
@@ -177,6 +178,7 @@ func (a *Archive) Handler() http.Handler {
 		Sure: func() bool { return false }, // all its servers may be hiding statements
 	})
 	mux.Handle("GET /edited/{first}/{last}/{name...}", a.index)
+	(&archivepage.Page{Ledger: a.ledger, Serving: a.caughtUp.Load, Edited: a.index.newest}).Register(mux)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		if err := a.checkReady(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -236,6 +237,21 @@ func (x *index) list(name snapshot.Name, first, last uint64) (lines []byte, err 
 		return nil, errBehind
 	}
 	return lines, nil
+}
+
+// newest returns the statements that edit a name, as far as the index has come. If those are too many, it leaves out the oldest.
+func (x *index) newest(name snapshot.Name) (numbers []uint64, err error) {
+	_, tail := x.now()
+	reached := tail.next - 1
+	lines, err := x.list(name, 1, reached)
+	if err == errTooMany {
+		lines, err = x.list(name, reached-client.MaxEdited+1, reached)
+	}
+	for line := range strings.FieldsSeq(string(lines)) {
+		number, _ := strconv.ParseUint(line, 10, 64)
+		numbers = append(numbers, number)
+	}
+	return numbers, err
 }
 
 // ServeHTTP answers /edited/{first}/{last}/{name...}.
