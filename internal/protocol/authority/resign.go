@@ -133,7 +133,7 @@ func lagging(c contest) edge {
 func reaching(c contest) edge {
 	return edge{
 		better: c.other.Reach > 0 && c.poll.reach > 2*c.other.Reach+tooRemote, after: slowFor + c.doubt() + 2*pollEvery*time.Duration(rank(c.able > 1)),
-		unripe: !c.other.AsOf.After(c.since) || c.isRenewing(),
+		unripe: !c.other.AsOf.After(c.since) || c.isRenewing() || c.finishes(),
 	}
 }
 
