@@ -53,7 +53,18 @@ func newIntake(isReplica bool) intake {
 }
 
 // allows charges the peer for a message of that length, and reports whether it could pay.
-func (p *peer) allows(length int, now time.Time) bool { return p.allowance.AllowN(now, 1+length>>13) }
+func (p *peer) allows(length int, now time.Time) bool {
+	return p.allowance.AllowN(now, 1+length>>13) || 0 < length && length <= wire.OnePacket && p.t.takeExpected()
+}
+
+// expectSymbols follows a symbol that a replica has dealt to this node. In a small roster, the others pass theirs on faster than their allowances.
+func (t *Transport) expectSymbols() {
+	if t.expected.Load() < wire.MaxExpected {
+		t.expected.Add(t.others.Load())
+	}
+}
+
+func (t *Transport) takeExpected() bool { return t.expected.Load() > 0 && t.expected.Add(-1) >= 0 }
 
 // fits reports whether the peer may hold so many bytes.
 func (p *peer) fits(bytes int, now time.Time) bool {
@@ -100,6 +111,9 @@ func (p *peer) inbox() chan<- Delivery {
 // hand passes m, which was encoded in that many bytes, to the machine without waiting.
 // When the inbox is full, each peer's messages wait apart, so that a flood loses only its own.
 func (p *peer) hand(m wire.Message, length int) {
+	if symbol, is := m.(*wire.Symbol); is && symbol.Pass && p.name.IsReplica() {
+		p.t.expectSymbols()
+	}
 	if len(p.backlog) == 0 {
 		select {
 		case p.inbox() <- Delivery{p.name, m}:

@@ -174,3 +174,29 @@ func TestLiarsCannotCrowdOutTheLeader(t *testing.T) {
 		t.Fatal("the leader was not heard")
 	}
 }
+
+func TestOnlyAReplicasSymbolsLetWitnessesSendMore(t *testing.T) {
+	t.Parallel()
+	node := witness(t, 0)
+	leader, other := newPeer(node.Transport, core.Replica("127.0.0.1:1")), newPeer(node.Transport, "w1")
+	now := time.Now()
+	allowed := func() (count int) {
+		for other.allows(wire.OnePacket, now) {
+			count++
+		}
+		return count
+	}
+	allowed()
+	other.hand(&wire.Symbol{Pass: true}, wire.OnePacket)
+	leader.hand(&wire.Symbol{}, wire.OnePacket)
+	if count := allowed(); count != 0 {
+		t.Errorf("%d more are allowed before any symbol is dealt", count)
+	}
+	leader.hand(&wire.Symbol{Pass: true}, wire.OnePacket)
+	if other.allows(wire.OnePacket+1, now) || other.allows(0, now) {
+		t.Error("a long message or a ping passes for a symbol")
+	}
+	if count, others := allowed(), len(network.Roster.Witnesses)-1; count != others {
+		t.Errorf("%d more are allowed, and the group has %d other members", count, others)
+	}
+}

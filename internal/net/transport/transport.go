@@ -88,6 +88,9 @@ type Transport struct {
 	unasked   *rate.Limiter // credentials, each of which is verified
 	recalls   *rate.Limiter // of borrowed room, each of which looks at every peer
 
+	others   atomic.Int64 // the most witnesses that share a group with this one
+	expected atomic.Int64 // see [Transport.expectSymbols]
+
 	counts    counts
 	lastHeard atomic.Int64 // when any peer was, in Unix nanoseconds
 
@@ -259,6 +262,11 @@ func (t *Transport) Written() int64 {
 // Admit implements [core.Net].
 func (t *Transport) Admit(rosters ...*cosign.Roster) {
 	t.keyring.admit(rosters)
+	others := 0
+	for _, r := range rosters {
+		others = max(others, min(len(r.Witnesses), wire.MaxStreamGroup)-1)
+	}
+	t.others.Store(int64(others))
 	t.begin()
 	t.withEach(func(p *peer) { p.tendCredential(time.Now()) })
 }

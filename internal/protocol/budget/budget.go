@@ -48,6 +48,7 @@ type Budget struct {
 	owed    map[core.Peer]*rate.Limiter // milliseconds; none for a peer that owes nothing
 	waste   *rate.Limiter               // the milliseconds of all fines, before any surcharge
 	swept   time.Time                   // when peers that owe nothing were last forgotten
+	symbols int                         // see [Budget.ExpectSymbols]
 	refused uint64                      // messages, since the start
 }
 
@@ -80,11 +81,21 @@ func (b *Budget) charge(from core.Peer, k *wire.Kind) bool {
 		b.shares[k] = share
 	}
 	bill, ok := share.Open(from, now)
-	if ok {
+	switch {
+	case ok:
 		bill.Pay(1)
+	case k == symbolKind && b.symbols > 0:
+		b.symbols--
+	default:
+		return false
 	}
-	return ok
+	return true
 }
+
+var symbolKind = wire.KindOf(new(wire.Symbol))
+
+// ExpectSymbols lets witnesses send so many symbols beyond their rates, since the leader has dealt them so many to pass on.
+func (b *Budget) ExpectSymbols(count int) { b.symbols = min(b.symbols+count, wire.MaxExpected) }
 
 // Fine adds to what a witness owes. It does nothing if p is empty or a replica.
 func (b *Budget) Fine(p core.Peer, fine time.Duration) {

@@ -114,3 +114,23 @@ func TestAccountsLastAsLongAsTheirDebts(t *testing.T) {
 		t.Errorf("admitted: %v, with %d accounts", ok, len(s.peers))
 	}
 }
+
+func TestOnlyTheSymbolsThatTheLeaderHasDealtGoBeyondTheRates(t *testing.T) {
+	b, _ := begin()
+	admitted := func(m wire.Message) (count int) {
+		for b.Admit("liar", m) {
+			count++
+		}
+		return count
+	}
+	admitted(new(wire.Symbol))
+	admitted(new(wire.Repair))
+	b.ExpectSymbols(7)
+	if repairs, symbols := admitted(new(wire.Repair)), admitted(new(wire.Symbol)); repairs != 0 || symbols != 7 {
+		t.Errorf("with 7 symbols expected, %d are admitted, and %d repairs", symbols, repairs)
+	}
+	b.ExpectSymbols(10 * wire.MaxExpected)
+	if symbols := admitted(new(wire.Symbol)); symbols != wire.MaxExpected {
+		t.Errorf("%d symbols were saved up", symbols)
+	}
+}

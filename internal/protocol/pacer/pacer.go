@@ -7,7 +7,7 @@
 //
 // Nobody configures the link's speed. The pacer assumes [leastRate], and learns of more
 // from probes to the other replicas: a probe queues behind what was sent before it, so
-// its echo proves that all of that has left. No witness has a say in this.
+// its echo proves that all of that has left. No witness has a say in this, unless all agree: see [Pacer.Assume].
 package pacer
 
 import (
@@ -52,6 +52,9 @@ type Pacer struct {
 	probed position  // the last probe
 	proved position  // the last probe that was echoed
 
+	assumed      int64     // how many times [leastRate] the link is taken to pass
+	assumedUntil time.Time // for so long
+
 	probes []position // unanswered, oldest first: when each left, and its position
 	echoes []position // recent, oldest first: when each came, and the position that it proved
 
@@ -87,11 +90,11 @@ func (p *Pacer) ReadyAt(priority Priority) time.Time {
 	if i := slices.IndexFunc(p.echoes, func(e position) bool { return now.Sub(e.at) <= p.trip+time.Duration(priority) }); i >= 0 {
 		passed = min(p.proved.bytes-p.echoes[i].bytes, p.proved.written-p.echoes[i].written)
 	}
-	excess := p.sent - p.gone - bytesIn(time.Duration(priority))
+	excess := p.sent - p.gone - bytesIn(p.speedUp()*time.Duration(priority))
 	if excess < 0 || p.sent-p.proved.bytes < passed {
 		return now
 	}
-	return now.Add(time.Millisecond + time.Duration(excess)*time.Second/leastRate)
+	return now.Add(time.Millisecond + time.Duration(excess)*time.Second/leastRate/p.speedUp())
 }
 
 // probe asks the other replicas whether all that has been sent has left.
@@ -146,8 +149,20 @@ func (p *Pacer) Echo(m *wire.Echo) {
 func (p *Pacer) drain() time.Time {
 	now, beside := p.env.Clock.Now(), p.env.Net.Unpaced()
 	p.sent, p.beside = p.sent+beside-p.beside, beside
-	p.gone, p.goneAt = min(p.sent, p.gone+bytesIn(now.Sub(p.goneAt))), now
+	p.gone, p.goneAt = min(p.sent, p.gone+bytesIn(p.speedUp()*now.Sub(p.goneAt))), now
 	return now
+}
+
+// Assume takes the link to pass so many bytes a second, or a little more, for a while. It is for a caller to whom the witnesses have all just shown that.
+func (p *Pacer) Assume(rate int64, lasting time.Duration) {
+	p.assumed, p.assumedUntil = rate/leastRate+1, p.drain().Add(lasting)
+}
+
+func (p *Pacer) speedUp() time.Duration {
+	if p.env.Clock.Now().Before(p.assumedUntil) {
+		return time.Duration(p.assumed)
+	}
+	return 1
 }
 
 func bytesIn(d time.Duration) int64 { return int64(d.Seconds() * leastRate) }

@@ -1,12 +1,16 @@
 package stream
 
-import "slices"
+import (
+	"slices"
+
+	"halden.example/halden/internal/protocol/wire"
+)
 
 const (
 	// groupSize bounds a group. The leader sends a coded copy to each group: with
 	// 2,000 witnesses that is 16, or 3.2 s of 1 Gbit/s for a batch of 10 MB. A witness
 	// needs an address and a key for each member, and 12 ms of 100 Mbit/s to pass a symbol on.
-	groupSize = 128
+	groupSize = wire.MaxStreamGroup
 
 	// A witness has this many neighbours on either side. With a quarter of the roster
 	// gone, two of the 16 are both gone one time in 16, and all of them never.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// batchRate is what a batch may take of each witness's link, in bytes a second:
+	// batchRate is what a batch may always take of each witness's link, in bytes a second:
 	// half of 100 Mbit/s. On a thinner link the window is the limit.
 	batchRate = 6 << 20
 
@@ -40,11 +40,13 @@ type offer struct {
 	Transfer
 	renewed time.Time // see [Sender.Offer]
 
-	stepAt   time.Time  // when the next few witnesses are offered it
-	turn     int        // the index of the first of them
-	asked    cosign.Set // were offered it and have not answered since
-	kept     cosign.Set // have said that it is applied and on their disks
-	enoughAt time.Time  // when those became a threshold, or zero
+	stepAt   time.Time   // when the next few witnesses are offered it
+	turn     int         // the index of the first of them
+	asked    cosign.Set  // were offered it and have not answered since
+	askedAt  []time.Time // for each of those, when the first such offer left
+	resumed  bool        // a witness has blocks that this leader has not sent
+	kept     cosign.Set  // have said that it is applied and on their disks
+	enoughAt time.Time   // when those became a threshold, or zero
 
 	answers median     // how many blocks the last to answer said they have
 	aided   median     // for how many they had to ask
@@ -62,7 +64,7 @@ func (s *Sender) Offer(d cosign.Digest, data []byte) {
 	o := s.offer(d)
 	if o == nil {
 		n := len(s.config.Roster.Witnesses)
-		o = &offer{Transfer: Transfer{Digest: d, data: data, parity: ample}, asked: cosign.NewSet(n), kept: cosign.NewSet(n)}
+		o = &offer{Transfer: Transfer{Digest: d, data: data, parity: ample}, asked: cosign.NewSet(n), askedAt: make([]time.Time, n), kept: cosign.NewSet(n)}
 		if d.Size > leanAbove {
 			o.parity = lean
 		}
@@ -137,6 +139,7 @@ func (s *Sender) sendOffers(now time.Time) time.Time {
 	next, n := core.Never, len(s.config.Roster.Witnesses)
 	for _, o := range s.offers {
 		if !now.Before(o.stepAt) {
+			s.tendPace(o, now)
 			o.history = slices.DeleteFunc(o.history, func(p progress) bool { return now.Sub(p.at) > horizon })
 			o.history = append(o.history, progress{now, o.sent(), min(o.arrived, o.coded)})
 			count := divideUp(n, int(time.Second/offerStep))
@@ -148,7 +151,7 @@ func (s *Sender) sendOffers(now time.Time) time.Time {
 				if o.turn = (o.turn + 1) % n; o.kept.Has(o.turn) {
 					o.hear(blocksIn(o.Digest.Size)) // or liars would soon be all who answer
 				} else {
-					o.asked.Add(o.turn)
+					o.ask(o.turn, now)
 					peers = append(peers, core.Witness(s.config.Roster, o.turn))
 				}
 			}
@@ -177,9 +180,20 @@ func (s *Sender) onHave(from core.Peer, m *wire.Have) {
 	if o.asked.Has(i) { // each offer buys one say in the window
 		o.asked.Remove(i)
 		blocks := max(min(m.Blocks, blocksIn(o.Digest.Size)), 0)
+		o.resumed = o.resumed || blocks > o.coded && blocks < blocksIn(o.Digest.Size)
+		s.pace.heard = true
+		now := s.env.Clock.Now()
+		s.pace.noteLag(max(o.lagOf(blocks, now), now.Sub(o.askedAt[i])), now)
 		if o.hear(blocks); o.aided.add(blocks-max(min(m.Unaided, blocks), 0)) > minWindow+o.arrived/5 && len(o.aided) == answersKept {
 			o.parity = ample
 		}
+	}
+}
+
+func (o *offer) ask(witness int, now time.Time) {
+	if !o.asked.Has(witness) {
+		o.asked.Add(witness)
+		o.askedAt[witness] = now
 	}
 }
 

@@ -140,6 +140,7 @@ func (r *Receiver) onSymbol(from core.Peer, m *wire.Symbol) {
 		first := r.env.Rand.IntN(len(r.group) + 1)
 		r.env.Net.Send(m, slices.Concat(r.group[first:], r.group[:first])...)
 		r.dealt(m)
+		r.config.Budget.ExpectSymbols(len(r.group))
 	}
 	if wanted && from.IsReplica() && !pass && b.asks > leaderAfter {
 		r.neededLeader()

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/klauspost/compress/s2"
 
 	"halden.example/halden/cosign"
@@ -36,6 +34,9 @@ const slice = 2 * time.Millisecond
 // passes in two of the slowest round trips. Witnesses can repair the older ones.
 const blocksKept = int(batchRate * 2 * slowestTrip / time.Second / (wire.MaxSymbols * wire.SymbolPacket))
 
+// quickRepair is for how long it can repair a block however fast it deals: three asks between near witnesses.
+const quickRepair = 6 * askEvery
+
 // A SenderConfig is what a [Sender] needs of its replica.
 type SenderConfig struct {
 	Roster *cosign.Roster
@@ -59,10 +60,10 @@ type Sender struct {
 	offers  []*offer    // batches, oldest first
 	cache   cache       // the symbols that it has lately sent, for repairs
 
-	room      int           // see [Sender.Room]
-	undealt   [][]int       // in each group, the members whose turn is still to come
-	batchPace *rate.Limiter // bytes on each witness's link
-	yield     yield
+	room    int     // see [Sender.Room]
+	undealt [][]int // in each group, the members whose turn is still to come
+	pace    pace
+	yield   yield
 }
 
 // A Transfer is the dealing out of one segment.
@@ -74,6 +75,8 @@ type Transfer struct {
 	coded  int            // how many blocks have been coded
 	queue  []*wire.Symbol // of the last of those, the symbols that have not left
 	sentAt time.Time      // when the latest symbol left
+	leftAt []time.Time    // when the last symbol of each block did, in their order
+	gone   int            // so many of the first can no longer be repaired
 
 	order  []int      // the blocks that have been chosen for coding
 	chosen cosign.Set // the same; nil before the first
@@ -137,7 +140,7 @@ func (t *Transfer) Age(now time.Time) time.Duration {
 
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
-	s := &Sender{pack: s2.Encode, env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, batchPace: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket)}
+	s := &Sender{pack: s2.Encode, env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, pace: newPace()}
 	s.undealt = make([][]int, groupsIn(len(config.Roster.Witnesses)))
 	return s
 }
@@ -200,16 +203,21 @@ func (s *Sender) deal() time.Time {
 		if len(t.queue) == 0 && !s.code(t) {
 			return now.Add(offerStep)
 		}
-		if priority == pacer.Batch && !s.batchPace.AllowN(now, wire.SymbolPacket) {
-			return now.Add(time.Second * time.Duration(s.batchPace.Burst()/2) / batchRate)
-		}
 		if priority == pacer.Batch {
+			wait := s.pace.take(now)
+			if wait > 0 {
+				return now.Add(wait)
+			}
 			s.yield.dealtAt = now
 		}
 		dealt := *t.queue[0]
 		dealt.Pass = true
 		s.config.Pacer.Send(&dealt, s.forwarders()...)
-		if t.queue, t.sentAt = t.queue[1:], now; priority == pacer.Change && t.finished() {
+		t.queue, t.sentAt = t.queue[1:], now
+		if len(t.queue) == 0 {
+			t.leftAt = append(t.leftAt, now)
+		}
+		if priority == pacer.Change && t.finished() {
 			s.left(t)
 		}
 	}
@@ -259,8 +267,9 @@ func (s *Sender) code(t *Transfer) bool {
 		copy(m.Signature[:], signature)
 	}
 	blocks := s.cache.open(t.Digest, s.env.Clock.Now()).blocks
-	if blocks[t.order[t.coded]].symbols = symbols; t.coded >= blocksKept {
-		blocks[t.order[t.coded-blocksKept]].symbols = nil
+	blocks[t.order[t.coded]].symbols = symbols
+	for ; t.coded-t.gone >= blocksKept && s.env.Clock.Now().Sub(t.leftAt[t.gone]) > quickRepair; t.gone++ {
+		blocks[t.order[t.gone]].symbols = nil
 	}
 	dealt := min(t.parity(shapeIn(symbols[0]).k), len(symbols))
 	t.coded, t.queue, t.unsigned = t.coded+1, symbols[:dealt], nil

@@ -23,6 +23,11 @@ const (
 	SymbolPacket = 1280
 	// MaxSymbols bounds the symbols of one block, so that a [Gap] lists them in one number.
 	MaxSymbols = 64
+	// MaxStreamGroup bounds the witnesses that pass symbols on to one another.
+	MaxStreamGroup = 128
+	// MaxExpected bounds the symbols that a witness takes from others beyond their rates. For each that the leader
+	// deals to it, it expects one from each other member of its group.
+	MaxExpected = 4096
 	// MaxGaps is as many as fit in [OnePacket].
 	MaxGaps = 64
 	// MaxParts bounds the segments that one [Proposal] lists.
