@@ -3,7 +3,9 @@ package cosign
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -34,10 +36,32 @@ func DigestOf(data []byte) Digest {
 		return Digest{}
 	}
 	var tree Frontier
-	for chunk := range slices.Chunk(data, ChunkSize) {
-		tree = tree.Append(tlog.RecordHash(chunk))
+	for part := range slices.Chunk(data, hashedTogether*runtime.GOMAXPROCS(0)) {
+		for _, hash := range hashChunks(part) {
+			tree = tree.Append(hash)
+		}
 	}
 	return Digest{len(data), tree.Root()}
+}
+
+// hashedTogether bytes take a processor under a millisecond.
+const hashedTogether = 128 * ChunkSize
+
+// hashChunks uses a goroutine for each [hashedTogether] bytes.
+func hashChunks(data []byte) []Hash {
+	hashes := make([]Hash, (len(data)+ChunkSize-1)/ChunkSize)
+	hash := func(from int) {
+		for at := from; at < min(from+hashedTogether, len(data)); at += ChunkSize {
+			hashes[at/ChunkSize] = tlog.RecordHash(data[at:min(at+ChunkSize, len(data))])
+		}
+	}
+	var others sync.WaitGroup
+	for from := hashedTogether; from < len(data); from += hashedTogether {
+		others.Go(func() { hash(from) })
+	}
+	hash(0)
+	others.Wait()
+	return hashes
 }
 
 // A Statement is one leaf of the log. Its payload, which is kept beside the log,

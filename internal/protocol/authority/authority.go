@@ -330,6 +330,8 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 		r.onPetition(from, m)
 	case *wire.Verdict:
 		r.onVerdict(m)
+	case *wire.Verified:
+		r.dnssec.watch.Pass(m.Root)
 	case *wire.AskRecent:
 		r.onAskRecent(from, m)
 	case *wire.Recent:

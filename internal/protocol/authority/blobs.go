@@ -15,6 +15,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/snapshot"
 )
 
@@ -71,14 +72,14 @@ type work struct {
 	batch *ledger.Batch // the prepared batch, if it could be made
 }
 
-// store writes a blob, and prepares it unless the zone is in pages. There each trial can take as much room as the zone, so it waits for its turn.
+// store writes a blob, and prepares it unless the zone is in pages, or would be. There each trial can take as much room as the zone, so it waits for its turn.
 func (s *blobStore) store(it *blob, on *ledger.Tip) {
 	w, file, data, d := &work{batch: it.batch}, it.file(), it.data, it.digest
 	it.work = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
 		defer core.MustStillBe(d, data)
-		if w.err = disk.WriteFile(s.fs, file, data); on.Snapshot.Large() {
+		if w.err = disk.WriteFile(s.fs, file, data); on.Snapshot.Large() || len(data) > pages.Large {
 			return
 		} else if w.err == nil {
 			w.batch = new(on.Prepare(data))

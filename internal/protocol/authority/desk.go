@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
 )
 
@@ -182,13 +183,25 @@ type dnssec struct {
 // watchDNSSEC keeps the replica ready to judge a signed zone, and warns each hour of its expiry.
 func (r *Replica) watchDNSSEC() {
 	s := &r.dnssec
-	s.watch.Tend(r.config.FS, r.config.Policy, r.head.Snapshot, r.now)
+	if r.leading != nil {
+		r.leading.desk.gate.TendWatch(r.head.Snapshot, r.now)
+	} else {
+		s.watch.Tend(r.config.FS, r.config.Policy, r.head.Snapshot, r.now)
+	}
 	r.followRecent()
 	if s.warnedAt.IsZero() || r.now.Sub(s.warnedAt) >= time.Hour {
 		if warning := zone.ExpiryWarning(s.watch.Expiry(), r.env.Clock.Wall()); warning != "" {
 			s.warnedAt = r.now
 			r.env.Log.Warn(warning)
 		}
+	}
+}
+
+// shareVerdict spares the standbys the signatures in a statement's large batch.
+func (r *Replica) shareVerdict(tip *ledger.Tip) {
+	root := tip.Snapshot.Root()
+	if len(tip.Batch) > ledger.LargeBatch && r.version.InUse() >= wire.FirstVerified && r.dnssec.watch.HasPassed(root) {
+		r.env.Net.Send(&wire.Verified{Root: root}, r.others...)
 	}
 }
 

@@ -132,6 +132,7 @@ func (r *Replica) issue(tick int64) {
 		r.counters.MergedTicks += uint64(max(1, (tick-g.tick)/interval) - 1)
 	}
 	r.counters.Issued++
+	r.shareVerdict(tip)
 	g.tick, g.seen = tick, r.backlog.Fed
 	g.named(p)
 }

@@ -7,6 +7,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/store/ledger"
+	"halden.example/halden/snapshot"
 )
 
 // A batch is prepared in advance, and its statement must make up for all that has joined the chain since. In a zone on
@@ -51,20 +52,41 @@ func (it *blob) behind(on *ledger.Tip) ledger.Lag {
 }
 
 func (s *blobStore) refresh(it *blob, on *ledger.Tip) {
-	w, old, file, data, d := new(work), it.batch, it.file(), it.data, it.digest
+	if old := it.batch; 2*it.behind(on).Total() <= len(it.data) { // to move a batch, three tries are read
+		s.prepare(it, func() ledger.Batch { return old.On(on) })
+	} else {
+		s.prepareAnew(it, on.Prepare)
+	}
+}
+
+// KeepTrial saves applying a batch that the gate has just applied, unless another batch comes first.
+func (r gated) KeepTrial(c *intake.Change, trial *snapshot.Prepared) {
+	it := r.blobs.find(c.Stored)
+	if it == nil || !it.tried() || it.batch != nil || it.refresh != nil || r.backlog.Batches > 1 {
+		return
+	}
+	on, ahead := r.top(), r.backlog.Bytes
+	r.blobs.prepareAnew(it, func(data []byte) ledger.Batch { return on.Adopt(data, trial, ahead) })
+}
+
+func (s *blobStore) prepareAnew(it *blob, prepare func(data []byte) ledger.Batch) {
+	d, data := it.digest, it.data
+	s.prepare(it, func() ledger.Batch {
+		defer core.MustStillBe(d, data)
+		return prepare(data)
+	})
+}
+
+// prepare gives a blob a batch, which is made in the background.
+func (s *blobStore) prepare(it *blob, makeBatch func() ledger.Batch) {
+	w, file := new(work), it.file()
 	if !it.durable {
 		file = ""
 	}
-	anew := 2*it.behind(on).Total() > len(data) // to move a batch, three tries are read
 	it.refresh = w
 	s.env.Work.Expect(core.Long)
 	w.job = s.fs.Background(func() {
-		if anew {
-			w.batch = new(on.Prepare(data))
-			core.MustStillBe(d, data)
-		} else {
-			w.batch = new(old.On(on))
-		}
+		w.batch = new(makeBatch())
 		w.batch.File = file
 	})
 }

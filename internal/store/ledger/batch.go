@@ -50,6 +50,13 @@ func (t *Tip) Prepare(data []byte) Batch {
 	return b
 }
 
+// Adopt is [Tip.Prepare] for a batch that has been applied already: to what so many more bytes of small changes make of t.
+func (t *Tip) Adopt(data []byte, prepared *snapshot.Prepared, ahead int) Batch {
+	b := t.newBatch(data)
+	b.prepared, b.applied = prepared, Lag{t.applied.Batches, t.applied.Changes + ahead}
+	return b
+}
+
 // On returns b prepared on another tip.
 func (b Batch) On(t *Tip) Batch {
 	if b.applied = t.applied; b.prepared != nil {

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -33,6 +34,8 @@ type Log interface {
 	Data(*intake.Change) []byte
 	// Take adds a change to those that wait, and reports whether it could. The gate then remembers that average.
 	Take(*intake.Change, wire.Average) bool
+	// KeepTrial follows Take for a batch, with what the gate has made of it.
+	KeepTrial(*intake.Change, *snapshot.Prepared)
 	// Refuse records why a change is refused.
 	Refuse(*intake.Change, error)
 	// PutOff says why a change is neither taken nor refused. Unless that is [ErrNotAllowed], it may pass when it is offered again.
@@ -268,9 +271,15 @@ func (g *Gate) trySlowly(w *waiter) {
 	var survey *intake.Survey
 	large := w.IsBatch()
 	g.job = g.fs.Background(func() {
-		if x, w.allowed = s.examine(g.env.Work, policy, data, false), allows(w.token, data, w.Force); large && x.err == nil {
+		var surveying sync.WaitGroup
+		if large {
+			surveying.Go(func() { survey = intake.SurveyOf(data) }) // that takes seconds for a whole zone, which no tick can spare
+		}
+		x = s.examine(g.env.Work, policy, data, false)
+		w.allowed = allows(w.token, data, w.Force)
+		surveying.Wait()
+		if large && x.err == nil {
 			g.env.Work.Charge(core.Checking, len(data))
-			survey = intake.SurveyOf(data) // that takes seconds for a whole zone, which no tick can spare
 		}
 	})
 	g.halting, g.current = w.stale, w
@@ -352,6 +361,9 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 	if !g.log.Take(w.Change, next.average) {
 		return
 	}
+	if w.IsBatch() {
+		g.log.KeepTrial(w.Change, x.tried)
+	}
 	g.slack = g.slack.Plus(w.Slack)
 	if c := g.chargeOf(w, x, next.snapshot); c.lost != (share{}) || c.grown != 0 {
 		a := &g.log.Watch().Past.accounts
@@ -364,7 +376,7 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 	g.ceiling += max(0, next.snapshot.Size()-g.snapshot.Size())
 	if x.verified != nil || x.aloof {
 		g.good = next.snapshot.Root()
-		g.log.Watch().pass(g.good)
+		g.log.Watch().Pass(g.good)
 	}
 	g.state = next
 }

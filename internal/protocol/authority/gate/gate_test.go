@@ -64,6 +64,8 @@ func (b *bench) Refuse(c *intake.Change, _ error) {
 	b.verdicts, b.refused = append(b.verdicts, "no "+b.keys[c.ID]), append(b.refused, c.Attempt)
 }
 
+func (b *bench) KeepTrial(*intake.Change, *snapshot.Prepared) {}
+
 func (b *bench) PutOff(*intake.Change, error) {}
 
 func (b *bench) Decided(c *intake.Change) bool {

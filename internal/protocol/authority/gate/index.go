@@ -25,7 +25,7 @@ type indexer struct {
 	next **zone.Dependents // belongs to the job
 }
 
-func (i *indexer) tend(fs disk.FS, s *snapshot.Snapshot) {
+func (i *indexer) tend(fs disk.FS, s *snapshot.Snapshot, ofGate *zone.Dependents) {
 	if i.collect(); i.job != nil {
 		return
 	}
@@ -34,7 +34,7 @@ func (i *indexer) tend(fs disk.FS, s *snapshot.Snapshot) {
 		return
 	}
 	next := new(i.last)
-	i.next, i.job = next, fs.Background(func() { *next = (*next).Of(s) })
+	i.next, i.job = next, fs.Background(func() { *next = nearer(*next, ofGate, s).Of(s) })
 	i.collect()
 }
 

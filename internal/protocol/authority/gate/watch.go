@@ -25,7 +25,7 @@ type Watch struct {
 	next   *reading        // belongs to the job
 	of     snapshot.Hash   // the root of the snapshot whose reading began last
 	began  time.Time       // when that was
-	passed []snapshot.Hash // the roots that this replica's gate has verified, and that were not read yet; oldest first
+	passed []snapshot.Hash // the roots that a leader's gate has verified, and that were not read yet; oldest first
 }
 
 type reading struct {
@@ -38,8 +38,41 @@ type reading struct {
 
 // Tend begins to read s, unless that has been done or must wait.
 func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.Time) {
+	w.tend(fs, policy, s, now, state{})
+}
+
+// TendWatch is [Watch.Tend] on a leader. Once a batch is published, the watch goes on from the indexes that the gate has made for it.
+func (g *Gate) TendWatch(s *snapshot.Snapshot, now time.Time) {
+	g.log.Watch().tend(g.fs, g.policy, s, now, g.state)
+}
+
+// nearer returns own, unless that index is far from s and the gate's is not.
+func nearer[I interface {
+	comparable
+	Zone() *snapshot.Snapshot
+}](own, gates I, s *snapshot.Snapshot) I {
+	var none I
+	if gates != none && !isNear(own.Zone(), s) && isNear(gates.Zone(), s) {
+		return gates
+	}
+	return own
+}
+
+// isNear reports whether at most [quickNames] differ.
+func isNear(a, b *snapshot.Snapshot) bool {
+	left := quickNames
+	for range snapshot.Differences(a, b) {
+		left--
+		if left < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *Watch) tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.Time, ofGate state) {
 	if !policy.Off {
-		w.index.tend(fs, s)
+		w.index.tend(fs, s, ofGate.index)
 	}
 	if w.collect(); w.job != nil || s.Root() == w.of {
 		return
@@ -58,7 +91,7 @@ func (w *Watch) Tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.T
 	w.job = fs.Background(func() {
 		// With the policy off, only the expiry is used.
 		trusted := i >= 0 || policy.Off || keeps && next.good == nil && wasVerified(fs, s.Root())
-		if w.read(next, s, trusted); keeps && next.zone == s {
+		if w.read(next, nearer(next.good, ofGate.verified, s), s, trusted); keeps && next.zone == s {
 			keepVerified(fs, s.Root())
 		}
 		if policy.Off {
@@ -79,12 +112,12 @@ func Check(old *zone.Verified, s *snapshot.Snapshot, trusted bool) (*zone.Verifi
 	return old.Next(s)
 }
 
-func (w *Watch) read(r *reading, s *snapshot.Snapshot, trusted bool) {
+func (w *Watch) read(r *reading, from *zone.Verified, s *snapshot.Snapshot, trusted bool) {
 	check := w.Check
 	if check == nil {
 		check = Check
 	}
-	if good, err := check(r.good, s, trusted); err == nil {
+	if good, err := check(from, s, trusted); err == nil {
 		*r = reading{good, s, good.Expiry(), zone.SealsOf(s).ZONEMD, zone.CheckEntry(s)}
 	} else {
 		r.expiry, r.whole, r.fault = zone.Expiry(s), true, err
@@ -109,10 +142,14 @@ func (w *Watch) Fault() string {
 	return w.last.fault.Error()
 }
 
-// pass spares the watch the signatures of a zone that the gate has verified.
-func (w *Watch) pass(root snapshot.Hash) {
+// Pass spares the watch the signatures of a zone that a gate has verified: this replica's, or its leader's.
+// Whether a zone verifies depends on its root alone.
+func (w *Watch) Pass(root snapshot.Hash) {
 	w.passed = append(w.passed[max(0, len(w.passed)-maxWaiting):], root)
 }
+
+// HasPassed reports whether a gate has verified the zone with that root, which is not yet published.
+func (w *Watch) HasPassed(root snapshot.Hash) bool { return slices.Contains(w.passed, root) }
 
 // isGood reports whether the gate's zone is known to verify. One that was broken by force takes no change but a repair.
 func (g *Gate) isGood() bool {
