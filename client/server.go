@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -180,9 +179,12 @@ func readAll(body io.Reader, limit int) ([]byte, error) {
 	if err != nil || len(start) < earnest {
 		return start, err
 	}
-	whole := bytes.NewBuffer(append(bulk.Make(limit + bytes.MinRead)[:0], start...))
-	_, err = whole.ReadFrom(body)
-	return whole.Bytes(), err
+	whole := bulk.Make(limit + 1) // so that the body must show its end, or its excess
+	n, err := bulk.Fill(whole[bulk.Copy(whole, start):], body)
+	if err == io.EOF {
+		err = nil
+	}
+	return whole[:len(start)+n], err
 }
 
 // maxSingle bounds the excerpt of one statement, with its certificate and a small payload or a proof.

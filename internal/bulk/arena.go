@@ -34,9 +34,9 @@ func Join(head []byte, pieces []Piece) Piece {
 	for _, p := range pieces {
 		size += len(p.data)
 	}
-	whole := Piece{append(Make(size)[:0], head...), crc32.ChecksumIEEE(head)}
+	whole := Piece{Append(Make(size)[:0], head), crc32.ChecksumIEEE(head)}
 	for _, p := range pieces {
-		whole = Piece{append(whole.data, p.data...), crc32.Update(whole.sum, crc32.IEEETable, p.Bytes())}
+		whole = Piece{Append(whole.data, p.data), crc32.Update(whole.sum, crc32.IEEETable, p.Bytes())}
 	}
 	return whole
 }
@@ -59,7 +59,7 @@ func (a *Arena) Keep(data []byte) Piece {
 	if len(a.free) < len(data) {
 		a.free = allocate(max(fileBytes, len(data)))
 	}
-	n := copy(a.free, data)
+	n := Copy(a.free, data)
 	p.data, a.free = a.free[:n:n], a.free[n:]
 	return p
 }

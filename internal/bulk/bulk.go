@@ -7,7 +7,10 @@
 // A disk can change bytes, so check them after they are used: by a [Piece], a digest or a snapshot's root.
 package bulk
 
-import "sync/atomic"
+import (
+	"io"
+	"sync/atomic"
+)
 
 // Large is the size above which [Make] uses a file.
 const Large = 64 << 20
@@ -40,6 +43,44 @@ func allocate(size int) []byte {
 		}
 	}
 	return make([]byte, size)
+}
+
+// Copy is like copy, for memory that may come from [Make]. That goes into the file by a system call,
+// which takes a tenth of the time of the page faults. So give it 8 KiB or more at a time.
+func Copy(dst, src []byte) int {
+	n := min(len(dst), len(src))
+	for at := 0; at < n; at += copiedAtOnce {
+		to, from := dst[at:min(n, at+copiedAtOnce)], src[at:min(n, at+copiedAtOnce)]
+		if Mapped() == 0 || !writeFile(to, from) {
+			copy(to, from)
+		}
+	}
+	return n
+}
+
+// copiedAtOnce is small, because Go cannot interrupt one copy. A collection would stop the whole process until that had ended.
+const copiedAtOnce = 1 << 20
+
+// Append is [Copy] to the end of dst, which must have the room.
+func Append(dst, src []byte) []byte {
+	whole := dst[:len(dst)+len(src)]
+	Copy(whole[len(dst):], src)
+	return whole
+}
+
+// Fill reads until dst is full or r fails, and returns how many bytes it has read. As for [io.Reader], the end is an error.
+func Fill(dst []byte, r io.Reader) (n int, err error) {
+	buffer := make([]byte, min(len(dst), copiedAtOnce))
+	for n < len(dst) && err == nil {
+		part, got := buffer[:min(len(buffer), len(dst)-n)], 0
+		for got < len(part) && err == nil {
+			var more int
+			more, err = r.Read(part[got:])
+			got += more
+		}
+		n += Copy(dst[n:], part[:got])
+	}
+	return n, err
 }
 
 // Mapped returns the bytes that are in files. The collector counts them as live.

@@ -5,6 +5,7 @@ package bulk
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"unsafe"
 )
 
@@ -132,4 +134,23 @@ func TestAChangedPieceIsNeverGiven(t *testing.T) {
 		}
 	}()
 	Join(nil, pieces)
+}
+
+func TestWhatIsCopiedShowsInTheMemoryAtOnce(t *testing.T) {
+	use(t)
+	random := rand.NewChaCha8([32]byte{})
+	want, got, part := make([]byte, Large+1000), Make(Large+1000), make([]byte, 3*copiedAtOnce+5)
+	for _, at := range []int{0, 4097, 5, Large - 7, len(want)} {
+		random.Read(part)
+		got[at%len(got)], want[at%len(want)] = 1, 1 // so the page is mapped, and dirty
+		if n := Copy(got[at:], part); n != copy(want[at:], part) || !bytes.Equal(got, want) {
+			t.Fatalf("at %d: %d bytes are copied, or other ones", at, n)
+		}
+	}
+	if n, err := Fill(got[9:], iotest.HalfReader(bytes.NewReader(part))); n != len(part) || err != io.EOF || !bytes.Equal(got[9:][:n], part) {
+		t.Errorf("%d of %d bytes are read, with %v, or other ones", n, len(part), err)
+	}
+	if !writeFile(got[:1], part[:1]) || writeFile(want[:1], part[:1]) {
+		t.Error("plain memory and a file are mistaken for each other")
+	}
 }

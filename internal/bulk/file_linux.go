@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ const (
 var (
 	flushing sync.Mutex // held for each such write
 	making   sync.Mutex // held by [inFile]
+
+	listing  sync.RWMutex
+	mappings []*mapping // those that have not ended
 )
 
 // A mapping is a file in the place of some pages inside one object of Go's heap. The collector moves nothing, and
@@ -59,6 +63,9 @@ func inFile(dir string, size int) []byte {
 		m.end(start)
 		return nil
 	}
+	listing.Lock()
+	mappings = append(mappings, m)
+	listing.Unlock()
 	runtime.SetFinalizer(object, func(object *byte) { m.end(unsafe.Add(unsafe.Pointer(object), skip)) })
 	go func() {
 		for offset := 0; m.flush(offset); offset += flushBytes {
@@ -69,6 +76,30 @@ func inFile(dir string, size int) []byte {
 		}
 	}()
 	return unsafe.Slice((*byte)(start), size)
+}
+
+// mappingOf returns the one that has data, and where. It lasts for as long as data does.
+func mappingOf(data []byte) (_ *mapping, offset int64) {
+	at := uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+	listing.RLock()
+	defer listing.RUnlock()
+	for _, m := range mappings {
+		if m.at <= at && at < m.at+uintptr(m.size) {
+			return m, int64(at - m.at)
+		}
+	}
+	return nil, 0
+}
+
+// writeFile reports whether it has written src to the file of dst.
+func writeFile(dst, src []byte) bool {
+	defer runtime.KeepAlive(dst)
+	m, offset := mappingOf(dst)
+	if m == nil {
+		return false
+	}
+	n, err := unix.Pwrite(m.file, src, offset)
+	return err == nil && n == len(src)
 }
 
 // create takes all the file's blocks at once, so no write to the memory finds the disk full.
@@ -140,6 +171,9 @@ func (m *mapping) cover(start unsafe.Pointer, file int, flags uintptr) unix.Errn
 
 // end gives Go its pages back.
 func (m *mapping) end(start unsafe.Pointer) {
+	listing.Lock()
+	mappings = slices.DeleteFunc(mappings, func(other *mapping) bool { return other == m })
+	listing.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.cover(start, -1, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE); err != 0 {

@@ -3,3 +3,5 @@
 package bulk
 
 func inFile(string, int) []byte { return nil }
+
+func writeFile(_, _ []byte) bool { return false }

@@ -12,6 +12,7 @@ import (
 type scratch struct {
 	mu    sync.RWMutex
 	files [][]byte
+	tail  []byte // the pages after those of the last file, until they are committed
 }
 
 // scratchAbove bytes, such a zone is paged.
@@ -29,12 +30,32 @@ func (s *scratch) Append(page []byte) (snapshot.Place, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := len(s.files) - 1
-	if last < 0 || len(s.files[last])+len(page) > cap(s.files[last]) {
+	if last < 0 || len(s.files[last])+len(s.tail)+len(page) > cap(s.files[last]) {
+		s.flush()
 		s.files, last = append(s.files, bulk.Make(bulk.Large + len(page))[:0]), last+1
 	}
-	at := snapshot.Place{File: uint32(last), Offset: uint32(len(s.files[last])), Size: uint32(len(page))}
-	s.files[last] = append(s.files[last], page...)
+	at := snapshot.Place{File: uint32(last), Offset: uint32(len(s.files[last]) + len(s.tail)), Size: uint32(len(page))}
+	s.tail = append(s.tail, page...)
+	if len(s.tail) > scratchTail {
+		s.flush()
+	}
 	return at, nil
+}
+
+const scratchTail = 256 << 10
+
+// flush needs s.mu.
+func (s *scratch) flush() {
+	if last := len(s.files) - 1; last >= 0 {
+		s.files[last], s.tail = bulk.Append(s.files[last], s.tail), s.tail[:0]
+	}
+}
+
+func (s *scratch) Commit(uint32) (snapshot.Shelf, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flush()
+	return s, nil
 }
 
 func (s *scratch) ReadPage(at snapshot.Place, page []byte) error {
@@ -44,9 +65,8 @@ func (s *scratch) ReadPage(at snapshot.Place, page []byte) error {
 	return nil
 }
 
-func (s *scratch) Spill() func() snapshot.Draft          { return func() snapshot.Draft { return s } }
-func (s *scratch) Commit(uint32) (snapshot.Shelf, error) { return s, nil }
-func (*scratch) Keeps(snapshot.Shelf, uint32) bool       { return true }
-func (*scratch) Close()                                  {}
-func (*scratch) Prefetch(snapshot.Place)                 {}
-func (*scratch) Damaged(*snapshot.DamageError)           {}
+func (s *scratch) Spill() func() snapshot.Draft    { return func() snapshot.Draft { return s } }
+func (*scratch) Keeps(snapshot.Shelf, uint32) bool { return true }
+func (*scratch) Close()                            {}
+func (*scratch) Prefetch(snapshot.Place)           {}
+func (*scratch) Damaged(*snapshot.DamageError)     {}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/bulk"
 )
 
 // InPlace is how many bytes must have come before a [Joiner] takes the memory for all, and works in that. To copy and
@@ -36,7 +37,7 @@ func (w Work) NewJoiner(size int) *Joiner {
 
 // Put adds a part that overlaps no other and will not change.
 func (j *Joiner) Put(at int, part []byte) {
-	place := func(at int, part []byte) { j.parts[at] = j.whole[at : at+copy(j.whole[at:], part)] }
+	place := func(at int, part []byte) { j.parts[at] = j.whole[at : at+bulk.Copy(j.whole[at:], part)] }
 	if j.parts[at], j.count = part, j.count+len(part); j.whole != nil {
 		place(at, part)
 	} else if j.count > InPlace && j.work.Meter == nil && j.hasRoom() { // simulated nodes share their parts

@@ -3,7 +3,6 @@ package core
 import (
 	"crypto/ed25519"
 	"math/bits"
-	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -74,8 +73,6 @@ func (w Work) Share(data []byte) []byte {
 }
 
 // Concat joins parts into bytes that must not be changed.
-//
-// It copies a little at a time. Go cannot interrupt one copy, so a collection would stop the whole process until that had ended.
 func (w Work) Concat(parts ...[]byte) []byte {
 	size := 0
 	for _, part := range parts {
@@ -86,9 +83,7 @@ func (w Work) Concat(parts ...[]byte) []byte {
 	}
 	whole := bulk.Make(size)[:0]
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, 1<<20) {
-			whole = append(whole, piece...)
-		}
+		whole = bulk.Append(whole, part)
 	}
 	return w.Share(whole)
 }
