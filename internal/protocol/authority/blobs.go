@@ -52,6 +52,7 @@ type blob struct {
 	data     []byte        // nil while it is fetched
 	durable  bool          // its file is synced
 	failure  error         // of its last write
+	putOff   bool          // the gate has examined it in vain, since too few replicas had it
 	batch    *ledger.Batch // nil until it has been prepared
 	work     *work         // nil unless that is under way
 	refresh  *work         // nil unless it is being prepared on a later tip

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/pages"
 )
 
 // custody is a replica's last word on a blob. To have it in memory is enough for a plan.
@@ -42,6 +45,35 @@ func (r *Replica) custodyAt(p core.Peer, it *blob) custody {
 
 // holds reports whether a replica is known to have a blob, and to have tried to save it.
 func (r *Replica) holds(p core.Peer, it *blob) bool { return r.custodyAt(p, it).has }
+
+// mostHold reports whether most of the replicas in touch have a blob. Otherwise none of the others could lead once it is in the queue.
+func (r *Replica) mostHold(it *blob) bool {
+	replicas := append(r.neighbours(), r.env.Self)
+	all := len(replicas)
+	return paxos.IsMost(len(slices.DeleteFunc(replicas, func(p core.Peer) bool { return !r.holds(p, it) })), all)
+}
+
+// mayJudgeEarly reports whether the leader may examine a change, and deal it out, while the standbys still copy it. That takes
+// seconds for a whole zone. It is only for the authority's own, and ends once the copies are overdue or the gate has put it off for them.
+func (r *Replica) mayJudgeEarly(c *wire.Change, it *blob) bool {
+	return r.leading != nil && isZoneSized(c) && !it.putOff && r.now.Sub(it.since) < time.Duration(c.Stored.Size)*earlyPerByte
+}
+
+// earlyPerByte is the time of a copy at 8 Mbit/s.
+const earlyPerByte = time.Microsecond
+
+func isZoneSized(c *wire.Change) bool { return c.Token == "" && c.Stored.Size > pages.Large }
+
+// Copying is [gate.Log.Copying].
+func (r gated) Copying(c *intake.Change) gate.Copying {
+	switch it := r.blobs.find(c.Stored); {
+	case it == nil || !isZoneSized(&c.Change) || r.mostHold(it):
+		return gate.Copied
+	case r.mayJudgeEarly(&c.Change, it):
+		return gate.BeingCopied
+	}
+	return gate.NotCopied
+}
 
 // denies reports whether another replica has lately said that it lacks a blob.
 func (r *Replica) denies(p core.Peer, it *blob) bool {

@@ -172,6 +172,9 @@ func (r gated) PutOff(c *intake.Change, reason error) {
 	if reason == gate.ErrNotAllowed {
 		c.Tell(fmt.Errorf("%w: %w", ErrUnavailable, reason))
 	}
+	if it := r.blobs.find(c.Stored); it != nil && reason == gate.ErrNotCopied {
+		it.putOff = true
+	}
 }
 
 // dnssec is what a replica knows of the signatures in the published zone.

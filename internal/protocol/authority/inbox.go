@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
-	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -291,17 +290,16 @@ func (r *Replica) forward(changes []*request) {
 	}
 }
 
-// isDue reports whether to send q now, and then counts it as sent. The leader and most of the replicas in touch must have its blob.
+// isDue reports whether to send q now, and then counts it as sent. The leader and most of the replicas in touch must have its blob, or be about to.
 func (r *Replica) isDue(q *request) bool {
 	leader := r.leader()
 	if q.data != nil {
 		if q.change.Stored.Size == 0 {
 			q.change.Stored = cosign.DigestOf(q.data)
 		}
-		it, others := r.blobs.put(q.change.Stored, q.data), r.neighbours()
+		it := r.blobs.put(q.change.Stored, q.data)
 		r.spread(it)
-		holders := slices.DeleteFunc(append(others, r.env.Self), func(p core.Peer) bool { return !r.holds(p, it) })
-		if !paxos.IsMost(len(holders), len(others)+1) || !slices.Contains(holders, leader) {
+		if !r.holds(leader, it) || !r.mostHold(it) && !r.mayJudgeEarly(&q.change, it) {
 			return false
 		}
 	}

@@ -34,6 +34,8 @@ type Log interface {
 	Data(*intake.Change) []byte
 	// Take adds a change to those that wait, and reports whether it could. The gate then remembers that average.
 	Take(*intake.Change, wire.Average) bool
+	// Copying says how far the other replicas are with a batch.
+	Copying(*intake.Change) Copying
 	// KeepTrial follows Take for a batch, with what the gate has made of it.
 	KeepTrial(*intake.Change, *snapshot.Prepared)
 	// Refuse records why a change is refused.
@@ -55,6 +57,16 @@ type Log interface {
 	// MayFollow reports whether a change may make next of old now. If not, it must wait.
 	MayFollow(old, next *snapshot.Snapshot) bool
 }
+
+// A batch may be examined while it is being copied to the other replicas, and is taken only once it has been.
+type Copying int
+
+// The states of a batch's copies.
+const (
+	Copied Copying = iota
+	BeingCopied
+	NotCopied // and overdue
+)
 
 const (
 	// maxWaiting bounds the changes that wait. More are dropped, and will be offered again.
@@ -88,7 +100,7 @@ type Gate struct {
 	slow    []*waiter                   // to be examined in the background, in turn
 	offered map[[16]byte]*intake.Change // those, and the one in the background, by ID
 
-	job     *disk.Job // nil unless there is work in the background
+	job     *disk.Job // nil unless there is work in the background, or its result waits for copies
 	finish  func()    // takes over its result
 	current *waiter   // the change that it examines, if it does
 	halting bool      // no change may pass that work
@@ -141,7 +153,7 @@ func (g *Gate) Examining() *intake.Change {
 
 // Wake decides what it can, and reports whether it should be called again at once.
 func (g *Gate) Wake() (again bool) {
-	if g.job != nil && g.job.Done() {
+	if g.hasResult() {
 		finish := g.finish
 		g.job, g.halting, g.current, g.finish = nil, false, nil, nil // or it would hold the pages of a trial
 		finish()
@@ -158,7 +170,7 @@ func (g *Gate) Wake() (again bool) {
 		g.open()
 	}
 	if g.snapshot == nil {
-		return g.job != nil && g.job.Done()
+		return g.hasResult()
 	}
 	g.tendIndex()
 	budget := quickBytes
@@ -168,7 +180,15 @@ func (g *Gate) Wake() (again bool) {
 	for len(g.slow) > 0 && g.job == nil && g.borrowVerified(g.slow[0]) {
 		g.trySlowly(g.nextSlow())
 	}
-	return budget <= 0 || g.job != nil && g.job.Done()
+	return budget <= 0 || g.hasResult()
+}
+
+// hasResult reports whether the work in the background has ended, and can be taken over.
+func (g *Gate) hasResult() bool { return g.job != nil && g.job.Done() && !g.awaitsCopies() }
+
+// awaitsCopies reports whether a batch's verdict should wait for its copies. It holds up no other change for that.
+func (g *Gate) awaitsCopies() bool {
+	return g.current != nil && !g.halting && len(g.slow) == 0 && g.log.Copying(g.current.Change) == BeingCopied
 }
 
 func (g *Gate) pendingBytes() (size int) {
@@ -320,7 +340,7 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	case err != nil:
 		g.log.Refuse(w.Change, err)
 	default:
-		if err := g.reasonToWait(x, next.snapshot); err != nil {
+		if err := g.reasonToWait(w, x, next.snapshot); err != nil {
 			g.log.PutOff(w.Change, err)
 		} else {
 			g.take(w, x, next)
@@ -332,13 +352,15 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 var (
 	// ErrNotAllowed means that a change's token has been revoked or narrowed since it was sent.
 	ErrNotAllowed = errors.New("its token no longer allows it")
+	// ErrNotCopied means that a batch has passed, and too few replicas have it.
+	ErrNotCopied = errors.New("too few replicas have a copy of it")
 
 	errNoRoomYet = errors.New("it needs the room that earlier changes will make")
 	errPutBack   = errors.New("a serial is being put back, and too few witnesses keep the highest so far")
 )
 
 // reasonToWait returns why a change that has passed, and makes next, cannot be taken now, if there is a reason.
-func (g *Gate) reasonToWait(x *examination, next *snapshot.Snapshot) error {
+func (g *Gate) reasonToWait(w *waiter, x *examination, next *snapshot.Snapshot) error {
 	if x.oversized || x.policy.limit > snapshot.MaxSize && g.ceiling+next.Size()-g.snapshot.Size() > snapshot.MaxSize {
 		g.log.StateLimit(x.policy.limit)
 	}
@@ -347,6 +369,8 @@ func (g *Gate) reasonToWait(x *examination, next *snapshot.Snapshot) error {
 		return errNoRoomYet
 	case !g.log.MayFollow(g.snapshot, next):
 		return errPutBack
+	case g.log.Copying(w.Change) != Copied:
+		return ErrNotCopied
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 
 // A bench is a gate whose background works only when told, with the leader that it serves.
 type bench struct {
+	copying       Copying
 	limit, stated snapshot.Limit
 
 	*Gate
@@ -63,6 +64,8 @@ func (b *bench) Take(c *intake.Change, average wire.Average) bool {
 func (b *bench) Refuse(c *intake.Change, _ error) {
 	b.verdicts, b.refused = append(b.verdicts, "no "+b.keys[c.ID]), append(b.refused, c.Attempt)
 }
+
+func (b *bench) Copying(*intake.Change) Copying { return b.copying }
 
 func (b *bench) KeepTrial(*intake.Change, *snapshot.Prepared) {}
 
@@ -172,4 +175,36 @@ func TestTheZoneStaysWithinItsBoundInWhicheverOrderChangesArePublished(t *testin
 	b.published, b.backlog = testnet.Must(full.Apply(b.backlog.Waiting()[0].Data)), intake.Backlog{}
 	offer("fits later", grow...)
 	b.want(t, "no too much", "room", "fits later")
+}
+
+func TestAVerdictWaitsForTheCopiesButNotForEver(t *testing.T) {
+	for outcome, verdicts := range map[Copying][]string{Copied: {"small", "large", "later"}, NotCopied: {"small"}} {
+		b := newBench(testzone.New(10))
+		b.offer("large", parse(blob("a", 65280, 60000), blob("b", 65280, 60000)))
+		b.offer("small", parse("add c.test. TXT first"))
+		b.copying = BeingCopied
+		b.finishOne()
+		if b.Wake() || b.Examining() == nil {
+			t.Fatal("the gate does not rest while it waits")
+		}
+		b.want(t, "small")
+		b.copying = outcome
+		b.Wake()
+		b.offer("later", parse("add d.test. TXT second"))
+		if b.want(t, verdicts...); b.Unjudged() > 0 {
+			t.Errorf("%d changes still wait", b.Unjudged())
+		}
+	}
+}
+
+func TestAVerdictThatWaitsForTheCopiesHoldsUpNoOtherChange(t *testing.T) {
+	b := newBench(testzone.New(10))
+	b.offer("large", parse(blob("a", 65280, 60000), blob("b", 65280, 60000)))
+	b.copying = BeingCopied
+	b.finishOne()
+	b.offer("other", parse(blob("c", 65280, 60000), blob("d", 65280, 60000)))
+	b.Wake()
+	b.copying = Copied
+	b.finishOne()
+	b.want(t, "other")
 }
