@@ -69,6 +69,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [Serving before the hold](serving-before-the-hold.md) | 47 ms off a quiet tick and 800 off the worst, with no new message |
+| [Drafts go by the relays](drafts-go-by-the-relays.md) | A third off the leader's work, and 180 ms off a change's wait |
 | [One ladder](one-ladder.md) | Three steps on the leader's own clock replace every deadline that a witness could move |
 | [Where each constant comes from](where-each-constant-comes-from.md) | The derivations under the sum for the worst round, for the stream, and for a witness that comes back |
 | [What the leader costs](what-the-leader-costs.md) | A new plan cost five rounds of asking everyone, and now costs one |

@@ -760,7 +760,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F820](F820-a-rebuild-took-the-next-keys-seal-off-the-escrow.md) | a rebuild took the next key's seal off the escrow, and confirmed orders were lost | fixed |
 | [F821](F821-a-thief-could-hide-behind-a-claim.md) | a thief who overtook the leader's claim held up a change of the key without a limit | fixed |
 | [F822](F822-a-thiefs-orders-withdrew-a-change-of-the-key.md) | a thief's orders withdrew the change of the key, as often as it liked | fixed |
-| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | **open** |
+| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | fixed |
 | [F830](F830-a-handover-counts-witnesses-that-would-not-sign.md) | a handover counted witnesses that would not sign, and stopped the log | fixed |
 | [F831](F831-nine-of-ten-creeps-to-ten.md) | a threshold of 9 of 10 still crept to 10 of 10 | fixed |
 | [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md) | replicas that could elect nobody did not say so, and one asked for a key that it had | fixed |
