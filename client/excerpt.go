@@ -18,7 +18,7 @@ func (c *Client) Excerpt(ctx context.Context, e *Entry) (*cosign.Excerpt, *cosig
 			return nil, nil, fmt.Errorf("fetching the certificate of statement %d: %w", e.Number, err)
 		}
 	}
-	return &cosign.Excerpt{Before: e.before, Certificate: own.Bytes(), Entries: []cosign.Entry{{Statement: e.Bytes}}}, own, nil
+	return &cosign.Excerpt{Before: e.before, Certificate: own.WithCosignatures(), Entries: []cosign.Entry{{Statement: e.Bytes}}}, own, nil
 }
 
 // Handover returns the statement that handed over to one of [Client.Rosters], other than the first.

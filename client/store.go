@@ -132,7 +132,7 @@ func (c *Client) saveMark(mark *cosign.Certificate) error {
 			return err
 		}
 	}
-	return c.save(markName, mark.Bytes())
+	return c.save(markName, mark.WithCosignatures())
 }
 
 func (c *Client) has(name string) bool {

@@ -26,7 +26,8 @@ type Certificate struct {
 	Aggregate Aggregate
 	Signature [ed25519.SignatureSize]byte // the authority's, of the checkpoint
 
-	roster *Roster
+	roster  *Roster
+	outside []cosignature // the lines of outside witnesses that it came with
 }
 
 // cosignersKey names a roster's witnesses, all together, in a signed note.
@@ -72,8 +73,9 @@ func PeekCheckpoint(data []byte) (Checkpoint, error) {
 // ParseCertificate reads a certificate of r, and checks no signature. If it is
 // not one of r, the error is [ErrOtherRoster].
 func ParseCertificate(r *Roster, data []byte) (*Certificate, error) {
-	checkpoint, byAuthority, byWitnesses, err := r.parseNote(data)
-	c := &Certificate{Checkpoint: checkpoint, roster: r}
+	c := &Certificate{roster: r}
+	checkpoint, byAuthority, byWitnesses, err := r.parseNote(data, &c.outside)
+	c.Checkpoint = checkpoint
 	switch {
 	case err != nil:
 		return nil, err
@@ -92,8 +94,8 @@ func ParseCertificate(r *Roster, data []byte) (*Certificate, error) {
 }
 
 // parseNote returns a signed checkpoint, and the first signature under each of
-// the roster's two keys.
-func (r *Roster) parseNote(data []byte) (c Checkpoint, byAuthority, byWitnesses []byte, err error) {
+// the roster's two keys. It adds what may be cosignatures to outside, unless that is nil.
+func (r *Roster) parseNote(data []byte, outside *[]cosignature) (c Checkpoint, byAuthority, byWitnesses []byte, err error) {
 	if len(data) > MaxCertificate {
 		return c, nil, nil, fmt.Errorf("malformed certificate: it has %d bytes, and the limit is %d", len(data), MaxCertificate)
 	}
@@ -106,6 +108,8 @@ func (r *Roster) parseNote(data []byte) (c Checkpoint, byAuthority, byWitnesses 
 			byAuthority = signature
 		case key == r.cosigners && byWitnesses == nil:
 			byWitnesses = signature
+		case outside != nil && len(*outside) < MaxCosignatures && len(signature) == cosignatureSize && len(key.name) <= maxOrigin:
+			*outside = append(*outside, cosignature{key, signature})
 		}
 	}
 	if s.err != nil {

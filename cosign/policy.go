@@ -23,6 +23,10 @@ const MaxPolicy = 1 << 20
 //	quorum ours
 //	quorum japan
 //
+//	# A C2SP witness, which is in no roster and counts towards no number.
+//	witness outsider witness.example+1a2b3c4d+BO…
+//	quorum outsider
+//
 //	signers 1800                      # a higher count
 //	countries 30                      # each with at least one signer
 //	signers-without-any-country 1400  # whichever one is left out
@@ -44,9 +48,10 @@ type Policy struct {
 type rule struct {
 	line    int
 	kind    string
-	name    string   // of a group
-	need    int      // or needAll
-	members []member // of a group; a quorum has one, and needs it
+	name    string     // of a group, or of an outside witness
+	key     outsideKey // of the latter
+	need    int        // or needAll
+	members []member   // of a group; a quorum has one, and needs it
 }
 
 const needAll = -1
@@ -54,6 +59,7 @@ const needAll = -1
 // The kinds of rule, as they are written.
 const (
 	groupRule     = "group"
+	outsideRule   = "witness"
 	quorumRule    = "quorum"
 	signersRule   = "signers"
 	countriesRule = "countries"
@@ -62,7 +68,7 @@ const (
 
 type member struct {
 	name  string
-	group int // its place among the rules, or -1 for a witness or a country
+	group int // the place among the rules of a group or an outside witness, or -1 for a roster's witness or a country
 }
 
 func isCountry(name string) bool {
@@ -106,8 +112,8 @@ func ParsePolicy(data []byte) (*Policy, error) {
 		return nil, errors.New(`invalid policy: it asks for nothing: add a line such as "quorum WITNESS" or "signers 1800"`)
 	}
 	for _, r := range parser.rules {
-		if r.kind == groupRule && !parser.used[r.name] {
-			return nil, fmt.Errorf("invalid policy: line %d: the group %s is never used: add the line %q, or remove it", r.line, r.name, "quorum "+r.name)
+		if r.name != "" && !parser.used[r.name] {
+			return nil, fmt.Errorf("invalid policy: line %d: the %s %s is never used: add the line %q, or remove it", r.line, r.kind, r.name, "quorum "+r.name)
 		}
 	}
 	if data[len(data)-1] != '\n' { // "signers 180" asks for less than "signers 1800"
@@ -125,6 +131,9 @@ func (p *Policy) ID() Hash {
 	var text []byte
 	for _, r := range p.rules {
 		text = fmt.Appendln(text, r.kind, r.name, r.need)
+		if r.kind == outsideRule {
+			text = fmt.Appendln(text, "", r.key.name, r.key.key)
+		}
 		for _, m := range r.members {
 			text = fmt.Appendln(text, "", m.name)
 		}
@@ -162,7 +171,9 @@ func (p *policyParser) parse(r *rule, words []string) (err error) {
 		return p.parseGroup(r, words[0], words[1], words[2:])
 	case "begin", "end":
 		return errors.New(`write "begin" alone on the first line, and "end" alone on the last`)
-	case "witness", "log":
+	case outsideRule:
+		return p.parseOutside(r, words)
+	case "log":
 		return fmt.Errorf(`the roster has the keys, so remove this line: "quorum NAME" demands a witness`)
 	}
 	// The line is not quoted, since the file may be a secret that was given by mistake.
@@ -182,10 +193,34 @@ func (p *policyParser) parseGroup(r *rule, name, need string, members []string) 
 	if err == nil {
 		err = p.parseMembers(r, members)
 	}
+	if err != nil {
+		return err
+	}
+	return p.define(name)
+}
+
+// parseOutside ignores a URL after the key, which c2sp.org/tlog-policy allows.
+func (p *policyParser) parseOutside(r *rule, words []string) error {
+	valid := len(words) == 2 || len(words) == 3
+	if valid {
+		r.name, r.need = words[0], 1
+		r.key, valid = parseOutsideKey(words[1])
+	}
+	if !valid {
+		return errors.New(`the roster has the keys of its own witnesses, and "quorum NAME" demands one. For a C2SP witness, write "witness NAME KEY", with its verifier key for cosignatures`)
+	}
+	for _, other := range p.rules {
+		if r.key.key.Equal(other.key.key) {
+			return fmt.Errorf("line %d has this key already, and it would count twice: remove one", other.line)
+		}
+	}
+	return p.define(r.name)
+}
+
+// define gives a name to the rule that is being read.
+func (p *policyParser) define(name string) error {
 	_, defined := p.groups[name]
 	switch {
-	case err != nil:
-		return err
 	case !isWitnessName(name):
 		return fmt.Errorf("name the group with up to 63 of a-z, 0-9, dots and hyphens, not %.70q", name)
 	case defined:

@@ -15,7 +15,7 @@ var ErrPolicy = errors.New("the policy is not met")
 // roster that the caller trusts to say who is who. After a handover, see
 // [Policy.CheckHandover] and [Policy.CheckAfter].
 func (p *Policy) Check(c *Certificate) error {
-	if missing := p.fit(c.roster).missing(c.Aggregate.Signers); missing != "" {
+	if missing := p.fit(c.roster).missing(c.Aggregate.Signers, c.isCosignedBy); missing != "" {
 		return fmt.Errorf("%w by statement %d: %s", ErrPolicy, c.Number, missing)
 	}
 	return nil
@@ -42,7 +42,7 @@ func (p *Policy) CheckHandover(old, next *Roster, h *Handover) error {
 // Approves reports whether those who approved a handover from old meet the policy.
 // Then the new roster can be trusted as old was, whoever signed the statement.
 func (p *Policy) Approves(old *Roster, h *Handover) bool {
-	return p.fit(old).missing(h.Approvals.Signers) == ""
+	return p.fit(old).missing(h.Approvals.Signers, noOutsider) == ""
 }
 
 // Introduces is Approves for a policy that names witnesses which no roster of line has yet. The handover from the
@@ -83,7 +83,7 @@ func (p *Policy) CheckAfter(trusted *Roster, c *Certificate) error {
 			known.Add(i)
 		}
 	}
-	if missing := p.fit(trusted).missing(known); missing != "" {
+	if missing := p.fit(trusted).missing(known, c.isCosignedBy); missing != "" {
 		return fmt.Errorf("%w by those signers of statement %d whose keys are in roster %d: %s", ErrPolicy, c.Number, trusted.Generation, missing)
 	}
 	return nil
@@ -91,7 +91,7 @@ func (p *Policy) CheckAfter(trusted *Roster, c *Certificate) error {
 
 // CanBeMet reports whether the policy would be met if all of r's witnesses signed.
 func (p *Policy) CanBeMet(r *Roster) error {
-	if missing := p.fit(r).missing(Set(nil).Complement(len(r.Witnesses))); missing != "" {
+	if missing := p.fit(r).missing(Set(nil).Complement(len(r.Witnesses)), everyOutsider); missing != "" {
 		return fmt.Errorf("roster %d cannot meet the policy, even if all its witnesses sign: %s: ask for less, or for others", r.Generation, missing)
 	}
 	return nil
@@ -157,8 +157,12 @@ func (p *Policy) fit(r *Roster) *fitted {
 	return f
 }
 
-// missing describes the lines that signers do not meet, or returns "".
-func (f *fitted) missing(signers Set) string {
+// An outside witness approves no handover, and can always be asked.
+func noOutsider(outsideKey) bool    { return false }
+func everyOutsider(outsideKey) bool { return true }
+
+// missing describes the lines that signers, and the outside witnesses that have cosigned, do not meet, or returns "".
+func (f *fitted) missing(signers Set, cosigned func(outsideKey) bool) string {
 	byCountry, total, countries, largest := make([]int, len(f.countries)), 0, 0, 0
 	for i := range signers.All() {
 		byCountry[f.countryOf[i]]++
@@ -180,6 +184,10 @@ func (f *fitted) missing(signers Set) string {
 			}
 		}
 		switch r.kind {
+		case outsideRule:
+			if cosigned(r.key) {
+				have[i] = 1
+			}
 		case signersRule:
 			want(total, "signers")
 		case countriesRule:
@@ -189,6 +197,8 @@ func (f *fitted) missing(signers Set) string {
 		case quorumRule:
 			if m := r.members[0]; have[i] == 0 && m.group < 0 {
 				unmet = append(unmet, fmt.Sprintf("line %d asks for %s, which is absent", r.line, m.name))
+			} else if have[i] == 0 && f.rules[m.group].kind == outsideRule {
+				unmet = append(unmet, fmt.Sprintf("line %d asks for a cosignature of %s, which only an archive that asks that witness has", r.line, m.name))
 			} else if have[i] == 0 {
 				unmet = append(unmet, fmt.Sprintf("line %d asks for %d of the group %s, and there are %d%s",
 					r.line, need[m.group], m.name, have[m.group], f.absent(m.group, signers, have, need)))

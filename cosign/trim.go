@@ -37,7 +37,7 @@ func (r *Roster) TrimEvidence(previous *Roster, e *Evidence) *Evidence {
 }
 
 func (r *Roster) trimCertificate(previous *Roster, data []byte) []byte {
-	checkpoint, signature, _, _ := r.parseNote(data)
+	checkpoint, signature, _, _ := r.parseNote(data, nil)
 	text := checkpoint.appendText(nil)
 	if !ed25519.Verify(r.authority.key, text, signature) {
 		r = cmp.Or(previous, r)

@@ -95,7 +95,7 @@ func (r *Roster) signedCheckpoints(previous *Roster, e *Evidence) (signed []Chec
 		signed = append(signed, s.Checkpoint)
 	}
 	for _, data := range e.Certificates {
-		c, signature, _, err := r.parseNote(data)
+		c, signature, _, err := r.parseNote(data, nil)
 		if err != nil {
 			return nil, err
 		}

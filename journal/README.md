@@ -177,6 +177,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Telling the owner](telling-the-owner.md) | One alert in place of 500, within 0.1 s, from an outbox on the disk. A proof is a text file |
 | [Comparing the DNS with the log](comparing-the-dns-with-the-log.md) | An answer is right if the log has it at some time within 30 s. Asking again until both agree would forgive a short hijack |
 | [Verifying in a browser](verifying-in-a-browser.md) | 50 kB of JavaScript against 2 MB of WebAssembly. The archive supplies half of each key, so 2,000 witnesses take a second |
+| [Witnesses outside the roster](witnesses-outside-the-roster.md) | An archive adds the lines of C2SP witnesses to its full certificates, so the client needs no new request |
 | [Several zones, and Knot Resolver](several-zones-and-knot-resolver.md) | A process for each zone. Knot Resolver 5 has no stub zone, so its file steps into the choice of a server |
 | [BIND asks itself](bind-asks-itself.md) | Two views keep validation and allow no fall-back, and an empty zone shows whether Unbound forwards |
 | [A policy has one gate](a-policy-has-one-gate.md) | The client's mark moves only to what its policy vouches for |

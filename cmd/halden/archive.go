@@ -26,6 +26,7 @@ key, needs nobody's consent, and is trusted by nobody. docs/archive.md is the gu
 	roster, address := flags.String("roster", "", "the `file` of the log's first roster (required)"), addArchiveAddress(cmd)
 	listVar(flags, &c.Servers, "server", "the `URL` of a replica, archive, witness or cache (required; may be repeated, the preferred first)")
 	flags.StringVar(&c.Data, "data", "", "the `folder` for the log (required)")
+	addOutsideWitnesses(cmd, &c.Outside)
 	for _, name := range []string{"roster", "server", "data"} {
 		cmd.MarkFlagRequired(name)
 	}
@@ -37,6 +38,12 @@ key, needs nobody's consent, and is trusted by nobody. docs/archive.md is the gu
 		return node.RunArchive(cmd.Context(), c, *address)
 	}
 	root.AddCommand(cmd)
+}
+
+// It lets readers' policies demand witnesses that no roster lists. It is off because each witness's operator must first add
+// the log, and gets a request a second. Give it for those who have. See journal/witnesses-outside-the-roster.md.
+func addOutsideWitnesses(cmd *cobra.Command, urls *[]string) *[]string {
+	return listVar(cmd.Flags(), urls, "c2sp-witness", "the `URL` of a C2SP witness whose cosignatures to collect and serve (may be repeated)")
 }
 
 func addArchiveAddress(cmd *cobra.Command) *string {
@@ -51,7 +58,8 @@ func setupArchive(m *setup.Machine) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	trust, address := addTrustFlags(cmd), addArchiveAddress(cmd)
+	outside := addOutsideWitnesses(cmd, new([]string))
 	cmd.MarkFlagRequired("server")
-	cmd.RunE = func(*cobra.Command, []string) error { return m.Archive(cmd.Context(), *trust, *address) }
+	cmd.RunE = func(*cobra.Command, []string) error { return m.Archive(cmd.Context(), *trust, *address, *outside) }
 	return cmd
 }

@@ -3,6 +3,7 @@
 //
 // One goroutine follows the log (follow.go). The others fill the ledger's holes (mend.go), and copy the
 // full certificates (full.go) and the evidence (evidence.go), and list the statements that edit each name (index.go, part.go).
+// One for each outside witness collects its cosignatures (outside.go).
 package archive
 
 import (
@@ -41,6 +42,7 @@ const inMemory = 256 << 20
 type Config struct {
 	Roster  *cosign.Roster // the log's first
 	Servers []string       // the preferred first
+	Outside []string       // the URLs of C2SP witnesses
 	Data    string         // the data folder
 	Log     *slog.Logger
 }
@@ -75,6 +77,9 @@ func Open(config Config) (_ *Archive, err error) {
 	if err := CheckRoster(config.Roster); err != nil {
 		return nil, err
 	}
+	if err := CheckOutside(config.Outside); err != nil {
+		return nil, err
+	}
 	a := &Archive{log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), wanted: make(chan uint64, 16)}
 	if a.folder, err = disk.OpenFolder(config.Data); err != nil {
 		return nil, err
@@ -97,6 +102,9 @@ func Open(config Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), fuller: full.NewStore(), ledger: a.ledger}
+	for _, url := range config.Outside {
+		a.full.outside = append(a.full.outside, newOutsideWitness(url))
+	}
 	a.index, err = openIndex(config.Data, a.ledger)
 	if err != nil {
 		return nil, errors.Join(err, a.ledger.Close())
@@ -142,6 +150,9 @@ func (a *Archive) Run(ctx context.Context) {
 	every(2*time.Second, a.mendFull)
 	every(100*time.Millisecond, a.index.update)
 	every(time.Minute, a.copyEvidence)
+	for _, w := range a.full.outside {
+		jobs.Go(func() { a.keepOffering(ctx, w) })
+	}
 	jobs.Wait()
 }
 

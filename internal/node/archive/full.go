@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,17 +23,24 @@ const (
 // fullCertificates are those of the last hour. They are not stored: the servers have them for as long.
 type fullCertificates struct {
 	*full.Store
-	fuller *full.Store // those that came later than the one in Store, with more signers
-	adding sync.Mutex
-	ledger *ledger.Ledger
+	fuller  *full.Store // those that came later than the one in Store, with more signers
+	adding  sync.Mutex
+	ledger  *ledger.Ledger
+	outside []*outsideWitness
 }
 
 // Certificate implements [readapi.Full].
 func (f *fullCertificates) Certificate(number uint64) []byte {
-	if fuller := f.fuller.Certificate(number); fuller != nil {
-		return fuller
+	certificate := f.fuller.Certificate(number)
+	if certificate == nil {
+		certificate = f.Store.Certificate(number)
 	}
-	return f.Store.Certificate(number)
+	for _, w := range f.outside {
+		if certificate != nil {
+			certificate = slices.Concat(certificate, w.cosignatures(number))
+		}
+	}
+	return certificate
 }
 
 // Newest implements [readapi.Full].
@@ -63,6 +71,11 @@ func (a *Archive) copyFull(ctx context.Context, number uint64) *cosign.Certifica
 	c, err := a.fetch(ctx, number, a.client.FullCertificate)
 	if err != nil {
 		return nil // the client has logged why
+	}
+	waiting, cancel := context.WithTimeout(ctx, outsideWait)
+	defer cancel()
+	for _, w := range a.full.outside {
+		w.await(waiting, number)
 	}
 	a.full.add(a.full.Store, c)
 	return c

@@ -14,7 +14,10 @@ import (
 )
 
 // Archive starts "halden archive" at a TCP address, and waits until that is copying the log.
-func (m Machine) Archive(ctx context.Context, trust Trust, address string) error {
+func (m Machine) Archive(ctx context.Context, trust Trust, address string, outside []string) error {
+	if err := archive.CheckOutside(outside); err != nil {
+		return err
+	}
 	own, err := ownAddress(address)
 	if err != nil {
 		return err
@@ -29,7 +32,7 @@ func (m Machine) Archive(ctx context.Context, trust Trust, address string) error
 	if err := m.pinForReader(resolverDir+"/archive-roster.txt", roster); err != nil {
 		return err
 	}
-	settings := fmt.Appendf(nil, "SERVERS=%s\nHTTP=%s\n", strings.Join(trust.Servers, ","), address)
+	settings := fmt.Appendf(nil, "SERVERS=%s\nHTTP=%s\nC2SP_WITNESSES=%s\n", strings.Join(trust.Servers, ","), address, strings.Join(outside, ","))
 	if err := config.WritePublic(filepath.Join(m.path(resolverDir), "archive.env"), settings); err != nil {
 		return err
 	}
