@@ -115,7 +115,7 @@ func (c *checkCommand) run(cmd *cobra.Command, args []string) error {
 	} else if err != nil {
 		return withEvidence(err)
 	}
-	return show(cmd.OutOrStdout(), c.json, agreement{"agrees", result.Agreeing, result.Servers})
+	return show(cmd.OutOrStdout(), c.json, agreement{"agrees", len(result.Agreeing), result.Servers})
 }
 
 func (c *checkCommand) withSample(cmd *cobra.Command, reader *client.Client, names []snapshot.Name) ([]snapshot.Name, error) {

@@ -48,7 +48,7 @@ func (c *Checker) port() uint16 { return cmp.Or(c.otherPort, 53) }
 // A Result is what one check has found.
 type Result struct {
 	Differing []monitor.Event // one for each name, with its proof as the File
-	Agreeing  int             // how many names some server has answered for, and none wrongly
+	Agreeing  []snapshot.Name // those that some server has answered for, and none wrongly
 	Servers   int
 	// Problems are the servers that have not answered, and the names that could not be compared.
 	Problems []error
@@ -75,12 +75,6 @@ type suspect struct {
 
 // Check takes up to three times c.Lag longer if anything differs. It fails if the log cannot be read.
 func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, error) {
-	for _, name := range names {
-		err := c.Maker.Client.CheckInZone(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-	}
 	first, err := c.prove(ctx, names[0])
 	if err != nil {
 		return nil, err
@@ -90,6 +84,12 @@ func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, er
 		return nil, err
 	}
 	k := &check{Checker: c}
+	names = slices.DeleteFunc(slices.Clone(names), func(name snapshot.Name) bool {
+		if !name.Within(apex) {
+			k.Problems = append(k.Problems, &client.OutsideError{Name: name, Zone: apex})
+		}
+		return !name.Within(apex)
+	})
 	k.servers, err = c.findServers(ctx, apex)
 	if err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 			case err != nil:
 				k.Problems = append(k.Problems, fmt.Errorf("%v cannot be compared: %w", name, err))
 			case answered:
-				k.Agreeing++
+				k.Agreeing = append(k.Agreeing, name)
 			}
 			return nil
 		})
@@ -253,13 +253,15 @@ func (k *check) dismiss(ctx context.Context, t *timeline, suspects []*suspect) (
 	for _, s := range suspects { // this machine's clock may be behind the log's
 		until = slices.MaxFunc([]time.Time{until, s.proof.Head.Time()}, time.Time.Compare)
 	}
-	count := len(suspects)
 	err := t.readPast(ctx, until.Add(k.Lag), func() bool {
 		for _, s := range suspects {
 			for _, a := range s.answers {
 				a.found = slices.DeleteFunc(a.found, func(d difference) bool { return t.explains(d, a.Time.Add(-k.Lag)) })
 			}
 			s.answers = slices.DeleteFunc(s.answers, func(a *answer) bool { return len(a.found) == 0 })
+			if len(s.answers) == 0 {
+				k.Agreeing = append(k.Agreeing, s.name)
+			}
 		}
 		suspects = slices.DeleteFunc(suspects, func(s *suspect) bool { return len(s.answers) == 0 })
 		return len(suspects) == 0
@@ -267,7 +269,6 @@ func (k *check) dismiss(ctx context.Context, t *timeline, suspects []*suspect) (
 	if err != nil {
 		return nil, err
 	}
-	k.Agreeing += count - len(suspects)
 	return suspects, nil
 }
 

@@ -99,8 +99,8 @@ func TestHarmlessDifferencesAreNone(t *testing.T) {
 	served := testzone.Edit(honest, "advance test.", "replace bank.test. 60 NS NS.Example.", "add bank.test. 60 NS ns.bank.test.", "add other.test. NS ns.thief.")
 	names := []string{"test", "bank.test", "www.bank.test", "ns.bank.test", "own.test", "www.test", "big.test", "absent.test"}
 	result, said := newWorld(t, honest, from(served)).check(t, names...)
-	if said != "[] []" || result.Agreeing != len(names) {
-		t.Errorf("%d agree: %s", result.Agreeing, said)
+	if said != "[] []" || len(result.Agreeing) != len(names) {
+		t.Errorf("%d agree: %s", len(result.Agreeing), said)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestEachWayToTakeANameIsFoundAndProved(t *testing.T) {
 		t.Run(c.edits, func(t *testing.T) {
 			t.Parallel()
 			result, said := newWorld(t, honest, from(testzone.Edit(honest, strings.Split(c.edits, ";")...))).check(t, c.name, "own.test")
-			if len(result.Differing) != 1 || result.Agreeing != 1 || !strings.Contains(said, c.want) || result.Differing[0].Signed {
+			if len(result.Differing) != 1 || len(result.Agreeing) != 1 || !strings.Contains(said, c.want) || result.Differing[0].Signed {
 				t.Fatal(said)
 			}
 			if again := reopen(t, result.Differing[0].File); !strings.Contains(again, c.want) {
@@ -159,7 +159,7 @@ func TestAServerMayAnswerOnlyForAChildThatIsDelegatedToIt(t *testing.T) {
 		return m
 	})
 	result, said := w.check(t, "own.test", "bank.test")
-	if result.Agreeing != 1 || !strings.Contains(said, "answers from the zone bank.test. itself") {
+	if len(result.Agreeing) != 1 || !strings.Contains(said, "answers from the zone bank.test. itself") {
 		t.Error(said)
 	}
 }
@@ -171,7 +171,7 @@ func TestTheDNSMayLead(t *testing.T) {
 	w.edits <- "replace bank.test. NS ns.new."
 	w.edits <- "replace bank.test. NS ns.newer."
 	result, said := w.check(t, "bank.test")
-	if result.Agreeing != 1 {
+	if len(result.Agreeing) != 1 {
 		t.Error(said)
 	}
 }
@@ -188,7 +188,7 @@ func TestTheLogMayLeadButNotForLong(t *testing.T) {
 		})
 		w.log.Publish(edit)
 		result, said := w.check(t, "bank.test")
-		if len(result.Differing) != want || result.Agreeing != 1-want {
+		if len(result.Differing) != want || len(result.Agreeing) != 1-want {
 			t.Errorf("with %d old answers: %s", stale, said)
 		}
 	}
@@ -213,7 +213,7 @@ func TestAServerThatRefusesDoesNotAgree(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, honest, func(*world, dns.Question) *dns.Msg { return &dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeRefused}} })
 	result, said := w.check(t, "bank.test")
-	if result.Agreeing != 0 || !strings.Contains(said, "ns.test. has not answered for 1 of the names: it says REFUSED") {
+	if len(result.Agreeing) != 0 || !strings.Contains(said, "ns.test. has not answered for 1 of the names: it says REFUSED") {
 		t.Error(said)
 	}
 }

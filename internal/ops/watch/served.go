@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,22 +47,17 @@ func (w *Watch) keepComparing(ctx context.Context, c *comparison) {
 // compare is one round. It reports a name only if that differs in another way than the last time. One silent server of
 // several is no failure, since it gives nobody a wrong answer.
 func (w *Watch) compare(ctx context.Context, c *comparison) error {
-	names := w.turn(c)
-	result, err := w.Checker.Check(ctx, names)
+	result, err := w.Checker.Check(ctx, w.turn(c))
 	if result == nil {
 		return err
 	}
-	before := map[snapshot.Name]string{}
-	if err == nil && result.Agreeing+len(result.Differing) == len(names) {
-		for _, name := range names {
-			before[name] = c.differing[name]
-			delete(c.differing, name)
-		}
+	for _, name := range result.Agreeing {
+		delete(c.differing, name)
 	}
 	for _, e := range result.Differing {
 		name, _ := snapshot.ParseName(e.Name)
 		how := fmt.Sprint(e.Unexpected, e.Missing)
-		if how != before[name] && how != c.differing[name] {
+		if how != c.differing[name] {
 			unraised := w.reportServed(e)
 			if unraised != nil {
 				err = errors.Join(err, unraised)
@@ -71,10 +67,11 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 		c.differing[name] = how
 	}
 	w.mu.Lock()
+	maps.DeleteFunc(c.differing, func(name snapshot.Name, _ string) bool { return !slices.Contains(w.names, name) })
 	w.status.Differing = len(c.differing)
 	w.mu.Unlock()
 	problems := errors.Join(result.Problems...)
-	if result.Agreeing+len(result.Differing) == 0 {
+	if len(result.Agreeing)+len(result.Differing) == 0 {
 		return errors.Join(err, problems, errors.New("no DNS server has answered: if this machine cannot reach port 53, give --dns=false"))
 	} else if problems != nil {
 		w.Complain(problems)

@@ -151,7 +151,7 @@ func (w *Watch) nextPass(ctx context.Context, last error) error {
 func (w *Watch) pause(ctx context.Context) (edited bool) {
 	wait := w.Every
 	if w.Follow && w.lastProblem() != nil {
-		wait = min(wait, afterFailure)
+		wait = min(wait, max(afterFailure, time.Since(w.reading.since)/4))
 	}
 	due, state := time.After(wait), w.Lists.state()
 	if state != w.Lists.read {
@@ -174,6 +174,7 @@ func (w *Watch) pause(ctx context.Context) (edited bool) {
 }
 
 // afterFailure is how soon a following monitor tries again, since it may not be following meanwhile.
+// It then waits longer and longer, for each pass may store a whole zone.
 const afterFailure = 2 * time.Second
 
 // reload keeps the old lists if the new ones cannot be used.

@@ -3,8 +3,10 @@ package watch
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,11 +15,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/compare"
+	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/ops/alert"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -159,6 +166,39 @@ func TestThePlaceMovesOnlyOnceTheAlertIsSavedAndARepeatIsKnown(t *testing.T) {
 	if err := o.watch(false).Run(t.Context()); err != nil || len(o.alerts) > 0 {
 		t.Errorf("%d more alerts, %v", len(o.alerts), err)
 	}
+}
+
+func TestADifferenceInTheDNSIsAnAlertEachTimeItBegins(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	o := newOwner(t, "bank.tld\nbank.typo\n")
+	o.log.Publish("remove .", "remove bank.", "remove shop.", "add tld. SOA a. b. 1 1 1 1 1", "add bank.tld. NS ns.example.")
+	o.log.Run(t)
+	var served atomic.Value
+	port := testnet.Must(dnsserver.Listen("127.0.0.1:0"))
+	go port.Serve(t.Context(), dns.HandlerFunc(func(out dns.ResponseWriter, query *dns.Msg) {
+		reply := new(dns.Msg).SetReply(query)
+		if query.Question[0].Qtype != dns.TypeDS {
+			reply.Ns = []dns.RR{testnet.Must(dns.NewRR(fmt.Sprint("bank.tld. NS ", served.Load())))}
+		}
+		out.WriteMsg(reply)
+	}), nil)
+
+	w := o.watch(false)
+	w.Run(t.Context()) // it fails for the typing error, which must not keep the other name from being compared
+	w.Every, w.Checker = time.Hour, &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}}
+	c := newComparison()
+	for _, round := range []struct {
+		server string
+		alerts int
+	}{{"ns.thief.", 1}, {"ns.thief.", 1}, {"ns.example.", 1}, {"ns.thief.", 2}} {
+		served.Store(round.server)
+		testnet.Must(0, errors.Join(w.compare(t.Context(), c), w.Outbox.Flush(t.Context())))
+		if len(o.alerts) != round.alerts {
+			t.Fatalf("%d alerts in place of %d, with %s", len(o.alerts), round.alerts, round.server)
+		}
+	}
+	o.expect(alert.Served, "only in the DNS: bank.tld. 3600 IN NS ns.thief.")
 }
 
 func TestAMonitorThatCannotCheckSaysSoOnceAndSendsNoHeartbeat(t *testing.T) {
