@@ -154,6 +154,7 @@ func TestStandingConsentCoversOnlyWhatItShould(t *testing.T) {
 	n := setUp(t, "a", 7, all...)
 	n.apply("w1", "w2")
 	n.refused("another id", "roster", "consent", "x", n.as("w0"), n.server())
+	n.refused("could read a password", "roster", "consent", "x", n.as("w0"), "--server=https://user:secret@nic.example")
 	n.review("1s", all[:6]...)
 	n.review("1h", "w6")
 

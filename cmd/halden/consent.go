@@ -117,6 +117,9 @@ for the threshold. The witness needs no restart.`,
 		if *wait <= 0 {
 			return errors.New("--wait must be a time such as 72h")
 		}
+		if err := config.CheckNoPassword(replicas.Servers); err != nil {
+			return err
+		}
 		r, err := openReview(ctx, *file, replicas.Servers)
 		if err != nil {
 			return err
@@ -125,7 +128,7 @@ for the threshold. The witness needs no restart.`,
 		if reviewed.ID().String() != args[0] {
 			return errors.New(`the roster in office has another id: read "halden roster review" again`)
 		}
-		// What it would send is secret to nobody, but only a replica takes approvals.
+		// A witness or a cache can show the rosters, but only a replica takes approvals.
 		if _, err := replicas.Approvers(ctx); err != nil {
 			return err
 		}

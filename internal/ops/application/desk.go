@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// Strangers get these shares of a replica, each about a tenth of a core. None of it is on the machine's goroutine.
+	// Strangers get these shares of a replica, each about a tenth of a core. No signature is checked on the machine's goroutine.
 	renewalsPerSecond, newKeysPerSecond, listsPerSecond = 500, 50, 20
 
 	// perMessage records fit one, at [maxBytes] each.
@@ -143,7 +143,7 @@ func (d *Desk) getEndorsements(r *http.Request) (any, error) {
 	if !d.lists.Allow() {
 		return nil, refusal(http.StatusTooManyRequests, errors.New("too many are asking at once"))
 	}
-	if _, err := d.look(r.Context()); err != nil {
+	if err := d.Do(r.Context(), d.noteProposed); err != nil {
 		return nil, err
 	}
 	all, rosters := Endorsements{}, d.rosters()
@@ -195,20 +195,19 @@ func (d *Desk) Run(ctx context.Context) {
 	}
 }
 
-// look returns the replica's status, and notes the proposed roster.
-func (d *Desk) look(ctx context.Context) (status authority.Status, err error) {
-	err = d.Do(ctx, func() {
-		status = d.Replica.Status()
-		if _, proposed, err := d.Replica.Handover(); err == nil {
-			d.proposed.Store(proposed)
-		}
-	})
-	return status, err
+// noteProposed is for the machine's goroutine.
+func (d *Desk) noteProposed() {
+	if _, proposed, err := d.Replica.Handover(); err == nil {
+		d.proposed.Store(proposed)
+	}
 }
 
 func (d *Desk) takeTurn(ctx context.Context) {
 	if time.Since(d.lookedAt) >= lookEvery {
-		d.status, _ = d.look(ctx) // which fails only at the end
+		_ = d.Do(ctx, func() { // it fails only at the end
+			d.status = d.Replica.Status()
+			d.noteProposed()
+		})
 		d.lookedAt = time.Now()
 	}
 	status := d.status

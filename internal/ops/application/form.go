@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"halden.example/halden/internal/net/writeapi"
@@ -53,8 +52,8 @@ func (f Form) Submit(ctx context.Context, c *config.Witness) error {
 	if err := f.Operator.Check(); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(f.Servers, func(server string) bool { return strings.Contains(server, "@") }) {
-		return errors.New("every user of this machine could read a password in --server: have the server admit this machine by its address")
+	if err := config.CheckNoPassword(f.Servers); err != nil {
+		return err
 	}
 	keys, err := config.ReadKeys(&c.Node, config.ReadWitnessKey)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 
@@ -19,6 +21,14 @@ func (c *Witness) ConsentFile() string { return filepath.Join(c.dir, "consent.to
 
 // OperatorFile returns where the witness's application to the authority is.
 func (c *Witness) OperatorFile() string { return filepath.Join(c.dir, "operator.toml") }
+
+// CheckNoPassword is for URLs that are to be kept in a file which anyone can read.
+func CheckNoPassword(servers []string) error {
+	if slices.ContainsFunc(servers, func(server string) bool { return strings.Contains(server, "@") }) {
+		return errors.New("every user of this machine could read a password in --server: have the server admit this machine by its address")
+	}
+	return nil
+}
 
 // ReadOptional decodes a TOML file into v. If there is no such file, it leaves v as it is.
 func ReadOptional(path string, v any) error {

@@ -163,8 +163,8 @@ type Trust struct {
 // roster returns nil if t names none. Servers are not trusted: they only supply the
 // file that has the id.
 func (t Trust) roster(ctx context.Context) (*cosign.Roster, error) {
-	if slices.ContainsFunc(t.Servers, func(server string) bool { return strings.Contains(server, "@") }) {
-		return nil, errors.New("every user of this machine could read a password in --server: have the server admit this machine by its address")
+	if err := config.CheckNoPassword(t.Servers); err != nil {
+		return nil, err
 	}
 	if t.File != "" {
 		data, err := userfile.Exact(t.File, cosign.MaxRoster)
