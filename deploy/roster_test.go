@@ -86,10 +86,16 @@ func (n *byHand) review(wait string, names ...string) (shown string) {
 	return shown
 }
 
+// admit tries until the replica has heard that the applicants run.
 func (n *byHand) admit(args ...string) (id string) {
 	n.t.Helper()
-	eventually(n.t, func() error { // until the replica has heard that the applicants run
-		out, all, err := n.try(append([]string{"roster", "admit", n.server()}, args...)...)
+	return n.untilProposed(func() []string { return append([]string{"roster", "admit", n.server()}, args...) })
+}
+
+func (n *byHand) untilProposed(command func() []string) (id string) {
+	n.t.Helper()
+	eventually(n.t, func() error {
+		out, all, err := n.try(command()...)
 		if id = strings.TrimSpace(out); err != nil {
 			return fmt.Errorf("%w: %s", err, all)
 		}
@@ -163,7 +169,8 @@ func TestStandingConsentCoversOnlyWhatItShould(t *testing.T) {
 	id := n.admit("new1", "--remove", "w9")
 	n.awaitProposal(id, deputy.ApprovedByConsent, all[:6]...)
 	n.awaitProposal(id, deputy.Wanted, "w7")
-	n.awaitStatus("w6", "standing consent approves it in 59m")
+	n.awaitProposal(id, deputy.Waiting, "w6")
+	n.awaitStatus("w6", "standing consent approves it in")
 	n.await("approved by 6 operators (it takes 7)", "roster", "proposal", n.server())
 	n.halden("roster", "object", n.as("w6"))
 	n.awaitStatus("w6", "is wanted, since you have objected")
@@ -354,11 +361,14 @@ func TestALogClosesOnlyWithConsentByHand(t *testing.T) {
 	closeAt := func(in time.Duration, flags ...string) []string {
 		return append([]string{"roster", "close", time.Now().Add(in).Format(time.RFC3339), n.server()}, flags...)
 	}
+	closeSoon := func() string { // on a slow machine the date may pass before the command has looked at it
+		return n.untilProposed(func() []string { return closeAt(5*time.Second, "--short-notice", "--replace") })
+	}
 	n.refused("under two weeks", closeAt(time.Hour)...)
 	n.refused("has passed", closeAt(-time.Hour, "--short-notice")...)
 
 	t.Log("a date passes, and the operators have not approved")
-	id := strings.TrimSpace(n.halden(closeAt(5*time.Second, "--short-notice")...))
+	id := closeSoon()
 	n.awaitProposal(id, deputy.Wanted, all...)
 	n.awaitStatus("w0", "it CLOSES THE LOG at")
 	n.await("which has passed", "roster", "approve", id, n.as("w0"), n.server())
@@ -384,7 +394,7 @@ func TestALogClosesOnlyWithConsentByHand(t *testing.T) {
 	t.Log("it closes, and stops")
 	// The command would refuse an approval that a slow machine sends after the date.
 	present := must(cosign.ParseRoster([]byte(fetch(n.servers[0] + "/roster"))))
-	id = strings.TrimSpace(n.halden(closeAt(5*time.Second, "--short-notice")...))
+	id = closeSoon()
 	for _, name := range all[:7] {
 		approval := must(config.ReadWitnessKey(n.hosts[name].path("witness.key"))).Signing.Sign(cosign.ApprovalMessage(present.ID(), must(tlog.ParseHash(id))))
 		n.check((&writeapi.Client{Servers: n.servers}).Approve(t.Context(), name, approval))
