@@ -27,6 +27,10 @@ func TestAResolverReturnsToOrdinaryDNSSECWhenItsLogCloses(t *testing.T) {
 			withSpare.Roster = must(succession.Draft(s.log.Network.Roster, succession.Amendment{Listings: withSpare.Roster.Listings()[4:], Threshold: 4}))
 			s.log.HandOver(&withSpare)
 			s.log.Publish()
+			restartEmpty := func() {
+				m.sh("find /run /var/cache -name '*.mdb' -delete")
+				m.restart()
+			}
 			logs := func() string { return m.sh("cat /run/halden-*.log") }
 
 			s.closeAt(time.Now().Add(time.Hour))
@@ -37,6 +41,9 @@ func TestAResolverReturnsToOrdinaryDNSSECWhenItsLogCloses(t *testing.T) {
 			s.closeAt(time.Now().Add(time.Second))
 			awaitText(m.t, "CLOSED", func() string { out, _ := m.try("curl -s 127.0.0.1:9530/readyz"); return out })
 			awaitText(m.t, "The log of tld. is closed, so", logs)
+			if m.kind == "kresd" { // its cache outlasts a restart, and rightly keeps the cosigned wildcard for its TTL
+				restartEmpty()
+			}
 			awaitText(m.t, `"own"`, m.askBelow("first.tld. +time=2"))
 
 			// Nothing of Halden's is needed any more, and the parent alone says which key is the zone's.
@@ -44,8 +51,7 @@ func TestAResolverReturnsToOrdinaryDNSSECWhenItsLogCloses(t *testing.T) {
 			s.key = s.newKey()
 			m.serveRoot(s.delegation())
 			m.serveFiles(registryHost, "tld.", m.signed("tld.", s.key, "@ NS nic\nnic A "+registryHost+"\nfirst TXT rolled\n*.first TXT rolled\n"))
-			m.sh("find /run /var/cache -name '*.mdb' -delete") // Knot Resolver's cache outlasts a restart
-			m.restart()
+			restartEmpty()
 			awaitText(m.t, "ra ad; QUERY: 1, ANSWER: 1", m.askBelow("first.tld. +time=2"))
 			awaitText(m.t, `"rolled"`, m.askBelow("first.tld. +time=2"))
 
