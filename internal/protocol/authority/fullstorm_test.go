@@ -32,7 +32,7 @@ func (n *network) watchFulls(served map[uint64][]byte, d time.Duration) {
 	}
 }
 
-// Leaders are cut off, paused and killed, mostly while a statement is being signed. No disk is lost.
+// Leaders are cut off, paused and killed, mostly while a statement is being signed. No disk is lost until the end.
 func TestAStatementHasOneFullCertificateThroughAStormOfLeaders(t *testing.T) {
 	t.Parallel()
 	long(t)
@@ -66,7 +66,7 @@ func TestAStatementHasOneFullCertificateThroughAStormOfLeaders(t *testing.T) {
 					t.Fatalf("statement %d has no full certificate", number)
 				}
 			}
-			n.servesAgain(served, time.Minute)
+			n.outlastsTheLeadersDisk(served)
 		})
 	}
 }
@@ -90,5 +90,14 @@ func TestALeaderThatWasCutOffServesNoCertificateFromBefore(t *testing.T) {
 	n.watchFulls(served, 2*time.Second)
 	n.drop = nil
 	n.watchFulls(served, 10*time.Second)
+	n.outlastsTheLeadersDisk(served)
+}
+
+func (n *network) outlastsTheLeadersDisk(served map[uint64][]byte) {
+	n.t.Helper()
+	wiped := n.leader()
+	n.wipe(wiped)
+	n.start(wiped)
+	n.watchFulls(served, 30*time.Second)
 	n.servesAgain(served, time.Minute)
 }

@@ -7,7 +7,7 @@ import (
 
 // A certificate is served once it is held, or once most of the replicas have synced it, which is usually much sooner.
 // Its holding then goes on, and the next statement waits for that. So only the newest certificate can ever be lost,
-// and only with most of the replicas' disks. Its statement is lodged, so the next leader has that signed again.
+// and only if most of the replicas fail. Its statement is lodged, so the next leader has that signed again.
 
 // newest is a leader's progress in having the certificate of its head held.
 type newest struct {

@@ -22,7 +22,7 @@ func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 // may then serve by number up to [Replica.Held]. It is safe for concurrent use.
 func (r *Replica) Stranded() bool { return r.stranded.Load() }
 
-// Held returns the last statement in the ledger that is known to outlast the authority: see hearsay.go. It is safe for concurrent use.
+// Held returns the last statement in the ledger that a leader has released, or that witnesses hold: see hearsay.go. It is safe for concurrent use.
 func (r *Replica) Held() uint64 { return r.held.Load() }
 
 // Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
