@@ -53,7 +53,7 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
-	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate; with \"thinking\", play an authority that thinks")
+	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate; or play other storms: stories, relayed, paged, last_replica, or thinking")
 	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
 	flags.StringVar(&f.profile, "cpuprofile", "", "write a profile of the simulator itself to this `file`")
 	root.AddCommand(cmd)

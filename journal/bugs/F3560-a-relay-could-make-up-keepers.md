@@ -7,6 +7,6 @@ statement N again, with the signature and the nonce of N + 1. The leader counted
 
 **Cause.** A tag covered the draft's signature and nonce, and relied on the signature to cover the statement. But a witness checks no signature of a draft that it already keeps.
 
-**Tests.** `TestATagForAnOlderDraftCountsForNothing`, and the lie `misdeliver` in the storms.
+**Tests.** `TestATagForAnOlderDraftCountsForNothing`.
 
 **Fix.** A tag covers the nonce and the statement itself. Its key belongs to one ballot.

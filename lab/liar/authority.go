@@ -43,6 +43,8 @@ func (l *Liar) authorityConduct(o *Orders) conduct {
 		c.offer = c.restamp
 	case Overrun:
 		c.offer = c.overrun
+	case Bury:
+		return &burier{honest: honest{l}}
 	default:
 		return honest{l}
 	}
@@ -65,7 +67,7 @@ type cheat struct {
 }
 
 func (c *cheat) send(m wire.Message, to []core.Peer) {
-	if c.obeyed.How == Restamp && isNews(m) && len(to) > 0 && !to[0].IsReplica() {
+	if c.obeyed.How == Restamp && IsNews(m) && len(to) > 0 && !to[0].IsReplica() {
 		return
 	}
 	p, ok := m.(*wire.Proposal)
@@ -154,8 +156,8 @@ func (c *cheat) publish(certificate []byte, p *wire.Proposal, to []core.Peer) {
 	c.env.Net.Send(&wire.Published{Certificate: certificate}, to...)
 }
 
-// isNews reports whether m could tell a witness how far the log has got.
-func isNews(m wire.Message) bool {
+// IsNews reports whether m could tell a witness how far the log has got.
+func IsNews(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Published, *wire.Entries, *wire.Anchor:
 		return true

@@ -24,7 +24,7 @@ import (
 	"halden.example/halden/lab/strategy"
 )
 
-// The lies of a witness. Scenario files have all but the last two.
+// The lies of a witness. Scenario files have all but the last three.
 const (
 	BadSignature = "bad_signature" // well-formed wrong pieces and aggregates
 	Garbage      = "garbage"       // malformed messages in place of its own
@@ -38,9 +38,10 @@ const (
 	Scheme       = "scheme"        // plays any strategy
 	Cancel       = "cancel"        // wrong pieces whose errors cancel an accomplice's
 	Forge        = "forge"         // passes on statements and certificates of its own making
+	Misdeliver   = "misdeliver"    // as a relay it withholds, delays, replays and forges drafts and tags
 )
 
-// The lies of the authority. Scenario files have all but the last two.
+// The lies of the authority. Scenario files have all but the last three.
 const (
 	Equivocate   = "equivocate"    // two statements at one number
 	Fork         = "fork"          // a statement that does not extend the last
@@ -48,6 +49,7 @@ const (
 	HiddenChange = "hidden_change" // a snapshot that the changes do not produce
 	Restamp      = "restamp"       // a fresh stamp on a statement that is long published
 	Overrun      = "overrun"       // statements far past the newest certificate
+	Bury         = "bury"          // rival drafts of a statement that is signed
 )
 
 // Orders say how a node behaves from now on. The zero Orders are honesty.

@@ -33,6 +33,8 @@ func (l *Liar) witnessConduct(o *Orders) conduct {
 		return accomplice{h}
 	case Forge:
 		return forger{h}
+	case Misdeliver:
+		return &misdeliverer{staller: staller{honest: h}}
 	}
 	return h
 }
@@ -178,7 +180,7 @@ func (s *staller) send(m wire.Message, to []core.Peer) {
 		due = s.due[m.Round]
 	case *wire.Report:
 		due = s.due[m.Round]
-	case *wire.Held, *wire.Lodged, *wire.Kept, *wire.Have, *wire.Chunk, *wire.Pending, *wire.Promise:
+	case *wire.Held, *wire.Lodged, *wire.Kept, *wire.KeeperKey, *wire.KeeperTag, *wire.KeeperTags, *wire.Have, *wire.Chunk, *wire.Pending, *wire.Promise:
 		due = s.env.Clock.Now().Add(time.Second)
 	}
 	if due.After(s.env.Clock.Now()) {

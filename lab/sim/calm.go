@@ -21,6 +21,11 @@ func (st *storm) schedule(w *world) {
 	if st.handover {
 		w.succession.operate(w, st.moment().D())
 	}
+	if st.aimed {
+		askForHeads(w)
+		addTokens(w)
+	}
+	requireFullCertificates(w)
 	w.weather = st.weather
 	w.at(w.zero+st.length, func() {
 		w.note("CALM")
@@ -91,7 +96,7 @@ func (st *storm) settle(w *world, strikes []*scenario.Strike, ticks []scenario.T
 		ticks[i].Covered = ticks[i].Covered && ticks[i].At >= cmp.Or(st.recovered, st.length+calm)
 	}
 	strikes = slices.Clone(strikes)
-	if st.weather != (weather{}) {
+	if st.weather != (weather{}) || st.censorship != nil {
 		all := &scenario.Strike{Fault: scenario.Fault{Do: scenario.Degrade, How: "weather"}, Until: st.length}
 		for id := range w.nodes {
 			all.Victims = append(all.Victims, id)

@@ -163,6 +163,7 @@ func (c *clients) look(n *node) {
 	if n.isReplica() {
 		c.lookForFull(n)
 		c.noteLeader(n)
+		c.custodian.look(n)
 	}
 	head := n.server.Ledger().Head()
 	if n.noteHead(head.Number); head.Number <= n.offered {

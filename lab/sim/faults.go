@@ -82,6 +82,7 @@ func (w *world) begin(s *scenario.Strike) {
 		n := w.nodes[id]
 		n.strikes = append(n.strikes, s)
 		n.reckon()
+		n.past.damaged = n.past.damaged || f.How == ledgerLost || f.Do == scenario.Wipe || f.Do == scenario.Rollback || f.Do == scenario.DiskFull
 		switch {
 		case !f.Do.Kills():
 		case f.How == midWrite && !n.down():

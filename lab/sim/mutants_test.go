@@ -64,6 +64,13 @@ var mutants = []mutant{
 			}`},
 	}},
 	{"a lone replica claims", LastReplica, "nothing was published", []edit{returns("protocol/authority/candidacy.go", "standsStill", "false")}},
+	{"a certificate waits until the one before is held", Stories, "is not held", []edit{{"protocol/authority/release.go", ` \|\| !r.headIsHeld\(\) \{`, " {"}}},
+	{"rule 15: orders name a head that is held", Stories, "wrote orders that name", []edit{returns("protocol/authority/release.go", "heldHead", "r.safeHead()")}},
+	{"rule 15: a lost certificate is made again", Stories, "nothing was published", []edit{returns("protocol/authority/paxos/rules.go", "MayCertifyAgain", "0")}},
+	{"a new leader gives no head before what it adopted", Stories, "as the newest", []edit{{"protocol/authority/leader.go", `, given: term.Adopted`, ""}}},
+	{"a holder syncs the certificate", Stories, "holds certificate", []edit{{"protocol/witness/publish.go", ` && w.ledger.Sync\(\) == nil`, ""}}},
+	{"a vote pins its draft", Stories, "has lost its changes", []edit{{"protocol/witness/sign.go", `w.drafts.pin\(v\)`, "${0}; w.drafts.pinned = nil"}}},
+	{"the leader checks a tag", Relayed, "witnesses have", []edit{{"protocol/wire/relaying.go", `return hmac.Equal\(t\[:\], other\[:\]\)`, "return true"}}},
 	{"the roster in office", Thinking, "before the handover", []edit{rule("rosterInOffice")}},
 	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"protocol/witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
 	{"start: catch up with its own record", Thinking, twice, []edit{startRule("caughtUp")}},
@@ -96,6 +103,10 @@ var shortcuts = []shortcut{
 			{"protocol/authority/release.go", `return r.head.Number == 0 \|\| `, "return true || "},
 		},
 	}},
+	{dir: "protocol/authority", test: "TestATagForAnOlderDraftCountsForNothing", mutant: mutant{
+		name: "shortcut: a tag covers only the signature", shows: "stamped is true",
+		edits: []edit{{"protocol/wire/relaying.go", `mac.Write\(m.Statement\)`, "mac.Write(m.Signature[:])"}},
+	}},
 	{dir: "protocol/witness", test: "TestAFalseCertificateOfItsOwnVoteMovesNoWitness", mutant: mutant{
 		name: "shortcut: a pairing for one certificate in four", shows: "without a threshold",
 		edits: []edit{{"protocol/witness/publish.go", `if w.env.Crypto.CheckCertificate\(roster, c\) != nil \{`, `
@@ -115,6 +126,7 @@ func (s shortcut) requireCaught(t *testing.T) {
 	dir := filepath.Join("../../internal", s.dir)
 	test := exec.CommandContext(t.Context(), s.build(t, "test", "-c", "-vet=off", dir), "-test.run", "^"+s.test+"$")
 	test.Dir = dir
+	test.Env = append(os.Environ(), "HALDEN_LONG=1")
 	output, err := test.CombinedOutput()
 	if err == nil || !strings.Contains(string(output), s.shows) {
 		t.Fatalf("not caught: %v\n%s", err, output)

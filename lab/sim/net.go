@@ -124,6 +124,7 @@ func (n *node) post(p *parcel, to []core.Peer) {
 		n.sentMessages++
 		n.world.observer.sent(n, l.peer, p.message)
 		switch {
+		case n.world.storm != nil && n.world.storm.censorship.loses(n.world, l.peer, p.message):
 		case !l.located:
 			l.waiting = append(l.waiting[max(0, len(l.waiting)-maxWaiting):], &flight{parcel: p, sent: n.time()})
 		case p.packets == 1 && !p.lane.Resent():

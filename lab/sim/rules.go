@@ -44,6 +44,7 @@ type past struct {
 	rolledBack   bool
 	rolledBackAt time.Duration // the last time
 	unreliable   bool          // it has lied, or had a wrong clock
+	damaged      bool          // its disk has failed, or has lost something that was synced
 
 	// Since it last started:
 	nonce    uint64
@@ -76,6 +77,7 @@ func (o *observer) starting(n *node) {
 	p := &n.past
 	p.nonce, p.answered, p.reported, p.told, p.clocks = 0, nil, nil, 0, clocks{}
 	p.located = map[string]bool{}
+	o.custodian.starting(n)
 	if p.wiped && p.woke == 0 {
 		p.woke, p.slowest, p.misled = unix(o.now), 0, 0
 	}
@@ -90,6 +92,7 @@ func (o *observer) sent(from, to *node, m wire.Message) {
 	if m == o.last {
 		return
 	}
+	o.custodian.sent(from, m)
 	switch o.last = m; m := m.(type) {
 	case *wire.Proposal:
 		if from.isReplica() {
@@ -122,6 +125,7 @@ func (t tap) Send(m wire.Message, to ...core.Peer) {
 func (o *observer) delivered(from, to *node, m wire.Message) {
 	o.traceMessage(to, "hears from", from, m)
 	o.fingerprint = (o.fingerprint ^ uint64(to.time()) ^ uint64(from.id)<<48) * 0x100000001b3
+	o.custodian.delivered(to, m)
 
 	p := &to.past
 	if addresses, ok := m.(*wire.Addresses); ok && p.located != nil && len(p.located) < o.addressesNeeded() {
@@ -270,18 +274,27 @@ func (o *observer) sitsOutUntil(n *node) uint64 {
 
 // isSeated reports whether a statement that is at least a window before that number has a request which the witness has made since it was wiped.
 func (o *observer) isSeated(n *node, number uint64) bool {
-	l := n.server.Ledger()
-	for at := min(l.Head().Number, number-min(number, cosign.Window)); at > 0; at-- {
-		s, err := l.Parsed(at)
-		if err != nil {
-			continue
-		}
+	for at := min(n.server.Ledger().Head().Number, number-min(number, cosign.Window)); at > 0; at-- {
 		isOwn := func(r seats.Request) bool { return slices.Contains(n.past.asked, r.Notice) }
-		if slices.ContainsFunc(seats.In(l.Find(at, s.Changes)), isOwn) {
+		if slices.ContainsFunc(seats.In(o.changesAt(n, at)), isOwn) {
 			return true
 		}
 	}
 	return false
+}
+
+// changesAt returns the changes of a statement that n has passed. It may have read them, and lost its ledger since, so any node's will do.
+func (o *observer) changesAt(n *node, number uint64) []byte {
+	for _, holder := range append([]*node{n}, o.nodes...) {
+		if holder.server == nil {
+			continue
+		}
+		l := holder.server.Ledger()
+		if s, err := l.Parsed(number); err == nil {
+			return l.Find(number, s.Changes)
+		}
+	}
+	return nil
 }
 
 // inspections is the share of pieces after which a copy of the disk is tested:
@@ -291,17 +304,22 @@ func (o *observer) inspections() float64 { return 0.05 / float64(o.scenario.Witn
 // survives reports whether a witness that lost power now, and every unsynced
 // write with it, would still own up to r.
 func (o *observer) survives(n *node, r witness.AuditEntry) bool {
+	return slices.ContainsFunc(o.recollect(n), func(p wire.Proposal) bool { return p.Stamp.Statement == r.Statement })
+}
+
+// recollect returns what a witness would say that it has signed, if it lost power now.
+func (o *observer) recollect(n *node) []wire.Proposal {
 	copied, ear := n.disk.Clone(), new(ear)
 	copied.Crash(nil)
 	env := core.Env{Self: n.name, Clock: n, Net: ear, Crypto: &o.crypto, Rand: rand.New(rand.NewPCG(0, 0)), Log: slog.New(slog.DiscardHandler)}
 	ghost, err := witness.New(env, n.witnessConfig(copied, fakebls.Signer(1)))
 	if err != nil {
-		return false
+		return nil
 	}
 	ghost.Wake()
-	ghost.Receive(o.replicas[0], &wire.AskPending{Nonce: 1})
+	ghost.Receive(o.replicas[0], new(wire.AskPending))
 	ghost.Wake()
-	return slices.ContainsFunc(ear.signed, func(p wire.Proposal) bool { return p.Stamp.Statement == r.Statement })
+	return ear.signed
 }
 
 // An ear is a network that only listens for what a witness says it has signed.

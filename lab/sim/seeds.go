@@ -50,6 +50,12 @@ const Paged = "paged"
 // LastReplica names the storms that have several replicas, played so that all but one die for good. That one must keep the log going.
 const LastReplica = "last_replica"
 
+// Relayed names the storms played with just enough witnesses for drafts to go by the relays, who often lie about those.
+const Relayed = "relayed"
+
+// Stories names storms whose faults are aimed at the newest certificate, or at the draft that has a vote's changes.
+const Stories = "stories"
+
 // TryWith is [Try], but if with is not empty, it skips a storm that has no fault of that name.
 func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool) {
 	if with == Thinking {
@@ -59,7 +65,19 @@ func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool)
 		}
 		return o, true
 	}
+	if with == Relayed {
+		st := newStormOf(seed, relayedWitnesses)
+		if seed%5 == 0 {
+			st.tell()
+		}
+		st.relay()
+		return st.try(trace), true
+	}
 	st := newStorm(seed)
+	if with == Stories {
+		st.tell()
+		return st.try(trace), true
+	}
 	if with == Paged {
 		st.tuning.large = []int{100, 100, 400}[seed%3]
 		return st.try(trace), true
@@ -92,6 +110,9 @@ func (st *storm) try(trace io.Writer) Outcome {
 		zone: tinyZone, names: testnet.Must(snapshot.Empty().Apply(tinyZone)),
 		trace: trace, warmUp: pick[uint64](st, 0, 1, 1, 3), storm: st,
 		noSeats: s.Seed%3 == 0,
+	}
+	if st.aimed {
+		p.warmUp = uint64(untilNewestVersion / s.Interval.D())
 	}
 	if st.handover {
 		p.succession = successionFor(s.Witnesses, s.Threshold)

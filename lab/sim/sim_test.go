@@ -69,6 +69,16 @@ func TestSeedsWithALastReplica(t *testing.T) {
 	TryMany(t.Context(), 1, count, LastReplica, func(o Outcome) { requireSound(t, o) })
 }
 
+func TestSeedsWithStories(t *testing.T) {
+	long(t)
+	TryMany(t.Context(), 1, 60, Stories, func(o Outcome) { requireSound(t, o) })
+}
+
+func TestSeedsWithRelayedDrafts(t *testing.T) {
+	long(t)
+	TryMany(t.Context(), 1, 10, Relayed, func(o Outcome) { requireSound(t, o) })
+}
+
 func TestSeedsWithSnapshotsInPages(t *testing.T) {
 	prereq.Long(t)
 	count := uint64(40)
@@ -84,7 +94,7 @@ func TestSeedsWithSnapshotsInPages(t *testing.T) {
 func TestSeedsThatFailed(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
-	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 1001717, 1002387, 7002743, 7004559, 7006173, 9207860, 9210279, 9217287, 9219743, 9480909, 9500828, 9664270} {
+	for _, seed := range []uint64{68, 175, 508, 583, 853, 867, 2921, 4402, 6597, 7176, 10962, 14241, 16942, 23698, 27616, 30231, 42996, 59015, 65382, 80683, 91169, 310099, 1001717, 1002387, 7002743, 7004559, 7006173, 9207860, 9210279, 9217287, 9219743, 9480909, 9500828, 9664270} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			requireSound(t, Try(seed, nil))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -32,6 +33,9 @@ type storm struct {
 	rebuilds bool   // the authority, from its witnesses
 	handover bool
 	tuning   tuning
+
+	aimed      bool        // see stories.go
+	censorship *censorship // or nil
 
 	recovered time.Duration // when, if it was before the calm was over
 }
@@ -77,12 +81,16 @@ const (
 	BusySchemeSeeds = 1_000_000_000_000
 )
 
-func newStorm(seed uint64) *storm {
+func newStorm(seed uint64) *storm { return newStormOf(seed, 0) }
+
+// newStormOf has so many witnesses, or if that is 0, as many as the seed draws.
+func newStormOf(seed uint64, size int) *storm {
 	st := &storm{Rand: rand.New(rand.NewPCG(seed, 0x73746f726d))}
 	witnesses := pick(st, 4, 4, 5, 5, 7, 7, 7, 10, 10, 13)
 	if st.odds(100) {
 		witnesses = 40 // enough for several groups, and for a sample that is not everyone
 	}
+	witnesses = cmp.Or(size, witnesses)
 	st.length, st.overlay = time.Duration(10+st.IntN(16))*time.Second, st.odds(2)
 	s := &scenario.Scenario{
 		Name: fmt.Sprint("seed-", seed), Seed: int64(seed),
@@ -118,7 +126,7 @@ func newStorm(seed uint64) *storm {
 	forgetful := s.Witnesses
 	if st.odds(4) {
 		forgetful = st.cheat()
-	} else if st.handover = witnesses < 10 && st.odds(8); st.handover {
+	} else if st.handover = (witnesses < 10 || size > 0) && st.odds(8); st.handover {
 		s.Witnesses++ // the one that joins
 	}
 	if seed >= SchemeSeeds && seed < BusySeeds || seed >= BusySchemeSeeds {

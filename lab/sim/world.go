@@ -84,16 +84,17 @@ func (p *plan) witnesses() []cosign.Witness {
 type world struct {
 	plan
 	timeline
-	rand     *rand.Rand
-	crypto   fakebls.Crypto
-	recorder *history.Recorder
-	director *scenario.Director
-	observer observer
-	clients  clients
-	weather  weather
-	shared   shared
-	passes   func(from, to int, now time.Duration) bool // see [Options]
-	operate  func(*world)                               // likewise
+	rand      *rand.Rand
+	crypto    fakebls.Crypto
+	recorder  *history.Recorder
+	director  *scenario.Director
+	observer  observer
+	custodian custodian
+	clients   clients
+	weather   weather
+	shared    shared
+	passes    func(from, to int, now time.Duration) bool // see [Options]
+	operate   func(*world)                               // likewise
 
 	first     *ledger.Tip                          // nil unless the log was begun by [world.found]
 	snapshots map[snapshot.Hash]*snapshot.Snapshot // every head's, if the zone is paged
@@ -140,6 +141,7 @@ func emptyWorld(p plan) *world {
 	}
 	w.mirrors = s.RestoresWithinABoot()
 	w.observer = observer{world: w, stamped: map[stampKey]bool{}}
+	w.custodian = newCustodian(w)
 	w.clients = clients{world: w, roots: []cosign.Hash{{}}}
 	return w
 }
