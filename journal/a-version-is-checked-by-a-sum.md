@@ -28,6 +28,33 @@ No check of a stock primary can be both strict and cheaper than an AXFR, since n
 
 What is lost: if the leader and the primary both die after a NOTIFY, a standby holds a version that nothing can check. It goes out when a primary is back.
 
+## Results
+
+The race with NSEC3 and 50 updates a second for 20 s, on 16 quiet cores of an AMD EPYC. Before is 5102dc46 and after is c5885c4b, in turn. The races of a million ran on the other 16 cores, beside those of "after".
+Each comparison with Knot's records after the updates agreed.
+
+| 500,000 delegations, three runs | before | after |
+| --- | --: | --: |
+| behind the Knot secondary at p50, s | 8.2, 6.2, 5.7 | 1.4, 1.9, 1.4 |
+| at p99, s | 8.6, 6.7, 11.7 | 2.4, 2.2, 2.1 |
+| from an update to the resolver at p50, s | 12.0, 11.7, 12.1 | 3.5, 3.7, 3.2 |
+| the Knot secondary's own wait at p50, s | 5.1, 5.6, 5.3 | 1.9, 2.1, 1.8 |
+| the busiest replica's CPU, s | 58, 74, 66 | 15, 14, 15 |
+| its writes, MiB | 1,149, 1,378, 1,504 | 129, 1, 3 |
+| an AXFR by Knot's log, s | 2.7 to 4.2 | 1.0 to 1.5 |
+| the first load, s | 49, 45, 46 | 47, 46, 46 |
+
+| a million delegations | default, two runs | `believe_ixfr`, one run |
+| --- | --: | --: |
+| behind the Knot secondary at p50, s | 2.7, 2.4 | 0.44 |
+| at p99, s | 3.3, 2.9 | 0.78 |
+| an AXFR for a sum, s | 1.9 to 2.7 | |
+
+A sum takes 1.6 µs for each delegation on a busy core (`BenchmarkAXFR`), and Knot sent one in about 2.1 µs. The one pass made a first AXFR shorter, and not the first load, which waited for later stages. Six million were not run.
+
+In the first run of each size, the primary served two to three times the expected AXFRs. The logs were not kept. The likely cause is that standbys sent the first load too, got its receipt, and so took themselves for stand-ins for a minute.
+A zone that is loaded whole no longer counts for that, which was not raced again. A standby that stands in needlessly at another time can still repeat the leader's AXFRs for a minute, or for ten of its waits.
+
 ## Left out
 
 - **The next AXFR while a version is published.** By reasoning it saves half a publication, about 0.5 s, and keeps the primary sending all the time. It was not built.

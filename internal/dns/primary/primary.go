@@ -266,7 +266,9 @@ func (f *Follower) look(ctx context.Context, checks bool) error {
 			f.Log.Info("published the primary's zone", "serial", serial, "statement", number)
 			f.repeatOrder(ctx, number)
 		}
-		f.believed, f.refused, f.standsIn = nil, false, number != 0 || f.standsIn && !isNews
+		f.believed, f.refused = nil, false
+		// All replicas load a zone at once, and may share its receipt. That says nothing of the leader.
+		f.standsIn = number != 0 && !f.loading.Load() || f.standsIn && !isNews
 		if !f.stepped {
 			f.noteUnchecked(nil)
 		}

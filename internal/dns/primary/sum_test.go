@@ -246,6 +246,19 @@ func TestNoReplicaStandsInWhileTheLeadersVersionIsQueued(t *testing.T) {
 	})
 }
 
+// At a first load all replicas have the whole zone, and may send the same change.
+func TestAReplicaThatHasPublishedItsFirstZoneLeavesTheNextToTheLeader(t *testing.T) {
+	live(t, "1 a", func(t *testing.T, primary *livePrimary) {
+		primary.load("2 b")
+		f := primary.start(false)
+		primary.after(standbyWait, "2 b")
+		primary.load("3 c")
+		f.wake()
+		primary.after(standbyWait-1, "2 b")
+		primary.after(1, "3 c")
+	})
+}
+
 func TestANewLeaderChecksTheVersionThatTheOldOneHasLeft(t *testing.T) {
 	live(t, "1 a", func(_ *testing.T, primary *livePrimary) {
 		primary.takes = 10 * time.Second
