@@ -33,6 +33,7 @@ func (f *Follower) leaveToLeader(ctx context.Context, serial uint32, patience ti
 		return
 	}
 	defer func() { f.waitedAt = time.Now() }()
+	defer f.supplyMeanwhile(ctx, f.trimmed)()
 	last, _ := f.standing(ctx)
 	end := time.Now().Add(patience)
 	for pause := standbyWait; sleep(ctx, pause); pause = probeEvery {

@@ -42,7 +42,7 @@ func (f *Follower) publish(ctx context.Context, version *snapshot.Snapshot, wasD
 	own := serialOf(version, apex)
 	judge := func(published *snapshot.Snapshot, number uint64) (*zone.Delta, error) {
 		if !hasSOA(published, apex) {
-			return &zone.Delta{Old: published, New: version}, CheckSerial(published, version, apex)
+			return deltaTo(version, published, apex), CheckSerial(published, version, apex)
 		}
 		t, raised, reset, err := f.recount(ctx, published, number)
 		if err != nil {
@@ -111,6 +111,14 @@ func (f *Follower) recountAlone(ctx context.Context) {
 	if published, number, _ := f.Authority.Published(ctx); number != 0 && hasSOA(published, f.Zone) {
 		f.recount(ctx, published, number)
 	}
+}
+
+// deltaTo is [versionEdits], also for the first zone.
+func deltaTo(version, published *snapshot.Snapshot, apex snapshot.Name) *zone.Delta {
+	if !hasSOA(published, apex) {
+		return &zone.Delta{Old: published, New: version}
+	}
+	return versionEdits(published, version, apex)
 }
 
 // versionEdits returns the change that publishes a version. It ends by writing the SOA record twice: with the version's serial, and with

@@ -418,6 +418,20 @@ func (p Primary) SubmitDelta(ctx context.Context, key string, d zone.Delta) (Rec
 	return p.send(ctx, &change{key: key, edits: d.First(loggedNames + 1), encoded: &encoded, count: count, sent: time.Now()})
 }
 
+// IsFetchingZone is [authority.Replica.IsFetchingZone].
+func (p Primary) IsFetchingZone(ctx context.Context) bool {
+	is, _ := ask(ctx, p.Server, p.Server.Replica.IsFetchingZone)
+	return is
+}
+
+// Supply gives the replica the bytes that [Primary.SubmitDelta] would, in case it is fetching those. It submits nothing.
+func (p Primary) Supply(ctx context.Context, key string, d zone.Delta) error {
+	encoded, _ := d.Change(hiddenPrimary.changeID(key))
+	data := encoded.Bytes()
+	digest := cosign.DigestOf(data)
+	return p.Server.Do(ctx, func() { p.Server.Replica.Supply(digest, data) })
+}
+
 func (p Primary) send(ctx context.Context, c *change) (Receipt, error) {
 	c.by = hiddenPrimary
 	c.from = p.Address

@@ -211,6 +211,19 @@ func (r *Replica) onStore(from core.Peer, d cosign.Digest) {
 	}
 }
 
+// IsFetchingZone reports whether the replica has been asked to store a blob of the size of a zone, and lacks it.
+func (r *Replica) IsFetchingZone() bool {
+	return slices.ContainsFunc(r.blobs.all, func(it *blob) bool { return it.data == nil && it.digest.Size > pages.Large })
+}
+
+// Supply ends the fetching of the blob d, if that is under way. data must have that digest.
+func (r *Replica) Supply(d cosign.Digest, data []byte) {
+	if it := r.blobs.find(d); it != nil && it.data == nil {
+		r.blobs.put(d, data)
+		r.fetcher.Drop(d)
+	}
+}
+
 // receiveStored takes in what has been fetched, and writes what has been taken in.
 func (r *Replica) receiveStored() {
 	for _, it := range r.blobs.all {

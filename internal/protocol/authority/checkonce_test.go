@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/core"
@@ -98,4 +99,26 @@ func TestAWholeZoneIsExaminedWhileItIsCopiedAndTakenOnlyAfterwards(t *testing.T)
 	if meter.count != len(n.replicas) {
 		t.Errorf("three replicas applied it %d times", meter.count)
 	}
+}
+
+func TestAStandbyThatIsSuppliedWithABatchNeedsNoChunk(t *testing.T) {
+	prereq.Long(t)
+	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, isChunk := m.(*wire.Chunk)
+		return isChunk && to.IsReplica()
+	}
+	leader, change := n.leader(), n.zoneSizedChange()
+	data := snapshot.AppendChange(nil, change)
+	leader.Submit(change, func(error) {})
+	n.Wake(leader.peer)
+	for _, standby := range n.followers() {
+		n.await(time.Minute, "it to be asked for the batch", standby.IsFetchingZone)
+		if standby.Supply(cosign.DigestOf(data[1:]), data[1:]); !standby.IsFetchingZone() {
+			t.Fatal("another batch has taken its place")
+		}
+		standby.Supply(cosign.DigestOf(data), data)
+		n.Wake(standby.peer)
+	}
+	n.await(time.Minute, "the batch", func() bool { return n.confirm(leader, change) == nil })
 }

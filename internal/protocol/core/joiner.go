@@ -17,12 +17,17 @@ const InPlace = 64 << 20
 // hashedAtOnce chunks take under a millisecond, and are more than any part has.
 const hashedAtOnce = 64
 
+// placedAtOnce parts are copied for each that comes. To copy the first [InPlace] bytes at once would hold up the stream.
+const placedAtOnce = 16
+
 // A Joiner puts bytes of a known size together from parts that come in any order.
 type Joiner struct {
-	work  Work
-	size  int
-	count int            // of the bytes that have come
-	parts map[int][]byte // by where they begin; in place, only those after end
+	work     Work
+	size     int
+	count    int            // of the bytes that have come
+	parts    map[int][]byte // by where they begin, until they are in place
+	unplaced []int          // their keys, in the order in which they came
+	ends     map[int]int    // of the parts that are in place after end, by where they begin
 
 	room   <-chan []byte   // nil until there is to be a whole
 	whole  []byte          // nil unless it works in place
@@ -32,22 +37,30 @@ type Joiner struct {
 
 // NewJoiner returns a Joiner of so many bytes.
 func (w Work) NewJoiner(size int) *Joiner {
-	return &Joiner{work: w, size: size, parts: map[int][]byte{}}
+	return &Joiner{work: w, size: size, parts: map[int][]byte{}, ends: map[int]int{}}
 }
 
 // Put adds a part that overlaps no other and will not change.
 func (j *Joiner) Put(at int, part []byte) {
-	place := func(at int, part []byte) { j.parts[at] = j.whole[at : at+bulk.Copy(j.whole[at:], part)] }
-	if j.parts[at], j.count = part, j.count+len(part); j.whole != nil {
-		place(at, part)
-	} else if j.count > InPlace && j.work.Meter == nil && j.hasRoom() { // simulated nodes share their parts
-		for at, part := range j.parts {
-			place(at, part)
-		}
+	j.parts[at], j.count = part, j.count+len(part)
+	j.unplaced = append(j.unplaced, at)
+	if j.whole == nil && (j.count <= InPlace || j.work.Meter != nil || !j.hasRoom()) { // simulated nodes share their parts
+		return
 	}
-	for j.whole != nil && j.parts[j.end] != nil {
-		next := j.end + len(j.parts[j.end])
-		delete(j.parts, j.end)
+	j.place(placedAtOnce)
+}
+
+// place copies up to so many parts into the whole, oldest first.
+func (j *Joiner) place(most int) {
+	some := j.unplaced[:min(most, len(j.unplaced))]
+	j.unplaced = j.unplaced[len(some):]
+	for _, at := range some {
+		j.ends[at] = at + bulk.Copy(j.whole[at:], j.parts[at])
+		delete(j.parts, at)
+	}
+	for j.ends[j.end] > j.end {
+		next := j.ends[j.end]
+		delete(j.ends, j.end)
 		j.end = next
 	}
 }
@@ -85,6 +98,7 @@ func (j *Joiner) hash(chunks int) {
 // Bytes returns the whole, once every part has come.
 func (j *Joiner) Bytes() []byte {
 	if j.whole != nil {
+		j.place(len(j.unplaced))
 		return j.whole
 	}
 	parts := make([][]byte, 0, len(j.parts))
