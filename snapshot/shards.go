@@ -16,6 +16,7 @@ const (
 
 // applyInShards is [applier.apply] at the root.
 func (a *applier) applyInShards(root *node, steps []step) *node {
+	a.spilling = a.pager != nil && len(a.script) > a.pager.above // the result would not stay in memory anyway
 	var shards []func() *applier
 	join := a.divide(root, 0, steps, &shards)
 	next, stop := iter.Pull(inOrder(slices.Values(shards)))

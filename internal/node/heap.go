@@ -50,7 +50,7 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		case <-l.Changed():
 			moves--
 		case <-bulk.Grown():
-			whileMapped(ctx, 100, 2*headroom)
+			whileMapped(ctx, 100, headroom/2)
 		case <-ctx.Done():
 			return
 		}
@@ -65,7 +65,7 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		case <-l.Changed():
 		case <-time.After(stalled):
 		case <-bulk.Grown():
-			whileMapped(ctx, percent, 2*headroom)
+			whileMapped(ctx, percent, headroom/2)
 		case <-ctx.Done():
 			return
 		}
