@@ -29,6 +29,7 @@
 //	sender.go    dealing symbols out; begin here
 //	confirm.go   when a statement may name a lean segment
 //	pace.go      how fast a batch is dealt
+//	ahead.go     coding its next blocks meanwhile
 //	offer.go     a batch's window, and when a statement may name it
 //
 // The witness's side, a [Receiver]:

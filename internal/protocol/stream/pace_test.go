@@ -31,6 +31,11 @@ func TestNearWitnessesAreDealtToAsFastAsTheyKeepUp(t *testing.T) {
 	if took := n.Now().Sub(began); took > 2500*time.Millisecond {
 		t.Errorf("the batch took %v", took)
 	}
+	for _, data := range n.offered {
+		if lacking := n.lacking(data, nil); len(lacking) > 0 {
+			t.Errorf("%v lack it", lacking)
+		}
+	}
 	for i, w := range n.witnesses {
 		if refused := w.config.Budget.Refused(); refused > 0 {
 			t.Errorf("witness %d refused %d messages", i, refused)

@@ -80,7 +80,10 @@ type Transfer struct {
 
 	order  []int      // the blocks that have been chosen for coding
 	chosen cosign.Set // the same; nil before the first
+	first  int        // all blocks before this one have been
 	known  int        // most witnesses say that they have so many blocks
+
+	ahead map[int]chan coding // the blocks that other goroutines are coding
 
 	unsigned []*wire.Symbol // the next block, if it waits for its signature
 	root     wire.Node      // of that block's tree
@@ -99,7 +102,10 @@ func (t *Transfer) choose() int {
 	if t.chosen == nil {
 		t.chosen = cosign.NewSet(all)
 	}
-	block := 0
+	for t.chosen.Has(t.first) {
+		t.first++
+	}
+	block := t.first
 	if t.known > t.coded {
 		block = t.known % all
 	}
@@ -248,7 +254,11 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 // code queues the symbols of t's next block, and reports whether it could sign them.
 func (s *Sender) code(t *Transfer) bool {
 	if t.unsigned == nil {
-		t.unsigned, t.root = encode(t.Digest, t.data, t.choose(), s.pack)
+		block := t.choose()
+		t.unsigned, t.root = t.encode(block, s.pack)
+		if s.pace.Limit() > batchRate {
+			t.encodeAfter(block, s.pack)
+		}
 		shape := shapeIn(t.unsigned[0])
 		s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))
 		s.env.Work.Charge(core.Hashing, shape.n*shape.size+4*(shape.to-shape.from)) // packing takes four times as long
