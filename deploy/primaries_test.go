@@ -36,7 +36,7 @@ options { directory "DIR"; pid-file none; session-keyfile none; listen-on port P
 zone "." { type primary; file "zone"; ixfr-from-differences yes; allow-transfer { key halden; }; also-notify { 127.0.0.1 port NOTIFY key halden; }; };
 `, "AXFR"},
 	"NSD": {"nsd -d -V 2 -c", `
-server: ip-address: 127.0.0.1@PORT username: "" zonesdir: "DIR" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "DIR"
+server: ip-address: 127.0.0.1@PORT username: "" database: "" zonesdir: "DIR" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "DIR"
 remote-control: control-enable: no
 key: name: halden algorithm: hmac-sha256 secret: "SECRET"
 zone: name: "." zonefile: "zone" provide-xfr: 127.0.0.1 halden notify: 127.0.0.1@NOTIFY halden create-ixfr: yes store-ixfr: yes

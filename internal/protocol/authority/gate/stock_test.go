@@ -293,7 +293,7 @@ func TestTheStockValidatorsTakeAllThatTheGatePasses(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
 	all, now, dir := designs(), time.Now(), t.TempDir()
-	config := `server: ip-address: 127.0.0.1@PORT username: "" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "DIR" rrl-ratelimit: 0 remote-control: control-enable: no `
+	config := `server: ip-address: 127.0.0.1@PORT username: "" database: "" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "DIR" rrl-ratelimit: 0 remote-control: control-enable: no `
 	serve := func(apex string, s *snapshot.Snapshot) {
 		file := testnet.Must(os.Create(filepath.Join(dir, apex+"zone")))
 		defer file.Close()
