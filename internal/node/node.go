@@ -93,7 +93,7 @@ func open(c *config.Node, who transport.Config, hooks Hooks) (_ *node, err error
 	crand.Read(seed[:])
 	n.env = core.Env{
 		Self: who.Self, Release: Release(), Clock: systemClock{}, Net: n.transport, Crypto: new(parallelBLS),
-		Work: core.Work{Warn: procs.Expect, Allocate: allocate}, Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
+		Work: core.Work{Warn: procs.Expect, Allocate: allocate, Go: func(f func()) { go f() }}, Rand: rand.New(rand.NewChaCha8(seed)), Log: log,
 	}
 	if hooks.Env != nil {
 		n.env = hooks.Env(n.env, n.transport)

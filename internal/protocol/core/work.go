@@ -19,6 +19,23 @@ type Work struct {
 	Warn func(time.Duration)
 	// Allocate, if not nil, makes so many bytes off the machine's thread, and puts them in a channel that has room for them.
 	Allocate func(size int) <-chan []byte
+	// Go, if not nil, runs a pure computation on another goroutine.
+	Go func(func())
+}
+
+// Beside runs a pure computation beside the caller if it can, and otherwise at once. The channel is closed once that has ended.
+func (w Work) Beside(compute func()) <-chan struct{} {
+	done := make(chan struct{})
+	run := func() {
+		compute()
+		close(done)
+	}
+	if w.Go == nil {
+		run()
+	} else {
+		w.Go(run)
+	}
+	return done
 }
 
 // Long is a guess for work that is worth a processor of its own.

@@ -83,7 +83,7 @@ type Transfer struct {
 	first  int        // all blocks before this one have been
 	known  int        // most witnesses say that they have so many blocks
 
-	ahead map[int]chan coding // the blocks that other goroutines are coding
+	ahead map[int]*coding // the blocks that other goroutines are coding
 
 	unsigned []*wire.Symbol // the next block, if it waits for its signature
 	root     wire.Node      // of that block's tree
@@ -257,7 +257,7 @@ func (s *Sender) code(t *Transfer) bool {
 		block := t.choose()
 		t.unsigned, t.root = t.encode(block, s.pack)
 		if s.pace.Limit() > batchRate {
-			t.encodeAfter(block, s.pack)
+			t.encodeAfter(s.env.Work, block, s.pack)
 		}
 		shape := shapeIn(t.unsigned[0])
 		s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))

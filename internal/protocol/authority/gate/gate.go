@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -291,13 +290,14 @@ func (g *Gate) trySlowly(w *waiter) {
 	var survey *intake.Survey
 	large := w.IsBatch()
 	g.job = g.fs.Background(func() {
-		var surveying sync.WaitGroup
-		if large {
-			surveying.Go(func() { survey = intake.SurveyOf(data) }) // that takes seconds for a whole zone, which no tick can spare
-		}
+		surveyed := g.env.Work.Beside(func() {
+			if large {
+				survey = intake.SurveyOf(data) // that takes seconds for a whole zone, which no tick can spare
+			}
+		})
 		x = s.examine(g.env.Work, policy, data, false)
 		w.allowed = allows(w.token, data, w.Force)
-		surveying.Wait()
+		<-surveyed
 		if large && x.err == nil {
 			g.env.Work.Charge(core.Checking, len(data))
 		}
