@@ -52,6 +52,8 @@ type segment struct {
 	*stream.Transfer
 	changes []*intake.Change
 	seats   []byte // or, in their place, requests for seats
+	// early is 0, except in a busy zone's first segment for a tick, which has most of that tick's changes. It was cut so long before the last cut.
+	early time.Duration
 }
 
 func changesOf(segments []segment) (changes []*intake.Change) {
@@ -132,7 +134,11 @@ func (r *Replica) cut(wall, tick int64) {
 		changes = g.withoutRiders(queue, changes)
 		data, _ = queue.Join(changes)
 	}
-	g.segments = append(g.segments, segment{Transfer: send(data), changes: changes})
+	s := segment{Transfer: send(data), changes: changes}
+	if g.allowance.spent == 0 {
+		s.early = time.Duration(last - at)
+	}
+	g.segments = append(g.segments, s)
 	g.allowance.spent += len(data)
 	r.again()
 }

@@ -46,10 +46,17 @@ func (r *Replica) pathsAreSlow() bool {
 	return g.term.Takes() >= slowPaths || min(r.stalledFor(), r.now.Sub(g.opensAt)) >= slowPaths && r.pending[0].certificate == nil
 }
 
-// awaitsSegment reports whether a segment is on its way that may well arrive by the tick.
+// awaitsSegment reports whether a segment is on its way that may well arrive by the tick, and is worth that wait.
+//
+// In a busy zone only a tick's first is, until 150 ms before the tick. A draft that waited for the later ones would be lodged late. One that
+// went without the first would be nearly empty. The next would be twice as large, and so slow that the third would go without it again.
 func (a *ahead) awaitsSegment(now time.Time, slow bool) bool {
 	i := slices.IndexFunc(a.segments, func(s segment) bool { return !s.Arrived(now) })
-	return i >= 0 && (!slow && a.overdue(now) <= 0 || a.segments[i].Age(now) < stream.Transit && i == 0)
+	if i < 0 || slices.ContainsFunc(a.segments[:i], func(s segment) bool { return s.early > 0 }) {
+		return false
+	}
+	next := a.segments[i]
+	return !slow && a.overdue(now) <= next.early/2 || next.Age(now) < stream.Transit && i == 0
 }
 
 // untilTick returns how long it is until a statement's tick. One that is over
