@@ -75,6 +75,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	machine.Roster, machine.Later, machine.FS, machine.Replicas = n.roster, n.later, n.fs, n.replicas
 	machine.Ledger.Limits, machine.Ledger.Damaged = c.Keep.Limits(), pages.Exit(n.env.Log)
 	machine.Ledger.LeastAge = keysLast // for replicas that have all lost their disks
+	machine.DraftsRoom = witness.DraftsRoom
 	machine.Ledger.Witness = key.Name
 	machine.Ledger.Free = func() (int64, error) { return disk.Free(c.Data) }
 	if err := migrate.Witness(n.folder, n.env.Log); err != nil {

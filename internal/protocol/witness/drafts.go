@@ -18,7 +18,9 @@ import (
 const (
 	draftsName   = "drafts"
 	draftsFormat = "halden-drafts/v1"
-	draftsSize   = 32 << 10 // the room set aside on disk: about thirty quiet statements
+	draftsSize   = 32 << 10 // the least room set aside on disk: about thirty empty statements
+	// DraftsRoom is the [Config.DraftsRoom] of a real disk: ten seconds of 300 changes a second.
+	DraftsRoom = 1 << 20
 )
 
 // A draft is a statement that a leader has lodged here. It binds the witness to nothing but
@@ -92,6 +94,8 @@ type draftStore struct {
 	pinned []*draft
 	// appendable says that the log has the present header, and that the last write to it worked.
 	appendable bool
+	appended   int            // drafts, since the log was last rewritten
+	lastSize   int            // at least what the last draft took in the log, and so a guess for the next
 	written    bool           // the log has a header
 	ledger     *ledger.Ledger // whose certificates take the place of drafts
 }
@@ -153,16 +157,27 @@ func (s *draftStore) with(d *draft) []*draft {
 // keep returns nil only if d is on disk. That takes one sync.
 func (s *draftStore) keep(d *draft) (err error) {
 	kept := s.with(d)
-	if s.appendable && !s.log.Full() {
+	if s.appendable && !s.rewriteDue() {
 		err = s.log.Append(wire.Marshal(d))
+		s.appended++
 	} else {
 		kept = s.unsettled(kept)
 		err = s.rewrite(kept)
 	}
 	if s.appendable = err == nil; s.appendable {
 		s.kept = kept
+		s.lastSize = len(d.Changes) + len(d.Statement) + 2<<10
 	}
 	return err
+}
+
+// rewriteDue reports whether the next draft should begin the log anew, which takes a sync of the ledger. That is before the file
+// would have to grow, which is far slower than a write in place, and before a power cut could leave too many drafts for a promise.
+func (s *draftStore) rewriteDue() bool {
+	u := s.log.Usage()
+	isCramped := u.Left < s.lastSize*3/2
+	isLong := s.appended >= wire.MaxDrafts && u.Used >= draftsSize*7/8
+	return u.Used >= 2*u.Base && (isCramped || isLong)
 }
 
 func (s *draftStore) rewrite(drafts []*draft) error {
@@ -171,6 +186,7 @@ func (s *draftStore) rewrite(drafts []*draft) error {
 		entries = append(entries, wire.Marshal(d))
 	}
 	err := s.log.Rewrite(entries...)
+	s.appended = 0
 	s.written, s.appendable = s.written || err == nil, err == nil
 	return err
 }

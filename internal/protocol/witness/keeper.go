@@ -79,6 +79,7 @@ func (w *Witness) openKeeper() (err error) {
 	if w.drafts, lostDrafts, err = openDrafts(w.keeperFolder(), w.ledger, w.started); err != nil {
 		return err
 	}
+	w.drafts.log.SetAside(w.config.DraftsRoom)
 	w.drafts.restoreChanges(w.record.votes)
 	if w.escrow, lostOrders, err = escrow.OpenKeeper(w.env, w.keeperFolder(), w.fetcher); err != nil {
 		return err

@@ -17,6 +17,9 @@ import (
 // count against the authority nor keep out the right one. So every list is tried as it
 // comes, and a replica's is waited for in place of any other.
 func (w *Witness) takeChanges(c *candidate, from core.Peer, p *wire.Proposal) {
+	if !c.hasChanges() {
+		c.Changes = w.drafts.changes(c.statement.Changes)
+	}
 	size := len(p.Changes)
 	for _, part := range p.Parts {
 		size += min(part.Size, cosign.MaxBatch)

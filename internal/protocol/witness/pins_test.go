@@ -51,6 +51,9 @@ func (n *network) wantPayload(w *node, tip *ledger.Tip) {
 func TestABusyWitnessWritesItsChangesTwice(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, tip := n.nodes[0], n.genesis
+	w.config.DraftsRoom = DraftsRoom
+	n.start(w)
+	n.Run(time.Second)
 	play := func(statements int) (changed int) {
 		for range statements {
 			tip = bulky(tip, "a", 100<<10)
@@ -61,11 +64,13 @@ func TestABusyWitnessWritesItsChangesTwice(t *testing.T) {
 		}
 		return changed
 	}
-	play(6) // the files grow
-	before := w.disk.Counts().BytesWritten
-	changed := play(30)
-	if times := float64(w.disk.Counts().BytesWritten-before) / float64(changed); times > 2.1 {
-		t.Errorf("it has written %.2f times the bytes of the changes", times)
+	play(1) // the files are made
+	before := w.disk.Counts()
+	changed := play(40)
+	after := w.disk.Counts()
+	times, syncs := float64(after.BytesWritten-before.BytesWritten)/float64(changed), float64(after.Syncs-before.Syncs)/40
+	if times > 2.1 || syncs > 2.6 {
+		t.Errorf("it has written %.2f times the bytes of the changes, with %.2f syncs a statement", times, syncs)
 	}
 }
 

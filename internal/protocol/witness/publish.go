@@ -174,7 +174,7 @@ func (w *Witness) followHead() {
 		w.published = head.Number
 		w.switchRoster(head.Roster)
 	}
-	if w.drafts.log.Full() {
+	if w.drafts.rewriteDue() {
 		w.ledger.SyncSoon() // or the next draft would wait for that
 	}
 	w.readSeats(before)

@@ -91,6 +91,10 @@ type Config struct {
 	// handover. It must not block.
 	InOffice func(*cosign.Roster)
 
+	// DraftsRoom is the bytes that each of the drafts' two files takes from the start. With 0 they grow as
+	// needed, which suits a disk in memory. On a real one a draft would wait for that: see journal/what-a-witness-writes.md.
+	DraftsRoom int
+
 	// Ledger and Far tune storage and catching up (see [catchup.Config]). The
 	// zero values are good.
 	Ledger ledger.Config
@@ -398,11 +402,11 @@ func (w *Witness) Wake() time.Time {
 	w.fetcher.Wake()
 	w.catchup.Wake()
 	w.followHead()
+	w.tendLodgings(now) // first, so that a vote can leave its changes in the draft
 	w.review()
 	w.answerHolds()
 	w.tendDeposits()
 	w.complain(w.escrow.Failure())
-	w.tendLodgings(now)
 	w.tendErrands(now)
 	next := w.tendSeat(now) // first, since it may ask the sample anew
 	next = core.Earliest(next, w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(), w.escrow.Wake(), w.tendPromise(now))

@@ -201,6 +201,21 @@ func (l *Log) makeRoom(i uint32, at int, records [][]byte) error {
 // records, but will soon have to grow, which makes its syncs slower.
 func (l *Log) Full() bool { return l.end >= max(l.size-l.size/8, 2*l.base) }
 
+// SetAside has each file take that many bytes when it is next made or has to grow. The mirror's files stay small.
+func (l *Log) SetAside(bytes int) { l.size = max(l.size, bytes/sectorSize) }
+
+// Usage is the bytes of a log's file that is in use.
+type Usage struct {
+	Used int // by the records
+	Base int // by those of the last [Log.Rewrite]
+	Left int // before the file has to grow
+}
+
+// Usage is for a caller that wants its own rule in place of [Log.Full].
+func (l *Log) Usage() Usage {
+	return Usage{Used: l.end * sectorSize, Base: l.base * sectorSize, Left: (l.room[l.epoch%2] - l.end) * sectorSize}
+}
+
 // Rewrite atomically replaces all records, with one write and one sync.
 func (l *Log) Rewrite(records ...[]byte) error {
 	if err := l.rewrite(records); err != nil || l.mirror == nil {
