@@ -215,6 +215,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked �
 | [A mark against restores](a-mark-against-restores.md) | how a witness notices that its files are a copy, and why not by ctime |
 | [Getting out of QUIC's way](transport.md) † | Waking up, and not cryptography, was the cost of a message |
 | [What a busy witness costs](what-a-busy-witness-costs.md) | Waking for each symbol was a quarter of it; what is left has no single cause |
+| [What a witness writes, and why a busy zone swung](what-a-witness-writes.md) | Votes pin drafts. Files that grow were the wait, and not bytes. Processors are the limit now |
 | [A flat profile](a-flat-profile.md) | Longer pauses and fewer collections took a tenth off a busy witness; eight other things took nothing worth having |
 | [What a packet costs](what-a-packet-costs.md) † | About 7 µs, of which the kernel has the largest part |
 
