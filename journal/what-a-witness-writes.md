@@ -16,7 +16,7 @@ So the vote pins the draft until the synced ledger has that number's payload. A 
 The files keep their format, since a vote without changes could already come back from the mirror.
 
 In `TestABusyWitnessWritesItsChangesTwice`, a witness wrote 3.8 times the bytes of its changes without pins, and now writes under 2.1 times. Two copies remain: the draft, and the ledger.
-At the block layer, all 2,000 together wrote 332 to 356 MB a second while they carried 165 to 170 MB of changes. The mirror is in memory, and holds a third copy.
+At the block layer, all 2,000 together wrote 332 to 356 MB a second while they carried 160 to 180 MB of changes. The mirror is in memory, and holds a third copy.
 
 ## A wrong guess: that the bytes were the limit
 
