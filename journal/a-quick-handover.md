@@ -42,3 +42,6 @@ A step that takes twice as long as the quickest has waited for a processor, and 
 | packets, in millions | 2.71 | 1.12 | 2.87 | 0.96 |
 
 So the difference saves bytes and packets, and no simulated time. The background checks save the time. The one slow tick that is left follows the handover: that statement must be empty, so its changes wait for the next.
+
+With real processes on a crowded machine, one run each: among 150 witnesses, 105 approvals at 1,000 a second were all answered in 1.9 s, and the handover came 3.9 s after the last, with no late tick.
+`-crowd 48` went through its four handovers, at which no statement took over 300 ms. Neither 2,000 real processes nor 2,000 new keys were played, so the 20 s are computed.
