@@ -889,3 +889,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3300, F3301, F3303, F3305, F3307](F3300-a-thief-outlasted-the-declaration.md) | the first declared theft did not always end the theft | fixed |
 | [F3302, F3304](F3302-an-upgrade-lost-waiting-changes.md) | an upgrade lost changes that had a 202 | fixed |
 | [F3560](F3560-a-relay-could-make-up-keepers.md) | a relay could make up the keepers of a draft | fixed |
+| [F3561](F3561-a-lagging-standby-counted-as-having-a-certificate.md) | a standby that lags counted as having a certificate | fixed |

@@ -60,3 +60,24 @@ func TestALastReplicaThatLagsHasALostCertificateMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+// F3561. A standby whose ledger lags syncs the plan with a certificate, but lets go of that with the next plan.
+// So it must not count, or the loss of the leader's disk alone would lose a certificate that was served.
+func TestAStandbyThatLagsDoesNotCountAsHavingACertificate(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.untilNewestVersion()
+	leader, slow, lagging := n.leader(), n.followers()[0], n.followers()[1]
+	n.drop = func(_, to core.Peer, m wire.Message) bool { return hearsOnlyOf(lagging, to, m) }
+	n.publishes(2, 3*time.Second)
+	n.untilPhase(700 * time.Millisecond)
+	head := leader.head()
+	slow.syncTime = 4 * time.Second
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		return !replicates(m) && hearsOnlyOf(lagging, to, m) || givesCertificate(to, m)
+	}
+	n.Run(1200 * time.Millisecond)
+	if leader.head() > head {
+		t.Errorf("statement %d is served on the word of a standby whose ledger ends at %d", leader.head(), lagging.head())
+	}
+	slow.syncTime = 0
+}

@@ -353,7 +353,7 @@ func (r *Replica) tellLeader(asked bool) {
 	m.Fed = serial(r.backlog.Position(), feed)
 	if own := serial(s.plan.Rank, m.Ballot); m.Saved < own {
 		if tried, saved := r.blobsOfPlan(); tried {
-			if m.Has = max(m.Has, serial(j.tried, m.Ballot)); saved {
+			if m.Has = max(m.Has, serial(j.tried, m.Ballot)); saved && r.chainHasPlan() {
 				m.Saved = max(m.Saved, serial(j.saved, m.Ballot))
 			}
 		}
@@ -375,6 +375,11 @@ func (r *Replica) tellLeader(asked bool) {
 			r.env.Net.Send(&m, s.leader)
 		}
 	}
+}
+
+// chainHasPlan is false while the replica lags. It would then let go of the plan's certificates with the next plan, unserved.
+func (r *Replica) chainHasPlan() bool {
+	return r.head.Number >= r.standby.plan.Head && r.top().Number >= r.standby.plan.Top()
 }
 
 // blobsOfPlan reports whether the writes of the files that the plan names have ended, and whether all have worked.
