@@ -126,8 +126,12 @@ func (swallower) receive(_ core.Peer, m wire.Message) bool {
 }
 
 func (s swallower) send(m wire.Message, to []core.Peer) {
-	switch m.(type) {
+	switch m := m.(type) {
 	case *wire.Proposal, *wire.Symbol, *wire.Published, *wire.Chunk, *wire.Offer, *wire.Evidence:
+	case *wire.Lodge:
+		if !m.Relayed {
+			s.env.Net.Send(m, to...)
+		}
 	default:
 		s.env.Net.Send(m, to...)
 	}

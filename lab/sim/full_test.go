@@ -50,6 +50,16 @@ func TestALyingRelayCannotKeepAWitnessOut(t *testing.T) {
 	}
 }
 
+// F3562: these relays pass on every proposal, and so keep their posts.
+func TestARelayThatWithholdsOnlyDraftsCannotKeepAWitnessOut(t *testing.T) {
+	long(t)
+	t.Parallel()
+	r, _ := play(t, worldWide(`{"at_s": 2.5, "do": "lie", "how": "scheme", "tactics": "drop Lodge", "who": {"pick": "relays", "count": 4}}`))
+	if r.Failed() || r.FullMissing > 0 || r.FullLeftOut > 5 {
+		t.Errorf("%d missing, a witness left out of %d in a row; violations %v", r.FullMissing, r.FullLeftOut, r.Violations)
+	}
+}
+
 func TestAChangeOfLeaderCostsFewFullCertificates(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()

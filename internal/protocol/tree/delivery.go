@@ -23,8 +23,9 @@ const (
 
 // A Delivery is one draft on its way through the relays.
 type Delivery struct {
-	// Keyless lists the witnesses that the leader must ask itself, since it could not check their tags.
-	Keyless []int
+	// Direct lists the witnesses that the leader must ask itself: it could not check their tags, or the relays have lately failed them.
+	// One that misses a draft's changes must fetch them in the round, and is then too late to sign.
+	Direct []int
 
 	root      *Root
 	witnesses []*witness // the root's, when it began
@@ -60,13 +61,16 @@ func (r *Root) MayDeliver(b wire.Ballot) bool {
 			continue
 		}
 		for _, w := range g.members {
-			if w.reported && w.key.Ballot == b && w.Expected(now) && !w.mark.holds(now) {
+			if w.isWellRelayed() && w.key.Ballot == b && w.Expected(now) && !w.mark.holds(now) {
 				likely++
 			}
 		}
 	}
 	return likely >= r.enoughForDelivery()
 }
+
+// isWellRelayed is false for [trustAfter] - 1 rounds after the relays have failed a witness. A new plan does not make it so.
+func (w *witness) isWellRelayed() bool { return w.reported && w.probation <= 1 }
 
 // deliverer returns the post whose turn it is, of those that have worked in the last round, or nil.
 func (g *group) deliverer(turn uint64, now time.Time) *post {
@@ -85,20 +89,21 @@ func (r *Root) Deliver(m wire.Lodge, number uint64) *Delivery {
 	r.counters.Deliveries++
 	d := &Delivery{root: r, witnesses: r.witnesses, lodge: m, began: now}
 	for _, g := range slices.Backward(r.groups) {
-		p := g.deliverer(number, now)
-		if p == nil {
-			continue
-		}
-		route := route{relay: p.relay.Peer, members: g.indices, due: Timeout(g.trip, p.trip)}
+		p, expected := g.deliverer(number, now), 0
 		for _, w := range g.members {
 			if !w.Expected(now) {
 				continue
 			}
-			route.expected++
-			if w.key.Ballot != m.Ballot {
-				d.Keyless = append(d.Keyless, w.Index)
+			expected++
+			mayMissChanges := len(m.Changes) > 0 && (p == nil || !w.isWellRelayed())
+			if mayMissChanges || w.key.Ballot != m.Ballot {
+				d.Direct = append(d.Direct, w.Index)
 			}
 		}
+		if p == nil {
+			continue
+		}
+		route := route{relay: p.relay.Peer, members: g.indices, expected: expected, due: Timeout(g.trip, p.trip)}
 		d.routes = append(d.routes, route)
 		request := &wire.RelayDraft{Lodge: m, Group: g.indices}
 		r.pacer.Send(request, route.relay)

@@ -237,7 +237,7 @@ func (t *Term) MayDeliver() bool {
 // deliver gives the relays their try.
 func (t *Term) deliver(o *lodging) time.Time {
 	o.delivery = t.Relays.Deliver(o.Lodge, o.number)
-	o.unsent = o.delivery.Keyless
+	o.unsent = o.delivery.Direct
 	o.askAt = o.began.Add(watchEvery)
 	return t.send(o)
 }
