@@ -27,6 +27,7 @@ const untilNewestVersion = 8 * time.Second
 type censorship struct {
 	from, until   time.Duration // since time 0
 	announcements bool          // witnesses get only the certificates that they are asked to hold
+	holds         bool          // they are asked to hold none, so they sync none, and sign up to a window past the newest
 	certificates  bool          // they get none
 	lastReplica   bool          // the last standby hears that statements are served, and gets no certificate
 }
@@ -37,7 +38,7 @@ func (x *censorship) loses(w *world, to *node, m wire.Message) bool {
 	}
 	published, isCertificate := m.(*wire.Published)
 	if !to.isReplica() {
-		return x.certificates && liar.IsNews(m) || x.announcements && isCertificate && !published.Hold
+		return x.certificates && liar.IsNews(m) || isCertificate && (published.Hold && x.holds || !published.Hold && x.announcements)
 	}
 	if !x.lastReplica || to != lastStandby(w) {
 		return false
@@ -88,9 +89,15 @@ func (st *storm) tell() {
 // loseCertificates keeps certificates from the witnesses, and then takes away the replicas that have them.
 func (st *storm) loseCertificates() {
 	s, at := st.scenario, max(st.moment(), 4)
-	x := &censorship{until: at.D(), announcements: true}
-	if st.censorship = x; !st.odds(3) {
-		x.from, x.certificates = x.until-time.Duration(st.IntN(4000))*time.Millisecond, true
+	x := &censorship{from: at.D() - time.Duration(st.IntN(4000))*time.Millisecond, until: at.D()}
+	st.censorship = x
+	switch st.IntN(4) {
+	case 0:
+		x.from, x.announcements = 0, true
+	case 1:
+		x.holds = true
+	default:
+		x.certificates = true
 	}
 	switch st.IntN(4) {
 	case 0:
@@ -101,7 +108,7 @@ func (st *storm) loseCertificates() {
 		cut.How = powerLoss
 		st.add(cut)
 	default:
-		s.ReplicasNeeded, x.lastReplica = 1, x.certificates && s.Authorities > 2
+		s.ReplicasNeeded, x.lastReplica = 1, !x.announcements && s.Authorities > 2
 		st.add(scenario.Fault{At: at, Do: scenario.Kill, Who: scenario.Who{Pick: scenario.Authorities, Count: new(s.Authorities - 1)}})
 	}
 	if st.odds(2) {
