@@ -22,6 +22,9 @@ the last lodging was quick, and a fourteenth more than a threshold were reported
 
 That is why the worst paths are no later, where the prototype took `all-at-the-edge` from 2,564 to 2,856 ms. The price is one tick that is 100 to 300 ms slower when relays fail without warning.
 
+A few relays can fail without the delivery falling behind. Their members then lack the changes, and are too late to sign. So the leader itself sends the draft to those whom the relays have lately failed.
+In simulated `steady` that takes the leader from 60 to 66 ms and from 761 to 937 KiB a statement, and leaves the wait as it was. [F3562](bugs/F3562-a-relay-could-keep-a-witness-out-of-full-certificates.md) has the options.
+
 ## What it gains by itself
 
 Simulated `steady`, with 2,000 witnesses:
