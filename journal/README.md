@@ -111,7 +111,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Six million names](six-million-names.md) | A signed zone of 1.6 GB loads as one statement, in 8 to 11 minutes. The aims for memory, and for 10 MB in 3 s, are missed |
 | [A zone in files](a-zone-in-files.md) | With six million names a witness takes 350 MiB in place of 4,156. The store beside `mpt`, and every aim for a registry against its roofline |
 | [The slow changes of a large zone](the-slow-changes-of-a-large-zone.md) | Each signed change walked all the recent ones. The last figures for a registry, and a full disk under a zone in files |
-| [One pass over a version](one-pass-over-a-version.md) | Where the load of a million signed delegations spends its time in each role, beside the limit |
+| [One pass over a version](one-pass-over-a-version.md) | Where the load of a million signed delegations spent its time, what shards, one reading, one verdict and a faster pace each gained, and what is left |
 | [A million names](a-million-names.md) | A witness takes 282 MiB in place of 410, and a batch of 21 MB takes 27 s in place of over 60 |
 | [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
 | [Catching up with a busy log](catching-up-with-a-busy-log.md) | The distance is bytes, not statements: back in 2 s, where it took over 10 |

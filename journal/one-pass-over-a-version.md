@@ -26,3 +26,53 @@ The limits are counted from these costs on one core: SHA-256 at 1.5 GB/s, 1 µs 
 Only the transfer and the stream cannot be spread over cores. So with 32 cores and a wait of half a tick the limit is about **7 s**, if no stage overlaps another.
 
 Nearly all of the wall time was spent on one core or under a cap. The CPU went into signatures, and into reading the zone again: the leader read it eleven times, at 2.5 s or more each.
+
+## What was built, and what each step gained
+
+The public payload was already a list of changes in the order of their paths, so no format changed. The figures of single steps are CPU seconds or wall seconds on the busy Xeon, one run each, for a million delegations.
+
+| step | before | after |
+| --- | --- | --- |
+| **Shards.** A long list is skimmed once, checked in stretches, and applied in subtrees of up to 1,024 names on all cores. One goroutine writes the pages, so the files do not depend on the timing | 2.9 s on one core | 0.9 s on ten, 0.7 on 32 |
+| The gate does not weigh a change that may touch the whole zone. An overflow shows while it is applied | 1.3 s, and 5.3 for a re-signing | 0 |
+| A first zone has no delegations to hide | 20 s | 0 |
+| **P-256 with AVX-512 IFMA,** eight signatures at a time. A product and a difference are in Go's assembly, and the rest is in Go | 26.7 µs (crypto/ecdsa: 125) | 5.4 µs |
+| the DNSSEC check of the zone, by that alone | 55 s of CPU | 29 |
+| **One pass.** The gate's six readings of the zone join one `snapshot.Pass`, and so do the resolver's three | with IFMA, about 50 s of CPU (75 without, less the 26 above) | 33 |
+| Large sums are dealt out to the branches of an index, and merged on all cores | the gate takes 9.0 s | 4.7 |
+| **Check once.** The ledger takes over the gate's trial, and the leader's watch the gate's indexes | 5.4 s, and 37 s of CPU after the statement | 0.6, and 0 |
+| Standbys are told the root that has passed, and make their indexes without the signatures | 59 s of CPU | 21, with the other index's |
+| **Files are filled by `pwrite`,** and not through their mapping | 1.9 to 2.6 s for each copy of 264 MB | 0.13 to 0.23 |
+| **The pace follows the witnesses** (`stream/pace.go`) | the stream takes 55 s | 16 |
+| The gate and the stream begin while the standbys copy the batch | they waited for the copies: 11 to 12.5 s on the quiet machine | 0 |
+| A standby encodes the batch from its own copy of the version | it fetched it for 11 to 12.5 s, and the stream got a fifth of its pace meanwhile | see the results |
+| The leader codes the next blocks on other goroutines | 58% of the stream's time on its thread | see the results |
+
+The verdict names one root, and not two: whether a zone verifies does not depend on the zone before it. A standby that misses the message checks the signatures itself.
+
+**The pace.** The least pace stays 6 MiB/s, which any able witness can spare. Above it, one lagging or silent live witness is enough to bring it down. So liars can only keep it where it was, and the limits on floods stay:
+a witness takes more from its group only for symbols that the leader has dealt. A lag includes the round trip, so a roster that spans continents is never dealt to faster. With 2,000 witnesses the leader's gigabit is full at the least pace anyway.
+
+## What failed
+
+- **A pace that rose by a quarter each 60 ms** put a queue of 456 ms on a link of 100 Mbit/s before the lag showed. An eighth each 50 ms, and a drop to the least pace at a lag of 120 ms, gave 230. With limits of 75 and 150 ms it was 299, so those were not kept.
+- **To take a batch before the standbys have it** would have saved a state in the gate. But a replica that lacks a queued batch may not lead, so both standbys would have been unable at once.
+- **A fixed 200 ns a byte for those copies** had the gate examine a batch twice on a slow link. Now the verdict waits for as long as no other change needs the gate, and for at most 1 µs a byte.
+- **Huge pages and `MADV_POPULATE_WRITE`** for the mapped files: 2.5 to 3.7 s and 1.5 to 1.8 s for 264 MB.
+- **A lag that is measured against each witness's usual one** would serve far rosters too. It was not built: with the worst lag of all as the measure, a liar could hide an honest witness's queue, and each of 2,000 is asked too seldom for one of its own.
+
+## What is left, and what stands in the way
+
+| | what stands in the way |
+| --- | --- |
+| **A replica still writes 8 times the zone,** and a witness 4. The aim is 2 | The leader's copies are the transfer's piles, the follower's trie, the encoded shares, their join, the stored file and the pages. The shares could be encoded in place, and the nameless file be linked as the stored one, which leaves 4. For 2, pages must be ranges of the batch's file. That is a new format on the disk, and the laps of `store/pages` assume files of 32 MiB |
+| The leader builds the trie twice: in the follower and in the gate | The follower's pages are in a scratch file. They would have to be in the ledger's store |
+| **No role works on a shard as it arrives.** A witness applies the batch after its last block, and a resolver after its download | A payload need not be sorted, a version ends with two edits of its SOA record, and the digest vouches only for the whole. It would save 0.8 s a million with 32 cores, and 3 s with one |
+| The stream takes at least 4.4 s a million | A witness takes 50,000 packets a second from a replica, each with 944 bytes of the batch |
+| **Nothing is faster on thin or far links.** A batch of 10 MB still takes 9 s with 2,000 witnesses | That needs fewer bytes (packing by columns, and only the signatures of a re-signing) and a second level of forwarders. Neither was begun |
+| A standby without its own copy fetches 196 KB a round trip, and the leader sends 80 MiB/s to all | `wire.MaxInTransit`, and `fetch`'s fixed `replicaRate` |
+| **A new leader examines the batch again,** and deals the rest at the least pace | A batch that is not queued ends with its leader. Witnesses report a count of blocks, which shows no lag once some came from an earlier leader |
+| [F2701](bugs/F2701-a-restarted-leader-checks-its-zone-first.md): a restarted replica makes its indexes anew | They must be saved with the ledger's checkpoint, since a step needs the old zone too. Their pages are flat bytes, so the format is simple |
+| [F2652](bugs/F2652-a-hosters-spare-address-held-up-every-change.md) | Not touched |
+| The DNSSEC pass takes more CPU for each name in a larger zone: 51 s a million at six million, against 20 to 35 at one | Not traced. Both machines were busy, and the collector's work on the terms that wait for an index is a guess |
+| Without IFMA the signatures are over half of the pass | The portable code takes 27 µs each. AVX2 and NEON have no such path |

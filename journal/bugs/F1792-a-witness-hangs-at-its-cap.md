@@ -25,4 +25,7 @@ The test asks for 160, and the 16 bytes for each name would stay. It was not kep
 **In 0.8.0** that script's peak was 279 MiB, beside 231 and 233 with 0.7.1, and 429 and 440 during two runs of all tests. The rise has not been traced, and 0.7.1 was not measured under that load.
 The peak depends on the machine, so the mark allows anything under 1,000 MiB.
 
-**Still open.** A witness still needs up to 440 MiB for a batch, where a snapshot takes 160: the first 64 MiB that arrive, 16 bytes for each name, and 64 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.
+**Less garbage, and pages from the start.** A witness now allows 24 MiB of garbage while a batch is in files, and writes the pages of a whole zone as soon as it is large. The script's peak fell from 248 MiB to 193, in one run each on a busy machine.
+To put the blocks in place from 8 MiB on gave 190, and was not kept: eight segments could then each take their whole memory. With six million names a witness's own peak was 366 MiB before this change.
+
+**Still open.** A witness still needs more for a batch than the 160 MiB in which it fetches a snapshot: the first 64 MiB that arrive, 16 bytes for each name, and 32 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.
