@@ -49,7 +49,9 @@ func (c *Checker) port() uint16 { return cmp.Or(c.otherPort, 53) }
 type Result struct {
 	Differing []monitor.Event // one for each name, with its proof as the File
 	Agreeing  []snapshot.Name // those that some server has answered for, and none wrongly
-	Servers   int
+	// Unanswered are those that no server has answered for. A registry can take a name down that way.
+	Unanswered []snapshot.Name
+	Servers    int
 	// Problems are the servers that have not answered, and the names that could not be compared.
 	Problems []error
 }
@@ -133,6 +135,8 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 				k.Problems = append(k.Problems, fmt.Errorf("%v cannot be compared: %w", name, err))
 			case answered:
 				k.Agreeing = append(k.Agreeing, name)
+			default:
+				k.Unanswered = append(k.Unanswered, name)
 			}
 			return nil
 		})

@@ -247,3 +247,50 @@ func FuzzReply(f *testing.F) {
 		}
 	})
 }
+
+// F3602: each reply has all of the log's records, and no others.
+func TestAReplyIsTakenAsAResolverWould(t *testing.T) {
+	t.Parallel()
+	denial := testnet.Must(dns.NewRR("bank.test. NSEC big.test. NS RRSIG NSEC"))
+	for lie, c := range map[string]struct {
+		rrtype  uint16
+		alter   func(m *dns.Msg)
+		missing string
+	}{
+		"a referral that denies the DS records": {dns.TypeA, func(m *dns.Msg) {
+			m.Ns = append(slices.DeleteFunc(m.Ns, func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeDS }), denial)
+		}, "DS"},
+		"a referral with NXDOMAIN":         {dns.TypeA, func(m *dns.Msg) { m.Rcode = dns.RcodeNameError }, "NS"},
+		"a name server that is set aside":  {dns.TypeA, func(m *dns.Msg) { m.Ns, m.Extra = m.Ns[1:], append(m.Extra, m.Ns[0]) }, "NS"},
+		"DS records outside of the answer": {dns.TypeDS, func(m *dns.Msg) { m.Answer, m.Extra = nil, m.Answer }, "DS"},
+	} {
+		t.Run(lie, func(t *testing.T) {
+			t.Parallel()
+			result, said := newWorld(t, honest, func(w *world, q dns.Question) *dns.Msg {
+				m := from(honest)(w, q)
+				if q.Qtype == c.rrtype {
+					c.alter(m)
+				}
+				return m
+			}).check(t, "bank.test")
+			want := "only in the log: bank.test. 3600 IN " + c.missing
+			if len(result.Differing) != 1 || !strings.Contains(reopen(t, result.Differing[0].File), want) {
+				t.Error(said)
+			}
+		})
+	}
+}
+
+// F3602: without NSEC records, the log cannot show that the alias leads nowhere.
+func TestOnlyTheAliasThatADNAMEGivesIsHarmless(t *testing.T) {
+	t.Parallel()
+	logged := testzone.Edit(honest, "add old.test. DNAME new.test.")
+	for target, differing := range map[string]int{"a.new.test.": 0, "a.thief.": 1} {
+		result, said := newWorld(t, logged, func(*world, dns.Question) *dns.Msg {
+			return &dns.Msg{Answer: []dns.RR{testnet.Must(dns.NewRR("old.test. DNAME new.test.")), testnet.Must(dns.NewRR("a.old.test. CNAME " + target))}}
+		}).check(t, "a.old.test")
+		if len(result.Differing) != differing || len(result.Agreeing) != 1-differing {
+			t.Error(said)
+		}
+	}
+}

@@ -26,8 +26,16 @@ type reply struct {
 	rcode         int
 	authoritative bool
 	records       map[rrset][]snapshot.Record
-	additional    map[rrset]bool // the sets that are only in that section
+	sections      map[rrset]section // the first that has each set
 }
+
+type section int
+
+const (
+	answerSection section = iota
+	authoritySection
+	additionalSection
+)
 
 func parseReply(message []byte) (*reply, error) {
 	const headerSize = 12
@@ -43,7 +51,7 @@ func parseReply(message []byte) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reply{rrset{name, uint16(field(at))}, field(2) & 0xf, field(2)&0x400 != 0, map[rrset][]snapshot.Record{}, map[rrset]bool{}}
+	r := &reply{rrset{name, uint16(field(at))}, field(2) & 0xf, field(2)&0x400 != 0, map[rrset][]snapshot.Record{}, map[rrset]section{}}
 	at += 4
 	for i := range field(6) + field(8) + field(10) {
 		var record zone.WireRecord
@@ -51,12 +59,20 @@ func parseReply(message []byte) (*reply, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the reply is malformed: %w", err)
 		}
-		set := rrset{record.Name, record.Type}
+		set, in := rrset{record.Name, record.Type}, answerSection
+		if i >= field(6)+field(8) {
+			in = additionalSection
+		} else if i >= field(6) {
+			in = authoritySection
+		}
+		if in == additionalSection && record.Type == dns.TypeNS { // no resolver takes it for part of the referral
+			continue
+		}
 		if record.Type == dns.TypeOPT || record.Class != dns.ClassINET || len(zone.Lacking([]snapshot.Record{record.Record}, r.records[set])) == 0 {
 			continue
 		}
 		if r.records[set] == nil {
-			r.additional[set] = i >= field(6)+field(8)
+			r.sections[set] = in
 		}
 		r.records[set] = append(r.records[set], record.Record)
 	}
@@ -78,25 +94,19 @@ func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ erro
 	if err != nil {
 		return nil, err
 	}
-	logged, compared := map[rrset][]snapshot.Record{}, maps.Clone(r.records)
+	logged, served := map[rrset][]snapshot.Record{}, r.asResolversTakeIt(own)
 	for _, s := range slices.Concat(own.Answers, own.Authority, own.Additional) {
 		logged[rrset{s.Owner, s.Type}] = s.Data()
 	}
-	for _, s := range own.Answers {
-		if s.Owner == r.question.owner {
-			compared[rrset{s.Owner, s.Type}] = nil
-		}
-	}
-	cut := rrset{own.End.Name, dns.TypeNS}
-	if isReferral(own) {
-		compared[cut] = nil
-	}
-	for _, set := range slices.SortedFunc(maps.Keys(compared), compareSets) {
+	for _, set := range slices.SortedFunc(maps.Keys(served), compareSets) {
 		all, shown := proof.Lookup(set.owner)
-		if own.Apex == "" || !set.owner.Within(own.Apex) || set.rrtype == dns.TypeSOA || zone.IsSignersOwn(set.rrtype) || !shown && r.additional[set] {
+		if own.Apex == "" || !set.owner.Within(own.Apex) || set.rrtype == dns.TypeSOA || zone.IsSignersOwn(set.rrtype) {
 			continue
 		}
-		d := difference{rrset: set, served: r.records[set], logged: ofType(all, set.rrtype), direct: shown}
+		if !shown && r.sections[set] == additionalSection || set.rrtype == dns.TypeCNAME && followsFromDNAME(proof, set.owner, served[set]) {
+			continue
+		}
+		d := difference{rrset: set, served: served[set], logged: ofType(all, set.rrtype), direct: shown}
 		if d.logged == nil && logged[set] != nil {
 			d.logged, d.direct = logged[set], false
 		}
@@ -105,9 +115,49 @@ func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ erro
 		}
 	}
 	if isReferral(own) && r.authoritative && len(found) == 0 {
+		cut := rrset{own.End.Name, dns.TypeNS}
 		found = append(found, difference{rrset: cut, logged: logged[cut], direct: true, usurped: true})
 	}
 	return found, nil
+}
+
+// asResolversTakeIt returns the reply's RRsets, and an empty one for each that the log's reply needs and this one lacks or denies.
+func (r *reply) asResolversTakeIt(own *light.Reply) map[rrset][]snapshot.Record {
+	served := maps.Clone(r.records)
+	for _, s := range own.Answers {
+		set := rrset{s.Owner, s.Type}
+		if s.Owner == r.question.owner && (r.records[set] == nil || r.sections[set] != answerSection) {
+			served[set] = nil
+		}
+	}
+	if !isReferral(own) {
+		return served
+	}
+	servers, keys := rrset{own.End.Name, dns.TypeNS}, rrset{own.End.Name, dns.TypeDS}
+	if r.records[servers] == nil || r.rcode == dns.RcodeNameError {
+		served[servers] = nil
+	}
+	// A validator believes a referral's denial of DS records, and then never asks for them.
+	for set := range r.records {
+		denies := set.rrtype == dns.TypeNSEC || set.rrtype == dns.TypeNSEC3
+		if denies && (r.records[keys] == nil || r.sections[keys] != authoritySection) {
+			served[keys] = nil
+		}
+	}
+	return served
+}
+
+// followsFromDNAME reports whether an alias is the one that a server makes of a DNAME record in the log.
+func followsFromDNAME(proof *snapshot.Partial, name snapshot.Name, alias []snapshot.Record) (follows bool) {
+	for owner := name; owner != owner.Parent(); {
+		owner = owner.Parent()
+		records, _ := proof.Lookup(owner)
+		for _, r := range ofType(records, dns.TypeDNAME) { // the highest hides the others
+			target := append([]byte(name[:len(name)-len(owner)]), r.Data...)
+			follows = sameSet(alias, []snapshot.Record{{Type: dns.TypeCNAME, Data: target}})
+		}
+	}
+	return follows
 }
 
 // loggedReply takes a name that may or may not exist for one without records, since only records are compared.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,5 +105,22 @@ func TestRecordsStayText(t *testing.T) {
 	testnet.Must(0, testnet.Must(Program("./page")).send(t.Context(), &saved{Alert: *a}))
 	if got := string(testnet.Must(os.ReadFile("got"))); got != edit+"\n"+edit+"\n" {
 		t.Errorf("a program gets %s", got)
+	}
+}
+
+func TestAProgramThatHangsLeavesNoProcessBehind(t *testing.T) {
+	folder := t.TempDir()
+	script, pipe := filepath.Join(folder, "hook"), filepath.Join(folder, "pipe")
+	testnet.Must(0, errors.Join(syscall.Mkfifo(pipe, 0o600), os.WriteFile(script, []byte("#!/bin/sh\n(echo; exec sleep 90) >\"${0%/*}/pipe\" 2>&1 &\nwait\n"), 0o700)))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go testnet.Must(Program(script)).send(ctx, new(saved))
+	child := testnet.Must(os.Open(pipe))
+	defer child.Close()
+	testnet.Must(child.Read(make([]byte, 1)))
+	cancel()
+	child.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := io.ReadAll(child); err != nil {
+		t.Errorf("the script's child lives on: %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -53,6 +54,9 @@ func Program(name string) (Channel, error) {
 			"HALDEN_ID="+a.ID, "HALDEN_KIND="+string(a.Kind), "HALDEN_SUMMARY="+a.Summary, "HALDEN_JSON="+a.file, "HALDEN_PROOF="+a.proofFile)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(a.Plain), os.Stderr, os.Stderr
 		cmd.WaitDelay = time.Second
+		// A script that hangs is ended with all that it has started, or each try would leave a process behind.
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 		err := cmd.Run()
 		if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 			return fmt.Errorf("%s: %w", path, errors.Join(err, ctx.Err()))

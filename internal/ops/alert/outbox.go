@@ -92,7 +92,7 @@ func (o *Outbox) takeUp(mark string) error {
 	id, channel, _ := strings.Cut(mark, ".")
 	i := slices.IndexFunc(o.queues, func(q *queue) bool { return q.Name == channel })
 	switch {
-	case !o.Has(id):
+	case errors.Is(o.find(id), fs.ErrNotExist):
 	case i >= 0:
 		o.queues[i].add(id)
 		return nil
@@ -108,22 +108,24 @@ func (o *Outbox) takeUp(mark string) error {
 	return os.Remove(filepath.Join(o.marks, mark))
 }
 
-// Has reports whether an alert has been raised.
-func (o *Outbox) Has(id string) bool {
+// Has reports whether an alert is known to have been raised. A folder that cannot be read has none, so each is raised again.
+func (o *Outbox) Has(id string) bool { return o.find(id) == nil }
+
+func (o *Outbox) find(id string) error {
 	_, err := os.Stat(filepath.Join(o.alerts, id+".json"))
-	return !errors.Is(err, fs.ErrNotExist)
+	return err
 }
 
 // Add raises an alert, with a proof that may be empty. Once it has returned nil, the alert survives a crash.
 func (o *Outbox) Add(a *Alert, proof []byte) error {
+	if len(proof) <= maxPostedProof {
+		a.Proof = string(proof)
+	}
 	if len(proof) > 0 {
 		err := client.Folder(o.alerts).Save(a.ID+".proof", proof)
 		if err != nil {
 			return err
 		}
-	}
-	if len(proof) <= maxPostedProof {
-		a.Proof = string(proof)
 	}
 	data, err := json.Marshal(a)
 	if err != nil {

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func (w *Watch) gather(e monitor.Event) {
 func (w *Watch) raiseGathered() {
 	events := w.gathered
 	w.gathered = nil
-	if len(events) == 0 || w.unraised != nil {
+	if len(events) == 0 {
 		return
 	}
 	evidence := events[0].File
@@ -66,10 +67,11 @@ func (w *Watch) raiseGathered() {
 	a.Events = events
 	switch {
 	case w.Outbox.Has(a.ID):
+	case w.unraised != nil && (w.Every == 0 || w.wasSentUnsaved(a)): // it will be reported again
 	case a.Kind == alert.Change || a.Kind == alert.Unexpected:
-		w.unraised = w.raise(a, w.prove(events))
+		w.unraised = cmp.Or(w.unraised, w.raise(a, w.prove(events)))
 	default:
-		w.unraised = w.raise(a, []byte(evidence))
+		w.unraised = cmp.Or(w.unraised, w.raise(a, []byte(evidence)))
 	}
 }
 
@@ -159,12 +161,30 @@ func (w *Watch) addBothSides(ctx context.Context, file *proof.File, step *monito
 func (w *Watch) raise(a *alert.Alert, proof []byte) error {
 	err := w.Outbox.Add(a, proof)
 	if err != nil {
-		return fmt.Errorf("saving an alert: %w", err)
+		return errors.Join(fmt.Errorf("saving an alert: %w", err), w.sendUnsaved(a))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.status.Alerts[string(a.Kind)]++
 	return nil
+}
+
+// sendUnsaved keeps a full disk from holding an alert back. The alert is still raised once it can be saved.
+// A single run leaves that to its output and its exit status, since the next would not know what has been sent.
+func (w *Watch) sendUnsaved(a *alert.Alert) error {
+	if w.Every == 0 || w.wasSentUnsaved(a) {
+		return nil
+	}
+	err := w.Outbox.SendUnsaved(context.Background(), a)
+	if err == nil {
+		w.sentUnsaved.Store(a.ID, true)
+	}
+	return err
+}
+
+func (w *Watch) wasSentUnsaved(a *alert.Alert) bool {
+	_, sent := w.sentUnsaved.Load(a.ID)
+	return sent
 }
 
 // announce raises an alert about the monitor itself.
@@ -175,7 +195,7 @@ func (w *Watch) announce(kind alert.Kind, text string) {
 	a := alert.New(kind, time.Now().String(), text)
 	err := w.raise(a, nil)
 	if err != nil {
-		w.Complain(errors.Join(err, w.Outbox.SendUnsaved(context.Background(), a)))
+		w.Complain(err)
 	}
 }
 

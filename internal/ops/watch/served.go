@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -66,17 +65,28 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 		}
 		c.differing[name] = how
 	}
-	w.mu.Lock()
-	maps.DeleteFunc(c.differing, func(name snapshot.Name, _ string) bool { return !slices.Contains(w.names, name) })
-	w.status.Differing = len(c.differing)
-	w.mu.Unlock()
+	w.forgetUnlisted(c)
 	problems := errors.Join(result.Problems...)
 	if len(result.Agreeing)+len(result.Differing) == 0 {
 		return errors.Join(err, problems, errors.New("no DNS server has answered: if this machine cannot reach port 53, give --dns=false"))
+	} else if len(result.Unanswered) > 0 {
+		return errors.Join(err, problems, fmt.Errorf("no DNS server has answered for %v, though they have for other names", result.Unanswered[0]))
 	} else if problems != nil {
 		w.Complain(problems)
 	}
 	return err
+}
+
+func (w *Watch) forgetUnlisted(c *comparison) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	listed := map[snapshot.Name]string{}
+	for _, name := range w.names {
+		if how, differs := c.differing[name]; differs {
+			listed[name] = how
+		}
+	}
+	c.differing, w.status.Differing = listed, len(listed)
 }
 
 func (w *Watch) turn(c *comparison) []snapshot.Name {

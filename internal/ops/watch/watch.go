@@ -43,6 +43,8 @@ type Watch struct {
 	gathered []monitor.Event // for the next alert
 	unraised error           // an alert since the last flush could not be saved
 
+	sentUnsaved sync.Map // the ids of the alerts that were delivered although they could not be saved
+
 	mu      sync.Mutex
 	seen    map[monitor.Kind]bool
 	status  metrics.Monitor

@@ -228,3 +228,42 @@ func TestAMonitorThatCannotCheckSaysSoOnceAndSendsNoHeartbeat(t *testing.T) {
 	o.expect(alert.Failing, "has not been able to read the log")
 	o.expect(alert.Recovered, "can read the log again")
 }
+
+// F3600, F3601
+func TestAnAlertThatCannotBeSavedIsSentAtOnceAndSavedLater(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, "bank\nshop\n")
+	w, alerts := o.watch(false), filepath.Join(o.folder, "alerts")
+	o.follow(w, 20*time.Millisecond)
+	testnet.Must(0, errors.Join(os.Remove(alerts), os.WriteFile(alerts, nil, 0o600))) // nothing in it can be read or written
+	o.log.Publish("replace bank. NS ns.thief.")
+	first := o.expect(alert.Change, "bank. changed")
+	o.log.Publish("replace shop. NS ns.thief.")
+	o.expect(alert.Change, "shop. changed")
+
+	testnet.Must(0, os.Remove(alerts))
+	if again := o.expect(alert.Change, "bank. changed"); again.ID != first.ID || first.Proof == "" || !w.Outbox.Has(first.ID) {
+		t.Errorf("first %+v, and then %+v", first, again)
+	}
+}
+
+// F3602
+func TestANameThatEveryServerRefusesIsAFailure(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, "bank\nshop\n")
+	port := testnet.Must(dnsserver.Listen("127.0.0.1:0"))
+	go port.Serve(t.Context(), dns.HandlerFunc(func(out dns.ResponseWriter, query *dns.Msg) {
+		reply := new(dns.Msg).SetReply(query)
+		if q := query.Question[0]; q.Name == "bank." {
+			reply.Rcode = dns.RcodeRefused
+		} else if q.Qtype != dns.TypeDS {
+			reply.Ns = []dns.RR{testnet.Must(dns.NewRR("shop. NS ns.example."))}
+		}
+		out.WriteMsg(reply)
+	}), nil)
+	w := o.watch(false)
+	w.Checker = &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}}
+	if err := w.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "no DNS server has answered") {
+		t.Error(err)
+	}
+}
