@@ -51,14 +51,13 @@ func (m *Monitor) around(differences []snapshot.Difference, s *snapshot.Snapshot
 	return old, old
 }
 
-func (m *Monitor) isWatched(name snapshot.Name) bool {
+func (m *Monitor) isWatched(name snapshot.Name) bool { return above(m.watchedSet(), name) != "" }
+
+func (m *Monitor) watchedSet() map[snapshot.Name]snapshot.Name {
 	if m.watched == nil {
-		m.watched = make(map[snapshot.Name]snapshot.Name, len(m.Names))
-		for _, name := range m.Names {
-			m.watched[name] = name
-		}
+		m.watched = asSet(m.Names)
 	}
-	return above(m.watched, name) != ""
+	return m.watched
 }
 
 // restedOn returns those records for which watcher gives a name, and one such name.

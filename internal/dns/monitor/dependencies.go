@@ -30,7 +30,7 @@ type dependencies struct {
 	snapshot source
 	seen     map[question]bool
 	todo     []question
-	loose    bool // it has been extended, and so may also list what nothing rests on any more
+	loose    bool // it has been extended, or a name is no longer watched. So it may also list what nothing rests on any more
 
 	// Each of these gives one of the watched names that rests on its key. What lies within trees is in no other, or need not be.
 	rrsets map[rrset]snapshot.Name         // the records of this RRset
@@ -42,7 +42,29 @@ type dependencies struct {
 // A source is a snapshot, or the part of one that a light monitor has.
 type source interface {
 	Lookup(snapshot.Name) []snapshot.Record
-	Names() iter.Seq[snapshot.Name]
+	All() iter.Seq2[snapshot.Name, []snapshot.Record]
+}
+
+// A memo keeps a source's latest answers. Each visit reads its name several times, and all read the apex.
+type memo struct {
+	source
+	latest map[snapshot.Name][]snapshot.Record
+}
+
+func newMemo(s source) memo { return memo{s, map[snapshot.Name][]snapshot.Record{}} }
+
+func (m memo) Lookup(name snapshot.Name) []snapshot.Record {
+	const most = 256
+	records, kept := m.latest[name]
+	if kept {
+		return records
+	}
+	if len(m.latest) == most {
+		clear(m.latest)
+	}
+	records = m.source.Lookup(name)
+	m.latest[name] = records
+	return records
 }
 
 type rrset struct {
@@ -72,38 +94,68 @@ const maxRewrites = 32
 
 func newDependencies(s source, watched []snapshot.Name) *dependencies {
 	b := &dependencies{
-		snapshot: s, seen: map[question]bool{}, rrsets: map[rrset]snapshot.Name{},
-		trees: map[snapshot.Name]snapshot.Name{}, apexes: map[snapshot.Name]snapshot.Name{}, hiders: map[snapshot.Name]snapshot.Name{},
+		rrsets: map[rrset]snapshot.Name{}, trees: make(map[snapshot.Name]snapshot.Name, len(watched)),
+		apexes: map[snapshot.Name]snapshot.Name{}, hiders: map[snapshot.Name]snapshot.Name{},
+	}
+	b.watch(s, watched)
+	return b
+}
+
+// watch adds what some names rest on in s.
+func (b *dependencies) watch(s source, watched []snapshot.Name) {
+	b.snapshot, b.seen = newMemo(s), make(map[question]bool, len(watched))
+	unsearched := b.trees
+	if len(b.trees) > 0 {
+		unsearched = asSet(watched)
 	}
 	for _, name := range watched {
 		b.trees[name] = name
 	}
+	known := len(b.trees)
 	for _, name := range watched {
 		b.add(question{name: name, scope: tree}, name)
 	}
-	// The trie has no order by which to find the names below another, so each new tree takes a look at all.
 	// Each look adds the trees that are one DNAME record further on.
-	for known, looks := 0, 0; known < len(b.trees) && looks < maxRewrites; looks++ {
-		known = len(b.trees)
-		var below []snapshot.Name
-		for name := range s.Names() {
-			if above(b.trees, name) != "" {
-				below = append(below, name)
-			}
+	for looks := 0; looks < maxRewrites && len(unsearched) > 0; looks++ {
+		if known < len(b.trees) {
+			unsearched, known = b.trees, len(b.trees)
 		}
-		slices.Sort(below)
-		for _, name := range below {
-			if !b.seen[question{name: name, scope: tree}] {
-				b.add(question{name: name, scope: records}, above(b.trees, name))
-			}
-			// All below a DNAME record stands for all below its target.
-			if to, ok := targetOf(s.Lookup(name), dns.TypeDNAME); ok {
-				b.add(question{name: to, scope: tree}, above(b.trees, name))
-			}
+		b.addBelow(unsearched)
+		if known == len(b.trees) {
+			break
 		}
 	}
 	b.seen, b.snapshot = nil, nil
-	return b
+}
+
+// addBelow adds what the names within some trees rest on. The trie has no order by which to find those, so it takes a look at all.
+func (b *dependencies) addBelow(trees map[snapshot.Name]snapshot.Name) {
+	var below []snapshot.Name
+	for name, records := range b.snapshot.All() {
+		done := b.seen[question{name: name, scope: tree}] && !has(records, dns.TypeDNAME)
+		if !done && above(trees, name) != "" {
+			below = append(below, name)
+		}
+	}
+	slices.Sort(below)
+	for _, name := range below {
+		if !b.seen[question{name: name, scope: tree}] {
+			b.add(question{name: name, scope: records}, above(b.trees, name))
+		}
+		// All below a DNAME record stands for all below its target.
+		if to, ok := targetOf(b.snapshot.Lookup(name), dns.TypeDNAME); ok {
+			b.add(question{name: to, scope: tree}, above(b.trees, name))
+		}
+	}
+}
+
+// asSet maps each name to itself, for [above].
+func asSet(names []snapshot.Name) map[snapshot.Name]snapshot.Name {
+	set := make(map[snapshot.Name]snapshot.Name, len(names))
+	for _, name := range names {
+		set[name] = name
+	}
+	return set
 }
 
 // canExtend reports whether [dependencies.extend] covers a difference. It does if all that is new

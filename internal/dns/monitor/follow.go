@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
@@ -55,14 +56,59 @@ func (m *Monitor) keepUp(ctx, following context.Context) {
 	}
 }
 
-// SetNames changes what is watched, from the statement that the monitor has reached. If it fails, nothing has changed.
-func (m *Monitor) SetNames(names []snapshot.Name, expected Expected) error {
-	next := Monitor{Names: names, Forget: m.Forget, Light: m.Light}
-	err := errors.Join(next.checkLight(), next.checkNames(namesFile(m.Names)), m.saveIfMoved())
+// A List is what to watch. A long one takes seconds to make, which any goroutine can do while the monitor runs.
+type List struct {
+	names    []snapshot.Name
+	expected Expected
+	watched  map[snapshot.Name]snapshot.Name
+	file     string
+}
+
+// NewList takes what [Monitor.Names] and [Monitor.Expected] do.
+func NewList(names []snapshot.Name, expected Expected) *List {
+	return &List{names, expected, asSet(names), namesFile(names)}
+}
+
+// SetList changes what is watched, from the statement that the monitor has reached. If it fails, nothing has changed.
+func (m *Monitor) SetList(l *List) error {
+	next := Monitor{Names: l.names, Forget: m.Forget, Light: m.Light, watched: l.watched, listed: l.file}
+	err := errors.Join(next.checkLight(), next.checkNames(m.namesFile()))
 	if err != nil {
 		return err
 	}
-	m.Names, m.Expected, m.NewOnly = names, expected, true
-	m.at, m.view, m.watched, m.inZone, m.compared = cosign.Checkpoint{}, nil, nil, false, false
+	if m.Light || m.view == nil || len(m.added) > 0 {
+		err = m.saveIfMoved()
+		if err != nil {
+			return err
+		}
+		m.at, m.view = cosign.Checkpoint{}, nil
+	} else {
+		m.amendView(l)
+	}
+	m.Names, m.Expected, m.watched, m.listed = l.names, l.expected, l.watched, l.file
+	m.NewOnly, m.inZone, m.compared = true, false, false
 	return nil
+}
+
+// amendView looks only at the names that a list adds. What the dropped ones rest on stays until some of it changes: see [Monitor.around].
+func (m *Monitor) amendView(l *List) {
+	had := m.watchedSet()
+	for _, name := range l.names {
+		if had[name] == "" {
+			m.added = append(m.added, name)
+		}
+	}
+	m.view.watch(m.view.Snapshot, m.added)
+	m.view.loose = m.view.loose || len(l.watched) < len(had)+len(m.added)
+	m.moved = true
+}
+
+// reportAdded begins to watch the names that a list has added to the view.
+func (m *Monitor) reportAdded(ctx context.Context) error {
+	if len(m.added) == 0 {
+		return nil
+	}
+	m.reportRecords(ctx, m.added, time.Time{})
+	m.added = nil
+	return m.save()
 }

@@ -98,6 +98,8 @@ type Monitor struct {
 	departed    map[snapshot.Name]bool   // until then, the names whose departure a change has reported
 	reported    map[charge]bool
 	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
+	listed      string                          // Names as the place has them; "" until that is first needed
+	added       []snapshot.Name                 // those that a list has added to the view, until their records have been reported
 }
 
 // patience is how long a pass keeps asking for a statement that is known to be published.
@@ -218,8 +220,9 @@ func (m *Monitor) reportFork(fork *client.ForkError, server string) {
 // start finds the monitor's place, the first time.
 func (m *Monitor) start(ctx context.Context) error {
 	if m.view != nil {
-		return nil
+		return m.reportAdded(ctx)
 	}
+	m.added = nil // the stored place tells which those are
 	if err := m.checkLight(); err != nil {
 		return err
 	}

@@ -33,9 +33,19 @@ func isTypographic(r rune) bool {
 	return r > unicode.MaxASCII && unicode.In(r, unicode.P, unicode.Sm) && !strings.ContainsRune("\u00b7\u05f3\u05f4\u0f0b\u30fb", r)
 }
 
+// isUsual spares nearly all names the expressions above, which take seconds for a million.
+func isUsual(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool {
+		return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '-' && r != '.'
+	})
+}
+
 // ParseName reads a name to watch.
 func ParseName(text string) (snapshot.Name, error) {
 	name, err := zone.ParseName(text)
+	if isUsual(text) {
+		return name, err
+	}
 	judged := text
 	if hasUnicode.MatchString(text) {
 		if err != nil {
@@ -116,7 +126,10 @@ func ReadNames(path string) ([]snapshot.Name, error) {
 	var names []snapshot.Name
 	number := 0
 	for line := range strings.Lines(string(data)) {
-		text := strings.TrimSpace(beforeComment.FindString(line))
+		text := strings.TrimSpace(line)
+		if !isUsual(text) {
+			text = strings.TrimSpace(beforeComment.FindString(line))
+		}
 		if number++; text == "" {
 			continue
 		}

@@ -45,7 +45,7 @@ func (m *Monitor) save() error {
 	if _, _, err := m.readPlace(); err != nil && !errors.Is(err, fs.ErrNotExist) { // another run may have added a name
 		return err
 	}
-	file := bytes.NewBufferString(namesFile(m.Names) + "\n")
+	file := bytes.NewBufferString(m.namesFile() + "\n")
 	names := file.Len()
 	file.WriteString(placeHeader + m.at.Text() + "\n")
 	if _, err := m.view.WriteTo(file); err != nil {
@@ -61,7 +61,7 @@ func (m *Monitor) save() error {
 }
 
 func (m *Monitor) saveIfMoved() error {
-	if !m.moved || m.view == nil {
+	if !m.moved || m.view == nil || len(m.added) > 0 {
 		return nil
 	}
 	return m.save()
@@ -139,7 +139,7 @@ func (m *Monitor) load() error {
 // for those that it does not list, and for those of which a light one has no proof.
 func (m *Monitor) takeNames(ctx context.Context) (err error) {
 	stored, lacks := m.loadedNames, func(name snapshot.Name) bool { return m.since[name] == unproved }
-	if m.loadedNames = ""; stored == namesFile(m.Names) && !slices.ContainsFunc(m.Names, lacks) {
+	if m.loadedNames = ""; stored == m.namesFile() && !slices.ContainsFunc(m.Names, lacks) {
 		return nil
 	}
 	defer func() {
@@ -159,6 +159,13 @@ func (m *Monitor) takeNames(ctx context.Context) (err error) {
 	}
 	m.reportRecords(ctx, shown, time.Time{})
 	return m.save()
+}
+
+func (m *Monitor) namesFile() string {
+	if m.listed == "" {
+		m.listed = namesFile(m.Names)
+	}
+	return m.listed
 }
 
 func namesFile(names []snapshot.Name) string {
@@ -185,7 +192,7 @@ func DefaultFolder(pinned *cosign.Roster, names []snapshot.Name) (string, error)
 
 // checkNames fails if the monitor does not watch all of a place's names.
 func (m *Monitor) checkNames(names string) error {
-	if m.Forget {
+	if m.Forget || names == m.namesFile() {
 		return nil
 	}
 	for line := range strings.Lines(names) {

@@ -130,7 +130,7 @@ func (w *Watch) passes(ctx context.Context) error {
 func (w *Watch) nextPass(ctx context.Context, last error) error {
 	if !w.Follow {
 		if w.pause(ctx) {
-			w.reload()
+			w.reload(w.readLists())
 		}
 		if ctx.Err() != nil {
 			return last
@@ -138,9 +138,16 @@ func (w *Watch) nextPass(ctx context.Context, last error) error {
 		return w.Monitor.Pass(ctx)
 	}
 	var edited bool
-	err := w.Monitor.Follow(ctx, func() { edited = w.pause(ctx) })
+	var list *monitor.List
+	var unread error
+	err := w.Monitor.Follow(ctx, func() {
+		edited = w.pause(ctx)
+		if edited {
+			list, unread = w.readLists()
+		}
+	})
 	if edited && ctx.Err() == nil {
-		w.reload()
+		w.reload(list, unread)
 		err = w.Monitor.Follow(ctx, func() {})
 	}
 	if ctx.Err() != nil {
@@ -179,11 +186,15 @@ func (w *Watch) pause(ctx context.Context) (edited bool) {
 // It then waits longer and longer, for each pass may store a whole zone.
 const afterFailure = 2 * time.Second
 
-// reload keeps the old lists if the new ones cannot be used.
-func (w *Watch) reload() {
+func (w *Watch) readLists() (*monitor.List, error) {
 	names, expected, err := w.Lists.Read()
+	return monitor.NewList(names, expected), err
+}
+
+// reload takes what [Watch.readLists] has returned. It keeps the old lists if the new ones cannot be used.
+func (w *Watch) reload(list *monitor.List, err error) {
 	if err == nil {
-		err = w.Monitor.SetNames(names, expected)
+		err = w.Monitor.SetList(list)
 	}
 	if err != nil {
 		err = fmt.Errorf("the edited list is not in use, and the earlier one is still watched: %w", err)
