@@ -27,7 +27,20 @@ From the statement's stamp until the POST had arrived, 20 hijacks each, with fou
 | 500 names, whole | 35, 70 ms | 40, 71 ms | 911 MB |
 | every name | 37, 60 ms | 42, 332 ms | 1,097 MB |
 
-The monitor of a million names took 62 s to start. It works out their dependencies anew at each edit of its list, and alerts wait meanwhile. That misses the aim of 5 s.
+### A list of a million names
+
+At first the monitor read its place from the disk at each edit of its list, and worked out all dependencies anew, while alerts waited. Now it reads the list on another goroutine, and looks only at the added names. What the dropped ones rest on stays until some of that changes.
+Old and new ran side by side on a busy machine, with a hijack each second:
+
+| | before | after |
+| --- | --: | --: |
+| the worst alert around an edit, three edits | 22.8, 26.2, 26.9 s | 1.7, 1.8, 2.6 s |
+| a start from the stored place, three runs | 25.7, 22.5, 27.3 s | 14.4, 12.2, 12.4 s |
+| the first run | 43 s | 34 s |
+| memory after those edits | 1.0 GB | 1.1 to 1.3 GB |
+
+Of the start's CPU time, keeping the usual names from the regular expressions saves 3.5 s. Looking each name up once, and not five times, saves 8 s.
+The dependencies still take 7 s. A change that outdates them costs that once or twice, which misses the aim of 5 s. To end that, each dependency needs a count of the names that rest on it.
 
 ## At least once
 

@@ -161,8 +161,12 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer unlock()
-	watcher.Store = m.store()
-	if watcher.Client, err = m.client(nil); err != nil {
+	store := m.store()
+	watcher.Store = store
+	if store != nil && (m.follow || m.every > 0) {
+		store, watcher.Store = watch.SplitStore(store)
+	}
+	if watcher.Client, err = m.clientWith(store, nil); err != nil {
 		return err
 	}
 	w, err := m.watch(cmd, watcher, channels)

@@ -82,14 +82,18 @@ func (f *readingFlags) lockPlace(command, name string) (unlock func(), err error
 
 // client returns a client that tells log, which may be nil, of bad servers.
 func (f *readingFlags) client(log *slog.Logger) (*client.Client, error) {
+	return f.clientWith(f.store(), log)
+}
+
+func (f *readingFlags) clientWith(store client.Store, log *slog.Logger) (*client.Client, error) {
 	roster, err := config.ReadRoster(f.roster)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.policy.checkWhole(f.store()); err != nil {
+	if err := f.policy.checkWhole(store); err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Roster: roster, Policy: f.policy.Policy, Servers: f.servers, Store: f.store(), MaxAge: f.maxAge, Log: log})
+	return client.New(client.Config{Roster: roster, Policy: f.policy.Policy, Servers: f.servers, Store: store, MaxAge: f.maxAge, Log: log})
 }
 
 // show prints a result as a line of JSON, or else in its own words.

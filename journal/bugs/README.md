@@ -891,3 +891,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3560](F3560-a-relay-could-make-up-keepers.md) | a relay could make up the keepers of a draft | fixed |
 | [F3561](F3561-a-lagging-standby-counted-as-having-a-certificate.md) | a standby that lags counted as having a certificate | fixed |
 | [F3562](F3562-a-relay-could-keep-a-witness-out-of-full-certificates.md) | a relay could keep a witness out of full certificates | fixed |
+| [F3600 to F3603](F3600-a-monitor-could-keep-silent.md) | a monitor could keep silent, or be late | fixed |

@@ -38,7 +38,12 @@ func ReadExpected(path string) (Expected, error) {
 	expected := Expected{}
 	parser := dns.NewZoneParser(bytes.NewReader(data), ".", path)
 	parser.SetDefaultTTL(zone.OpenTTL)
+	room := bytes.Count(data, []byte("\n")) // or a few lines could fill the memory
 	for rr, more := parser.Next(); more; rr, more = parser.Next() {
+		room--
+		if room < 0 {
+			return nil, fmt.Errorf("%s has more records than lines: write them out in place of $GENERATE", path)
+		}
 		err := expected.add(rr, strings.EqualFold(strings.Trim(parser.Comment(), "; \t"), "optional"))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -57,6 +62,9 @@ func ReadExpected(path string) (Expected, error) {
 func (x Expected) add(rr dns.RR, optional bool) error {
 	if hasUnicode.MatchString(rr.Header().Name) {
 		return fmt.Errorf("write %q in its xn-- form", rr.Header().Name)
+	}
+	if ns, is := rr.(*dns.NS); is && hasUnicode.MatchString(ns.Ns) {
+		return fmt.Errorf("write %q in its xn-- form", ns.Ns)
 	}
 	name, r, err := zone.Record(rr)
 	if err != nil || zone.IsSignersOwn(r.Type) {

@@ -95,3 +95,13 @@ func TestASpeltNameIsReadBack(t *testing.T) {
 		}
 	}
 }
+
+func TestExpectedRecordsThatWouldBeMisreadOrFillTheMemoryAreRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "expected")
+	for text, want := range map[string]string{"$GENERATE 1-60000 a$. NS x.\n": "$GENERATE", "bank. NS ns.bücher.\n": "xn--"} {
+		testnet.Must(0, os.WriteFile(path, []byte(text), 0o600))
+		if _, err := ReadExpected(path); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}

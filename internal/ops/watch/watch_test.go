@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/ops/alert"
+	"halden.example/halden/internal/ops/succession"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -265,5 +267,41 @@ func TestANameThatEveryServerRefusesIsAFailure(t *testing.T) {
 	w.Checker = &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}}
 	if err := w.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "no DNS server has answered") {
 		t.Error(err)
+	}
+}
+
+// A smallDisk saves nothing while it is full.
+type smallDisk struct {
+	client.Folder
+	full *atomic.Bool
+}
+
+func (d smallDisk) Save(name string, data []byte) error {
+	if d.full.Load() {
+		return syscall.ENOSPC
+	}
+	return d.Folder.Save(name, data)
+}
+
+// F3601
+func TestAFullDiskHidesNoChangeAndNoHandover(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, "bank\n")
+	w, disk := o.watch(false), smallDisk{client.Folder(o.folder), new(atomic.Bool)}
+	forClient, forPlace := SplitStore(disk)
+	w.Monitor.Store = forPlace
+	w.Monitor.Client = testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: o.servers, Store: forClient, MaxAge: time.Hour}))
+	o.follow(w, 20*time.Millisecond)
+	disk.full.Store(true)
+	next := *network
+	next.Roster = testnet.Must(succession.Draft(network.Roster, succession.Amendment{Threshold: 4}))
+	o.log.HandOver(&next)
+	o.log.Publish("replace bank. NS ns.thief.")
+	o.expect(alert.Change, "ns.thief.")
+
+	disk.full.Store(false)
+	o.await("checked up to statement 3")
+	if stored := o.watch(false).Monitor.Client.Mark(); stored.Number != 3 {
+		t.Errorf("the disk has statement %d", stored.Number)
 	}
 }
