@@ -45,13 +45,42 @@ The public payload was already a list of changes in the order of their paths, so
 | **Files are filled by `pwrite`,** and not through their mapping | 1.9 to 2.6 s for each copy of 264 MB | 0.13 to 0.23 |
 | **The pace follows the witnesses** (`stream/pace.go`) | the stream takes 55 s | 16 |
 | The gate and the stream begin while the standbys copy the batch | they waited for the copies: 11 to 12.5 s on the quiet machine | 0 |
-| A standby encodes the batch from its own copy of the version | it fetched it for 11 to 12.5 s, and the stream got a fifth of its pace meanwhile | see the results |
-| The leader codes the next blocks on other goroutines | 58% of the stream's time on its thread | see the results |
+| A standby encodes the batch from its own copy of the version | it fetched it for 11 to 12.5 s, and the stream got a fifth of its pace meanwhile | it encodes for about 1 s, and fetches nothing after that |
+| The leader codes the next blocks on other goroutines | 58% of the stream's time on its thread | not measured by itself |
 
 The verdict names one root, and not two: whether a zone verifies does not depend on the zone before it. A standby that misses the message checks the signatures itself.
 
 **The pace.** The least pace stays 6 MiB/s, which any able witness can spare. Above it, one lagging or silent live witness is enough to bring it down. So liars can only keep it where it was, and the limits on floods stay:
 a witness takes more from its group only for symbols that the leader has dealt. A lag includes the round trip, so a roster that spans continents is never dealt to faster. With 2,000 witnesses the leader's gigabit is full at the least pace anyway.
+
+## Results
+
+These are first loads of a million delegations with three replicas, four witnesses and the resolver, alternately on a quiet AMD EPYC of 32 cores. To judge by its CPU time, it lacks IFMA. Each cell has all three runs.
+The first column, 2c523de2, has the shards, the IFMA code and the one pass. The second adds the pace, the checking once, `pwrite` and the early gate. It lacks the last two rows of the table above.
+
+| | before | after |
+| --- | --: | --: |
+| Halden, s | 96.8, 89.3, 86.8 | 34.5, 31.4, 35.5 |
+| the Knot secondary, s | 10.8, 8.4, 9.3 | 9.4, 6.8, 8.5 |
+| times Knot's | 9.0, 10.6, 9.4 | 3.7, 4.6, 4.2 |
+| the leader's CPU, s (Knot's: 7 to 11) | 163, 161, 153 | 114, 98, 113 |
+| MiB that it writes | 2,158 | 2,145 |
+| its peak without files, MiB | 401, 401, 429 | 394, 389, 381 |
+| a witness's | 234, 237, 240 | 236, 238, 246 |
+| the longest time between two statements, s | 1.07 to 1.09 | 1.08 to 1.13 |
+
+Of the 34.5 s, the transfer and the follower's trie took 5.4, encoding and storing 1.7, the stream 16.8 (beside it the gate 5.4, and the standbys' fetch 12.5), a witness 2.0, the tick and the resolver's fetch and trie 3.3, and its check 4.8.
+
+On the busy Xeon, one run each:
+
+| | Halden, s | Knot, s | the longest time between two statements, s |
+| --- | --: | --: | --: |
+| the first load of six million, with one replica and one witness, with the steps of the second column | 290 | 94 | 1.25 |
+| a takedown behind a re-signing of 400,000, with every step | 50 | 29 | 1.33 |
+
+With six million the replica's own peak was 1,101 MiB, the witness's 366 and the resolver's 450. After each phase of every run, both sides served the same records.
+
+**All the aims for a load are missed:** twice Knot's time, once with one replica, twice its CPU, and twice the zone's bytes. So is 1.3 times for a takedown.
 
 ## What failed
 
