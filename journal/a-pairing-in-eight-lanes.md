@@ -27,7 +27,7 @@ Decoding, the subgroup check, hashing to the curve and signing stay with blst, s
 
 ## The figures
 
-These are from an Intel Xeon that was busy with other work.
+These are from an Intel Xeon that was busy with other work. The AMD EPYC of our runs with 2,000 processes has no IFMA, and gains nothing.
 
 | | before | after |
 | --- | --: | --: |

@@ -75,10 +75,22 @@ On a machine that is out of processors, statements still come in uneven sizes, s
 [This patch](applying-a-draft-early.patch) applies a draft's changes as soon as the draft is kept. It took 2% off the simulated wait. With 2,000 processes the run without it was the best,
 for the work only moves from the round into the lodging. It was not kept. Nor were pauses of 80 ms, which did not lower a witness's CPU.
 
+## All together
+
+0.7.1 (cb358474) and a8bb03b9 ran in turn. These are all the runs. The new commit also has the relayed drafts and early service, and no deposits. No promise was broken but that of time.
+
+| | p50 | worst | late of 25 | a change's p99, s | a witness's CPU | KiB that it passed on | the leader's CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.7.1 | 3,023, 1,996, 2,853 | 4,496, 3,088, 3,466 | 13, 2, 11 | 64, 42, 39 | 10.5, 9.2, 9.5 | 55, 55, 60 | 807, 688, 725 |
+| a8bb03b9 | 1,012, 935, 920 | 2,150, 2,226, 2,121 | **0, 0, 0** | 19, 16, 14 | 10.8, 10.7, 11.1 | 85, 92, 96 | 639, 613, 701 |
+
+A witness that carries all changes passes on 105 KiB. So the backlog still grows, and a longer run has a longer wait for changes.
+
 ## What stands in the way
 
 The machine is 88 to 90% busy, and the witnesses may use only 30 of its 32 cores. A witness takes 11 ms a statement, against [a limit](why-a-busy-zone-is-late.md#against-the-roofline) of 3.6.
-In a lodging and in a round it computes for 1 to 3 ms, and waits 90 to 220 ms for a core. The leader takes 620 to 830 ms a statement, and hardly ever waits, so its questions also leave 100 to 160 ms late.
+In a lodging and in a round it computes for 1 to 3 ms, and waits 90 to 220 ms for a core. The leader takes 620 to 830 ms a statement, and hardly ever waits, so its questions also arrive 100 to 160 ms late.
+It sends 11 MB a statement, of which the stream needs under 2. We did not trace the rest, and suspect the asks that it repeats once witnesses are slow.
 
 | share of the whole machine, by `perf` | % |
 | --- | --: |
@@ -92,7 +104,8 @@ In a lodging and in a round it computes for 1 to 3 ms, and waits 90 to 220 ms fo
 | writing drafts and votes | 2 |
 | idle | 10 |
 
-Rows overlap a little, and BLS is most of the rest. That machine did not use [the faster pairing](a-pairing-in-eight-lanes.md).
+Rows overlap a little, and BLS is most of the rest. These machines have no IFMA, so none of these runs had [the faster pairing](a-pairing-in-eight-lanes.md).
 Packets are the largest part: about 100 each way for each witness, with 944 bytes of data in each. Fewer would take a new form of symbol, or packets over IPv6's least MTU.
 
-A quiet witness on that machine took 4.3 ms a statement while `perf` ran. It has two syncs of its own, and about 0.25 more for its ledger.
+A quiet witness on that machine took 4.3 ms a statement while `perf` ran. The aim is 3. It has two syncs of its own, and we reckon 0.25 more for holds and its ledger.
+The disk saw 6.8 requests and 17 KB for each witness and statement, and 1,961 flushes a second in all, since Linux merges them.
