@@ -28,7 +28,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [What 0.8.0 costs](what-0.8.0-costs.md) | The median wait is as it was. The worst in a fail-over is 220 to 310 ms longer, and the leader takes a third more CPU |
 | [Why a busy zone is late on one machine](why-a-busy-zone-is-late.md) | Its longer tail was a fault, now mended. The cores and the disk run out together, and less garbage gained nothing |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
-| [The target on separate machines](the-target-on-separate-machines.md) | The questions for 2,000 witnesses at 1,000 changes a second |
+| [The target on separate machines](the-target-on-separate-machines.md) | At 1,000 changes a second with liars, only fail-overs take over 1 s, but a run with a handover had 8 late ticks. 1,900 a second are the most |
 | [Where the time goes, phase by phase](where-the-time-goes-by-phase.md) | A witness computes for under 1% of its answer's time. Late ticks are queues at the leader and at the one disk |
 | [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |
 | [A trace of the handover](a-trace-of-the-handover.md) | Where the cores go in a handover of 2,000 processes. Cheaper approvals let it end, and its ticks are still late |

@@ -14,3 +14,6 @@
 - `halden-anchors` takes the word of the local port 9530 that [a log is closed](closing-a-log.md). Another account on the resolver's machine could bind that port while `halden resolver` is down, and return the zone to ordinary DNSSEC until setup is run again. This comes from reading the code.
 - `halden check` exits with 1 for a name that a wildcard answers in an opt-out zone, since a proof cannot show that the wildcard applies. So no lie about such a name is found.
 - Behind the shipped nginx, a link to an archive's page gets a 400 if a query is added to it, as some sites do to count clicks.
+- If 2,000 operators approve a roster within half a minute, [a quarter of their commands time out](the-target-on-separate-machines.md#the-handover), and the handover takes over a minute longer. Ticks stay on time. Run the command again.
+- On crowded machines at 1,000 changes a second or more, a witness with no fault has been [left out of 9 and of 23 full certificates in a row](the-target-on-separate-machines.md#the-machines).
+- With 2,000 witnesses at 1,000 changes a second, [8 ticks of 90 were late](the-target-on-separate-machines.md#the-handover) while a roster was approved and took office. The worst took 4.9 s.

@@ -25,6 +25,7 @@ They are of `778bb433` with these instruments: 2,000 processes on 32 virtual cor
 | `failover`, 120 s | 447 / 1,283 / 1,486 | 240 = 231 + 6 + 2 | 1.9 | 40%, 2% | 1.1 | 4.9, 178 |
 | `harder/busy`, 45 s | 2,330 / 5,667 / 5,667; 18 late | 183 = 174 + 6 + 2 | 13 | 79%, 3% | 48 | 10, 849 |
 
+So `steady` has no table of a healthy machine yet. [Separate machines](the-target-on-separate-machines.md) have one of a later commit.
 Without the instruments, three runs of `steady` for 20 s between those had 351 / 1,484, 395 / 537 and 328 / 370, with 6, 9 and 0% stolen.
 
 ### When each phase ended
