@@ -55,7 +55,7 @@ a witness takes more from its group only for symbols that the leader has dealt. 
 
 ## Results
 
-These are first loads of a million delegations with three replicas, four witnesses and the resolver, alternately on a quiet AMD EPYC of 32 cores. To judge by its CPU time, it lacks IFMA. Each cell has all three runs.
+These are first loads of a million delegations with three replicas, four witnesses and the resolver, alternately on a quiet AMD EPYC of 32 cores. It lacks IFMA. Each cell has all three runs.
 The first column, 2c523de2, has the shards, the IFMA code and the one pass. The second adds the pace, the checking once, `pwrite` and the early gate. It lacks the last two rows of the table above.
 
 | | before | after |
@@ -70,6 +70,17 @@ The first column, 2c523de2, has the shards, the IFMA code and the one pass. The 
 | the longest time between two statements, s | 1.07 to 1.09 | 1.08 to 1.13 |
 
 Of the 34.5 s, the transfer and the follower's trie took 5.4, encoding and storing 1.7, the stream 16.8 (beside it the gate 5.4, and the standbys' fetch 12.5), a witness 2.0, the tick and the resolver's fetch and trie 3.3, and its check 4.8.
+
+The standbys' own encoding, the coding ahead and a witness's lower memory were timed together, in the same way, with 500,000 delegations:
+
+| | without | with |
+| --- | --: | --: |
+| Halden, s | 22.5, 18.7, 17.0 | 16.6, 15.5, 14.9 |
+| the Knot secondary, s | 5.5, 3.6, 3.2 | 4.2, 3.1, 3.1 |
+| times Knot's | 4.1, 5.2, 5.2 | 4.0, 4.9, 4.8 |
+| a witness's peak without files, MiB | 214, 235, 233 | 152, 136, 141 |
+
+**The stream is still the longest stage:** 5.7 to 7.2 s, where its cap would allow 2.2. The pace swung between 6 and 58 MiB/s, so some witness lagged now and then. Why has not been traced, and that is the next thing to do.
 
 On the busy Xeon, one run each:
 
