@@ -36,6 +36,6 @@ has one again, of 150 ms. `TestBugARosterThatWasWithdrawnDoesNotTakeOffice` had 
 **Two tests of other bugs play this round,** `TestBugChunksOverfillThePacedLink` and `TestBugDetoursMakeTicksLate`, and passed by their seeds. The first tick after the turn took 2,982, 2,971, 2,995 and 3,020 ms with four seeds
 of the former at cb358474, and 3,056, 2,983, 2,991 and 2,964 with seats. The former now allows that one tick 100 ms more. The latter keeps its limit, though its control took 3,060 ms on one build and 2,960 on the next.
 
-**Since certificates are [served before they are held](../serving-before-the-hold.md),** the worst round takes about 2.1 s, and `a-replica-away-in-the-worst-round` passes. The three cases in which the leader dies as well take 2.88 to 3.03 s, and one run of 18 is late. `failover-after-an-early-turn` passes with its own seed, and showed the bug with seed 2.
+**Since certificates are [served before they are held](../serving-before-the-hold.md),** the worst round takes about 2.1 s, and `a-replica-away-in-the-worst-round` passes. The three cases in which the leader dies as well take 2.88 to 3.03 s, and one run of 18 is late. Of ten moments of death 100 to 200 ms apart, two make a tick late. `failover-late-after-an-early-turn` plays the worse, of 3,120 ms.
 
 **Still open.** If a quarter of the witnesses lie, all the rest turn at once to the slowest paths that count, and the leader dies just then, one statement can take just over 3 s. Nothing is lost, and there is nothing to do.

@@ -8,8 +8,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"halden.example/halden/internal/testkit/bubble"
 )
 
 func changeLine(key string) string {
@@ -66,7 +67,7 @@ func TestAShortChangeIsNotTurnedAwayWithLongerOnes(t *testing.T) {
 		return nil
 	}
 	_ = stop(t.Context(), func() {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			sent := 0
 			isTaken := func(length int) bool {
 				sent++

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -60,7 +61,7 @@ func batchText(mark string) string {
 
 func TestAChangeThatAsksForAnEarlyAnswerGetsItsReceipt(t *testing.T) {
 	for _, text := range []string{"add a.test. TXT a", batchText("a")} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := newStalled(t)
 			s.resumed.Store(true)
 			if w := s.post(text); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), `"number"`) {
@@ -75,7 +76,7 @@ func TestAChangeThatAsksForAnEarlyAnswerGetsItsReceipt(t *testing.T) {
 }
 
 func TestAQueuedBatchKeepsItsPlaceWithoutARequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, batch := newStalled(t), batchText("a")
 		began := time.Now()
 		first := s.post(batch)
@@ -107,7 +108,7 @@ func TestAQueuedBatchKeepsItsPlaceWithoutARequest(t *testing.T) {
 func TestARequestThatIsNotYetQueuedEndsWithItsConnection(t *testing.T) {
 	for path, body := range map[string]string{"/changes": "add a.test. TXT a", "/bundle": `{"key": "k", "edits": "add a.test. TXT a"}`} {
 		for _, hangsUp := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := &stalled{ServeMux: http.NewServeMux()}
 				server, _ := newServerWhile(t, slog.DiscardHandler, mainSecret, func(Server) bool { return s.resumed.Load() })
 				Register(s.ServeMux, server)
@@ -134,7 +135,7 @@ func TestARequestThatIsNotYetQueuedEndsWithItsConnection(t *testing.T) {
 }
 
 func TestTheClientSendsAQueuedBatchOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, posts := newStalled(t), 0
 		c := &Client{Servers: []string{"http://localhost"}, Token: "secret"}
 		c.HTTP = &http.Client{Transport: wholeRoundTripper(func(r *http.Request) (*http.Response, error) {

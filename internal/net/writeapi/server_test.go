@@ -25,6 +25,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -288,7 +289,7 @@ func (b watchedBody) Read([]byte) (int, error) {
 }
 
 func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		mux, read, end := http.NewServeMux(), make(chan struct{}, 10), make(chan struct{})
 		s, _ := newServer(t, slog.DiscardHandler, mainSecret)
 		Register(mux, s)
@@ -349,7 +350,7 @@ func TestAConflictIsAWarningUnlessItIsOverAZonesKey(t *testing.T) {
 
 func TestStrangersTakeFewTurnsOfTheMachine(t *testing.T) {
 	for _, path := range []string{"/tree", "/reach/w0", "/handover", "/handover/roster"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			keys, mux, turns := testnet.New(1, 1), http.NewServeMux(), 0
 			s := Server{Do: func(context.Context, func()) error { turns++; return io.EOF }}
 			testworld.New(1).Start("@r", nil, func(env core.Env) core.Machine {
