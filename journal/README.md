@@ -274,6 +274,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The whole check, with cheaper approvals](the-whole-check-with-cheaper-approvals.md) | All 268 ordinary runs at ac0ff186: 241 held, with no new loss. A repeated proposal can be falsely refused, and a deaf leader stays too long |
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [The check of fewer mechanisms](the-check-of-fewer-mechanisms.md) | Version 8 under faults, with senders that hang up and upgrades to and fro. No loss; three old bugs |
+| [The check of the short tick](the-check-of-the-short-tick.md) | Early service, relayed drafts, the sum and the code in lanes, under faults and power cuts. No loss; one slow claim in an upgrade |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
 | [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |

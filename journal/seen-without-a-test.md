@@ -4,7 +4,7 @@
 
 - With 35 nodes under load on one core, the log stands still, and [changes](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
 - With liars on slow paths, single ticks have taken 3.5 s.
-- Once, the leader was killed during an upgrade from 0.7.1, its successor resigned, and the next claim took 2.3 s on idle cores. Three ticks took up to 3.5 s. The cause is not known.
+- Once, the leader was killed during an upgrade from 0.7.1, its successor resigned, and the next claim took 2.3 s on idle cores. Three ticks took up to 3.5 s. [The cause is not known](the-check-of-the-short-tick.md#one-slow-claim).
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
 - A leader that loses four packets in five [keeps the lead for over 3 s](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) about once in 400 runs, and more often on full cores.
