@@ -25,7 +25,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The whole check after the fixes](the-whole-check-after-the-fixes.md) | Of 268 runs 240 held, with no new loss or wrong answer. A far standby gets full certificates late |
 | [A late follower](a-late-follower.md) | Its only server had restarted as the log stalled, and waited the 10 s that it must |
 | [What the fixes cost](what-the-fixes-cost.md) | Up to 85 ms in a steady log and 430 in a fail-over, and over half more of the leader's CPU. On one machine a busy zone is late more often, and so are many restores |
-| [What 0.8.0 costs](what-0.8.0-costs.md) | The median wait is as it was. The worst in a fail-over is 220 to 310 ms longer, and the leader takes a third more CPU |
+| [What 0.8.0 costs](what-0.8.0-costs.md) | Every run, against the aims. The median wait and the worst in a fail-over are about 30% shorter. The aims for CPU and for the slowest quiet tick are missed |
 | [Why a busy zone is late on one machine](why-a-busy-zone-is-late.md) | Its longer tail was a fault, now mended. The cores and the disk run out together, and less garbage gained nothing |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
 | [The target on separate machines](the-target-on-separate-machines.md) | At 1,000 changes a second with liars, only fail-overs take over 1 s, but a run with a handover had 8 late ticks. 1,900 a second are the most |
