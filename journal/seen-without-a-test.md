@@ -4,6 +4,7 @@
 
 - With 35 nodes under load on one core, the log stands still, and [changes](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
 - With liars on slow paths, single ticks have taken 3.5 s.
+- Knot Resolver failed about one first question in twenty for an island, if the parent's record that denied the island was that of the parent's own name server. The guard refuses the answer about that server's IPv6 address, which is the likely cause. The next question succeeded. `TestSetupDoesNotOverruleTheParent` showed it until a name was put between the two.
 - Once, the leader was killed during an upgrade from 0.7.1, its successor resigned, and the next claim took 2.3 s on idle cores. Three ticks took up to 3.5 s. [The cause is not known](the-check-of-the-short-tick.md#one-slow-claim).
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
