@@ -82,7 +82,7 @@ type Client struct {
 	preferred  atomic.Int64             // the server that last answered first
 	unmet      atomic.Pointer[error]    // what the policy is waiting for, or nil
 	complaints sync.Map                 // the keys of the warnings that were lately logged
-	large      sync.Map                 // a mutex for each server's URL: see [server.takeTurnsIfLarge]
+	large      sync.Map                 // a channel for each server's URL: see [server.takeTurnsIfLarge]
 	overtaken  sync.Map                 // for each claim's channel, the stamp of its head: see [Client.claimTurn]
 	hedging    chan struct{}            // a value for each call of [Client.Prove] that may ask all servers: see maxHedges
 

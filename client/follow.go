@@ -25,6 +25,9 @@ type Follower struct {
 	// Patience, if not zero, is how long [Follower.Next] keeps asking servers that fail.
 	// Unlike a deadline, it cuts off no answer that is still coming.
 	Patience time.Duration
+	// Timeout, if not zero, is how long [Follower.Next] waits for a statement, and then for its payload.
+	// A payload that is still coming gets a second more for each megabyte.
+	Timeout time.Duration
 
 	client   *Client
 	last     cosign.Checkpoint // its root is zero if not known
@@ -35,7 +38,10 @@ type Follower struct {
 	stamped  time.Time         // the time of the last certificate
 	interval time.Duration     // and since the one before
 	slow     bool              // a payload since the last fetch took over half its time
+	ahead    int               // how many runs to fetch beside the next: see ahead.go
 	asOf     time.Time         // the [Entry.AsOf] of last
+	large    bool              // the payload of last was over smallPayload
+	restsTo  time.Time         // no payload is asked for early before this
 }
 
 // Follow returns a follower that starts with the statement after a checkpoint
@@ -88,8 +94,13 @@ func (c *Client) FollowFrom(first uint64) *Follower {
 //
 // Bad servers only delay it. It fails when ctx ends, when the store fails, and
 // with a [ForkError]. A failure skips nothing, and Next may be called again, but
-// what was on its way is lost: so prefer [Follower.Patience] to a deadline.
+// what was on its way is lost: so prefer [Follower.Patience] or [Follower.Timeout] to a deadline.
 func (f *Follower) Next(ctx context.Context) (*Entry, error) {
+	var early *earlyRequest
+	if f.expectsLargePayload() {
+		early = f.client.askEarly(ctx, f.last.Number+1)
+		defer f.endEarly(early)
+	}
 	if len(f.fetched) == 0 {
 		if err := f.fetch(ctx); err != nil {
 			return nil, err
@@ -97,18 +108,43 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 	}
 	e := f.fetched[0]
 	if len(e.Payload) < e.Statement.PayloadSize() {
-		payload, err := f.payload(ctx, e.Statement, f.head >= e.Number+cosign.Window)
+		payload, err := f.payload(ctx, e.Statement, f.head >= e.Number+cosign.Window, early)
 		if err != nil {
 			return nil, err
 		}
 		e.Payload = payload
 	}
 	e.AsOf = cmp.Or(e.AsOf, f.asOf)
+	f.large = len(e.Payload) > smallPayload
 	f.fetched[0], f.fetched, f.last, f.asOf = nil, f.fetched[1:], e.Checkpoint, e.AsOf
 	return e, nil
 }
 
+// expectsLargePayload reports whether the follower is about to wait for the next statement of a busy zone. On a thin link
+// the payload would hold its statement up.
+func (f *Follower) expectsLargePayload() bool {
+	waits := len(f.fetched) == 0 && f.head <= f.last.Number && f.client.config.Now().Sub(f.stamped) <= suspiciousAge
+	return waits && f.large && !f.slow && time.Now().After(f.restsTo)
+}
+
+func (f *Follower) endEarly(e *earlyRequest) {
+	if e.wasRefused() {
+		f.restsTo = time.Now().Add(earlyRest)
+	}
+	e.cancel()
+}
+
+// limit returns a context that ends after the follower's timeout, and the time for so many bytes.
+func (f *Follower) limit(ctx context.Context, size int) (context.Context, context.CancelFunc) {
+	if f.Timeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, f.Timeout+atAMegabyteASecond(size))
+}
+
 func (f *Follower) fetch(ctx context.Context) error {
+	ctx, cancel := f.limit(ctx, 0)
+	defer cancel()
 	c, after, stored := f.client, f.last, f.stored
 	if stored {
 		if err := f.CheckPlace(ctx); err != nil {
@@ -137,15 +173,22 @@ func (f *Follower) fetch(ctx context.Context) error {
 	} else if f.head-first >= cosign.Window {
 		// Everyone who catches up ends a run at the same numbers, for caches' sake.
 		last = min(f.head, (after.Number/cosign.MaxEntries+1)*cosign.MaxEntries)
-		path = fmt.Sprintf("/entries/%d/%d", first, last)
+		path = runPath(first, last)
 		// A server that is always just in time may still be slower than the log. So the next has a turn.
 		if f.slow {
 			c.preferred.Store((c.preferred.Load() + 1) % int64(len(c.servers)))
 		}
 	}
 	f.slow = false
+	began := time.Now()
+	beside, stop := context.WithCancel(ctx)
+	defer stop()
+	var ahead runsAhead
+	if last > first {
+		ahead = f.fetchAhead(beside, last)
+	}
 	entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) {
-		entries, err := s.entriesAfter(after, stored, path)
+		entries, err := s.entriesAfter(after, stored, path, cosign.MaxExcerpt)
 		if err != nil {
 			return nil, err
 		}
@@ -158,6 +201,11 @@ func (f *Follower) fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	entries, all := ahead.appendTo(entries, time.Since(began)+c.config.Hedge)
+	f.ahead = 0
+	if all && last > first {
+		f.ahead = aheadAfter(entries, time.Since(began))
+	}
 	stamped := entries[0].Time()
 	if gap := stamped.Sub(f.stamped); len(entries) == 1 && gap > 0 && gap < suspiciousAge {
 		f.interval = gap
@@ -165,6 +213,8 @@ func (f *Follower) fetch(ctx context.Context) error {
 	f.fetched, f.stamped, f.stored = entries, stamped, false
 	return nil
 }
+
+func runPath(first, last uint64) string { return fmt.Sprintf("/entries/%d/%d", first, last) }
 
 // askHead learns how far there is to go. Without an answer, or with a low one,
 // the follower merely goes on one statement at a time.
@@ -183,9 +233,9 @@ func (f *Follower) askHead(ctx context.Context) {
 	}
 }
 
-// entriesAfter fetches and accepts the statements that follow a checkpoint.
-func (s server) entriesAfter(after cosign.Checkpoint, stored bool, path string) ([]*Entry, error) {
-	data, err := s.get(path, cosign.MaxExcerpt)
+// entriesAfter fetches and accepts the statements that follow a checkpoint, in at most limit bytes.
+func (s server) entriesAfter(after cosign.Checkpoint, stored bool, path string, limit int) ([]*Entry, error) {
+	data, err := s.get(path, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -231,9 +281,15 @@ func (f *Follower) persist(p plan) plan {
 	return p
 }
 
-func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, behind bool) ([]byte, error) {
+func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, behind bool, early *earlyRequest) ([]byte, error) {
 	c, size := f.client, statement.PayloadSize()
 	p := f.persist(c.bulk(size, 0)) // a payload waits for no full certificate
+	ctx, cancel := f.limit(ctx, size)
+	defer cancel()
+	if f.Timeout > 0 { // servers that refuse, or send nothing, get no time for the size
+		p.giveUp = cmp.Or(p.giveUp, time.Now().Add(f.Timeout))
+		p.patience = min(p.patience, f.Timeout)
+	}
 	// A server that leaves small payloads out of its runs, and sends each just before
 	// the hedge, would allow four statements a second. So the fastest server sends them.
 	if behind && size <= smallPayload {
@@ -245,6 +301,7 @@ func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, beh
 	p.hedge = p.due
 	downloads, path := &contest{size: size}, fmt.Sprint("/payload/", statement.Number)
 	return race(ctx, c, p, func(s server) ([]byte, error) {
+		s.early = early
 		payload, err := contend(downloads, s, func(s server) ([]byte, error) { return s.get(path, size) })
 		if err == nil {
 			_, _, err = statement.SplitPayload(payload)

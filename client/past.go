@@ -21,7 +21,7 @@ import (
 // the pinned roster, or the client has a policy. Its payload may be left out: see [Client.Complete].
 func (c *Client) Statement(ctx context.Context, number uint64) (*Entry, error) {
 	return race(ctx, c, c.quick(), func(s server) (*Entry, error) {
-		entries, err := s.entriesAfter(cosign.Checkpoint{Number: number - 1}, false, fmt.Sprint("/entry/", number))
+		entries, err := s.entriesAfter(cosign.Checkpoint{Number: number - 1}, false, fmt.Sprint("/entry/", number), cosign.MaxExcerpt)
 		if err != nil {
 			return nil, err
 		} else if len(entries) > 1 {
@@ -34,7 +34,7 @@ func (c *Client) Statement(ctx context.Context, number uint64) (*Entry, error) {
 // Complete fetches an entry's payload, unless that has come along.
 func (c *Client) Complete(ctx context.Context, e *Entry) (err error) {
 	if len(e.Payload) < e.Statement.PayloadSize() {
-		e.Payload, err = (&Follower{client: c, Patience: 10 * time.Second}).payload(ctx, e.Statement, false)
+		e.Payload, err = (&Follower{client: c, Patience: 10 * time.Second}).payload(ctx, e.Statement, false, nil)
 	}
 	return err
 }

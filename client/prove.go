@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/snapshot"
@@ -69,18 +68,26 @@ func (c *Client) Prove(ctx context.Context, name snapshot.Name, enough func(*sna
 
 // takeTurnsIfLarge has s wait, once it has heard more than an ordinary proof, until no other
 // try at that server holds as much. So a server cannot make every call hold maxProved bytes.
+// A try that is cancelled stops waiting, or such tries would pile up behind a slow one.
 func (s *server) takeTurnsIfLarge() (done func()) {
-	stored, _ := s.large.LoadOrStore(s.url, new(sync.Mutex))
-	turn, heard, total := stored.(*sync.Mutex), s.heard, 0
+	stored, _ := s.large.LoadOrStore(s.url, make(chan struct{}, 1))
+	turn, heard := stored.(chan struct{}), s.heard
+	total, hasTurn := 0, false
 	s.heard = func(bytes int) {
-		if heard(bytes); total <= ordinaryProved && total+bytes > ordinaryProved {
-			turn.Lock()
-		}
+		heard(bytes)
 		total += bytes
+		if total <= ordinaryProved || hasTurn {
+			return
+		}
+		select {
+		case turn <- struct{}{}:
+			hasTurn = true
+		case <-s.ctx.Done():
+		}
 	}
 	return func() {
-		if total > ordinaryProved {
-			turn.Unlock()
+		if hasTurn {
+			<-turn
 		}
 	}
 }

@@ -26,6 +26,8 @@ type server struct {
 
 	heard func(bytes int) // is told as a body comes; may be nil
 	also  string          // the header Halden-Also, unless it is empty
+	waits bool            // it sends the header Halden-Wait
+	early *earlyRequest   // may have been made for this try already; or nil
 
 	enclosed map[string][]byte    // by their paths, bodies that came along with another, and are as unchecked
 	bridged  [2]cosign.Checkpoint // a log, and one that this try has proved to extend it
@@ -59,6 +61,7 @@ var defaultHTTP = &http.Client{Transport: NewTransport()}
 func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+		MaxIdleConnsPerHost: 128, // or most of the requests that run together would each take a new connection
 		TLSHandshakeTimeout: patience, IdleConnTimeout: 90 * time.Second, ForceAttemptHTTP2: true,
 		// To give a request up closes no connection of HTTP/2. Only pings show that one is dead.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: patience / 2, PingTimeout: patience / 2},
@@ -72,6 +75,9 @@ var (
 
 // open returns a body that fails after limit bytes.
 func (s server) open(path string, limit int) (io.ReadCloser, error) {
+	if body := s.early.take(s, path, limit); body != nil {
+		return body, nil
+	}
 	return s.openAt(s.url, path, limit, maxRedirects)
 }
 
@@ -105,6 +111,9 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 	request.Header.Set("Accept-Encoding", "identity")
 	if s.also != "" {
 		request.Header.Set("Halden-Also", s.also)
+	}
+	if s.waits {
+		request.Header.Set(waitHeader, "1")
 	}
 	response, err := s.config.HTTP.Do(request)
 	if u, ok := errors.AsType[*url.Error](err); ok {

@@ -1,17 +1,11 @@
 package deploy
 
 import (
-	"bytes"
-	"embed"
+	_ "embed"
 	"fmt"
 	"slices"
-	"text/template"
+	"strings"
 )
-
-//go:embed resolvers
-var resolverFolder embed.FS
-
-var resolverTemplates = template.Must(template.ParseFS(resolverFolder, "resolvers/*"))
 
 // A Resolver is what a DNS server's files say.
 type Resolver struct {
@@ -41,25 +35,165 @@ func (a Anchor) String() string {
 	return fmt.Sprintf("%d %d %d %s", a.KeyTag, a.Algorithm, a.DigestType, a.Digest)
 }
 
-// HasDeepZone reports whether any of the zones is [Zone.Deep].
-func (r Resolver) HasDeepZone() bool {
-	return slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Deep })
-}
-
-// HasUncachedZone reports whether any of the zones is [Zone.Uncached].
-func (r Resolver) HasUncachedZone() bool {
-	return slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached })
-}
-
-// Files returns the files for all four DNS servers, by their names in the folder "resolvers".
-func (r Resolver) Files() (map[string][]byte, error) {
-	files := map[string][]byte{}
-	for _, t := range resolverTemplates.Templates() {
-		var file bytes.Buffer
-		if err := t.Execute(&file, r); err != nil {
-			return nil, err
-		}
-		files[t.Name()] = file.Bytes()
+// Files returns the files for all four DNS servers, by their names.
+//
+// They are not written with text/template. It can call any method by name, so the linker would keep them all,
+// and a light resolver would take 3 MiB more. See journal/answering-an-isp.md.
+func (r Resolver) Files() map[string][]byte {
+	const header = ` Written by "halden setup resolver" and halden-anchors, which replace any edit. See docs/resolver.md.` + "\n"
+	return map[string][]byte{
+		"unbound.conf":      []byte("#" + header + r.unbound()),
+		"unbound-last.conf": []byte("#" + header + r.unboundLast()),
+		"bind.conf":         []byte("//" + header + r.bind()),
+		"kresd.lua":         []byte("--" + header + r.kresd()),
+		"pdns.conf":         []byte("#" + header + r.powerDNS()),
+		"pdns.lua":          []byte("--" + header + r.powerDNSAnchors()),
 	}
-	return files, nil
+}
+
+const unboundServer = `
+server:
+    # An alias whose target is gone gets NXDOMAIN. That must not deny the names below the alias.
+    harden-below-nxdomain: no
+
+    # With these, Unbound tries a halden that was down within 14 s. Without, that can take a quarter of an hour.
+    infra-keep-probing: yes
+    infra-cache-max-rtt: 14000
+`
+
+const unboundZone = `
+server:
+    # A limit on questions to others is not meant for those that halden answers.
+    ratelimit-for-domain: "%s" 0
+`
+
+const unboundSigner = `    do-not-query-localhost: no
+    # Otherwise a local signature would count for an hour after its five minutes.
+    val-sig-skew-min: 0
+    # Otherwise a zone above could deny this one, with an NSEC record in its denial of another name.
+    aggressive-nsec: no
+
+# halden signs this zone's answers with a key of its own.
+stub-zone:
+    name: "%s"
+    stub-addr: 127.0.0.1@%d
+`
+
+const unboundStub = `
+# The guard answers at any address. This keeps the zone from a forwarder, and from depending on its parent's servers.
+stub-zone:
+    name: "%s"
+    stub-addr: %s
+`
+
+func (r Resolver) unbound() string {
+	if len(r.Zones) == 0 {
+		return ""
+	}
+	text := unboundServer
+	for _, zone := range r.Zones {
+		text += fmt.Sprintf(unboundZone, zone.Name)
+		for _, anchor := range zone.Anchors {
+			text += fmt.Sprintf("    trust-anchor: \"%s DS %s\"\n", zone.Name, anchor)
+		}
+		if zone.SignerPort != 0 {
+			text += fmt.Sprintf(unboundSigner, zone.Name, zone.SignerPort)
+		} else if zone.Stub != "" {
+			text += fmt.Sprintf(unboundStub, zone.Name, zone.Stub)
+		}
+	}
+	return text
+}
+
+const unboundUncached = `
+# Unbound would keep a denial that has a TTL of 0, and deny new names from it. Of two settings, the later one counts.
+server:
+    cache-min-ttl: 0
+`
+
+func (r Resolver) unboundLast() string {
+	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached }) {
+		return unboundUncached
+	}
+	return ""
+}
+
+const bindStub = `
+// The guard answers at any address. This keeps the zone from a forwarder, and from depending on its parent's servers.
+zone "%s" {
+    type static-stub;
+    server-addresses { %s; };
+    forwarders { };
+};
+`
+
+func (r Resolver) bind() string {
+	text := "// If you have views, include this in each that resolves.\n"
+	for _, zone := range r.Zones {
+		if len(zone.Anchors) > 0 {
+			text += "\ntrust-anchors {\n"
+			for _, a := range zone.Anchors {
+				text += fmt.Sprintf("    \"%s\" static-ds %d %d %d \"%s\";\n", zone.Name, a.KeyTag, a.Algorithm, a.DigestType, a.Digest)
+			}
+			text += "};\n"
+		}
+		if zone.Stub != "" {
+			text += fmt.Sprintf(bindStub, zone.Name, zone.Stub)
+		}
+	}
+	return text
+}
+
+//go:embed resolvers/kresd.lua
+var kresdModules string
+
+func (r Resolver) kresd() string {
+	if len(r.Zones) == 0 {
+		return ""
+	}
+	var apexes, settings string
+	for _, zone := range r.Zones {
+		if len(zone.Anchors) > 0 {
+			apexes += fmt.Sprintf(" todname(%q),", zone.Name)
+		}
+		if zone.Uncached || zone.Deep {
+			settings += "cache.min_ttl(0) -- or a denial that has a TTL of 0 would answer for other names\n"
+		}
+		for _, anchor := range zone.Anchors {
+			settings += fmt.Sprintf("trust_anchors.add(%q)\n", zone.Name+" DS "+anchor.String())
+		}
+	}
+	modules := strings.NewReplacer("$APEXES", apexes, "$ANY_ADDRESS", r.AnyAddress).Replace(kresdModules)
+	return "\n" + modules + "\n" + settings
+}
+
+const powerDNSValidates = `
+# By default PowerDNS validates only for a client that asks it to.
+dnssec=validate
+`
+
+const powerDNSDeep = `
+# A parent's NSEC3 record can stand for any name below it, and no guard can read its hash.
+aggressive-nsec-cache-size=0
+# Otherwise the root's denial of one name would deny its whole top-level domain.
+root-nx-trust=no
+`
+
+func (r Resolver) powerDNS() (text string) {
+	if len(r.Zones) > 0 {
+		text += powerDNSValidates
+	}
+	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Deep }) {
+		text += powerDNSDeep
+	}
+	return text
+}
+
+func (r Resolver) powerDNSAnchors() (text string) {
+	for _, zone := range r.Zones {
+		for _, anchor := range zone.Anchors {
+			text += fmt.Sprintf("addTA(%q, \"%s\")\n", zone.Name, anchor)
+		}
+	}
+	return text
 }

@@ -1,8 +1,3 @@
-// Package deploy holds configuration for the programs that work with Halden. Its
-// tests run those files, with only addresses and paths changed, in the real
-// programs against the real halden. They skip where a program is missing;
-// .ci/packages lists the Debian packages.
-//
-// Other tests here set up a network by hand, with the commands in the operators'
-// guides, and then change, move, lose and rebuild its parts.
+// Package deploy holds the units, the packaging, and configuration for the programs
+// that work with Halden. Package e2e runs these files in the real programs.
 package deploy

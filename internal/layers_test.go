@@ -38,17 +38,38 @@ var mayImport = map[string]string{
 	"internal/dns/zone":      "snapshot internal/bulk internal/userfile",
 	"internal/protocol":      "snapshot cosign internal/bulk internal/store internal/dns/zone",
 
+	// What a replica keeps on disk.
+	"internal/protocol/authority/blobs":   "cosign internal/store internal/protocol/core internal/protocol/wire internal/protocol/fetch internal/protocol/authority/paxos",
+	"internal/protocol/authority/journal": "internal/store/disk internal/protocol/core internal/protocol/wire",
+
+	// Parts of a replica, which do not see the replica.
+	"internal/protocol/authority/evidence":   "cosign internal/store internal/protocol/core internal/protocol/budget",
+	"internal/protocol/authority/timing":     "",
+	"internal/protocol/authority/election":   "cosign internal/store/ledger internal/protocol/ballot internal/protocol/directory internal/protocol/authority/paxos internal/protocol/authority/signer " + replicaBase,
+	"internal/protocol/authority/standby":    "cosign internal/protocol/ballot internal/protocol/fetch internal/protocol/authority/blobs internal/protocol/authority/intake internal/protocol/authority/journal internal/protocol/authority/orders internal/protocol/authority/paxos " + replicaBase,
+	"internal/protocol/authority/followers":  "internal/protocol/pacer internal/protocol/authority/election internal/protocol/authority/intake internal/protocol/authority/paxos " + replicaBase,
+	"internal/protocol/authority/holders":    "cosign internal/protocol/pacer internal/protocol/tree " + replicaBase,
+	"internal/protocol/authority/underway":   "cosign internal/protocol/tree internal/protocol/authority/paxos " + replicaBase,
+	"internal/protocol/authority/inbox":      "cosign internal/protocol/authority/blobs internal/protocol/authority/followers internal/protocol/authority/intake internal/protocol/authority/orders internal/protocol/authority/receipts " + replicaBase,
+	"internal/protocol/authority/succession": "cosign internal/store internal/protocol/directory internal/protocol/rosterdiff internal/protocol/authority/blobs internal/protocol/authority/inbox internal/protocol/authority/orders " + replicaBase,
+	"internal/protocol/authority/orderbook":  "cosign internal/protocol/escrow internal/protocol/authority/blobs internal/protocol/authority/orders internal/protocol/authority/paxos internal/protocol/authority/succession " + replicaBase,
+	"internal/protocol/authority/canvass":    "internal/protocol/pacer internal/protocol/authority/paxos internal/protocol/authority/signer " + replicaBase,
+	"internal/protocol/authority/access":     "cosign internal/protocol/core internal/protocol/wire internal/protocol/authority/peers internal/protocol/authority/signer",
+	"internal/protocol/authority/receipts":   "cosign internal/store internal/protocol/core internal/protocol/catchup internal/protocol/authority/intake",
+
 	// The world around them.
-	"internal/node/procs": "",
-	"internal/node/slack": "",
-	"internal/net":        "snapshot cosign internal/bulk internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
-	"internal/dns":        "snapshot cosign client internal/bulk internal/store/disk internal/store/pages internal/net/writeapi internal/userfile",
-	"internal/migrate":    "snapshot cosign internal/bulk internal/protocol internal/store",
-	"internal/node":       product,
-	"internal/ops":        product + " deploy",
-	"cmd/halden":          product,
-	"model":               "",
-	"deploy":              "",
+	"internal/node/procs":  "",
+	"internal/node/slack":  "",
+	"internal/net":         "snapshot cosign internal/bulk internal/protocol internal/store internal/dns/zone internal/dns/light " + tuning,
+	"internal/dns":         "snapshot cosign client internal/bls internal/bulk internal/store/disk internal/store/pages internal/net/writeapi internal/userfile",
+	"internal/dns/blinder": "snapshot cosign client internal/bulk internal/dns internal/store/disk internal/store/pages internal/net/writeapi internal/protocol/authority/gate",
+	"internal/migrate":     "snapshot cosign internal/bulk internal/protocol internal/store",
+	"internal/node":        product,
+	"internal/ops":         product + " deploy",
+	"cmd/halden":           product,
+	"model":                "",
+	"deploy":               "",
+	"e2e":                  "",
 
 	"internal/testkit": product,
 	"lab":              product + " internal/testkit",
@@ -56,8 +77,9 @@ var mayImport = map[string]string{
 }
 
 const (
-	tuning  = "internal/node/procs internal/node/slack"
-	product = "snapshot cosign client internal/bulk internal/protocol internal/store internal/net internal/dns internal/migrate internal/node internal/ops internal/userfile"
+	tuning      = "internal/node/procs internal/node/slack"
+	replicaBase = "internal/protocol/core internal/protocol/wire internal/protocol/authority/peers internal/protocol/authority/timing"
+	product     = "snapshot cosign client internal/bulk internal/protocol internal/store internal/net internal/dns internal/migrate internal/node internal/ops internal/userfile"
 )
 
 func under(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }
@@ -72,8 +94,8 @@ func eachFile(t *testing.T, folder string, visit func(name string, f *ast.File))
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && (entry.Name() == "testdata" || name == "review" || name == ".git"):
-			return fs.SkipDir // review is a module of its own, and so can import nothing internal
+		case entry.IsDir() && (entry.Name() == "testdata" || name == "checker" || name == "journal" || name == ".git"):
+			return fs.SkipDir // the code in checker and journal is in modules of its own, and so can import nothing internal
 		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
 			return nil
 		}

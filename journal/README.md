@@ -25,16 +25,17 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The whole check after the fixes](the-whole-check-after-the-fixes.md) | Of 268 runs 240 held, with no new loss or wrong answer. A far standby gets full certificates late |
 | [A late follower](a-late-follower.md) | Its only server had restarted as the log stalled, and waited the 10 s that it must |
 | [What the fixes cost](what-the-fixes-cost.md) | Up to 85 ms in a steady log and 430 in a fail-over, and over half more of the leader's CPU. On one machine a busy zone is late more often, and so are many restores |
-| [What 0.8.0 costs](what-0.8.0-costs.md) | Every run, against the aims. The median wait and the worst in a fail-over are about 30% shorter. The aims for CPU and for the slowest quiet tick are missed |
+| [What 0.8.0 costs](what-0.8.0-costs.md) | Every run, against the aims. The median wait is 30% shorter, and the worst in a fail-over over 40%. The aims for CPU, for a busy zone on one machine and for large zones are missed |
 | [Why a busy zone is late on one machine](why-a-busy-zone-is-late.md) | Its longer tail was a fault, now mended. The cores and the disk run out together, and less garbage gained nothing |
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
-| [The target on separate machines](the-target-on-separate-machines.md) | At 1,000 changes a second with liars, only fail-overs take over 1 s, but a run with a handover had 8 late ticks. 1,900 a second are the most |
-| [Where the time goes, phase by phase](where-the-time-goes-by-phase.md) | A witness computes for under 1% of its answer's time. Late ticks are queues at the leader and at the one disk |
+| [The target on separate machines](the-target-on-separate-machines.md) | At 1,000 changes a second with liars, a handover and two fail-overs, p99 is 957 ms at the second try. 3,000 a second are the most, and an overload makes ticks late |
+| [Where the time goes, phase by phase](where-the-time-goes-by-phase.md) | A quiet tick takes 1.26 times its limit, and a witness computes for under 1% of its answer's time. Late ticks are queues at the leader's thread and for the cores |
 | [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |
 | [A trace of the handover](a-trace-of-the-handover.md) | Where the cores go in a handover of 2,000 processes. Cheaper approvals let it end, and its ticks are still late |
 | [Runs that were late once](late-once.md) | Eight of them, traced: five are late on crowded cores, and none in the simulator |
 | [The eighth results](the-eighth-results.md) | The shorter wait, with 2,000 processes |
 | [The seventh results](the-seventh-results.md) â€  | With Raft and three holders, `steady` took 260 ms |
+| [Release 0.8.0 on separate machines](release-0-8-on-separate-machines.md) | 29 power cuts lost nothing, with up to two million names. An overload makes no tick late. The target misses its p99 in both runs |
 | [Real machines again](real-machines-again.md) | A busy zone fits 2,000 witnesses. Power cuts and a fail-over found three faults, which are mended |
 | [The sixth results](the-sixth-results.md) â€  | The new tree and stream, beside those that they replaced |
 | [Where the time goes](where-the-time-goes.md) â€  | The last figures of the first tree: `steady` at 274 ms, and no late tick |
@@ -71,12 +72,16 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | --- | --- |
 | [Serving before the hold](serving-before-the-hold.md) | 47 ms off a quiet tick and 800 off the worst, with no new message |
 | [Drafts go by the relays](drafts-go-by-the-relays.md) | A third off the leader's work, and 180 ms off a change's wait |
+| [A successor finishes the work](a-successor-finishes-the-work.md) | A tick in which the leader dies takes 330 to 790 ms, where it took 780 to 1,140 |
+| [A reading of the quick fail-over](a-reading-of-the-quick-fail-over.md) | Two ways to two stamps and two lesser faults, which no storm had found. The model now has rule 16 |
 | [One ladder](one-ladder.md) | Three steps on the leader's own clock replace every deadline that a witness could move |
 | [Where each constant comes from](where-each-constant-comes-from.md) | The derivations under the sum for the worst round, for the stream, and for a witness that comes back |
+| [Work off a busy tick's path](work-off-a-busy-ticks-path.md) | A send queue, a second socket and drafts applied early take about 12% off a busy tick. The CPU stays, since the profiles are flat |
 | [What the leader costs](what-the-leader-costs.md) | A new plan cost five rounds of asking everyone, and now costs one |
 | [Groups by round trip](groups-by-round-trip-not-by-region.md) | Relays next to the leader beat regional ones, and need no clustering |
 | [Full certificates](full-certificates.md) | A second later, everyone who answered is listed, at no cost to the first certificate |
 | [Full certificates among the replicas](full-certificates-among-the-replicas.md) | Each replica votes once, and witnesses keep none |
+| [A handover in a rush](a-handover-in-a-rush.md) | Readers share one look at the proposal, a write of the orders takes two messages a witness, and the statement after a handover may carry changes |
 | [A quick handover](a-quick-handover.md) | A roster travels as its difference, approvals are checked in the background, and vetting takes what the processor can spare |
 | [One full certificate](one-full-certificate.md) | Its bytes are chosen under the leader's ballot. A panel that no silence can hide cost too much |
 | [Rival trees](rival-trees.md) â€  | Two relays a group, chosen over one, three, a star and CoSi's tree |
@@ -91,6 +96,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | entry | outcome |
 | --- | --- |
 | [One path for all changes](one-path-for-all-changes.md) â€  | One erasure-coded stream replaces four paths, and submitters wait instead of ticks |
+| [A stream that fills its links](a-stream-that-fills-its-links.md) | What held the log at 1,900 changes a second, and a batch at half of the witnesses' links; and how little a better compressor gains |
+| [An overload waits](an-overload-waits.md) | Why the stream exceeds 2,000 changes a second only while rounds are quick |
 | [Lean segments](lean-segments.md) | Little parity, and a sample's word that it was enough, take over half of the packets off a busy zone |
 | [A new leader's first segments](a-new-leaders-first-segments.md) | They get more parity, since it does not know yet who has died. That takes up to 2 s off the changes of a fail-over |
 | [The rival](the-rival.md) | Changes in the proposal cost a third less, and make ticks late when the paths turn bad |
@@ -111,9 +118,13 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Six million names](six-million-names.md) | A signed zone of 1.6 GB loads as one statement, in 8 to 11 minutes. The aims for memory, and for 10 MB in 3 s, are missed |
 | [A zone in files](a-zone-in-files.md) | With six million names a witness takes 350 MiB in place of 4,156. The store beside `mpt`, and every aim for a registry against its roofline |
 | [The slow changes of a large zone](the-slow-changes-of-a-large-zone.md) | Each signed change walked all the recent ones. The last figures for a registry, and a full disk under a zone in files |
+| [One layout](one-layout.md) | How a replica came to write a large zone three times in place of eight, what each cut in its CPU gained, and which aims are still missed |
+| [Every aim for a large zone](every-aim-for-a-large-zone.md) | Each aim for a registry's zone beside its figure, up to twelve million names, with the cause of each miss and where the time goes |
+| [Saved indexes](saved-indexes.md) | How a restarted replica gets the indexes of a large zone back without reading it, and why they are not in the ledger's checkpoint |
 | [One pass over a version](one-pass-over-a-version.md) | Where the load of a million signed delegations spent its time, what shards, one reading, one verdict and a faster pace each gained, and what is left |
 | [A million names](a-million-names.md) | A witness takes 282 MiB in place of 410, and a batch of 21 MB takes 27 s in place of over 60 |
 | [Catching up from many peers](catching-up-from-many-peers.md) | One certificate for 16 statements, and a jump beyond 512 |
+| [Coming back to a busy zone](coming-back-to-a-busy-zone.md) | The zone or the changes, never both, and parts in shards on the worst paths: a worst tick of under 3 s, where it was 13 |
 | [Catching up with a busy log](catching-up-with-a-busy-log.md) | The distance is bytes, not statements: back in 2 s, where it took over 10 |
 | [Spreading a batch](spreading-a-batch.md) â€  | Three designs: cells, relays, and every witness supplying the next |
 | [Previews](previews.md) â€  | Sending changes ahead of the tick paid, but still loaded the relays |
@@ -165,6 +176,9 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [Writing a private log](writing-a-private-log.md) | The log is the only memory that blinders share. A reader dates a new key by when it last looked |
+| [Reading a private log](reading-a-private-log.md) | One zone notes the passes and entries that it lacks. Answers are signed locally, since the registry's own NSEC records could deny a logged name |
+| [Testing the private log](testing-the-private-log.md) | No name could be listed. A monitor must watch all that an answer could come to rest on, the log's apex included |
 | [One format for every reader](one-format-for-every-reader.md) | Heads, lookups and runs of statements are all excerpts, and one function verifies them |
 | [Answers from proofs](answers-from-proofs.md) | A light resolver runs the server's algorithm on a proof, in 37 MiB. Opt-out and unsigned zones cannot prove NXDOMAIN |
 | [Answering an ISP](answering-an-isp.md) | Replies are written in wire form. A light resolver asks for 32 names a request, and keeps the parts of the trie that it has seen |
@@ -214,7 +228,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The roll call](the-roll-call.md) | how a witness makes sure of 1,400 addresses by asking for 31 |
 | [A mark against restores](a-mark-against-restores.md) | how a witness notices that its files are a copy, and why not by ctime |
 | [Getting out of QUIC's way](transport.md) â€  | Waking up, and not cryptography, was the cost of a message |
-| [What a busy witness costs](what-a-busy-witness-costs.md) | Waking for each symbol was a quarter of it; what is left has no single cause |
+| [What a busy witness costs](what-a-busy-witness-costs.md) â€  | Waking for each symbol was a quarter of it; what is left has no single cause |
 | [What a witness writes, and why a busy zone swung](what-a-witness-writes.md) | Votes pin drafts. Files that grow were the wait, and not bytes. Processors are the limit now |
 | [A flat profile](a-flat-profile.md) | Longer pauses and fewer collections took a tenth off a busy witness; eight other things took nothing worth having |
 | [What a packet costs](what-a-packet-costs.md) â€  | About 7 Âµs, of which the kernel has the largest part |
@@ -223,7 +237,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
-| [Refilling history](refilling-history.md) | A witness fetches a year in three days, not 23, and an archive's index outlasts a crash |
+| [Refilling history](refilling-history.md) | A witness fetches a year in three days, not 23, a new archive in nine hours, not 35, and its index outlasts a crash |
 | [One sync, and how to write it](one-sync-and-how-to-write-it.md) | The way of writing hardly matters. A checksum in each sector tells a torn write from damage |
 | [The queue before an idle disk](the-queue-before-an-idle-disk.md) | Syncs queued in the kernel behind threads that had no core, so they are now asynchronous |
 | [A sync that nobody waits for](a-sync-that-nobody-waits-for.md) | Syncs in the background were holding up those of the round |
@@ -246,6 +260,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [A first reading](a-first-reading.md) | The map led a newcomer to two packages of five. Under a real systemd, three faults stopped every resolver |
 | [A simulator that can fail](simulator.md) | The real machines in storms from a seed, the bugs that it found, and mutants to show that it can |
 | [A simulator that pays for its work](a-simulator-that-pays-for-its-work.md) | Every node is charged for work that is done once, and packets meet real queues |
 | [A signer in the lab](a-signer-in-the-lab.md) | Signed zones with true signatures and chains, and changes that are held only for those on which they build |
@@ -256,6 +271,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [A switch among two thousand processes](a-switch-among-two-thousand-processes.md) | Delay and loss for each packet, without root |
 | [A first run of the tests](a-first-run-of-the-tests.md) | `go test ./...` leaves out the tests of over two seconds, and plays a few seeds of each storm |
 | [CI in lanes](ci-in-lanes.md) | what does not judge real time runs side by side, and a failing step stops no other |
+| [Rewriting the protocol by program](rewriting-by-program.md) | Unpacking and renaming can be repeated on any commit, and the hashes of 200 traces show that nothing else has changed |
 | [The tests on a starved machine](tests-on-a-starved-machine.md) | One failed, because a leader that outran a witness starved its timers and its peers |
 | [Where the scenario format can be read two ways](reading-the-scenario-format.md) | We took the reading that is harder on the system |
 | [The promises in random mixes](the-promises-in-random-mixes.md) | 43 saved runs, and twelve mixes with a second checker, which found three bugs |
@@ -275,6 +291,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [The closing check](the-closing-check.md) | The promises, listed again from the documents, against the present code. Three faults were fixed; three runs of 2,000 on one machine are late |
 | [The check of fewer mechanisms](the-check-of-fewer-mechanisms.md) | Version 8 under faults, with senders that hang up and upgrades to and fro. No loss; three old bugs |
 | [The check of the short tick](the-check-of-the-short-tick.md) | Early service, relayed drafts, the sum and the code in lanes, under faults and power cuts. No loss; one slow claim in an upgrade |
+| [The check of the quick fail-over](the-check-of-the-quick-fail-over.md) | Successors, dealt batches, saved indexes and upgrades under faults, in two passes. No loss; late only on full cores |
+| [The check of release 0.8.0](the-check-of-release-0.8.0.md) | All the ordinary runs, the testers' scripts, old folders, upgrades and new storms. No new loss or wrong answer; some runs were never on time on full cores |
 | [A hostile reading of the new path](a-hostile-reading-of-the-new-path.md) | Three readings, and a test that failed first for each fault. Nothing was found that puts off the last step of a round |
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
 | [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |

@@ -4,7 +4,7 @@
 
 Handovers passed their tests on virtual time, and in the simulator. But the world of those tests lets everyone reach everyone,
 and the simulator only swaps one witness. A roster also says whose TLS keys are believed, and nothing had changed a key while
-real connections were open. So [a test](../deploy/handover_test.go) now does every kind of change with the operators' own
+real connections were open. So [a test](../e2e/handover_test.go) now does every kind of change with the operators' own
 commands, on three replicas and six witnesses, at ten changes a second. Writing and running it found the following.
 
 ## A new key for the authority stopped the log for good

@@ -1,4 +1,4 @@
-# The late follower in `review/operate`
+# The late follower in `checker/operate`
 
 Now and then `operate` reported, under the promise on policies, that its follower `newcomer` was late. One such run was traced from its logs.
 

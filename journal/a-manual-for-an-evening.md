@@ -14,7 +14,7 @@
 | about 8,500 | nowhere: they repeated the specification, `--help` or another page, or were said more briefly |
 
 One long guide for the registry, with the gate and the tokens in it, was weighed and dropped: it would have had 4,000 words, of which a registry with a signer needs half.
-[The list of promises](../review/promises/README.md) keeps every promise that the longer guides made.
+[The list of promises](../checker/promises/README.md) keeps every promise that the longer guides made.
 
 ## Details that left the guides
 

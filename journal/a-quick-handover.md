@@ -22,7 +22,7 @@ The leader sends the whole file before version 8 is in use, and if the differenc
 ## The approvals
 
 The plan was to verify them as a sum. That is unsafe as it stands: two wrong signatures can cancel, and if only one of them is kept, the handover's aggregate is wrong. Random weights mend that, but a stranger's forgery then spoils each sum that it is in.
-All 1,400 single checks take 1.4 s of one processor, once in a handover. So [they stay single](../internal/protocol/authority/approvals.go), and one job at a time does them in the background. A replica now takes 500 a second.
+All 1,400 single checks take 1.4 s of one processor, once in a handover. So [they stay single](../internal/protocol/authority/succession/approvals.go), and one job at a time does them in the background. A replica now takes 500 a second.
 
 ## The keys
 

@@ -35,7 +35,7 @@ The wait counts only the time for which the witness has run, seen the log move, 
 The decisions are in a file of their own beside the configuration. In `witness.toml` they would have kept 0.7.1 from starting, and would have come back with a backup from before an objection.
 
 **A year, sped up:** 70 witnesses and three replicas as processes, under a load of changes, with a wait of a second. There were 52 handovers, of which 12 brought a newcomer, and two reviews by each operator. No operator in office ran another command. It took 5 min 20 s, and the longest wait for a statement was 230 ms.
-Play it with `go test ./deploy -run TestTheRosterChangesEveryWeek -args -weeks 52`. The first try failed in week 28: a witness that had just been dropped still renewed its application every ten minutes, as a listed one does, and so passed for stopped.
+Play it with `go test ./e2e -run TestTheRosterChangesEveryWeek -args -weeks 52`. The first try failed in week 28: a witness that had just been dropped still renewed its application every ten minutes, as a listed one does, and so passed for stopped.
 
 ## Applications
 

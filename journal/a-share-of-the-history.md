@@ -54,7 +54,7 @@ It is the pruning that `[keep]` has, with two changes. The limit comes from the 
 An empty replica fetched 900 statements from 60 simulated witnesses, three copies each, in two minutes. Nobody has measured that for years of the log, or among 2,000.
 
 Seven real witnesses on disks of 50 MB took a log of over 52 MB, and no write was refused. One was then rolled back to 0.7.1, signed, and still had its 31 files of the share. The only replica lost its disk, and had fetched all 8,770 statements again after 12 minutes. A follower read them from the witnesses alone.
-`deploy/share_test.go` fills seven disks at once, and then plays a lost replica, a late follower, an archive, a new witness and a handover.
+`e2e/share_test.go` fills seven disks at once, and then plays a lost replica, a late follower, an archive, a new witness and a handover.
 
 ## Left
 

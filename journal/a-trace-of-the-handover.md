@@ -66,7 +66,7 @@ At 35 approvals a second, that is 1.4 cores in place of 5. But the check starts 
 
 ## The run, with cheaper approvals
 
-Each pair of builds took turns on a quiet AMD EPYC of 32 cores, by `review/promises/check OUT '^larger/handover@2000$'`. The pairs had different machines. Times are in ms.
+Each pair of builds took turns on a quiet AMD EPYC of 32 cores, by `checker/promises/check OUT '^larger/handover@2000$'`. The pairs had different machines. Times are in ms.
 
 | build | the handover ended | late ticks of 70 | p50 | worst | a change's p99 | CPU of the whole check, s | violations about full certificates |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -126,7 +126,7 @@ More of the 503s are the likeliest: three replicas that refuse three paths for o
 
 ## A second trace
 
-A model that wrote none of the code traced two plays of `review/promises/check OUT '^larger/handover@2000$'` at fa524527, and read every violation of both. **None is of safety or durability, and it found no wrong decision.** Nothing was changed, so there is no cost.
+A model that wrote none of the code traced two plays of `checker/promises/check OUT '^larger/handover@2000$'` at fa524527, and read every violation of both. **None is of safety or durability, and it found no wrong decision.** Nothing was changed, so there is no cost.
 
 | | on 32 cores, otherwise nearly idle | on 16, at first beside a small build |
 | --- | --- | --- |
@@ -144,7 +144,7 @@ The lab's "21 violations" in the second are 20 of the late ticks, and a line tha
 At the 1,400th approval the leader offers the next roster to the witnesses, as it does any batch. It has 525 KB, and each witness receives it with half as much parity, forwards its share, checks it and syncs it.
 The simulator plays no approvals in a scenario, so [a patch](a-trace-of-the-handover.patch) adds them, at 27 a second:
 
-    APPROVALS=27 go run ./cmd/halden-lab simulate review/scenarios/handover.json --data DATA --duration 80 --out OUT
+    APPROVALS=27 go run ./cmd/halden-lab simulate checker/scenarios/handover.json --data DATA --duration 80 --out OUT
 
 | the second that ends at | packets | MB that witnesses send | cores that they use | the handover |
 | --- | --: | --: | --: | --- |

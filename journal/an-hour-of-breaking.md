@@ -15,7 +15,7 @@ A leader takes no change until it has read back the keys of the last 600 stateme
 | --- | --- | --- |
 | no batch | processes, no delay | a change is confirmed after 4.4 s |
 | 30 batches of 2 MB | processes, no delay | after 8.4 s |
-| 98 batches of 137 KB | processes, with delay and 1% loss: [`batches-and-lost-disks`](../review/scenarios/batches-and-lost-disks.json) | 17 empty statements |
+| 98 batches of 137 KB | processes, with delay and 1% loss: [`batches-and-lost-disks`](../checker/scenarios/batches-and-lost-disks.json) | 17 empty statements |
 | 59 such batches in ten minutes | simulated, 20 witnesses | 12 empty statements |
 | 295 in ten minutes | likewise | 54 empty statements |
 | the same, at f8990b9d, which has the fix of F1789 | likewise | 9 empty statements |
@@ -26,7 +26,7 @@ The lab reports nothing, since it covers no tick once all replicas have been wip
 
 ### An operator who works on
 
-[`review/ordeal`](../review/ordeal/run) was written for this. Its faults come in bouts, often at the moment when an order is confirmed, and often while 30% of the witnesses are away.
+[`checker/ordeal`](../checker/ordeal/run) was written for this. Its faults come in bouts, often at the moment when an order is confirmed, and often while 30% of the witnesses are away.
 They are kills, pauses, one-way cuts, lost packets, a path that passes only small ones, full disks, replicas' clocks that are up to eight days off, and old or empty disks of any or all replicas.
 With `careless`, replicas also get one another's folders, lost and damaged files, a backup copied over a live folder, and different intervals.
 
@@ -34,7 +34,7 @@ Its clients repeat changes at any replica, race two under one key, and send bund
 The recorder runs beside them, and its check is part of the verdict. Ticks are not timed.
 
 ```sh
-review/ordeal/run OUT CHORES SEED SECONDS WITNESSES INTERVAL
+checker/ordeal/run OUT CHORES SEED SECONDS WITNESSES INTERVAL
 ```
 
 | seed | chores | seconds | witnesses | interval, ms | confirmed changes | confirmed orders | handovers | verdict |
@@ -75,12 +75,12 @@ All but the last row ran at 51bed6cf.
 
 | run | verdict |
 | --- | --- |
-| the group `hour` of `review/promises/check` | held, though starved. 786 full certificates were kept for 59 minutes |
+| the group `hour` of `checker/promises/check` | held, though starved. 786 full certificates were kept for 59 minutes |
 | `tempest-and-removals`, seed 3701, 330 s, at 200 ms | held. It had late changes, which a tempest does not judge |
 | `tempest-and-handovers`, seed 3702, 330 s | likewise |
-| nine drawn scenarios of 170 s under `review/play`, 37002 to 37010, which also had wrong clocks of witnesses | held. Each had under ten covered ticks, so they say little about time |
+| nine drawn scenarios of 170 s under `checker/play`, 37002 to 37010, which also had wrong clocks of witnesses | held. Each had under ten covered ticks, so they say little about time |
 | drawn scenario 37001, with a flood | **243 late changes;** starved |
-| drawn scenario 37011, kept as [`five-far-replicas-storm`](../review/scenarios/five-far-replicas-storm.json) | **1,081 violations for late changes, and a witness left out of four full certificates;** starved |
+| drawn scenario 37011, kept as [`five-far-replicas-storm`](../checker/scenarios/five-far-replicas-storm.json) | **1,081 violations for late changes, and a witness left out of four full certificates;** starved |
 | 37011 simulated at 4d388e32, and with more room at b5d94893 | held |
 
 ## Why each failed

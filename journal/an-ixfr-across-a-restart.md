@@ -19,6 +19,6 @@ The hash is there only while the last process would itself have sent a differenc
 | as a whole transfer | 500,004 | 4.4 s |
 | as a difference, after SIGKILL or SIGTERM | 4 | 22 ms |
 
-That is one run, on a busy machine: `go test ./deploy -v -run BINDGetsADifference -resume-names 500000`.
+That is one run, on a busy machine: `go test ./e2e -v -run BINDGetsADifference -resume-names 500000`.
 
 The transfer is still whole if the process ended between a new version and its transfer, or while it caught up.

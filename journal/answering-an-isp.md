@@ -59,7 +59,31 @@ sees a new name at once, and on a busy one those proofs renew the trie without a
 A proof of 32 names is over the 16 KiB beyond which requests to one server take turns. We took that for the limit, and allowed 1,500 bytes more for each name. It gave 2,700 to 3,600 answers a second against 2,700 to 4,500,
 for 3 MiB more, and was dropped. The limit is the collector, which had 45% of the CPU in a heap of 20 MiB. Collecting only at that limit took a new name from about 230 µs to about 200.
 
+**The heap was then cut to 17 MiB, and the trie to 4.** The program grew by 2 MB with the private log, and the peak reached 49,384 KiB. With a trie of 3 MiB it was about 45,900, but the root takes 3.4. [That cost half of the answers](#room-for-a-light-resolvers-heap) in a large zone.
+An installed copy counts 8 MiB less of its file than the linker's own does, so the test could have run one. A second reader found that laxer, so the program shrank instead.
+
 Waiting questions are served newest first. In the order of arrival, a backlog would make every answer later than its asker's retry, which would keep the backlog up.
+
+## Room for a light resolver's heap
+
+With the smaller heap, the test of its 48 MiB had 1.3 MiB to spare, and failed on an overloaded machine ([F3840](bugs/F3840-a-starved-light-resolver-outgrew-its-memory.md)).
+Each row adds to the one above. The speeds are of `BenchmarkLightResolver` with no round trip, changed to 50,000 delegations, in three alternating runs of 20,000 new names. The load was 150 to 700 on 32 cores, so compare the CPU times.
+
+| | answers a second | µs of CPU for each | peak in the test, KiB |
+| --- | --: | --: | --: |
+| heap of 20 MiB, trie of 5 | 1,434; 1,123; 1,369 | 314; 308; 297 | 49,384 |
+| heap of 17 MiB, trie of 4 | 462; 671; 611 | 774; 641; 515 | 46,412 to 52,568 in 3 runs |
+| no `text/template` | 718; 750; 285 | 557; 474; 627 | 42,556 to 50,660 in 8 runs, of which 3 failed |
+| heap of 16 MiB beyond what Go has mapped at its start | not run | not run | 42,380 to 45,584 in 8 runs |
+| a cancelled request stops waiting for its turn | 1,293; 1,515; 2,207 | 236; 254; 218 | 42,956 to 44,796 in 5 runs |
+
+The last row alternated with three more runs of the third, which gave 1,296, 511 and 516 answers a second, at 542, 598 and 553 µs.
+With the benchmark's own 1,000 delegations, which fit in the trie, the first three rows did not differ: 43 to 60 µs, and 4,900 to 8,200 answers a second.
+
+**The program's file is most of the memory.** Straight from the linker, Linux counts nearly all of it. One use of `text/template`, for the DNS servers' files, made the linker keep every exported method: 3.5 MB of 31.
+Those files are now written by plain Go, and were the same byte for byte for 50,000 random plans. The tables that packages build at their start take 1 MB in all, so we left them.
+
+**Not chosen.** A process that starts with `GOMAXPROCS=2` and no memory profile maps nothing for other processors, and peaked at 42,348 to 43,564 KiB in 8 runs. But the resolver would have to execute itself anew, for about 1 MiB.
 
 ## A stalled log
 

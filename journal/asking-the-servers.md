@@ -22,7 +22,7 @@ We had guessed that DS at the apex, an apex NS record that names an alias, and u
 The limit of 100 is not a rule: a registrant could reach it, and our file for BIND lifts it.
 
 Of 397,392 drawn records `named-checkzone` refused 178,584, and the gate refuses each of those. It also refuses a few that BIND 9.18 takes: private algorithms that do not name themselves, which later
-versions of BIND refuse, and oddities in regular expressions and URI templates. To draw others: `go test ./deploy -run TheGateTakes -records 3000 -record-seed 5`.
+versions of BIND refuse, and oddities in regular expressions and URI templates. To draw others: `go test ./e2e -run TheGateTakes -records 3000 -record-seed 5`.
 
 **The DNAME rule is the one that can read the whole zone.** The trie is in order of hashes, so nothing finds the names below a new DNAME record but a look at all names. That takes 115 ms for a million, in the background,
 and only when a name gains a DNAME record. An index would cost every unsigned zone memory for it.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[`busy-shifts`](../review/scenarios/busy-shifts.json) has 300 changes a second. A quarter of the witnesses are away for 30 s, and 3.5 s after they return
+[`busy-shifts`](../checker/scenarios/busy-shifts.json) has 300 changes a second. A quarter of the witnesses are away for 30 s, and 3.5 s after they return
 another quarter die. With 200 witnesses in the simulator, 9 ticks were late, the worst by a wait of 10.2 s. The returning witnesses replayed about three statements a second.
 
 [Catching up](catching-up-from-many-peers.md) had been designed and measured on a quiet log, and measured every distance in statements. It asked for
@@ -45,7 +45,7 @@ The simulator, 200 witnesses, `busy-shifts` with its rate, absence and zone vari
 
 With 200 real processes, `busy-shifts` has no late tick, and its longest wait is 845 ms.
 
-In [`busy-amnesia`](../review/scenarios/busy-amnesia.json), wiped witnesses had answered 503 for over 30 s. They now serve after 0.3 to 4.9 s.
+In [`busy-amnesia`](../checker/scenarios/busy-amnesia.json), wiped witnesses had answered 503 for over 30 s. They now serve after 0.3 to 4.9 s.
 
 With every path at 300 ms and 10% loss, and 300 changes a second, the first piece takes up to 5.6 s after 8 s away, and 9.7 s after 30.
 That is a miss, as the long absences from a large zone are, and [the envelope](../docs/on-time.md#coming-back) says so.

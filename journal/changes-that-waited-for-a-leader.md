@@ -34,7 +34,7 @@ Other work of low priority shared the cores, so no run had an idle machine. Runs
 ## What is open
 
 Starved replicas can pass the lead round for minutes after the last fault, while statements come out nearly empty. In the run with 156 terms, only 7 of the statements 131 to 204 have a change.
-The likely cause is in `authority/desk.go`: each new leader gathers and judges all that waits anew, and these leaders last about two seconds. That was read from the code, and not traced. Whether the queue drains once the replicas get more processor time was not tried.
+The likely cause is in `authority/admission.go`: each new leader gathers and judges all that waits anew, and these leaders last about two seconds. That was read from the code, and not traced. Whether the queue drains once the replicas get more processor time was not tried.
 
 ## Played again
 

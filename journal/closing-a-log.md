@@ -18,3 +18,15 @@ If a closing is cancelled, a resolver that is cut off from then until the date l
 
 **At the resolver,** refusing questions as `--on-stale dnssec` does was not enough. The DNS server still had the zone's pinned trust anchor, which would have failed at the next rollover, and with local signing it had nothing else.
 So `halden-anchors` takes the zone out of the DNS server's files and the guard's. It has no right to remove the guard, which therefore only observes once it has no zone left. A test plays this with all four resolvers, and then rolls the zone's key with Halden stopped.
+
+## Who says so
+
+At first `halden-anchors` asked the resolver's ports, which any account can take while the resolver is down ([F3700](bugs/F3700-another-account-could-close-a-log.md)).
+
+| option | why not |
+| --- | --- |
+| Verify the handovers and the keys' proofs again in `halden-anchors` | It would be a second client, run as root, and an old proof could still be replayed to it |
+| Look up who owns the far end of the connection | The resolver's user is chosen anew at each start, and a socket that its owner has closed is listed as root's |
+| A secret that both know | A file more for each zone, and a restart to replace it |
+| systemd holds the ports | A question would wait for a resolver that is down, where now it fails at once |
+| **Unix sockets in the unit's runtime folder** | Chosen. They serve the same handlers as the ports |

@@ -13,6 +13,8 @@
 
 A new leader asks everyone directly, as it always has, and each answer brings a secret for that ballot. The secret is only in memory. A witness that restarts gives a wrong tag once, and is then asked directly.
 
+[The leader now chooses the keys](a-successor-finishes-the-work.md#keys-that-outlast-a-leader), so that its successor has them too.
+
 The first tag covered the draft's signature and the nonce. A second reader showed that a relay could have members tag the last statement under the new signature (F3560). It now covers the statement.
 
 ## When the relays fail

@@ -2,7 +2,7 @@
 
 Halden's own checker shares its parsers, its trie and its authors' assumptions with the thing that it checks. So a reviewer
 who wrote none of the code listed the promises, wrote a second checker from the specifications, and played faults that the
-authors had not. The checker and the commands to repeat this are in [review/](../review/README.md).
+authors had not. The checker and the commands to repeat this are in [review/](../checker/README.md).
 
 ## The promises
 
@@ -165,7 +165,7 @@ Seeds 1 to 3,200 passed under the tightened checks.
 ### After the last fixes
 
 Two fixes to the product came after the second review, and so did one to `halden doctor`. Their author, not a reviewer, then ran
-`review/play` at full size, once each. `outage` at `26b6e2a` had no violation. `bursts` at `7387cfb` had seven late ticks and no
+`checker/play` at full size, once each. `outage` at `26b6e2a` had no violation. `bursts` at `7387cfb` had seven late ticks and no
 other violation. The two checkers agreed on both.
 
 ## The third review

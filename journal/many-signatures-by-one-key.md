@@ -6,7 +6,7 @@
 The sums of 64 names are added up side by side in affine coordinates, so six inversions serve them all. Nothing is random or merged: each signature gets its own exact answer.
 
 It only ever says that a signature is true. One that it does not prove goes to `crypto/ecdsa`, and so do the first 256 of each change, since a table takes 35 ms to make.
-So the cases in which the formula for two points fails are only noticed, and never handled. The field's arithmetic is gnark-crypto's, which BLS already uses.
+So the cases in which the formula for two points fails are only noticed, and never handled. The field's inversions and the scalars are gnark-crypto's, which BLS already uses. The table below is with its products too: [those made for P-256](one-layout.md) take half the time.
 
 | on a busy Xeon, one run | µs a signature |
 | --- | --: |

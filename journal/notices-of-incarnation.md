@@ -4,7 +4,7 @@
 Nothing on a disk can show that. The witness asked its peers whether the log had gone on, which is neither proof of a second record nor needed for one.
 
 **The rule.** A record that takes another's place is a new incarnation. It signs nothing until a threshold of the witnesses have its signed notice on disk. Peers show a witness that notice at each start, and a record that it does not name sits out.
-A record is new after a sit-out, after an import, when its mirror has had to mend it, and when it runs without the mirror that it had in this boot. The code is [`incarnation.go`](../internal/protocol/witness/incarnation.go) and [`notices.go`](../internal/protocol/witness/notices.go).
+A record is new after a sit-out, after an import, when its mirror has had to mend it, and when it runs without the mirror that it had in this boot. The code is [`incarnation.go`](../internal/protocol/witness/incarnation.go) and [`notices.go`](../internal/protocol/witness/notices/notices.go).
 
 | question | chosen | not chosen |
 | --- | --- | --- |

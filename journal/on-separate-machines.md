@@ -9,7 +9,7 @@ No release with one consensus, or with the zone on disk, had run on machines of 
 | 3 | Does the leader keep its times when it talks to up to 1,000 addresses? | 2,000 processes starve on 32 cores (F84, F550), and loopback has one address and no queue | 2,000 witnesses on machines of one core, in steps, until a step shows a fault or teaches nothing |
 
 Waits are p50 / p99 / worst, in ms. Each figure is from one run, on virtual machines whose processors may differ by a factor of two, and whose packets of 1,500 bytes pass through tunnels that use their cores.
-Every run that ended was checked by the lab and by [the independent check](../review/README.md). Its recorder made no changes to a signed zone, and took no part in `tld`. [The guide](../docs/real-machines.md) has the short version.
+Every run that ended was checked by the lab and by [the independent check](../checker/README.md). Its recorder made no changes to a signed zone, and took no part in `tld`. [The guide](../docs/real-machines.md) has the short version.
 
 ## 1. Power cuts
 

@@ -202,7 +202,7 @@ Until enough operators have approved, a thief can stall the log. It can already 
 ## After a handover [r]
 
 The claim from the next roster would come before the next lodging, and make that tick late on the worst paths. To claim ahead of the certificate is not safe, since another leader can draft the same handover behind newer orders.
-So **the statement after a handover is always empty.** Every leader then makes the same bytes, and the one that drafted the handover stamps them without lodging, beside its claim. That claim is a renewal.
+So **the statement after a handover is always empty.** Every leader then makes the same bytes, and the one that drafted the handover stamps them without lodging, beside its claim. That claim is a renewal. [That leader now waits for a quick claim instead](a-handover-in-a-rush.md#the-handover-itself), and drafts changes.
 
 ## What is promised
 

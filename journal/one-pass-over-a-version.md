@@ -101,7 +101,9 @@ With six million the replica's own peak was 1,101 MiB, the witness's 366 and the
 - **Huge pages and `MADV_POPULATE_WRITE`** for the mapped files: 2.5 to 3.7 s and 1.5 to 1.8 s for 264 MB.
 - **A lag that is measured against each witness's usual one** would serve far rosters too. It was not built: with the worst lag of all as the measure, a liar could hide an honest witness's queue, and each of 2,000 is asked too seldom for one of its own.
 
-## What is left, and what stands in the way
+## What was left, and what stood in the way
+
+[One layout](one-layout.md) goes on from here.
 
 | | what stands in the way |
 | --- | --- |

@@ -16,7 +16,7 @@ data, behind a list of special cases. Three more misreadings turned up (`mandato
 
 So the second goroutine went. Three root zones and that of `gov.` give the same records as before.
 
-**The check.** [`deploy/reading_test.go`](../deploy/reading_test.go) respells a sample of every type at random, has `named-compilezone` write its raw format, and compares the bytes. It also reads back
+**The check.** [`e2e/reading_test.go`](../e2e/reading_test.go) respells a sample of every type at random, has `named-compilezone` write its raw format, and compares the bytes. It also reads back
 what Halden prints. A second test does the same for whole files, with inherited owners, TTLs and origins. `-reading.seed` and `-reading.rounds` make longer runs.
 `kzonecheck` 3.2 prints no records, so Knot is not compared.
 

@@ -29,7 +29,7 @@ ordinary start costs the replicas only the questions for the dead. The same path
 
 ## The test
 
-[`TestWitnessesOnRealNetworks`](../deploy/networks_test.go) builds a router and ten hosts in namespaces, with nftables. One witness has the other version of IP. One is behind a filter that drops packets over 1,280 bytes and
+[`TestWitnessesOnRealNetworks`](../e2e/networks_test.go) builds a router and ten hosts in namespaces, with nftables. One witness has the other version of IP. One is behind a filter that drops packets over 1,280 bytes and
 all fragments, without a word. One is behind a NAT that picks a new port for each peer. The threshold is all seven witnesses, so every statement shows that each has signed. They publish a small change and one of 400 KB,
 the three are killed and started again, and the doctor must name each condition. It runs once among IPv4 and once among IPv6, in 15 to 25 s.
 

@@ -16,7 +16,7 @@ unbound -d -c "$PWD/root.conf" 2>root.log &
 "$HALDEN" dev --dir net --witnesses 4 --listen 127.0.0.1:8080 --zone zone >dev.log 2>&1 &
 until curl -sf 127.0.0.1:8080/head >/dev/null; do sleep 0.3; done
 "$HALDEN" resolver --light --roster net/roster --server http://127.0.0.1:8080 --data light --listen 127.0.0.153:53 2>light.log &
-sed 's/127.0.0.1@5300/127.0.0.153/; s|127.0.0.1/32|127.0.0.153/32|' "$SRC/deploy/testdata/earlier/unbound-light.conf" >halden.conf
+sed 's/127.0.0.1@5300/127.0.0.153/; s|127.0.0.1/32|127.0.0.153/32|' "$SRC/e2e/testdata/earlier/unbound-light.conf" >halden.conf
 ask() { dig @127.0.0.1 +time=3 +tries=1 "$@" | awk '/status:/ { s = $6 } /^;; ANSWER/ { getline; r = $NF } END { printf " %-22s", r ? r : s ? s : "timeout" }'; }
 try() { # NAME, THE OPERATOR'S LINES BEFORE THE FILE, OURS, THE OPERATOR'S AFTER IT, [A COMMAND]
 	conf "interface: 127.0.0.1 $2 include: \"$PWD/halden.conf\" $3 server: $4 remote-control: control-enable: yes control-interface: \"$PWD/control\"" >unbound.conf

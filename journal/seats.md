@@ -76,8 +76,8 @@ All of these are so today as well. Each takes a second folder of the key, or a s
 | where | what |
 | --- | --- |
 | [`seats`](../internal/protocol/seats) | The bar, the form of a request in a statement, and the leader's queue. A request takes 87 bytes. A statement carries 224 at most, and a witness gets 8 entered and then one in 64 statements, so 500 liars add 700 bytes to each |
-| [`witness/seat.go`](../internal/protocol/witness/seat.go) | Asking, reading each statement for its own key, and the second sample. An heir among up to 64 peers tells them itself, as before. Among more it waits for the log, unless that stands still for 3 s or passes 8 statements without its request |
-| [`witness/carried.go`](../internal/protocol/witness/carried.go) | Signers keep the notices in their votes, and file them when they settle. A signature is checked only then, or when it is shown. To check 300 at each of 2,000 witnesses in the round would take 30 s of CPU |
+| [`witness/announce/seat.go`](../internal/protocol/witness/announce/seat.go) | Asking, reading each statement for its own key, and the second sample. An heir among up to 64 peers tells them itself, as before. Among more it waits for the log, unless that stands still for 3 s or passes 8 statements without its request |
+| [`witness/notices/carried.go`](../internal/protocol/witness/notices/carried.go) | Signers keep the notices in their votes, and file them when they settle. A signature is checked only then, or when it is shown. To check 300 at each of 2,000 witnesses in the round would take 30 s of CPU |
 | [`authority/seats.go`](../internal/protocol/authority/seats.go) | The leader sends the requests as a segment of their own, once it speaks version 8. A standby fetches such a statement's changes by their digest |
 
 There is one new message, and no new file. Where no disk is lost, nothing new is sent and no random number is drawn.
@@ -91,7 +91,7 @@ These are single runs. All but the last are simulated, with the witnesses on 16 
 
 | | before | with seats |
 | --- | --- | --- |
-| [400 disks a minute](../review/findings/scenarios/disks-lost-all-the-time.json) of 2,000: the median witness signs again after | 33.0 s | 10.0 s, and nine in ten within 11.0 s |
+| [400 disks a minute](../checker/findings/scenarios/disks-lost-all-the-time.json) of 2,000: the median witness signs again after | 33.0 s | 10.0 s, and nine in ten within 11.0 s |
 | the same: the worst tick; a witness's CPU a statement; packets | 790 ms; 4.5 ms; 6.0 million | 339 ms; 3.8 ms; 4.7 million |
 | `amnesia` with 2,000, of which 300 are wiped at once: the last signs again after | not played | 13.1 s, with no tick late |
 | `amnesia` with 100: the last wiped witness; the median of all, half of which are mended copies | 33.1 s; 1.0 s | 11.1 s; 3.0 s |
@@ -107,7 +107,7 @@ These are single runs. All but the last are simulated, with the witnesses on 16 
 
 F2901 was found with real processes, and the simulator has been kinder than they are. So 0.7.1 (cb358474) and 0.8.0 (248d6c84) played the 400 disks a minute in turn, on a quiet AMD EPYC of 32 cores. These are all the runs, in their order. Times are in ms, and p99 is also the worst.
 
-    go run ./cmd/halden-lab run review/findings/scenarios/disks-lost-all-the-time.json --data DATA --out out/disks
+    go run ./cmd/halden-lab run checker/findings/scenarios/disks-lost-all-the-time.json --data DATA --out out/disks
 
 | release | late ticks of 90 | p50 | worst | a change's p99 | CPU a statement: a witness | the leader | cores busy, % |
 | --- | --: | --: | --: | --: | --: | --: | --: |

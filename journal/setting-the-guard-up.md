@@ -49,5 +49,5 @@ So no setting was shipped, and the guard shortens the TTL of that one denial.
 
 ## Tests
 
-`deploy/setup_linux_test.go` and `deploy/guarded_linux_test.go` run the real command on a machine of namespaces, with Debian's own configuration of each resolver and a mock root. A script stands in for systemd,
+`e2e/setup_linux_test.go` and `e2e/guarded_linux_test.go` run the real command on a machine of namespaces, with Debian's own configuration of each resolver and a mock root. A script stands in for systemd,
 so the units' sandboxes are only analysed, and never run.

@@ -26,7 +26,7 @@ The test is unchanged, and passed twice of twice under the same two busy loops. 
 To repeat it, on a core that nothing else uses:
 
 ```sh
-taskset -c 0 bash -c 'for i in 1 2; do (while :; do :; done) & done; go test -count=1 -timeout 25m -parallel 8 ./deploy; kill $(jobs -p)'
+taskset -c 0 bash -c 'for i in 1 2; do (while :; do :; done) & done; go test -count=1 -timeout 25m -parallel 8 ./e2e; kill $(jobs -p)'
 ```
 
 ## Whole runs, on two cores and on four

@@ -10,7 +10,7 @@ Other work kept the machine at a load of 40 to 700 on 32 cores, so **this check 
 
 Each run has real processes, and records what its clients send and get.
 
-| commit | runs of `review/promises` | held | the rest |
+| commit | runs of `checker/promises` | held | the rest |
 | --- | --: | --: | --- |
 | 1c3e18b2 | 90 by hand, of the authority and its orders | 87 | F36; F78; `tempest-and-bundles` confirmed too few orders to show anything |
 | 1c3e18b2 | 10 scenarios and scripts | 6 | `five-replicas-storm` stopped, as by F130. `handovers-and-lost-disks` was late, and lacked a handover. `leader-carousel` and `flood-and-drain` were late |

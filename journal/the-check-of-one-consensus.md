@@ -1,6 +1,6 @@
 # The check of one consensus
 
-Someone who wrote none of [one consensus](one-consensus.md) played [the check of the promises](../review/promises/README.md) against it, and then tried to break it with real processes.
+Someone who wrote none of [one consensus](one-consensus.md) played [the check of the promises](../checker/promises/README.md) against it, and then tried to break it with real processes.
 **No run lost a confirmed change or order, gave a wrong answer or left evidence,** but for `silent-snapshot`, which is the limit F36.
 
 The check is weaker than [the last](the-check-on-one-build.md) in two ways. It ran on several builds from 33e19706 on, while bugs were being fixed. And the machine did other work, with a load of 100 to 500 on 32 cores,
@@ -52,7 +52,7 @@ each stall was a loss, and one run had 180 ballots in four minutes. It now count
 - On starved cores `operate` had late full certificates and a late DNS server. Nothing was lost.
 - `overdue`, `damaged-replica` and `moved-witnesses` held, and were broken in a second play at the highest load. The last takes every witness's ledger, so its old disks must be within a window of the head.
   In that play `last-replica` once took 39 s, while another network stood still too, and eleven runs could not be set up in time.
-- `a-replica-away-in-the-worst-round`, in `review/findings`, has a worst tick of 2,905 ms at c1bd47da, and of 3,282 at 10cad557.
+- `a-replica-away-in-the-worst-round`, in `checker/findings`, has a worst tick of 2,905 ms at c1bd47da, and of 3,282 at 10cad557.
 - Not played: the groups `large`, `larger` and `hour`, the simulated runs, `same-release`, most of `wider`, and the runs that F78, F89 and F130 break. So no roster of over 400 has met rival leaders with real processes.
 
 ## Checks that were replaced

@@ -1,6 +1,6 @@
 # The check of the promises
 
-[The list](../review/promises/README.md) says what is promised, and [`review/`](../review/README.md#repeating-the-check) how to check it. This page has every run and its verdict, oldest first.
+[The list](../checker/promises/README.md) says what is promised, and [`review/`](../checker/README.md#repeating-the-check) how to check it. This page has every run and its verdict, oldest first.
 
 ## At 8b69e1c
 
@@ -12,7 +12,7 @@ emulator fell behind. Each of those was played again with room, and held. Times 
 
 | | result |
 | --- | --- |
-| `go test -C review ./...`, with its planted cases | passed, twice |
+| `go test -C checker ./...`, with its planted cases | passed, twice |
 | the record of `smoke` (20 witnesses, held), spoiled with an acknowledgement that is in no statement, a head that goes back, and a second signature | it reported each |
 | a second checker, from outside the repository, on a record spoiled with a second signature | it reported that |
 
@@ -40,7 +40,7 @@ emulator fell behind. Each of those was played again with room, and held. Times 
 | `flood-and-drain`, with `--flood 3000` | 40 | starved once (6 late ticks, none of 51,961 changes lost); then held, 1,282 ms, with 53,165 changes acknowledged and 8,061 answers of 429 |
 | `liars`, `busy-shifts` | 40 | held: 994 and 951 ms |
 | `lying-authority`, `amnesia` | 20 | held: 568 and 571 ms |
-| `review/operate`, `signers 17`, 100 ms | 20 | held: 2 handovers, 185 zones from BIND, 6 redirections |
+| `checker/operate`, `signers 17`, 100 ms | 20 | held: 2 handovers, 185 zones from BIND, 6 redirections |
 | `lab/upgrade/run` | 40 | held, 852 ms |
 
 The other starved runs ended with up to several hundred changes that the checker calls lost. No later change had passed any of the recorder's, but those runs were not drained.
@@ -323,7 +323,7 @@ with 24 of 32 full it said 75%, and so marked too few runs as starved.
 - **Draining is as strict.** Every change that was called lost is still a violation, as late or as lost, and neither checker lets a statement of the drain excuse a stall.
 - **An exchange for each try is stricter,** and so is asking again: each answer is judged. `busy` changes no verdict.
 - **The wait of 10 s was weaker.** The lab had always given a full certificate 5 s, and the rule had no limit but that wait. It applies only where no replica has a fault, so the two runs were no false alarms: a leader was lost for no fault, and a full certificate came late.
-  The limit of 5 s is now in the rule (`fullDue` in `review/check/full.go`), with a planted violation. The recorder still asks for 10 s, which only tells late from lost. Both verdicts stand.
+  The limit of 5 s is now in the rule (`fullDue` in `checker/check/full.go`), with a planted violation. The recorder still asks for 10 s, which only tells late from lost. Both verdicts stand.
 
 The tests of `cmd/halden-lab` pass with these changes.
 

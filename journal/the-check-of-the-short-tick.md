@@ -8,7 +8,7 @@ Other work kept the machine at a load of 30 to 540 on 32 cores, so **this check 
 
 ## What is promised
 
-[The list](../review/promises/README.md) has the brief's promises and the older ones of the documents. These are new or changed.
+[The list](../checker/promises/README.md) has the brief's promises and the older ones of the documents. These are new or changed.
 
 | promise | how it was tried | verdict |
 | --- | --- | --- |
@@ -57,7 +57,7 @@ In the upgrade, on cores that were 56% busy, the leader of 0.7.1 was killed just
 The first replica, now upgraded, claimed at 1,131 ms and led only at 3,438, though witnesses had served the statement by 1,050. Three ticks took 3.0 to 3.5 s, which breaks promise 5.
 
 **The cause is not known.** The wait equals a fetch's `silentAfter` plus `lackingFor`, but the claim's fetches are asked again after 300 ms, so that guess does not explain it.
-The first 18 s of the scenario were then played 16 times with cb14d19d and 16 times with 778bb433, and no tick was late.
+The first 18 s of the scenario were then played 16 times with cb14d19d and 16 times with 778bb433, and no tick was late. [F3702](bugs/F3702-a-replica-that-had-just-started-claimed-first.md) has what was found later.
 
 ## Batches that lose their place
 
@@ -77,5 +77,5 @@ Each test fails with two planted faults, such as no check for infinity, or none 
 
 ## Not checked
 
-Runs of 2,000 processes; the guard and the resolvers; standing consent, closing a log, the monitor's alerts and outside witnesses; `believe_ixfr`; a zone that is kept in pages; the other runs of `review/promises`.
+Runs of 2,000 processes; the guard and the resolvers; standing consent, closing a log, the monitor's alerts and outside witnesses; `believe_ixfr`; a zone that is kept in pages; the other runs of `checker/promises`.
 A fault is timed by the clock, so nothing shows how often one fell between a certificate's service and its hold.

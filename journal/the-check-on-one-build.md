@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code played all 221 ordinary runs of [the check](the-check-of-the-promises.md), four of them new, on one build of d201303.
 205 held, 16 were broken, and none was unplayed. No bug is new. Only F36 and F670 gave a wrong answer, or undid what was confirmed.
-`far-keeper` and `last-with-history`, which were broken [the last time](the-check-with-a-forger.md), now hold. [The list](../review/promises/README.md) has eight more promises.
+`far-keeper` and `last-with-history`, which were broken [the last time](the-check-with-a-forger.md), now hold. [The list](../checker/promises/README.md) has eight more promises.
 
 Up to 15 ran at once on 19 cores, of a machine that did other work too. A first verdict stands, and a star marks a starved run. The group `large` was not played.
 

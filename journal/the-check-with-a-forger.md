@@ -2,7 +2,7 @@
 
 Someone who wrote none of the code played all 217 ordinary runs of [the check](the-check-of-the-promises.md), 19 of them new, from 80f3d03 to a77e061. Those with the oldest verdicts went first.
 198 held and 19 were broken. One bug is new: [a far replica is not asked](#a-far-replica-is-not-asked). Only F36 and F670 gave a wrong answer, or undid what was confirmed.
-[The list](../review/promises/README.md) has 25 more promises, and D71, D108 and D138 now have runs.
+[The list](../checker/promises/README.md) has 25 more promises, and D71, D108 and D138 now have runs.
 
 Up to nine ran at once on ten cores, of a machine that did other work too. A first verdict stands, and a star marks a starved run. The group `large` was not played.
 A fix was met only by the runs at its commit or a later one.

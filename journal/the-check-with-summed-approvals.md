@@ -1,6 +1,6 @@
 # The check with summed approvals
 
-Someone who wrote none of the code played 235 of the 268 ordinary runs of [the check](../review/promises/README.md) on the code of 1b7081fa. **214 held, and 21 were broken.** Every played run that this page does not call broken held.
+Someone who wrote none of the code played 235 of the 268 ordinary runs of [the check](../checker/promises/README.md) on the code of 1b7081fa. **214 held, and 21 were broken.** Every played run that this page does not call broken held.
 
 **The 32 runs of `wider`, `same-release`, and the groups `files` and `large` were not played.** The check began late, and so used 24 lanes in place of 13. That was too many: the load on 32 cores reached 445.
 

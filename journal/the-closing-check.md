@@ -2,7 +2,7 @@
 
 The new tree and stream, the gate, back-pressure, tokens, full certificates, pruning, upgrades and promise 7 all came after
 [the independent review](independent-review.md). Someone who wrote none of them listed the promises again from the documents, taught
-[`review/`](../review/README.md) to check them, and played it with real processes: while the code was changing, and again once it had stopped, at 272f203.
+[`review/`](../checker/README.md) to check them, and played it with real processes: while the code was changing, and again once it had stopped, at 272f203.
 
 Another such reader did it all again after the last changes. That pass comes first here, and [the earlier one](#the-check-at-272f203) follows.
 
@@ -11,10 +11,10 @@ Another such reader did it all again after the last changes. That pass comes fir
 
 ## The last check
 
-The whole of [`review/closing`](../review/README.md) was played at b52908a, in 29 minutes on 32 cores. The last fix, 7e26e5a, changes only what a replica
+The whole of [`review/closing`](../checker/README.md) was played at b52908a, in 29 minutes on 32 cores. The last fix, 7e26e5a, changes only what a replica
 answers while it lacks full certificates, and after it the 19 small runs that bear most on that were played again.
 
-Listing [the promises](../review/promises/README.md) afresh added a rebuild under load, liars who falsely confirm segments (`false-holders`), floods during an upgrade and a
+Listing [the promises](../checker/promises/README.md) afresh added a rebuild under load, liars who falsely confirm segments (`false-holders`), floods during an upgrade and a
 handover, a leader with a lossy link, a limited token that tries NS at a wildcard, and three rules of caching.
 
 ### What it found
@@ -112,7 +112,7 @@ The pass at b52908a held 193,149 acknowledged changes and 49,161 refused ones ag
 
 ### What is still unchecked
 
-- [The list of promises](../review/promises/README.md#not-checked-here) has what no run of `review/` checks.
+- [The list of promises](../checker/promises/README.md#not-checked-here) has what no run of `review/` checks.
 - `hour` held at 7e26e5a, with 774 full certificates served after 59 minutes. The other 13 small runs, and the large ones, were not played after that fix.
 - On one machine: a handover, large batches or a busy zone on time with 2,000 witnesses. Power cuts are in [the runs on real machines](../docs/real-machines.md).
 - Each run was played once at a commit. `sick-leader` had held in both earlier passes, so a fault that shows in one run of ten can still be there.
@@ -167,7 +167,7 @@ Those of 2,000 had a disk.
 | `busy`, flooded | 1,156 | 1,755 |  |
 | `failover`, with two handovers | 954 | 902 |  |
 | the rolling upgrade | 755 | 733 |  |
-| `review/operate` | held | held |  |
+| `checker/operate` | held | held |  |
 | `all-at-once` | 1,482 | 1,451 |  |
 | `barely-able` | **8,372** | **7,330** |  |
 | `busy-amnesia` | **1,370** | 1,105 |  |

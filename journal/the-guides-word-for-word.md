@@ -2,7 +2,7 @@
 
 **The problem.** A test plays most blocks of the guides, but it knows what the prose leaves out, and never takes a step too early. A new user does not.
 
-**How.** The release archive of 18237112 was unpacked outside the clone. Each of 13 machines was a network and a mount namespace, with [the test's stand-ins](../deploy/testdata/guides/bin) for `ssh` and `systemctl`.
+**How.** The release archive of 18237112 was unpacked outside the clone. Each of 13 machines was a network and a mount namespace, with [the test's stand-ins](../e2e/testdata/guides/bin) for `ssh` and `systemctl`.
 The blocks were cut from the installed guides, and run in the shell that each guide prescribes. The log had three replicas, three or four witnesses and a small unsigned zone.
 
 | guide | followed | not followed |

@@ -90,7 +90,7 @@ The queue of `harder/busy` grows for as long as it is played, so these runs look
 
 ### With the recorder
 
-These are the runs of [the check](../review/promises/README.md), in three turns. The recorder's own record was not checked. No node crashed.
+These are the runs of [the check](../checker/promises/README.md), in three turns. The recorder's own record was not checked. No node crashed.
 
 | scenario | commit | p50 | worst | late | a change's p99 | witness | leader | stolen |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

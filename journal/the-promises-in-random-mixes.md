@@ -59,7 +59,7 @@ From mix 6 on the threshold was given.
 
 ## The new rows
 
-[D112 to D127](../review/promises/README.md) were each tried once by hand, but for D123 to D125, and so were D109 and D110. No saved run has them yet. All held, except for these and the bugs above:
+[D112 to D127](../checker/promises/README.md) were each tried once by hand, but for D123 to D125, and so were D109 and D110. No saved run has them yet. All held, except for these and the bugs above:
 
 - D114: with a folder in place of the token's file the answer is 401, and not 503. The code means that, and the guide does not say so.
 - D122: with five of ten witnesses cut from every replica, statements went on. A batch, an order and a restart of all replicas waited while the cut lasted.

@@ -2,7 +2,7 @@
 
 **The problem.** [The last reading](the-guides-under-systemd.md) left out a large zone, an HSM, a standby, TLS to the primary, going back, vouching by DNS, and giving statements up.
 
-**How.** Release archives of 8ebfa58f and a1858023 were unpacked outside the clone. Each machine was a network and a mount namespace, with [the test's stand-ins](../deploy/testdata/guides/bin) for `apt`, `ssh` and `systemctl`.
+**How.** Release archives of 8ebfa58f and a1858023 were unpacked outside the clone. Each machine was a network and a mount namespace, with [the test's stand-ins](../e2e/testdata/guides/bin) for `apt`, `ssh` and `systemctl`.
 Four logs, each of three replicas and four or five witnesses, shared eight cores, and later two. Each step ran once, so the times are no measurements.
 
 | followed | outcome |

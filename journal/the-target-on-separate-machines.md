@@ -1,6 +1,6 @@
 # The target on separate machines
 
-These questions were written down before any machine was borrowed.
+These questions were written down before any machine was borrowed. [A later build](#played-again) did better, and [the release](release-0-8-on-separate-machines.md) was played once more.
 
 | | question | why one machine cannot answer it |
 | --- | --- | --- |
@@ -108,3 +108,73 @@ So a slow machine, the approvals and the proposed roster's transport all remain 
 | A leader that falls behind stays behind for seconds | its rows in the slow ticks have no waiting, here and [on one machine](where-the-time-goes-by-phase.md) |
 | A fail-over takes over 1 s at this load | 400 of silence, a second round, and 120 to 240 for the client |
 | The rate of changes ends at 1,900 a second | [the limit](#the-limit) |
+
+## Played again
+
+These questions too were written down before the machines were borrowed. Since the runs above, [the handover](a-handover-in-a-rush.md), the fail-over and the stream have changed.
+
+| | question | why one machine cannot answer it |
+| --- | --- | --- |
+| 1 | Does the first question now hold in one run: 1,000 changes a second, liars, 2,000 approvals within 24 s, the handover, and the leader killed twice? If a tick is slow, what is the leader doing? | Its disk and cores are full at a third of that load. The simulator does not charge the leader for its own logic, nor for its clients |
+| 2 | How near the limit is a quiet zone, when each witness has a disk and a share of a core? | There the witnesses wait for each other |
+| 3 | Has the highest rate of changes moved from 1,900 a second? | With few witnesses it was 3,500 already |
+
+They take the same 250 machines of two cores, since with half as many an earlier build was late. The scripts were rehearsed in network namespaces.
+
+### The answers again
+
+Each figure is from one run of `120994c44`, with the machines and the scenarios above. The three runs took 125 core-hours.
+
+1. **Yes for the ticks, narrowly:** 276 / 957 / 1,343, or 1.45 times the limit. One tick of 150 took over 1 s. A change's p99 was 3.17 s, which misses its 3 s.
+2. **237 / 280 / 280,** or 1.29 times the limit. A change's p99 was 1,550.
+3. **About 3,000 a second, but ticks now pay for an overload.**
+
+| run | wait | before | late | a change: p50, p99 | CPU a statement: witness, busiest replica | KiB sent: the same |
+| --- | --- | --- | --- | --- | --- | --- |
+| `target`, 150 s | 276 / 957 / 1,343 | 419 / 1,159 / 1,304, without its handover | 0 | 1,723, 3,168 | 31, 504 | 312, 6,949 |
+| `steady`, 60 s | 237 / 280 / 280 | | 0 | 982, 1,550 | 5.7, 273 | 5.1, 938 |
+| `limit`, 125 s | 406 / 3,776 / 4,776 | 402 / 960 / 1,015 | **3** | see below | 56, 1,141 | 747, 20,137 |
+
+The machines were not the same ones as before. The median witnesses' machine had 1 to 8% of its time stolen in `target`, and the worst up to 65%.
+
+**The checks.** The lab and the independent check found nothing in `steady`. In `target` both found that the certificate of statement 221 lists witnesses whose audit logs lack it, 533 in all, and nothing else.
+That statement came 14 s after the run, in the second in which our script packed those logs. The script should have waited for the client to end.
+
+### `target` again
+
+| ms after the typical tick | before | now |
+| --- | --: | --: |
+| a threshold keep the draft, and the leader has heard | 18 | −43 |
+| proposal sent | 20 | 1 |
+| a threshold have signed | 153 | 109 |
+| certificate made | 316 | 240 |
+| served | 344 | 249 |
+| verified by the probe | 419 | 276 |
+
+| ticks | waits | what happened |
+| --- | --- | --- |
+| 45 and 46; 135 and 136 | 340 and 335; 414 and 564 | The leader was killed. Its successor led after 160 ms |
+| 89 and 90 | 500 and 658 | The handover, and the statement after it. The claim from the new roster took 590 ms |
+| 93 | 957 | Served at 396, and the client took the rest. Late approvers were then fetching the new roster whole, which is our guess at the cause |
+| 144 and 148 | 789 and 1,343 | The third leader's machine had half of its time stolen. At 148 the marker missed its statement, and the next one's round took 264. The leader's profile has no hot spot: its protocol's thread used a third of a core |
+
+**Approvals.** All 2,000 commands began within 24 s, and took 4.2 s at the median and 9.2 at worst. The roster took office 3.4 s after the 1,400th began.
+25 met the handover itself, and failed with "no roster is proposed". The command now says that the roster has taken office.
+
+### The limit again
+
+| offered a second | published | a tick: p50, worst | a change: p50, p99, s | busy, and of that stolen: the first leader's machine; the median witnesses' | packets that witnesses' sockets dropped |
+| --: | --: | --- | --- | --- | --: |
+| 1,000 | 927, from a standing start | 252, 302 | 1.5, 2.7 | 25%, 8%; 36%, 7% | 0 |
+| 2,000 | 1,927 | 284, 554 | 1.5, 2.1 | 35%, 14%; 53%, 5% | 0 |
+| 3,000 | 2,551 | 563, 1,732 | 3.2, 10 | 68%, 42%; 69%, 12% | 0 |
+| 4,000 | 3,066 | 675, 2,503 | 8.4, 15 | 55%, 22%; 83%, 16% | 321,000 |
+| 6,000 | 2,459 | 1,239, 4,776 | not by the end | 65%, 37%; 66%, 14% | 597,000 |
+
+**This is worse than before for the ticks.** The idle half second that held the stream at 1,900 a second also kept the witnesses' cores free. Now the stream grows until they are full, and backs off only when a round takes 1,250 ms.
+The three late ticks were at 119 to 122 s, when 43 to 69% of the leader's machine was stolen. It resigned as too slow at 122.5 s, and its successor had served the late statements 1.3 s later. So one run cannot tell the rate's share from the machine's.
+[To cut nothing for a rush](a-rest-after-a-slow-rush.patch) for ten statements after one of 550 ms did not help in the simulator. With 128 witnesses on 6 cores and 4,000 changes a second, p50 and worst went from 654 and 2,020 to 544 and 2,381, in one run each.
+One witness with no fault was left out of 53 full certificates in a row.
+
+The lab also reported more than 20 changes as taken and never published. The three that we looked up had been queued as that leader resigned. About 2,000 were, and had no receipt when the clients stopped 5 s later.
+No leader inherits a queue, so their senders must repeat them. The independent check did not judge this run.

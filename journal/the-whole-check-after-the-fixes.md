@@ -1,6 +1,6 @@
 # The whole check, after the fixes
 
-A model that wrote none of the code played all 268 ordinary runs of [the check](../review/promises/README.md) at fa524527, on 11 cores: 243 in eight lanes, and the last 25 in five.
+A model that wrote none of the code played all 268 ordinary runs of [the check](../checker/promises/README.md) at fa524527, on 11 cores: 243 in eight lanes, and the last 25 in five.
 **240 held, 26 were broken, and 2 came to no verdict.** Every run that this page does not name held. The groups `files` and `hour` were not played, and the large ones are not on this page.
 
 **No run lost a confirmed change or order, or gave a wrong answer,** but for `silent-snapshot`, which is F36. No log has a panic. One bug is new, and costs only time.

@@ -1,7 +1,7 @@
 # The whole check at e9f67b1
 
 Someone who wrote none of the code played every ordinary run of [the check](the-check-of-the-promises.md), 36 of them new, and the group `large`.
-Only F36, F670 and F780 lost anything or gave a wrong answer. Of [the 181 promises](../review/promises/README.md), 149 held, 18 were broken in a run,
+Only F36, F670 and F780 lost anything or gave a wrong answer. Of [the 181 promises](../checker/promises/README.md), 149 held, 18 were broken in a run,
 10 more are broken by an open bug that no run met, and 4 were not checked. A first verdict stands, and a star marks a starved run.
 
 | runs | at | on | held | broken |

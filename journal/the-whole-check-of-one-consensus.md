@@ -1,6 +1,6 @@
 # The whole check of one consensus
 
-[The first check of one consensus](the-check-of-one-consensus.md) ran on several builds and starved cores. So someone who wrote none of the code played all 254 ordinary runs of [the check](../review/promises/README.md) on one build of dcbe12ce.
+[The first check of one consensus](the-check-of-one-consensus.md) ran on several builds and starved cores. So someone who wrote none of the code played all 254 ordinary runs of [the check](../checker/promises/README.md) on one build of dcbe12ce.
 They had a machine of 32 cores to themselves, in 13 lanes, for 23 minutes. **236 held, 18 were broken, and none was unplayed.** No run was played twice. Twelve were marked as starved, and all of those held.
 
 **No run lost a confirmed change or order, or gave a wrong answer,** but for `silent-snapshot`, which is the limit L1.
@@ -56,9 +56,9 @@ The code's author played the run once more with room, and six times on one starv
 **Here the lab counted one crash, in `busy-amnesia+flood@40`.** The verdict hid it, since `play` stops at its first failure. Witness 31 ended with status 0, and logged nothing.
 A witness does just that when it gets SIGTERM, also at the id of one of its threads, as a trial showed.
 
-The sender was probably `members@10`, which ended 0.1 s before the lab started that witness again. `review/members` stops two replicas but keeps their process ids, and signals those again at its end, over two minutes later.
+The sender was probably `members@10`, which ended 0.1 s before the lab started that witness again. `checker/members` stops two replicas but keeps their process ids, and signals those again at its end, over two minutes later.
 The machine has 32,768 ids, so by then they can be another run's. No record names the sender. `handovers@100` was running at that moment too, so the same could explain the earlier crash.
-`review/members` now forgets those ids, and `play` names a crash in a run that has failed otherwise too.
+`checker/members` now forgets those ids, and `play` names a crash in a run that has failed otherwise too.
 
 ## The last changes, judged
 
@@ -68,7 +68,7 @@ These are the changes from 5c6d6f6b to dcbe12ce. **No test is less strict.**
 | --- | --- |
 | `newdisks_test.go` | The seed, the workload and the assertions are the same. Only the subtests no longer run side by side |
 | `main_test.go` | It sets a soft limit on memory, and the tests run on virtual time |
-| two expected failures in `review/findings` | Both are new cases: `a-lossy-leader` with seeds 2039 and 3066. `a-lossy-leader-is-late` keeps its 413 seeds |
+| two expected failures in `checker/findings` | Both are new cases: `a-lossy-leader` with seeds 2039 and 3066. `a-lossy-leader-is-late` keeps its 413 seeds |
 | [F1790](bugs/F1790-a-leader-undid-its-succession.md) | The table below bears out that each rule is needed. But the rule was chosen among four as one that passes the fixed seeds, and the page's own counts show no clear gain: 2 late of 1,000 before, and 2 of 2,000 after. Those counts were not repeated. The page says that some of F380 is left, which the index calls fixed |
 | [F1791](bugs/F1791-an-heir-waits-for-a-lossy-replica.md) | After a gap of 2.2 s, statements do come every second. The page leaves out that five ticks are late, since a tick waits for its change. So it breaks promise 5 |
 | 32 proofs at once | The test keeps its 48 MiB. The commit's figures were not repeated, and it gives none for what half as many requests cost a busy resolver |

@@ -1,6 +1,6 @@
 # The whole check, with cheaper approvals
 
-Someone who wrote none of the code played all 268 ordinary runs of [the check](../review/promises/README.md) at ac0ff186, in 11 lanes on 32 cores. **241 held, 23 were broken, and 4 came to no verdict.** Every run that this page does not list as broken or without a verdict held.
+Someone who wrote none of the code played all 268 ordinary runs of [the check](../checker/promises/README.md) at ac0ff186, in 11 lanes on 32 cores. **241 held, 23 were broken, and 4 came to no verdict.** Every run that this page does not list as broken or without a verdict held.
 
 **No run lost a confirmed change or order, or gave a wrong answer,** but for `silent-snapshot`, which is the limit L1. None of the 6,942 logs has a panic. Reading the fixes found one false refusal.
 

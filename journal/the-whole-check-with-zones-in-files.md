@@ -1,6 +1,6 @@
 # The whole check, with zones in files
 
-Someone who wrote none of the code played all 262 ordinary runs of [the check](../review/promises/README.md) on the code of 23df27c3, in 13 lanes, for 26 minutes. **241 held, 21 were broken, and none was unplayed.**
+Someone who wrote none of the code played all 262 ordinary runs of [the check](../checker/promises/README.md) on the code of 23df27c3, in 13 lanes, for 26 minutes. **241 held, 21 were broken, and none was unplayed.**
 Every ordinary run that this page does not name held. Simulations of low priority filled the rest of the 32 cores, so **all runs were marked as starved.**
 
 **No run lost a confirmed change or order, or gave a wrong answer,** but for `silent-snapshot`, which is the limit L1. No node crashed, and none of the 6,594 logs has a panic.
@@ -90,4 +90,4 @@ These are the changes from 18237112 to 57f9086b.
 | `calm.go` | As strict: the operators do what they did, for F130, and ticks are timed from the first recovery |
 | `deploy/`, `restore_test.go`, `served_test.go`, `testworld` | The assertions are the same or stricter |
 | `layers_test.go` | Wider on purpose: `client` and the protocol may import `internal/bulk` |
-| `review/findings` | Stricter: the old seeds of F1790 and F1791 must pass, and each bug has a new seed that fails |
+| `checker/findings` | Stricter: the old seeds of F1790 and F1791 must pass, and each bug has a new seed that fails |

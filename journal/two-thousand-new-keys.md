@@ -39,7 +39,7 @@ every 100 ms: all vetted it, and no tick waited over 125 ms meanwhile.
 
 ## The first pace was wrong
 
-[A test](../deploy/crowd_test.go) takes a crowd of real witnesses, at up to ten changes a second, through four handovers: a third are
+[A test](../e2e/crowd_test.go) takes a crowd of real witnesses, at up to ten changes a second, through four handovers: a third are
 replaced, all get new keys, the threshold rises, and the authority gets a new key. Then it replaces a replica. Witnesses first took a
 step every 100 ms, as replicas do. That is a tenth of a processor, and seemed nothing.
 

@@ -37,7 +37,7 @@ Dates become numbers by a search of the certificates. Three probes in four go by
 
 ## Timed as whole commands
 
-`go test ./deploy -run '^$' -bench Owners -benchtime 1x -count 3` has an archive of a million delegations on loopback, 10,100 statements, and a handover from 4 witnesses to 2,000. These are on four cores of a busy AMD EPYC:
+`go test ./e2e -run '^$' -bench Owners -benchtime 1x -count 3` has an archive of a million delegations on loopback, 10,100 statements, and a handover from 4 witnesses to 2,000. These are on four cores of a busy AMD EPYC:
 
 | | seconds | s of CPU | peak MiB |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # What a busy witness costs
 
+*Symbols now have [a socket of their own](work-off-a-busy-ticks-path.md), so a pause holds up no round.*
+
 ## The problem
 
 `harder/busy` puts 300 changes a second through 2,000 witnesses. On one machine of 32 cores a witness took 12 to 18 ms of CPU a statement, and

@@ -72,8 +72,8 @@ On a machine that is out of processors, statements still come in uneven sizes, s
 
 ## Applying a draft before its stamp
 
-[This patch](applying-a-draft-early.patch) applies a draft's changes as soon as the draft is kept. It took 2% off the simulated wait. With 2,000 processes the run without it was the best,
-for the work only moves from the round into the lodging. It was not kept. Nor were pauses of 80 ms, which did not lower a witness's CPU.
+We tried applying a draft's changes as soon as the draft is kept. It took 2% off the simulated wait. With 2,000 processes the run without it was the best,
+for the work only moves from the round into the lodging. It was not kept then, but [has been since](work-off-a-busy-ticks-path.md). Nor were pauses of 80 ms, which did not lower a witness's CPU.
 
 ## All together
 

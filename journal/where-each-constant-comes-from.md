@@ -15,7 +15,7 @@ They left that page because only someone who changes a constant needs them.
 | `trustAfter` | 4 rounds | a member that its relays have failed is asked directly for that long. So lying relays can slow one round in five, or keep a member out of one full certificate in five |
 | the lodging's `panelSize` | 400, of whom 264 must keep a draft | 4.75 standard deviations over the 220 who may lie or be missed by a claim, and 36 under the 300 who are able |
 | the lodging's `askEvery` | 60 ms | three asks within 120 ms reach 99 in 100 on the worst paths |
-| `usualHeadStart`, `slowPaths` | 200, 550 ms | what `lead` leaves after a segment's `Detour`, and over an ordinary lodging; over a healthy round with its holders, and known by the last cut |
+| `usualHeadStart`, `timing.SlowPaths` | 200, 550 ms | what `lead` leaves after a segment's `Detour`, and over an ordinary lodging; over a healthy round with its holders, and known by the last cut |
 | the holders | 80 of a panel of 200, or any 501 | liars are 80 of the panel less than once in a million. The 542 nearest are asked too if they are 25 ms nearer, and only while the statement is under 550 ms old, so the sum has only the panel |
 | the edge | the 160 before the 1,400th nearest, and 40 after | they are asked directly, since a healthy round ends with them |
 | `couriersAfter` | 400 ms | if no new keeper or piece has come for so long, witnesses that have answered ask those who are silent. While answers come, that would only add to an overload |
@@ -90,16 +90,19 @@ ample room for it. If every able witness is also at 300 ms and 10%, the segment 
 | `Transit`, `Detour` | 250, 190 ms | two hops of 150 ms, less the 50 that the ask takes; over what half of the symbols lose through their forwarders |
 | `longestPause` | 40 ms | a witness reads symbols in batches, which takes up to 80 of the 150 ms that `lead` spares; the simulator leaves it out |
 | `maxSegment` | 384 KB | coded, 65 ms of a witness's 100 Mbit/s, which queues for 100 |
+| `rushCuts`, `leastRush` | 2, 96 KB | one each `Transit` between the planned cuts; over what 300 changes a second leave waiting then |
 | `slowRound`, `leastAllowance` | 1.25 s, 48 KB a second | over what liars can make a round take on ordinary paths, before its holders; half of what a witness can take on a sixtieth of a core |
+| `sureRate`, `quickRound`, `growth` | 768 KB a second, 400 ms, a third | the 2,000 changes a second that are promised; twice the floor on ordinary paths; [the least that lets a rush grow in time](an-overload-waits.md) |
 | `fallenBehind`, `waryFor` | 4, 16 statements | twice what a change normally waits; by then all who were told to wait have come back. A second's statements count as one |
 | `piggybackRoom`, `shortChange` | 384, 128 bytes | what a proposal leaves of its packet; three fit |
 | `maxRate` | 12,000 a second | leaves a third of the leader's thread to the ticks: [10,000 took 63%](ten-thousand-changes-a-second.md). With 2,000 witnesses the stream is full long before |
-| the backlog | 1.1 MB, or 16,384 changes | what one statement can take, since a change waits up to 1.4 s anyway |
+| the backlog | 1.1 MB, or 16,384 changes | what the planned cuts can take, since a change waits up to 1.4 s anyway. In a rush, 1.75 times the largest of the last four statements |
 | `slice` | 2 ms | small beside the 80 ms between the leader's beats |
 | the stream's `askEvery` | 200 ms | by how much the ways of a block's symbols differ |
 | `askedAtOnce` | 3 neighbours | on the worst paths each fails about one time in two, and a quiet zone's segment has time for one repair |
 | `batchRate`, `repairRate` | 6, 4 MB/s | half, and a third, of a witness's link |
 | `horizon`, `minWindow` | 600 ms, 3 blocks | over the way through a forwarder and back; 0.4 s of 5 Mbit/s |
+| `MaxCards`, `handsAtOnce`, `confirmWithin` | 8, 8, 300 ms | one hand in 200 is lost at 1% loss; 110 ms of 100 Mbit/s; that queue, a round trip of 60 ms, and as much to spare |
 | `offerStep`, `answersKept` | 25 ms, 31 | all are offered a batch each second; the median is a liar's one time in 700 |
 | `slowestTrip` | 1.5 s | a round trip between two of the slowest able witnesses. A segment that only a witness has named is asked for no longer |
 | `Retention`, `maxSegments`, `blocksKept` | 10 s, 128, 230 | twice a stamp's freshness; ten a second for that long; `batchRate` for two of the slowest round trips |

@@ -15,6 +15,127 @@ Every run of real processes now prints [a table](../lab/README.md#where-the-time
 **It costs a witness 1 to 4% of its CPU, and the leader 3 to 6%.** Three pairs of `steady` with 110 witnesses ran side by side on a busy machine, with and without `--no-table`.
 A witness took 5.97, 6.90 and 5.99 ms a statement without timelines, and 6.15, 6.95 and 6.25 with them. The leader took 89.5, 97.4 and 92.2, against 95.3, 102.6 and 95.4.
 
+## Release 0.8.0
+
+These are of `aa5254b2`: 2,000 processes on 32 virtual cores of an AMD EPYC, with the real root zone and `cities.csv`. Each is one run, no tick was late, and the host took 0% of each.
+The limit is the round trip to a threshold of witnesses, one to a majority of the replicas, and the work that nothing can hide.
+
+| scenario | wait: p50 / worst | limit | times the limit | machine busy | the switch late at p99 | CPU a statement: witness, leader |
+| --- | --- | --- | --: | --: | --: | --- |
+| `steady`, 30 s | 234 / 253 | 185 = 177 + 6 + 2 | 1.26 | 37% | 0.37 | 4.7, 174 |
+| `bursts`, 72 s | 247 / 1,798 | 180 = 171 + 6 + 2 | 1.37 | 64% | **626** | 8.1, 398 |
+| `harder/busy`, 25 s | 932 / 1,548 | 183 = 174 + 6 + 2 | **5.1** | 90% | 36 | 11.4, 706 |
+
+The end of each phase, as half / threshold / 90% / last, after the tick. The hold has no threshold. `steady` pauses two witnesses now and then, and they are its last.
+
+| | `steady` | its slowest tick | `bursts` | its slowest tick | `harder/busy` | its slowest tick |
+| --- | --- | --- | --- | --- | --- | --- |
+| draft sent | −305 | −316 | −374 | −393 | −392 | −393 |
+| draft received | −232 / −197 / −165 / 2,020 | −236 / −203 / −169 / 2,029 | −278 / −221 / −163 / −55 | 374 / 647 / 986 / 2,599 | −150 / 37 / 370 / 2,766 | 78 / 363 / 834 / 2,971 |
+| draft kept | −228 / −195 / −164 / 2,020 | −231 / −202 / −167 / 2,040 | −182 / −135 / −93 / −49 | 576 / 945 / 1,276 / 2,995 | −50 / 166 / 625 / 2,934 | 160 / 596 / 1,234 / 2,989 |
+| kept, and heard | −150 / −80 / −18 / 2,149 | −154 / −84 / −20 / 2,220 | −118 / −39 / 20 / 107 | 639 / 1,038 / 1,379 / 2,658 | 30 / 266 / 746 / 2,905 | 237 / 690 / 1,288 / 2,993 |
+| proposal sent | 1 | 1 | 1 | 1,040 | 267 | 691 |
+| proposal received | 69 / 96 / 130 / 2,057 | 69 / 95 / 131 / 2,074 | 77 / 100 / 135 / 234 | 1,268 / 1,473 / 1,766 / 2,995 | 421 / 615 / 969 / 2,921 | 1,002 / 1,238 / 1,462 / 2,986 |
+| signed and synced | 75 / 102 / 133 / 1,123 | 87 / 127 / 153 / 2,081 | 86 / 119 / 141 / 179 | 1,389 / 1,678 / 2,021 / 2,980 | 493 / 800 / 1,192 / 2,852 | 1,193 / 1,384 / 1,790 / 2,935 |
+| reported | 153 / 201 / 280 / 470 | 161 / 224 / 290 / 453 | 165 / 217 / 290 / 480 | 1,463 / 1,767 / 2,098 / 2,931 | 591 / 887 / 1,284 / 2,861 | 1,262 / 1,482 / 1,885 / 2,982 |
+| certificate made | 209 | 228 | 225 | 1,775 | 897 | 1,485 |
+| served by the leader | 229 | 248 | 243 | 1,792 | 920 | 1,540 |
+| verified by the probe | 234 | 253 | 247 | 1,798 | 932 | 1,548 |
+| held, and heard | 393 / 525 / 608 | 419 / 547 / 1,082 | 408 / 540 / 617 | 2,163 / 2,576 / 2,764 | 1,514 / 2,180 / 2,913 | 2,226 / 2,610 / 2,965 |
+
+The uses of the time, from the leader's question until it had the answer, for the mean witness of the first 90%. The leader's rows are means for its protocol's thread.
+
+| | computing | sending | disk | no core | others | distance | way out | way back | why the last 10% were last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| `steady`: lodging | 0.4 | 0 | 4.2 | 1.7 | 0 | 103 | 18 | 22 | distance 94%, way back 4, a fault 2 |
+| round | 0.7 | 0 | 5 | 1.4 | 0.3 | 101 | 12 | 21 | distance 93%, others 4, way back 3 |
+| hold | 2.2 | 0 | 2.2 | 33 | 1 | 107 | 6.2 | 7.9 | distance 97% |
+| the leader, until stamped | 44 | 8.5 | 1.1 | 9.8 | 244 | | | | |
+| until certified | 39 | 8.4 | 1.4 | 10 | 151 | | | | |
+| until served | 4.2 | 3.7 | 3.1 | 1.4 | 7.2 | | | | |
+| `bursts`: lodging | 0.8 | 0 | 22 | 58 | 13 | 108 | 50 | 16 | distance 76%, no core 12, way out 10 |
+| round | 0.8 | 0 | 6.7 | 21 | 0.2 | 105 | 28 | 22 | distance 77%, way back 8, way out 8, no core 7 |
+| hold | 2.4 | 0 | 4.7 | 64 | 3.7 | 108 | 26 | 14 | distance 78%, no core 10, way out 7 |
+| the leader, until stamped | 193 | 11 | 1.4 | 87 | 141 | | | | |
+| until certified | 138 | 6.5 | 1.2 | 41 | 93 | | | | |
+| until served | 12 | 0.7 | 1 | 4.2 | 4 | | | | |
+| `harder/busy`: lodging | 1.2 | 0.2 | 11 | 138 | 0.6 | 118 | 154 | 12 | way out 46%, no core 39, distance 12 |
+| round | 1.3 | 0.1 | 11 | 121 | 0.9 | 118 | 96 | 21 | no core 41%, way out 37, distance 13 |
+| hold | 3.5 | 0 | 14 | 227 | 23 | 122 | 124 | 10 | no core 47%, way out 38, others 11 |
+| the leader, until stamped | 486 | 30 | 1.6 | 144 | 31 | | | | |
+| until certified | 461 | 27 | 7.3 | 112 | 11 | | | | |
+| until served | 21 | 1.4 | 0.8 | 2.8 | 0.4 | | | | |
+
+- **A quiet tick is within twice its limit, and a busy one is not.** The quiet one is 49 over: the certificate takes 32 more than the round trip, and its service and check 25.
+- **In `harder/busy` the leader's thread and the witnesses' cores are both full.** The leader computes for three quarters of the round, and waits for others for 2%. A witness waits 121 for a core, and 11 for the disk.
+  The way out takes 96, and the lab's switch was only 36 late at p99. We infer that most of the rest is the queue at the leader and at the relays.
+
+## Earlier in that release
+
+These are of `9b583e8c`: 2,000 processes on 32 virtual cores of an AMD EPYC, with the real root zone and `cities.csv`. Each is one run, and the host took 0% of each.
+
+| scenario | wait: p50 / worst | limit | times the limit | machine busy | the switch late at p99 | CPU a statement: witness, leader |
+| --- | --- | --- | --: | --: | --: | --- |
+| `steady`, 30 s | 233 / 254 | 185 = 177 + 6 + 2 | 1.26 | 37% | 0.45 | 4.8, 182 |
+| `bursts`, 72 s | 240 / 1,889 | 180 = 171 + 6 + 2 | 1.33 | 62% | **834** | 7.9, 379 |
+| `harder/busy`, 25 s | 2,049 / 3,711; **4 late** | 182 = 172 + 8 + 2 | 11 | 91% | **689** | 11.1, 793 |
+
+That is the worst of four runs of `harder/busy` at about that commit. [The three without timelines](what-0.8.0-costs.md#harderbusy-25-s) had a p50 of 406 to 942.
+
+### The end of each phase
+
+As half / threshold / 90% / last, after the tick. The hold has no threshold. `steady` pauses two witnesses now and then, and they are its last.
+
+| | `steady` | its slowest tick | `bursts` | its slowest tick | `harder/busy` | its slowest tick |
+| --- | --- | --- | --- | --- | --- | --- |
+| draft sent | −307 | −313 | −369 | −396 | −390 | −383 |
+| draft received | −232 / −199 / −168 / 2,017 | −234 / −202 / −170 / 2,018 | −272 / −221 / −163 / −65 | −56 / 256 / 649 / 2,809 | −30 / 360 / 1,057 / 2,876 | 172 / 1,107 / 2,313 / 3,685 |
+| draft kept | −230 / −196 / −165 / 2,019 | −233 / −201 / −169 / 2,019 | −196 / −149 / −118 / −64 | 175 / 578 / 1,024 / 2,809 | 80 / 564 / 1,379 / 2,984 | 445 / 1,995 / 2,882 / 3,704 |
+| kept, and heard | −150 / −80 / −19 / 2,136 | −155 / −85 / −23 / 2,135 | −134 / −50 / 6 / 86 | 243 / 667 / 1,109 / 2,820 | 146 / 617 / 1,423 / 2,988 | 525 / 2,064 / 2,897 / 3,702 |
+| proposal sent | 1 | 1 | 1 | 671 | 623 | 2,065 |
+| proposal received | 69 / 96 / 129 / 2,049 | 68 / 95 / 128 / 2,042 | 76 / 100 / 136 / 302 | 1,074 / 1,422 / 1,755 / 2,911 | 1,066 / 1,488 / 1,988 / 2,977 | 2,382 / 2,960 / 3,169 / 3,700 |
+| signed and synced | 73 / 101 / 132 / 1,064 | 88 / 121 / 140 / 2,037 | 82 / 110 / 139 / 192 | 1,355 / 1,777 / 2,239 / 3,000 | 1,195 / 1,910 / 2,171 / 2,990 | 2,767 / 3,571 / 3,438 / 3,699 |
+| reported | 150 / 199 / 276 / 471 | 165 / 220 / 282 / 485 | 161 / 205 / 286 / 490 | 1,430 / 1,856 / 2,280 / 2,988 | 1,253 / 1,995 / 2,222 / 2,994 | 2,835 / 3,654 / 3,478 / 3,708 |
+| certificate made | 207 | 229 | 214 | 1,861 | 2,002 | 3,661 |
+| served by the leader | 228 | 251 | 234 | 1,881 | 2,043 | 3,696 |
+| verified by the probe | 233 | 254 | 240 | 1,889 | 2,049 | 3,711 |
+| held, and heard | 389 / 520 / 605 | 390 / 543 / 741 | 396 / 528 / 604 | 2,174 / 2,692 / 2,961 | 2,412 / 2,870 / 2,988 | |
+
+### The uses of the time
+
+From the leader's question until it had the answer, for the mean witness. The leader's rows are means for its protocol's thread.
+
+| | computing | sending | disk | no core | others | distance | way out | way back | why the last 10% were last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --- |
+| `steady`: lodging, first 90% | 0.4 | 0 | 4.1 | 1.7 | 0 | 103 | 18 | 22 | distance 94%, way back 3, a fault 2 |
+| round, first 90% | 0.7 | 0 | 3.6 | 1.4 | 0.3 | 100 | 12 | 21 | distance 93%, way back 4, others 3 |
+| round, deciding | 0.7 | 0 | 5 | 1.5 | 0.4 | 160 | 12 | 16 | |
+| hold, first 90% | 2.2 | 0 | 2.4 | 32 | 1 | 107 | 6.3 | 8.2 | distance 97% |
+| the leader, until stamped | 43 | 9.8 | 1.3 | 11 | 243 | | | | |
+| until certified | 37 | 9.4 | 0.9 | 8.7 | 152 | | | | |
+| until served | 4 | 3.8 | 2.5 | 1.6 | 8.5 | | | | |
+| `bursts`: lodging, first 90% | 0.8 | 0.1 | 17 | 58 | 11 | 108 | 48 | 18 | distance 77%, no core 12, way out 10 |
+| round, first 90% | 0.8 | 0 | 6.1 | 18 | 0.1 | 105 | 28 | 21 | distance 78%, way out 9, way back 7, no core 6 |
+| round, first 90%, slowest tick | 3.5 | 0.2 | 4 | 330 | 1.1 | 122 | 240 | 15 | |
+| hold, first 90% | 2.4 | 0 | 5.9 | 58 | 4.1 | 109 | 32 | 14 | distance 78%, no core 9, way out 9 |
+| the leader, until stamped | 189 | 15 | 1.8 | 79 | 154 | | | | |
+| until certified | 132 | 8 | 1.3 | 36 | 98 | | | | |
+| until certified, slowest tick | 705 | 37 | 14 | 374 | 61 | | | | |
+| until served | 15 | 1.1 | 2.7 | 4.6 | 5.5 | | | | |
+| `harder/busy`: lodging, first 90% | 1.5 | 0.3 | 17 | 182 | 0.9 | 117 | 271 | 18 | way out 61%, no core 29, distance 7 |
+| round, first 90% | 1.7 | 0.2 | 13 | 145 | 0.9 | 116 | 186 | 26 | way out 54%, no core 30, distance 10 |
+| hold, first 90% | 3.2 | 0 | 19 | 167 | 15 | 114 | 91 | 9.5 | no core 45%, way out 38, others 9 |
+| the leader, until stamped | 918 | 66 | 0.2 | 98 | 20 | | | | |
+| until certified | 874 | 54 | 4.5 | 76 | 6.6 | | | | |
+| until served | 82 | 5.6 | 3.3 | 13 | 0.1 | | | | |
+
+### What stands in the way
+
+- **A quiet tick is 48 over its limit.** The lodging ends before the tick, and the hold after the service. The certificate takes 30 more than the round trip, and its service and check 26, of which the limit allows 8.
+- **A busy witness no longer waits for the disk:** 13 to 19 in a phase, where it was 159 to 241. It waits for a core, since 2,000 share 32.
+- **In a late tick the leader's thread is full.** It computes for 86% of the round, and waits for others for under 1%. [Most of what it sends](a-stream-that-fills-its-links.md#harderbusy-with-2000-processes-still-overloaded) then repeats its questions directly, which loads the witnesses further.
+  The lab's switch fell behind as well, so this run cannot say how much of the way out is the leader's.
+
 ## The first tables
 
 They are of `778bb433` with these instruments: 2,000 processes on 32 virtual cores of an AMD EPYC, with the real root zone and `cities.csv`. Each is one run.
@@ -25,7 +146,7 @@ They are of `778bb433` with these instruments: 2,000 processes on 32 virtual cor
 | `failover`, 120 s | 447 / 1,283 / 1,486 | 240 = 231 + 6 + 2 | 1.9 | 40%, 2% | 1.1 | 4.9, 178 |
 | `harder/busy`, 45 s | 2,330 / 5,667 / 5,667; 18 late | 183 = 174 + 6 + 2 | 13 | 79%, 3% | 48 | 10, 849 |
 
-So `steady` has no table of a healthy machine yet. [Separate machines](the-target-on-separate-machines.md) have one of a later commit.
+[Separate machines](the-target-on-separate-machines.md) have a table too.
 Without the instruments, three runs of `steady` for 20 s between those had 351 / 1,484, 395 / 537 and 328 / 370, with 6, 9 and 0% stolen.
 
 ### When each phase ended

@@ -37,4 +37,4 @@ So the second option was built after all, beside the last ([F1200](bugs/F1200-th
 
 ## Tests
 
-`authority/keeper_test.go` has a roster that fails for eleven minutes; replicas that have pruned, or will; and an only keeper that is down, wiped or damaged. Each then stops the retired witnesses and cuts the replicas' power two statements after the handover, and expects every newcomer to get the whole log.
+`authority/keephistory_test.go` has a roster that fails for eleven minutes; replicas that have pruned, or will; and an only keeper that is down, wiped or damaged. Each then stops the retired witnesses and cuts the replicas' power two statements after the handover, and expects every newcomer to get the whole log.

@@ -19,7 +19,7 @@ that was never cosigned. The same goes for the first serial after a start, so th
 From the acknowledgement of `halden submit` to Unbound's answer, through nginx, on loopback with four witnesses and a busy
 machine: three runs of three changes had medians of 0.57 to 0.68 s, and the worst was 1.09 s. That is the wait for the tick
 and for [nginx](forty-million-resolvers.md); a real network adds its round. For more samples:
-`go test ./deploy -v -run ChangesReach -changes 40 -within 2s`.
+`go test ./e2e -v -run ChangesReach -changes 40 -within 2s`.
 
 **What failed.** When `halden resolver` stops serving an old zone, the resolver behind it goes on for the SOA's expire
 time, seven days. We sent the remaining time in the EXPIRE option of RFC 7314. With a maximum age of 8 s, BIND 9.18 still

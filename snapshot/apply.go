@@ -5,14 +5,14 @@ package snapshot
 // not the snapshot, with which the result shares what they do not touch;
 // nothing refers to the lists afterwards.
 func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
-	script, steps, err := plan(lists...)
+	script, steps, b, err := planIn(bundlingFor, lists...)
 	if err != nil {
 		return nil, err
 	}
 	if len(steps) == 0 {
 		return s, nil
 	}
-	a := s.Rebased().follow(script, steps)
+	a := s.Rebased().follow(script, steps, b)
 	if a.blind {
 		return nil, errHidden
 	}
@@ -20,12 +20,12 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 }
 
 // follow applies a plan to s.
-func (s *Snapshot) follow(c script, steps []step) *applier {
-	a := newApplier(s, c, steps)
-	a.moving = sweeping(s, steps)
+func (s *Snapshot) follow(c script, steps []step, b bundling) *applier {
+	a := newApplier(s, c, b.count(steps))
+	a.moving = sweeping(s, b.count(steps))
 	var root *node
-	if len(steps) > shardAbove {
-		root = a.applyInShards(s.root, steps)
+	if b > 0 || len(steps) > shardAbove {
+		root = a.applyInShards(s.root, steps, b)
 	} else {
 		root = a.apply(s.root, 0, steps)
 	}
@@ -37,12 +37,12 @@ func (s *Snapshot) follow(c script, steps []step) *applier {
 // when a whole zone is applied to little or nothing.
 const manySteps = 128
 
-// sweeping reports whether steps will replace a large part of the runs of a large snapshot.
+// sweeping reports whether so many steps will replace a large part of the runs of a large snapshot.
 // Go's collector moves nothing, so the few that are left would each keep a page of the old
 // snapshot in memory. It is cheaper to copy them too, which takes no hashing.
-func sweeping(s *Snapshot, steps []step) bool {
+func sweeping(s *Snapshot, steps int) bool {
 	const large = 16 << 20
-	return !s.paged && s.size > large && len(steps) > s.size/runSize/2
+	return !s.paged && s.size > large && steps > s.size/runSize/2
 }
 
 // An applier is the state of one Apply.
@@ -59,17 +59,21 @@ type applier struct {
 
 	ahead map[*page]*node // not nil within a subtree that [applier.readAhead] has been through
 
-	// Scratch space, used again for each run.
-	olds, news []entry
-	edited     []byte
-	reviser    reviser
+	scratch
 }
 
-func newApplier(s *Snapshot, c script, steps []step) *applier {
+// scratch is space that is used again for each run.
+type scratch struct {
+	olds, news []entry
+	edited     []byte
+	buffers    [2][]byte // of the reviser
+}
+
+func newApplier(s *Snapshot, c script, steps int) *applier {
 	a := &applier{Snapshot: *s, script: c, runSize: runSize}
-	if a.loose = s.Loose(); s.fine && len(steps) <= fineEdits {
+	if a.loose = s.Loose(); s.fine && steps <= fineEdits {
 		a.runSize = fineRunSize
-	} else if len(steps) <= fewEdits {
+	} else if steps <= fewEdits {
 		a.runSize = editedRunSize
 	}
 	return a
@@ -178,7 +182,7 @@ func (a *applier) merge(n *node, steps []step) []entry {
 	if n != nil {
 		a.olds = n.run.appendEntries(a.olds)
 	}
-	olds := a.olds
+	olds, v := a.olds, reviser{buffers: a.buffers}
 	for len(steps) > 0 {
 		k := a.script.keyed(steps[0])
 		name := k.name()
@@ -191,19 +195,19 @@ func (a *applier) merge(n *node, steps []step) []entry {
 			a.count(olds[0].data, -1)
 			olds = olds[1:]
 		}
-		for a.reviser.begin(records); len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
-			a.reviser.edit(a.script.edits(steps[0]), len(name))
+		for v.begin(records); len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
+			v.edit(a.script.edits(steps[0]), len(name))
 		}
-		if a.reviser.overflowed && a.overflowed == "" {
+		if v.overflowed && a.overflowed == "" {
 			a.overflowed = Name(name)
 		}
-		if records = a.reviser.end(); len(records) > 0 {
+		if records = v.end(); len(records) > 0 {
 			start := len(a.edited)
 			a.edited = appendBytes(append(a.edited, name...), records)
 			a.news = append(a.news, entry{k.start, a.edited[start:]})
 			a.count(a.edited[start:], 1)
 		}
 	}
-	a.news = append(a.news, olds...)
+	a.news, a.buffers = append(a.news, olds...), v.buffers
 	return a.news
 }

@@ -35,14 +35,19 @@ func (t *tally) count(entries []byte, sign int) []byte {
 	_, records, rest := nextEntry(entries)
 	t.names += sign
 	t.size += sign * (len(entries) - len(rest))
-	delegates, secured, _, err := examine(records)
-	if delegates {
+	var e examiner
+	for len(records) > 0 {
+		r, size := nextRecord(records)
+		e.add(r)
+		records = records[size:]
+	}
+	if e.delegates() {
 		t.delegations += sign
 	}
-	if secured {
+	if e.delegates() && e.ds {
 		t.secured += sign
 	}
-	if err != nil {
+	if _, err := e.fault(); err != nil {
 		t.malformed += sign
 	}
 	return rest
@@ -93,11 +98,11 @@ func (s *Snapshot) CheckWithin(l Limit) error {
 // CheckRecords returns a [*FormError] unless the records of one name are well-formed,
 // alone and together. With [Differences], it finds what [Snapshot.Check] has counted.
 func CheckRecords(name Name, records []Record) error {
-	encoded := make([]byte, 0, 1024) // on the stack
+	var e examiner
 	for _, r := range sorted(records) {
-		encoded = appendRecord(encoded, r)
+		e.add(r)
 	}
-	if _, _, culprit, err := examine(encoded); err != nil {
+	if culprit, err := e.fault(); err != nil {
 		return &FormError{name, culprit, err}
 	}
 	return nil
@@ -127,10 +132,7 @@ func (s *Snapshot) Weigh(changes []byte, limit int) (weight int, err error) {
 	var v reviser
 	for len(steps) > 0 && weight <= limit {
 		name := script.keyed(steps[0]).name()
-		var records []byte
-		for _, r := range s.Lookup(Name(name)) {
-			records = appendRecord(records, r)
-		}
+		records, _ := s.root.findEncoded(Name(name))
 		weight += len(records)
 		for v.begin(records); len(steps) > 0 && script.keyed(steps[0]).has(name); steps = steps[1:] {
 			v.edit(script.edits(steps[0]), len(name))

@@ -96,11 +96,12 @@ func appendEdit(dst []byte, e Edit) []byte {
 	if dst = binary.AppendUvarint(dst, uint64(e.Type)); e.Type == typeRRSIG {
 		dst = binary.AppendUvarint(dst, uint64(e.Covers))
 	}
-	records := make([]byte, 0, 512) // on the stack
-	for _, r := range sorted(e.Records) {
-		records = appendRecord(records, r)
+	records := sorted(e.Records)
+	dst = binary.AppendUvarint(dst, uint64(encodedSize(records)))
+	for _, r := range records {
+		dst = appendRecord(dst, r)
 	}
-	return appendBytes(dst, records)
+	return dst
 }
 
 // ParseChanges decodes a list of changes. Their records share memory with data.

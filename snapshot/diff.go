@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"math/bits"
 	"slices"
 )
 
@@ -103,15 +102,14 @@ func (d Difference) Edits() []Edit {
 	if len(d.New) == 0 {
 		return []Edit{{Op: Remove, Name: d.Name}}
 	}
-	changed := slices.Concat(d.Removed(), d.Added())
-	size := 0
-	for _, r := range slices.Concat(d.Old, d.New) {
-		size += len(r.Data) + 11 // the most that a record's numbers take
-	}
 	// One edit is shorter if nothing stays, and safer if the name could pass its
 	// limit half-way.
 	whole := []Edit{{Op: Replace, Name: d.Name, Records: d.New}}
-	if len(changed) == len(d.Old)+len(d.New) || size > MaxRecords {
+	if len(d.Old) == 0 || mostBytes(d.Old)+mostBytes(d.New) > MaxRecords {
+		return whole
+	}
+	changed := slices.Concat(d.Removed(), d.Added())
+	if len(changed) == len(d.Old)+len(d.New) {
 		return whole
 	}
 	var edits []Edit
@@ -135,16 +133,20 @@ func (d Difference) Edits() []Edit {
 	return edits
 }
 
+// mostBytes bounds the encoded size of records.
+func mostBytes(records []Record) (size int) {
+	for _, r := range records {
+		size += len(r.Data) + 11 // the most that a record's numbers take
+	}
+	return size
+}
+
 // sizeOf returns the bytes that [AppendEdits] makes of edits whose records are all different.
 func sizeOf(edits []Edit) (size int) {
-	number := func(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
 	for _, e := range edits {
-		records := 0
-		for _, r := range e.Records {
-			records += number(int(r.Type)) + number(int(r.TTL)) + number(len(r.Data)) + len(r.Data)
-		}
-		if size += 1 + len(e.Name) + number(int(e.Type)) + number(records) + records; e.Type == typeRRSIG {
-			size += number(int(e.Covers))
+		records := encodedSize(e.Records)
+		if size += 1 + len(e.Name) + numberSize(e.Type) + numberSize(records) + records; e.Type == typeRRSIG {
+			size += numberSize(e.Covers)
 		}
 	}
 	return size

@@ -190,33 +190,41 @@ func (r Record) Check() error {
 	return nil
 }
 
-// examine checks the encoded records of one name, alone and together. It reports
-// whether they are a delegation, whether that has DS records, and with an error, the type that is at fault.
-func examine(records []byte) (delegates, secured bool, culprit uint16, err error) {
-	var last uint16
-	var alias, other, soa, ns, ds bool
-	for len(records) > 0 {
-		r, size := nextRecord(records)
-		fault := r.Check()
-		if r.Type == last && (last == typeCNAME || last == typeDNAME || last == typeSOA) {
-			fault = errTwice
-		}
-		if fault != nil && err == nil {
-			culprit, err = r.Type, fault
-		}
-		switch r.Type {
-		case typeCNAME:
-			alias = true
-		case typeRRSIG, typeNSEC, typeKEY: // RFC 4035, section 2.5
-		default:
-			other, soa, ns, ds = true, soa || r.Type == typeSOA, ns || r.Type == typeNS, ds || r.Type == typeDS
-		}
-		last, records = r.Type, records[size:]
+// An examiner checks the records of one name, alone and together. The zero value has had none.
+type examiner struct {
+	last                      uint16 // the type of the last record
+	alias, other, soa, ns, ds bool   // it has had a CNAME record, one that cannot stand beside that, and so on
+	culprit                   uint16 // the type that err is about
+	err                       error  // the first fault
+}
+
+// add takes the records in canonical order.
+func (e *examiner) add(r Record) {
+	fault := r.Check()
+	if r.Type == e.last && (r.Type == typeCNAME || r.Type == typeDNAME || r.Type == typeSOA) {
+		fault = errTwice
 	}
-	if alias && other && err == nil {
-		culprit, err = typeCNAME, errAlias
+	if fault != nil && e.err == nil {
+		e.culprit, e.err = r.Type, fault
 	}
-	return ns && !soa, ns && !soa && ds, culprit, err
+	switch r.Type {
+	case typeCNAME:
+		e.alias = true
+	case typeRRSIG, typeNSEC, typeKEY: // RFC 4035, section 2.5
+	default:
+		e.other, e.soa, e.ns, e.ds = true, e.soa || r.Type == typeSOA, e.ns || r.Type == typeNS, e.ds || r.Type == typeDS
+	}
+	e.last = r.Type
+}
+
+func (e *examiner) delegates() bool { return e.ns && !e.soa }
+
+// fault returns what is wrong with the records, if anything is, and the type that is at fault.
+func (e *examiner) fault() (culprit uint16, err error) {
+	if e.alias && e.other && e.err == nil {
+		return typeCNAME, errAlias
+	}
+	return e.culprit, e.err
 }
 
 // A FormError names records that no witness would sign.

@@ -56,5 +56,5 @@ func (g *Gathering) Lookup(name Name) (records []Record, shown bool) {
 	if !at.open {
 		return nil, false
 	}
-	return at.run.recordsOf(name, &k), true
+	return decodeRecords(at.run.recordsOf(name, &k)), true
 }

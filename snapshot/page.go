@@ -117,6 +117,11 @@ var errPage = errors.New("it does not have the hash that its parent gives")
 
 func (n *node) isPaged() bool { return n != nil && n.page != nil }
 
+// detached returns a copy of a paged node, which does not hold the rest of its parent's page.
+func (n *node) detached() *node {
+	return &node{hash: n.hash, page: &page{ref: n.page.ref, depth: n.page.depth, source: n.page.source}}
+}
+
 // open returns n as a run or a branch, if it is paged.
 func (n *node) open() *node {
 	if !n.isPaged() {
@@ -152,7 +157,7 @@ func (p *page) read(hash Hash) *node {
 	data := slices.Grow(buffer[:0], int(p.Size))[:p.Size]
 	err := p.source.ReadPage(p.Place, data)
 	if err == nil {
-		if n = p.decode(data); n == nil || n.hash != hash {
+		if n = p.decode(data, hash); n == nil || n.hash != hash {
 			err = errPage
 		}
 	}
@@ -168,9 +173,9 @@ func (p *page) read(hash Hash) *node {
 }
 
 // decode returns nil unless data has the form of a page.
-func (p *page) decode(data []byte) *node {
+func (p *page) decode(data []byte, want Hash) *node {
 	if len(data) > 1 && data[0] == tagRun {
-		return decodeRun(data[1:], p.depth)
+		return p.decodeRun(data[1:], want)
 	}
 	end := len(data) - crc32.Size
 	if end < 1 || data[0] != tagBranch || le.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
@@ -185,7 +190,7 @@ func (p *page) decode(data []byte) *node {
 }
 
 // decodeRun does not look into the records: with the right hash, they are those that were checked when they arrived.
-func decodeRun(data []byte, depth int) *node {
+func (p *page) decodeRun(data []byte, want Hash) *node {
 	entries := make([]entry, 0, 32)
 	for c := (cursor{data: data}); c.more(); {
 		from := c.at
@@ -198,7 +203,13 @@ func decodeRun(data []byte, depth int) *node {
 		entries = append(entries, e)
 	}
 	r := newRun(entries, len(data))
-	return runNode(r, r.hash(0, len(entries), depth))
+	sound := &p.source.pager.sound
+	if sound.has(want, data) {
+		return runNode(r, want)
+	}
+	hash := r.hash(0, len(entries), p.depth)
+	sound.add(hash, data)
+	return runNode(r, hash)
 }
 
 // A pageDecoder makes the nodes of a page in two allocations.
@@ -253,6 +264,7 @@ func (w *pageWriter) put(n *node, depth int) ref {
 	} else {
 		w.run = append(append(w.run[:0], tagRun), n.run.bytes()...)
 		data = w.run
+		w.pager.sound.add(n.hash, n.run.bytes())
 	}
 	if w.err == nil {
 		r.Place, w.err = w.Append(data)

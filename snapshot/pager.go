@@ -47,6 +47,8 @@ type Pager struct {
 	store Store
 	above int
 	saved atomic.Pointer[saved]
+	lent  atomic.Pointer[Snapshot] // see [Snapshot.Lend]
+	sound soundRuns
 }
 
 // A saved is the root that [Pager.Save] wrote last.
@@ -121,9 +123,9 @@ func (p *paging) rebase(n, onto *node) *node {
 	case n.isRun():
 		p.loose += 2*nodeBytes + len(*n.run)
 		return n
-	case n.isPaged(): // a copy, which does not hold the rest of its parent's page
+	case n.isPaged():
 		p.loose, p.spilled = p.loose+2*nodeBytes, true
-		return &node{hash: n.hash, page: &page{ref: n.page.ref, depth: n.page.depth, source: n.page.source}}
+		return n.detached()
 	case n == nil:
 		return nil
 	}
@@ -213,6 +215,7 @@ func (p *Pager) Load(head []byte, shelf Shelf) (*Snapshot, error) {
 		s.tally = measure(s.root).tally
 	}
 	s.base = p.note(s.root)
+	p.sound.growFor(s.size)
 	return s, nil
 }
 

@@ -29,6 +29,12 @@ func (c script) keyed(s step) keyed { return keyed{s.start, c[s.at+1:]} }
 // them all and each node is hashed once. Edits of different names commute, and
 // those of one name keep their order.
 func plan(lists ...[]byte) (script, []step, error) {
+	all, steps, _, err := planIn(func(int, scanner) bundling { return 0 }, lists...)
+	return all, steps, err
+}
+
+// planIn is [plan] in the bundles that choose asks for, as [bundlingFor] does.
+func planIn(choose func(steps int, first scanner) bundling, lists ...[]byte) (script, []step, bundling, error) {
 	var all script
 	if len(lists) == 1 {
 		all = lists[0]
@@ -36,40 +42,52 @@ func plan(lists ...[]byte) (script, []step, error) {
 		all = slices.Concat(lists...)
 	}
 	if len(all) == 0 {
-		return nil, nil, nil
+		return nil, nil, 0, nil
 	}
-	var steps []step
-	listAt := 0
+	var stretches []scanner
+	listAt, room := 0, 0
 	for _, changes := range lists {
-		stretches, room := stretchesOf(changes)
-		var err error
-		steps, err = gather(grown(steps, room), stretches, func(steps []step, s scanner) ([]step, error) { return s.appendSteps(steps, listAt) })
-		if err != nil {
-			return nil, nil, err
+		own, steps := stretchesOf(changes)
+		for _, s := range own { // each list must end where it does
+			s.data, s.at, s.end = all[:listAt+len(changes)], listAt+s.at, listAt+s.end
+			stretches = append(stretches, s)
 		}
-		listAt += len(changes)
+		listAt, room = listAt+len(changes), room+steps
 	}
-	return all, all.sort(steps), nil
+	b := choose(room, stretches[0])
+	if b > 0 {
+		room = 1<<b + 2*len(stretches)
+	}
+	steps, err := gather(make([]step, 0, room), stretches, b.appendSteps)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	return all, all.sort(steps), b, nil
 }
 
-// grown is [slices.Grow], which Go could not interrupt for a whole zone.
-func grown(steps []step, room int) []step {
-	if steps == nil {
-		return make([]step, 0, room)
-	}
-	return slices.Grow(steps, room)
+// appendSteps appends those of a stretch.
+func (b bundling) appendSteps(steps []step, s scanner) ([]step, error) {
+	t := stepper{steps: steps, bundling: b}
+	err := s.scan(func([16]byte) { t.name = nil }, t.add)
+	return t.steps, err
 }
 
-// appendSteps appends those of a stretch, whose list begins at that place in the script.
-func (s *scanner) appendSteps(steps []step, listAt int) ([]step, error) {
-	var name []byte // of the last step, while that may grow
-	err := s.scan(func([16]byte) { name = nil }, func(e rawEdit, from, to int) {
-		if !bytes.Equal(e.name, name) || steps[len(steps)-1].size > maxStep {
-			name, steps = e.name, append(steps, step{at: listAt + from, start: startOf(e.name)})
+// A stepper makes steps of edits.
+type stepper struct {
+	bundling
+	steps []step
+	name  []byte // of the last edit, while the next may go on in its step
+}
+
+func (t *stepper) add(e rawEdit, from, to int) {
+	mayGoOn := t.name != nil && t.steps[len(t.steps)-1].size <= maxStep
+	if !mayGoOn || !bytes.Equal(e.name, t.name) {
+		if start := startOf(e.name); !mayGoOn || !t.joins(t.steps[len(t.steps)-1], start) {
+			t.steps = append(t.steps, step{at: from, start: start})
 		}
-		steps[len(steps)-1].size += uint32(to - from)
-	})
-	return steps, err
+	}
+	t.name = e.name
+	t.steps[len(t.steps)-1].size += uint32(to - from)
 }
 
 func (c script) compare(a, b step) int {

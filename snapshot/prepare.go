@@ -8,6 +8,7 @@ import "fmt"
 type Prepared struct {
 	script       script
 	steps        []step
+	bundling     bundling // of those
 	base, result *Snapshot
 	reapplied    int
 	overflowed   Name // see [applier]
@@ -15,13 +16,17 @@ type Prepared struct {
 
 // Prepare is [Snapshot.Apply], for changes that may turn out to belong after others.
 func (s *Snapshot) Prepare(changes []byte) (*Prepared, error) {
-	script, steps, err := plan(changes)
+	return s.prepareIn(bundlingFor, changes)
+}
+
+func (s *Snapshot) prepareIn(choose func(int, scanner) bundling, changes []byte) (*Prepared, error) {
+	script, steps, b, err := planIn(choose, changes)
 	if err != nil {
 		return nil, err
 	}
 	s = s.Rebased()
-	a := s.follow(script, steps)
-	return &Prepared{script, steps, s, a.finish(), 0, a.overflowed}, nil
+	a := s.follow(script, steps, b)
+	return &Prepared{script, steps, b, s, a.finish(), 0, a.overflowed}, nil
 }
 
 // Overflow returns the error that [Snapshot.Weigh] would, on the snapshot on which the changes were first prepared.
@@ -42,7 +47,7 @@ func (p *Prepared) Reapplied() int { return p.reapplied }
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
 	s = s.Rebased()
-	a := newApplier(p.result, p.script, p.steps)
+	a := newApplier(p.result, p.script, p.bundling.count(p.steps))
 	a.fine = s.fine
 	// To rebase the result would walk all that has changed since the last save. There is no need if both its sources have been rebased on that.
 	if a.pager != s.pager || a.base != s.base {
@@ -52,20 +57,24 @@ func (p *Prepared) On(s *Snapshot) *Prepared {
 		a.pager = s.pager
 	}
 	a.paged, a.spilled, a.loose = a.paged || s.paged, a.spilled || s.spilled, a.loose+max(0, s.Loose()-p.base.Loose())
-	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps)
-	return &Prepared{p.script, p.steps, s, a.finish(), a.reapplied, p.overflowed}
+	a.root = a.reapply(s.root, p.base.root, p.result.root, 0, p.steps, p.bundling)
+	return &Prepared{p.script, p.steps, p.bundling, s, a.finish(), a.reapplied, p.overflowed}
 }
 
 // reapply is apply, knowing that the steps make done of base. What they make of a
 // subtree depends on nothing outside it, and equal hashes are equal subtrees.
-func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
+func (a *applier) reapply(n, base, done *node, depth int, steps []step, in bundling) *node {
 	if n.sum() == base.sum() {
 		return done
 	}
-	if n, base, done = a.open(n), base.open(), a.open(done); done.isBranch() && (n.isBranch() && base.isBranch() || len(steps) > manySteps) {
+	if depth == int(in) {
+		steps, in = in.undo(a.script, steps), 0
+	}
+	n, base, done = a.open(n), base.open(), a.open(done)
+	if done.isBranch() && (n.isBranch() && base.isBranch() || in.count(steps) > manySteps) {
 		half, now, was := a.script.split(steps, depth), halves(n, depth), halves(base, depth)
-		left := a.reapply(now[0], was[0], done.child[0], depth+1, half[0])
-		right := a.reapply(now[1], was[1], done.child[1], depth+1, half[1])
+		left := a.reapply(now[0], was[0], done.child[0], depth+1, half[0], in)
+		right := a.reapply(now[1], was[1], done.child[1], depth+1, half[1], in)
 		return a.join(left, right, depth)
 	}
 	// The counts so far are as if done stayed, and apply will count on from n.
@@ -74,7 +83,7 @@ func (a *applier) reapply(n, base, done *node, depth int, steps []step) *node {
 	for _, s := range steps {
 		a.reapplied += int(s.size)
 	}
-	return a.apply(n, depth, steps)
+	return a.apply(n, depth, in.undo(a.script, steps))
 }
 
 // halves also splits a run or an empty subtree, of which a batch may have made a whole zone.

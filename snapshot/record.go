@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -68,6 +69,16 @@ func appendRecord(dst []byte, r Record) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.TTL))
 	return appendBytes(dst, r.Data)
 }
+
+// encodedSize returns the bytes that [appendRecord] makes of records.
+func encodedSize(records []Record) (size int) {
+	for _, r := range records {
+		size += numberSize(r.Type) + numberSize(r.TTL) + numberSize(len(r.Data)) + len(r.Data)
+	}
+	return size
+}
+
+func numberSize[N int | uint16 | uint32](n N) int { return (bits.Len64(uint64(n)|1) + 6) / 7 }
 
 func appendBytes(dst, data []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)

@@ -98,8 +98,12 @@ type found[T any] struct {
 
 // gather appends what find appends for each stretch, and stops at the first error.
 func gather[T any](dst []T, stretches []scanner, find func(dst []T, s scanner) ([]T, error)) ([]T, error) {
-	if len(stretches) == 1 {
-		return find(dst, stretches[0])
+	if isShort := stretches[len(stretches)-1].end < ownShares*stretchBytes; isShort {
+		var err error
+		for i := 0; i < len(stretches) && err == nil; i++ {
+			dst, err = find(dst, stretches[i])
+		}
+		return dst, err
 	}
 	for f := range eachOf(stretches, func(s scanner) (f found[T]) { f.items, f.err = find(nil, s); return f }) {
 		if f.err != nil {

@@ -80,6 +80,25 @@ func (s *Snapshot) Lookup(name Name) []Record {
 	return records
 }
 
+// First returns the first of a name's records that has a type, and how many have it. It allocates nothing.
+func (s *Snapshot) First(name Name, rrtype uint16) (first Record, count int) {
+	records, _ := s.root.findEncoded(name)
+	for len(records) > 0 {
+		r, size := nextRecord(records)
+		if r.Type > rrtype {
+			break
+		}
+		if r.Type == rrtype && count == 0 {
+			first = r
+		}
+		if r.Type == rrtype {
+			count++
+		}
+		records = records[size:]
+	}
+	return first, count
+}
+
 // Region returns the hash of a small part of the trie that decides a name's records, without a read from disk once that part has
 // been visited. So two snapshots with the same region for a name have the same records for it, and most changes leave most regions alone.
 func (s *Snapshot) Region(name Name) Hash {

@@ -121,6 +121,12 @@ func (n *node) laterRuns(yield func(*run) bool) bool {
 
 // find returns the records of a name. ok is false if its path is hidden.
 func (n *node) find(name Name) (records []Record, ok bool) {
+	encoded, ok := n.findEncoded(name)
+	return decodeRecords(encoded), ok
+}
+
+// findEncoded is [node.find] without the decoding.
+func (n *node) findEncoded(name Name) (records []byte, ok bool) {
 	k := keyOf([]byte(name))
 	n = n.openHot()
 	for depth := 0; n.isBranch(); depth++ {
@@ -132,8 +138,8 @@ func (n *node) find(name Name) (records []Record, ok bool) {
 	return n.recordsOf(name, &k), true
 }
 
-// recordsOf returns the records that a run, or an empty subtree, has for a name with that key.
-func (n *node) recordsOf(name Name, k *key) []Record {
+// recordsOf returns the encoded records that a run, or an empty subtree, has for a name with that key.
+func (n *node) recordsOf(name Name, k *key) []byte {
 	if n == nil {
 		return nil
 	}
@@ -141,7 +147,7 @@ func (n *node) recordsOf(name Name, k *key) []Record {
 	for i := range n.run.count() {
 		if e := n.run.from(i); e.start == start && string(e.name()) == string(name) {
 			_, data, _ := nextEntry(e.data)
-			return decodeRecords(data)
+			return data
 		}
 	}
 	return nil

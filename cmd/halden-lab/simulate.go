@@ -53,7 +53,7 @@ and replays exactly. With a file it plays that scenario, to the same report as r
 	flags.UintVar(&f.cores, "cores", 0, "with a file: make the witnesses share `N` processors (default: one each)")
 	flags.Uint64Var(&f.first, "seed", 1, "the first `seed`")
 	flags.Uint64Var(&f.seeds, "seeds", 1, "how many seeds to play")
-	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate; or play other storms: stories, relayed, paged, last_replica, or thinking")
+	flags.StringVar(&f.with, "with", "", "skip the seeds that have no such `fault`, such as wipe or equivocate; or play other storms: stories, relayed, paged, handover, fail_over, last_replica, or thinking")
 	flags.StringVar(&f.trace, "trace", "", "write everything that happens in one run to this `file`")
 	flags.StringVar(&f.profile, "cpuprofile", "", "write a profile of the simulator itself to this `file`")
 	root.AddCommand(cmd)
@@ -73,11 +73,7 @@ func (f *simulateFlags) run(cmd *cobra.Command, args []string) (err error) {
 		defer func() { err = errors.Join(err, buffered.Flush(), file.Close()) }()
 		trace = buffered
 	}
-	// A run makes much garbage and keeps little.
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetGCPercent(400)
-		debug.SetMemoryLimit(12 << 30)
-	}
+	collectSeldom()
 	if f.profile != "" {
 		file, failed := os.Create(f.profile)
 		if failed != nil {
@@ -93,6 +89,14 @@ func (f *simulateFlags) run(cmd *cobra.Command, args []string) (err error) {
 		return f.playFile(cmd, args[0], trace)
 	}
 	return f.playSeeds(cmd, trace)
+}
+
+// collectSeldom suits the simulator, which makes much garbage and keeps little.
+func collectSeldom() {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(12 << 30)
+	}
 }
 
 func (f *simulateFlags) playFile(cmd *cobra.Command, path string, trace io.Writer) error {

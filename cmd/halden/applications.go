@@ -115,7 +115,13 @@ a command that has failed can be repeated.`,
 	everyone := cmd.Flags().Bool("all", false, "admit every applicant that is vouched for and running")
 	replace := addReplace(cmd)
 	addAmendmentFlags(cmd, &amendment)
-	return viewing(cmd, func(_ context.Context, replicas *writeapi.Client, v registrar.View, names []string) error {
+	return viewing(cmd, func(_ context.Context, replicas *writeapi.Client, v registrar.View, args []string) error {
+		var names []string
+		for _, arg := range args { // --remove takes commas too
+			if err := (list{&names}).Set(arg); err != nil {
+				return err
+			}
+		}
 		asked := append([]string{}, names...)
 		if *everyone {
 			asked = nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -187,7 +188,7 @@ func rosterProposal() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next, progress, err := succession.Proposed(ctx, present, replicas)
+		next, progress, err := succession.Progress(ctx, present, replicas)
 		switch {
 		case errors.Is(err, succession.ErrNoProposal):
 			fmt.Fprintf(out, "roster %d is in office, and no other is proposed%s\n", present.Generation, succession.Lately)
@@ -250,8 +251,21 @@ after vouches for a different line.`,
 			cmd.PrintErrf("Roster %d has taken office already.\n", present.Generation)
 			return nil
 		}
-		next, _, err := succession.Proposed(ctx, present, replicas)
-		if err != nil {
+		// Other operators' approvals may bring the handover about while this command runs.
+		unlessOvertaken := func(failure error) error {
+			ctx, cancel := withTimeout(cmd)
+			defer cancel()
+			now, err := succession.Recent(ctx, present, replicas.Servers)
+			if err != nil || now.ID().String() != args[0] {
+				return failure
+			}
+			cmd.PrintErrf("Roster %d has taken office already.\n", now.Generation)
+			return nil
+		}
+		next, err := succession.Proposed(ctx, present, replicas)
+		if errors.Is(err, succession.ErrNoProposal) {
+			return unlessOvertaken(err)
+		} else if err != nil {
 			return err
 		}
 		if next.ID().String() != args[0] {
@@ -274,7 +288,10 @@ after vouches for a different line.`,
 		ctx, cancel := withTimeout(cmd) // asking many domains may have used up the time
 		defer cancel()
 		approval := key.Signing.Sign(cosign.ApprovalMessage(present.ID(), next.ID()))
-		if err := approveByHand(cmd, c, next, func() error { return replicas.Approve(ctx, name, approval) }); err != nil {
+		err = approveByHand(cmd, c, next, func() error { return replicas.Approve(ctx, name, approval) })
+		if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok && refusal.Status == http.StatusConflict {
+			return unlessOvertaken(err)
+		} else if err != nil {
 			return err
 		}
 		cmd.PrintErrf("%s has approved roster %d.\n", name, next.Generation)

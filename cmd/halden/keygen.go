@@ -48,6 +48,9 @@ func (p *placement) node(file, key string) (config.Node, error) {
 			return config.Node{}, err
 		}
 	}
+	if err := config.CheckListen("--http", p.http); err != nil {
+		return config.Node{}, err
+	}
 	if _, err := os.Stat(file); !errors.Is(err, fs.ErrNotExist) {
 		return config.Node{}, fmt.Errorf("%s exists: choose another folder with --dir", file)
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/localsign"
+	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
@@ -27,6 +29,7 @@ import (
 
 type resolverFlags struct {
 	resolver.Config
+	oracleFlags
 	roster, listen, http string
 	policy               policyFlag
 	onStale, signWith    string
@@ -45,6 +48,8 @@ the servers needs to be trusted, and one good one is enough.
 
 With --light it holds no zone. It answers the resolver's questions as the zone's
 authoritative server, each from a proof that it asks the servers for.
+
+With --oracle it reads a private log, and gives no transfers.
 
 It exits with status 3 if it is shown a valid certificate that only a cheating
 authority could have had made, and again at every start on that data folder.
@@ -80,6 +85,8 @@ docs/resolver.md is the operator's guide.`,
 	// a change then waits as long. Give it on a metered link, or to many machines. See journal/polling.md.
 	flags.DurationVar(&f.Every, "every", 0, "ask for news only this often, such as 30s (default: take each statement as it comes)")
 	cmd.MarkFlagsMutuallyExclusive("light", "every")
+	f.addOracleFlags(cmd)
+	flags.IntVar(&f.ClientPasses, "client-passes", resolver.DefaultClientPasses, "with --oracle, the `number` of new names a second for each client that the DNS server names, or 0 for no limit")
 	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
 	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")
@@ -115,9 +122,12 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
 		return err
 	}
+	if f.Private, err = f.reader(client.Folder(f.Data), f.Pins.OracleClient(), reader.DefaultRoom); err != nil {
+		return err
+	}
 	f.Policy = f.policy.Policy
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	f.Mirror = resolverMirror(f.Log)
+	f.Mirror, f.Sockets = resolverMirror(f.Log), os.Getenv(resolver.SocketsVariable)
 	if err := f.policy.checkWhole(client.Folder(f.Data)); err != nil {
 		return err
 	}
@@ -125,16 +135,25 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
+	server := &http.Server{Handler: r.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	defer server.Close()
 	if f.http != "" {
 		listener, err := net.Listen("tcp", f.http)
 		if err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}
-		server := &http.Server{Handler: r.Handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 		go server.Serve(listener)
-		defer server.Close()
 	}
-	if !f.light {
+	if f.Sockets != "" {
+		listener, err := resolver.ListenIn(f.Sockets, resolver.HTTPSocket)
+		if err != nil {
+			return err
+		}
+		go server.Serve(listener)
+	}
+	if light, is := r.(*resolver.Light); is {
+		go light.Greet(cmd.Context())
+	} else {
 		bulk.Use(f.Data)
 		go node.LimitGarbage(cmd.Context(), 48<<20)
 	}
@@ -160,6 +179,10 @@ func (f *resolverFlags) readAnswering() error {
 	switch {
 	case !f.FallBack && f.onStale != "servfail":
 		return fmt.Errorf("--on-stale takes servfail or dnssec, not %q", f.onStale)
+	case f.ClientPasses < 0:
+		return errors.New("--client-passes cannot be negative")
+	case f.signWith == "" && len(f.oracles) > 0:
+		return errors.New("--oracle needs --sign-with, since a private log has no signatures: see docs/private-readers.md")
 	case f.signWith == "":
 		return nil
 	case f.FallBack:
@@ -181,15 +204,31 @@ type service interface {
 	Run(context.Context) error
 }
 
-// Of the 48 MiB of a light resolver, the program's own pages take about 20. Each processor has memory of its own.
-const lightHeap, lightProcessors = 20 << 20, 2
+// Of the 48 MiB of a light resolver, the pages of the program and of libc take up to 28. Each processor has memory of its own.
+const lightHeap, lightProcessors = 16 << 20, 2
+
+// passesHeap is for [reader.DefaultRoom] passes, also while they are saved.
+const passesHeap = 96 << 20
 
 func (f *resolverFlags) open() (service, error) {
 	if !f.light {
 		return resolver.Open(f.Config)
 	}
-	debug.SetMemoryLimit(lightHeap)
-	debug.SetGCPercent(-1) // it has that memory anyway, and collects only to stay within it
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), lightProcessors))
+	runtime.MemProfileRate = 0 // it serves no profile
+	limit := lightHeap + reservedAtStart()
+	if f.Private != nil {
+		limit += passesHeap
+	}
+	debug.SetMemoryLimit(limit)
+	debug.SetGCPercent(-1) // it has that memory anyway, and collects only to stay within it
 	return resolver.OpenLight(f.Config)
+}
+
+// reservedAtStart returns the bytes that Go has mapped for its profiler, and for each processor that has run. They count against
+// its memory limit, though few are ever touched. On 32 cores they are 2 to 8 MiB, which would leave the heap no room.
+func reservedAtStart() int64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/other:bytes"}, {Name: "/memory/classes/profiling/buckets:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,26 @@ func (w newWitness) create(ctx context.Context, m *setup.Machine, plan setup.Wit
 	return config.Write(file, &config.Witness{Node: node})
 }
 
+// matches refuses a later run that says something else than the first, since the difference would have no effect.
+func (w newWitness) matches(c *config.Witness, l cosign.Listing) error {
+	if cmp.Or(w.name, l.Name) != l.Name || cmp.Or(w.country, l.Country) != l.Country {
+		return fmt.Errorf("the keys there are for %s in %s, and setup never replaces keys. For a further log, give --instance. "+
+			"To correct a witness that no roster has listed, stop it, delete that folder, and run this again", l.Name, l.Country)
+	}
+	differs := func(flag, setting string, present any) error {
+		return fmt.Errorf("the witness there has %s = %q, and setup does not change that: edit witness.toml, or leave out %s. For a further log, give --instance", setting, present, flag)
+	}
+	switch {
+	case w.address != "" && w.address != c.Advertise:
+		return differs("--address", "advertise", c.Advertise)
+	case !w.anyHTTP && w.http != c.HTTP:
+		return differs("--http", "http", c.HTTP)
+	case w.authorities != nil && !slices.Equal(slices.Sorted(slices.Values(w.authorities)), slices.Sorted(slices.Values(c.Authorities))):
+		return differs("--authorities", "authorities", c.Authorities)
+	}
+	return nil
+}
+
 func setupWitness(m *setup.Machine) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "witness [NAME]",
@@ -90,6 +111,7 @@ For each further log that the machine is to witness, give --instance, --server a
 			return errors.New("an application goes to the authority's --server: before the log has begun, send your line and your contact in another way")
 		}
 		plan.Create = func(dir string) error { return w.create(cmd.Context(), m, plan, dir) }
+		plan.Matches = w.matches
 		plan.Announce = func(l cosign.Listing) { fmt.Fprintln(cmd.OutOrStdout(), l) }
 		return m.Witness(cmd.Context(), plan)
 	}

@@ -181,3 +181,20 @@ tests:
           - {labels: '{alertname="HaldenDown", instance="a"}', value: 1}
           - {labels: '{alertname="HaldenDown", instance="b"}', value: 1}
           - {labels: '{alertname="HaldenNoLeader"}', value: 1}
+
+  - name: a private log
+    interval: 15s
+    input_series:
+      - {series: 'halden_blinder_behind_seconds{instance="well"}', values: 0x78 15 30}
+      - {series: 'halden_blinder_problem{instance="well"}', values: 0x78 1 1}
+      - {series: 'halden_blinder_repairs_total{instance="well"}', values: 0x80}
+      - {series: 'halden_blinder_behind_seconds{instance="ill"}', values: 0+15x80}
+      - {series: 'halden_blinder_problem{instance="ill"}', values: 1x80}
+      - {series: 'halden_blinder_repairs_total{instance="ill"}', values: 0x40 1x39}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HaldenBlinderBehind", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenBlinderProblem", instance="ill"}', value: 1}
+          - {labels: '{alertname="HaldenPrivateLogAltered", instance="ill"}', value: 1}

@@ -1,11 +1,8 @@
--- Written by "halden setup resolver" and halden-anchors, which replace any edit. See docs/resolver.md.
-{{- if .Zones}}
-
 -- The cache outlasts a restart, and may hold answers that no guard has seen.
 event.after(0, function() cache.clear() end)
 
 local ffi = require("ffi")
-local apexes = { {{- range .Zones}}{{if .Anchors}} todname({{printf "%q" .Name}}),{{end}}{{end}} } -- of the zones that have an anchor below
+local apexes = {$APEXES } -- of the zones that have an anchor below
 
 local function is_within(name, zone)
 	return ffi.C.knot_dname_in_bailiwick(name, zone) >= 0
@@ -30,7 +27,7 @@ local function enter_zone(state, request, packet)
 	for _, apex in ipairs(apexes) do
 		local is_parents = packet:qtype() == kres.type.DS and packet:qname():lower() == apex
 		if is_within(packet:qname():lower(), apex) and not is_parents and not is_within(query.zone_cut.name, apex) then
-			local address = kres.str2ip("{{$.AnyAddress}}")
+			local address = kres.str2ip("$ANY_ADDRESS")
 			packet:rcode(kres.rcode.REFUSED)
 			ffi.C.kr_zonecut_set(query.zone_cut, apex)
 			ffi.C.kr_zonecut_add(query.zone_cut, todname("halden.invalid."), address, #address)
@@ -71,12 +68,3 @@ end
 
 package.loaded["kres_modules.halden_records"] = { layer = { consume = mark_records } }
 modules.load("halden_records > iterate")
-{{range $zone := .Zones}}
-{{- if or .Uncached .Deep}}
-cache.min_ttl(0) -- or a denial that has a TTL of 0 would answer for other names
-{{- end}}
-{{- range .Anchors}}
-trust_anchors.add({{printf "%s DS %s" $zone.Name . | printf "%q"}})
-{{- end}}
-{{- end}}
-{{- end}}

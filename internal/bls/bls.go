@@ -1,5 +1,5 @@
 // Package bls is the arithmetic of BLS12-381 signatures, with signatures in G1 and
-// keys in G2. Package cosign is its only user.
+// keys in G2. Packages cosign and private are its users.
 //
 // Two libraries can do the work, and give the same bytes and the same verdicts.
 // blst is C and assembly, and is used where it is built in and the processor can
@@ -24,6 +24,9 @@ type Library interface {
 	PublicKey(secret *Secret) [KeySize]byte
 	// Sign returns a compressed signature, which is always the same.
 	Sign(secret *Secret, message, domain []byte) [SignatureSize]byte
+	// Multiply returns a point times a secret. It refuses the identity, and a point
+	// outside the subgroup, whose product would give away part of the secret.
+	Multiply(secret *Secret, point [SignatureSize]byte) (_ [SignatureSize]byte, ok bool)
 	// Add sums signatures, whether or not they are in the subgroup. It also
 	// returns the index of the first that is not a point of the curve, or -1.
 	Add(signatures [][SignatureSize]byte) (sum [SignatureSize]byte, bad int)
@@ -90,6 +93,12 @@ type Secret [32]byte
 func (s *Secret) Valid() bool {
 	var scalar fr.Element
 	return scalar.SetBytesCanonical(s[:]) == nil && !scalar.IsZero()
+}
+
+// Inverse returns the secret that undoes a multiplication by s. Its time depends on s.
+func (s *Secret) Inverse() Secret {
+	var scalar fr.Element
+	return scalar.Inverse(scalar.SetBytes(s[:])).Bytes()
 }
 
 // KeyGen derives a secret from a seed, as in section 2.3 of

@@ -40,6 +40,16 @@ func blstValid(signature [SignatureSize]byte) *c.P1Affine {
 	return nil
 }
 
+func (blst) Multiply(secret *Secret, point [SignatureSize]byte) ([SignatureSize]byte, bool) {
+	valid := blstValid(point)
+	if valid == nil {
+		return [SignatureSize]byte{}, false
+	}
+	var product c.P1
+	product.FromAffine(valid)
+	return [SignatureSize]byte(product.MultAssign(new(c.SecretKey).Deserialize(secret[:])).Compress()), true
+}
+
 func (blst) Add(signatures [][SignatureSize]byte) ([SignatureSize]byte, int) {
 	points, terms := make([]c.P1Affine, len(signatures)), make([]*c.P1Affine, len(signatures))
 	for i := range signatures {

@@ -37,10 +37,22 @@ func (gnark) PublicKey(secret *Secret) [KeySize]byte {
 }
 
 func (gnark) Sign(secret *Secret, message, domain []byte) [SignatureSize]byte {
-	var hash, p, q curve.G1Jac
-	hash.FromAffine(gnarkHash(message, domain))
+	return gnarkMultiply(secret, gnarkHash(message, domain))
+}
+
+func (gnark) Multiply(secret *Secret, point [SignatureSize]byte) ([SignatureSize]byte, bool) {
+	valid := gnarkValid(&point)
+	if valid == nil {
+		return [SignatureSize]byte{}, false
+	}
+	return gnarkMultiply(secret, valid), true
+}
+
+func gnarkMultiply(secret *Secret, point *curve.G1Affine) [SignatureSize]byte {
+	var base, p, q curve.G1Jac
+	base.FromAffine(point)
 	a, b := secret.shares()
-	return new(curve.G1Affine).FromJacobian(p.ScalarMultiplication(&hash, a).AddAssign(q.ScalarMultiplication(&hash, b))).Bytes()
+	return new(curve.G1Affine).FromJacobian(p.ScalarMultiplication(&base, a).AddAssign(q.ScalarMultiplication(&base, b))).Bytes()
 }
 
 func gnarkHash(message, domain []byte) *curve.G1Affine {

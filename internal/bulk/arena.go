@@ -18,27 +18,18 @@ type Piece struct {
 
 // Bytes returns them, or panics with [ErrChanged].
 func (p Piece) Bytes() []byte {
-	var sum uint32
-	for part := range slices.Chunk(p.data, 1<<20) { // Go cannot interrupt one call
-		sum = crc32.Update(sum, crc32.IEEETable, part)
-	}
-	if sum != p.sum {
+	if checksum(0, p.data) != p.sum {
 		panic(ErrChanged)
 	}
 	return p.data
 }
 
-// Join returns head and then small pieces, as one.
-func Join(head []byte, pieces []Piece) Piece {
-	size := len(head)
-	for _, p := range pieces {
-		size += len(p.data)
+// checksum goes on from that of the bytes before data.
+func checksum(sum uint32, data []byte) uint32 {
+	for part := range slices.Chunk(data, 1<<20) { // Go cannot interrupt one call
+		sum = crc32.Update(sum, crc32.IEEETable, part)
 	}
-	whole := Piece{Append(Make(size)[:0], head), crc32.ChecksumIEEE(head)}
-	for _, p := range pieces {
-		whole = Piece{Append(whole.data, p.data), crc32.Update(whole.sum, crc32.IEEETable, p.Bytes())}
-	}
-	return whole
+	return sum
 }
 
 // An Arena keeps many small pieces: its first 8 MiB in plain memory, and the rest in files of 32. The zero value is empty.
@@ -79,6 +70,15 @@ func (p *Piles) Add(pile byte, data []byte) {
 		p.pieces[pile], p.tails[pile] = append(p.pieces[pile], p.arena.Keep(p.tails[pile])), p.tails[pile][:0]
 	}
 	p.tails[pile] = append(p.tails[pile], data...)
+}
+
+// Size returns the bytes in one pile.
+func (p *Piles) Size(pile byte) int {
+	size := len(p.tails[pile])
+	for _, piece := range p.pieces[pile] {
+		size += len(piece.data)
+	}
+	return size
 }
 
 // Take empties a pile into plain memory. Different piles may be taken at once.

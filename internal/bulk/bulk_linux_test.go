@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -123,17 +125,71 @@ func TestPilesGiveBackWhatWasAdded(t *testing.T) {
 
 func TestAChangedPieceIsNeverGiven(t *testing.T) {
 	var arena Arena
-	pieces := []Piece{arena.Keep([]byte("b")), arena.Keep(nil), arena.Keep([]byte("cd"))}
-	if whole := Join([]byte("a"), pieces).Bytes(); string(whole) != "abcd" {
-		t.Fatalf("they make %q", whole)
+	piece := arena.Keep([]byte("cd"))
+	if string(piece.Bytes()) != "cd" {
+		t.Fatalf("it is %q", piece.Bytes())
 	}
-	pieces[2].data[1]++
-	defer func() {
-		if recover() != ErrChanged {
-			t.Error("it was given")
+	piece.data[1]++
+	b := Buffer{Likely: Large + 1}
+	b.Add(make([]byte, plainBytes+1))
+	b.placed[5]++
+	for _, give := range []func(){func() { piece.Bytes() }, func() { b.After(nil) }} {
+		func() {
+			defer func() {
+				if recover() != ErrChanged {
+					t.Error("it was given")
+				}
+			}()
+			give()
+		}()
+	}
+}
+
+func TestABufferGivesWhatWasAddedWhateverItGuessed(t *testing.T) {
+	dir := use(t)
+	want := make([]byte, Large+5000)
+	rand.NewChaCha8([32]byte{}).Read(want)
+	for i, c := range []struct{ size, likely, likelyHead, files int }{
+		{len(want), 2 * Large, 3, 1}, {len(want), 2 * Large, 4, 2}, {len(want), Large + 1, 3, 2},
+		{len(want), 0, 3, 1}, {2 * plainBytes, 2 * Large, 3, 1}, {100, 2 * Large, 3, 0},
+	} {
+		collect()
+		collecting := debug.SetGCPercent(-1)
+		b := Buffer{Likely: c.likely, LikelyHead: c.likelyHead}
+		for part := range slices.Chunk(want[3:c.size], 70_001) {
+			b.Add(part)
 		}
-	}()
-	Join(nil, pieces)
+		got := b.After(want[:3]).Bytes()
+		listing.RLock()
+		files := len(mappings)
+		listing.RUnlock()
+		debug.SetGCPercent(collecting)
+		if !bytes.Equal(got, want[:c.size]) || files != c.files {
+			t.Errorf("%+v: other bytes, or %d files", c, files)
+		}
+		if kept := Keep(got, fmt.Sprint(dir, "/", i)); kept != (c.size > Large) {
+			t.Errorf("%+v: it is kept: %t", c, kept)
+		}
+		os.Remove(fmt.Sprint(dir, "/", i))
+	}
+}
+
+func TestOnlyAWholeFileIsKeptAndItOutlastsItsMemory(t *testing.T) {
+	dir := use(t)
+	path, data := filepath.Join(dir, "kept"), Make(Large+5)
+	Copy(data[Large:], []byte("hello"))
+	data[7] = 1
+	want := bytes.Clone(data)
+	if Keep(data[:Large+4], path) || Keep(data[1:], path) || Keep(want, path) {
+		t.Fatal("a part of a file is kept, or plain memory")
+	}
+	if !Keep(data, path) || Keep(data, path+"2") || !bytes.Equal(data, want) {
+		t.Fatal("it is not kept, or twice, or the memory has changed")
+	}
+	collect()
+	if got, err := os.ReadFile(path); !bytes.Equal(got, want) {
+		t.Errorf("the file has %d other bytes: %v", len(got), err)
+	}
 }
 
 func TestWhatIsCopiedShowsInTheMemoryAtOnce(t *testing.T) {

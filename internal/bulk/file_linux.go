@@ -38,6 +38,7 @@ type mapping struct {
 	at         uintptr // no pointer, which would keep the object
 
 	mu    sync.Mutex
+	used  int  // the bytes that its user can reach, or 0 once [Keep] has had it
 	ended bool // the pages are Go's again, and file is closed
 }
 
@@ -46,7 +47,7 @@ func inFile(dir string, size int) []byte {
 	making.Lock()
 	defer making.Unlock()
 	page := os.Getpagesize()
-	m := &mapping{size: (size + page - 1) / page * page}
+	m := &mapping{size: (size + page - 1) / page * page, used: size}
 	if !m.create(dir) {
 		return nil
 	}
@@ -102,6 +103,53 @@ func writeFile(dst, src []byte) bool {
 	return err == nil && n == len(src)
 }
 
+// shorten gives up the memory from len(data) on, to which nothing may refer.
+func shorten(data []byte) []byte {
+	defer runtime.KeepAlive(data)
+	if m, offset := mappingOf(data); m != nil && offset == 0 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.used = len(data)
+		_ = unix.Ftruncate(m.file, int64(m.used)) // it only frees room
+	}
+	return slices.Clip(data)
+}
+
+// Keep gives a name to the file that has data and nothing else, and makes its contents durable. That saves a copy of a zone.
+// Neither data nor the file may change afterwards. It reports false, and leaves no name, if there is no such file or that fails.
+// It is tried only once for each file.
+func Keep(data []byte, path string) bool {
+	defer runtime.KeepAlive(data)
+	m, offset := mappingOf(data)
+	if m == nil || offset != 0 || !m.claim(len(data)) {
+		return false
+	}
+	for at := 0; at < len(data); at += flushBytes {
+		m.writeOut(at)
+	}
+	if unix.Ftruncate(m.file, int64(len(data))) != nil || unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", m.file), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW) != nil {
+		return false
+	}
+	m.mu.Lock() // or [mapping.writeOut] could take the report of a failure
+	defer m.mu.Unlock()
+	if unix.Fsync(m.file) != nil {
+		unix.Unlink(path)
+		return false
+	}
+	return true
+}
+
+// claim reports, at most once, that so many bytes are all that the file's user has.
+func (m *mapping) claim(size int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.used != size || size == 0 {
+		return false
+	}
+	m.used = 0
+	return true
+}
+
 // create takes all the file's blocks at once, so no write to the memory finds the disk full.
 // All such files get at most half of the room, since the node has yet to store what they hold.
 func (m *mapping) create(dir string) bool {
@@ -148,19 +196,26 @@ func widen(size int) {
 // flush writes out some of the file, and leaves its pages to the system's cache, from which they come back when they are
 // touched. The system then drops those sooner than the program's own. It reports whether the mapping lasts.
 func (m *mapping) flush(offset int) bool {
+	m.writeOut(offset)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.ended {
+		unix.Syscall(unix.SYS_MADVISE, m.at+uintptr(offset), uintptr(min(flushBytes, m.size-offset)), unix.MADV_DONTNEED)
+	}
+	return !m.ended
+}
+
+func (m *mapping) writeOut(offset int) {
 	flushing.Lock()
 	defer flushing.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.ended {
-		return false
+		return
 	}
-	size := min(flushBytes, m.size-offset)
-	if err := unix.SyncFileRange(m.file, int64(offset), int64(size), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) {
+	if err := unix.SyncFileRange(m.file, int64(offset), flushBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) {
 		panic(fmt.Errorf("%w: %w", ErrChanged, err)) // Linux may drop the pages that it could not write
 	}
-	unix.Syscall(unix.SYS_MADVISE, m.at+uintptr(offset), uintptr(size), unix.MADV_DONTNEED)
-	return true
 }
 
 // cover replaces the pages. [unix.MmapPtr] would make a pointer into the heap of its result, which the race detector forbids.

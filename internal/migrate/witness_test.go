@@ -16,7 +16,7 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// The tests of package deploy convert the folders and exports that earlier releases have really written.
+// The tests of package e2e convert the folders and exports that earlier releases have really written.
 
 var quiet = slog.New(slog.DiscardHandler)
 
@@ -61,7 +61,7 @@ func folderV6(t testing.TB) *disk.Memory {
 
 func wantOrders(t *testing.T, folder disk.FS) {
 	t.Helper()
-	keeper, lost, err := escrow.OpenKeeper(core.Env{}, disk.Mirrored{FS: folder}, nil)
+	keeper, lost, err := escrow.OpenStore(core.Env{}, disk.Mirrored{FS: folder}, nil)
 	check(t, err)
 	label := keeper.Held()
 	if lost || label == nil || label.Rank != oldOrders.Rank || keeper.Find(cosign.DigestOf([]byte("a page"))) == nil {

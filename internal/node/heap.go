@@ -15,8 +15,9 @@ import (
 
 const (
 	// Every one to two times this long, a witness looks at its garbage, and collects it
-	// if it has come to a fifth of what is live.
-	lookEvery = 2 * time.Second
+	// if it has come to a fifth of what is live, and to leastGarbage. A quiet log makes that in half a minute.
+	lookEvery    = 2 * time.Second
+	leastGarbage = 2 << 20
 	// A collection costs the same however little it frees: 4 ms on a busy log, which makes a
 	// fifth in a second. So garbage alone starts none sooner than this after the last.
 	leastGap = 5 * time.Second
@@ -82,7 +83,7 @@ func keepHeapSmall(ctx context.Context, l *ledger.Ledger) {
 		// What a large batch leaves behind, Go would take minutes to give back. And one
 		// that has died since the last collection still counts as live.
 		bloated := free > headroom || live > headroom && time.Since(collected) > 5*lookEvery
-		littered := all > live+live/5 && time.Since(collected) > leastGap
+		littered := all > live+max(live/5, leastGarbage) && time.Since(collected) > leastGap
 		// The pause lets the certificate be passed on first.
 		if !bloated && !littered || !await(ctx, time.After(20*time.Millisecond+rand.N(200*time.Millisecond))) {
 			continue

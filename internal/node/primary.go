@@ -49,6 +49,7 @@ func (n *node) openPrimary(c config.Primary, writes writeapi.Server) (*primary.F
 	}
 	p.Folder, p.Log = n.folder, n.env.Log
 	r := writes.Replica
+	p.Pager = r.Ledger().Head().Snapshot.Pager()
 	api := writeapi.Primary{Server: writes, Address: c.Address}
 	p.Authority.Writer, p.Orders, p.Leads, p.Limit = api, api, api.Leads, r.Limit
 	p.Authority.Published = func(context.Context) (*snapshot.Snapshot, uint64, error) {
@@ -76,6 +77,11 @@ func changesAt(l *ledger.Ledger, number uint64, name snapshot.Name) (changes []s
 	}
 	if statement.PayloadSize() == 0 {
 		return nil, statement.Snapshot, nil
+	}
+	if statement.Handover == nil && statement.Batch.Size > ledger.LargeBatch && l.SeemsToHold(number) { // to read it whole would write it once more
+		if changes, err := snapshot.SiftChanges(l.StreamPayload(statement), name); err == nil {
+			return changes, statement.Snapshot, nil
+		}
 	}
 	payload, err := l.Payload(number)
 	if err == nil {

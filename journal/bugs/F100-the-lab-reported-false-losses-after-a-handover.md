@@ -8,7 +8,7 @@
 
 **Cost.** None.
 
-**Tests.** `TestTheLastFetchAsksOnlySignersThatAreStillListed`. The first case, `HANDOVER='10 10' review/play lab/scenarios/failover.json OUT --witnesses 40 --duration 50`,
+**Tests.** `TestTheLastFetchAsksOnlySignersThatAreStillListed`. The first case, `HANDOVER='10 10' checker/play lab/scenarios/failover.json OUT --witnesses 40 --duration 50`,
 now holds in the lab's check and in the independent one, with both handovers.
 
-**Attack.** The lab no longer asks a witness that has left the roster for what it signed. `review/promises/by-hand retired-signer` does.
+**Attack.** The lab no longer asks a witness that has left the roster for what it signed. `checker/promises/by-hand retired-signer` does.

@@ -6,4 +6,4 @@
 
 **Fix.** It takes the apex from a verified snapshot, and writes both servers' files for that.
 
-**Tests.** All of `deploy/validation_test.go` runs on the files that `setup` writes for `.` or `tld.`, but for two tests of BIND.
+**Tests.** All of `e2e/validation_test.go` runs on the files that `setup` writes for `.` or `tld.`, but for two tests of BIND.

@@ -4,7 +4,7 @@
 
 **Cause.** A draft went as soon as the head passed it, because the signers' votes would show the statement. But those may all have answered an inquiry before they voted. That inquiry could miss a lodged statement, and its leader stamp a second one.
 
-**Fix** ([`drafts.go`](../../internal/protocol/witness/drafts.go)). The store syncs the ledger before it is rewritten. If that fails, it keeps the drafts of the last window.
+**Fix** ([`drafts.go`](../../internal/protocol/witness/acceptor/drafts.go)). The store syncs the ledger before it is rewritten. If that fails, it keeps the drafts of the last window.
 
 **Cost.** One sync of the ledger for each rewrite of the store, which is every thirtieth draft on a quiet log and every second on a busy one, and up to a window of certified drafts in memory.
 

@@ -5,7 +5,7 @@ all replicas lose their disks just after a handover in which nobody stays, and n
 Nothing told a retired witness's operator to keep its folder.
 
 **Fix.** A hello says up to which number the witness has the whole log, and whether it keeps everything. The handover waits until over a quarter of the next roster have all up to a minute before the last approval, or else all that may keep everything
-(`directory/heirs.go`). One that has not been heard may. So a quarter of liars cannot end that wait. The rule of F911 holds beside it. No time-out ends either, and `halden roster abandon-history` ends both.
+(`directory/historyholders.go`). One that has not been heard may. So a quarter of liars cannot end that wait. The rule of F911 holds beside it. No time-out ends either, and `halden roster abandon-history` ends both.
 The witness's guide and its doctor say when a retired folder may go.
 
 **Tried.** A goal that moved with the head. With real processes and 50 statements a second, of which a newcomer fills 16, the handover did not come.

@@ -4,6 +4,6 @@
 
 **Cause.** All tokens shared one limit, and short changes are taken up to twice that. A flood of them kept the backlog above the limit for any other.
 
-**Fix** ([`busy.go`](../../internal/protocol/authority/busy.go)). Each replica counts what waits by token. A token that has less than its share is taken up to three times the limit, and whatever the rate.
+**Fix** ([`busy.go`](../../internal/protocol/authority/inbox/busy.go)). Each replica counts what waits by token. A token that has less than its share is taken up to three times the limit, and whatever the rate.
 
 **Tests.** `TestOneTokenCannotKeepAnotherOut`.

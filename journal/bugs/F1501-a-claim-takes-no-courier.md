@@ -5,7 +5,7 @@ It also stood still without a restart, on starved cores: a successor renews its 
 
 **Cause.** A claim needs the answers of a threshold of witnesses, and asks them only directly.
 
-**Fix.** After 3 s, witnesses that have answered carry the claim to those that have not: [`couriers.go`](../../internal/protocol/authority/couriers.go). Each promise or refusal comes back signed, with the whole question,
+**Fix.** After 3 s, witnesses that have answered carry the claim to those that have not: [`couriers.go`](../../internal/protocol/authority/canvass/couriers.go). Each promise or refusal comes back signed, with the whole question,
 since a courier could otherwise have drafts left out.
 
 **Attack.** At first claims were carried while the log moved, too. Two replicas that reached two witnesses of seven then deposed the third every 13 s. So the witnesses must now show that the log stands still,

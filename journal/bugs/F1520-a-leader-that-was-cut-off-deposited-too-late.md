@@ -5,7 +5,7 @@
 **Cause.** A former leader gives up what the witnesses do not hold yet ([F945](F945-a-full-certificate-on-one-disk.md)). Raft's leader stepped down when it was cut off. This one leads on until it hears of a successor, and so repeated its deposit for as long as the cut lasted.
 Meanwhile the successor searched in vain, and served the first certificate. When the cut ended, the old deposit reached the witnesses before the news reached its leader, and took that one's place.
 
-**Fix.** A replica closes, searches and deposits only while it knows that it had no successor 3 s ago, by the same word of a panel or of every replica that makes its head current ([`keeper.go`](../../internal/protocol/authority/full/keeper.go)). Past that it gives up all that is not deposited. Its set's word would not do, since they may be cut off with it.
+**Fix.** A replica closes, searches and deposits only while it knows that it had no successor 3 s ago, by the same word of a panel or of every replica that makes its head current ([`keeper.go`](../../internal/protocol/authority/full/collector.go)). Past that it gives up all that is not deposited. Its set's word would not do, since they may be cut off with it.
 
 **Cost.** If a replica is away and the leader reaches no panel for 3 s, the last statement before that may get only its first certificate, once the witnesses are back.
 

@@ -6,7 +6,7 @@
 The standbys replaced the silent leader, which threw the result away, and the successor had the same work to do. After a restart a batch was not prepared at all.
 Besides, each choice of small changes held every waiting batch's names against the others', only to leave that batch out.
 
-**Fix.** The batch whose turn is next is prepared again in the background whenever the chain has moved by 32 KiB ([`stale_batches.go`](../../internal/protocol/authority/stale_batches.go)). No statement names it while it is behind by another batch, or not prepared. Small changes never make it wait, since they may never stop.
+**Fix.** The batch whose turn is next is prepared again in the background whenever the chain has moved by 32 KiB ([`blobs/batches.go`](../../internal/protocol/authority/blobs/batches.go)). No statement names it while it is behind by another batch, or not prepared. Small changes never make it wait, since they may never stop.
 
 **Cost.** While a batch waits in a busy zone, each replica moves it once a statement, on another core.
 

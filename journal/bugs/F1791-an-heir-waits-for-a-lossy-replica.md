@@ -18,4 +18,4 @@ On a later build, which also has [more parity](../a-new-leaders-first-segments.m
 That left three of the seeds 4000 to 6999, at 5 changes a second, with a tick of 5.4 to 7.4 s. There the lossy replica was the first to answer the hand-down, and so was part of that majority. The sound standby still followed it, and gave no answer.
 Such a standby now answers once it follows the successor, which takes its backlog if that is of the same feed. The three seeds, 4536, 6395 and 6768, have no late tick. The other 2,997 were not played again.
 
-**Tests.** `an-heir-waits-for-a-lossy-replica` in `review/findings/` fails without the first fix, and `a-lossy-replica-hands-down` without the second.
+**Tests.** `an-heir-waits-for-a-lossy-replica` in `checker/findings/` fails without the first fix, and `a-lossy-replica-hands-down` without the second.

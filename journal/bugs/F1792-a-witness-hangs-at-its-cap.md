@@ -20,7 +20,7 @@
 
 The test asks for 160, and the 16 bytes for each name would stay. It was not kept: its cost to a busy replica or resolver, which share two of those bounds, was not measured.
 
-**Tests.** `a-witness-holds-a-batch-whole` in `review/findings/` is expected to fail: its witnesses peak at 234 to 270 MiB. `TestStowedSymbolsStillRepairANeighbour` and the tests of `internal/bulk` hold what is fixed. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
+**Tests.** `a-witness-holds-a-batch-whole` in `checker/findings/` is expected to fail: its witnesses peak at 234 to 270 MiB. `TestStowedSymbolsStillRepairANeighbour` and the tests of `internal/bulk` hold what is fixed. [The race against Knot](../../lab/README.md#the-race-against-knot) prints each node's peak.
 
 **In 0.8.0** that script's peak was 279 MiB, beside 231 and 233 with 0.7.1, and 429 and 440 during two runs of all tests. The rise has not been traced, and 0.7.1 was not measured under that load.
 The peak depends on the machine, so the mark allows anything under 1,000 MiB.
@@ -28,4 +28,5 @@ The peak depends on the machine, so the mark allows anything under 1,000 MiB.
 **Less garbage, and pages from the start.** A witness now allows 24 MiB of garbage while a batch is in files, and writes the pages of a whole zone as soon as it is large. The script's peak fell from 248 MiB to 193, in one run each on a busy machine.
 To put the blocks in place from 8 MiB on gave 190, and was not kept: eight segments could then each take their whole memory. With six million names a witness's own peak was 366 MiB before this change.
 
-**Still open.** A witness still needs more for a batch than the 160 MiB in which it fetches a snapshot: the first 64 MiB that arrive, 16 bytes for each name, and 32 MiB of loose pages. Off Linux, or without room on the disk, it holds the batch in memory as before.
+**Still open.** A witness still needs more for a batch than the 160 MiB in which it fetches a snapshot: the first 64 MiB that arrive, the shards that wait for their turn, and its garbage. The script also counts the pages of the batch's file, which the system can take back.
+None of that grows with the zone any more, since [the plan of a long batch is in bundles](../one-layout.md): with six million names a witness's own peak was 153 MiB. That was not run under a cap. Off Linux, or without room on the disk, it holds the batch in memory as before.

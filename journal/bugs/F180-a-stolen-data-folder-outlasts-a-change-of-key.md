@@ -16,7 +16,7 @@ One more file, which version 5 ignores, and one more signature at each start. A 
 A peer that has not heard the new key cannot know of it, and believes the old one for the rest of its week, as L9 says.
 
 **Tests.** `TestNoCopyOfAFolderOutlastsTheAuthoritysKey`, `TestATransportKeyThatAnEarlierReleaseSavedIsReplaced` and `TestPeersRefuseTheKeyThatAnUpgradeHasReplaced` fail without the fix.
-`TestAReplicaCanGoBackToAnOlderKey` holds what it must not break. The first case, `a-stolen-folder-outlasts-the-key` in `review/findings/`, now passes.
+`TestAReplicaCanGoBackToAnOlderKey` holds what it must not break. The first case, `a-stolen-folder-outlasts-the-key` in `checker/findings/`, now passes.
 
 **Attack.** A second reader went through the orders of restarts, and found no saved key that outlasts a change, but for those of earlier releases.
 Another tried wrong clocks and rollbacks, and found [F411](F411-peers-refused-a-replicas-new-key-for-a-day.md), and that the earlier key was taken back while a next roster was admitted. `outdates` now asks the newest authority that has vouched for both keys (`TestAnEarlierKeyIsRefusedDuringAHandoverToo`).

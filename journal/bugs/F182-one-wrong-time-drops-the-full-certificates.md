@@ -9,4 +9,4 @@ served a minute before (D54). First certificates and statements were kept. An ea
 
 **Cost.** After an outage, some are kept for longer than the hour.
 
-**Tests.** `TestAWrongTimeDropsNothing` fails without the fix. `one-wrong-time-drops-full-certificates` in `review/findings/` now passes.
+**Tests.** `TestAWrongTimeDropsNothing` fails without the fix. `one-wrong-time-drops-full-certificates` in `checker/findings/` now passes.

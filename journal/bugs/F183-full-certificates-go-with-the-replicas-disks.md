@@ -16,7 +16,7 @@ a file of up to 40 KB, and keeps 2.5 MB on disk and in memory (32 MiB under a ho
 It rests on one honest witness that has the deposit answering within 1.5 s, once a threshold have. For a handover that replaces all its keepers, see [F910](F910-full-certificates-went-with-the-retired-witnesses.md).
 
 **Tests.** `TestFullCertificatesOutlastTheDisksOfAllReplicas`, `TestALiarCannotSpoilTheFullCertificatesThatComeBack`, `TestNoFullCertificateIsServedOnTheWordOfAQuarter` and `TestFullCertificatesOutlastTheWitnessesThatFirstKeptThem`
-fail without the fix. The first case is `full-certificates-go-with-the-disks` in `review/findings/`: `one-replica` and `rebuild@10` hold now.
+fail without the fix. The first case is `full-certificates-go-with-the-disks` in `checker/findings/`: `one-replica` and `rebuild@10` hold now.
 
 **Attack.** A second reader broke it three ways: [F420](F420-deposits-stalled-in-an-upgrade.md), [F421](F421-32-chosen-witnesses-stopped-the-deposits.md) and [F422](F422-a-search-believed-too-soon.md).
 With all three disks and a quarter of the witnesses gone, 3,257 certificates came back in 160 s of virtual time once the rebuild was over. The change to `wire/cost_test.go` only lists the new kind.

@@ -10,7 +10,7 @@ Evidence that gets no file of its own is written there, in place (`disk/reserve.
 **Cost.** A witness waits for its disk when it finds evidence, and no longer between rounds. That happens only once the authority has cheated. 320 KiB on every node; version 5 ignores that file.
 
 **Tests.** `TestEvidenceIsSavedBeforeItIsServed` (a witness), `TestEvidenceIsCheckedAndKept` (a replica) and `TestEvidenceOutlastsACrashOnAFullDisk` (both) fail without the fix. `TestEvidenceThatTheDiskRefusesIsServedAndSavedLater` holds the exception,
-and `TestBugEvidenceThatTheDiskRefusesIsLostInACrash` is marked as expected to fail. The first case, `evidence-is-served-before-it-is-saved` in `review/findings/`, now passes.
+and `TestBugEvidenceThatTheDiskRefusesIsLostInACrash` is marked as expected to fail. The first case, `evidence-is-served-before-it-is-saved` in `checker/findings/`, now passes.
 
 **Attack.** A second reader made the exception a marked test, and found [F282](F282-evidence-found-at-a-start-is-not-synced.md). Another saw both tests of the reserve fail without its sync, and checked the proof below.
 It holds for a disk that takes no write.

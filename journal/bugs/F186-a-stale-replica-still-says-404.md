@@ -9,4 +9,4 @@ that had been out for over 3 s, also 10 s later (B9, B21, B22, D81).
 
 **Cost.** None.
 
-**Tests.** `TestANodeThatIsNotCurrentSaysOnlyWhatHoldsForEver` fails without the fix. The first case now passes: `review/promises/by-hand cut-off`, which `review/findings/` plays as `a-stale-replica-says-404`.
+**Tests.** `TestANodeThatIsNotCurrentSaysOnlyWhatHoldsForEver` fails without the fix. The first case now passes: `checker/promises/by-hand cut-off`, which `checker/findings/` plays as `a-stale-replica-says-404`.

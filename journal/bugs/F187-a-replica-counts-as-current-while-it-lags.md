@@ -14,6 +14,6 @@ And the holders serve a certificate before it is committed.
 
 **Cost.** A replica that is over 2 s behind says 503 for its head. One that has never heard of a certificate which only its holders have can still say 404 for it, as the format allows.
 
-**Tests.** `TestAReplicaThatHearsOfStatementsAndCannotGetThemIsNotCurrent`, and `review/promises/check OUT '/one-disk-at-a-time$'`, which `review/findings/` has as `a-replica-that-lags-counts-as-current`.
+**Tests.** `TestAReplicaThatHearsOfStatementsAndCannotGetThemIsNotCurrent`, and `checker/promises/check OUT '/one-disk-at-a-time$'`, which `checker/findings/` has as `a-replica-that-lags-counts-as-current`.
 
 **Attack.** A second reader's test of the sole replica, `TestASoleReplicaWithAFullDiskDoesNotGiveAnOldHeadAsTheNewest`, still failed: a leader whose disk fails steps down, and forgot the certificate that it had given to holders. It now keeps that number. A third reader restarted, paused and cut off replicas during an outage. If that began while a certificate lacked holders, they say 503 until it ends, as they did before this fix; otherwise they serve again.

@@ -15,10 +15,10 @@ As all freshness does, the proof rests on that clock: if it is slow, a dishonest
 That takes every server in the list (`TestOneHonestServerShowsAHandoverDespiteASlowClock`). No client can do better, for it then sees just what it would have seen at the time that its clock shows.
 
 **Tests.** `TestAFreshHeadDoesNotHideAHandover`, `TestBugARetiredRosterPassesIfNoServerShowsTheHandover` and `TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` fail without the fix.
-The first case is `a-retired-roster-for-ten-seconds` in `review/findings/`.
+The first case is `a-retired-roster-for-ten-seconds` in `checker/findings/`.
 
 **Attack.** A second reader of the first fix found [F280](F280-a-slow-server-holds-up-the-roster.md) and [F281](F281-a-server-is-dropped-between-handovers.md).
 A second reader of this fix found that it gave up after 10 s, and so always if the stamps were 5 s old, which witnesses allow (`TestTheRosterInOfficeIsFoundWhileStampsLag`, which failed before). The limit in
-`TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` rose with it, from 11 s to 21. The tests that were given live logs are as strict as before. `--stopped` in `review/chores.sh` and in the tests' `propose` keeps their timing
+`TestOnlyAStatementSignedAfterTheQuestionShowsTheRosterInOffice` rose with it, from 11 s to 21. The tests that were given live logs are as strict as before. `--stopped` in `checker/chores.sh` and in the tests' `propose` keeps their timing
 as it was; the check `stale-roster` and `TestEveryKindOfRosterChangeUnderLoad` still go without it.
 A third reader agrees: the 21 s only follow the new time to give up, and the test still fails if an older stamp is believed.

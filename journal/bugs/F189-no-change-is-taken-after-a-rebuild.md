@@ -9,4 +9,4 @@ until the leader was restarted 24 s later (B23, D31). `by-hand changes-after-a-r
 
 **Cost.** None.
 
-**Tests.** `TestChangesGoOnAfterARebuildFromTheOneDiskThatIsLeft` fails without the fix. The first case now passes: `review/promises/by-hand changes-after-a-rebuild`, which `review/findings/` has as `no-change-after-a-rebuild`.
+**Tests.** `TestChangesGoOnAfterARebuildFromTheOneDiskThatIsLeft` fails without the fix. The first case now passes: `checker/promises/by-hand changes-after-a-rebuild`, which `checker/findings/` has as `no-change-after-a-rebuild`.

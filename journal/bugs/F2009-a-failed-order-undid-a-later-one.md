@@ -6,7 +6,7 @@
 
 **Cause.** Rule 10 of [the design](../one-consensus.md) was wrong. Every leader strikes the nonces that any replica lists as revoked, and a repeated order kept the old nonce. A proposal that replaced another counted as a withdrawal, and only that half came back. The model had no order that undoes another.
 
-**Fix.** [`struck.go`](../../internal/protocol/authority/struck.go). The first order of a term that affirms a token or a proposal gives it a new nonce, and an approval is such an order. A replacement strikes nothing. A later revocation also strikes the nonces that the term has replaced.
+**Fix.** [`struck.go`](../../internal/protocol/authority/orderbook/struck.go). The first order of a term that affirms a token or a proposal gives it a new nonce, and an approval is such an order. A replacement strikes nothing. A later revocation also strikes the nonces that the term has replaced.
 
 To drop rule 10 would be simpler. But a revocation that two replicas of three call "in effect" would then be lost whenever the third has gone on alone.
 

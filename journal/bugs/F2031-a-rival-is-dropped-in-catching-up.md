@@ -6,7 +6,7 @@
 
 **Cause.** A run of catching up brings only its last certificate. Without the one of the stamp's number, the witness waited for the stamp to come by again, and deleted the only copy.
 
-**Fix.** A genuine stamp or certificate that the head has passed is kept until it is shown to be of the published log, or has become evidence ([`rivals.go`](../../internal/protocol/witness/rivals.go)). A proven rival goes to disk before the record drops any vote. The witness asks for the certificate, and shows the rival to its peers, whose own vote makes evidence too. The same rule now covers rival certificates, hearsay, a peer's report, votes that the ledger had passed before a restart, and a vote that differs from the mirror's.
+**Fix.** A genuine stamp or certificate that the head has passed is kept until it is shown to be of the published log, or has become evidence ([`rivals.go`](../../internal/protocol/witness/evidence/rivals.go)). A proven rival goes to disk before the record drops any vote. The witness asks for the certificate, and shows the rival to its peers, whose own vote makes evidence too. The same rule now covers rival certificates, hearsay, a peer's report, votes that the ledger had passed before a restart, and a vote that differs from the mirror's.
 
 **Cost.** A start reads the root of each number that the record has a vote at.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [F2242](F2242-a-slow-agent-kept-the-lead.md) calls both troubles cramped, so the leader sees nobody better.
 
-**Fix.** The keepalive has the signer's time, and room on the disk comes before it among [the merits](../../internal/protocol/authority/resign.go).
+**Fix.** The keepalive has the signer's time, and room on the disk comes before it among [the merits](../../internal/protocol/authority/election/resign.go).
 
 **Test.** `TestALeaderWithAFullDiskGivesWayThoughAllSignersAreSlow`.

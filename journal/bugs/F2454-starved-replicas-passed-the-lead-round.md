@@ -6,7 +6,7 @@
 
 **Cause.** Whoever leads has the most to do, stalls for over 400 ms, and is given up. No time-out learned anything from that.
 
-**Fix.** [`patience.go`](../../internal/protocol/authority/patience.go). A change of leader has not helped if the old one follows the new one at once. From the third in a row, each doubles the times after which a leader is given up.
+**Fix.** [`patience.go`](../../internal/protocol/authority/election/patience.go). A change of leader has not helped if the old one follows the new one at once. From the third in a row, each doubles the times after which a leader is given up.
 A leader that has died, or is paused or cut off for seconds, adds nothing. One that is only heard must not count either: a deaf leader then made the next fail-over late.
 
 | replicas stall for up to 1.2 s | changes of leader before | after |

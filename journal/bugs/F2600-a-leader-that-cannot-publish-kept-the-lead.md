@@ -6,7 +6,7 @@
 
 **Cause.** A leader gave way only to a replica that was able, and any lack, however mild, makes a replica unable.
 
-**Fix.** `considerLastResort` in [`resign.go`](../../internal/protocol/authority/resign.go). If no other replica is able and a statement has waited for 2.7 s, a leader that does not sign or hear the witnesses gives way to one that does both.
+**Fix.** `considerLastResort` in [`resign.go`](../../internal/protocol/authority/election/resign.go). If no other replica is able and a statement has waited for 2.7 s, a leader that does not sign or hear the witnesses gives way to one that does both.
 One that was cut off then counts as unable until the witnesses answer it, or the lead would come straight back. A keepalive says by its signing time that a signer has given nothing for 3 s.
 
 **Cost.** Such a fail-over takes about 3 s.

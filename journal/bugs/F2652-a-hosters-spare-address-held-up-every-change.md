@@ -10,6 +10,8 @@
 
 **Cost.** Not measured apart from that of the index, which is in [F2106](F2106-one-cut-hides-most-delegations.md).
 
-**Still open.** Customers who each have other servers, all within the zone, are still read one by one. If they are over 4,000, other changes wait for the second reading: that took 28 s for a million on a loaded machine, and 0.7 s more for 300,000.
+**The second reading.** Customers who each have other servers, all within the zone, are still read one by one, in the background. If they were over 4,000 and any change passed meanwhile, they were read again while all other changes waited: 28 s for a million on a loaded machine.
+Now the gate keeps the count of the first reading. It adds each name that may rely on what the passing changes have touched, and takes the change if that sum is within the limit.
+It reads them again only if the sum is over the limit, if those names are over 4,000, or if the zone's own servers have changed: then the verdict may really differ.
 
-**Test.** `TestAHosterLosesOneOfTwoAddressesAtOnce`. `TestBugCustomersWithServersOfTheirOwnHoldUpOtherChanges` is expected to fail.
+**Tests.** `TestAHosterLosesOneOfTwoAddressesAtOnce`, `TestCustomersWithServersOfTheirOwnAreReadOnce` and `TestChangesThatPassALongReadingCountForIt`.

@@ -10,4 +10,4 @@
 
 **Cost.** A resolver that boots under a broken head serves nothing until it has read the log since its disk's last statement. If no server has that, it waits for the repair.
 
-**Tests.** `TestUnderABrokenHeadAnOldDiskComesToTheLastGoodZone` and `TestUnderABrokenHeadAnOldDiskWaitsForTheHistoryOrTheRepair` failed before, and so did [a script with BIND](../../review/findings/scripts/a-broken-head-and-an-old-disk.sh), whose control passed. `TestUnderABrokenHeadADiskThatTheMirrorNamesNeedsNoHistory` guards the exception.
+**Tests.** `TestUnderABrokenHeadAnOldDiskComesToTheLastGoodZone` and `TestUnderABrokenHeadAnOldDiskWaitsForTheHistoryOrTheRepair` failed before, and so did [a script with BIND](../../checker/findings/scripts/a-broken-head-and-an-old-disk.sh), whose control passed. `TestUnderABrokenHeadADiskThatTheMirrorNamesNeedsNoHistory` guards the exception.

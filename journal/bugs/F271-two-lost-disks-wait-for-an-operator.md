@@ -11,7 +11,7 @@ If the lost disks were only not mounted and come back, they leave the election t
 
 **Cost.** A number in keepalives. What is left of F18 in a rebuild can now happen without an operator's word.
 
-**Tests.** `TestTheLogGoesOnByItselfFromAReplicaThatIsSound` and `two-lost-disks-wait-for-an-operator` in `review/findings/` failed before and pass now. Each condition has a test in `refound_test.go`.
+**Tests.** `TestTheLogGoesOnByItselfFromAReplicaThatIsSound` and `two-lost-disks-wait-for-an-operator` in `checker/findings/` failed before and pass now. Each condition has a test in `refound_test.go`.
 
 **Attack.** A second reader found that one survivor of five was taken for enough ([F452](F452-one-survivor-of-five-rebuilt-by-itself.md)). If the unmounted disks come back and go on while the survivor sleeps, and it wakes just as both restart,
 its log wins: changes that were only waiting are lost, and nothing that was confirmed (`TestASurvivorThatSleptUndoesNothingConfirmed`). 300 storms of lost and old disks, with `--rebuild` only at the end, kept every answer.

@@ -10,7 +10,7 @@ that are out of touch, since the leader takes the certificate from the witnesses
 
 **Cost.** One that is late, as after the death of a leader, is 503 and not 404, which a cache may not keep for a second.
 
-**Tests.** `TestAFullCertificateThatOthersServeIsNotDenied` fails without the fix. The first case is `a-full-certificate-that-others-serve` in `review/findings/`.
+**Tests.** `TestAFullCertificateThatOthersServeIsNotDenied` fails without the fix. The first case is `a-full-certificate-that-others-serve` in `checker/findings/`.
 
 **Attack.** A second reader looked for one that stays 503. In 300 simulated storms of pauses, cuts, wipes and old disks, and with processes after an outage, every statement got its full certificate.
 That waits for a leader that hears a threshold of witnesses, and for the first certificate in its ledger. A client with a policy takes 503 as it took 404, and goes on to `/full/checkpoint`.

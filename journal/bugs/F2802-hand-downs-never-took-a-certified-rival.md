@@ -6,7 +6,7 @@
 
 **Cause.** Each leader met the certificate, and stepped down. The rival had come under no higher ballot, so the next replica succeeded by a hand-down, which asks no witness and found the same draft. No leader lasted long enough to vouch for a standby, and none was away long enough for a standby to count as stranded.
 
-**Fix.** `yieldToCertificate` in [`hearsay.go`](../../internal/protocol/authority/hearsay.go). A leader that steps down for a certificate takes no hand-down of that claim again. It claims, and so takes the log from the witnesses. With that change alone, the storm publishes 103 statements in place of 21, and passes.
+**Fix.** `yieldToCertificate` in [`hearsay.go`](../../internal/protocol/authority/unheld.go). A leader that steps down for a certificate takes no hand-down of that claim again. It claims, and so takes the log from the witnesses. With that change alone, the storm publishes 103 statements in place of 21, and passes.
 
 **Cost.** None was found. An honest rival has a higher ballot, which rules out a hand-down already.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a leader took note of a witness's word that it has forgotten.
 
-**Fix.** `blameForgetful` in [`claiming.go`](../../internal/protocol/authority/claiming.go). A claim that has waited for 3 s, and would be done with those witnesses, makes that the replica's problem, and names `halden witness end-sit-out`.
+**Fix.** `askWitnesses` in [`claiming.go`](../../internal/protocol/authority/claiming.go). A claim that has waited for 3 s, and would be done with those witnesses, makes that the replica's problem, and names `halden witness end-sit-out`.
 
 **Cost.** None. The margin beside it still counts the witnesses that answer.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A minority claims only once a poll of the witnesses shows that the log stands still. A poll lasted one second, and later answers were ignored.
 
-**Fix.** [`poll.go`](../../internal/protocol/authority/poll.go). Late answers to the last four unanswered polls are counted. If over a quarter of one come, the next polls last half as long again as that took, until one is answered sooner or not at all.
+**Fix.** [`poll.go`](../../internal/protocol/authority/election/poll.go). Late answers to the last four unanswered polls are counted. If over a quarter of one come, the next polls last half as long again as that took, until one is answered sooner or not at all.
 
 **Cost.** On such a link a poll lasts up to 6 s. Beyond a round trip of about 4 s, a minority still does not claim.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A leader cannot resign to a replica that it does not hear, and no replica claimed while one in touch had a leader.
 
-**Fix.** `followsInVain` in [`candidacy.go`](../../internal/protocol/authority/candidacy.go). A replica that hears a threshold, and has seen the log stand still for an interval and 2.6 s, is not held back by a standby that hears fewer.
+**Fix.** `followsInVain` in [`candidacy.go`](../../internal/protocol/authority/election/candidacy.go). A replica that hears a threshold, and has seen the log stand still for an interval and 2.6 s, is not held back by a standby that hears fewer.
 The first fix left out the interval. A model attacking it cut one link at an interval of 5 s, and the lead moved 52 times in 45 s.
 
 **Cost.** Such a fail-over takes an interval and some seconds. In the simulator the blind replica then goes on claiming, so the new leader renewed its ballot 15 times in 24 s. Statements went on.

@@ -10,4 +10,4 @@
 
 **Cost.** A resolver that boots with a full disk, after the zone has changed, serves nothing until there is room. It used to serve its old zone for up to `--max-age`. One that keeps running, or restarts beside its mirror, still does.
 
-**Tests.** `TestAnOldDiskThatTakesNoWriteIsNotServed` failed before, and so did [F2673's script](../../review/findings/scripts/a-broken-head-and-an-old-disk.sh) with `FULL=1`. `TestOnceTheDiskHasRoomASoundHeadDoesNotWaitForOldStatements` is for a halt that the fix first brought, and that a model testing it showed: with room again, a sound head waited for old statements.
+**Tests.** `TestAnOldDiskThatTakesNoWriteIsNotServed` failed before, and so did [F2673's script](../../checker/findings/scripts/a-broken-head-and-an-old-disk.sh) with `FULL=1`. `TestOnceTheDiskHasRoomASoundHeadDoesNotWaitForOldStatements` is for a halt that the fix first brought, and that a model testing it showed: with room again, a sound head waited for old statements.

@@ -17,5 +17,5 @@ The simulator shows the second spell with 800 witnesses, of which 160 are restor
 **Fix.** [Seats](../seats.md): a statement carries the notices, and its signers keep them. In a roster of over 65, a witness tells its peers one by one only if the log stands still for 3 s, or its leader enters no request.
 So the exchanges are still made when so many are restored at once that the log waits for them, and under a leader of cb358474.
 
-**Test.** `many-restores-on-few-cores` in `review/findings` passes, and `TestAnHeirAmongManyTellsItsPeersByTheLog` fails without the fix. With [2,000 real processes](../seats.md#with-2000-real-processes) and 400 lost or restored disks a minute, no tick of 90 was late in three runs. Under cb358474, 46, 41 and 27 were.
+**Test.** `many-restores-on-few-cores` in `checker/findings` passes, and `TestAnHeirAmongManyTellsItsPeersByTheLog` fails without the fix. With [2,000 real processes](../seats.md#with-2000-real-processes) and 400 lost or restored disks a minute, no tick of 90 was late in three runs. Under cb358474, 46, 41 and 27 were.
 `amnesia`, which hits 300 at once, has not been played again with 2,000 processes.

@@ -4,7 +4,7 @@
 
 | what was weak | now |
 | --- | --- |
-| Most expected failures accepted any late tick, and so also one that was never served | Each simulation has [a bound](../../review/findings/expected-failures), and none may skip a tick. Four that ended while ticks still waited run on until all are served. F1792's script reports the peak of memory, and no longer the first excess |
+| Most expected failures accepted any late tick, and so also one that was never served | Each simulation has [a bound](../../checker/findings/expected-failures), and none may skip a tick. Four that ended while ticks still waited run on until all are served. F1792's script reports the peak of memory, and no longer the first excess |
 | F92 accepted a stall, and the README called it lateness | It is listed as a halt. The flood ends, and the log must go on |
 | `TestAccomplices` had a quarter of its load | It has both loads. What fails at the old one is [F3260](F3260-four-ticks-a-second-overload-a-leader-of-2000.md) |
 | Two checks of a moved witness stopped the log first, under their old names | They say so. Two others move a witness in a running log, and show [F2480](F2480-a-move-counts-as-a-lost-disk.md) |

@@ -19,7 +19,7 @@ But a test of a lossy leader then met [F643](F643-answers-to-appends-hide-a-lead
 
 **Cost.** A change that comes in the last 140 ms before a tick waits for the next. While the paths are slow, all but the shortest changes wait a tick more. In an outage one more statement is pending.
 
-**Tests.** `a-replica-away-in-the-worst-round` in `review/findings` failed before and passes now, and so do those in `early_test.go`. `failover-late-in-the-worst-round` passes again, at 2.7 s, but only by luck: it did with 31 seeds of 32.
+**Tests.** `a-replica-away-in-the-worst-round` in `checker/findings` failed before and passes now, and so do those in `early_test.go`. `failover-late-in-the-worst-round` passes again, at 2.7 s, but only by luck: it did with 31 seeds of 32.
 `failover-after-a-slow-lodging` is the same with the other seed. It is expected to fail, and is played with `--all`. The paths turn slow during a lodging, the stamp is 340 ms late, and the round then waits 600 ms for relays.
 So it has not ended when the leader dies, and that tick takes 3.8 s. If the leader dies 300 ms sooner, it takes 3.3 to 3.4 s, as it did before every statement was lodged.
 In `failover-after-a-lodging-on-slow-paths` the paths turn slow 50 ms sooner. That took 3.8 s with each of three seeds, and CI plays it as expected to fail.
@@ -38,4 +38,5 @@ of the former at cb358474, and 3,056, 2,983, 2,991 and 2,964 with seats. The for
 
 **Since certificates are [served before they are held](../serving-before-the-hold.md),** the worst round takes about 2.1 s, and `a-replica-away-in-the-worst-round` passes. The three cases in which the leader dies as well take 2.88 to 3.03 s, and one run of 18 is late. Of ten moments of death 100 to 200 ms apart, two make a tick late. `failover-late-after-an-early-turn` plays the worse, of 3,120 ms.
 
-**Still open.** If a quarter of the witnesses lie, all the rest turn at once to the slowest paths that count, and the leader dies just then, one statement can take just over 3 s. Nothing is lost, and there is nothing to do.
+**Since [a silent leader is given up sooner](../a-successor-finishes-the-work.md),** none of 19 runs is late. They have 16 moments of death or turns of the paths, and three seeds.
+The worst is a death just before the certificate, which took 2,945 ms. `failover-late-after-an-early-turn` takes 2,239, and must now pass. The margin is thin, and no sum rules a late tick out.

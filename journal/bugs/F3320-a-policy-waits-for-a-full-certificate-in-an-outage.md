@@ -1,6 +1,6 @@
 # F3320: a policy waits for a full certificate in an outage
 
-**Found by** `review/operate`, on a busy machine. Release cb358474 has it too.
+**Found by** `checker/operate`, on a busy machine. Release cb358474 has it too.
 
 **How it shows.** A resolver's policy asked for 17 signers. Statement 6984 had 15, and each of the next five had 17. Then the log stood still for 75 s.
 The resolver served the zone of 6983 for 30 s more, though a later certificate vouches for all before it. No answer was wrong.

@@ -18,7 +18,7 @@ Of 250 seeds none is late now, and the worst takes 2,345 ms. The median seed's w
 
 **Tried.** Without the wait, no other seed is over 2.7 s, where three were over 2.9. But busy replicas then have 37 elections in 40 seeds and not 17, and gaps of 6.4 s. Half the wait gave 23 elections, and saved 230 ms at most. Neither was kept.
 
-**Tests.** `a-lossy-leader-is-late` in `review/findings/` plays 413 seeds with 40 witnesses, of which four were late. The fix had cut them to 100; a second reader found that less strict, and they are all back. Three tests of Raft each failed without their part of the fix. `TestALinkThatHasBeenMendedExcusesNoLeader` and `TestALeaderThatLosesEveryOtherBeatMakesNoTickLate` now hold the same from outside.
+**Tests.** `a-lossy-leader-is-late` in `checker/findings/` plays 413 seeds with 40 witnesses, of which four were late. The fix had cut them to 100; a second reader found that less strict, and they are all back. Three tests of Raft each failed without their part of the fix. `TestALinkThatHasBeenMendedExcusesNoLeader` and `TestALeaderThatLosesEveryOtherBeatMakesNoTickLate` now hold the same from outside.
 
 **Attack.** Equal loss on long paths made ticks late, before this fix too: that is [F883](F883-equal-loss-on-long-paths-deposed-leaders.md).
 

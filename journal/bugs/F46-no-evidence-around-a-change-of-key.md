@@ -13,4 +13,4 @@ is known, for the client and for `halden verify`.
 `TestAForkJustAfterAChangeOfKeyTakesBothRosters` checks the file offline, and that it frames nobody.
 
 **Attack.** The monitor checked evidence before it had accepted the heads. So with the log standing at a handover, as it does after this very fork, it threw away all evidence against the new key and exited
-with 0. It now asks again (`TestEvidenceAgainstARosterThatThisPassLearnsOf`, which failed before). Both checkers, `lab/history` and `review/format`, refused the new evidence, and now accept it, each with a test.
+with 0. It now asks again (`TestEvidenceAgainstARosterThatThisPassLearnsOf`, which failed before). Both checkers, `lab/history` and `checker/format`, refused the new evidence, and now accept it, each with a test.

@@ -6,7 +6,7 @@ Anyone with an approval could also draw an escrow, with a sync at every witness,
 **Cause.** Every approval made a new escrow before the last was safe. Approvals are sorted by witness, so a few of them changed every page.
 
 **Fix.** An escrow that only adds approvals waits until the last is safe, and for 2 ms a witness. The newest approvals go last. One that is repeated waits for no new escrow, nor does one whose handover is published.
-In `review/chores.sh` an approval makes way for the next when it is sent, and no longer when it is answered.
+In `checker/chores.sh` an approval makes way for the next when it is sent, and no longer when it is answered.
 
 **Cost.** While many come, an approval takes about 5 s at 2,000 witnesses, and on the worst paths it may have to be repeated. Every 4 s each witness then fetches a few pages, and writes its whole file.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The alarm counted from the arrival of a stamped statement. One that too few witnesses keep is now never stamped.
 
-**Fix.** A draft of the next statement counts too (`pendingFor` in `witness/gossip.go`). One that was read from disk counts from the witness's start, since the leader does not send it again.
+**Fix.** A draft of the next statement counts too (`pendingFor` in `witness/chores.go`). One that was read from disk counts from the witness's start, since the leader does not send it again.
 
 **Cost.** None.
 

@@ -18,7 +18,7 @@ which takes two syncs of metadata, and votes and drafts share that disk. In `sch
 Lodging is the lesser cost. It is about 950 messages a second from the leader and as many answers, beside the stream's 30,000 to 60,000. With 500 processes and no recorder, so no orders, neither scenario had a late tick;
 a witness took 0 to 9% more CPU than at 8fbd0fd, and the busiest replica 70 ms more for a statement.
 
-**Fix,** in part. A witness keeps its escrow in a log that is overwritten in place, with one sync and no metadata (`escrow/keeper.go`). It still answers only after that sync. [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) was found on the way.
+**Fix,** in part. A witness keeps its escrow in a log that is overwritten in place, with one sync and no metadata (`escrow/store.go`). It still answers only after that sync. [F552](F552-witnesses-went-on-fetching-a-lost-escrow.md) was found on the way.
 These are all the further runs with 2,000 processes and the recorder, in cells as above. The recorder's record was not checked.
 
 | | just before the fix | after it |
@@ -38,8 +38,8 @@ With 1,400 approvals among the orders, a new leader's first escrow was safe only
 
 **Cost.** Two files of at least 16 KiB at each witness, in place of one. The file `escrow`, which only builds after 8fbd0fd wrote, is no longer read: the leader gives such a witness the escrow again.
 
-**Tests.** `TestAFurtherEscrowTakesOneSyncAndThenMovesItsMark` holds the rule, and fails if the file is replaced. `review/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
-`pestered-on-few-cores` in `review/findings` is expected to fail. It shows an overload, but has no orders: the simulator has 7 late ticks of 14 there, and had 5 at 8fbd0fd.
+**Tests.** `TestAFurtherEscrowTakesOneSyncAndThenMovesItsMark` holds the rule, and fails if the file is replaced. `checker/promises/check OUT '^large/'` plays the runs. They depend on the machine's speed, so CI does not judge them.
+`pestered-on-few-cores` in `checker/findings` is expected to fail. It shows an overload, but has no orders: the simulator has 7 late ticks of 14 there, and had 5 at 8fbd0fd.
 
 **A trace** of [one handover](../a-trace-of-the-handover.md) shows up to 10 cores in `halden roster approve`, five resignations, and 44 s with no approval confirmed. The command now takes 40 ms of CPU in place of 142, against a roofline of 10 to 20 that left out the 11 of starting the program.
 Of the gain, 79 are from parsing each roster once, 7 from taking over unchanged lines, and 16 from not collecting. `BenchmarkApprove` times it. With that, the handover ended in five runs of six, but as many ticks were late.

@@ -4,7 +4,7 @@
 
 **Cause.** The replicated state forgot a statement as soon as the leader's ledger had it, wherever its certificate had come from.
 
-**Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And no replica serves a certificate on a witness's word before it is held (`authority/hearsay.go`).
+**Fix.** Before a statement is released, its certificate is in the replicated log, or else the leader's ledger is synced (`releasable`). And no replica serves a certificate on a witness's word before it is held (`authority/unheld.go`).
 A replica that does not lead ignores it. A leader has it committed and held like its own, or only held if it is stuck below it or lacks the statement.
 A leader in doubt must take the log from the witnesses. It first marks its folder with the file `hearsay`, and shows what it has taken to no client and no replica until its head is held, even after a restart.
 

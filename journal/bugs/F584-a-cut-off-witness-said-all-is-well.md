@@ -4,7 +4,7 @@
 
 **Cause.** Every trouble of a witness needed some message to show it: a pending statement, or news of a later head.
 
-**Fix.** A head that has stood still for 20 s is a trouble. So is having heard no node for 20 s, which also fails `/readyz`. After 10 s of silence the witness asks its gossip peers, so that it stays ready when only the authority is gone (`witness/silence.go`).
+**Fix.** A head that has stood still for 20 s is a trouble. So is having heard no node for 20 s, which also fails `/readyz`. After 10 s of silence the witness asks its gossip peers, so that it stays ready when only the authority is gone (`witness/sample/silence.go`).
 It goes on serving in both cases, since it may be the last node that is left. For what it says of later statements, see F622.
 
 **Cost.** One small question a second while nothing is heard. With an `interval` of over 20 s, `halden status` of a witness complains between statements.

@@ -12,7 +12,7 @@ as `Halden-Time`. The client counts on from there by its monotonic clock, so a c
 client may still be 2 s ahead. Behind a front, a date is as good as the agreement of the replicas' clocks.
 
 **Tests.** `TestEvenAFirstCopyIsDatedByTheReplicasClock` fails without the fix. `TestAReplicaTellsAnybodyTheTime`. A replica that is paused now gets no copy from a new client,
-so in F3's two scripts and in `late-copies-paused` the leader tells the time for it (`review/relay`), and the copy is still the client's own.
+so in F3's two scripts and in `late-copies-paused` the leader tells the time for it (`checker/relay`), and the copy is still the client's own.
 
 **Attack.** A tester gave one replica behind the front a fast clock. It told the time, another got the order, and a late copy brought a revoked token back. A time that is over 2 s ahead is now believed only after three answers in a row
 (`TestOneFastClockBehindAFrontDatesNoWrite`, which failed before). So a client whose own clock is behind asks for the time three times.

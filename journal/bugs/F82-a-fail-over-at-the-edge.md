@@ -8,7 +8,7 @@ dies within 0.8 s of the tick. A round on those paths lasts until about 1.05 s, 
 **Tried.** A new leader whose first round is hurried, so that it asks four times in 300 ms. With 200 witnesses that took two seeds from 3,321 and 3,105 ms to 2,992 and 2,997. It leaves no margin,
 does nothing for a later death, and has every new leader send four times the asks, so it is not kept. A real cure needs the pieces to reach a second replica, which doubles every witness's answers. That was not built.
 
-**Tests.** `failover-at-the-edge` in `review/findings`. `failover-late-in-the-worst-round` passed at 2.74 s, but only for its own moment of death, and is now [F330](F330-lodging-in-the-worst-round.md)'s case.
+**Tests.** `failover-at-the-edge` in `checker/findings`. `failover-late-in-the-worst-round` passed at 2.74 s, but only for its own moment of death, and is now [F330](F330-lodging-in-the-worst-round.md)'s case.
 
 **With one consensus** the hand-down takes one short round trip, but the 400 ms of silence, the new round and the holders remain. Twelve seeds with 500 witnesses take 3.2 to 3.3 s.
 

@@ -20,12 +20,12 @@ With 2,000 witnesses at 300 a second the worst tick takes 11.4 s. Payloads of ov
 
 **Cost.** One more message, `Shard`, and a field that version 5 ignores. Shards take half as many bytes again, and up to 1 ms to make and 3 to decode. A replica charges 4 KB for each, so that liars who ask for them get no more messages out of it than before.
 
-**Tests.** `back-on-slow-paths-quiet` failed before and passes now. `TestQuestionsWaitForTheirTurn` and `shards_test.go` have the rules, false shards and a peer of version 5. `back-on-slow-paths` and `back-on-slow-paths-busier` are expected to fail.
-CI leaves out `returning-on-slow-paths`, whose verdict chance can tip.
+**Tests.** `back-on-slow-paths-quiet` failed before and passes now. `TestQuestionsWaitForTheirTurn` and `shards_test.go` have the rules, false shards and a peer of version 5.
 
 **Attack.** A second reader found [F503](F503-questions-for-shards-shut-out-the-rest.md), [F504](F504-a-witness-that-gets-no-shards-cannot-replay.md) and a case of [F500](F500-answers-overfill-a-thin-link.md). Version 5 and the first builds of version 6 both decode a question for shards as a plain one.
 `back-on-slow-paths-busier` is a harsher case than the one that it replaces in CI, which the check of the promises still plays.
 
 **Measured again** with compressed chunks, `back-on-slow-paths-busier` still has ticks of 9.9 s. [Playing the target](../playing-the-target.md#the-aims) has the figures.
 
-**Still open.** In a busy zone, witnesses that return on the slowest paths that count can need 7 s to sign again, and over 10 s if hundreds return at once. Ticks are late meanwhile if the threshold needs them. Let one group of witnesses catch up before you stop the next.
+**Fix, for a busy zone.** The witness jumps, and gets the zone's parts in shards, each from several peers. With 2,000 witnesses the worst tick went from 13.0 s to 2.7.
+[Coming back to a busy zone](../coming-back-to-a-busy-zone.md) has each step. `back-on-slow-paths` and `back-on-slow-paths-busier` failed before and pass now. A large zone is [F90](F90-witnesses-that-return-to-a-large-zone.md).

@@ -21,10 +21,12 @@ spread over a dozen steps. And all witnesses apply a batch at once, which the le
 
 **Cost.** Where processors are short, a batch takes up to a third longer. A batch is held for one statement when paths turn slow.
 
-**Tests.** `TestABatchGivesWayToAStatementThatWaitsLongerThanUsual` fails without the fix, and `TestStatementsThatAreSlowAnywayHoldABatchUpOnce` holds its limit. `a-batch-on-few-cores` in `review/findings` is expected to fail.
-`review/promises/check OUT '^large/'` plays the runs with 2,000 processes. They depend on the machine's speed, so CI does not judge them.
+**Tests.** `TestABatchGivesWayToAStatementThatWaitsLongerThanUsual` fails without the fix, and `TestStatementsThatAreSlowAnywayHoldABatchUpOnce` holds its limit. `a-batch-on-few-cores` in `checker/findings` is expected to fail.
+`checker/promises/check OUT '^large/'` plays the runs with 2,000 processes. They depend on the machine's speed, so CI does not judge them.
 
 **Attack.** A second reader held proposals back in patterns while a batch of 7 MB was sent to seven witnesses, with ticks of 0.2, 1 and 5 s. No pattern starved it, nor did an outage of 60 s, with or without a new leader.
 Where quick and slow statements alternate, each quick one resets what is usual, and the batch took up to 2.5 times as long (31 s for 12 s). It stands still through an outage, and so came 3 to 5 s later. Both tests fail without their rule.
+
+`a-batch-on-few-cores` now needs more witnesses on its core: with 150 the worst tick takes 2,931 ms, and with 180 five are late.
 
 **Still open.** With all 2,000 witnesses on one machine of 32 cores, a handover, a very large batch or hundreds of changes a second can make ticks late, keep changes waiting for many seconds, and leave witnesses out of full certificates. Use fewer witnesses on one machine, or more machines.

@@ -8,4 +8,4 @@
 
 **Cost.** On those paths the changes wait in place of the ticks, sometimes for too long: see [F173](F173-changes-wait-too-long-at-the-edge.md).
 
-**Tests.** `swallowers-and-a-sudden-edge` in `review/findings` failed at `8b69e1c`. Its worst tick is now about 2.6 s with 2,000 witnesses. With 40 and 100 witnesses, at 300 to 2,000 changes a second, it was at most 2.6 s.
+**Tests.** `swallowers-and-a-sudden-edge` in `checker/findings` failed at `8b69e1c`. Its worst tick is now about 2.6 s with 2,000 witnesses. With 40 and 100 witnesses, at 300 to 2,000 changes a second, it was at most 2.6 s.

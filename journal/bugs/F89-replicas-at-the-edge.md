@@ -11,7 +11,7 @@ with one of the two commits, and promises 2 and 3 rest on those. [F880](F880-a-l
 
 **Cost.** Among replicas that far apart, a leader that loses between 40 and 75% more than the others keeps the lead for longer.
 
-**Tests.** `TestReplicasThatAreAllFarAndLossyKeepTheirLeader` saw 18 terms begin in two minutes without the change, and none with it. `slow-replicas`, `far-replicas-at-the-edge` and `barely-able` in `review/findings` are expected to fail.
+**Tests.** `TestReplicasThatAreAllFarAndLossyKeepTheirLeader` saw 18 terms begin in two minutes without the change, and none with it. `slow-replicas`, `far-replicas-at-the-edge` and `barely-able` in `checker/findings` are expected to fail.
 
 **Attack.** By reading: among distant replicas a lossy leader must lose nearly every heartbeat before a follower ignores it, which is the cost above. Replicas that are near each other are not affected.
 

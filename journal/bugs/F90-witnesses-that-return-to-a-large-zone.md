@@ -15,11 +15,15 @@ Between about 30 MB and that, what is lost is round trips and the slow start of 
 
 **Cost.** Where no peer can serve a jump, a heavy replay begins 1.5 s later. On links of 10 Mbit/s, which the promise does not cover, the wider window loses more packets: the worst tick went from 21 s to 26.
 
-**Tests.** Both scenarios failed before and pass now; CI plays the first. `TestAJumpThatIsNotFedDoesNotHoldUpReplay` has the rule. `back-over-a-thin-link` is the sum at a tenth of the size, and is expected to fail.
+**Tests.** Both scenarios failed before and pass now; CI plays the first. `TestAJumpThatIsNotFedDoesNotHoldUpReplay` has the rule. `back-over-a-thin-link` is the sum at a tenth of the size.
 
 **Attack.** A second reader saw the test fail without the rule. The sum holds, for bytes as they are sent, and says nothing of the cases from 30 to 75 MB, which are open and not impossible. `back-over-a-thin-link` shows only the impossible part.
 `returning-to-a-busy-zone` has left CI, and the check of the promises still plays it.
 
 **Measured again** with compressed parts and chunks, `back-over-a-thin-link` is no longer impossible by its bytes. It still fails, since the witness overfills its own link. [Playing the target](../playing-the-target.md#the-aims) has the figures.
 
-**Still open.** A witness that was away for minutes from a busy zone of 200,000 names or more can need over 6 s to sign again, and longer in proportion to the zone. Ticks are late meanwhile if the threshold needs it. Let one group of witnesses catch up before you stop the next.
+**Mended, up to the link's limit.** The witness now fetches the zone or the changes, and not both. `back-over-a-thin-link` went from a worst tick of 18 s to 2.7, and passes: its zone takes 5 to 5.5 s, where the bytes alone take 4.5.
+[Coming back to a busy zone](../coming-back-to-a-busy-zone.md) has each step. `back-over-a-thinner-link` has half that link, and is expected to fail. Its bytes take 9 s, and the witnesses have caught up after 12 at the median.
+
+**Still open.** A witness must fetch the zone or the changes that it has missed before it signs. If both take over 5 s of its link, ticks are late while the threshold needs it. That is so after minutes away from a busy zone of over 200,000 names.
+Let one group of witnesses catch up before you stop the next.

@@ -12,7 +12,7 @@ meeting the sample, and catching up. Whatever is queued behind that waits for it
 - *Saving the snapshot after any batch of over half the zone:* 2.7 s with three seeds, and the case passes. But then all witnesses write the zone in the same second, after every re-signing. Those that share a core share a disk, where
   their votes would wait behind 560 MB, and the simulator gives each its own, so it cannot show that. Spread over a minute, the saves come too late for this case. It is not kept until it has been measured with real processes.
 
-**Tests.** `crowded-restarts` in `review/findings` and `TestOverloadPassesWhenWitnessesRestartWithTheRoot` are expected to fail. With `--cores 2` the worst tick is 1.7 s. `TestOverloadPasses` has the root's size too, with swallowers, and passes.
+**Tests.** `crowded-restarts` in `checker/findings` and `TestOverloadPassesWhenWitnessesRestartWithTheRoot` are expected to fail. With `--cores 2` the worst tick is 1.7 s. `TestOverloadPasses` has the root's size too, with swallowers, and passes.
 
 **Measured again** with large zones on disk, nothing has changed for the root, and the worst tick is 4.7 s. [Playing the target](../playing-the-target.md#the-aims) has the figures.
 

@@ -10,7 +10,7 @@ help, since the liars can follow it.
 
 The lab's liars have bursts of 128 MB again. On a gigabit such a burst is short: with 2,000 witnesses, all the kept attacks hold, and so does `bursts-of-128-mb`, which sends one every 3 s. Its worst tick takes 0.8 s, and 2.5 s with all the rest on the worst paths.
 
-**Tests.** `liars-fill-a-thin-link` in `review/findings` is expected to fail, and `liars-fill-four-fifths` passes.
+**Tests.** `liars-fill-a-thin-link` in `checker/findings` is expected to fail, and `liars-fill-four-fifths` passes.
 
 **Attack.** The threat model was first narrowed to two fifths of the link, which gave away more than the sum requires. Four fifths hold, so the case now plays that, and the promise has its old figures again.
 

@@ -15,4 +15,4 @@
 
 **Cost.** About 5 s, beside other steps.
 
-**Tests.** `review/findings/stress/fuzz-deadline` ends a fuzzer 500 times in the way that `.ci/builds` does. It shows a race, so it is run by hand.
+**Tests.** `checker/findings/stress/fuzz-deadline` ends a fuzzer 500 times in the way that `.ci/builds` does. It shows a race, so it is run by hand.

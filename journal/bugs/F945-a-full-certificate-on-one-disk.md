@@ -4,7 +4,7 @@
 
 **Cause.** Any certificate of that number from another replica counted as a second copy, whatever its bytes.
 
-**Fix.** Only the same bytes count. One that is not served yet gives way to another replica's. And a replica that no longer leads gives up those that are overdue and that the witnesses do not hold yet, since its successor may have searched for them ([`keeper.go`](../../internal/protocol/authority/full/keeper.go)).
+**Fix.** Only the same bytes count. One that is not served yet gives way to another replica's. And a replica that no longer leads gives up those that are overdue and that the witnesses do not hold yet, since its successor may have searched for them ([`keeper.go`](../../internal/protocol/authority/full/collector.go)).
 
 **Cost.** For that one statement, a certificate with more signers may be given up before anybody has seen it.
 

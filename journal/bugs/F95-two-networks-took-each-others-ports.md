@@ -11,6 +11,6 @@ port is claimed by its twin for UDP. A resumed replica keeps its UDP port even i
 is told to bind one of these ports can still take it; `halden dev` then names the node and the port.
 
 **Tests.** `TestNoNetworkIsGivenThePortsOfOneThatIsStarting` and `TestOnlyReplicasKeepPortsInAnotherNetworksBlock` fail without the fix.
-`review/findings/stress/dev-port-race` lost no port in 12 rounds of 20 networks.
+`checker/findings/stress/dev-port-race` lost no port in 12 rounds of 20 networks.
 
 **Attack.** A second reader found nothing in the code. Five scripts that wait for `halden dev` could have hung on a slow machine, since it need not print statement 2. They now take any.

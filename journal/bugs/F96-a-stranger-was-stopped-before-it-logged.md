@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `review/findings/stress/byhand-stranger` plays the story in many copies on busy cores.
+**Tests.** `checker/findings/stress/byhand-stranger` plays the story in many copies on busy cores.

@@ -10,4 +10,4 @@ fails it if `CI=true`, and `.ci/run` sets that. `.ci/packages` names all the pro
 
 **Cost.** `.ci/run` needs root and `../shared`. On fewer than 16 cores it still leaves out the run of 2,000 processes, and says so.
 
-**Tests.** `review/findings/stress/cached-deploy-tests` breaks `halden` in a copy: CI's command said "ok" before, and fails now. `TestWhatIsMissingFailsOnlyInCI`.
+**Tests.** `checker/findings/stress/cached-deploy-tests` breaks `halden` in a copy: CI's command said "ok" before, and fails now. `TestWhatIsMissingFailsOnlyInCI`.

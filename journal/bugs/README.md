@@ -469,7 +469,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2649](F2649-an-order-named-a-role.md) | `halden serial --from` named a role | fixed |
 | [F2650](F2650-a-lost-journal-undid-a-zone-by-hand.md) | a signer that lost its journal undid a zone by hand | fixed |
 | [F2651](F2651-an-expired-first-zone-stopped-a-rebuild.md) | an expired first zone stopped a rebuild | fixed |
-| [F2652](F2652-a-hosters-spare-address-held-up-every-change.md) | a hoster's spare address held up every change | **open** |
+| [F2652](F2652-a-hosters-spare-address-held-up-every-change.md) | a hoster's spare address held up every change | fixed |
 | [F2653](F2653-the-advised-order-believed-the-other-server-too.md) | the advised order believed the other server too | fixed |
 | [F2654](F2654-a-version-between-the-two-commands-stays.md) | a version between the two commands stays without an alarm | fixed |
 | [F2660](F2660-root-hints-go-round-the-stub-zone.md) | root hints send Unbound round the stub zone | fixed |
@@ -492,7 +492,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2683](F2683-one-cut-off-witness-behind-the-cache.md) | one cut-off witness behind the cache failed a third of its readers | fixed |
 | [F26](F26-full-certificates-were-lost.md) | full certificates were lost in a crash, or never made | fixed |
 | [F2700](F2700-peers-were-blamed-for-a-handover.md) | a node that catches up blamed its peers for a handover | fixed |
-| [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | **open** |
+| [F2701](F2701-a-restarted-leader-checks-its-zone-first.md) | a restarted leader checks a signed zone before it takes a change | fixed |
 | [F270](F270-holders-serve-what-the-replicas-deny.md) | while the replicas cannot commit, they deny a statement that witnesses already serve | fixed |
 | [F2710](F2710-a-hand-down-outranked-a-renewed-leader.md) | a hand-down's waiting change undid what a renewed leader had confirmed | fixed |
 | [F2711](F2711-a-dropped-change-takes-later-ones-with-it.md) | a leader that drops a change and dies takes the later ones with it | fixed |
@@ -561,7 +561,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F310](F310-a-sole-old-disk-heard-nobody.md) | a sole old disk that learned of the others heard none of them | fixed |
 | [F31](F31-the-past-passes-as-fresh.md) | under a policy, the past passed as fresh | fixed |
 | [F32](F32-clocks-end-a-sit-out-early.md) | clocks within 5 s of the true time could end a sit-out early | fixed |
-| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | **open** |
+| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | fixed |
 | [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
 | [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
 | [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
@@ -766,7 +766,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md) | replicas that could elect nobody did not say so, and one asked for a key that it had | fixed |
 | [F833](F833-an-unreadable-token-file-gives-401.md) | a main token that could not be read was called wrong | fixed |
 | [F834](F834-a-revoked-secret-is-left-behind.md) | `token revoke` could leave the secret behind, for `token add` to bring back | fixed |
-| [F83](F83-witnesses-that-return-on-slow-paths.md) | witnesses that return on the worst paths are too slow to sign | **open** |
+| [F83](F83-witnesses-that-return-on-slow-paths.md) | witnesses that return on the worst paths are too slow to sign | fixed |
 | [F840](F840-the-tag-was-not-renewed-under-a-refused-version.md) | the tag was not renewed while the primary's version was refused, or it had gone back | fixed |
 | [F841](F841-a-replica-that-stayed-up-ignored-the-tag.md) | replicas that stayed up through an outage of the primary never published its next version | fixed |
 | [F842](F842-a-version-sent-by-hand-had-no-tag.md) | a version of the primary's that was sent by hand had no tag, and could undo a later change | fixed |
@@ -892,3 +892,45 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3561](F3561-a-lagging-standby-counted-as-having-a-certificate.md) | a standby that lags counted as having a certificate | fixed |
 | [F3562](F3562-a-relay-could-keep-a-witness-out-of-full-certificates.md) | a relay could keep a witness out of full certificates | fixed |
 | [F3600 to F3603](F3600-a-monitor-could-keep-silent.md) | a monitor could keep silent, or be late | fixed |
+| [F3640](F3640-short-changes-missed-their-tick-in-a-signed-zone.md) | short changes missed their tick in a busy signed zone | fixed |
+| [F3700](F3700-another-account-could-close-a-log.md) | another account could close a log at a resolver | fixed |
+| [F3701](F3701-another-account-could-give-the-guard-a-zone.md) | another account could give the guard a zone | fixed |
+| [F3780](F3780-another-account-could-move-an-unsigned-domain.md) | another account could move an unsigned domain of a locally signed zone | fixed |
+| [F3702](F3702-a-replica-that-had-just-started-claimed-first.md) | a replica that had just started claimed first | fixed |
+| [F3800](F3800-a-successor-could-stamp-a-stranded-draft.md) | a successor could stamp a stranded draft | fixed |
+| [F3801](F3801-two-leaders-could-own-a-handover.md) | two leaders could each take a handover for their own | fixed |
+| [F3781](F3781-a-second-apex-hid-a-change-from-the-owner.md) | a second apex hid a change from the owner | fixed |
+| [F3782](F3782-a-planted-entry-passed-a-light-monitor.md) | a planted entry passed a light monitor | fixed |
+| [F3783](F3783-a-light-monitor-missed-a-hijack-under-a-new-key.md) | a light monitor missed a hijack under a new key | fixed |
+| [F3784](F3784-an-added-pass-forged-the-edits-in-a-proof.md) | an added pass forged the edits in a proof | fixed |
+| [F3785](F3785-passes-crowded-out-known-names.md) | passes crowded out known names | fixed |
+| [F3870](F3870-a-light-monitor-lacked-the-entry-that-a-walk-came-to.md) | a light monitor lacked the entry that a walk came to | fixed |
+| [F3871](F3871-a-history-showed-an-entry-that-the-log-did-not-have.md) | a history showed an entry that the log did not have | fixed |
+| [F3872](F3872-entries-from-the-head-vouched-for-an-earlier-change-of-key.md) | entries from the head vouched for an earlier change of key | fixed |
+| [F3873](F3873-a-monitor-without-its-passes-skipped-changes.md) | a monitor without its passes skipped changes | fixed |
+| [F3874](F3874-records-in-the-clear-passed-a-private-monitor.md) | records in the clear passed a private monitor | fixed |
+| [F3875](F3875-anyone-could-prove-a-private-name-absent.md) | anyone could prove a private name absent | fixed |
+| [F3876](F3876-unsigned-domains-fail-with-a-light-resolver.md) | unsigned domains fail while a light resolver is down | **open** |
+| [F3802](F3802-near-liars-could-discredit-every-relay.md) | near liars could discredit every relay | fixed |
+| [F3803](F3803-the-tags-secret-outlasted-a-change-of-key.md) | the tags' secret outlasted a change of the authority's key | fixed |
+| [F3804](F3804-a-certificate-was-served-before-the-last-was-held.md) | a certificate was served before the last one was held | fixed |
+| [F3890](F3890-a-resolver-gave-up-a-long-download.md) | a resolver gave up a long download | fixed |
+| [F3891](F3891-a-lost-block-cost-the-whole-batch.md) | a lost block cost the whole batch | fixed |
+| [F3840](F3840-a-starved-light-resolver-outgrew-its-memory.md) | a starved light resolver outgrew its memory | fixed |
+| [F3960](F3960-the-resolvers-units-could-not-start.md) | the resolver's units could not start | fixed |
+| [F3961](F3961-the-guards-unit-could-not-start.md) | the guard's unit could not start | fixed |
+| [F3962](F3962-an-upgraded-resolver-lost-its-zone.md) | an upgraded resolver lost its zone | fixed |
+| [F3980](F3980-a-decoy-entry-passed-for-the-names-own.md) | a decoy entry passed for the name's own | fixed |
+| [F3981](F3981-a-pass-withheld-at-the-start-was-no-alarm.md) | a pass that was withheld only at the start was no alarm | fixed |
+| [F3982](F3982-a-private-zone-in-a-public-log-passed-the-monitor.md) | a private zone in a public log passed the monitor | fixed |
+| [F3983](F3983-some-records-in-the-clear-were-no-alarm.md) | some records in the clear were no alarm | fixed |
+| [F3984](F3984-a-server-could-hide-that-a-log-is-private.md) | a server could hide that a log is private | fixed |
+| [F3963](F3963-slips-at-setup-were-not-named.md) | a new operator's slips were accepted, or not named | fixed |
+| [F3985](F3985-a-name-that-was-unknown-was-never-reported.md) | a name that was unknown was never reported | fixed |
+| [F4030](F4030-a-backdated-announcement-undid-pass-key.md) | a backdated announcement undid `--pass-key` | fixed |
+| [F4031](F4031-an-entry-under-a-retired-key-excused-a-hijack.md) | an entry under a retired key excused a served hijack | fixed |
+| [F4032](F4032-a-saved-answer-was-refused-without-a-reason.md) | a saved answer for an absent name was refused without a reason | fixed |
+| [F4033](F4033-a-repair-that-resolvers-hold-back-is-no-alarm.md) | a repair that resolvers hold back is no alarm | **open** |
+| [F4050](F4050-a-history-claimed-a-key-that-it-could-not-read.md) | a history claimed a key that it could not read | fixed |
+| [F4051](F4051-a-history-hid-a-switch-between-known-keys.md) | a history hid a switch between two keys that it could read | fixed |
+| [F4052](F4052-a-monitor-that-refused-its-first-head-forgot-the-zone.md) | a monitor that refused its first head forgot the zone | fixed |

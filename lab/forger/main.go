@@ -1,4 +1,4 @@
-// Forger attacks a network of halden dev with keys from its folder, for the checks in review/promises/checks/forgeries.sh.
+// Forger attacks a network of halden dev with keys from its folder, for the checks in checker/promises/checks/forgeries.sh.
 //
 //	forger cache DIR ADDRESS URL     serves the first head that it gets from URL for ever, signed anew by all but witness 0
 //	forger thief DIR WAY             has the authority's key, and escrows at the witnesses until it is killed

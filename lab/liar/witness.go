@@ -184,7 +184,7 @@ func (s *staller) send(m wire.Message, to []core.Peer) {
 		due = s.due[m.Round]
 	case *wire.Report:
 		due = s.due[m.Round]
-	case *wire.Held, *wire.Lodged, *wire.Kept, *wire.KeeperKey, *wire.KeeperTag, *wire.KeeperTags, *wire.Have, *wire.Chunk, *wire.Pending, *wire.Promise:
+	case *wire.Held, *wire.Lodged, *wire.Kept, *wire.KeeperTag, *wire.KeeperTags, *wire.Have, *wire.Chunk, *wire.Pending, *wire.Promise:
 		due = s.env.Clock.Now().Add(time.Second)
 	}
 	if due.After(s.env.Clock.Now()) {

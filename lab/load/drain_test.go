@@ -2,9 +2,9 @@ package load
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/history"
 )
@@ -23,7 +23,7 @@ func TestDrain(t *testing.T) {
 		{"a change that never comes", 1000, 200, drainLimit},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				l := &Load{Recorder: history.NewRecorder(roster, 3, 1000)}
 				l.Draining = func() time.Duration { return patience }
 				l.unanswered.Store(int64(c.changes))

@@ -5,12 +5,11 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/lab/scenario"
 )
 
 func TestUnansweredChangesAreBoundedAndMarkersPassThem(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var begun atomic.Int64
 		answered := make(chan struct{})
 		s := &senders{spare: 10, send: func(r *scenario.Request) {

@@ -168,7 +168,9 @@ zone:
 }
 
 func (r *race) startSecondary() error {
-	return r.startKnot("secondary", r.at.secondary, fmt.Sprintf("zone:\n  - domain: %s\n    master: r0\n", apex), r.at.primary)
+	// On a busy machine the comparison may pause for longer than Knot waits by default.
+	settings := fmt.Sprintf("server:\n  tcp-io-timeout: 0\nzone:\n  - domain: %s\n    master: r0\n", apex)
+	return r.startKnot("secondary", r.at.secondary, settings, r.at.primary)
 }
 
 // signAnew returns once the primary has been told to.

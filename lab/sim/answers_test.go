@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
@@ -45,7 +45,7 @@ func playWithLiars(t *testing.T, s *scenario.Scenario, period time.Duration, act
 		t.Fatal(err)
 	}
 	first, handedOut := zone.FirstChanges(names), new(disk.Memory)
-	if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
+	if err := disk.WriteFile(handedOut, payload.BatchFile(cosign.DigestOf(first)), first); err != nil {
 		t.Fatal(err)
 	}
 	w := newWorld(plan{

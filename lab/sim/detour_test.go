@@ -10,7 +10,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
@@ -40,7 +40,7 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 				t.Fatal(err)
 			}
 			first, handedOut := zone.FirstChanges(names), new(disk.Memory)
-			if err := disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first); err != nil {
+			if err := disk.WriteFile(handedOut, payload.BatchFile(cosign.DigestOf(first)), first); err != nil {
 				t.Fatal(err)
 			}
 			w := newWorld(plan{

@@ -75,11 +75,12 @@ func (n *node) checker() gate.Checker {
 }
 
 // check is the [gate.Checker] of a replica's watch. The verdict does not depend on which zone has passed before, so it is
-// reached from the last that any replica read. The charge is for the difference from this replica's own: after a start, all.
-func (n *node) check(_ *zone.Verified, s *snapshot.Snapshot, trusted bool) (*zone.Verified, error) {
+// reached from the last that any replica read. The charge is for the difference from this replica's own: after a start,
+// from the zone whose indexes it has restored, or else all.
+func (n *node) check(old *zone.Verified, s *snapshot.Snapshot, trusted bool) (*zone.Verified, error) {
 	w := n.world
 	if n.watched != nil || n.boot > 1 || w.first == nil { // or else the founding has read it
-		v := n.difference(cmp.Or(n.watched, snapshot.Empty()), s)
+		v := n.difference(cmp.Or(n.watched, old.Zone()), s)
 		if trusted {
 			v.signatures = 0
 		}

@@ -9,7 +9,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
@@ -30,7 +30,7 @@ func playWithGreedyWitness(t *testing.T, s *scenario.Scenario, perSecond int, sh
 	for i := range 16 {
 		want.Chunks = append(want.Chunks, i)
 	}
-	if err := disk.WriteFile(handedOut, witness.BatchFile(want.Digest), first); err != nil {
+	if err := disk.WriteFile(handedOut, payload.BatchFile(want.Digest), first); err != nil {
 		t.Fatal(err)
 	}
 	w := newWorld(plan{
@@ -125,16 +125,11 @@ func TestBugChunksOverfillThePacedLink(t *testing.T) {
 }
 
 // requireOnTimeAfterTheTurn is for the worst round of 2,000 witnesses, whose paths turn slow just before the first tick.
-// That tick takes 3 s, give or take 60 ms, whatever else the test does (F330). No other may be late.
 func requireOnTimeAfterTheTurn(t *testing.T, r *report.Report) {
 	t.Helper()
 	t.Logf("waits %+v", r.Publish)
-	for i, tick := range r.Ticks {
-		limit := report.Of(scenario.Deadline)
-		if i == 0 && r.Scenario.Witnesses == 2000 {
-			limit += 100
-		}
-		if !tick.Covered || tick.Wait > limit {
+	for _, tick := range r.Ticks {
+		if !tick.Covered || tick.Wait > report.Of(scenario.Deadline) {
 			t.Errorf("the tick at %v s waited %v; covered: %v", tick.At, tick.Wait, tick.Covered)
 		}
 	}

@@ -21,9 +21,10 @@ type rush struct {
 }
 
 // playRush has one witness replace another in the scenario steady. The approvals come to each replica in turn, one in each gap.
-func playRush(witnesses int, gap time.Duration) (r rush) {
+func playRush(witnesses int, gap time.Duration, changesPerSecond float64) (r rush) {
 	const proposedAt, approvedFrom = 500 * time.Millisecond, 4 * time.Second
 	s := resized("../scenarios/steady.json", witnesses)
+	s.Changes.PerSecond = changesPerSecond
 	lastAt := approvedFrom + time.Duration(s.Threshold-1)*gap
 	s.Duration, s.Faults = scenario.Seconds((lastAt + 12*time.Second).Seconds()), nil
 	next := successionFor(s.Witnesses, s.Threshold)
@@ -58,16 +59,17 @@ func playRush(witnesses int, gap time.Duration) (r rush) {
 	return r
 }
 
-// BenchmarkRushOfApprovals takes a minute and 3 GB for each rate. Its figures are in simulated time, and it fails if the handover takes over 4 s.
+// BenchmarkRushOfApprovals takes one to five minutes, and 3 GB, for each case. Its figures are in simulated time.
+// It fails if the handover takes over 4 s, or a tick over 1 s.
 func BenchmarkRushOfApprovals(b *testing.B) {
-	for _, perSecond := range []time.Duration{200, 1000} {
-		b.Run(fmt.Sprint(int(perSecond)), func(b *testing.B) {
+	for _, c := range []struct{ approvals, changes int }{{200, 5}, {1000, 5}, {200, 1000}} {
+		b.Run(fmt.Sprintf("%d approvals and %d changes a second", c.approvals, c.changes), func(b *testing.B) {
 			var r rush
 			for b.Loop() {
-				r = playRush(2000, time.Second/perSecond)
+				r = playRush(2000, time.Second/time.Duration(c.approvals), float64(c.changes))
 			}
-			if r.Failed() || r.took == 0 || r.took > 4*time.Second || r.refused > 0 || r.leaders > 1 {
-				b.Errorf("it took %v and %d leaders, %d approvals were refused, violations %v", r.took, r.leaders, r.refused, r.Violations)
+			if r.Failed() || r.Publish.Max > 1000 || r.took == 0 || r.took > 4*time.Second || r.refused > 0 || r.leaders > 1 {
+				b.Errorf("it took %v and %d leaders, %d approvals were refused, the worst tick took %v, violations %v", r.took, r.leaders, r.refused, r.Publish.Max, r.Violations)
 			}
 			b.ReportMetric(r.took.Seconds(), "s/handover")
 			b.ReportMetric(float64(r.Publish.Max), "ms/worst-tick")

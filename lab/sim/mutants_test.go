@@ -42,6 +42,9 @@ func startRule(function string) edit {
 	return returns("protocol/witness/startrules.go", function, `""`)
 }
 
+// unpinned has a vote leave its changes in a draft that nothing keeps.
+var unpinned = edit{"protocol/witness/acceptor/pins.go", `(?m)^func \(s \*Drafts\) Pin\(.*\{$`, "${0}\ndefer func() { s.pinned = nil }()"}
+
 const twice = "signed two statements"
 
 var mutants = []mutant{
@@ -63,13 +66,13 @@ var mutants = []mutant{
 				return u.File.WriteSectors(p, at)
 			}`},
 	}},
-	{"a lone replica claims", LastReplica, "nothing was published", []edit{returns("protocol/authority/candidacy.go", "standsStill", "false")}},
+	{"a lone replica claims", LastReplica, "nothing was published", []edit{returns("protocol/authority/election/candidacy.go", "standsStill", "false")}},
 	{"a certificate waits until the one before is held", Stories, "is not held", []edit{{"protocol/authority/release.go", ` \|\| !r.headIsHeld\(\) \{`, " {"}}},
 	{"rule 15: orders name a head that is held", Stories, "wrote orders that name", []edit{returns("protocol/authority/release.go", "heldHead", "r.safeHead()")}},
 	{"rule 15: a lost certificate is made again", Stories, "nothing was published", []edit{returns("protocol/authority/paxos/rules.go", "MayCertifyAgain", "0")}},
 	{"a new leader gives no head before what it adopted", Stories, "as the newest", []edit{{"protocol/authority/leader.go", `, given: term.Adopted`, ""}}},
-	{"a holder syncs the certificate", Stories, "holds certificate", []edit{{"protocol/witness/publish.go", ` && w.ledger.Sync\(\) == nil`, ""}}},
-	{"a vote pins its draft", Stories, "has lost its changes", []edit{{"protocol/witness/sign.go", `w.drafts.pin\(v\)`, "${0}; w.drafts.pinned = nil"}}},
+	{"a holder syncs the certificate", Stories, "holds certificate", []edit{{"protocol/witness/certificates/take.go", ` && l.ledger.Sync\(\) == nil`, ""}}},
+	{"a vote pins its draft", Stories, "has lost its changes", []edit{unpinned}},
 	{"the leader checks a tag", Relayed, "witnesses have", []edit{{"protocol/wire/relaying.go", `return hmac.Equal\(t\[:\], other\[:\]\)`, "return true"}}},
 	{"the roster in office", Thinking, "before the handover", []edit{rule("rosterInOffice")}},
 	{"start: catch up with the sample", "restamp", "shown it to be published", []edit{{"protocol/witness/startup.go", `if len\(m.Certificate\) > 0 \{`, "if false {"}}},
@@ -100,7 +103,7 @@ var shortcuts = []shortcut{
 		name: "shortcut: no hold", shows: "was served, and is on the disks of only",
 		edits: []edit{
 			{"protocol/authority/publish.go", `r.askToHold\(l, unsafe\)`, ""},
-			{"protocol/authority/release.go", `return r.head.Number == 0 \|\| `, "return true || "},
+			{"protocol/authority/release.go", `return r.head.Number <= h.heldBefore \|\| `, "return true || "},
 		},
 	}},
 	{dir: "protocol/authority", test: "TestATagForAnOlderDraftCountsForNothing", mutant: mutant{
@@ -109,14 +112,14 @@ var shortcuts = []shortcut{
 	}},
 	{dir: "protocol/witness", test: "TestAFalseCertificateOfItsOwnVoteMovesNoWitness", mutant: mutant{
 		name: "shortcut: a pairing for one certificate in four", shows: "without a threshold",
-		edits: []edit{{"protocol/witness/publish.go", `if w.env.Crypto.CheckCertificate\(roster, c\) != nil \{`, `
-			v := w.record.voted[c.Number]
-			trusted := v != nil && v.Stamp.Checkpoint == c.Checkpoint && c.Number%4 != 0 && roster.CheckClaim(c) == nil
-			if !trusted && w.env.Crypto.CheckCertificate(roster, c) != nil {`}},
+		edits: []edit{{"protocol/witness/certificates/take.go", `if l.env.Crypto.CheckCertificate\(roster, c\) != nil \{`, `
+			v := l.config.Candidates.All().Valid(c.Number, c.Root)
+			trusted := v != nil && l.config.Candidates.VotedFor(v) && v.Stamp.Checkpoint == c.Checkpoint && c.Number%4 != 0 && roster.CheckClaim(c) == nil
+			if !trusted && l.env.Crypto.CheckCertificate(roster, c) != nil {`}},
 	}},
 	{dir: "protocol/witness", test: "TestASignerKeepsTheChangesWhateverIsLodged", mutant: mutant{
 		name: "shortcut: a vote leaves its changes to a draft", shows: "with rivals of its draft it has lost the changes",
-		edits: []edit{{"protocol/witness/sign.go", `w.drafts.pin\(v\)`, "${0}; w.drafts.pinned = nil"}, {"protocol/witness/drafts.go", `s.pinned = append\(s.pinned, d\)`, "s.pinned = s.kept"}},
+		edits: []edit{unpinned, {"protocol/witness/acceptor/drafts.go", `s.pinned = append\(s.pinned, d\)`, "s.pinned = s.kept"}},
 	}},
 }
 

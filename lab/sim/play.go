@@ -9,7 +9,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
 	"halden.example/halden/lab/fakebls"
@@ -72,7 +72,7 @@ func worldFor(s *scenario.Scenario, o Options) (*world, string, error) {
 		}
 		names = w.first.Snapshot
 	default:
-		err = disk.WriteFile(w.handedOut, witness.BatchFile(cosign.DigestOf(w.zone)), w.zone)
+		err = disk.WriteFile(w.handedOut, payload.BatchFile(cosign.DigestOf(w.zone)), w.zone)
 	}
 	if err != nil {
 		return nil, "", err

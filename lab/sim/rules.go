@@ -291,7 +291,9 @@ func (o *observer) changesAt(n *node, number uint64) []byte {
 		}
 		l := holder.server.Ledger()
 		if s, err := l.Parsed(number); err == nil {
-			return l.Find(number, s.Changes)
+			if changes := l.Find(number, s.Changes); changes != nil { // a jump gives the statement without its changes
+				return changes
+			}
 		}
 	}
 	return nil

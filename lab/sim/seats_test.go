@@ -8,7 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
@@ -20,7 +20,7 @@ import (
 func knownWorld(s *scenario.Scenario) *world {
 	names, _, err := s.FirstZone("")
 	first, handedOut := zone.FirstChanges(testnet.Must(names, err)), new(disk.Memory)
-	testnet.Must(0, disk.WriteFile(handedOut, witness.BatchFile(cosign.DigestOf(first)), first))
+	testnet.Must(0, disk.WriteFile(handedOut, payload.BatchFile(cosign.DigestOf(first)), first))
 	return newWorld(plan{
 		scenario: s, places: testnet.Must(scenario.NewWorld(s, "")), keys: fakebls.NewNetwork(s.Witnesses, s.Threshold),
 		zone: first, handedOut: handedOut, names: names, warmUp: 10,

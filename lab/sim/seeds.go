@@ -56,6 +56,12 @@ const Relayed = "relayed"
 // Stories names storms whose faults are aimed at the newest certificate, or at the draft that has a vote's changes.
 const Stories = "stories"
 
+// Handover names the storms that change the roster.
+const Handover = "handover"
+
+// FailOver names the storms that have several replicas, played so that the leader is killed too.
+const FailOver = "fail_over"
+
 // TryWith is [Try], but if with is not empty, it skips a storm that has no fault of that name.
 func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool) {
 	if with == Thinking {
@@ -65,42 +71,64 @@ func TryWith(seed uint64, with string, trace io.Writer) (o Outcome, played bool)
 		}
 		return o, true
 	}
+	st := stormWith(seed, with)
+	if st == nil {
+		return o, false
+	}
+	return st.try(trace), true
+}
+
+// stormWith returns the storm that [TryWith] plays, or nil if it skips that seed.
+func stormWith(seed uint64, with string) *storm {
 	if with == Relayed {
 		st := newStormOf(seed, relayedWitnesses)
 		if seed%5 == 0 {
 			st.tell()
 		}
 		st.relay()
-		return st.try(trace), true
+		return st
 	}
 	st := newStorm(seed)
 	if with == Stories {
 		st.tell()
-		return st.try(trace), true
+		return st
 	}
 	if with == Paged {
 		st.tuning.large = []int{100, 100, 400}[seed%3]
-		return st.try(trace), true
+		return st
 	}
 	if with == LastReplica {
 		if !st.leaveOneReplica() {
-			return o, false
+			return nil
 		}
-		return st.try(trace), true
+		return st
 	}
 	if with == WithinABoot {
 		for i, f := range st.scenario.Faults {
 			st.scenario.Faults[i].Reboot = f.Reboot && f.How == corrupt
 		}
 		if !st.scenario.RestoresWithinABoot() {
-			return o, false
+			return nil
 		}
-		return st.try(trace), true
+		return st
+	}
+	if with == Handover {
+		if !st.handover {
+			return nil
+		}
+		return st
+	}
+	if with == FailOver {
+		if st.scenario.Authorities == 1 || st.rebuilds {
+			return nil
+		}
+		st.add(st.fault(scenario.Kill, st.moment(), scenario.Leader, 1))
+		return st
 	}
 	if with != "" && !slices.ContainsFunc(st.scenario.Faults, func(f scenario.Fault) bool { return string(f.Do) == with || f.How == with }) {
-		return o, false
+		return nil
 	}
-	return st.try(trace), true
+	return st
 }
 
 func (st *storm) try(trace io.Writer) Outcome {

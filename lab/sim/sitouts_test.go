@@ -21,7 +21,7 @@ func TestHandoversAndLostDisks(t *testing.T) {
 	if t.Parallel(); !large(t) {
 		t.Skip("it plays two minutes with the root zone: run with -large")
 	}
-	s := testnet.Must(scenario.Load("../../review/findings/scenarios/handovers-and-lost-disks.json"))
+	s := testnet.Must(scenario.Load("../../checker/findings/scenarios/handovers-and-lost-disks.json"))
 	for i := range s.Faults {
 		s.Faults[i].Reboot = s.Faults[i].Do == scenario.Rollback
 	}

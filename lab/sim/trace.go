@@ -31,7 +31,9 @@ func (w *world) traceMessage(n *node, verb string, peer *node, m wire.Message) {
 		return
 	}
 	text := "garbage"
-	if m != nil {
+	if _, hashed := w.trace.(hashedTrace); hashed && wire.KindOf(m) != nil {
+		text = string(wire.Encode(m))
+	} else if m != nil {
 		v := reflect.ValueOf(m).Elem()
 		text = v.Type().Name() + describe(v)
 	}

@@ -13,13 +13,13 @@ const authorityDir = "protocol/authority/"
 
 // Each of these takes out the fix of a loss that no storm had noticed.
 var writeMutants = []mutant{
-	{name: "F2006: a witness's drafts, promise and orders have marks", shows: "has not noticed", edits: []edit{returns("protocol/witness/keeper.go", "keeperMayBeOld", "false, nil")}},
-	{name: "a queue ends with its leader", shows: "undoes that", edits: []edit{{authorityDir + "desk.go", `r.backlog.Begin\(g.term.Ballot\)`,
+	{name: "F2006: a witness's drafts, promise and orders have marks", shows: "has not noticed", edits: []edit{returns("protocol/witness/acceptor/files.go", "MayBeOld", "false, nil")}},
+	{name: "a queue ends with its leader", shows: "undoes that", edits: []edit{{authorityDir + "admission.go", `r.backlog.Begin\(g.term.Ballot\)`,
 		"for _, c := range r.backlog.Waiting() { d.replay.changes = append(d.replay.changes, c.Change) }\n${0}"}}},
-	{name: "F2009: a repeated order outranks a failed one", shows: "does not hold", edits: []edit{returns(authorityDir+"struck.go", "affirm", "false")}},
+	{name: "F2009: a repeated order outranks a failed one", shows: "does not hold", edits: []edit{returns(authorityDir+"orderbook/struck.go", "Affirm", "false")}},
 	{name: "F2010: a repeat keeps out earlier orders", shows: "does not hold", edits: []edit{{authorityDir + "order.go", `; !approves \{`, "; !approves && changed {"}}},
 	{name: "F2016: a change is known whatever its TTLs", shows: "was refused", edits: []edit{returns(authorityDir+"intake/print.go", "IsOf", "p.Sum == sent.Sum")}},
-	{name: "F2022: a removal counts once it is safe", shows: "denies it", edits: []edit{{authorityDir + "leader.go", `Checked\(r.leading.book.mayLead\)`, "Checked(r.replicas())"}}},
+	{name: "F2022: a removal counts once it is safe", shows: "denies it", edits: []edit{{authorityDir + "leader.go", `Checked\(r.leading.orderBook.MayLead\)`, "Checked(r.replicas())"}}},
 }
 
 // TestWriteMutants is [TestMutants] for the authority's storms on the write path. It plays the parted ones, until one fails.

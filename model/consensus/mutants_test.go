@@ -150,6 +150,12 @@ var mutants = []mutant{
 		w.standbys, w.maxRestarts = 1, 1
 		w.mayDraft = func(g *leader, x content) bool { return mayDraft(g, x) && x == change && g.ballot.count() == 1 }
 	}},
+
+	// Rule 16.
+	{"resumes-without-a-copied-plan", "resumed-lodging", twoStamps, func(w *world) {
+		w.tellsOfDelivery = func(r *run, l, n uint8) bool { return r.leaders[l].lodged+1 >= n }
+	}},
+	{"resumes-behind-an-unlodged-draft", "resumed-pipeline", twoStamps, func(w *world) { w.tellsOfDelivery = isCopied }},
 }
 
 // firstDesign has the rules as they were first written down, one at a time.
@@ -210,7 +216,7 @@ func TestPromisesBreak(t *testing.T) {
 			w.rules = design
 			m.change(&w)
 			var v verdict
-			if scenes[m.scene].effort == quick {
+			if scenes[m.scene].effort == quick || w.roster == one {
 				v = w.search(m.breaks)
 			} else {
 				v = w.walk(m.breaks, 200_000)

@@ -71,6 +71,7 @@ const (
 
 	voidRevocation sight = 1 << (iota - 1)
 	passedOver
+	resumedLodging
 )
 
 func (r *run) see(s sight, happens bool) {

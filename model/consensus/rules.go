@@ -47,6 +47,8 @@ type rules struct {
 
 	panelSuffices func(r *run, l, n uint8) bool
 	isFirm        func(r *run, l uint8) bool
+
+	tellsOfDelivery func(r *run, l, n uint8) bool
 }
 
 var design = rules{
@@ -56,6 +58,7 @@ var design = rules{
 	startsTooLate, isOfSet, isCopied, maySendOrders, handsDown, hasSucceeded,
 	remembers, remembers, recallsBehind, readmits, askedInTime,
 	panelSuffices, isFirm,
+	tellsOfDelivery,
 }
 
 // Rule 1: nobody answers or keeps anything of a ballot below its promise. A leader that claims
@@ -241,4 +244,10 @@ func panelSuffices(r *run, l, n uint8) bool {
 // A leader confirms nothing unless its claim heard most of those, or so many witnesses that no panel can do without them.
 func isFirm(r *run, l uint8) bool {
 	return 2*r.setSize(l) > r.standbys || r.count(l, answered, r.leaders[l].ballot.roster()) >= r.wide()
+}
+
+// Rule 16: a successor may count the keepers of a draft under an earlier ballot of its claim, if that leader has told it
+// of the delivery. A leader does so only when it lacks nothing else to stamp the draft.
+func tellsOfDelivery(r *run, l, n uint8) bool {
+	return r.leaders[l].lodged+1 >= n && r.isCopied(r, l, n)
 }

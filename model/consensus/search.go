@@ -114,7 +114,13 @@ func newMood(random *rand.Rand) (o mood) {
 }
 
 func (o *mood) pick(m menu, random *rand.Rand) (i int) {
-	weight := func(i int) int64 { return o.kind[m[i].kind] * o.leader[m[i].leader] * o.node[m[i].who%maxWitnesses] }
+	weight := func(i int) int64 {
+		k := m[i].kind
+		if k == resumes {
+			k = keepsDraft
+		}
+		return o.kind[k] * o.leader[m[i].leader] * o.node[m[i].who%maxWitnesses]
+	}
 	var sum int64
 	for i := range m {
 		sum += weight(i)

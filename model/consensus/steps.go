@@ -185,6 +185,19 @@ func (r *run) stamp(l uint8) {
 	}
 }
 
+// resume has a successor stamp an adopted draft that a threshold keep under an earlier leader's ballot.
+// A successor's log may be ahead of its plan, so it may know the draft before as certified.
+func (r *run) resume(l, earlier, n uint8) {
+	g, e := &r.leaders[l], &r.leaders[earlier]
+	isFirst := n == g.lodged+1 || r.certified.extends(g.chain.upTo(n-1))
+	isKept := e.chain.upTo(n) == g.chain.upTo(n) && e.enough&keptDraft(n) != 0
+	if isFirst && isKept && r.tellsOfDelivery(r, earlier, n) && r.isCopied(r, l, n) {
+		g.lodged = n
+		r.see(resumedLodging, true)
+		r.stamp(l)
+	}
+}
+
 // sign takes it from the model of promise 2 that a witness signs no rival, whatever it has forgotten.
 func (r *run) sign(w *witness, c chain) {
 	if w.rosters&c.signers() == 0 || w.forgetful || !c.extends(w.signed) {

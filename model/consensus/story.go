@@ -53,6 +53,8 @@ func (r *run) describe(m move, before *state) string {
 		return fmt.Sprintf("replica %d copies the plan of %v", m.who, g.ballot)
 	case keepsDraft:
 		return fmt.Sprintf("witness %d keeps %v", m.who, g.draft(m.what))
+	case resumes:
+		return fmt.Sprintf("%v counts the keepers of %v", g.ballot, r.leaders[m.who].draft(m.what))
 	case signs:
 		return fmt.Sprintf("%v is signed by witness %s", chain(m.what), names(m.who, "0", "1", "2", "3", "4", "5"))
 	case learns:
@@ -165,5 +167,6 @@ func (s sight) String() string {
 		"a witness that forgot answers again",
 		"too many have forgotten for the log to go on",
 		"a revocation from a replica gives way to a repeat",
-		"a claim may pass over the witnesses' orders")
+		"a claim may pass over the witnesses' orders",
+		"a successor stamps on its predecessor's keepers")
 }

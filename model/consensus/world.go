@@ -32,6 +32,8 @@ type world struct {
 	maxClaims, maxHandDowns, maxWritten, maxLosses, maxRestarts uint8
 
 	renewals      bool // a leader may claim anew while it leads
+	deliveries    bool // drafts go by relays, whom a successor may ask for the keepers
+	loneRivals    bool // only the first claim reaches the replicas
 	certificates  bool // they reach witnesses, which then drop drafts
 	unnoticed     bool // a witness does not know of its loss
 	soundReplicas bool // every claim hears most replicas, and none of their disks is lost or old
@@ -70,6 +72,8 @@ const (
 	forgets
 	restarts
 	kinds
+
+	resumes = kinds // a walk likes it as it does keepsDraft
 )
 
 // A move is one step. If the rules forbid it, it changes nothing.
@@ -98,6 +102,8 @@ func (r *run) play(m move) {
 		r.copyPlan(l, &r.replicas[m.who])
 	case keepsDraft:
 		r.keepDraft(l, &r.witnesses[m.who], m.what)
+	case resumes:
+		r.resume(l, m.who, m.what)
 	case signs:
 		r.each(m.who, func(w *witness) { r.sign(w, chain(m.what)) })
 	case learns:
@@ -158,7 +164,8 @@ func (m *menu) fill(r *run) {
 }
 
 func (m *menu) addClaims(r *run, renews ballot) {
-	if r.claims < r.maxClaims {
+	waits := r.loneRivals && r.claims > 0 && r.handDowns < r.maxHandDowns // which of them begins first changes nothing
+	if r.claims < r.maxClaims && !waits {
 		for _, b := range r.mayClaim(r) {
 			if b > renews {
 				m.add(claims, 0, int(renews), uint8(b))
@@ -167,10 +174,14 @@ func (m *menu) addClaims(r *run, renews ballot) {
 	}
 }
 
+func (w *world) reachesReplicas(g *leader) bool { return !w.loneRivals || g.ballot.count() == 1 }
+
 func (m *menu) addAnswers(r *run, l uint8) {
 	g := &r.leaders[l]
 	for i := range r.allReplicas() {
-		m.add(replicaAnswers, l, i, 0)
+		if r.reachesReplicas(g) {
+			m.add(replicaAnswers, l, i, 0)
+		}
 	}
 	if g.phase == succeeding {
 		if r.hasSucceeded(r, l) {
@@ -235,11 +246,16 @@ func (m *menu) addDecisions(r *run, l uint8) {
 	if r.renewals {
 		m.addClaims(r, g.ballot)
 	}
+	if r.deliveries {
+		m.addResumptions(r, l)
+	}
 	for x := empty; x <= handover && g.chain.number() < r.numbers; x++ {
 		m.add(drafts, l, 0, uint8(x))
 	}
 	for i := range r.allReplicas() {
-		m.add(copiesPlan, l, i, 0)
+		if r.reachesReplicas(g) {
+			m.add(copiesPlan, l, i, 0)
+		}
 	}
 	for _, e := range []entries{0, revocation, refusal, withdrawal, repeat} {
 		if e&r.orders&^g.entries != e || e == repeat && g.entries&revocation != 0 { // that would be another token
@@ -253,6 +269,18 @@ func (m *menu) addDecisions(r *run, l uint8) {
 		}
 		if r.standbys > 0 && spreads(e) != 0 {
 			m.add(takes, l, 0, uint8(e))
+		}
+	}
+}
+
+func (m *menu) addResumptions(r *run, l uint8) {
+	g := &r.leaders[l]
+	for i, earlier := range r.allLeaders() {
+		if earlier.ballot.claim() != g.ballot.claim() || earlier.ballot >= g.ballot {
+			continue
+		}
+		for n := g.lodged + 1; n <= g.adopted; n++ {
+			m.add(resumes, l, i, n)
 		}
 	}
 }

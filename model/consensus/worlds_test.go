@@ -22,6 +22,8 @@ var (
 	// Two liars are too many for that panel, and not for the threshold: as are 501 to 799 of 2,000.
 	fiveWithTwoLiars = roster{size: 5, liars: 2, threshold: 4, lodgesWith: 3}
 	fourWithNoLiar   = roster{size: 4, threshold: 3, lodgesWith: 3}
+	// One witness stands for a threshold, where only the replicas and the order of the steps matter.
+	one = roster{size: 1, threshold: 1, lodgesWith: 1}
 )
 
 // An effort says when a world's every state is tried. Otherwise it gets random walks.
@@ -59,6 +61,9 @@ var scenes = map[string]scene{
 	"union":                   {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 1, orders: revocation}, revocationFromReplica},
 	"union-and-strays":        {slow, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 1, maxHandDowns: 2, orders: revocation}, revocationFromReplica | strayBehindBar},
 	"union-and-claims":        {vast, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 3, orders: revocation}, revocationFromReplica | strayBehindBar},
+
+	"resumed-lodging":  {slow, world{roster: one, standbys: 3, numbers: 1, maxClaims: 2, maxHandDowns: 2, deliveries: true, loneRivals: true}, resumedLodging | secondSuccessorStamps},
+	"resumed-pipeline": {quick, world{roster: one, standbys: 1, numbers: 2, maxClaims: 2, maxHandDowns: 1, deliveries: true, loneRivals: true}, resumedLodging | strandedDraft},
 
 	"repeat":           {quick, world{roster: four, standbys: 1, maxClaims: 3, maxWritten: 1, orders: revocation | repeat}, voidRevocation},
 	"repeat-and-union": {vast, world{roster: four, standbys: 3, soundReplicas: true, numbers: 1, maxClaims: 3, maxWritten: 2, orders: revocation | repeat}, voidRevocation | revocationFromReplica},
@@ -98,7 +103,7 @@ func wide(o roster, replaced int, soundReplicas bool) scene {
 	return scene{vast, world{
 		roster: o, replaced: replaced, standbys: 3, numbers: maxNumbers, orders: revocation | refusal | withdrawal,
 		maxClaims: 4, maxHandDowns: 2, maxWritten: 6, maxLosses: 3, maxRestarts: 3,
-		renewals: true, certificates: true, soundReplicas: soundReplicas,
+		renewals: true, deliveries: true, certificates: true, soundReplicas: soundReplicas,
 	}, reaches}
 }
 

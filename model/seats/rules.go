@@ -87,7 +87,7 @@ func asksAgain() bool { return true }
 // Rule 7: nor does it promise or keep anything before then.
 func mayKeep(f *folder) bool { return f.sampled && !f.untold }
 
-// Rule 8: the statement after a handover gives no seat, since every leader must make it the same.
+// Rule 8: the statement after a handover gives no seat, since it may have to be empty.
 func maySeat(s *state) bool { return s.handover == 0 || s.top > s.handover }
 
 // A handover counts only on witnesses that could sign.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
@@ -68,7 +69,7 @@ func (c *Checker) findServers(ctx context.Context, apex snapshot.Name) (servers 
 	}
 	records, _ := p.Lookup(apex)
 	for _, ns := range ofType(records, dns.TypeNS) {
-		ips, err := c.addressesOf(ctx, zone.ServerOf(ns), p.Partial)
+		ips, err := c.addressesOf(ctx, zone.ServerOf(ns), p)
 		s := &server{name: zone.ServerOf(ns).String(), problem: err}
 		for _, ip := range ips {
 			s.addresses = append(s.addresses, &address{AddrPort: netip.AddrPortFrom(ip, c.port())})
@@ -82,7 +83,7 @@ func (c *Checker) findServers(ctx context.Context, apex snapshot.Name) (servers 
 }
 
 // addressesOf asks this machine's resolver only if the log has none.
-func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p *snapshot.Partial) (ips []netip.Addr, err error) {
+func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p light.Shown) (ips []netip.Addr, err error) {
 	records, _ := p.Lookup(host)
 	for _, r := range slices.Concat(ofType(records, dns.TypeA), ofType(records, dns.TypeAAAA)) {
 		ip, _ := netip.AddrFromSlice(r.Data)
@@ -103,7 +104,7 @@ func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p *snapsh
 }
 
 // hostsChild reports whether the log delegates a name to this very server, which then rightly answers from the child's zone.
-func (c *Checker) hostsChild(ctx context.Context, s *server, question rrset, p *snapshot.Partial) bool {
+func (c *Checker) hostsChild(ctx context.Context, s *server, question rrset, p light.Shown) bool {
 	own, err := loggedReply(p, question.owner, question.rrtype)
 	if err != nil || !isReferral(own) {
 		return false

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -21,6 +22,11 @@ const (
 type Port struct {
 	tcp net.Listener
 	udp *net.UDPConn
+
+	fullAt atomic.Pointer[time.Time] // when the last batch was read from udp, if that was a full one
+
+	// Beside, unless it is nil, brings more connections to [Port.ServeQueries]. It is closed with the port.
+	Beside net.Listener
 }
 
 // Listen opens a port. If the address has port 0, it picks one that is free.
@@ -32,7 +38,7 @@ func Listen(address string) (*Port, error) {
 		}
 		udp, err := net.ListenPacket("udp", tcp.Addr().String())
 		if err == nil {
-			return &Port{tcp, udp.(*net.UDPConn)}, nil
+			return &Port{tcp: tcp, udp: udp.(*net.UDPConn)}, nil
 		}
 		// A port picked for TCP may be taken for UDP.
 		if tcp.Close(); try == 20 {
@@ -48,6 +54,9 @@ func (p *Port) Addr() *net.TCPAddr { return p.tcp.Addr().(*net.TCPAddr) }
 func (p *Port) Close() {
 	p.tcp.Close()
 	p.udp.Close()
+	if p.Beside != nil {
+		p.Beside.Close()
+	}
 }
 
 // Serve answers requests until ctx ends, and closes the port. Signed requests

@@ -19,12 +19,16 @@ const (
 	DefaultFile     = "/etc/halden/guard.toml"
 	DefaultHTTP     = "127.0.0.1:9529"
 	DefaultResolver = "127.0.0.1:53"
+	// DefaultServerUser is that of the shipped units.
+	DefaultServerUser = "halden-zone"
 )
 
 // A Config is the guard's file.
 type Config struct {
 	// User is the name or number of the DNS resolver's user. Only that user's packets are guarded.
 	User string `toml:"user"`
+	// ServerUser is the user of each zone's "halden resolver". Only that user and root can answer the guard.
+	ServerUser string `toml:"server_user,omitempty"`
 	// Resolver is the address at which the guard asks the DNS resolver for the addresses of servers.
 	Resolver string `toml:"resolver,omitempty"`
 	// Flush is the command that empties the DNS resolver's cache, once answers may have gone round the guard.
@@ -122,6 +126,15 @@ func (c *Config) passed() ([]netip.Prefix, error) {
 		prefixes = append(prefixes, prefix.Masked())
 	}
 	return prefixes, nil
+}
+
+// serverUID returns the number of [Config.ServerUser]. On a machine that lacks the default one, that is root's.
+func (c *Config) serverUID() (uint32, error) {
+	uid, err := uidOf(cmp.Or(c.ServerUser, DefaultServerUser))
+	if _, lacks := errors.AsType[user.UnknownUserError](err); lacks && c.ServerUser == "" {
+		return 0, nil
+	}
+	return uid, err
 }
 
 // uidOf returns the number of a user who is given by name or by number.

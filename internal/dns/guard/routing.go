@@ -73,6 +73,9 @@ type routing struct {
 	resolver netip.Addr // at which it may ask itself
 	pass     []netip.Prefix
 	observe  bool
+
+	servers   []netip.AddrPort // of each zone's "halden resolver"
+	serverUID uint32
 }
 
 func routingOf(c *Config) (*routing, error) {
@@ -87,8 +90,19 @@ func routingOf(c *Config) (*routing, error) {
 	if err != nil {
 		return nil, err
 	}
-	pass, err := c.passed()
-	return &routing{uid, resolver.Addr().Unmap().WithZone(""), pass, c.Observe}, err
+	r := &routing{uid: uid, resolver: resolver.Addr().Unmap().WithZone(""), observe: c.Observe}
+	for _, z := range c.Zones {
+		server, err := netip.ParseAddrPort(z.Server)
+		if err != nil {
+			return nil, err
+		}
+		r.servers = append(r.servers, server)
+	}
+	if r.serverUID, err = c.serverUID(); err != nil {
+		return nil, fmt.Errorf("server_user: %w", err)
+	}
+	r.pass, err = c.passed()
+	return r, err
 }
 
 // selectors returns what the rules of a family match.
@@ -134,14 +148,26 @@ chain output {
 type filter hook output priority filter
 meta l4proto { tcp, udp } th dport { 53, 853 } meta skuid %[3]d jump resolver
 ip daddr %[6]v udp dport %[7]d drop
-}
+%[8]s}
 chain input {
 type filter hook input priority filter
 iifname { "lo", %[2]q } accept
 %[5]sudp sport 53 meta skuid %[3]d drop
 }
 }
-`, firewallTable, deviceName, r.uid, out, in, deviceIPv4, lockPort)
+`, firewallTable, deviceName, r.uid, out, in, deviceIPv4, lockPort, r.squatterRules())
+}
+
+// squatterRules silence any other account that listens on a zone's port while "halden resolver" is down.
+func (r *routing) squatterRules() (rules string) {
+	for _, server := range r.servers {
+		f, address := ipv6, server.Addr().Unmap().WithZone("")
+		if address.Is4() {
+			f = ipv4
+		}
+		rules += fmt.Sprintf("%s saddr %v meta l4proto { tcp, udp } th sport %d meta skuid != 0 meta skuid != %d drop\n", f.match, address, server.Port(), r.serverUID)
+	}
+	return rules
 }
 
 // noFirewall makes the table first, so that deleting it cannot fail.

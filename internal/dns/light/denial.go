@@ -21,7 +21,7 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 	for holder != r.apex && !zone.Exists(r.lookup(holder)) {
 		holder = holder.Parent()
 	}
-	if r.shape != nil {
+	if r.hasBelow != nil {
 		return r.resolveByShape(name, holder)
 	}
 	if r.denier == nil {

@@ -17,7 +17,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// deploy/light_answers_test.go holds the answers against those of real servers. These tests are about provers.
+// e2e/light_answers_test.go holds the answers against those of real servers. These tests are about provers.
 
 func must[T any](v T, err error) T { return testnet.Must(v, err) }
 

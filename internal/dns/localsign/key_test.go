@@ -17,7 +17,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// deploy/localsign_test.go has stock resolvers judge whole replies.
+// e2e/localsign_test.go has stock resolvers judge whole replies.
 
 func must[T any](v T, err error) T { return testnet.Must(v, err) }
 

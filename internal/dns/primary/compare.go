@@ -79,21 +79,29 @@ func (f *Follower) takeWholes(ctx context.Context) {
 	}
 }
 
-// fetchChecked is [Follower.fetch] for a zone that the primary has surely had.
-func (f *Follower) fetchChecked(ctx context.Context) (*snapshot.Snapshot, error) {
-	version, err := f.fetch(ctx)
-	if err != nil || !f.needsCheck(version) {
+// fetchChecked is [Follower.fetch] for a zone that the primary has surely had. Unless it must, it checks only a leader's long IXFR.
+func (f *Follower) fetchChecked(ctx context.Context, must bool) (*snapshot.Snapshot, error) {
+	followed := &earlySum{server: f.servers[f.followed.Load()]}
+	version, err := f.fetch(onLongSteps(ctx, func() {
+		if !f.BelieveIXFR && (must || f.Leads(ctx)) {
+			followed.begin(ctx)
+		}
+	}))
+	if err != nil || !f.needsCheck(version) || !must && !followed.begun {
 		return version, err
 	}
-	began := time.Now()
-	version, guessed, err := f.wholeLike(ctx, f.servers[f.followed.Load()], version)
+	began, isEarly := time.Now(), followed.begun
+	version, guessed, err := f.wholeLike(ctx, followed, version)
 	if err != nil {
 		return nil, err
 	}
 	if !guessed {
 		f.trimmed = nil // its chain may have been broken
 	}
-	f.vouched, f.wholeTook = version.Root(), time.Since(began)
+	f.vouched = version.Root()
+	if !isEarly {
+		f.wholeTook = time.Since(began)
+	}
 	return version, nil
 }
 

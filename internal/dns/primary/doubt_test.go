@@ -171,7 +171,7 @@ func TestNoOldZoneComesBackAfterAnOrder(t *testing.T) {
 
 func TestRandomHistoriesOfTwoServers(t *testing.T) {
 	if prereq.Long(t); testing.Short() {
-		t.Skip("so much virtual time can crash the race detector itself: go.dev/issue/78156")
+		t.Skip("it takes over five minutes under the race detector, which runs with -short")
 	}
 	r := rand.New(rand.NewPCG(1, 0))
 	steps := func(most int, kinds ...string) (text string) {

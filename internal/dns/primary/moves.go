@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"runtime"
 	"slices"
@@ -15,16 +16,21 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// moves are the records that a transfer removes and adds, by the first byte of their names' paths. Each is
-// path ‖ op ‖ type ‖ TTL ‖ the lengths of its name and data ‖ name ‖ data, which leaves the collector nothing to visit.
+// moves are the records that a transfer removes and adds, by the first byte of their names' paths. Those that come one after
+// another for one name are a span, which leaves the collector nothing to visit, and takes little more than the zone will:
+//
+//	span  the start of the path ‖ the lengths of the name and of the moves ‖ name ‖ moves
+//	move  op ‖ type ‖ TTL ‖ the length of the data ‖ data
 type moves struct {
-	bulk.Piles
-	name    snapshot.Name // of the last one
-	path    uint64        // the start of that name's
-	scratch []byte
+	piles bulk.Piles
+	name  snapshot.Name // of the open span
+	open  []byte        // the last span, which is in no pile yet; or empty
 }
 
-const moveHeader = 8 + 1 + 2 + 4 + 1 + 4
+const (
+	spanHeader = 4 + 1 + 4
+	longSpan   = 64 << 10 // bytes, after which a name's moves go on in another
+)
 
 type move struct {
 	op   snapshot.Op
@@ -33,51 +39,62 @@ type move struct {
 }
 
 func (m *moves) add(op snapshot.Op, r zone.WireRecord) {
-	if r.Name != m.name {
-		path := sha256.Sum256([]byte(r.Name))
-		m.name, m.path = r.Name, be.Uint64(path[:])
+	if r.Name != m.name || len(m.open) > longSpan {
+		m.closeSpan()
 	}
-	data := append(be.AppendUint64(m.scratch[:0], m.path), byte(op))
-	data = be.AppendUint32(be.AppendUint16(data, r.Type), r.TTL)
-	data = be.AppendUint32(append(data, byte(len(r.Name))), uint32(len(r.Data)))
-	m.scratch = append(append(data, r.Name...), r.Data...)
-	m.Add(byte(m.path>>56), m.scratch)
+	if len(m.open) == 0 {
+		m.name, m.open = r.Name, append(append(m.open, make([]byte, spanHeader)...), r.Name...)
+	}
+	m.open = be.AppendUint32(be.AppendUint16(append(m.open, byte(op)), r.Type), r.TTL)
+	m.open = append(binary.AppendUvarint(m.open, uint64(len(r.Data))), r.Data...)
 }
 
-// firstMove returns the move with which a pile starts, and its size.
-func firstMove(pile []byte) (move, int) {
-	nameEnd := moveHeader + int(pile[15])
-	end := nameEnd + int(be.Uint32(pile[16:]))
-	return move{snapshot.Op(pile[8]), pile[moveHeader:nameEnd], snapshot.Record{Type: be.Uint16(pile[9:]), TTL: be.Uint32(pile[11:]), Data: pile[nameEnd:end]}}, end
+func (m *moves) closeSpan() {
+	if len(m.open) == 0 {
+		return
+	}
+	nameEnd := spanHeader + len(m.name)
+	path := sha256.Sum256(m.open[spanHeader:nameEnd])
+	copy(m.open, path[:4])
+	m.open[4] = byte(len(m.name))
+	be.PutUint32(m.open[5:], uint32(len(m.open)-nameEnd))
+	m.piles.Add(path[0], m.open)
+	m.open = m.open[:0]
 }
 
-// A span is some moves of one name that follow one another in a pile.
+// A span is the place of one in its pile.
 type span struct {
-	path       uint64
-	start, end int
+	path uint32 // its start
+	at   int
 }
 
-func (s span) name(pile []byte) []byte {
-	m, _ := firstMove(pile[s.start:])
-	return m.name
+func (s span) name(pile []byte) []byte { return pile[s.at+spanHeader:][:pile[s.at+4]] }
+
+func (s span) end(pile []byte) int {
+	return s.at + spanHeader + int(pile[s.at+4]) + int(be.Uint32(pile[s.at+5:]))
+}
+
+func (s span) appendMoves(moves []move, pile []byte) []move {
+	name := s.name(pile)
+	for rest := pile[s.at+spanHeader+len(name) : s.end(pile)]; len(rest) > 0; {
+		size, width := binary.Uvarint(rest[7:])
+		data := rest[7+width:][:size]
+		moves = append(moves, move{snapshot.Op(rest[0]), name, snapshot.Record{Type: be.Uint16(rest[1:]), TTL: be.Uint32(rest[3:]), Data: data}})
+		rest = rest[7+width+len(data):]
+	}
+	return moves
 }
 
 // sortedSpans returns those of a pile in order of path, in which a zone on disk is read page by page. Those of one name keep their order.
 func sortedSpans(pile []byte) (spans []span) {
-	var name []byte
-	for at := 0; at < len(pile); {
-		m, size := firstMove(pile[at:])
-		if !bytes.Equal(m.name, name) {
-			name, spans = m.name, append(spans, span{path: be.Uint64(pile[at:]), start: at})
-		}
-		at += size
-		spans[len(spans)-1].end = at
+	for at := 0; at < len(pile); at = spans[len(spans)-1].end(pile) {
+		spans = append(spans, span{be.Uint32(pile[at:]), at})
 	}
 	slices.SortFunc(spans, func(a, b span) int {
 		if a.path != b.path {
 			return cmp.Compare(a.path, b.path)
 		}
-		return cmp.Or(bytes.Compare(a.name(pile), b.name(pile)), a.start-b.start)
+		return cmp.Or(bytes.Compare(a.name(pile), b.name(pile)), a.at-b.at)
 	})
 	return spans
 }
@@ -85,49 +102,67 @@ func sortedSpans(pile []byte) (spans []span) {
 // A rule returns the records that a name's moves make of its old ones, which it may overwrite.
 type rule func(old []snapshot.Record, moves []move) ([]snapshot.Record, error)
 
-// movedAtOnce bounds the bytes of the moves that are in memory, but for one pile's.
-const movedAtOnce = 64 << 20
+// movedAtOnce is about the bytes of the moves that are applied together. As many again are being made ready meanwhile.
+const movedAtOnce = 36 << 20
 
 // applyTo returns what the moves make of base, and leaves none. It applies about so many bytes of them at a time.
-func (m *moves) applyTo(base *snapshot.Snapshot, apex snapshot.Name, atOnce int, by rule) (next *snapshot.Snapshot, err error) {
-	next = base
-	for first := 0; first < 256 && err == nil; {
-		var group errgroup.Group
-		var changes [256][]byte
-		group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
-		for size := 0; first < 256 && size < atOnce; first++ {
-			pile, change := m.Take(byte(first)), &changes[first]
-			if pile == nil {
-				continue
-			}
-			size += len(pile)
-			group.Go(func() (err error) {
-				*change, err = changeOf(pile, base, apex, by)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-		next, err = next.Apply(changes[:]...)
+func (m *moves) applyTo(base *snapshot.Snapshot, apex snapshot.Name, atOnce int, by rule) (*snapshot.Snapshot, error) {
+	m.closeSpan()
+	next := base
+	changes, end, err := m.changesFrom(0, atOnce, base, apex, by)
+	for err == nil && len(changes) > 0 {
+		var later []byte
+		var meanwhile errgroup.Group
+		meanwhile.Go(func() (err error) {
+			later, end, err = m.changesFrom(end, atOnce, base, apex, by)
+			return err
+		})
+		next, err = next.Apply(changes)
+		err = cmp.Or(err, meanwhile.Wait())
+		changes = later
 	}
-	return next, err
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// changesFrom takes piles from the first on, until they have so many bytes. It returns their changes, and the next pile.
+func (m *moves) changesFrom(first, size int, base *snapshot.Snapshot, apex snapshot.Name, by rule) (_ []byte, end int, err error) {
+	var group errgroup.Group
+	var changes [256][]byte
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
+	for end = first; end < 256 && size > 0; end++ {
+		pile := byte(end)
+		if m.piles.Size(pile) == 0 {
+			continue
+		}
+		size -= m.piles.Size(pile)
+		group.Go(func() (err error) {
+			changes[pile], err = changeOf(m.piles.Take(pile), base, apex, by)
+			return err
+		})
+	}
+	err = group.Wait()
+	return bytes.Join(changes[:], nil), end, err
 }
 
 // changeOf returns a change that has the effect of a pile's moves on base. It has one edit for each name, in order of path.
 func changeOf(pile []byte, base *snapshot.Snapshot, apex snapshot.Name, by rule) (_ []byte, err error) {
-	spans := sortedSpans(pile)
-	edits := make([]snapshot.Edit, 0, len(spans))
+	change, count := make([]byte, zone.ChangeHeadRoom, zone.ChangeHeadRoom+len(pile)), 0
 	var own []move
-	for len(spans) > 0 {
+	var records []snapshot.Record
+	for spans := sortedSpans(pile); len(spans) > 0; count++ {
 		e := snapshot.Edit{Op: snapshot.Replace, Name: snapshot.Name(spans[0].name(pile))}
 		for own = own[:0]; len(spans) > 0 && string(spans[0].name(pile)) == string(e.Name); spans = spans[1:] {
-			for at := spans[0].start; at < spans[0].end; {
-				m, size := firstMove(pile[at:])
-				own, at = append(own, m), at+size
-			}
+			own = spans[0].appendMoves(own, pile)
 		}
-		e.Records, err = by(base.Lookup(e.Name), own)
+		records = records[:0]
+		if base.Len() > 0 {
+			records = append(records, base.Lookup(e.Name)...)
+		}
+		records, err = by(records, own)
+		e.Records = records
 		switch {
 		case err != nil:
 			return nil, err
@@ -138,9 +173,9 @@ func changeOf(pile []byte, base *snapshot.Snapshot, apex snapshot.Name, by rule)
 		case overflows(e):
 			return nil, fmt.Errorf("%v: %w", e.Name, snapshot.ErrOverflow)
 		}
-		edits = append(edits, e)
+		change = snapshot.AppendEdits(change, []snapshot.Edit{e})
 	}
-	return snapshot.AppendChange(nil, snapshot.Change{Edits: edits}), nil
+	return zone.WithChangeHead(change, count), nil
 }
 
 // overflows reports whether an edit has more records than a name may.

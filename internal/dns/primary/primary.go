@@ -8,7 +8,7 @@
 // Begin at primary.go.
 //
 //   - server.go asks for the zone, answer.go and tsig.go read the answer, and transfer.go, whole.go, steps.go and moves.go put the zone together;
-//   - sum.go checks it against an AXFR, and standin.go says which replica does;
+//   - sum.go checks it against an AXFR, early.go may begin that AXFR beside the IXFR, and standin.go says which replica does;
 //   - version.go says whether to publish it, by the rules of serial.go and resigned.go, and publish.go submits it;
 //   - compare.go and unchecked.go find an IXFR that was false, standby.go and hung.go choose between two servers, doubt.go says which of them to believe, and status.go says how far the log is behind.
 package primary
@@ -59,6 +59,17 @@ type Config struct {
 	Leads     func(context.Context) bool                                    // whether this replica does
 	Limit     func() snapshot.Limit                                         // the log's; nil if it states none
 	Log       *slog.Logger
+
+	// Pager is that of the published zone, or nil. With it a large version is written once, where it will be needed.
+	Pager *snapshot.Pager
+}
+
+// emptyFor returns an empty snapshot that is to grow to about so many bytes.
+func (c Config) emptyFor(size int) *snapshot.Snapshot {
+	if c.Pager == nil {
+		return zone.EmptyFor(size)
+	}
+	return c.Pager.Empty()
 }
 
 func (c Config) limit() snapshot.Limit {
@@ -215,10 +226,8 @@ func (f *Follower) look(ctx context.Context, checks bool) error {
 		defer f.loading.Store(false)
 	}
 	doubted := f.doubts(f.followed.Load()) // a zone from before the server was believed may be its old one
-	began, fetch := time.Now(), f.fetch
-	if checks {
-		fetch = f.fetchChecked
-	}
+	began := time.Now()
+	fetch := func(ctx context.Context) (*snapshot.Snapshot, error) { return f.fetchChecked(ctx, checks) }
 	version, err := f.unlessHung(ctx, f.wasCut, fetch)
 	f.wasCut = err == errHung
 	if err == nil {
@@ -242,6 +251,7 @@ func (f *Follower) look(ctx context.Context, checks bool) error {
 	f.health.offered(serial)
 	f.copy = version
 	f.offerCopy()
+	defer f.trimmed.Lend()()
 	isUnchecked := f.needsCheck(version)
 	patience := f.patience(time.Since(began), isUnchecked)
 	stopReading := f.readAhead(ctx, version)

@@ -19,6 +19,9 @@ import (
 // transferLimit allows for the largest zone at 2 Mbit/s.
 const transferLimit = time.Hour
 
+// leaderFirst is the leader's head start. Knot gives connections that come together to one thread, which serves them one after another.
+const leaderFirst = 100 * time.Millisecond
+
 // A server is the primary, or its standby.
 type server interface {
 	// transfer returns its zone, and whether that came whole. With a base, it believes what the server says has changed since that one's serial.
@@ -41,6 +44,9 @@ var errSilent = errors.New("the primary has fallen silent")
 
 // transfer lets an IXFR that fails, or does not fit its base, give way to an AXFR.
 func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (next *snapshot.Snapshot, isWhole bool, err error) {
+	if r.Leads != nil && !r.Leads(ctx) {
+		sleep(ctx, leaderFirst)
+	}
 	request := new(dns.Msg).SetAxfr(r.Zone.String())
 	if base != nil {
 		have := zone.SOA(r.Zone, base.Lookup(r.Zone))
@@ -49,7 +55,7 @@ func (r remote) transfer(ctx context.Context, base *snapshot.Snapshot, until *ui
 	reached := false
 	err = r.ask(ctx, request, func(read recordReader) (err error) {
 		reached = true
-		next, isWhole, err = assemble(read, r.Zone, base, until, r.limit())
+		next, isWhole, err = r.assemble(noticingLongSteps(ctx, read), base, until)
 		return err
 	})
 	switch {

@@ -88,7 +88,7 @@ func TestABadWholeZoneIsRefused(t *testing.T) {
 			left--
 			return zone.WireRecord{Name: c.name, Record: snapshot.Record{Type: c.rrtype, Data: append(make([]byte, c.bytes), byte(left))}}, nil
 		}
-		_, err := buildWhole(read, must(read()), apex, 1, 100_000)
+		_, err := Config{Zone: apex, Limit: func() snapshot.Limit { return 100_000 }}.buildWhole(read, must(read()), 1)
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("want %q, and got %v", want, err)
 		}

@@ -17,7 +17,8 @@ type recordReader func() (zone.WireRecord, error)
 //	SOA                                           nothing is new since base
 //	SOA, records, SOA                             the whole zone
 //	SOA, {old SOA, removed, new SOA, added}, SOA  steps from base, as in RFC 1995
-func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, until *uint32, limit snapshot.Limit) (_ *snapshot.Snapshot, isWhole bool, err error) {
+func (c Config) assemble(read recordReader, base *snapshot.Snapshot, until *uint32) (_ *snapshot.Snapshot, isWhole bool, err error) {
+	apex := c.Zone
 	serial, err := firstSerial(read, apex)
 	switch {
 	case err != nil:
@@ -35,7 +36,7 @@ func assemble(read recordReader, apex snapshot.Name, base *snapshot.Snapshot, un
 		next, err := applySteps(read, second, base, serial, until)
 		return next, false, err
 	}
-	whole, err := buildWhole(read, second, apex, serial, limit)
+	whole, err := c.buildWhole(read, second, serial)
 	return whole, true, err
 }
 

@@ -165,7 +165,7 @@ func reader(message []byte) recordReader {
 }
 
 func assembled(read recordReader, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
-	s, _, err := assemble(read, root, base, until, 0)
+	s, _, err := Config{Zone: root}.assemble(read, base, until)
 	return s, err
 }
 

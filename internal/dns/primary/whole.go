@@ -35,7 +35,8 @@ func readWhole(read recordReader, r zone.WireRecord, apex snapshot.Name, serial 
 }
 
 // buildWhole returns the zone that [readWhole] reads. The records are dealt into piles as they arrive, and each pile is then read once.
-func buildWhole(read recordReader, second zone.WireRecord, apex snapshot.Name, serial uint32, limit snapshot.Limit) (*snapshot.Snapshot, error) {
+func (c Config) buildWhole(read recordReader, second zone.WireRecord, serial uint32) (*snapshot.Snapshot, error) {
+	apex, limit := c.Zone, c.limit()
 	bad := func(err error) error { return fmt.Errorf("the transferred zone is bad: %w", err) }
 	var all moves
 	least := 0 // the bytes that the zone will take, if no record is repeated
@@ -50,7 +51,7 @@ func buildWhole(read recordReader, second zone.WireRecord, apex snapshot.Name, s
 	if err != nil {
 		return nil, err
 	}
-	whole, err := all.applyTo(zone.EmptyFor(least), apex, movedAtOnce, wholeRecords)
+	whole, err := all.applyTo(c.emptyFor(least), apex, movedAtOnce, wholeRecords)
 	if err == nil {
 		err = zone.CheckLimit(whole.Size(), limit)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 )
 
@@ -55,13 +57,17 @@ func (r *Resolver) closingTimestamp() float64 {
 // sayIfClosed is for halden-anchors, which then takes the zone out of the DNS server's configuration.
 func (r *Resolver) sayIfClosed(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, r.isClosed()) }
 
-// SaysClosed asks the "halden resolver" with that HTTP address whether its log is closed.
-func SaysClosed(ctx context.Context, address string) (is bool) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/closed", nil)
+// SaysClosed asks the "halden resolver" that has its sockets in the folder whether its log is closed.
+func SaysClosed(ctx context.Context, folder string) (is bool) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/closed", nil)
 	if err != nil {
 		return false
 	}
-	response, err := guardClient.Do(request)
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(folder, HTTPSocket))
+	}
+	client := http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	response, err := client.Do(request)
 	if err != nil {
 		return false
 	}

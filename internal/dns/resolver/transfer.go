@@ -21,7 +21,7 @@ func isTransfer(request *dns.Msg) bool {
 
 // answer serves a secondary its transfers, and refuses any other request.
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
-	if !isTransfer(request) {
+	if !isTransfer(request) || r.opener != nil {
 		refuse(w, request)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha1"
 	"encoding/base32"
 	"fmt"
+	"strings"
 
 	"github.com/miekg/dns"
 
@@ -71,20 +72,49 @@ func (c chain) hash(name snapshot.Name) string {
 	return string(hash[:])
 }
 
-var hashText = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
+const hashDigits = "0123456789abcdefghijklmnopqrstuv"
+
+var hashText = base32.NewEncoding(hashDigits).WithPadding(base32.NoPadding)
 
 // hashedName returns the root, which no chain of NSEC3 records holds, for a hash of the wrong size.
 func hashedName(hash []byte, apex snapshot.Name) snapshot.Name {
 	if len(hash) != sha1.Size {
 		return "\x00"
 	}
-	return snapshot.Name(hashText.AppendEncode([]byte{32}, hash)) + apex
+	name := append(make([]byte, 0, maxWireName), hashLabel)
+	return snapshot.Name(append(hashText.AppendEncode(name, hash), apex...))
 }
 
-// hashIn is the inverse of [hashedName].
+// digitOf gives the value of each of the [hashDigits], and -1 for any other byte.
+var digitOf = func() (values [256]int8) {
+	for c := range values {
+		values[c] = int8(strings.IndexByte(hashDigits, byte(c)))
+	}
+	return values
+}()
+
+// hashLabel is the length of a hash as a label.
+const hashLabel = 32
+
+// hashIn is the inverse of [hashedName]. The library's decoder would take a twentieth of the whole check.
 func hashIn(owner, apex snapshot.Name) (hash string, ok bool) {
-	data, err := hashText.DecodeString(string(owner[1:][:owner[0]]))
-	return string(data), err == nil && len(data) == sha1.Size && owner[0] == 32 && owner.Parent() == apex
+	if owner[0] != hashLabel {
+		return "", false
+	}
+	var data [sha1.Size]byte
+	var bits uint64
+	for i := range hashLabel {
+		digit := digitOf[owner[1+i]]
+		if digit < 0 {
+			return "", false
+		}
+		bits = bits<<5 | uint64(digit)
+		filled := 5 * (i + 1)
+		if filled >= 8 {
+			data[filled/8-1] = byte(bits >> (filled % 8))
+		}
+	}
+	return string(data[:]), owner.Parent() == apex
 }
 
 // A link is an NSEC or NSEC3 record.

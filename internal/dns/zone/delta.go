@@ -3,6 +3,7 @@ package zone
 import (
 	"encoding/binary"
 	"iter"
+	"sync"
 
 	"halden.example/halden/internal/bulk"
 	"halden.example/halden/snapshot"
@@ -27,24 +28,46 @@ func (d Delta) First(names int) (edits []snapshot.Edit) {
 	return append(edits, d.Then...)
 }
 
-// Change returns what [snapshot.AppendChange] would make of the edits, and their number. It holds only a few at a time.
+// Change returns what [snapshot.AppendChange] would make of the edits, and their number. It holds only a few at a time,
+// and puts each straight into its place.
 func (d Delta) Change(id [16]byte) (_ bulk.Piece, edits int) {
 	type share struct {
-		data  []byte
+		data  *[]byte
 		edits int
 	}
-	encode := func(differences iter.Seq[snapshot.Difference]) (s share) {
+	encode := func(differences iter.Seq[snapshot.Difference]) share {
+		s := share{data: spareShares.Get().(*[]byte)}
+		*s.data = (*s.data)[:0]
 		for difference := range differences {
 			edits := difference.Edits()
-			s = share{snapshot.AppendEdits(s.data, edits), s.edits + len(edits)}
+			*s.data, s.edits = snapshot.AppendEdits(*s.data, edits), s.edits+len(edits)
 		}
 		return s
 	}
-	var arena bulk.Arena
-	var pieces []bulk.Piece
+	// A large change has about one edit for each name, of at most two bytes more than its entry.
+	whole := bulk.Buffer{Likely: d.New.Size() + 2*d.New.Len() + 1<<20, LikelyHead: len(changeHead(id, d.New.Len()))}
 	for s := range snapshot.Spread(d.Old, d.New, encode) {
-		pieces, edits = append(pieces, arena.Keep(s.data)), edits+s.edits
+		whole.Add(*s.data)
+		edits += s.edits
+		spareShares.Put(s.data)
 	}
-	pieces, edits = append(pieces, arena.Keep(snapshot.AppendEdits(nil, d.Then))), edits+len(d.Then)
-	return bulk.Join(binary.AppendUvarint(id[:], uint64(edits)), pieces), edits
+	whole.Add(snapshot.AppendEdits(nil, d.Then))
+	edits += len(d.Then)
+	return whole.After(changeHead(id, edits)), edits
+}
+
+var spareShares = sync.Pool{New: func() any { return new([]byte) }}
+
+// changeHead returns what comes before the edits of an encoded change.
+func changeHead(id [16]byte, edits int) []byte { return binary.AppendUvarint(id[:], uint64(edits)) }
+
+// ChangeHeadRoom is for one who encodes edits before their number is known: see [WithChangeHead].
+const ChangeHeadRoom = len(snapshot.Change{}.ID) + binary.MaxVarintLen64
+
+// WithChangeHead makes a change, without an ID, of so many encoded edits that follow [ChangeHeadRoom] spare bytes.
+func WithChangeHead(data []byte, edits int) []byte {
+	head := changeHead([16]byte{}, edits)
+	data = data[ChangeHeadRoom-len(head):]
+	copy(data, head)
+	return data
 }

@@ -21,11 +21,19 @@ func CheckName(d snapshot.Difference) error {
 	if e, ok := errors.AsType[*snapshot.FormError](snapshot.CheckRecords(d.Name, d.New)); ok {
 		return fmt.Errorf("bad %v record of %v: %w", dns.Type(e.Type), e.Name, e.Err)
 	}
-	added := d.Added()
+	added := addedIn(d)
 	for _, r := range added {
 		if err := check(d.Name, r); err != nil {
 			return err
 		}
 	}
 	return checkSizes(d.Name, d.New, added)
+}
+
+// addedIn is [snapshot.Difference.Added] for one who only reads the result. It copies nothing for a new name.
+func addedIn(d snapshot.Difference) []snapshot.Record {
+	if len(d.Old) == 0 {
+		return d.New
+	}
+	return d.Added()
 }

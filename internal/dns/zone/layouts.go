@@ -15,7 +15,7 @@ import (
 )
 
 // This file is what DNS servers demand of a record's data, beyond [snapshot.Record.Check]. Witnesses
-// do not run it, so it may grow with the servers. deploy/servers_test.go holds it against them.
+// do not run it, so it may grow with the servers. e2e/servers_test.go holds it against them.
 
 // An rdata is the part of a record's data that is yet to be read.
 type rdata = cryptobyte.String

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -193,19 +192,15 @@ func (b *Builder) add(name snapshot.Name, r snapshot.Record) error {
 // take returns as one change the piles from the first on, until that has so many bytes, and the next pile.
 // Each pile is taken from its end, so that of two equal records the first sets the TTL.
 func (b *Builder) take(first, bytes int) (change []byte, next int) {
-	const room = len(snapshot.Change{}.ID) + binary.MaxVarintLen64
-	change, count := make([]byte, room, room+min(bytes+b.bytes/128, b.bytes)), uint64(0)
-	for next = first; next < 256 && len(change)-room <= bytes; next++ {
+	change, count := make([]byte, ChangeHeadRoom, ChangeHeadRoom+min(bytes+b.bytes/128, b.bytes)), 0
+	for next = first; next < 256 && len(change)-ChangeHeadRoom <= bytes; next++ {
 		for pile := b.edits.Take(byte(next)); len(pile) > 0; count++ {
 			end := len(pile) - 4
 			start := end - int(be.Uint32(pile[end:]))
 			change, pile = append(change, pile[start:end]...), pile[:start]
 		}
 	}
-	head := binary.AppendUvarint(make([]byte, len(snapshot.Change{}.ID)), count)
-	change = change[room-len(head):]
-	copy(change, head)
-	return change, next
+	return WithChangeHead(change, count), next
 }
 
 // Snapshot returns the zone, which must pass [Apex]. It leaves b empty.

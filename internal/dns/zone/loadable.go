@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,7 +17,7 @@ import (
 
 // CheckForBIND returns an error if BIND or Unbound would refuse the zone for the records that a name gains.
 func CheckForBIND(d snapshot.Difference) error {
-	for _, r := range d.Added() {
+	for _, r := range addedIn(d) {
 		switch {
 		case !serversRead(r):
 			return fmt.Errorf("BIND loads no zone with the malformed record %.120s", Text(d.Name, r))
@@ -64,12 +63,13 @@ func keepsFresh(soa *dns.SOA) bool {
 	return soa == nil || soa.Refresh > 0 && soa.Retry > 0 && soa.Expire >= soa.Refresh
 }
 
-var hashDigits = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
-
 func beginsWithHash(name snapshot.Name) bool {
+	if _, isUsual := hashIn(name, name.Parent()); isUsual {
+		return true
+	}
 	label := string(name[1:][:name[0]])
-	hash, err := hashDigits.DecodeString(label)
-	return err == nil && label != "" && hashDigits.EncodeToString(hash) == label
+	hash, err := hashText.DecodeString(label)
+	return err == nil && label != "" && hashText.EncodeToString(hash) == label
 }
 
 // CheckForKnot returns an error if next has a new fault for which Knot refuses a zone, though other servers load it, or BIND only its file.

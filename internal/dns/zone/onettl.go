@@ -13,7 +13,7 @@ import (
 
 // CheckTTLs returns an error if one of the records that were added to a name is in an RRset with two TTLs.
 func CheckTTLs(d snapshot.Difference) error {
-	records, added := d.New, d.Added()
+	records, added := d.New, addedIn(d)
 	for i := 1; i < len(records); i++ {
 		r, before := records[i], records[i-1]
 		sameSet := func(other snapshot.Record) bool { return other.Type == r.Type && other.Covers() == r.Covers() }

@@ -143,30 +143,53 @@ func portableSolver(key point) solver {
 	}
 }
 
+// A divisor is the difference of two x coordinates, and the product of those before it.
+type divisor struct{ run, before fp.Element }
+
+var spareDivisors = sync.Pool{New: func() any { return new([]divisor) }}
+
 // addUp leaves the sum of each so many terms in the first of them. It adds only points with different x
 // coordinates, so no sum is at infinity. Where two have the same, it clears that sum's flag.
 func addUp(terms []point, each int, sound []bool) {
-	runs := make([]fp.Element, 0, len(terms)/2)
+	spare := spareDivisors.Get().(*[]divisor)
+	defer spareDivisors.Put(spare)
+	*spare = slices.Grow((*spare)[:0], len(terms)/2)
 	for left := each; left > 1; left -= left / 2 {
 		pairs, apart := left/2, left-left/2
-		runs = runs[:len(sound)*pairs]
+		divisors, product := (*spare)[:len(sound)*pairs], fp.One()
 		for i := range sound {
 			for j := range pairs {
-				if p := terms[i*each+j:]; runs[i*pairs+j].Sub(&p[apart].X, &p[0].X).IsZero() {
-					sound[i] = false
+				d := &divisors[i*pairs+j]
+				fieldSub(&d.run, &terms[i*each+j+apart].X, &terms[i*each+j].X)
+				if d.run.IsZero() {
+					d.run, sound[i] = fp.One(), false
 				}
+				d.before = product
+				fieldMul(&product, &product, &d.run)
 			}
 		}
-		inverses := fp.BatchInvert(runs)
-		for i := range sound {
-			for j := range pairs {
-				p, q := &terms[i*each+j], &terms[i*each+j+apart]
-				var slope, x, y fp.Element
-				slope.Sub(&q.Y, &p.Y).Mul(&slope, &inverses[i*pairs+j])
-				x.Square(&slope).Sub(&x, &p.X).Sub(&x, &q.X)
-				y.Sub(&p.X, &x).Mul(&y, &slope).Sub(&y, &p.Y)
-				p.X, p.Y = x, y
+		product.Inverse(&product) // from here on, of the runs that are left
+		for i := len(sound) - 1; i >= 0; i-- {
+			for j := pairs - 1; j >= 0; j-- {
+				d := &divisors[i*pairs+j]
+				fieldMul(&d.before, &d.before, &product)
+				fieldMul(&product, &product, &d.run)
+				addPoint(&terms[i*each+j], &terms[i*each+j+apart], &d.before)
 			}
 		}
 	}
+}
+
+// addPoint adds q to p, given the inverse of the difference of their x coordinates.
+func addPoint(p, q *point, inverse *fp.Element) {
+	var slope, x, y fp.Element
+	fieldSub(&slope, &q.Y, &p.Y)
+	fieldMul(&slope, &slope, inverse)
+	fieldMul(&x, &slope, &slope)
+	fieldSub(&x, &x, &p.X)
+	fieldSub(&x, &x, &q.X)
+	fieldSub(&y, &p.X, &x)
+	fieldMul(&y, &y, &slope)
+	fieldSub(&p.Y, &y, &p.Y)
+	p.X = x
 }

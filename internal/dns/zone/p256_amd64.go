@@ -10,6 +10,13 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
+var hasADX = cpu.X86.HasADX && cpu.X86.HasBMI2
+
+// fieldMul is [plainFieldMul], and quicker if the processor [hasADX].
+//
+//go:noescape
+func fieldMul(z, x, y *fp.Element)
+
 // With AVX-512 IFMA, eight sums are made side by side. Everything here is public, so nothing needs to take constant time.
 
 const (
@@ -62,7 +69,7 @@ func inAllLanes(x limbs) (z lanes) {
 }
 
 var (
-	modulus       = limbsOf([4]uint64{1<<64 - 1, 1<<32 - 1, 0, 1<<64 - 1<<32 + 1})
+	modulus       = limbsOf([4]uint64{p0, p1, 0, p3})
 	coordinateOne = inAllLanes(coordinate(fp.One()))
 	plainOne      = inAllLanes(limbs{1})
 )

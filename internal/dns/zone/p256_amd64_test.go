@@ -54,6 +54,12 @@ func edgeNumbers() (all []*big.Int) {
 	return all
 }
 
+func TestAProductNeedsNoADX(t *testing.T) {
+	defer func(has bool) { hasADX = has }(hasADX)
+	hasADX = false
+	TestTheFieldIsTheLibrarys(t)
+}
+
 func TestLanesComputeAsBigNumbersDo(t *testing.T) {
 	if !cpu.X86.HasAVX512IFMA {
 		t.Skip("the processor lacks AVX-512 IFMA, so this code is not used")

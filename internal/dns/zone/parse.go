@@ -11,7 +11,7 @@ import (
 )
 
 // A parser turns the entries of a zone file into records. A record gets the bytes that BIND
-// would give it, or is refused; a test in deploy holds the two against each other. The DNS
+// would give it, or is refused; a test in e2e holds the two against each other. The DNS
 // library reads no text here: see journal/reading-records-as-bind-does.md.
 //
 // Its names are in wire form, and keep their capitals.

@@ -35,43 +35,78 @@ const fanOut = 64
 func (t *tally) scan(yield func(key []byte, count int) bool) {
 	key := make([]byte, 0, 64)
 	for rest := t.page; len(rest) > 0; {
-		shared, a := binary.Uvarint(rest)
-		more, b := binary.Uvarint(rest[a:])
-		count, c := binary.Varint(rest[a+b:])
-		rest = rest[a+b+c:]
-		if key, rest = append(key[:shared], rest[:more]...), rest[more:]; !yield(key, int(count)) {
+		var count int
+		key, count, rest = nextEntry(key, rest)
+		if !yield(key, count) {
 			return
 		}
 	}
 }
 
-// appendEntries appends those of a leaf. All their keys are one allocation.
-func (t *tally) appendEntries(entries []counted) []counted {
-	var ends, counts [fanOut]int
-	keys, n := make([]byte, 0, 4096), 0
-	for key, count := range t.scan {
-		keys = append(keys, key...)
-		ends[n], counts[n] = len(keys), count
-		n++
-	}
-	all, from := string(keys), 0
-	for i, end := range ends[:n] {
-		entries, from = append(entries, counted{all[from:end], counts[i]}), end
-	}
-	return entries
+// nextEntry reads the first entry of a page, or of its rest. It overwrites the key before it.
+func nextEntry(last, page []byte) (key []byte, count int, rest []byte) {
+	shared, a := binary.Uvarint(page)
+	more, b := binary.Uvarint(page[a:])
+	signed, c := binary.Varint(page[a+b:])
+	page = page[a+b+c:]
+	return append(last[:shared], page[:more]...), int(signed), page[more:]
 }
 
-func newLeaf(entries []counted) *tally {
-	page, last := make([]byte, 0, 2048), ""
+// A list is entries in order, on their way into leaves. It leaves the collector nothing to visit.
+type list struct {
+	keys    []byte // one after another
+	entries []listed
+	scratch []byte
+}
+
+type listed struct{ from, to, count int } // the key is keys[from:to]
+
+var spareLists = sync.Pool{New: func() any { return new(list) }}
+
+// enlist leaves out an entry whose count is 0.
+func enlist[K string | []byte](l *list, key K, count int) {
+	if count != 0 {
+		l.entries = append(l.entries, listed{len(l.keys), len(l.keys) + len(key), count})
+		l.keys = append(l.keys, key...)
+	}
+}
+
+func (l *list) newLeaf(entries []listed) *tally {
+	page, last := l.scratch[:0], []byte(nil)
 	for _, e := range entries {
-		shared := 0
-		for shared < min(len(last), len(e.key)) && last[shared] == e.key[shared] {
+		key, shared := l.keys[e.from:e.to], 0
+		for shared < min(len(last), len(key)) && last[shared] == key[shared] {
 			shared++
 		}
-		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(shared)), uint64(len(e.key)-shared))
-		page, last = append(binary.AppendVarint(page, int64(e.count)), e.key[shared:]...), e.key
+		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(shared)), uint64(len(key)-shared))
+		page, last = append(binary.AppendVarint(page, int64(e.count)), key[shared:]...), key
 	}
-	return &tally{first: strings.Clone(entries[0].key), size: len(entries), page: slices.Clone(page)}
+	l.scratch = page
+	return &tally{first: string(l.keys[entries[0].from:entries[0].to]), size: len(entries), page: slices.Clone(page)}
+}
+
+// mergeLeaf is [tally.merge] for a leaf.
+func (t *tally) mergeLeaf(sums []counted) []*tally {
+	l := spareLists.Get().(*list)
+	defer spareLists.Put(l)
+	l.keys, l.entries = l.keys[:0], l.entries[:0]
+	key := l.scratch[:0]
+	for rest := t.page; len(rest) > 0; {
+		var count int
+		key, count, rest = nextEntry(key, rest)
+		for ; len(sums) > 0 && sums[0].key <= string(key); sums = sums[1:] {
+			if sums[0].key == string(key) {
+				count += sums[0].count
+			} else {
+				enlist(l, sums[0].key, sums[0].count)
+			}
+		}
+		enlist(l, key, count)
+	}
+	for _, sum := range sums {
+		enlist(l, sum.key, sum.count)
+	}
+	return divide(l.entries, l.newLeaf)
 }
 
 func newBranch(kids []*tally) *tally {
@@ -117,7 +152,11 @@ func (t *tally) plus(terms []counted) *tally {
 	if t == nil {
 		t = new(tally)
 	}
-	nodes := t.deal(terms)
+	return treeOf(t.deal(terms))
+}
+
+// treeOf returns the tally that has some nodes of one height, in order.
+func treeOf(nodes []*tally) *tally {
 	for len(nodes) > 1 {
 		nodes = divide(nodes, newBranch)
 	}
@@ -125,6 +164,19 @@ func (t *tally) plus(terms []counted) *tally {
 		return nil
 	}
 	return nodes[0]
+}
+
+func (t *tally) appendLeaves(leaves []*tally) []*tally {
+	if t == nil {
+		return leaves
+	}
+	if t.kids == nil {
+		return append(leaves, t)
+	}
+	for _, kid := range t.kids {
+		leaves = kid.appendLeaves(leaves)
+	}
+	return leaves
 }
 
 // dealAbove terms take about a millisecond to merge.
@@ -135,14 +187,7 @@ func (t *tally) deal(terms []counted) []*tally {
 	if t.kids == nil || t.kids[0].kids == nil || len(terms) <= dealAbove {
 		return t.merge(total(terms))
 	}
-	hands, merged := make([][]counted, len(t.kids)), make([][]*tally, len(t.kids))
-	for i, kid := range t.kids {
-		hands[i] = make([]counted, 0, int(1.2*float64(len(terms))*float64(kid.size)/float64(t.size)))
-	}
-	for _, term := range terms {
-		i := t.kidFor(term.key)
-		hands[i] = append(hands[i], term)
-	}
+	hands, merged := t.handsOf(terms), make([][]*tally, len(t.kids))
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
 	for i, kid := range t.kids {
@@ -155,21 +200,30 @@ func (t *tally) deal(terms []counted) []*tally {
 	return divide(slices.Concat(merged...), newBranch)
 }
 
+// handsOf returns the terms that belong to each kid.
+func (t *tally) handsOf(terms []counted) [][]counted {
+	kidOf, sizes := make([]uint8, len(terms)), make([]int, len(t.kids))
+	for i, term := range terms {
+		kidOf[i] = uint8(t.kidFor(term.key))
+		sizes[kidOf[i]]++
+	}
+	hands, dealt := make([][]counted, len(t.kids)), make([]counted, len(terms))
+	for i, size := range sizes {
+		hands[i], dealt = dealt[:0:size], dealt[size:]
+	}
+	for i, term := range terms {
+		hands[kidOf[i]] = append(hands[kidOf[i]], term)
+	}
+	return hands
+}
+
 // merge returns the nodes that take the place of t, once the result of [total] is added.
 func (t *tally) merge(sums []counted) []*tally {
 	if len(sums) == 0 {
 		return []*tally{t}
 	}
 	if t.kids == nil {
-		var olds [fanOut]counted
-		merged := make([]counted, 0, t.size+len(sums))
-		for _, e := range t.appendEntries(olds[:0]) {
-			for ; len(sums) > 0 && sums[0].key <= e.key; sums = sums[1:] {
-				merged = append(merged, sums[0])
-			}
-			merged = appendTerm(merged, e)
-		}
-		return divide(append(merged, sums...), newLeaf)
+		return t.mergeLeaf(sums)
 	}
 	kids := make([]*tally, 0, len(t.kids)+1)
 	for i, kid := range t.kids {
@@ -243,7 +297,7 @@ func (t *tally) count(key string) int {
 type adder struct {
 	mu      sync.Mutex
 	pending []counted
-	enough  int // pending terms are added once they are an eighth of the sum, which bounds both memory and copying
+	enough  int // pending terms are added once they are a quarter of the sum, which bounds both memory and copying
 
 	merging sync.Mutex
 	sum     *tally
@@ -253,7 +307,6 @@ func (a *adder) add(terms []counted) {
 	if len(terms) == 0 {
 		return
 	}
-	terms = total(terms)
 	a.mu.Lock()
 	a.pending = append(a.pending, terms...)
 	var due []counted
@@ -271,7 +324,7 @@ func (a *adder) merge(terms []counted) {
 	defer a.merging.Unlock()
 	if a.sum = a.sum.plus(terms); a.sum != nil {
 		a.mu.Lock()
-		a.enough = a.sum.size / 8
+		a.enough = a.sum.size / 4
 		a.mu.Unlock()
 	}
 }

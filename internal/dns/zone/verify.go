@@ -3,6 +3,7 @@ package zone
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/miekg/dns"
 
@@ -12,10 +13,26 @@ import (
 // FindApex returns the owner of the SOA record, in constant time, or "" if s is no
 // zone. Unlike [Apex], it does not check that all of s lies within that.
 func FindApex(s *snapshot.Snapshot) snapshot.Name {
-	for name := range s.Names() {
-		return highestSOA(s, name)
+	root := s.Root()
+	slot := &recentApexes[int(root[0])%len(recentApexes)]
+	if known := slot.Load(); known != nil && known.root == root {
+		return known.apex
 	}
-	return ""
+	found := &apexOfRoot{root: root}
+	for name := range s.Names() {
+		found.apex = highestSOA(s, name)
+		break
+	}
+	slot.Store(found)
+	return found.apex
+}
+
+// recentApexes spares the gate a fifth of its time, since ten of its rules look for the apex of the same two snapshots.
+var recentApexes [32]atomic.Pointer[apexOfRoot]
+
+type apexOfRoot struct {
+	root snapshot.Hash
+	apex snapshot.Name
 }
 
 // highestSOA returns the highest of a name and its ancestors that has an SOA record, or "". It looks at none below that.
@@ -25,7 +42,7 @@ func highestSOA(s *snapshot.Snapshot, name snapshot.Name) snapshot.Name {
 			return apex
 		}
 	}
-	if has(s.Lookup(name), dns.TypeSOA) {
+	if _, soas := s.First(name, dns.TypeSOA); soas > 0 {
 		return name
 	}
 	return ""

@@ -11,6 +11,7 @@ import (
 	"bufio"
 	"cmp"
 	_ "embed"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -154,9 +155,10 @@ func labels(dst []string, name snapshot.Name) []string {
 
 // SerialOf returns the serial of s, if that is a zone.
 func SerialOf(s *snapshot.Snapshot) (uint32, bool) {
-	apex := FindApex(s)
-	if soa := SOA(apex, s.Lookup(apex)); soa != nil {
-		return soa.Serial, true
+	soa, count := s.First(FindApex(s), dns.TypeSOA)
+	soa.TTL = 0 // only the form of the data matters
+	if count != 1 || soa.Check() != nil {
+		return 0, false
 	}
-	return 0, false
+	return binary.BigEndian.Uint32(soa.Data[len(soa.Data)-20:]), true // four more numbers follow it
 }

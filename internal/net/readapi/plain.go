@@ -2,8 +2,10 @@ package readapi
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/store/ledger"
@@ -55,12 +57,19 @@ func (a *api) statement(r *request) (response, error) {
 	return a.numbered(r, text, a.Ledger.Statement)
 }
 
+// waitHeader lets a follower ask for a payload together with its statement. The request then waits as one for /entry does.
+const waitHeader = "Halden-Wait"
+
 func (a *api) payload(r *request) (response, error) {
 	number, err := r.number("n")
 	if err != nil {
 		return response{}, err
 	}
-	return fetch(a, r, number, func(number uint64) (response, error) {
+	askAfter, limit := time.Duration(0), askingWait
+	if r.Header.Get(waitHeader) != "" && number <= a.Ledger.Head().Number+cosign.Window {
+		askAfter, limit = followerAskAfter, followerWait
+	}
+	answer, err := await(a, r, number, askAfter, limit, func(number uint64) (response, error) {
 		answer := response{cache: forEver, kind: binary}
 		statement, err := a.Ledger.Parsed(number)
 		if err != nil {
@@ -77,6 +86,10 @@ func (a *api) payload(r *request) (response, error) {
 		}
 		return answer, err
 	})
+	if askAfter > 0 && errors.Is(err, ledger.ErrUnpublished) {
+		return response{cache: never}, nil // a cache would give it to readers who know better
+	}
+	return answer, err
 }
 
 // doubtedPayload reads a payload whole, so as to fail in time. One that was damaged, and may

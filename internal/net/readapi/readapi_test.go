@@ -152,6 +152,32 @@ func TestFollowersAreAnsweredTheMomentItIsPublished(t *testing.T) {
 	})
 }
 
+func TestARequestForAPayloadWaitsIfItSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := someLog()
+		h := testlog.Handler(log.Config())
+		ask := func(path string) *httptest.ResponseRecorder {
+			answer, request := httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)
+			request.Header.Set("Halden-Wait", "1")
+			h.ServeHTTP(answer, request)
+			return answer
+		}
+		if answer := ask("/payload/6"); answer.Code != 204 || answer.Header().Get("Cache-Control") != "no-store" {
+			t.Errorf("with nothing new: got %d %v", answer.Code, answer.Header())
+		}
+		status(t, h, "/payload/6", 404)
+		began := time.Now()
+		if answer := ask("/payload/600"); answer.Code != 404 || time.Since(began) > 0 {
+			t.Errorf("far past the head: got %d after %v", answer.Code, time.Since(began))
+		}
+		time.AfterFunc(time.Second, func() { log.Publish("add later. NS ns.example.") })
+		answer := ask("/payload/6")
+		if time.Since(began) != time.Second || answer.Body.String() != string(must(log.Ledger.Payload(6))) {
+			t.Errorf("got %d after %v", answer.Code, time.Since(began))
+		}
+	})
+}
+
 func TestSignerAsksOthersFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := someLog()

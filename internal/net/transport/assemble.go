@@ -84,11 +84,18 @@ func (p *peer) assemblyOf(s shape, now time.Time) *assembly {
 	if i := slices.IndexFunc(p.partial, func(a *assembly) bool { return a.shape == s }); i >= 0 {
 		return p.partial[i]
 	}
-	if len(p.partial) == wire.MaxInTransit {
+	if len(p.partial) == p.mostInTransit() {
 		p.dropAssembly(0)
 	}
 	p.partial = append(p.partial, &assembly{shape: s, began: now})
 	return p.partial[len(p.partial)-1]
+}
+
+func (p *peer) mostInTransit() int {
+	if p.name.IsReplica() && p.t.self.IsReplica() {
+		return wire.MaxFromReplica
+	}
+	return wire.MaxInTransit
 }
 
 func (p *peer) dropAssembly(i int) {
@@ -141,7 +148,7 @@ func (a *assembly) message() []byte {
 // finish deals with a whole message.
 func (p *peer) finish(s shape, data []byte, now time.Time) error {
 	if s.lane.Resent() || s.shards > 1 {
-		p.whole = append(p.whole[max(0, len(p.whole)+1-2*wire.MaxInTransit):], s.serial)
+		p.whole = append(p.whole[max(0, len(p.whole)+1-2*p.mostInTransit()):], s.serial)
 	}
 	p.confirm(s, now)
 	p.rest()

@@ -37,7 +37,7 @@ func (p *peer) connect() {
 	}
 	c, err := dialer.Dial("udp", p.addr.String())
 	if err == nil {
-		p.socket, err = newSocket(c.(*net.UDPConn), false, &t.counts)
+		p.socket, err = newSocket(c.(*net.UDPConn), betweenReplicas, &t.counts)
 	}
 	if err != nil {
 		t.warn("cannot give another replica a socket of its own", "peer", p.name, "error", err)

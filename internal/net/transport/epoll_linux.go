@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An epoll is readable while its socket is. It stands between the socket and Go's poller,
+// An epoll is readable while one of its sockets is. It stands between them and Go's poller,
 // which would otherwise also wake a thread for every packet that leaves, to say that there
-// is room for the next. During a pause it watches a timer instead.
+// is room for the next. During a pause it watches a timer in place of the first socket.
 type epoll struct {
 	syscall.RawConn
 	file              *os.File
@@ -22,8 +22,8 @@ type epoll struct {
 	paused            bool // it belongs to the reader
 }
 
-func watch(socket int) (_ *epoll, err error) {
-	e := &epoll{socket: socket}
+func watch(sockets []int) (_ *epoll, err error) {
+	e := &epoll{socket: sockets[0]}
 	if e.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, err
 	}
@@ -31,11 +31,11 @@ func watch(socket int) (_ *epoll, err error) {
 		unix.Close(e.fd)
 		return nil, err
 	}
-	if err := errors.Join(
-		unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN}),
-		unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, e.timer, &unix.EpollEvent{Events: unix.EPOLLIN}),
-		unix.SetNonblock(e.fd, true), // which makes Go poll it
-	); err != nil {
+	err = unix.SetNonblock(e.fd, true) // which makes Go poll it
+	for _, fd := range append(sockets, e.timer) {
+		err = errors.Join(err, unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	}
+	if err != nil {
 		unix.Close(e.fd)
 		unix.Close(e.timer)
 		return nil, err
@@ -45,7 +45,7 @@ func watch(socket int) (_ *epoll, err error) {
 	return e, nil
 }
 
-// pause makes the next wait end after d, and for no packet. If d is 0, packets end it again.
+// pause makes the next wait end after d, and for no packet of the first socket. If d is 0, those end it again.
 // Neither system call can fail while e is held open.
 func (e *epoll) pause(d time.Duration) {
 	if d == 0 && !e.paused {

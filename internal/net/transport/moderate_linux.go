@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/internal/protocol/wire"
@@ -10,7 +11,7 @@ import (
 
 // A busy zone sends each witness a few hundred symbols a second, each by its own path. Waking
 // for one costs several times as much as the work on it. So while symbols are flowing, a
-// witness's reader pauses between reads, as a network card moderates its interrupts.
+// witness's reader pauses between reads of long packets, as a network card moderates its interrupts.
 // A leader gets as many reports and hellos, so a replica's pauses after every read. That is on
 // its main socket: the other replicas have their own.
 
@@ -29,41 +30,34 @@ const (
 	// The symbols of a smaller segment are too few to be worth a timer.
 	bulkSegment = 8 * wire.SymbolSize
 
-	// There is no pause for this long after a proposal, unless its certificate comes first: a
-	// relay is waiting for its group's pieces, and a witness that is short of symbols for repairs.
-	roundTime = 300 * time.Millisecond
+	// There is no pause for this long after the witness has asked for symbols. A draft may be waiting for them.
+	repairTime = 300 * time.Millisecond
 )
 
 // A moderator decides when a socket's reader pauses. It belongs to that reader.
 type moderator struct {
-	replica  bool          // this is a replica's main socket
-	packets  int           // read since the socket was last empty
-	bulk     bool          // a symbol of a large segment was among them
-	length   time.Duration // of the next pause, from shortestPause to the longest
-	proposed time.Time     // when the last proposal came; zero if a certificate has come since
+	longest time.Duration // pause; 0 if there are none
+	always  bool          // it pauses after any packet
+	packets int           // read since the socket was last empty
+	bulk    bool          // a symbol of a large segment was among them
+	length  time.Duration // of the next pause, from shortestPause to longest
+
+	asked atomic.Pointer[time.Time] // when the witness last asked for symbols, or nil; any goroutine may set it
 }
 
-func newModerator(replica bool) moderator {
-	m := moderator{replica: replica}
-	m.length = m.longest()
-	return m
-}
-
-func (m *moderator) longest() time.Duration {
-	if m.replica {
-		return replicaPause
+func (m *moderator) noteSent(message wire.Message) {
+	if _, is := message.(*wire.Repair); is {
+		m.asked.Store(new(time.Now()))
 	}
-	return longestPause
 }
 
 func (m *moderator) note(message wire.Message, now time.Time) {
 	switch message := message.(type) {
 	case *wire.Symbol:
-		m.bulk = m.bulk || message.Segment.Size >= bulkSegment && now.Sub(m.proposed) >= roundTime
-	case *wire.Proposal:
-		m.bulk, m.proposed = false, now
-	case *wire.Published:
-		m.proposed = time.Time{}
+		asked := m.asked.Load()
+		m.bulk = m.bulk || message.Segment.Size >= bulkSegment && (asked == nil || now.Sub(*asked) >= repairTime)
+	case *wire.Lodge, *wire.RelayDraft, *wire.Proposal:
+		m.bulk = false // the witness is about to find out whether it lacks symbols
 	}
 }
 
@@ -72,10 +66,13 @@ func (m *moderator) pause() time.Duration {
 	if m.packets > enoughPackets {
 		m.length = max(m.length/2, shortestPause)
 	} else if m.packets > 0 {
-		m.length = min(m.length*2, m.longest())
+		m.length *= 2
 	}
-	bulk := m.bulk || m.replica && m.packets > 0
-	if m.packets, m.bulk = 0, false; !bulk {
+	m.length = min(m.length, m.longest)
+	wanted := m.bulk || m.always && m.packets > 0
+	m.packets = 0
+	m.bulk = false
+	if !wanted {
 		return 0
 	}
 	return m.length

@@ -27,6 +27,7 @@ import (
 type port struct {
 	epoll *epoll
 	fd    int
+	long  int  // a witness's socket for long packets (steer_linux.go), or -1
 	ipv4  bool // otherwise the socket speaks both versions, in IPv6's form
 	all   bool // it listens on all of the machine's addresses
 	Close func() error
@@ -38,10 +39,14 @@ type port struct {
 	infos          [readBatch]packetInfo
 	packets        [readBatch][maxPacket]byte
 	next, received int
+	fullReads      int // of the socket for long packets, in a row
 	moderator      moderator
 }
 
 const readBatch = 16
+
+// After so many full reads of long packets, the short ones have a turn.
+const maxFullReads = 4
 
 // A messageHeader is the kernel's mmsghdr.
 type messageHeader struct {
@@ -75,33 +80,61 @@ func (p *port) infoOf(local netip.Addr) (info packetInfo) {
 }
 
 // askForInfos has the kernel say at which address each packet has arrived.
-func (p *port) askForInfos() error {
+func (p *port) askForInfos() (err error) {
 	for i := range p.headers {
 		p.headers[i].Control = (*byte)(unsafe.Pointer(&p.infos[i]))
 		p.headers[i].Controllen = packetInfoSize
 	}
+	level, option := unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO // for IPv4's packets too
 	if p.ipv4 {
-		return unix.SetsockoptInt(p.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+		level, option = unix.IPPROTO_IP, unix.IP_PKTINFO
 	}
-	return unix.SetsockoptInt(p.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // for IPv4's packets too
+	for _, fd := range p.sockets() {
+		err = errors.Join(err, unix.SetsockoptInt(fd, level, option, 1))
+	}
+	return err
 }
 
-// openPort takes udp's socket away from Go's poller. replica says that it is a replica's main one.
-func openPort(udp *net.UDPConn, replica bool) (_ *port, err error) {
+// sockets lists the port's. The first is the one that may be left unread for a while.
+func (p *port) sockets() []int {
+	if p.long < 0 {
+		return []int{p.fd}
+	}
+	return []int{p.long, p.fd}
+}
+
+func (p *port) closeSockets() (err error) {
+	for _, fd := range p.sockets() {
+		err = errors.Join(err, unix.Close(fd))
+	}
+	return err
+}
+
+// openPort takes udp's socket away from Go's poller.
+func openPort(udp *net.UDPConn, use socketUse) (_ *port, err error) {
 	defer udp.Close()
 	ip := udp.LocalAddr().(*net.UDPAddr).IP
-	p := &port{ipv4: ip.To4() != nil, all: ip.IsUnspecified(), moderator: newModerator(replica)}
-	raw, _ := udp.SyscallConn() // it fails only on a nil connection
-	raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err != nil {
+	p := &port{long: -1, ipv4: ip.To4() != nil, all: ip.IsUnspecified()}
+	if p.fd, err = duplicate(udp); err != nil {
 		return nil, err
 	}
-	if p.epoll, err = watch(p.fd); err != nil {
-		unix.Close(p.fd)
+	if use == ofWitness {
+		p.long = openForLong(udp)
+	}
+	switch {
+	case use == ofReplica:
+		p.moderator.longest = replicaPause
+		p.moderator.always = true
+	case p.long >= 0:
+		p.moderator.longest = longestPause
+	}
+	p.moderator.length = p.moderator.longest
+	if p.epoll, err = watch(p.sockets()); err != nil {
+		p.closeSockets()
 		return nil, err
 	}
-	// Every use of the socket holds epoll open, so none outlasts this.
-	p.Close = sync.OnceValue(func() error { return errors.Join(p.epoll.close(), unix.Close(p.fd)) })
+	// Every use of the sockets holds epoll open, so none outlasts this.
+	p.Close = sync.OnceValue(func() error { return errors.Join(p.epoll.close(), p.closeSockets()) })
 	for i := range p.headers {
 		p.vectors[i] = unix.Iovec{Base: &p.packets[i][0], Len: maxPacket}
 		p.headers[i].Msghdr = unix.Msghdr{Name: &p.senders[i][0], Namelen: uint32(len(sockaddr{})), Iov: &p.vectors[i], Iovlen: 1}
@@ -144,13 +177,33 @@ func (p *port) read() (packet []byte, from route, err error) {
 // note tells the port, on its reader's goroutine, of a message that it has brought.
 func (p *port) note(m wire.Message, now time.Time) { p.moderator.note(m, now) }
 
-// receive reports false if the socket is empty. Any other error is a lost packet.
+// noteSent tells the port, on any goroutine, of a message that the node has sent.
+func (p *port) noteSent(m wire.Message) { p.moderator.noteSent(m) }
+
+// receive reports false if the sockets are empty. Long packets come first, so that a draft finds the symbols that came before it.
 func (p *port) receive(uintptr) bool {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(p.fd), uintptr(unsafe.Pointer(&p.headers)), readBatch, 0, 0, 0)
-	p.received = max(int(n), 0)
-	if p.moderator.packets += p.received; errno == unix.EAGAIN {
+	more := false
+	if p.long >= 0 && p.fullReads < maxFullReads {
+		more = p.receiveFrom(p.long)
+	}
+	if p.received == readBatch {
+		p.fullReads++
+	} else {
+		more = p.receiveFrom(p.fd) || more || p.fullReads == maxFullReads
+		p.fullReads = 0
+	}
+	p.moderator.packets += p.received
+	if !more {
 		p.epoll.pause(p.moderator.pause())
 	}
+	return more
+}
+
+// receiveFrom adds to the batch, which must have room. It reports false if the socket is empty. Any other error is a lost packet.
+func (p *port) receiveFrom(fd int) bool {
+	room := p.headers[p.received:]
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+	p.received += max(int(n), 0)
 	return errno != unix.EAGAIN
 }
 

@@ -22,7 +22,7 @@ type port struct {
 	control [128]byte // says at which address that has arrived
 }
 
-func openPort(udp *net.UDPConn, _ bool) (*port, error) {
+func openPort(udp *net.UDPConn, _ socketUse) (*port, error) {
 	if udp.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
 		// A system that has neither option picks the source of every packet itself.
 		ipv4.NewPacketConn(udp).SetControlMessage(ipv4.FlagDst, true)
@@ -59,6 +59,9 @@ func destinationIn(control []byte) netip.Addr {
 
 // note does nothing, for this port never pauses.
 func (p *port) note(wire.Message, time.Time) {}
+
+// noteSent does nothing, likewise.
+func (p *port) noteSent(wire.Message) {}
 
 // write sends packets, which lie end to end and each have that size. If the machine
 // has lost the route's local address, the kernel picks another.

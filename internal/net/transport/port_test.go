@@ -14,7 +14,7 @@ func testPort(t *testing.T) (*port, route) {
 	udp := testnet.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	udp.SetReadBuffer(socketBuffer)
 	address := unmap(udp.LocalAddr().(*net.UDPAddr).AddrPort())
-	p := testnet.Must(openPort(udp, false))
+	p := testnet.Must(openPort(udp, ofWitness))
 	t.Cleanup(func() { p.Close() })
 	return p, route{remote: address}
 }

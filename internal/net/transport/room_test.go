@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
@@ -87,6 +88,10 @@ func trickleUnfinishedMessages(t *testing.T, liars int) {
 // 500 liars hold all that can be borrowed, and none of it is old enough to be recalled.
 func TestAnAnswerHasRoomWhateverLiarsHold(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, answerHasRoom) // time stands still there, so no sweep frees the room on a slow machine
+}
+
+func answerHasRoom(t *testing.T) {
 	n, now := idle(t), time.Now()
 	begun := shardFrames(new([]byte), 1, make([]byte, 64<<10), shardRoom, wire.Paced)[2:]
 	for i := range 500 {

@@ -25,7 +25,7 @@ func needManyAddresses(t testing.TB) {
 func portOnAll(t testing.TB, network string) (*port, uint16) {
 	udp := testnet.Must(net.ListenUDP(network, nil))
 	number := udp.LocalAddr().(*net.UDPAddr).AddrPort().Port()
-	p := testnet.Must(openPort(udp, false))
+	p := testnet.Must(openPort(udp, ofWitness))
 	t.Cleanup(func() { p.Close() })
 	return p, number
 }

@@ -56,21 +56,31 @@ func listenUDP(address string, replica bool, counts *counts) (*socket, error) {
 	udp := c.(*net.UDPConn)
 	if raw, _ := udp.SyscallConn(); replica { // it fails only on a nil connection
 		sharePort(raw) // if this fails, so does connecting, which says so
+		return newSocket(udp, ofReplica, counts)
 	}
-	return newSocket(udp, replica, counts)
+	return newSocket(udp, ofWitness, counts)
 }
 
-func newSocket(udp *net.UDPConn, replica bool, counts *counts) (s *socket, err error) {
+// A socketUse says which socket of which kind of node one is.
+type socketUse int
+
+const (
+	ofWitness socketUse = iota
+	ofReplica           // the main one
+	betweenReplicas
+)
+
+func newSocket(udp *net.UDPConn, use socketUse, counts *counts) (s *socket, err error) {
 	udp.SetReadBuffer(socketBuffer)
 	udp.SetWriteBuffer(socketBuffer)
 	s = &socket{
 		address: udp.LocalAddr().(*net.UDPAddr), counts: counts,
 		intros: rate.NewLimiter(introRate, introBurst), replies: rate.NewLimiter(2000, 2000),
 	}
-	for replica && len(s.introsTo) < introClasses {
+	for use == ofReplica && len(s.introsTo) < introClasses {
 		s.introsTo = append(s.introsTo, rate.NewLimiter(2, 2))
 	}
-	if s.port, err = openPort(udp, replica); err != nil {
+	if s.port, err = openPort(udp, use); err != nil {
 		return nil, err
 	}
 	return s, nil

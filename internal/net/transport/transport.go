@@ -5,7 +5,8 @@
 // cut leaves nothing to set up again. A replica's key is fetched once. From the bottom:
 //
 //   - socket.go has the node's UDP socket, and connect.go those between replicas;
-//   - moderate_linux.go lets packets gather in it;
+//   - moderate_linux.go lets packets gather in it, and steer_linux.go keeps the urgent ones apart;
+//   - sendqueue.go takes a replica's bursts off its machine's goroutine;
 //   - keys.go works out the key for each peer;
 //   - credential.go, identity.go and introduce.go do for replicas what the roster does for witnesses;
 //   - seal.go wraps a frame in a packet that only the two ends can make or read;
@@ -73,6 +74,7 @@ type Transport struct {
 	refusals     atomic.Uint64              // of that credential, as the asks for it say
 	refusal      []byte                     // the packet
 	socket       *socket
+	queue        *sendQueue // nil unless this is a replica
 	pages        pages
 	inbox        chan Delivery
 	urgent       chan Delivery
@@ -155,6 +157,7 @@ func Listen(c Config) (*Transport, error) {
 	t.pages.arrived = make(chan []byte, 2*pagesAtOnce)
 	if c.Self.IsReplica() {
 		c.Keys = []ed25519.PrivateKey{t.takeIdentity(c.Authority)}
+		t.queue = newSendQueue(t.closed)
 	}
 	t.keyring = newKeyring(c.Self, c.Keys)
 	t.keyring.soleVoucher = c.SoleVoucher
@@ -193,6 +196,7 @@ func (t *Transport) Send(m wire.Message, to ...core.Peer) {
 		t.log.Error("not sending an oversized message", "error", err)
 		return
 	}
+	t.socket.port.noteSent(m)
 	kind := wire.KindOf(m)
 	t.mu.Lock()
 	t.sent[kind] += uint64(len(to))
@@ -208,26 +212,59 @@ func (t *Transport) SendRaw(lane wire.Lane, data []byte, to ...core.Peer) {
 	t.send(lane, wire.Direct, false, data, to)
 }
 
+// An outgoing is a message that has been cut into frames.
+type outgoing struct {
+	lane    wire.Lane
+	detour  wire.Detour
+	invites bool
+	data    []byte
+	frames  [][]byte
+}
+
 func (t *Transport) send(lane wire.Lane, detour wire.Detour, invites bool, data []byte, to []core.Peer) {
-	now, buffer := time.Now(), new([]byte)
-	if lane = lane.For(len(data)); !lane.Resent() {
+	now := time.Now()
+	lane = lane.For(len(data))
+	packets := 1 + len(data)/shardRoom
+	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(packets)*frameCost))
+
+	// Replicas have their own sockets, and wait for no queue.
+	queued := t.queue != nil && !slices.ContainsFunc(to, core.Peer.IsReplica) && t.queue.count(len(to)*packets, now)
+	buffer := new([]byte)
+	if !lane.Resent() {
 		buffer = buffers.Get().(*[]byte)
-		defer buffers.Put(buffer)
 	}
-	frames := shardFrames(buffer, rand.Uint32(), data, shardRoom, lane)
-	procs.Expect(time.Duration(len(to)) * (sendCost + time.Duration(len(frames))*frameCost))
+	m := outgoing{lane, detour, invites, data, shardFrames(buffer, rand.Uint32(), data, shardRoom, lane)}
+	if queued {
+		t.sendLater(m, buffer, to)
+	} else {
+		t.sendNow(m, buffer, to, now)
+	}
+}
+
+// sendLater keeps nothing of its caller's but the frames and their buffer.
+func (t *Transport) sendLater(m outgoing, buffer *[]byte, to []core.Peer) {
+	m.data = nil // only witnesses make detours
+	own := slices.Clone(to)
+	t.queue.add(func() { t.sendNow(m, buffer, own, time.Now()) })
+}
+
+// sendNow frees buffer, which holds m's frames, unless the peers keep those.
+func (t *Transport) sendNow(m outgoing, buffer *[]byte, to []core.Peer, now time.Time) {
 	for _, name := range to {
 		via, needed := core.Peer(""), false
 		t.with(name, func(p *peer) {
-			if invites {
+			if m.invites {
 				p.invitedUntil = now.Add(invitedFor)
 			}
-			p.send(lane, frames, now)
-			via, needed = p.needsDetour(detour)
+			p.send(m.lane, m.frames, now)
+			via, needed = p.needsDetour(m.detour)
 		})
 		if needed {
-			t.sendByDetour(data, name, via, now)
+			t.sendByDetour(m.data, name, via, now)
 		}
+	}
+	if !m.lane.Resent() {
+		buffers.Put(buffer)
 	}
 }
 
@@ -248,7 +285,13 @@ func (t *Transport) Keep(names []core.Peer) {
 
 // Probe implements [core.Net].
 func (t *Transport) Probe(name core.Peer) {
-	t.with(name, func(p *peer) { p.ping(p.route(), forMachine, time.Now()) })
+	now := time.Now() // an echo proves what was sent before this call, and no more
+	probe := func() { t.with(name, func(p *peer) { p.ping(p.route(), forMachine, now) }) }
+	if t.queue != nil && t.queue.pending.Load() > 0 {
+		t.queue.add(probe)
+	} else {
+		probe()
+	}
 }
 
 // Unpaced implements [core.Net].

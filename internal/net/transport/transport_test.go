@@ -3,6 +3,8 @@ package transport
 import (
 	"bytes"
 	"net"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,11 +39,19 @@ func TestTheFirstPacketIsTheMessage(t *testing.T) {
 func TestMessagesWaitForAnAddress(t *testing.T) {
 	t.Parallel()
 	a, b := witness(t, 0), witness(t, 1)
-	a.Send(datagram(1), b.self)
-	a.Send(bulk(2), b.self)
+	missing := []wire.Message{datagram(1), bulk(2)}
+	for _, m := range missing {
+		a.Send(m, b.self)
+	}
 	a.Locate(b.self, b.Address())
-	b.await(t, a, datagram(1))
-	b.await(t, a, bulk(2))
+	for timeout := time.After(waitLimit); len(missing) > 0; { // long packets may overtake short ones
+		select {
+		case d := <-b.Inbox():
+			missing = slices.DeleteFunc(missing, func(m wire.Message) bool { return d.From == a.self && reflect.DeepEqual(m, d.Message) })
+		case <-timeout:
+			t.Fatalf("a %T never came", missing[0])
+		}
+	}
 }
 
 func TestRestartsLoseNothing(t *testing.T) {

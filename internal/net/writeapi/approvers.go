@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority"
 )
 
 // Approvers are the witnesses in office whose operators have approved a roster.
@@ -21,22 +22,25 @@ func (c *Client) Approvers(ctx context.Context) (all []Approvers, err error) {
 }
 
 func (s Server) getApprovers(r *http.Request) (any, error) {
-	all := []Approvers{}
-	p, err := s.proposal(r)
-	if err == nil {
-		all = append(all, Approvers{p.state.Roster, true, p.state.Approved})
-	} else if statusOf(err) != http.StatusNotFound {
+	p, err := s.proposals.fresh(r.Context())
+	if err != nil {
 		return nil, err
 	}
-	return ask(r.Context(), s, func() []Approvers {
-		inOffice, sums := s.Replica.Shelved()
-		for _, sum := range sums {
-			signers := cosign.NewSet(len(inOffice.Witnesses))
-			copy(signers, sum.Approvals.Signers)
-			if signers.Fits(len(inOffice.Witnesses)) { // orders do not say how large their roster is
-				all = append(all, Approvers{sum.Roster, false, inOffice.Names(signers)})
-			}
+	return p.approvers, nil
+}
+
+// approversOf takes the state of the proposal, or nil, and the approvals of earlier ones.
+func approversOf(state *authority.Handover, inOffice *cosign.Roster, shelved []cosign.Handover) []Approvers {
+	all := []Approvers{}
+	if state != nil {
+		all = append(all, Approvers{state.Roster, true, state.Approved})
+	}
+	for _, sum := range shelved {
+		signers := cosign.NewSet(len(inOffice.Witnesses))
+		copy(signers, sum.Approvals.Signers)
+		if signers.Fits(len(inOffice.Witnesses)) { // orders do not say how large their roster is
+			all = append(all, Approvers{sum.Roster, false, inOffice.Names(signers)})
 		}
-		return all
-	})
+	}
+	return all
 }

@@ -426,10 +426,13 @@ func (p Primary) IsFetchingZone(ctx context.Context) bool {
 
 // Supply gives the replica the bytes that [Primary.SubmitDelta] would, in case it is fetching those. It submits nothing.
 func (p Primary) Supply(ctx context.Context, key string, d zone.Delta) error {
+	if err := p.Server.Do(ctx, p.Server.Replica.AwaitSupply); err != nil {
+		return err
+	}
 	encoded, _ := d.Change(hiddenPrimary.changeID(key))
 	data := encoded.Bytes()
 	digest := cosign.DigestOf(data)
-	return p.Server.Do(ctx, func() { p.Server.Replica.Supply(digest, data) })
+	return p.Server.Do(context.WithoutCancel(ctx), func() { p.Server.Replica.Supply(digest, data) })
 }
 
 func (p Primary) send(ctx context.Context, c *change) (Receipt, error) {

@@ -14,12 +14,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -54,7 +54,7 @@ func (f wholeRoundTripper) RoundTrip(r *http.Request) (*http.Response, error) { 
 
 // A thousand changes come in a second, and each waits a second for its statement.
 func TestABusyClientDialsADeadReplicaTenTimesASecond(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var dials atomic.Int32
 		c := &Client{Servers: []string{"http://dead", "http://live"}}
 		live := roundTripper(func(*http.Request) (*http.Response, error) {
@@ -89,7 +89,7 @@ func TestABusyClientDialsADeadReplicaTenTimesASecond(t *testing.T) {
 // For 10 s changes wait for their statements, as while a replica is down. For 4 s more they
 // do not, and then the replica is paused.
 func TestOnlyAChangeThatIsSlowerThanTheOthersIsHedged(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var hedges atomic.Int32
 		began := time.Now()
 		c := &Client{Servers: []string{"http://first", "http://second"}}
@@ -183,7 +183,7 @@ func TestTheClientWaitsWhenItIsToldTo(t *testing.T) {
 }
 
 func TestAnOldSlowAnswerDoesNotPutOffAHedge(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var p peak
 		p.note(3 * time.Second)
 		if time.Sleep(3 * lately); p.get() != 0 {
@@ -274,7 +274,7 @@ func TestAChangeIsNotConfirmedByAnotherThatGotItsKey(t *testing.T) {
 
 // The first replica's refusal is slow to come. The second must know that it may have been given before its own copy was sent.
 func TestACopyCountsAsSentWithTheOldestThatIsUnanswered(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		began := strconv.FormatInt(time.Now().UnixMilli(), 10)
 		c := &Client{Servers: []string{"http://slow", "http://quick"}}
 		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {

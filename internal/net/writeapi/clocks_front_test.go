@@ -6,9 +6,8 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/bubble"
 )
 
 func TestOneFastClockBehindAFrontDatesNoWrite(t *testing.T) {
@@ -52,7 +51,7 @@ func TestOneWrongClockBehindAFrontStopsNoWrite(t *testing.T) {
 	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
 		for turn := range 5 {
 			replicas := []time.Duration{wrong, 0, 0}[:3-turn/3] // or one is down
-			bubble.Test(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 				defer cancel()
 				c := &Client{Servers: []string{"http://front"}, HTTP: &http.Client{Transport: &front{replicas, turn}}}

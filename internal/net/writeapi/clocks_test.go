@@ -5,9 +5,8 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/bubble"
 )
 
 // A behindReplica's clock is behind the client's. It fails the test if a write is dated after its arrival,
@@ -39,7 +38,7 @@ func TestEvenAFirstCopyIsDatedByTheReplicasClock(t *testing.T) {
 	for _, replica := range []behindReplica{
 		{by: 5 * time.Minute, precise: true}, {by: 700 * time.Millisecond, precise: true}, {by: -time.Minute, precise: true}, {by: 5 * time.Minute},
 	} {
-		bubble.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			replica.t = t
 			c := &Client{Servers: []string{"http://replica"}, HTTP: &http.Client{Transport: &replica}}
 			if err := c.RevokeToken(t.Context(), "a"); err != nil {

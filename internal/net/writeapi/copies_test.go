@@ -8,15 +8,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/snapshot"
 )
 
 // The authority is busy, then an answer is lost, and then the change waits and is not found again.
 func TestARepeatSaysWhenTheFirstCopyThatMayHaveBeenTakenWasSent(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		statuses := []int{http.StatusTooManyRequests, 0, http.StatusServiceUnavailable, http.StatusNotFound, http.StatusOK}
 		var sent, first []string
 		c := &Client{Servers: []string{"http://replica"}}
@@ -47,7 +47,7 @@ func TestARepeatSaysWhenTheFirstCopyThatMayHaveBeenTakenWasSent(t *testing.T) {
 
 // A batch is queued for an hour, and is then dropped. By its first copy, its key could have been forgotten.
 func TestARepeatAfterALongWaitIsDatedByTheLastWordThatItWasUnpublished(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		dropped := time.Now().Add(time.Hour)
 		c := &Client{Servers: []string{"http://replica"}}
 		c.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {

@@ -8,9 +8,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/bubble"
 )
 
 func changeLine(key string) string {
@@ -67,7 +66,7 @@ func TestAShortChangeIsNotTurnedAwayWithLongerOnes(t *testing.T) {
 		return nil
 	}
 	_ = stop(t.Context(), func() {
-		bubble.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			sent := 0
 			isTaken := func(length int) bool {
 				sent++

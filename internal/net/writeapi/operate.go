@@ -81,36 +81,6 @@ func (s Server) deleteHistory(r *http.Request) (any, error) {
 	return s.order(r, func(done func(error)) { s.Replica.AbandonHistory(roster, done) })
 }
 
-// Handover returns the state of the proposal. If there is none, the refusal's status is 404.
-func (c *Client) Handover(ctx context.Context) (h authority.Handover, err error) {
-	err = c.call(ctx, request{method: "GET", path: "/handover"}, &h)
-	return h, err
-}
-
-func (s Server) getHandover(r *http.Request) (any, error) {
-	p, err := s.proposal(r)
-	return p.state, err
-}
-
-// ProposedRoster returns the proposed roster's file, unchecked.
-func (c *Client) ProposedRoster(ctx context.Context) ([]byte, error) {
-	return c.race(ctx, request{method: "GET", path: "/handover/roster"})
-}
-
-func (s Server) getProposedRoster(r *http.Request) (any, error) {
-	p, err := s.proposal(r)
-	if err != nil {
-		return nil, err
-	}
-	return p.roster.Bytes(), nil
-}
-
-type proposal struct {
-	state  *authority.Handover
-	roster *cosign.Roster
-	err    error
-}
-
 // catchUpOnRoster needs no leader once a theft is declared, since the replica's own key file then names the proposal.
 func (s Server) catchUpOnRoster(ctx context.Context) error {
 	if s.Replica.TheftIsDeclared() {
@@ -119,18 +89,8 @@ func (s Server) catchUpOnRoster(ctx context.Context) error {
 	return s.catchUp(ctx)
 }
 
-func (s Server) proposal(r *http.Request) (proposal, error) {
-	if err := s.catchUpOnRoster(r.Context()); err != nil {
-		return proposal{}, err
-	}
-	p, err := ask(r.Context(), s, func() (p proposal) { p.state, p.roster, p.err = s.Replica.Handover(); return p })
-	if err == nil && p.err == nil && p.state == nil {
-		err = &Refusal{http.StatusNotFound, "no roster is proposed"}
-	} else if err == nil {
-		err = p.err
-	}
-	return p, err
-}
+// approvalTakes is how long one may wait for the next write of the orders, with 2,000 witnesses. A copy to another replica is no quicker.
+const approvalTakes = 6 * time.Second
 
 // Approve sends an operator's approval of the proposed roster. It needs no token.
 func (c *Client) Approve(ctx context.Context, witness string, signature cosign.Signature) error {
@@ -138,7 +98,7 @@ func (c *Client) Approve(ctx context.Context, witness string, signature cosign.S
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, request{method: "POST", path: "/handover/approvals", body: body}, nil)
+	return c.call(ctx, request{method: "POST", path: "/handover/approvals", body: body, patience: approvalTakes}, nil)
 }
 
 // postApproval takes a turn for each check of a signature. Anyone may send one,

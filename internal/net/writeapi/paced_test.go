@@ -8,9 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/bubble"
 )
 
 // GET /handover and GET /handover/roster make the same call on the machine's thread, which looks at every
@@ -19,7 +18,7 @@ import (
 func TestBugStrangersTakeTheMachinesThreadByTheProposedRoster(t *testing.T) {
 	for name, path := range map[string]string{"control": "/handover", "the roster": "/handover/roster"} {
 		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				var calls atomic.Int64
 				mux := http.NewServeMux()
 				Register(mux, Server{Do: func(context.Context, func()) error { calls.Add(1); return errors.New("counted") }})

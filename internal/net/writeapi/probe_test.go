@@ -8,9 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/bubble"
 )
 
 func answerWith(status int, body string) *http.Response {
@@ -31,7 +30,7 @@ func TestTheClientTellsASlowReplicaFromASlowStatement(t *testing.T) {
 		"one that is cut off":       {cutOff: true, hedged: changes, within: 2 * hedgeAfter},
 		"one that is paused, later": {probesEnd: time.Second, hedged: changes, within: time.Second + trustFor},
 	} {
-		bubble.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			var probes, hedged atomic.Int32
 			began := time.Now()
 			client := &Client{Servers: []string{"http://first", "http://second"}}
@@ -75,7 +74,7 @@ func TestTheClientTellsASlowReplicaFromASlowStatement(t *testing.T) {
 }
 
 func TestNewChangesDoNotWaitForAReplicaThatHasFallenSilent(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const statement = time.Second
 		client := &Client{Servers: []string{"http://paused", "http://second"}}
 		client.HTTP = &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {

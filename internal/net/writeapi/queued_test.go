@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -61,7 +60,7 @@ func batchText(mark string) string {
 
 func TestAChangeThatAsksForAnEarlyAnswerGetsItsReceipt(t *testing.T) {
 	for _, text := range []string{"add a.test. TXT a", batchText("a")} {
-		bubble.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			s := newStalled(t)
 			s.resumed.Store(true)
 			if w := s.post(text); w.Code != http.StatusOK || !strings.Contains(w.Body.String(), `"number"`) {
@@ -76,7 +75,7 @@ func TestAChangeThatAsksForAnEarlyAnswerGetsItsReceipt(t *testing.T) {
 }
 
 func TestAQueuedBatchKeepsItsPlaceWithoutARequest(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		s, batch := newStalled(t), batchText("a")
 		began := time.Now()
 		first := s.post(batch)
@@ -108,7 +107,7 @@ func TestAQueuedBatchKeepsItsPlaceWithoutARequest(t *testing.T) {
 func TestARequestThatIsNotYetQueuedEndsWithItsConnection(t *testing.T) {
 	for path, body := range map[string]string{"/changes": "add a.test. TXT a", "/bundle": `{"key": "k", "edits": "add a.test. TXT a"}`} {
 		for _, hangsUp := range []bool{false, true} {
-			bubble.Test(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				s := &stalled{ServeMux: http.NewServeMux()}
 				server, _ := newServerWhile(t, slog.DiscardHandler, mainSecret, func(Server) bool { return s.resumed.Load() })
 				Register(s.ServeMux, server)
@@ -135,7 +134,7 @@ func TestARequestThatIsNotYetQueuedEndsWithItsConnection(t *testing.T) {
 }
 
 func TestTheClientSendsAQueuedBatchOnce(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		s, posts := newStalled(t), 0
 		c := &Client{Servers: []string{"http://localhost"}, Token: "secret"}
 		c.HTTP = &http.Client{Transport: wholeRoundTripper(func(r *http.Request) (*http.Response, error) {

@@ -11,9 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"halden.example/halden/internal/testkit/bubble"
 )
 
 func postTo(mux http.Handler, path, key, body string) *httptest.ResponseRecorder {
@@ -49,7 +48,7 @@ func TestAChangeThatCannotBeReadIsLogged(t *testing.T) {
 
 // F2203: each took all of its token's room, until its receipt.
 func TestBodiesWithoutALengthDoNotWaitForEachOther(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		s := Server{room: new(sync.Map)}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

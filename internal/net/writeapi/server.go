@@ -34,17 +34,18 @@ type Server struct {
 	// Primaries has the addresses of the hidden primary and its standby, if there are such.
 	Primaries [2]string
 
-	room     *sync.Map // a *room for each bearer's label: see [Server.reserve]
-	doors    *sync.Map // a *door for each bearer's label
-	catchUps *shared.Question
-	replays  *replays
-	turn     chan struct{} // held by the one bundle that is calling Do
+	room      *sync.Map // a *room for each bearer's label: see [Server.reserve]
+	doors     *sync.Map // a *door for each bearer's label
+	catchUps  *shared.Question
+	replays   *replays
+	proposals *proposals
+	turn      chan struct{} // held by the one bundle that is calling Do
 }
 
 // Register adds the API to mux.
 func Register(mux *http.ServeMux, s Server, further ...Route) {
 	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), s.newCatchUps(), make(chan struct{}, 1)
-	s.replays = new(replays)
+	s.replays, s.proposals = new(replays), s.newProposals()
 	mux.HandleFunc("POST /bundle", s.postBundle)
 	for pattern, h := range map[string]handler{
 		"POST /changes":               s.withToken(s.unlessQueued(s.withRoom(s.postChange))),
@@ -55,9 +56,9 @@ func Register(mux *http.ServeMux, s Server, further ...Route) {
 		"PUT /handover":               s.guarded(s.putHandover),
 		"DELETE /handover":            s.guarded(s.deleteHandover),
 		"DELETE /handover/history":    s.guarded(s.deleteHistory),
-		"GET /handover":               paced(s.getHandover),
-		"GET /handover/roster":        paced(s.getProposedRoster),
-		"GET /handover/approvals":     paced(s.getApprovers),
+		"GET /handover":               s.getHandover,
+		"GET /handover/roster":        s.getProposedRoster,
+		"GET /handover/approvals":     s.getApprovers,
 		"POST /handover/approvals":    s.postApproval(newPacer(2 * time.Millisecond)),
 		"GET /replicas":               s.guarded(s.getReplicas),
 		"PUT /replicas/{address}":     s.guarded(s.putReplica),

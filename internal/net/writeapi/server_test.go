@@ -25,7 +25,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/snapshot"
@@ -228,14 +227,11 @@ func TestOperators(t *testing.T) {
 	if _, err := c.Handover(ctx); status(err) != http.StatusNotFound {
 		t.Fatal(err)
 	}
-	// Its second witness never starts, so it stays a proposal.
-	listings := append(keys.Roster.Listings(), testnet.Generation(2, 2, 2).Roster.Listings()[1])
-	file := cosign.FormatRoster(testnet.Origin, 2, keys.Authority.Verifier(), 2, listings)
-	if err := c.ProposeRoster(ctx, file); err != nil {
+	if err := c.ProposeRoster(ctx, withNewcomer(keys)); err != nil {
 		t.Fatal(err)
 	}
 	stranger := &Client{Servers: c.Servers}
-	next := testnet.Must(keys.Roster.ParseSuccessor(testnet.Must(stranger.ProposedRoster(ctx))))
+	next := testnet.Must(keys.Roster.ParseSuccessor(testnet.Must(stranger.ProposedRoster(ctx, keys.Roster))))
 	if err := stranger.Approve(ctx, "w0", keys.Keys[0].Sign([]byte("anything else"))); status(err) != http.StatusUnprocessableEntity {
 		t.Errorf("a wrong approval: %v", err)
 	}
@@ -289,7 +285,7 @@ func (b watchedBody) Read([]byte) (int, error) {
 }
 
 func TestOneTokenHasOneLargestBodyInMemory(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		mux, read, end := http.NewServeMux(), make(chan struct{}, 10), make(chan struct{})
 		s, _ := newServer(t, slog.DiscardHandler, mainSecret)
 		Register(mux, s)
@@ -350,7 +346,7 @@ func TestAConflictIsAWarningUnlessItIsOverAZonesKey(t *testing.T) {
 
 func TestStrangersTakeFewTurnsOfTheMachine(t *testing.T) {
 	for _, path := range []string{"/tree", "/reach/w0", "/handover", "/handover/roster"} {
-		bubble.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			keys, mux, turns := testnet.New(1, 1), http.NewServeMux(), 0
 			s := Server{Do: func(context.Context, func()) error { turns++; return io.EOF }}
 			testworld.New(1).Start("@r", nil, func(env core.Env) core.Machine {

@@ -11,7 +11,7 @@
 //	DELETE /handover           * withdraw the proposal
 //	DELETE /handover/history   * let the proposal ?roster=ID go ahead though no replica has the whole history
 //	GET    /handover             the proposal, and who has approved it
-//	GET    /handover/roster      the proposed roster's file
+//	GET    /handover/roster      the proposed roster's file, or with ?from=ID of the present one perhaps its difference
 //	GET    /handover/approvals   the [Approvers] of the proposed roster, and of those that it has replaced
 //	POST   /handover/approvals   an operator's [Approval], which speaks for itself
 //	GET    /replicas           * the replicas, and which of them can take over at once; with ?removed=1, the addresses of former ones

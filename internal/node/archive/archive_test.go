@@ -109,14 +109,16 @@ func TestAnArchiveServesWhatAReplicaDoes(t *testing.T) {
 	for _, a := range []running{first, second} {
 		a.mirrors(l, strings.Fields(`/head /checkpoint /roster /roster/1 /handover/2 /lookup/a /answer/7/a /entry/30 /entries/22/128 /payload/2 /statement/5
 			/consistency/3/140 /snapshot/151/proven /tile/0/000.p/151 /tile/entries/000.p/151 /full/certificate/22 /full/certificate/151 /full/checkpoint`)...)
-		a.await("/readyz", whole(151))
-		a.mirrors(l, "/certificate/1", "/certificate/77")
 		a.await("/certificate/152", "503")
 	}
-	l.Publish()
-	l.Close(0, 4)
-	second.await("/readyz", whole(152))
-	second.mirrors(l, "/entry/152", "/full/certificate/152")
+	// Each gets a new head, since on a slow machine the last is over a minute old, and no archive is ready with such a one.
+	for _, a := range []running{first, second} {
+		l.Publish()
+		l.Close(0, 4)
+		head := l.Ledger.Head().Number
+		a.await("/readyz", whole(head))
+		a.mirrors(l, "/certificate/1", "/certificate/77", fmt.Sprint("/entry/", head), fmt.Sprint("/full/certificate/", head))
+	}
 }
 
 func TestAnOldDiskServesNothingUntilItHasCaughtUp(t *testing.T) {

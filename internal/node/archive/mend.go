@@ -16,8 +16,12 @@ import (
 
 // A run of statements comes with the certificate of its last alone, and a disk may damage anything. Both leave holes.
 
-// atOnce is how many certificates are fetched together: 320 a second, from 50 ms away.
-const atOnce = 16
+const (
+	// atOnce is how many certificates are fetched together: 2,500 a second from 50 ms away, whose pairings fill three cores.
+	atOnce = 128
+	// A hole is filled and synced in steps of so many numbers.
+	mendStep = 16 * atOnce
+)
 
 func (a *Archive) want(number uint64) {
 	select {
@@ -43,7 +47,7 @@ func (a *Archive) mend(ctx context.Context) (err error) {
 	for lack, fill := range []func(context.Context, uint64, int) error{ledger.Statements: a.fillStatements, ledger.Certificates: a.fillCertificates} {
 		for from := uint64(math.MaxUint64); from > 0 && ctx.Err() == nil; {
 			a.writing.Lock()
-			first, count, next := a.ledger.Hole(ledger.Lack(lack), from, cosign.MaxEntries)
+			first, count, next := a.ledger.Hole(ledger.Lack(lack), from, mendStep)
 			a.writing.Unlock()
 			if from = next; count > 0 {
 				err = cmp.Or(fill(ctx, first, count), a.write(a.ledger.Sync), err)

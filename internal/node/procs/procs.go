@@ -65,6 +65,9 @@ func Ration(ctx context.Context) {
 	}
 }
 
+// Narrow reports whether the process is being kept on one processor.
+func Narrow() bool { return narrow.Load() }
+
 // Expect announces about that much work. Any goroutine may call it.
 func Expect(work time.Duration) {
 	if expected.Add(int64(work)) < int64(Heavy) {

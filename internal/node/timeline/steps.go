@@ -27,8 +27,6 @@ func (r *Recorder) witnessSends(m wire.Message) {
 		r.reach(Kept, m.Number)
 	case *wire.Kept:
 		r.reach(Kept, m.Number)
-	case *wire.KeeperKey:
-		r.reach(Kept, m.Number)
 	case *wire.KeeperTag:
 		r.reach(Kept, r.askedWith(m.Nonce))
 	case *wire.Piece:
@@ -72,8 +70,6 @@ func (r *Recorder) replicaGets(from core.Peer, m wire.Message) {
 		r.hear(HeardKept, m.Number, from)
 	case *wire.Kept:
 		r.hearOf(HeardKept, m.Number, m.Keeper)
-	case *wire.KeeperKey:
-		r.hear(HeardKept, m.Number, from)
 	case *wire.KeeperTags:
 		number := r.askedWith(m.Nonce)
 		for _, t := range m.Tags {

@@ -46,6 +46,9 @@ func Program(name string) (Channel, error) {
 	if err != nil {
 		return Channel{}, fmt.Errorf("--exec takes the path of a program, without arguments: %w", err)
 	}
+	if err := checkScript(path); err != nil {
+		return Channel{}, err
+	}
 	return Channel{"exec", func(ctx context.Context, a *saved) error {
 		ctx, cancel := context.WithTimeout(ctx, programTimeout)
 		defer cancel()
@@ -63,6 +66,24 @@ func Program(name string) (Channel, error) {
 		}
 		return nil
 	}}, nil
+}
+
+// checkScript finds what an editor has done to a script's first line. The system would say only that there is no such file, or no such format.
+func checkScript(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil // a program may run, and yet not be readable
+	}
+	defer file.Close()
+	head, _ := io.ReadAll(io.LimitReader(file, 256))
+	line, _, _ := strings.Cut(string(head), "\n")
+	switch {
+	case strings.HasPrefix(line, "\ufeff"):
+		return fmt.Errorf("%s begins with a byte-order mark, so it cannot run: save it without one", path)
+	case strings.HasPrefix(line, "#!") && strings.HasSuffix(line, "\r"):
+		return fmt.Errorf("%s has CRLF line endings, so it cannot run: save it with LF", path)
+	}
+	return nil
 }
 
 func isSecret(setting string) bool {

@@ -12,7 +12,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/sshagent"
-	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/signer"
 	"halden.example/halden/internal/userfile"
 )
 
@@ -91,7 +91,7 @@ func (s KeySource) Key(name string) (verifier, file string, err error) {
 	if err != nil {
 		return "", "", err
 	}
-	if err := sshagent.Try(key, []byte(authority.ProbeMessage)); err != nil {
+	if err := sshagent.Try(key, []byte(signer.ProbeMessage)); err != nil {
 		return "", "", fmt.Errorf("that key cannot be the authority's: %w", err)
 	}
 	if verifier, err = note.NewEd25519VerifierKey(name, key.PublicKey); err != nil {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -13,7 +13,7 @@ import (
 // it had been sent already. On one machine they can share the file. Each checks it
 // all the same.
 func (n *Network) HandOut(batch []byte) error {
-	name := witness.BatchFile(cosign.DigestOf(batch))
+	name := payload.BatchFile(cosign.DigestOf(batch))
 	first, err := disk.OpenFolder(n.Witnesses[0].Data)
 	if err != nil {
 		return err

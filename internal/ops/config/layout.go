@@ -189,6 +189,9 @@ func CreateAuthority(dir, origin string, source KeySource) (verifier string, err
 // dir's data folder. The two are only ever made together: a key that finds no
 // record must assume that it has signed before.
 func CreateWitness(dir, name, country string) (*WitnessKey, error) {
+	if country == "UK" { // it would count as a country apart from GB
+		return nil, errors.New("the United Kingdom's ISO 3166 code is GB")
+	}
 	key, err := GenerateWitnessKey(name, country)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 	"halden.example/halden/internal/store/ledger"
 )
 
-// The other checks are tried on real nodes, in package deploy.
+// The other checks are tried on real nodes, in package e2e.
 func TestClock(t *testing.T) {
 	for _, c := range []struct {
 		replicaAhead time.Duration

@@ -13,7 +13,7 @@ import (
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/succession"
-	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/signer"
 )
 
 func (e *exam) checkKeys(context.Context) Finding {
@@ -27,7 +27,7 @@ func (e *exam) checkKeys(context.Context) Finding {
 		e.authorityKeys, e.witnessKeys = nil, nil
 	}
 	for _, k := range e.authorityKeys {
-		if err := sshagent.Try(k, []byte(authority.ProbeMessage)); errors.Is(err, sshagent.ErrVaries) {
+		if err := sshagent.Try(k, []byte(signer.ProbeMessage)); errors.Is(err, sshagent.ErrVaries) {
 			return found(Bad, "%s confirms no order: %v", k.Verifier(), err).fix("keep the key in an agent that signs deterministically")
 		} else if err != nil {
 			return found(Bad, "%s does not sign: %v", k.Verifier(), err).fix("start the agent, and give it the key with ssh-add")
@@ -103,7 +103,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	}
 
 	// The proposal only adds to what is said, so a failure to read it is no finding.
-	next, _, _ := succession.Proposed(ctx, e.present, e.replicas)
+	next, _ := succession.Proposed(ctx, e.present, e.replicas)
 	generation := e.present.Generation
 	switch which := e.listed(e.present); {
 	case err != nil && which >= 0:
@@ -117,7 +117,7 @@ func (e *exam) checkRoster(ctx context.Context) Finding {
 	case which < 0:
 		e.stranger = true
 		return found(Bad, "roster %d is in office, and does not list these keys"+succession.Lately, generation).
-			fix(`if you are joining, send the authority the line that "halden setup" or "halden keygen" printed; if the keys were replaced, install the new ones; if you have left, keep the data folder until the authority says that others have the log's history`)
+			fix(`if you have applied, wait until the authority proposes a roster; if you are joining by hand, send the authority the line that "halden setup" or "halden keygen" printed; if the keys were replaced, install the new ones; if you have left, keep the data folder until the authority says that others have the log's history`)
 	case which > 0:
 		return found(Note, "roster %d is in office, and lists the next keys"+succession.Lately, generation).fix("destroy the retired ones: mv %s %s", e.config.NextKeyFile(), e.config.Key)
 	case next != nil && e.listed(next) < 0:

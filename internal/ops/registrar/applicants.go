@@ -43,7 +43,7 @@ func Fetch(ctx context.Context, inOffice *cosign.Roster, replicas *writeapi.Clie
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalLimit)
 	defer cancel()
-	v.Proposed, _, err = succession.Proposed(ctx, inOffice, replicas)
+	v.Proposed, err = succession.Proposed(ctx, inOffice, replicas)
 	if !errors.Is(err, succession.ErrNoProposal) {
 		v.Unsure = err
 	}

@@ -11,13 +11,14 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/deploy"
+	"halden.example/halden/internal/dns/resolver"
 )
 
 // A zone's cosigned keys are the DNS server's trust anchor, so that no zone above can give it other keys, or call it unsigned.
 // But witnesses cosign whatever a token publishes. So the anchor moves only to keys that the anchor has signed, or that the parent lists.
 // See journal/setting-the-guard-up.md.
 
-// resolverAddress is where the machine's DNS server listens, as the units have it.
+// resolverAddress is where the machine's DNS server listens, as the units have it. No ordinary account can listen there.
 const resolverAddress = "127.0.0.1:53"
 
 // A keySet is a zone's DNSKEY records, and their signatures.
@@ -71,8 +72,8 @@ func (s keySet) follows(anchors []deploy.Anchor) bool {
 }
 
 // ask returns the answer or the denial of a server on this machine.
-func ask(ctx context.Context, server, name string, rrtype uint16) (*dns.Msg, error) {
-	client := dns.Client{Net: "tcp", Timeout: 5 * time.Second}
+func ask(ctx context.Context, network, server, name string, rrtype uint16) (*dns.Msg, error) {
+	client := dns.Client{Net: network, Timeout: 5 * time.Second}
 	reply, _, err := client.ExchangeContext(ctx, new(dns.Msg).SetQuestion(name, rrtype).SetEdns0(dns.DefaultMsgSize, true), server)
 	if err == nil && reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {
 		err = fmt.Errorf("%s says %s", server, dns.RcodeToString[reply.Rcode])
@@ -87,7 +88,7 @@ type parentsWord struct {
 }
 
 func askParent(ctx context.Context, zone string) (word parentsWord) {
-	reply, err := ask(ctx, resolverAddress, zone, dns.TypeDS)
+	reply, err := ask(ctx, "tcp", resolverAddress, zone, dns.TypeDS)
 	if err != nil || !reply.AuthenticatedData {
 		return word
 	}
@@ -98,6 +99,12 @@ func askParent(ctx context.Context, zone string) (word parentsWord) {
 		}
 	}
 	return word
+}
+
+// isDenied reports whether the machine's DNS server has validated that there is no such zone. One that is told not to validate the zone has not.
+func isDenied(ctx context.Context, zone string) bool {
+	reply, err := ask(ctx, "tcp", resolverAddress, zone, dns.TypeSOA)
+	return err == nil && reply.AuthenticatedData && reply.Rcode == dns.RcodeNameError
 }
 
 var errForeignKeys = errors.New("the cosigned keys are signed by no trusted key, and the parent does not list them")
@@ -157,7 +164,7 @@ func (m Machine) KeepAnchors(ctx context.Context) error {
 
 // keepAnchor looks at one zone of the plan, and returns how long the next look may wait.
 func (m Machine) keepAnchor(ctx context.Context, p *plan, z *zonePlan) (pause time.Duration, err error) {
-	reply, err := ask(ctx, z.address(), z.Name, dns.TypeDNSKEY)
+	reply, err := ask(ctx, "unix", m.path(z.sockets()+"/"+resolver.DNSSocket), z.Name, dns.TypeDNSKEY)
 	if err != nil {
 		return 0, err
 	}
@@ -195,10 +202,6 @@ func (m Machine) reloadServer(p *plan) error {
 }
 
 func (m Machine) writeServerFiles(p *plan) error {
-	files, err := p.serverFiles()
-	if err != nil {
-		return err
-	}
-	_, err = m.put(files)
+	_, err := m.put(p.serverFiles())
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/dns/private"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/userfile"
@@ -49,6 +50,7 @@ func companions(c *config.Replica) map[string]string {
 type Log struct {
 	Origin    string
 	Zone      string // the path of a zone file
+	Private   string // in place of that, the name of the zone whose private log this is
 	Replay    bool   // see [config.Replica]
 	Witnesses []cosign.Listing
 	Threshold int // by default, [config.DefaultThreshold]
@@ -64,6 +66,21 @@ func (l Log) roster(authority string) (*cosign.Roster, error) {
 	return cosign.ParseRoster(cosign.FormatRoster(l.Origin, 1, authority, threshold, l.Witnesses))
 }
 
+// firstZone returns the text of a zone file that loads.
+func (l Log) firstZone() ([]byte, error) {
+	if l.Private != "" {
+		name, err := config.ParsePrivateZone(l.Private)
+		if err != nil {
+			return nil, err
+		}
+		return []byte(private.FirstZone(name)), nil
+	}
+	if _, err := zone.LoadFile(l.Zone); err != nil {
+		return nil, err
+	}
+	return userfile.Bytes(l.Zone, maxZoneFile)
+}
+
 // Authority makes the key, the first roster and the first replica of a new log, and starts that.
 func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster, err error) {
 	role, err := m.role("authority")
@@ -75,8 +92,9 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	}
 	// All that can be wrong with the input is found before the authority's key is written.
 	trial, err := cosign.GenerateAuthorityKey(rand.Reader, log.Origin)
+	var text []byte
 	if err == nil {
-		_, err = zone.LoadFile(log.Zone)
+		text, err = log.firstZone()
 	}
 	if err == nil && log.OwnWitness != "" {
 		err = m.makeOwnWitness(&log)
@@ -84,10 +102,6 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	if err == nil {
 		_, err = log.roster(trial.Verifier())
 	}
-	if err != nil {
-		return nil, err
-	}
-	text, err := userfile.Bytes(log.Zone, maxZoneFile)
 	if err != nil {
 		return nil, err
 	}
@@ -117,11 +131,13 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	if err != nil {
 		return nil, err
 	}
-	if err := m.start(ctx, role, "http://"+log.Node.HTTP+"/healthz", "ok"); err != nil || log.OwnWitness == "" {
+	err = m.start(ctx, role, "http://"+log.Node.HTTP+"/healthz", "ok")
+	if log.OwnWitness == "" {
 		return roster, err
 	}
+	// This command cannot be repeated, so the witness gets its roster even if the replica has not started.
 	trust := Trust{File: filepath.Join(m.Dir(role), "roster")}
-	return roster, m.Witness(ctx, WitnessPlan{Trust: trust, Announce: func(cosign.Listing) {}})
+	return roster, errors.Join(err, m.Witness(ctx, WitnessPlan{Trust: trust, Announce: func(cosign.Listing) {}}))
 }
 
 // makeOwnWitness adds to the log a witness that is named after the first replica's host. It keeps the keys of a run that failed later.
@@ -234,6 +250,11 @@ func (m Machine) Replica(ctx context.Context, export io.Reader, address, http st
 	}
 	if err := config.CheckAddress(address); err != nil {
 		return err
+	}
+	if http != "" {
+		if err := config.CheckListen("--http", http); err != nil {
+			return err
+		}
 	}
 	var c config.Replica
 	files, named := map[string][]byte{}, namedFiles(&c)

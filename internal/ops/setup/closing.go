@@ -10,7 +10,7 @@ import (
 // releaseIfClosed gives a zone whose log has closed back to the DNS server. The pinned trust anchor would fail at the zone's next rollover.
 // halden-anchors has no right to remove the guard, so it only takes the zone from that. retryAt has the zones for which this has failed.
 func (m Machine) releaseIfClosed(ctx context.Context, p *plan, z *zonePlan, retryAt map[string]time.Time) {
-	if z.Closed || time.Now().Before(retryAt[z.Name]) || !resolver.SaysClosed(ctx, z.http()) {
+	if z.Closed || time.Now().Before(retryAt[z.Name]) || !resolver.SaysClosed(ctx, m.path(z.sockets())) {
 		return
 	}
 	z.Closed = true

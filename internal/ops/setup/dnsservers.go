@@ -24,7 +24,7 @@ type DNSServer struct {
 	user   string
 	unit   string            // may be a pattern
 	config string            // its main file, which shows that it is installed
-	copies map[string]string // where it reads some of the files in deploy/resolvers, by their names
+	copies map[string]string // where it reads some of the files of [deploy.Resolver.Files], by their names
 	// Unless it reads all of those unasked, hookLine at the end of hookFile has it do so.
 	hookFile, hookLine string
 	check              []string // a command that fails for a configuration with which it would not start; may be nil
@@ -129,7 +129,7 @@ func (m Machine) put(files fileSet) (before fileSet, err error) {
 }
 
 // serverFiles returns the files that follow from the plan: those for all four DNS servers, and the copies for the machine's.
-func (p *plan) serverFiles() (fileSet, error) {
+func (p *plan) serverFiles() fileSet {
 	r := deploy.Resolver{AnyAddress: guard.StubAddress}
 	for _, z := range p.Zones {
 		if p.Observe {
@@ -146,7 +146,7 @@ func (p *plan) serverFiles() (fileSet, error) {
 		}
 		r.Zones = append(r.Zones, zone)
 	}
-	byName, err := r.Files()
+	byName := r.Files()
 	files := fileSet{}
 	for name, data := range byName {
 		files[filepath.Join(resolverDir, name)] = data
@@ -154,15 +154,12 @@ func (p *plan) serverFiles() (fileSet, error) {
 	for name, path := range p.server().copies {
 		files[path] = byName[name]
 	}
-	return files, err
+	return files
 }
 
 // configureServer gives the DNS server the plan's files, or if it would not start with those, changes nothing.
 func (m Machine) configureServer(p *plan) error {
-	files, err := p.serverFiles()
-	if err != nil {
-		return err
-	}
+	files := p.serverFiles()
 	m.retireEarlierFiles(p, files)
 	s := p.server()
 	if s.hookFile != "" && !m.isHooked(s) {
@@ -219,10 +216,7 @@ func (m Machine) isHooked(s DNSServer) bool { return len(m.hookedFiles(s)) > 0 }
 
 // releaseServer takes Halden out of the DNS server's configuration. The files in resolverDir stay, with no zone, for an operator may include them.
 func (m Machine) releaseServer(s DNSServer) error {
-	files, err := new(plan).serverFiles()
-	if err != nil {
-		return err
-	}
+	files := new(plan).serverFiles()
 	for _, path := range s.copies {
 		files[path] = nil
 	}
@@ -231,6 +225,6 @@ func (m Machine) releaseServer(s DNSServer) error {
 			files[path] = []byte(strings.Join(slices.DeleteFunc(strings.Split(string(text), "\n"), s.isHook), "\n"))
 		}
 	}
-	_, err = m.put(files)
+	_, err := m.put(files)
 	return err
 }

@@ -21,6 +21,8 @@ import (
 	"halden.example/halden/deploy"
 	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/localsign"
+	"halden.example/halden/internal/dns/private"
+	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
@@ -37,6 +39,8 @@ type ResolverOptions struct {
 	Trust    Trust
 	ZoneName string        // if empty, it is taken from the log
 	Every    time.Duration // unless it is 0, a whole copy polls
+	Oracles  []string      // the URLs of the oracles of a private log, which needs SignLocally
+	PassKey  string        // the ID of its key, or ""
 	ZoneOptions
 
 	Server  string   // the name of one of [DNSServers]; if empty, as before, or the only one that is installed
@@ -74,7 +78,7 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		return err
 	}
 	offline := m.Root != "" && o.ZoneName != ""
-	apex, keys, err := zoneOf(ctx, c, o.ZoneName, offline)
+	apex, keys, err := zoneOf(ctx, c, o, offline)
 	if err != nil {
 		return err
 	}
@@ -83,7 +87,7 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 	}
 	var pins resolver.Pins
 	if !offline {
-		pins = lookUpPins(ctx, o.Trust.Servers)
+		pins = lookUpPins(ctx, slices.Concat(o.Trust.Servers, o.Oracles))
 	}
 	return m.withPlan(func(p *plan) error {
 		z, err := p.place(roster.ID(), apex)
@@ -95,6 +99,9 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		}
 		if err := m.checkFindable(o.Trust.Servers, pins, p); err != nil {
 			return err
+		}
+		if len(o.Oracles) > 0 && m.checkFindable(o.Oracles, pins, p) != nil {
+			return errors.New("give at least one --oracle by its address, or list its name in /etc/hosts: this machine cannot look that name up without the oracle")
 		}
 		if err := m.pinForReader(filepath.Join(z.dir(), "roster.txt"), roster); err != nil {
 			return err
@@ -133,7 +140,7 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 		return err
 	}
 	if z.SignLocally && (p.Server != "unbound" && p.Server != "" || z.Name == ".") {
-		return errors.New("--sign-locally is for Unbound, and a zone other than the root: docs/local-signing.md has the steps for the rest")
+		return errors.New("local signing, which --sign-locally and --oracle set up, is for Unbound, and a zone other than the root: docs/local-signing.md has the steps for the rest")
 	}
 	if p.Observe && slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.SignLocally }) {
 		return errors.New("--observe is for the guard, and this machine signs a zone locally")
@@ -142,7 +149,8 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 }
 
 // zoneOf returns the apex of the log's zone, and unless the machine is offline its keys.
-func zoneOf(ctx context.Context, c *client.Client, given string, offline bool) (apex snapshot.Name, keys keySet, err error) {
+func zoneOf(ctx context.Context, c *client.Client, o ResolverOptions, offline bool) (apex snapshot.Name, keys keySet, err error) {
+	given := o.ZoneName
 	if given != "" {
 		if apex, err = zone.ParseName(given); err != nil || offline {
 			return apex, keys, err
@@ -151,6 +159,15 @@ func zoneOf(ctx context.Context, c *client.Client, given string, offline bool) (
 	proved, records, err := resolver.ProveApex(ctx, c)
 	if err != nil {
 		return "", keys, fmt.Errorf("no server shows which zone the log has; check --server: %w", err)
+	}
+	name, isPrivate := private.ZoneOf(proved)
+	switch {
+	case isPrivate && len(o.Oracles) == 0:
+		return "", keys, reader.ErrNeedsOracle
+	case !isPrivate && len(o.Oracles) > 0:
+		return "", keys, reader.ErrPublic
+	case isPrivate:
+		proved, records = name, nil
 	}
 	if given != "" && proved != apex {
 		return "", keys, fmt.Errorf("the log has the zone %v, and not %v", proved, apex)
@@ -179,6 +196,9 @@ func (m Machine) anchor(ctx context.Context, z *zonePlan, apex snapshot.Name, ke
 	var parent parentsWord
 	if m.Root == "" {
 		parent = askParent(ctx, z.Name)
+	}
+	if parent.secure && len(keys.keys) == 0 && isDenied(ctx, z.Name) {
+		return fmt.Errorf("%s is unsigned, and its signed parent does not delegate it, so your resolver would refuse every answer: have the zone signed and give --island, or give --sign-locally", z.Name)
 	}
 	if parent.secure && len(parent.listed) == 0 && len(keys.keys) > 0 && !z.Island {
 		return fmt.Errorf("%s is signed, but its parent has no DS record for it: if you expect that, give --island", z.Name)
@@ -216,12 +236,27 @@ func (z zonePlan) settings(o ResolverOptions, pins resolver.Pins) []byte {
 	if z.FallBack {
 		text = fmt.Appendf(text, "OPTIONS=--on-stale=dnssec\n")
 	} else if z.SignLocally {
-		text = fmt.Appendf(text, "OPTIONS=--sign-with=/run/credentials/%s.service/local.key\n", z.unit())
+		options := fmt.Sprintf("--sign-with=/run/credentials/%s.service/local.key", z.unit())
+		if len(o.Oracles) > 0 {
+			options = fmt.Sprintf("'%s %s'", options, strings.Join(OracleArguments(o.Oracles, o.PassKey), " "))
+		}
+		text = fmt.Appendf(text, "OPTIONS=%s\n", options)
 	}
-	if z.Instance != "" {
+	if z.Instance != "" || z.SignLocally {
 		text = fmt.Appendf(text, "LISTEN=%s\nHTTP=%s\n", z.address(), z.http())
 	}
 	return text
+}
+
+// OracleArguments returns the flags with which a unit reads a private log.
+func OracleArguments(oracles []string, passKey string) (arguments []string) {
+	for _, url := range oracles {
+		arguments = append(arguments, "--oracle="+url)
+	}
+	if passKey != "" {
+		arguments = append(arguments, "--pass-key="+passKey)
+	}
+	return arguments
 }
 
 // startZone starts a zone's "halden resolver", and waits until that has verified the zone.
@@ -239,13 +274,17 @@ func (m Machine) startZone(ctx context.Context, p *plan, z zonePlan, o ResolverO
 			return err
 		}
 	}
-	if err := m.run("systemctl", "disable", z.unitOf("resolver"), z.unitOf("light")); err != nil {
+	err := m.runAll(
+		[]string{"systemd-sysusers"}, // the package makes the users of the resolver and the guard, but an archive cannot
+		[]string{"systemctl", "disable", z.unitOf("resolver"), z.unitOf("light")},
+	)
+	if err != nil {
 		return err
 	}
 	if z.Instance != "" {
 		m.say("This machine now has %d zones. Watch this one at %s.", len(p.Zones), z.readyz())
 	}
-	err := m.start(ctx, strings.TrimPrefix(z.unit(), "halden-"), z.readyz(), "serving", "the zone is verified")
+	err = m.start(ctx, strings.TrimPrefix(z.unit(), "halden-"), z.readyz(), "serving", "the zone is verified")
 	if err == nil && m.Root == "" && resolver.IsUndecided(ctx, z.address(), z.Name) {
 		m.say("This zone is unsigned or uses opt-out, so a light resolver gives SERVFAIL for names that do not exist. For NXDOMAIN, leave out --light.")
 	}
@@ -303,7 +342,6 @@ func (m Machine) switchOver(p *plan) error {
 		return err
 	}
 	return m.runAll(
-		[]string{"systemd-sysusers"}, // the package makes the guard's user, but an archive cannot
 		[]string{"systemctl", "enable", guardUnit, anchorsUnit},
 		[]string{"systemctl", "restart", guardUnit},
 		[]string{"systemctl", "restart", p.server().unit},

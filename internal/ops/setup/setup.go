@@ -7,6 +7,7 @@ package setup
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -160,10 +161,27 @@ type Trust struct {
 	Servers  []string
 }
 
+// check finds the slips that would otherwise show as a time-out, or as a roster that no server has.
+func (t Trust) check() error {
+	if err := config.CheckNoPassword(t.Servers); err != nil {
+		return err
+	}
+	for _, server := range t.Servers {
+		if !strings.HasPrefix(strings.ToLower(server), "http://") && !strings.HasPrefix(strings.ToLower(server), "https://") {
+			return fmt.Errorf("--server takes a URL that begins with http:// or https://, and not %q", server)
+		}
+	}
+	if id, err := base64.StdEncoding.DecodeString(t.ID); t.ID != "" && (err != nil || len(id) != len(cosign.Hash{})) {
+		return fmt.Errorf("%q is no roster's id, which has 44 characters and ends in =", t.ID)
+	}
+	return nil
+}
+
 // roster returns nil if t names none. Servers are not trusted: they only supply the
 // file that has the id.
 func (t Trust) roster(ctx context.Context) (*cosign.Roster, error) {
-	if err := config.CheckNoPassword(t.Servers); err != nil {
+	t.ID = strings.TrimSpace(t.ID) // as when it was read from a file with CRLF
+	if err := t.check(); err != nil {
 		return nil, err
 	}
 	if t.File != "" {

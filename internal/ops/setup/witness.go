@@ -25,6 +25,8 @@ type WitnessPlan struct {
 
 	Create   func(dir string) error // makes the keys and the configuration, unless the machine has them
 	Announce func(cosign.Listing)   // is given the witness's line
+	// Matches, unless it is nil, returns an error if the operator has described another witness than the one that the machine has.
+	Matches func(*config.Witness, cosign.Listing) error
 }
 
 // role returns what stands for "witness" or "authority" in the names of the instance's folder and unit.
@@ -63,8 +65,6 @@ func (m Machine) Witness(ctx context.Context, plan WitnessPlan) error {
 			if err := allOrNone(dir, func() error { return plan.Create(dir) }); err != nil {
 				return err
 			}
-		} else {
-			m.say("Keeping the keys and the configuration in %s.", dir)
 		}
 		if c, err = config.ReadWitness(file); err != nil {
 			return err
@@ -72,6 +72,12 @@ func (m Machine) Witness(ctx context.Context, plan WitnessPlan) error {
 		key, err := config.ReadWitnessKey(c.Key)
 		if err != nil {
 			return err
+		}
+		if !fresh && plan.Matches != nil {
+			if err := plan.Matches(c, key.Listing()); err != nil {
+				return fmt.Errorf("%s: %w", dir, err)
+			}
+			m.say("Keeping the keys and the configuration in %s.", dir)
 		}
 		plan.Announce(key.Listing())
 		if fresh {

@@ -78,10 +78,20 @@ func (z zonePlan) unit() string {
 	return z.unitOf("resolver")
 }
 
-func (z zonePlan) port() int       { return 5300 + z.Index }
+// port is a privileged one where no guard keeps other accounts from answering in Halden's place.
+func (z zonePlan) port() int {
+	if z.SignLocally {
+		return 200 + z.Index
+	}
+	return 5300 + z.Index
+}
+
 func (z zonePlan) address() string { return fmt.Sprint("127.0.0.1:", z.port()) }
 func (z zonePlan) http() string    { return fmt.Sprint("127.0.0.1:", 9530+z.Index) }
 func (z zonePlan) readyz() string  { return "http://" + z.http() + "/readyz" }
+
+// sockets returns the folder that the zone's unit, whole or light, has for them.
+func (z zonePlan) sockets() string { return "/run/" + z.unitOf("resolver") }
 
 // withPlan calls change while no other program that keeps the plan does.
 func (m Machine) withPlan(change func(*plan) error) error { return m.withLock(syscall.LOCK_EX, change) }

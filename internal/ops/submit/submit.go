@@ -147,7 +147,7 @@ func FindApex(ctx context.Context, c *writeapi.Client, owner snapshot.Name) (Ape
 			return r.Covers() == dns.TypeSOA || r.Type == dns.TypeZONEMD
 		})}, nil
 	}
-	return Apex{}, fmt.Errorf("no published zone holds %v: start with a whole zone, from --zone", owner)
+	return Apex{}, fmt.Errorf("no published zone holds %v: write names in full, or if the log is empty start with a whole zone, from --zone", owner)
 }
 
 // SetsSerial reports whether edits see to the serial themselves.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/halden/internal/net/writeapi"
-	"halden.example/halden/internal/testkit/bubble"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
@@ -31,7 +31,7 @@ func TestAChangeWaitsForTheFirstStatement(t *testing.T) {
 
 // The replica gives its roster, and then is not current for 20 s, as in an election or a stall of its disk.
 func TestAZoneIsReadOnceAReplicaIsCurrentAgain(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for the requests that lost a race
 		l, began := testlog.New(testnet.New(4, 3)), time.Now()
 		l.Publish("add . SOA a. b. 1 1 1 1 1")
@@ -66,7 +66,7 @@ func (d direct) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // F2021: the first replica has just been cut off, and still serves its head. The last is paused.
 func TestAZoneIsNotReadFromAReplicaThatWasJustCutOff(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for the requests that lost a race
 		keys, began := testnet.New(4, 3), time.Now()
 		stale, current := testlog.New(keys), testlog.New(keys)

@@ -107,25 +107,34 @@ func Line(ctx context.Context, pinned *cosign.Roster, servers []string) (line []
 var ErrNoProposal = errors.New("no roster is proposed")
 
 // Proposed returns the valid successor of present that the authority proposes.
-// How far that has got is only the authority's word.
-func Proposed(ctx context.Context, present *cosign.Roster, replicas *writeapi.Client) (*cosign.Roster, authority.Handover, error) {
-	progress, err := replicas.Handover(ctx)
-	var file []byte
-	if err == nil {
-		file, err = replicas.ProposedRoster(ctx)
-	}
-	if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok && refusal.Status == http.StatusNotFound {
-		err = ErrNoProposal
-	}
+func Proposed(ctx context.Context, present *cosign.Roster, replicas *writeapi.Client) (*cosign.Roster, error) {
+	file, err := replicas.ProposedRoster(ctx, present)
 	if err != nil {
-		return nil, progress, err
+		return nil, orNoProposal(err)
 	}
 	next, err := present.ParseSuccessor(file)
 	if err != nil {
-		return nil, progress, fmt.Errorf("the proposed roster: %w", err)
+		return nil, fmt.Errorf("the proposed roster: %w", err)
 	}
-	if progress.From != present.ID() || progress.Roster != next.ID() {
+	return next, nil
+}
+
+// Progress is [Proposed], and also returns how far that has got, which is only the authority's word.
+func Progress(ctx context.Context, present *cosign.Roster, replicas *writeapi.Client) (*cosign.Roster, authority.Handover, error) {
+	progress, err := replicas.Handover(ctx)
+	if err != nil {
+		return nil, progress, orNoProposal(err)
+	}
+	next, err := Proposed(ctx, present, replicas)
+	if err == nil && (progress.From != present.ID() || progress.Roster != next.ID()) {
 		return nil, progress, errors.New("the proposal changed while it was being read: try again")
 	}
-	return next, progress, nil
+	return next, progress, err
+}
+
+func orNoProposal(err error) error {
+	if refusal, ok := errors.AsType[*writeapi.Refusal](err); ok && refusal.Status == http.StatusNotFound {
+		return ErrNoProposal
+	}
+	return err
 }

@@ -6,6 +6,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/timing"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
@@ -21,10 +23,15 @@ const (
 	cutEvery = 150 * time.Millisecond
 	maxCuts  = 3
 
+	// Those cuts leave the leader's link idle for over half of the time. So in a rush up to rushCuts more come between
+	// the last for one tick and the first for the next. That takes leastRush bytes waiting, or some 300 changes.
+	rushCuts  = 2
+	leastRush = 96 << 10
+
 	// maxSegment bounds one cut. Coded, it takes 65 ms of a witness's 100 Mbit/s, which
-	// queues for 100. So the stream's capacity for small changes is 1.1 MB a second.
+	// queues for 100. So the stream's capacity for small changes is 2 MB a second.
 	maxSegment = 384 << 10
-	capacity   = maxCuts * maxSegment
+	capacity   = (maxCuts + rushCuts) * maxSegment
 
 	// A new leader takes the dead for forwarders until they have missed two of its rounds, the second of which closes during the third.
 	roundsToKnow = 3
@@ -38,6 +45,8 @@ const (
 type ahead struct {
 	segments  []segment // in no statement yet, in the order in which they must be named
 	cutAt     int64     // the time for which the last cut was planned, in Unix nanoseconds
+	lookedAt  time.Time // when it last looked for changes to cut, by plan or in a rush
+	earlyFor  int64     // the last tick that has had a planned segment
 	allowance allowance
 	seats     seats.Queue // the requests that are in no segment yet
 
@@ -63,6 +72,13 @@ func changesOf(segments []segment) (changes []*intake.Change) {
 	return changes
 }
 
+func bytesOf(segments []segment) (bytes int) {
+	for _, s := range segments {
+		bytes += s.Digest.Size
+	}
+	return bytes
+}
+
 // sender returns the leader's side of the stream, for the roster in office.
 func (r *Replica) sender() *stream.Sender {
 	g, roster := r.leading, r.head.Roster
@@ -70,11 +86,25 @@ func (r *Replica) sender() *stream.Sender {
 		g.segments = nil
 		g.sender = stream.NewSender(r.env, stream.SenderConfig{
 			Roster: roster, Pacer: r.pacer,
-			Alive: func(i int) bool { return r.directory.Entries()[i].Reachable(r.now) },
-			Sign:  func(message []byte) []byte { return r.sign(roster, message) },
+			Alive: r.isAlive, Standbys: r.nearStandbys,
+			Sign: func(message []byte) []byte { return r.sign(roster, message) },
 		})
 	}
 	return g.sender
+}
+
+// isAlive reports whether the witness at that index has been heard from lately.
+func (r *Replica) isAlive(i int) bool { return r.directory.Entries()[i].Reachable(r.now) }
+
+// nearStandbys returns the replicas by way of which a symbol is hardly later.
+func (r *Replica) nearStandbys() (near []core.Peer) {
+	const nearTrip = 60 * time.Millisecond
+	for _, n := range r.inTouch() {
+		if n.Fresh(r.now) && n.Trip < nearTrip {
+			near = append(near, n.Peer)
+		}
+	}
+	return near
 }
 
 // cut sends a segment if one is due. The next tick is at that wall time.
@@ -86,6 +116,9 @@ func (r *Replica) cut(wall, tick int64) {
 	first := last - (cuts-1)*int64(cutEvery)
 	if wall < first {
 		r.due(r.now.Add(time.Duration(first - wall)))
+		if first-wall >= int64(cutEvery) { // or it would leave the first nothing, and the draft would wait for the second
+			r.cutInRush(tick)
+		}
 		return
 	}
 	at := min(wall-(wall-first)%int64(cutEvery), last)
@@ -95,23 +128,11 @@ func (r *Replica) cut(wall, tick int64) {
 	// A cut waits for the one before it to leave, and is made up for afterwards,
 	// unless by then that would only keep changes from riding.
 	if at == g.cutAt || r.sender().Busy() || interval > int64(lead) && tick-wall < int64(stream.Transit) {
+		r.cutInRush(tick)
 		return
 	}
-	share := float64(min(interval, int64(time.Second))) / float64(time.Second)
 	g.cutAt = at
-	g.allowance.begin(tick, share)
-	g.allowance.noteDelay(max(r.stalledFor(), g.overdue(r.now)))
-
-	// Witnesses forget a segment, and during an outage they would not even get it.
-	if len(g.segments) > 0 && g.segments[0].Age(r.now) > stream.Retention-restampEvery {
-		g.segments = nil
-	}
-	room := min(g.allowance.left(), maxSegment, r.sender().Room())
-	if r.triedFor() > restampEvery || len(g.segments) == wire.MaxParts || room <= 0 {
-		return
-	}
-	queue := r.queue().Without(changesOf(g.segments))
-	changes := queue.Small(room, int(wire.MaxChanges*0.9*share/float64(cuts)))
+	queue, changes := r.changesToCut(tick, int(cuts))
 	data, _ := queue.Join(changes)
 	// Each segment wakes every witness several times. An early one is cut only if the last would be
 	// too large to be sure, and the last is left out if its changes are new and can ride.
@@ -123,24 +144,70 @@ func (r *Replica) cut(wall, tick int64) {
 	}
 	// A segment that must be confirmed may miss the tick, and so may any behind it. The shortest
 	// new changes need not miss it too, for they can ride.
-	send := r.sender().Send
 	lean := at < last || len(data) > stream.SureSize || g.allowance.spent > 0
+	if lean || len(g.segments) > 0 {
+		changes = g.withoutRiders(queue, changes, at == last)
+	}
+	if len(changes) == 0 {
+		return
+	}
+	s := r.sendSegment(queue, changes, lean)
+	if g.earlyFor != tick {
+		g.earlyFor, s.early = tick, time.Duration(last-at)
+	}
+}
+
+// cutInRush sends a segment between the planned ones, if so much waits that the next of those would be slow to leave.
+// It meets a lodging or a round, so there is none while those are slow.
+func (r *Replica) cutInRush(tick int64) {
+	g := r.leading
+	enough := max(min(maxSegment, r.sender().Room())/2, leastRush)
+	rush := r.backlog.Bytes-bytesOf(g.segments) >= enough && r.config.Interval <= time.Second // or the segment would expire
+	if !rush || r.now.Sub(g.lookedAt) < stream.Transit || r.sender().Busy() || r.pathsAreSlow() {
+		return
+	}
+	queue, changes := r.changesToCut(tick, maxCuts)
+	draftIsDue := g.tick != tick && g.cutAt >= tick-int64(lead)
+	changes = g.withoutRiders(queue, changes, draftIsDue)
+	if data, _ := queue.Join(changes); len(data) >= stream.SureSize { // the rest may wait behind a batch
+		r.sendSegment(queue, changes, true)
+	}
+}
+
+// changesToCut chooses those of a segment for that tick, which has so many planned cuts.
+func (r *Replica) changesToCut(tick int64, cuts int) (intake.Queue, []*intake.Change) {
+	g := r.leading
+	share := min(r.config.Interval, time.Second).Seconds()
+	g.lookedAt = r.now
+	g.allowance.begin(tick, share)
+	g.allowance.noteDelay(max(r.stalledFor(), g.overdue(r.now)))
+
+	// Witnesses forget a segment, and during an outage they would not even get it.
+	if len(g.segments) > 0 && g.segments[0].Age(r.now) > stream.Retention-timing.Restamp {
+		g.segments = nil
+	}
+	room := min(g.allowance.left(), maxSegment, r.sender().Room())
+	if r.triedFor() > timing.Restamp || len(g.segments) == wire.MaxParts || room <= 0 {
+		return intake.Queue{}, nil
+	}
+	queue := r.queue().Without(changesOf(g.segments))
+	return queue, queue.Small(room, int(wire.MaxChanges*0.9*share/float64(cuts)))
+}
+
+// sendSegment returns the segment that it has sent.
+func (r *Replica) sendSegment(queue intake.Queue, changes []*intake.Change, lean bool) *segment {
+	g := r.leading
+	send := r.sender().Send
 	if lean && r.head.Number <= g.inherited+roundsToKnow {
 		send = r.sender().SendAmple
 	} else if lean {
 		send = r.sender().SendLean
 	}
-	if lean || len(g.segments) > 0 {
-		changes = g.withoutRiders(queue, changes)
-		data, _ = queue.Join(changes)
-	}
-	s := segment{Transfer: send(data), changes: changes}
-	if g.allowance.spent == 0 {
-		s.early = time.Duration(last - at)
-	}
-	g.segments = append(g.segments, s)
+	data, _ := queue.Join(changes)
+	g.segments = append(g.segments, segment{Transfer: send(data), changes: changes})
 	g.allowance.spent += len(data)
 	r.again()
+	return &g.segments[len(g.segments)-1]
 }
 
 // dealAgain sends l's segment, if an earlier leader may have named it by the clock alone.
@@ -162,15 +229,21 @@ func (a *ahead) overdue(now time.Time) time.Duration {
 }
 
 // withoutRiders leaves out of a segment's changes the shortest new ones that fit in a proposal, if
-// the later ones may overtake them.
-func (g *leader) withoutRiders(queue intake.Queue, changes []*intake.Change) []*intake.Change {
+// the later ones may overtake them. In a signed zone few may. The last segment for a tick then ends before
+// the first rider: it would miss that tick anyway, so the rest lose nothing by waiting for the next.
+func (g *leader) withoutRiders(queue intake.Queue, changes []*intake.Change, last bool) []*intake.Change {
 	backwards := queue
 	queue.Changes, backwards.Changes = changes, slices.Clone(changes)
 	slices.Reverse(backwards.Changes)
 	stale := slices.DeleteFunc(slices.Clone(changes), func(c *intake.Change) bool { return c.Seq > g.seen })
 	riders := backwards.Smallest(piggybackRoom, len(changes)-1, stale)
-	if rest := queue.Without(riders).Changes; len(riders) > 0 && queue.MayGoFirst(rest) {
+	switch rest := queue.Without(riders).Changes; {
+	case len(riders) == 0:
+		return changes
+	case queue.MayGoFirst(rest):
 		return rest
+	case last:
+		return changes[:slices.Index(changes, riders[len(riders)-1])]
 	}
 	return changes
 }
@@ -189,19 +262,21 @@ type payload struct {
 	batch       []*intake.Change
 	segments    []segment
 	piggybacked []*intake.Change // these ride with the statement
+	early       time.Duration    // how long the last of the segments may still be on its way
 }
 
 // choose returns what the next statement can name without making any witness wait.
 func (r *Replica) choose(queue intake.Queue, handover *cosign.Handover) (p payload) {
 	g := r.leading
-	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && r.setHas(g.batchDigest) && r.blobs.ready(g.batchDigest, r.top()) && queue.MayGoFirst(g.batch) {
+	if handover == nil && g.batch != nil && r.sender().Kept(g.batchDigest) && r.blobs.SetHas(r.leading.term, g.batchDigest) && r.blobs.Ready(g.batchDigest, r.top()) && queue.MayGoFirst(g.batch) {
 		p.batch = g.batch
 	}
 	count, slow := len(p.batch), r.pathsAreSlow()
 	for i, s := range g.segments {
-		if !s.Arrived(r.now) || slow && s.MayLag(r.now) || count+len(s.changes) > wire.MaxChanges {
+		if !r.mayName(s, slow) || slow && s.MayLag(r.now) || count+len(s.changes) > wire.MaxChanges {
 			break
 		}
+		p.early, _ = s.ArrivesIn(r.now)
 		p.segments, count = g.segments[:i+1], count+len(s.changes)
 	}
 	waiting := changesOf(g.segments[len(p.segments):])
@@ -236,7 +311,8 @@ func (p payload) parts() (parts []cosign.Digest) {
 
 // named notes that a statement has taken p.
 func (a *ahead) named(p payload) {
-	if a.segments = slices.Clone(a.segments[len(p.segments):]); p.batch != nil {
+	a.segments = slices.Clone(a.segments[len(p.segments):])
+	if p.batch != nil {
 		a.batch, a.batchData = nil, nil
 	}
 }
@@ -252,7 +328,8 @@ func (r *Replica) tendOffers() {
 	}
 	if g.batch == nil && r.backlog.StoredBytes > 0 {
 		queue := r.queue()
-		if g.batch, g.batchSince = queue.Batch(), r.now; len(g.batch) == 1 {
+		g.batch, g.batchSince = queue.Batch(), r.now
+		if len(g.batch) == 1 {
 			g.batchData, g.batchDigest = queue.Data(g.batch[0]), g.batch[0].Stored
 		} else if g.batch != nil {
 			g.batchData, _ = queue.Join(g.batch)
@@ -260,13 +337,13 @@ func (r *Replica) tendOffers() {
 		}
 	}
 	if g.batch != nil {
-		r.spread(r.blobs.put(g.batchDigest, g.batchData))
+		r.blobs.Spread(r.blobs.Put(g.batchDigest, g.batchData))
 		r.sender().Offer(g.batchDigest, g.batchData)
-	} else if c := g.desk.gate.Examining(); c != nil && c.Token == "" && c.Stored.Size > ledger.LargeBatch && r.blobs.get(c.Stored) != nil {
+	} else if c := g.admission.gate.Examining(); c != nil && c.Token == "" && c.Stored.Size > ledger.LargeBatch && r.blobs.Get(c.Stored) != nil {
 		// A zone takes minutes at the gate and minutes on the way. Only the authority's own is sent before its verdict.
-		r.sender().Offer(c.Stored, r.blobs.get(c.Stored))
+		r.sender().Offer(c.Stored, r.blobs.Get(c.Stored))
 	}
-	if r.next != nil && r.approved() {
+	if r.approvedNext() != nil {
 		r.sender().Offer(r.offeredRoster())
 	}
 }

@@ -36,10 +36,29 @@ func TestOnlyRoundsThatCarryChangesRaiseTheAllowance(t *testing.T) {
 	if sent := a.tickWith(capacity, slowRound/5); sent != leastAllowance {
 		t.Errorf("after a stall and ten empty rounds, it sent %d bytes", sent)
 	}
-	for range 5 {
+	for range 4 {
+		a.tickWith(capacity, slowRound/5)
+	}
+	if sent := a.tickWith(capacity, slowRound/5); sent != sureRate {
+		t.Errorf("after five full ones, it sent %d bytes", sent)
+	}
+	for range 3 {
 		a.tickWith(capacity, slowRound/5)
 	}
 	if sent := a.tickWith(capacity, slowRound/5); sent != capacity {
-		t.Errorf("after six full ones, it sent %d bytes", sent)
+		t.Errorf("after four more, it sent %d bytes", sent)
+	}
+}
+
+func TestOnlyQuickRoundsAllowMoreThanTheSureRate(t *testing.T) {
+	a := allowance{limit: capacity}
+	a.tickWith(capacity, quickRound)
+	for _, took := range []time.Duration{quickRound, slowRound - 1, quickRound, quickRound - 1} {
+		if sent := a.tickWith(capacity, took); sent != sureRate {
+			t.Fatalf("before a round of %v, it sent %d bytes", took, sent)
+		}
+	}
+	if sent := a.tickWith(capacity, 0); sent != sureRate*growth {
+		t.Errorf("after one quick round, it sent %d bytes", sent)
 	}
 }

@@ -130,6 +130,7 @@ func TestApprovalsAreCheckedOnceAndInTheBackground(t *testing.T) {
 
 // One witness of eight leaves. Until version 8 is in use, some of them may not know what a difference is.
 func TestARosterTravelsAsItsDifference(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]time.Duration{"version 7": 0, "version 8": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, withRealKeys, func(n *network) { n.keys = testnet.New(8, 6) })

@@ -3,30 +3,30 @@
 //
 // Package paxos has the rules by which one replica leads. A replica is in one of three states, and a leader may claim beside leading:
 //
-//	standby.go    it follows the leader's plans, and journal.go keeps them on disk
-//	candidacy.go  when it stands; poll.go, fitness.go, lossy.go and patience.go help to judge that
-//	claiming.go   it finds out what earlier leaders have done, if need be by couriers.go; hearsay.go is for certificates that only a witness has shown
-//	leader.go     it leads until resign.go says otherwise, and followers.go keeps the standbys in step
+//	standby.go    it follows the leader's plans, which package standby keeps, and journal.go reads back at the start
+//	candidacy.go  it stands when package election says so, to which fitness.go says how well it could lead
+//	claiming.go   it finds out what earlier leaders have done, and package canvass asks for it; unheld.go is for certificates that only a witness has shown
+//	leader.go     it leads until package election says otherwise, and package followers keeps the standbys in step
 //
 // A change waits in an open request, in the present leader's queue, or in a draft. The queue ends with its leader, and the only yes is a receipt:
 //
-//	inbox.go      any replica takes it to the leader, unless busy.go says to wait; blobs.go moves a large one, and custody.go knows who has it
-//	desk.go       the leader's gate takes it, or refusals.go remembers why not; turn.go gets a whole zone in
+//	submit.go     any replica has package inbox take it to the leader, or say to wait; package blobs moves a large one, and knows who has it
+//	admission.go  the leader's gate takes it, or refusals.go remembers why not; reservation.go gets a whole zone in
 //	date.go       the gate waits while the date is in doubt
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go, unless riders.go finds room beside its statement
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
-//	publish.go    the statement is stamped and signed, holders.go has its certificate stored, and release.go says when that is served
-//	chain.go      every replica puts that in its ledger, and keys.go remembers the change's key
+//	publish.go    the statement is stamped and signed, package holders has its certificate stored, and release.go says when that is served
+//	chain.go      every replica puts that in its ledger, and package receipts remembers the change's key
 //
 // The life of an order:
 //
 //	order.go      any replica takes it to the leader: tokens.go, replicas.go, serial.go and handover.go have the kinds
-//	book.go       the leader carries it out, and has the witnesses keep the result; struck.go has a revocation hold until then
+//	orderbook.go  the leader carries it out, and package orderbook has the witnesses keep the result
 //	verdicts.go   it is confirmed once they do
-//	theft.go      resets the orders once the operator has declared the key stolen, and guard.go shuts the thief out
+//	theft.go      resets the orders once the operator has declared the key stolen, and fence.go shuts the thief out
 //
-// serving.go says when a replica may answer clients, head.go when it may call its head the newest, and access.go which other replicas it hears. history.go and
-// keeper.go see that the log's history stays. Package full keeps the full certificates.
+// serving.go says when a replica may answer clients, head.go when it may call its head the newest, and package access which other replicas it hears. history.go and
+// keephistory.go see that the log's history stays. Package full keeps the full certificates.
 //
 // A [Replica] is deterministic: see [core.Machine].
 package authority
@@ -40,11 +40,23 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/access"
+	"halden.example/halden/internal/protocol/authority/blobs"
+	"halden.example/halden/internal/protocol/authority/election"
+	"halden.example/halden/internal/protocol/authority/evidence"
 	"halden.example/halden/internal/protocol/authority/full"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/journal"
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/authority/receipts"
+	"halden.example/halden/internal/protocol/authority/signer"
+	"halden.example/halden/internal/protocol/authority/standby"
+	"halden.example/halden/internal/protocol/authority/succession"
+	"halden.example/halden/internal/protocol/authority/timing"
+	"halden.example/halden/internal/protocol/authority/underway"
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
@@ -52,6 +64,7 @@ import (
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/pacer"
+	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -107,10 +120,8 @@ type Config struct {
 }
 
 const (
-	// choresEvery paces all that no statement waits for.
-	choresEvery = 100 * time.Millisecond
 	// Waking costs more than the chores do, so they wait this long for something else to.
-	choresMayWait = choresEvery / 2
+	choresMayWait = timing.Chores / 2
 	// longWake is when a replica with more to do first looks at what has arrived.
 	longWake = 5 * time.Millisecond
 )
@@ -130,54 +141,59 @@ type Replica struct {
 	peers     *peers.Peers      // the other replicas
 	ledger    *ledger.Ledger    // the published log
 	pacer     *pacer.Pacer      // all that goes to witnesses passes it
+	dealer    *stream.Dealer    // sends the symbols that the leader hands to a standby
 	directory *directory.Server // who is where
 	root      *tree.Root        // the leader's end of the tree
 	fetcher   *fetch.Fetcher    // moves blobs by digest, to and from other nodes
 	catchup   *catchup.Catchup  // fills the ledger when it lacks statements
-	blobs     *blobStore        // large changes, rosters and orders
-	full      *full.Keeper      // the last hour's full certificates
+	blobs     *blobs.Store      // large changes, rosters and orders
+	full      *full.Collector   // the last hour's full certificates
 
 	chain
-	standby     standby
-	journal     *journal
-	beats       beatWatch
-	candidacy   candidacy
+	standby     *standby.Standby
+	wasLed      bool // as of the last step
+	parsed      parsedOrders
+	underway    *underway.Work
+	journal     *journal.Journal
+	sleepsUntil time.Time // what [Replica.Wake] last returned
+	election    *election.Elector
+	unlisted    bool // its claim has found that the orders do not list it
 	theft       theft
 	claim       *claiming // nil unless it is claiming
+	dropped     *claiming // the hand-down that it last gave up because it heard the leader again; or nil
 	leading     *leader   // nil unless it leads
-	resignation resignation
-	unrest      unrest
 	complaints  complaints
 
-	backlog  intake.Backlog // the changes that the present leader has taken, and not published
-	receipts receipts       // those that are published
-	inbox    inbox          // the requests that have come to this replica
-	seals    escrow.Keys    // of the orders at the witnesses
+	backlog  intake.Backlog  // the changes that the present leader has taken, and not published
+	receipts *receipts.Index // those that are published
+	inbox    *inbox.Inbox    // the requests that have come to this replica
+	seals    escrow.Keys     // of the orders at the witnesses
 
-	access       access
-	refusedWrite error // see [Replica.noteRefusedWrites]
-	rosters
-	approvalChecks approvalChecks
+	access       *access.Guard // which other replicas it hears
+	refusedWrite error         // see [Replica.noteRefusedWrites]
+	lacksBlobs   bool          // a change that waits is still being fetched
 
-	poll      poll                      // of the witnesses, about this replica
-	evidence  evidence                  // against this authority; only what has been verified
-	keys      []*signer                 // Key, and NextKey if there is one
-	dnssec    dnssec                    // the zone's signatures
-	dated     dating                    // see [Replica.knowsDate]
-	version   directory.Switch          // of the protocol
-	others    []core.Peer               // the other replicas, as of the last chores
-	budget    *budget.Budget            // what each peer may still ask
-	choresAt  time.Time                 // when they are next due
-	caughtUp  atomic.Bool               // see [Replica.CaughtUp]
-	stranded  atomic.Bool               // see [Replica.Stranded]
-	held      atomic.Uint64             // see [Replica.Held]
-	serving   tenure                    // see [Replica.Serving]
-	current   tenure                    // see [Replica.Current]
-	published atomic.Uint64             // known, for other threads
-	bearers   atomic.Pointer[bearers]   // the tokens, for other threads; nil until the first chores
-	counters  Counters                  // for the status; no decision reads them
-	lately    [fallenBehind]publication // oldest first
-	waryUntil uint64                    // the statement from which [Replica.outrun] no longer applies
+	succession    *succession.Succession // the rosters before and after the one in office
+	fencing       fencing                // against a thief of the present key
+	fileIsLost    bool                   // no replica in touch has that of the proposed roster
+	historyNeeded uint64                 // its witnesses are to fetch the log up to here: see keephistory.go
+
+	evidence  *evidence.Store         // against this authority; only what has been verified
+	signer    *signer.Signer          // Key, and NextKey if there is one
+	dnssec    dnssec                  // the zone's signatures
+	dated     dateSources             // see [Replica.knowsDate]
+	version   directory.Switch        // of the protocol
+	others    []core.Peer             // the other replicas, as of the last chores
+	budget    *budget.Budget          // what each peer may still ask
+	choresAt  time.Time               // when they are next due
+	caughtUp  atomic.Bool             // see [Replica.CaughtUp]
+	stranded  atomic.Bool             // see [Replica.Stranded]
+	held      atomic.Uint64           // see [Replica.Held]
+	serving   renewableLease          // see [Replica.Serving]
+	current   renewableLease          // see [Replica.Current]
+	published atomic.Uint64           // known, for other threads
+	bearers   atomic.Pointer[bearers] // the tokens, for other threads; nil until the first chores
+	counters  Counters                // for the status; no decision reads them
 }
 
 // New opens the replica's data, or starts from none.
@@ -189,54 +205,63 @@ func New(env core.Env, c Config) (*Replica, error) {
 		return nil, err
 	}
 	if c.LogSize == 0 {
-		c.LogSize = usualLogSize
+		c.LogSize = journal.UsualSize
 	}
-	c.Ledger.Rand, c.Ledger.Log, c.Ledger.Work, c.Ledger.Trail = env.Rand, env.Log, env.Work, true
-	c.Ledger.Recall = recall(c.Interval, c.Ledger.Limits)
+	c.Ledger.Rand = env.Rand
+	c.Ledger.Log = env.Log
+	c.Ledger.Work = env.Work
+	c.Ledger.Trail = true
+	c.Ledger.Recall = statementsBehindJump(c.Interval, c.Ledger.Limits)
 	paced := pacer.New(env)
 	env.Net = paced.Net()
 	r := &Replica{env: env, pacer: paced, config: c, now: env.Clock.Now(), budget: budget.New(env.Clock), peers: peers.New(env)}
-	r.resignation.onsets = make([]onset, len(merits))
-	r.dnssec.watch.Check, r.dated = c.Check, dating{steady: r.now, wall: env.Clock.Wall()}
-	r.inbox, r.seals = newInbox(r.now, r.peers.Life), escrow.Keys{Sign: r.sign, SignNext: r.signNext}
+	r.dnssec.watch.Check, r.dated = c.Check, dateSources{steady: r.now, wall: env.Clock.Wall()}
+	r.seals = escrow.Keys{Sign: r.sign, SignNext: r.signNext}
 	var err error
-	if r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger); err != nil {
+	r.ledger, err = ledger.Open(c.FS, c.Roster, c.Ledger)
+	if err != nil {
 		return nil, err
 	}
-	r.head, r.keys = r.ledger.Head(), []*signer{{AuthoritySigner: c.Key}}
-	if c.NextKey != nil {
-		r.keys = append(r.keys, &signer{AuthoritySigner: c.NextKey})
-	}
-	if r.keyFor(r.head.Roster) == nil && r.keyFor(cmp.Or(c.Later, c.Roster)) == nil {
+	r.head = r.ledger.Head()
+	r.signer = r.newSigner()
+	if !r.signer.Has(r.head.Roster) && !r.signer.Has(cmp.Or(c.Later, c.Roster)) {
 		return nil, fmt.Errorf("the roster's authority is %s, but this replica's key is %s: if the key was changed, save the output of \"halden roster fetch\" as roster.now",
 			r.head.Roster.Authority, c.Key.Verifier())
 	}
+	r.access = r.newAccess()
 	r.directory = directory.NewServer(env, r.pacer, r.head.Roster)
 	r.root = tree.NewRoot(env, r.directory, r.pacer)
+	r.underway = underway.New(env, r.root)
+	r.dealer = stream.NewDealer(env, r.pacer)
 	r.root.RollCall = r.rollCall
 	r.fetcher = fetch.New(env, fetch.Config{Find: r.Find, Ledger: r.ledger, FS: c.FS, Pacer: r.pacer})
 	r.catchup = catchup.New(env, catchup.Config{Ledger: r.ledger, Fetcher: r.fetcher, Pacer: r.pacer, Near: r.sources, Unserved: r.unserved, Premature: r.premature, Far: c.Far})
 	watched := &disk.Watched{FS: c.FS}
 	failure := watched.Watch()
-	if r.full = full.Open(env, watched, r.ledger, c.Interval); failure() != nil {
+	r.full = full.Open(env, watched, r.ledger, c.Interval)
+	if failure() != nil {
 		return nil, failure()
 	}
-	if r.blobs, err = openBlobs(env, c.FS, r.fetcher); err != nil {
+	if err := r.openBlobs(); err != nil {
 		return nil, err
 	}
+	r.succession = r.newSuccession()
 	if err := r.loadZone(); err != nil && c.NoZone != nil {
 		r.noZone = err
 		c.NoZone(err)
 	} else if err != nil {
 		return nil, err
 	}
-	if err := r.loadEvidence(); err != nil {
+	r.evidence, err = evidence.Open(evidence.Config{FS: c.FS, Mirror: c.Mirror, Ledger: r.ledger, Budget: r.budget, Log: env.Log})
+	if err != nil {
 		return nil, err
 	}
+	openedAt := r.now
 	r.now = env.Clock.Now() // reading a zone takes seconds, in which it has heard nobody
 	r.startedAt = r.now
-	r.receipts.restart(r.head)
-	r.poll.highest, r.poll.movedAt = r.head.Number, r.now.Add(pollEvery) // the others may be starting too
+	r.receipts = r.newReceipts()
+	r.inbox = r.newInbox(openedAt)
+	r.election = r.newElector()
 	if err := r.openStandby(); err != nil {
 		return nil, err
 	}
@@ -261,13 +286,19 @@ func (c *Config) check(self core.Peer) error {
 
 // Receive implements [core.Machine].
 func (r *Replica) Receive(from core.Peer, m wire.Message) {
+	if r.burst == 0 {
+		r.election.NoteWaking(r.env.Clock.Now().Sub(r.sleepsUntil))
+	}
 	r.burst++
 	if proof, ok := m.(*wire.Proof); ok {
-		r.onProof(from, proof)
+		r.access.OnProof(from, proof)
 		return
 	}
-	if from.IsReplica() && !r.hears(from, m) {
-		return
+	if from.IsReplica() {
+		r.now = r.env.Clock.Now()
+		if !r.access.Admit(from, m) {
+			return
+		}
 	}
 	if !r.budget.Admit(from, m) || r.root.Receive(from, m) {
 		return
@@ -289,12 +320,16 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.Deal:
+		if from == r.leader() {
+			r.dealer.Take(from, m, r.head.Roster, r.isAlive)
+		}
 	case *wire.Published:
 		r.onCertificate(from, m.Certificate)
 	case *wire.EvidenceAgainstLater:
-		r.onEvidence(from, m.Text)
+		r.evidence.Receive(from, m.Text, r.head)
 	case *wire.Evidence:
-		r.onEvidence(from, m.Text)
+		r.evidence.Receive(from, m.Text, r.head)
 	default:
 		if from.IsReplica() {
 			r.fromReplica(from, m)
@@ -309,7 +344,7 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 	case *wire.Keepalive:
 		r.onKeepalive(from, m)
 	case *wire.Challenge:
-		r.onChallenge(from, m.Nonce)
+		r.access.OnChallenge(from, m.Nonce)
 	case *wire.Summons:
 		r.onSummons(from, m)
 	case *wire.Standing:
@@ -318,6 +353,10 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 		r.onBeat(from, m)
 	case *wire.Plan:
 		r.onPlan(from, m)
+	case *wire.Underway:
+		if from == r.standby.Leader {
+			r.underway.Hear(m)
+		}
 	case *wire.Taken:
 		r.onTaken(from, m)
 	case *wire.Copied:
@@ -339,9 +378,9 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:
-		r.blobs.heard(from, m.Digest, custody{has: true})
+		r.blobs.OnReport(from, m.Digest, true)
 	case *wire.NotStored:
-		r.blobs.heard(from, m.Digest, custody{})
+		r.blobs.OnReport(from, m.Digest, false)
 	}
 }
 
@@ -358,7 +397,9 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 	case *wire.Outbid:
 		r.onOutbid(from, m.Warrant)
 	case *wire.Forgot:
-		r.noteForgetful(from)
+		if r.claim != nil {
+			r.claim.NoteForgetful(from)
+		}
 	}
 	g := r.leading
 	if g == nil {
@@ -368,10 +409,6 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 	case *wire.Lodged:
 		if i, listed := g.term.Roster.Index(string(from)); listed {
 			g.term.HearLodged(i, m)
-		}
-	case *wire.KeeperKey:
-		if i, listed := g.term.Roster.Index(string(from)); listed {
-			g.term.HearLodged(i, &m.Lodged)
 		}
 	case *wire.KeeperTags:
 		g.term.HearTags(from, m)
@@ -384,9 +421,9 @@ func (r *Replica) fromWitness(from core.Peer, m wire.Message) {
 			r.onAskSeat(i, m)
 		}
 	case *wire.Escrowed:
-		g.book.writer.Receive(from, m)
+		g.orderBook.Writer.Receive(from, m)
 	case *wire.Forgot:
-		r.onForgot(from, m.Nonce)
+		g.orderBook.HearForgetful(from, m.Nonce)
 	}
 }
 
@@ -395,14 +432,19 @@ func (r *Replica) Wake() time.Time {
 	// One step often makes work for a part that has had its turn, and a statement
 	// should not wait for the driver to come round again. But packets must not wait for long either.
 	began := r.env.Clock.Now()
+	if r.burst == 0 {
+		r.election.NoteWaking(began.Sub(r.sleepsUntil))
+	}
 	r.pacer.NoteBurst(r.burst)
 	r.burst = 0
 	for range 8 {
 		r.wakeAt = core.Never
-		if r.step(); r.wakeAt.After(r.now) || r.env.Clock.Now().Sub(began) > longWake {
+		r.step()
+		if r.wakeAt.After(r.now) || r.env.Clock.Now().Sub(began) > longWake {
 			break
 		}
 	}
+	r.sleepsUntil = r.wakeAt
 	return r.wakeAt
 }
 
@@ -412,26 +454,27 @@ func (r *Replica) step() {
 	r.due(r.fetcher.Wake())
 	r.due(r.catchup.Wake())
 	r.now = r.env.Clock.Now()
-	r.tendSigners()
+	r.signer.Tend()
 	r.receiveStored()
 	r.tendStandby()
 	r.extendChain()
 	r.stand()
-	r.tendGuard()
-	r.tendHearsay()
+	r.tendFence()
+	r.tendUnheldCertificate()
 	if r.leading != nil {
 		r.publish()
 	}
-	r.tendApprovalChecks()
-	r.tendReceipts()
-	r.tendRequests() // first, so that a new leader's first statement has them
+	r.succession.TendChecks()
+	r.due(r.receipts.Tend())
+	r.inbox.Tend() // first, so that a new leader's first statement has them
 	if r.leading != nil {
 		r.lead()
 	}
 	r.due(r.peers.Wake(r.others, r.keepalive))
 	r.due(r.full.Wake(r.now))
+	r.due(r.dealer.Wake())
 	if !r.now.Before(r.choresAt) {
-		r.choresAt = r.now.Add(choresEvery - min(r.now.Sub(r.choresAt), choresMayWait))
+		r.choresAt = r.now.Add(timing.Chores - min(r.now.Sub(r.choresAt), choresMayWait))
 		r.chores()
 	}
 	r.due(r.choresAt.Add(choresMayWait))
@@ -443,14 +486,14 @@ func (r *Replica) chores() {
 	r.ledger.Scrub(r.now)
 	r.ledger.Settle()
 	r.tendBlobs()
-	r.inbox.mark(r.now, r.safeHead())
+	r.inbox.SampleHead(r.now, r.safeHead())
 	r.directory.SetHead(r.head.Number, r.config.Interval)
 	r.tendTheft()
 	r.tendRosters()
 	r.seekLater()
-	r.pollWitnesses()
-	r.saveEvidence()
-	r.full.Tend(r.now, full.Standing{Others: r.others, Quorum: r.fullQuorum(), CaughtUp: r.CaughtUp(), Leading: r.leading != nil})
+	r.election.TendPoll(r.seeks())
+	r.evidence.Save()
+	r.full.Tend(r.now, full.ReplicaState{Others: r.others, Quorum: r.fullQuorum(), CaughtUp: r.CaughtUp(), Leading: r.leading != nil})
 	r.noteRefusedWrites()
 	r.judgeServing()
 	r.tendVersion()
@@ -460,8 +503,8 @@ func (r *Replica) chores() {
 		r.tendOffers()
 		r.tendPause()
 	}
-	r.peers.Alert, r.peers.Begun = r.stuck(), !r.standby.plan.Ballot.IsOld()
-	r.tendUnrest()
+	r.peers.Alert, r.peers.Begun = r.election.IsStuck(), !r.standby.Plan.Ballot.IsOld()
+	r.election.TendPatience(r.movedAt)
 	r.considerResigning()
 	r.compactJournal()
 	r.again()
@@ -501,14 +544,14 @@ func (r *Replica) neighbours() (names []core.Peer) {
 // Find returns the bytes that d names, if the replica has them. The number is that of
 // the statement said to name them, or 0.
 func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
-	if data := r.blobs.get(d); data != nil {
+	if data := r.blobs.Get(d); data != nil {
 		return data
 	}
-	if p := r.standby.payloads[d]; p != nil {
-		return p.data
+	if data := r.standby.Find(d); data != nil {
+		return data
 	}
-	if r.difference.Digest == d {
-		return r.difference.data
+	if data, found := r.succession.Find(d); found {
+		return data
 	}
 	for _, l := range r.pending {
 		switch s := l.tip.Statement; d {
@@ -519,7 +562,7 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 		}
 	}
 	if r.leading != nil {
-		if data := r.leading.book.writer.Find(d); data != nil {
+		if data := r.leading.orderBook.Writer.Find(d); data != nil {
 			return data
 		}
 	}
@@ -528,6 +571,9 @@ func (r *Replica) Find(number uint64, d cosign.Digest) []byte {
 
 // Ledger returns the published log. It is safe for concurrent use.
 func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Evidence returns the proofs that witnesses have sent. It is safe for concurrent use.
+func (r *Replica) Evidence() []*cosign.Evidence { return r.evidence.All() }
 
 // Full returns the full certificates. It is safe for concurrent use.
 func (r *Replica) Full() *full.Store { return r.full.Store }
@@ -559,3 +605,11 @@ func (r *Replica) AddressOf(witness string) string { return r.directory.AddressO
 
 // View describes the tree, as this replica sees it.
 func (r *Replica) View() tree.View { return r.root.View() }
+
+// rank is 1 for true, and 0 for false.
+func rank(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
@@ -19,11 +20,11 @@ type chain struct {
 	movedAt time.Time           // when head last changed
 	pending []*pendingStatement // the drafts after head, as far as their payloads are at hand
 
-	known   uint64              // the highest number known to be certified
-	vouched uint64              // the highest that may be served: see hearsay.go
-	shown   *cosign.Certificate // the highest that a witness has shown, past the head; or nil
-	hearsay hearsay
-	unfit   []byte // a statement that does not extend the chain
+	known             uint64              // the highest number known to be certified
+	vouched           uint64              // the highest that may be served: see unheld.go
+	shown             *cosign.Certificate // the highest that a witness has shown, past the head; or nil
+	unheldCertificate unheldCertificate
+	unfit             []byte // a statement that does not extend the chain
 
 	unwritten   bool      // the ledger holds statements that the disk has refused
 	syncRetry   time.Time // set while its last sync has failed
@@ -105,7 +106,7 @@ func (r *Replica) waitingSince() time.Time {
 // extendChain adds the plan's statements. A leader's plan follows its chain instead.
 func (r *Replica) extendChain() {
 	r.noteHead()
-	for p := r.standby.plan; r.leading == nil && r.top().Number >= p.Head && r.top().Number < p.Top(); {
+	for p := r.standby.Plan; r.leading == nil && r.top().Number >= p.Head && r.top().Number < p.Top(); {
 		if !r.addPending(p.Pending[r.top().Number-p.Head]) {
 			return
 		}
@@ -114,7 +115,7 @@ func (r *Replica) extendChain() {
 
 // matchChain drops the statements that a new plan has replaced, and takes its news of the rest.
 func (r *Replica) matchChain() {
-	p := r.standby.plan
+	p := r.standby.Plan
 	for i, l := range r.pending {
 		if l.Number <= p.Head {
 			l.Certificate = nil // if it were this leader's, it would have been served
@@ -136,7 +137,7 @@ func (r *Replica) addPending(p wire.Planned) bool {
 		return false
 	}
 	if s.History != r.top().Root {
-		r.pending = slices.DeleteFunc(r.pending, func(l *pendingStatement) bool { return l.Number <= r.standby.plan.Head })
+		r.pending = slices.DeleteFunc(r.pending, func(l *pendingStatement) bool { return l.Number <= r.standby.Plan.Head })
 		return false // what the chain had up to the plan's head was not published
 	}
 	tip, err := r.extend(r.top(), p.Bytes, s, nil)
@@ -148,7 +149,7 @@ func (r *Replica) addPending(p wire.Planned) bool {
 		return false
 	}
 	l := &pendingStatement{Planned: p, Number: tip.Number, tip: tip, since: r.now.Add(r.untilTick(p.Tick))}
-	if changes, ok := r.backlog.At(slices.Concat(p.Batch, p.Inline)); ok && len(changes) > 0 && r.standby.plan.Feed == r.backlog.Feed {
+	if changes, ok := r.backlog.At(slices.Concat(p.Batch, p.Inline)); ok && len(changes) > 0 && r.standby.Plan.Feed == r.backlog.Feed {
 		r.noteDrafted(l, changes)
 	}
 	r.pending = append(r.pending, l)
@@ -166,17 +167,17 @@ func (r *Replica) noteDrafted(l *pendingStatement, changes []*intake.Change) {
 
 // extend returns the tip after a statement, or nil if not all of its payload is at hand. It sends for that, unless from is nil.
 func (r *Replica) extend(before *ledger.Tip, statement []byte, s *cosign.Statement, from func() []core.Peer) (*ledger.Tip, error) {
-	batch, inline, whole := r.payloadOf(s, from)
+	batch, inline, whole := r.standby.PayloadOf(r.now, s, from)
 	if !whole {
 		return nil, nil
 	}
-	if r.leading == nil && s.Handover == nil && before == r.top() && !r.blobs.ready(s.Batch, before) {
+	if r.leading == nil && s.Handover == nil && before == r.top() && !r.blobs.Ready(s.Batch, before) {
 		return nil, nil
 	}
-	if prepared, ok := r.blobs.prepared(s.Batch); ok && s.Handover == nil {
+	if prepared, ok := r.blobs.Prepared(s.Batch); ok && s.Handover == nil {
 		return before.ExtendWith(statement, prepared, inline)
 	}
-	if it := r.blobs.find(s.Batch); it != nil && !it.tried() && r.leading == nil && len(batch) > ledger.LargeBatch {
+	if it := r.blobs.Find(s.Batch); it != nil && !it.Tried() && r.leading == nil && len(batch) > ledger.LargeBatch {
 		return nil, nil // it is being prepared
 	}
 	r.expectWork(s.PayloadSize())
@@ -191,7 +192,7 @@ func (r *Replica) noteHead() {
 	}
 	if l := r.pendingAt(head.Number); l != nil && l.tip.Root == head.Root {
 		for _, l := range r.pending[:head.Number-r.head.Number] {
-			r.receipts.offer(l.Number, l.prints)
+			r.receipts.Offer(l.Number, l.prints)
 		}
 		r.pending = slices.Delete(r.pending, 0, int(head.Number-r.head.Number))
 	} else {
@@ -200,14 +201,17 @@ func (r *Replica) noteHead() {
 	}
 	old := r.head.Roster
 	r.zone = nil // the log has begun
-	r.head, r.movedAt, r.known = head, r.now, max(r.known, head.Number)
-	r.poll.published(r.now, head, r.env.Clock.Wall())
-	if r.notePublished(); !r.Current() {
+	r.head = head
+	r.movedAt = r.now
+	r.known = max(r.known, head.Number)
+	r.election.Poll.Published(r.now, head, r.env.Clock.Wall())
+	r.inbox.NotePublished(head.Number, head.Statement.Changes.Size)
+	if !r.Current() {
 		r.choresAt = time.Time{}
 	}
 	if r.leading != nil {
 		// Twice, since a client at another replica would wait out any loss.
-		if news := (&wire.Published{Certificate: certificate}); !r.headIsHearsay() {
+		if news := (&wire.Published{Certificate: certificate}); !r.headIsUnheldCertificate() {
 			r.env.Net.Send(news, r.others...)
 			r.env.Net.Send(news, r.others...)
 		}
@@ -228,7 +232,7 @@ func (r *Replica) serve(c *cosign.Certificate) bool {
 		if r.ledgerRetry.IsZero() {
 			r.env.Log.Error("cannot write the ledger: free or repair this replica's disk", "error", err)
 		}
-		r.ledgerRetry = r.now.Add(choresEvery)
+		r.ledgerRetry = r.now.Add(timing.Chores)
 		return false
 	}
 	r.ledgerRetry, r.vouched = time.Time{}, max(r.vouched, l.Number)
@@ -258,7 +262,8 @@ func (r *Replica) syncLedger() error {
 	if err != nil && r.syncRetry.IsZero() {
 		r.env.Log.Error("cannot sync the ledger: free or repair this replica's disk", "error", err)
 	}
-	if r.syncRetry = (time.Time{}); err != nil {
+	r.syncRetry = (time.Time{})
+	if err != nil {
 		r.syncRetry = r.now.Add(time.Second)
 	}
 	return err
@@ -277,14 +282,15 @@ func (r *Replica) servePlanned() bool {
 // release takes the word of the leader of a feed that a number is published. A certificate in another leader's plan may
 // not be the one that is held.
 func (r *Replica) release(number uint64, feed wire.Ballot, from core.Peer) {
-	for r.head.Number < number && feed == r.standby.plan.Feed && r.servePlanned() {
+	for r.head.Number < number && feed == r.standby.Plan.Feed && r.servePlanned() {
 	}
 	r.reach(number, from)
 }
 
 // reach brings the ledger up to a number that is published.
 func (r *Replica) reach(number uint64, from core.Peer) {
-	if r.known, r.vouched = max(r.known, number), max(r.vouched, number); r.head.Number < number {
+	r.known, r.vouched = max(r.known, number), max(r.vouched, number)
+	if r.head.Number < number {
 		r.catchup.Reach(number, from)
 	}
 }
@@ -309,8 +315,8 @@ func (r *Replica) onCertificate(from core.Peer, data []byte) {
 	}
 	// A replica sends only what it has verified and released, and the pairing would add to every client's wait.
 	c, err := cosign.ParseCertificate(r.head.Roster, data)
-	if from == r.standby.leader {
-		r.release(claim.Number-1, r.standby.beat.Feed, from)
+	if from == r.standby.Leader {
+		r.release(claim.Number-1, r.standby.Beat.Feed, from)
 	}
 	if err != nil || len(r.pending) == 0 || r.pendingFor(claim) != r.pending[0] || !r.serve(c) {
 		r.reach(claim.Number, from)

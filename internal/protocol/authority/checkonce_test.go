@@ -122,3 +122,33 @@ func TestAStandbyThatIsSuppliedWithABatchNeedsNoChunk(t *testing.T) {
 	}
 	n.await(time.Minute, "the batch", func() bool { return n.confirm(leader, change) == nil })
 }
+
+func TestAStandbyFetchesNothingWhileItAwaitsASupplyAndThenGoesOn(t *testing.T) {
+	prereq.Long(t)
+	n := newNetwork(t, 3, func(n *network) { n.loss = 0 })
+	chunks, blocked := 0, true
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		_, isChunk := m.(*wire.Chunk)
+		if isChunk && to.IsReplica() {
+			chunks++
+		}
+		return isChunk && to.IsReplica() && blocked
+	}
+	leader, change := n.leader(), n.zoneSizedChange()
+	leader.Submit(change, func(error) {})
+	n.Wake(leader.peer)
+	for _, standby := range n.followers() {
+		n.await(time.Minute, "it to be asked for the batch", standby.IsFetchingZone)
+	}
+	n.Run(time.Second)
+	for _, standby := range n.followers() {
+		standby.AwaitSupply()
+	}
+	n.Run(200 * time.Millisecond)
+	chunks, blocked = 0, false
+	n.Run(400 * time.Millisecond)
+	if chunks > 0 {
+		t.Errorf("%d chunks were sent meanwhile", chunks)
+	}
+	n.await(time.Minute, "the batch", func() bool { return n.confirm(leader, change) == nil })
+}

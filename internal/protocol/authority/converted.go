@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/blobs"
+	"halden.example/halden/internal/protocol/authority/journal"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -25,29 +28,29 @@ type Converted struct {
 // Write adds c to a folder. A plan that is there already stays the newest. It may be repeated after a crash.
 func (c Converted) Write(fs disk.FS) error {
 	for _, data := range c.Batches {
-		if err := disk.WriteFile(fs, storedName(cosign.DigestOf(data)), data); err != nil {
+		if err := disk.WriteFile(fs, blobs.FileName(cosign.DigestOf(data)), data); err != nil {
 			return err
 		}
 	}
-	j, existing, err := openJournal(fs, usualLogSize)
-	if err != nil {
-		return err
-	}
-	defer j.log.Close()
+	return journal.Prepend(fs, c.records)
+}
+
+// records returns those that c adds to a journal.
+func (c Converted) records(existing [][]byte) [][]byte {
 	leftovers := &wire.Taken{First: 1, Last: uint64(len(c.Leftovers)), Changes: c.Leftovers}
-	records := [][]byte{journalHeader(), record(takenRecord, wire.Marshal(leftovers))}
-	if !slices.ContainsFunc(existing, func(data []byte) bool { return data[0] == planRecord }) {
+	records := [][]byte{journal.Record(journal.TakenRecord, wire.Marshal(leftovers))}
+	if !slices.ContainsFunc(existing, func(data []byte) bool { return data[0] == journal.PlanRecord }) {
 		for _, data := range c.Payloads {
-			records = append(records, record(payloadRecord, data))
+			records = append(records, journal.Record(journal.PayloadRecord, data))
 		}
-		records = append(records, record(planRecord, wire.Marshal(&c.Plan)))
+		records = append(records, journal.Record(journal.PlanRecord, wire.Marshal(&c.Plan)))
 	}
-	return j.log.Rewrite(append(records, existing...)...)
+	return records
 }
 
 // ReadStored returns a large change that a folder has, or nil.
 func ReadStored(fs disk.FS, d cosign.Digest) []byte {
-	data, err := disk.ReadFile(fs, storedName(d))
+	data, err := disk.ReadFile(fs, blobs.FileName(d))
 	if err != nil || cosign.DigestOf(data) != d {
 		return nil
 	}
@@ -80,7 +83,7 @@ func (r *Replica) hasFolders(f *paxos.Findings) bool {
 	if len(missing) == 0 || !plan.Ballot.IsOld() && paxos.IsMost(len(listed)-len(missing), len(listed)) {
 		return true
 	}
-	if r.now.Sub(r.claim.Began) > restampEvery {
+	if r.now.Sub(r.claim.Began) > timing.Restamp {
 		r.complain("before any replica can lead, the log waits for the folders of " + addresses(missing) + ": start those replicas, or take any that is gone for good out of authorities")
 	}
 	return false

@@ -12,6 +12,7 @@ import (
 )
 
 func TestReplicasGoOnFromTheBackupOfAnother(t *testing.T) {
+	t.Parallel()
 	for restored := 1; restored <= 3; restored++ {
 		t.Run(fmt.Sprint(restored), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -45,6 +46,7 @@ func (n *network) votersInTouch() int {
 }
 
 func TestARebuildGoesOnFromDisksAtNewAddresses(t *testing.T) {
+	t.Parallel()
 	stay := func(*network) {}
 	for name, c := range map[string]struct {
 		replicas int

@@ -34,6 +34,7 @@ func TestTicksAreOnTimeWhileRelaysReachWhomNoReplicaDoes(t *testing.T) {
 }
 
 func TestACourierCannotMakeUpAnAnswer(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func(*wire.Kept){
 		"its signature":     func(m *wire.Kept) { m.Signature[0]++ },
 		"its nonce":         func(m *wire.Kept) { m.Nonce++ },

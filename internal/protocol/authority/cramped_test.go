@@ -29,6 +29,7 @@ func (n *network) blamesItsDisk(r *replica) {
 }
 
 func TestALeaderWithNoRoomForALargeChangeSaysSoAndHandsOver(t *testing.T) {
+	t.Parallel()
 	for sentTo := range 2 {
 		t.Run(fmt.Sprint("sent to replica ", sentTo), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -71,6 +72,7 @@ func TestAChangeThatIsTooLargeForEveryDiskStopsNothingElse(t *testing.T) {
 }
 
 func TestALeaderThatCannotSaveFullCertificatesSaysSoAndHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"create", "rename"} {
 		t.Run(kind, func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -91,6 +93,7 @@ func TestALeaderThatCannotSaveFullCertificatesSaysSoAndHandsOver(t *testing.T) {
 }
 
 func TestAReplicaKnowsThatItsNewestFullCertificateIsOutdated(t *testing.T) {
+	t.Parallel()
 	for _, why := range []string{"its disk refuses them", "they do not arrive"} {
 		t.Run(why, func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -131,6 +134,7 @@ func TestAReplicaThatCannotSyncItsLedgerSaysSo(t *testing.T) {
 
 // One replica is 240 ms away. The lead goes to the nearest that has room, and stays there.
 func TestACrampedLeaderGivesWayOnceThoughAReplicaIsFar(t *testing.T) {
+	t.Parallel()
 	for _, cramped := range []int{1, 2} {
 		n := newSeeded(t, 1, 3)
 		leader, far, near := n.leader(), n.followers()[0], n.followers()[1]

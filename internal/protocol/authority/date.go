@@ -12,8 +12,8 @@ const (
 	vouchesFor = 3 * time.Second
 )
 
-// A dating is what a replica can hold its date against.
-type dating struct {
+// A dateSources is what a replica can hold its date against.
+type dateSources struct {
 	steady, wall time.Time // at the start, or when a certificate last bore out a date that had been set
 	number       uint64    // of the head, when it last looked
 	stamped      time.Time // the time in that one's certificate; or zero
@@ -39,7 +39,7 @@ func (r *Replica) noteDate() (steady bool) {
 
 // knowsDate reports whether that is so, and the witnesses do not find it wrong.
 func (r *Replica) knowsDate() bool {
-	return r.noteDate() && (r.poll.offset.Abs() <= dateTolerance || r.now.Sub(r.movedAt) < vouchesFor && r.headIsOfNow())
+	return r.noteDate() && (r.election.Poll.Offset().Abs() <= dateTolerance || r.now.Sub(r.movedAt) < vouchesFor && r.headIsOfNow())
 }
 
 func (r *Replica) headIsOfNow() bool {
@@ -57,7 +57,7 @@ func (r *Replica) dateOfHead() time.Time {
 
 // wakeGate is [gate.Gate.Wake], unless the date is in doubt.
 func (r *Replica) wakeGate() (again bool) {
-	g := r.leading.desk.gate
+	g := r.leading.admission.gate
 	if g.Unjudged() > 0 && !r.knowsDate() {
 		r.complain("changes wait, since no certificate agrees with its date: check its clock")
 		return false

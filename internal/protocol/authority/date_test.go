@@ -14,6 +14,7 @@ import (
 
 // F2842. The date is wrong by two days for 4 s. Behind, a zone comes that expired yesterday. Ahead, one that expires tomorrow.
 func TestNoChangeIsJudgedByAWrongDate(t *testing.T) {
+	t.Parallel()
 	const day = 24 * time.Hour
 	for _, skew := range []time.Duration{-2 * day, 2 * day} {
 		for _, how := range []string{"just set", "set earlier", "from the start"} {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/snapshot"
@@ -118,6 +119,19 @@ func TestRelaysThatWithholdDraftsSlowOneTick(t *testing.T) {
 	n.drop = nil
 	before := n.leader().View().Counters.Deliveries
 	n.await(10*time.Second, "another delivery", func() bool { return n.leader().View().Counters.Deliveries > before })
+}
+
+func TestRelaysThatFailedLongAgoAreSoonTriedAgain(t *testing.T) {
+	n := newDelivering(t)
+	counters := func() tree.Counters { return n.leader().View().Counters }
+	for failures := range uint64(2) {
+		n.drop = func(_, _ core.Peer, m wire.Message) bool { return is[*wire.RelayDraft](m) }
+		n.await(2*time.Second, "a failure", func() bool { return counters().DeliveriesFailed > failures })
+		n.drop = nil
+		before := counters().Deliveries
+		n.await(10*time.Second, "another delivery", func() bool { return counters().Deliveries > before })
+		n.Run(101 * time.Second * time.Duration(1-failures))
+	}
 }
 
 // A witness forgets its key when it restarts. A tenth do so every two seconds, until all have.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/stream"
 )
 
@@ -15,26 +16,31 @@ import (
 const (
 	// usualHeadStart is the most on ordinary paths. By then the last segment has had its [stream.Detour].
 	usualHeadStart = lead - stream.Detour - lookAgain
-	// The paths count as slow if a lodging takes slowPaths, or a statement waits that long for its certificate.
-	slowPaths = 550 * time.Millisecond
 	// lookAgain is how often a leader looks whether the segments have arrived, in its usual head start.
 	lookAgain = 10 * time.Millisecond
+	// spareHeadStart is for a lodging that is slower than the last, or that a successor must repeat.
+	spareHeadStart = 80 * time.Millisecond
 )
 
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
 func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	g := r.leading
-	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= slowPaths, min(max(r.quorumTrip(), g.term.Takes()), usualHeadStart)
+	takes := max(r.quorumTrip(), g.term.Takes())
+	if g.term.Takes() == 0 && g.term.Relays != nil {
+		_, takes = r.root.Quickest(g.term.Roster.Threshold) // a new leader has yet to lodge a draft
+	}
+	slow, headStart := r.pathsAreSlow() || r.quorumTrip() >= timing.SlowPaths, min(takes, usualHeadStart)
 	if slow {
 		headStart = lead
-	} else if g.term.Relays != nil { // its changes may ride, and otherwise it waits for their segment
-		headStart = min(max(r.quorumTrip(), g.term.Takes())+lookAgain, lead)
+	} else if g.term.Relays != nil {
+		spare := spareHeadStart * min(r.config.Interval, time.Second) / time.Second // or between quick ticks no change would be in time
+		headStart = min(takes+max(spare, lookAgain), lead-lookAgain)                // after the last cut
 	}
 	headStart = min(headStart, r.config.Interval/2)
 	switch {
 	case left > headStart:
 		r.due(r.now.Add(left - headStart))
-	case g.awaitsSegment(r.now, slow):
+	case r.awaitsSegment(slow):
 		r.due(r.now.Add(lookAgain))
 	default:
 		r.issue(tick)
@@ -43,15 +49,33 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 
 func (r *Replica) pathsAreSlow() bool {
 	g := r.leading
-	return g.term.Takes() >= slowPaths || min(r.stalledFor(), r.now.Sub(g.opensAt)) >= slowPaths && r.pending[0].certificate == nil
+	if g.term.Takes() >= timing.SlowPaths {
+		return true
+	}
+	if len(r.pending) == 0 || r.pending[0].certificate != nil {
+		return false
+	}
+	waited := min(r.stalledFor(), r.now.Sub(g.opensAt))
+	if l := r.pending[0]; l.Number <= g.inherited+1 {
+		waited -= l.lodgingTook // a new leader's first statement was not lodged ahead of its tick
+	}
+	return waited >= timing.SlowPaths
+}
+
+// mayName reports whether a draft may now name a segment. In a large roster it need not wait for one that nobody confirms:
+// each witness answers once it has both, and most have the segment much sooner than the last.
+func (r *Replica) mayName(s segment, slow bool) bool {
+	_, known := s.ArrivesIn(r.now)
+	return s.Arrived(r.now) || known && !slow && r.leading.term.Relays != nil
 }
 
 // awaitsSegment reports whether a segment is on its way that may well arrive by the tick, and is worth that wait.
 //
 // In a busy zone only a tick's first is, until 150 ms before the tick. A draft that waited for the later ones would be lodged late. One that
 // went without the first would be nearly empty. The next would be twice as large, and so slow that the third would go without it again.
-func (a *ahead) awaitsSegment(now time.Time, slow bool) bool {
-	i := slices.IndexFunc(a.segments, func(s segment) bool { return !s.Arrived(now) })
+func (r *Replica) awaitsSegment(slow bool) bool {
+	a, now := &r.leading.ahead, r.now
+	i := slices.IndexFunc(a.segments, func(s segment) bool { return !r.mayName(s, slow) })
 	if i < 0 || slices.ContainsFunc(a.segments[:i], func(s segment) bool { return s.early > 0 }) {
 		return false
 	}

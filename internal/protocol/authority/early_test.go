@@ -2,11 +2,13 @@ package authority_test
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -97,5 +99,56 @@ func TestAmongFarReplicasADraftGoesOutWithItsPlan(t *testing.T) {
 	}
 	if n.Run(9 * time.Second); timed < 8 {
 		t.Errorf("%d drafts went out with their plans", timed)
+	}
+}
+
+// A lodging takes so long that the draft is due just after the last cut. The segment's symbols take 40 ms more on each hop than the draft does.
+func TestADraftLeavesWhileItsSegmentIsOnItsWay(t *testing.T) {
+	for name, symbolsAreLost := range map[string]bool{"and no witness asks for repairs": false, "and witnesses ask for what does not come": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newDelivering(t)
+			n.loss = 0
+			var cutAt, draftAt, repairAt time.Time
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				m, delay := n.path(from, to, m)
+				switch m := m.(type) {
+				case *wire.KeeperTags, *wire.Lodged:
+					delay += 60 * time.Millisecond
+				case *wire.Symbol:
+					cutAt = cmp.Or(cutAt, n.Now())
+					delay += 40 * time.Millisecond
+					if symbolsAreLost && repairAt.IsZero() {
+						return nil, 0
+					}
+				case *wire.RelayDraft:
+					if len(m.Parts) > 0 {
+						draftAt = cmp.Or(draftAt, n.Now())
+					}
+				case *wire.Repair:
+					if len(m.Gaps) > 0 {
+						repairAt = cmp.Or(repairAt, n.Now())
+					}
+				}
+				return m, delay
+			}
+			n.publishes(2, 3*time.Second)
+			n.untilPhase(400 * time.Millisecond)
+			next := n.head() + 1
+			var names []string
+			for i := range 36 { // too many to ride, and too few for an early cut
+				names = append(names, fmt.Sprint("name", i))
+			}
+			c := n.change(names...)
+			n.must(n.confirm(n.leader(), c))
+			if got := n.numberOf(c); got != next {
+				t.Errorf("the change is in statement %d, not %d", got, next)
+			}
+			if after := draftAt.Sub(cutAt); draftAt.IsZero() || after >= stream.Detour {
+				t.Errorf("the draft left %v after its segment", after)
+			}
+			if asked := !repairAt.IsZero(); asked != symbolsAreLost || asked && repairAt.Sub(cutAt) < stream.Detour {
+				t.Errorf("asked is %v, %v after the cut", asked, repairAt.Sub(cutAt))
+			}
+		})
 	}
 }

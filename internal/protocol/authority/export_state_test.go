@@ -3,7 +3,7 @@ package authority
 import "time"
 
 // NextSweep changes whenever the replica looks at all its requests.
-func (r *Replica) NextSweep() time.Time { return r.inbox.sweepAt }
+func (r *Replica) NextSweep() time.Time { return r.inbox.SweepAt }
 
 // ProposalNonce returns what a withdrawal of the proposed roster would name, or 0.
 func (r *Replica) ProposalNonce() uint64 {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"halden.example/halden/internal/protocol/authority/journal"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
@@ -15,13 +16,11 @@ func (r *Replica) Refusals() int {
 	if r.leading == nil {
 		return len(r.orders().Refusals)
 	}
-	return len(r.leading.desk.all)
+	return len(r.leading.admission.all)
 }
 
 // Believes reports whether a stranger has shown that it has the authority's key.
-func (r *Replica) Believes(p core.Peer) bool {
-	return r.access.challenges[p] != nil && !r.access.challenges[p].provenAt.IsZero()
-}
+func (r *Replica) Believes(p core.Peer) bool { return r.access.HasProved(p) }
 
 // Planned reports whether that statement is in the replica's plan, and not yet published.
 func (r *Replica) Planned(statement []byte) bool {
@@ -34,11 +33,11 @@ func (r *Replica) HandoverIssued() bool { return r.handingOver() }
 func (r *Replica) EnterToken(t orders.Token) {
 	o := new(orders.Orders)
 	o.Tokens, o.Replicas, o.Revision = append(slices.Clone(r.orders().Tokens), &t), r.replicas(), r.orders().Revision+1
-	r.revise(o, true)
+	r.leading.orderBook.Revise(o, true)
 }
 
 // SetSize returns how many processes the last plan names.
-func (r *Replica) SetSize() int { return len(r.standby.plan.Set) }
+func (r *Replica) SetSize() int { return len(r.standby.Plan.Set) }
 
 // Place returns that of a waiting change in the replica's feed, or zero.
 func (r *Replica) Place(id [16]byte) (at wire.Rank) {
@@ -55,5 +54,5 @@ func (r *Replica) Fed(p core.Peer) uint64 { return r.leading.term.Copy(p).Fed }
 
 // SaveQueue writes the queue into the journal, as release 7 does.
 func (r *Replica) SaveQueue() {
-	r.journal.append(r.standby.plan.Rank, record(takenRecord, wire.Marshal(r.backlog.Piece(1, math.MaxInt))))
+	r.journal.Append(r.standby.Plan.Rank, journal.Record(journal.TakenRecord, wire.Marshal(r.backlog.Portion(1, math.MaxInt))))
 }

@@ -2,37 +2,27 @@ package authority
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/election"
 	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/authority/signer"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-const (
-	// clockTolerance is far inside what witnesses accept: a clock that is behind
-	// makes every tick late by as much, and one that is ahead makes it early.
-	clockTolerance = 250 * time.Millisecond
-
-	// A leader can do without its own disk for a while. When all stall together, it
-	// must hear that the others have before it transfers its leadership.
-	followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
-
-	refusesWrites = "its disk refuses writes"
-	deadSigner    = "its ssh-agent does not sign"
-	cutOff        = "it cannot reach the witnesses"
-	slowSigner    = "its signer is too slow for the ticks"
-)
+// A leader can do without its own disk for a while. When all stall together, it
+// must hear that the others have before it transfers its leadership.
+const followerStall, leaderStall = 500 * time.Millisecond, 2 * time.Second
 
 // fitness says how well this replica could lead.
 func (r *Replica) fitness() wire.Fitness {
 	f := wire.Fitness{
-		Able: r.inability() == "", Head: r.safeHead(), Answers: r.poll.answers(), Reach: r.poll.reach, History: r.history(), Greeted: r.directory.Greeted() && !r.needsCouriers(),
-		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: r.hasNextKey(),
+		Able: r.inability() == "", Head: r.safeHead(), Answers: r.election.Poll.Answers(), Reach: r.election.Poll.Reach(), History: r.history(), Greeted: r.directory.Greeted() && !r.needsCouriers(),
+		Cramped: r.refusedWrite != nil, Lacking: r.lacksWaiting(), NextKey: r.signer.Next(r.head.Roster) != nil,
 	}
-	if p := r.orders().Proposal; p != nil && r.peeked != nil && r.peeked.ID() == p.Roster {
+	if p := r.orders().Proposal; p != nil && r.succession.Peeked != nil && r.succession.Peeked.ID() == p.Roster {
 		f.Proposal = p.Nonce
 	}
 	return f
@@ -40,61 +30,53 @@ func (r *Replica) fitness() wire.Fitness {
 
 // lacksWaiting reports whether the leader may have taken changes, before its present plan, of which this replica has no copy.
 func (r *Replica) lacksWaiting() bool {
-	p := r.standby.plan
-	return r.blobs.lacking || p.Settled == 0 || r.backlog.Position().Ballot != p.Feed
+	p := r.standby.Plan
+	return r.lacksBlobs || p.Settled == 0 || r.backlog.Position().Ballot != p.Feed
 }
 
 // inability says why this replica could not even keep time as the leader, if there is a reason.
-func (r *Replica) inability() string { return r.inabilityFor(r.peeked) }
+func (r *Replica) inability() string { return r.inabilityFor(r.succession.Peeked) }
 
-// inabilityFor is that, if next is the proposed roster or nil.
+// inabilityBeside leaves the proposed roster out unless the successor has read it. That replica may lack the next key too, and would only resign as well.
+func (r *Replica) inabilityBeside(successor peers.Neighbour) string {
+	if successor.Proposal != r.fitness().Proposal {
+		return r.inabilityFor(nil)
+	}
+	return r.inability()
+}
+
+// inabilityFor is [Replica.inability], if next is the proposed roster or nil.
 func (r *Replica) inabilityFor(next *cosign.Roster) string {
-	switch {
-	case r.journal.failure != nil || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero():
-		return refusesWrites
-	case r.journal.slowness(r.now) > followerStall && r.leading == nil, r.journal.stalled(r.now) > leaderStall:
+	switch unfit := r.election.Inability(); {
+	case r.journal.Failure() != nil || r.unwritten || !r.ledgerRetry.IsZero() || !r.syncRetry.IsZero():
+		return election.RefusesWrites
+	case r.journal.Slowness(r.now) > followerStall && r.leading == nil, r.journal.Stalled(r.now) > leaderStall:
 		return "its disk is slow"
-	case r.now.Before(r.resignation.unableUntil):
-		return "its plans have not reached the other replicas"
-	case r.resignation.cutOff:
-		return cutOff
-	case r.clockIsWrong():
-		return "its clock is wrong"
-	case r.keyFor(r.head.Roster) == nil || next != nil && r.keyFor(next) == nil:
-		if later := core.Awaited(r.config.Later, r.head.Roster); later != nil && r.keyFor(later) != nil {
+	case unfit != "":
+		return unfit
+	case !r.signer.Has(r.head.Roster) || next != nil && !r.signer.Has(next):
+		if later := core.Awaited(r.config.Later, r.head.Roster); later != nil && r.signer.Has(later) {
 			return "it is catching up" // the key that it lacks has been retired
 		}
 		return "it lacks the authority's new key"
-	case r.keyFor(r.head.Roster).seed.varies || next != nil && r.keyFor(next).seed.varies:
+	case r.signer.State(r.head.Roster) == signer.Varies || next != nil && r.signer.State(next) == signer.Varies:
 		return "its ssh-agent does not sign deterministically"
-	case r.keyFor(r.head.Roster).failure != nil || next != nil && r.keyFor(next).failure != nil:
-		return deadSigner
-	case r.standby.plan.Ballot.Generation == r.head.Roster.Generation && r.standby.plan.Sample != [16]byte{} && r.seals.Ready(r.head.Roster) && r.standby.plan.Sample != r.seals.Sample(r.head.Roster):
+	case r.signer.State(r.head.Roster) == signer.Failing || next != nil && r.signer.State(next) == signer.Failing:
+		return election.DeadSigner
+	case r.standby.Plan.Ballot.Generation == r.head.Roster.Generation && r.standby.Plan.Sample != [16]byte{} && r.seals.Ready(r.head.Roster) && r.standby.Plan.Sample != r.seals.Sample(r.head.Roster):
 		return "its ssh-agent signs otherwise than the leader's, so it could not read the orders back from the witnesses"
-	case r.head.Number+cosign.Window < r.known || !r.remembers():
+	case r.head.Number+cosign.Window < r.known || !r.receipts.Remembers():
 		return "it is catching up"
-	case r.blobs.lacking:
+	case r.lacksBlobs:
 		return "it is fetching a large change"
 	}
 	return ""
 }
 
-// clockIsWrong reports whether the witnesses find this clock wrong, and no witness could have made that
-// up: another replica must disagree with it too, the same way. With none in touch there is nobody to give way to.
-func (r *Replica) clockIsWrong() bool {
-	if r.poll.offset.Abs() <= clockTolerance {
-		return false
-	}
-	others := r.inTouch()
-	return len(others) == 0 || slices.ContainsFunc(others, func(n peers.Neighbour) bool {
-		return n.Offset.Abs() > clockTolerance/2+n.Trip/2 && n.Offset < 0 == (r.poll.offset > 0)
-	})
-}
-
 // noteRefusedWrites looks at every write beside those of the journal and the ledger. Each is tried
 // again for as long as it is needed, and its error stays until then.
 func (r *Replica) noteRefusedWrites() {
-	err := cmp.Or(r.blobs.failure(), r.full.Failure(), r.evidence.failure)
+	err := cmp.Or(r.blobs.Failure(), r.full.Failure(), r.evidence.Failure())
 	if err != nil && r.refusedWrite == nil {
 		r.env.Log.Error("the disk refuses some writes: free some space, or replace it", "error", err)
 	} else if err == nil && r.refusedWrite != nil {
@@ -111,12 +93,12 @@ func (r *Replica) problem() string {
 	case reason != "":
 		return reason
 	case r.refusedWrite != nil:
-		return refusesWrites
+		return election.RefusesWrites
 	case r.signsSlowly():
-		return slowSigner
+		return election.SlowSigner
 	case r.fileIsLost:
 		return lostFile
-	case r.candidacy.unlisted:
+	case r.unlisted:
 		return `the orders do not list it: run "halden replica add", or if all the listed replicas are gone for good, start it with --rebuild; if a thief has listed those, see "halden roster declare-theft"`
 	case r.now.Before(r.complaints.until):
 		return r.complaints.problem

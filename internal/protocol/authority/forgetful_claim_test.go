@@ -11,6 +11,7 @@ import (
 
 // F2807: only a leader readmits a witness, and none can begin while over two of the seven answer no claim.
 func TestAClaimThatWaitsForForgetfulWitnessesSaysSo(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ wiped, dead int }{"three are forgetful": {3, 0}, "one is, and two are down": {1, 2}, "three are down": {0, 3}} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1)

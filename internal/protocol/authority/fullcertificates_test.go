@@ -80,6 +80,7 @@ func (n *network) serveAtTwoOfFive() (served map[uint64][]byte, two []*replica) 
 
 // With one replica left, most replicas never sync a full certificate, and every client with a policy would stop.
 func TestAReplicaThatGoesOnAloneServesFullCertificates(t *testing.T) {
+	t.Parallel()
 	for _, survivor := range []string{"the leader", "a standby"} {
 		for _, replicas := range []int{2, 3, 5} {
 			t.Run(fmt.Sprint(survivor, " of ", replicas), func(t *testing.T) {
@@ -153,6 +154,7 @@ func TestWitnessesKeepNoFullCertificates(t *testing.T) {
 
 // F2811: no standby that runs can save one.
 func TestFullCertificatesComeThoughTheStandbysDisksAreFull(t *testing.T) {
+	t.Parallel()
 	for name, dead := range map[string]int{"both are full": 0, "one is full, and one dead": 1} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)

@@ -7,58 +7,23 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/authority/receipts"
+	"halden.example/halden/internal/protocol/authority/signer"
+	"halden.example/halden/internal/protocol/authority/succession"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/directory"
 	"halden.example/halden/internal/protocol/escrow"
-	"halden.example/halden/internal/protocol/rosterdiff"
-	"halden.example/halden/internal/store/ledger"
 )
 
-// marginGrace is how long a bare threshold waits to become a comfortable one.
-const marginGrace = time.Second
+// quickClaim is how long the statement after a handover waits for the leader's claim, on ordinary paths. It usually takes a third of that.
+const quickClaim = time.Second
+
+// firstChangesAfterHandover is a version of the protocol: see [Replica.mayFollowWithChanges].
+const firstChangesAfterHandover = 8
 
 const lostFile = "no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it"
-
-// A margin decides when enough of the next roster's witnesses are ready. With a bare
-// threshold, its first statement would wait for the slowest of them, or on one death.
-type margin struct {
-	enoughSince time.Time // since when a threshold has been ready; zero while none is
-}
-
-func (m *margin) ready(now time.Time, have, threshold, comfortable int) bool {
-	if have < threshold {
-		m.enoughSince = time.Time{}
-		return false
-	}
-	if m.enoughSince.IsZero() {
-		m.enoughSince = now
-	}
-	return have >= comfortable || now.Sub(m.enoughSince) >= marginGrace
-}
-
-// rosters is what a replica knows of those before and after the present one.
-type rosters struct {
-	next      *cosign.Roster   // the proposed one, once its file is here and checked
-	peeked    *cosign.Roster   // the same, as soon as its file is here
-	vetter    ledger.Vetter    // checks the keys of the proposed one, a few at a time
-	rejected  cosign.Hash      // the id of the last proposed one that was invalid
-	nextReady margin           // whether enough of next's witnesses can sign
-	muster    directory.Muster // and whether they can at once
-
-	difference difference // of next from the present one; zero until it is needed
-
-	summed *orders.Orders // the last result of [Replica.sum]; or nil
-
-	guarding   guarding // against a thief of the present key
-	fileIsLost bool     // no replica in touch has that of the proposed one
-
-	heirsNeed uint64 // they are to fetch the log up to here: see keeper.go
-
-	retired   *cosign.Roster // the one before, while it may still connect
-	retiredAt time.Time      // when the handover was published
-}
 
 // A Handover is the state of a proposed change of roster.
 type Handover struct {
@@ -75,13 +40,13 @@ type Handover struct {
 
 // Handover returns the proposed roster and how far it has got, or nil if there is none.
 func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
-	if err := r.knowsProposal(); err != nil || r.next == nil {
+	if err := r.knowsProposal(); err != nil || r.succession.Next == nil {
 		return nil, nil, err
 	}
 	present := r.head.Roster
 	h := &Handover{
-		From: present.ID(), Roster: r.next.ID(), Generation: r.next.Generation, Approved: []string{}, Needed: present.Threshold,
-		Ready: r.directory.Ready(r.next), ReadyNeeded: r.next.Threshold, Obstacles: r.obstacles(),
+		From: present.ID(), Roster: r.succession.Next.ID(), Generation: r.succession.Next.Generation, Approved: []string{}, Needed: present.Threshold,
+		Ready: r.directory.Ready(r.succession.Next), ReadyNeeded: r.succession.Next.Threshold, Obstacles: r.obstacles(),
 	}
 	for i, w := range present.Witnesses {
 		if r.orders().Summed.Approvals.Signers.Has(i) {
@@ -93,15 +58,15 @@ func (r *Replica) Handover() (*Handover, *cosign.Roster, error) {
 			h.Approved = append(h.Approved, present.Witnesses[a.Witness].Name)
 		}
 	}
-	return h, r.next, nil
+	return h, r.succession.Next, nil
 }
 
-// knowsProposal returns an error unless r.next is up to date.
+// knowsProposal returns an error unless r.succession.Next is up to date.
 func (r *Replica) knowsProposal() error {
 	r.tendRosters()
 	p := r.orders().Proposal
-	if !r.Serving() && !r.TheftIsDeclared() || r.next == nil && p != nil && p.From == r.head.Roster.ID() {
-		return errCatchingUp
+	if !r.Serving() && !r.TheftIsDeclared() || r.succession.Next == nil && p != nil && p.From == r.head.Roster.ID() {
+		return inbox.ErrCatchingUp
 	}
 	return nil
 }
@@ -115,14 +80,14 @@ func (r *Replica) ProposeRoster(next *cosign.Roster, done func(error)) {
 	case r.TheftIsDeclared() && (next == nil || next.ID() != r.config.Theft.ID()):
 		done(errTheftIsDeclared)
 	case !r.Serving():
-		done(errCatchingUp)
+		done(inbox.ErrCatchingUp)
 	case next == nil:
 		r.order(&orders.Withdraw{From: present.ID()}, nil, done)
 	case next.ID() == present.ID():
 		done(nil)
 	case next.Origin != present.Origin || next.Generation != present.Generation+1:
 		done(fmt.Errorf("%w: the next roster must be generation %d of %s", ErrInvalid, present.Generation+1, present.Origin))
-	case r.keyFor(next) == nil:
+	case !r.signer.Has(next):
 		done(fmt.Errorf("%w: the roster names a new key for the authority: first restart each replica with it in authority.key.next", ErrInvalid))
 	case len(next.Bytes()) > escrow.MaxBytes:
 		done(fmt.Errorf("%w: witnesses keep a proposed roster of up to %d MiB", ErrInvalid, escrow.MaxBytes>>20))
@@ -139,7 +104,7 @@ func (r *Replica) admitsProposal(from, next cosign.Hash) error {
 	switch {
 	case next == present.ID():
 	case next == r.top().Roster.ID():
-		return errWaiting // a repeat, which succeeds once that is published
+		return inbox.ErrWaiting // a repeat, which succeeds once that is published
 	case from != present.ID() || r.handingOver():
 		return fmt.Errorf("%w: the handover has been issued, and cannot be taken back", ErrConflict)
 	case next == cosign.Hash{} && r.orders().Proposal == nil && r.justHandedOver():
@@ -148,12 +113,12 @@ func (r *Replica) admitsProposal(from, next cosign.Hash) error {
 	return nil
 }
 
-// justHandedOver reports whether the roster took office within the last [keptStatements], and no other is known to have
+// justHandedOver reports whether the roster took office within the last [receipts.KeptStatements], and no other is known to have
 // been proposed since. A withdrawal names no roster, so it was then meant for that one, and has come too late.
 func (r *Replica) justHandedOver() bool {
 	present := r.head.Roster
 	number, err := r.ledger.Handover(present.Generation)
-	return err == nil && number+keptStatements > r.head.Number && r.orders().ProposedTo != present.ID()
+	return err == nil && number+receipts.KeptStatements > r.head.Number && r.orders().ProposedTo != present.ID()
 }
 
 // handingOver reports whether the chain hands the log over from the roster in office.
@@ -168,18 +133,18 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 	case unknown != nil:
 		done(unknown)
 		return
-	case r.next == nil:
+	case r.succession.Next == nil:
 		done(fmt.Errorf("%w: no roster is proposed", ErrConflict))
 		return
 	case !listed:
 		done(fmt.Errorf("%w: %q is not a witness of the present roster", ErrInvalid, witness))
 		return
 	}
-	e := &orders.Approve{Roster: r.next.ID(), Witness: i, Signature: signature}
-	switch err := r.checkApproval(e, func() { r.Approve(witness, signature, done) }); {
-	case err == errWaiting:
+	e := &orders.Approve{Roster: r.succession.Next.ID(), Witness: i, Signature: signature}
+	switch err := r.succession.CheckApproval(r.orders(), e, func() { r.Approve(witness, signature, done) }); {
+	case err == inbox.ErrWaiting:
 		return
-	case err == errForged:
+	case err == succession.ErrForged:
 		done(fmt.Errorf("%w: that is not %s's approval of the roster that is proposed", ErrInvalid, witness))
 		return
 	case err != nil:
@@ -198,52 +163,24 @@ func (r *Replica) Approve(witness string, signature cosign.Signature, done func(
 
 // tendProposal forgets a roster that is no longer proposed.
 func (r *Replica) tendProposal() {
-	if p := r.orders().Proposal; r.next != nil && (p == nil || p.Roster != r.next.ID()) {
+	if p := r.orders().Proposal; r.succession.Next != nil && (p == nil || p.Roster != r.succession.Next.ID()) {
 		r.tendRosters()
 	}
 }
 
 // tendRosters follows the proposal, so that new witnesses can connect and catch up.
 func (r *Replica) tendRosters() {
-	p, next := r.orders().Proposal, r.next
-	if p == nil || p.From != r.head.Roster.ID() || next != nil && next.ID() != p.Roster {
-		next = nil
-	}
-	if p == nil || r.peeked != nil && r.peeked.ID() != p.Roster {
-		r.peeked = nil
-	}
-	if p != nil && next == nil && p.From == r.head.Roster.ID() && p.Roster != r.rejected {
-		if file := r.blobs.get(p.File); file != nil {
-			if r.peeked == nil {
-				r.peeked, _ = cosign.PeekRoster(file) // the vetter reports the error
-			}
-			var err error
-			if next, err = r.vetter.Vet(r.head.Roster, file, choresEvery, r.env.Clock); err != nil {
-				r.env.Log.Error("the proposed roster is invalid", "error", err)
-				r.rejected = p.Roster
-			}
-		}
-	}
-	expired := r.retired != nil && r.now.Sub(r.retiredAt) > core.Retirement
-	if expired {
-		r.retired = nil
-	}
-	if next != r.next || expired {
-		r.next, r.nextReady, r.muster, r.guarding = next, margin{}, directory.Muster{}, guarding{}
-		r.difference = difference{}
+	p := r.orders().Proposal
+	if r.succession.Follow(r.now, p) {
+		r.fencing = fencing{}
 		r.admit()
 	}
-	r.tendHeirsNeed()
-	if r.fileIsLost = p != nil && r.led() && r.isLost(p.File, prunedAfter); r.fileIsLost {
+	r.tendHistoryNeeded()
+	r.fileIsLost = p != nil && r.led() && r.blobs.IsLost(p.File, receipts.PrunedAfter, len(r.others))
+	if r.fileIsLost {
 		r.logProblem(lostFile)
 	}
-	if r.leading == nil {
-		r.muster = directory.Muster{}
-	} else if r.next != nil && r.approved() {
-		r.nextIsReady()
-	} else if r.next != nil {
-		r.directory.RanTogether(&r.muster, r.next)
-	}
+	r.succession.WatchReadiness(r.now, r.orders(), r.leading != nil)
 }
 
 // seekLater asks a witness of the later roster for the log. After a loss of disks, all
@@ -257,11 +194,18 @@ func (r *Replica) seekLater() {
 	}
 }
 
+func (r *Replica) newSuccession() *succession.Succession {
+	return succession.New(succession.Config{
+		Env: r.env, FS: r.config.FS, Directory: r.directory, Blobs: r.blobs,
+		InOffice: func() *cosign.Roster { return r.head.Roster }, Wake: r.again, Complain: r.complain,
+	})
+}
+
 func (r *Replica) admit() {
 	later := core.Awaited(r.config.Later, r.head.Roster)
-	r.directory.SetRoster(r.head.Roster, cmp.Or(later, r.next))
+	r.directory.SetRoster(r.head.Roster, cmp.Or(later, r.succession.Next))
 	r.root.FollowRoster()
-	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{later, r.head.Roster, r.next, r.retired}, func(o *cosign.Roster) bool { return o == nil })...)
+	r.env.Net.Admit(slices.DeleteFunc([]*cosign.Roster{later, r.head.Roster, r.succession.Next, r.succession.Retired}, func(o *cosign.Roster) bool { return o == nil })...)
 }
 
 // handedOver is called when the ledger has passed from old to another roster. It syncs that, or after
@@ -269,45 +213,45 @@ func (r *Replica) admit() {
 func (r *Replica) handedOver(old *cosign.Roster, certificate []byte) {
 	r.syncLedger()
 	r.env.Log.Info("the roster has changed", "generation", r.head.Roster.Generation, "number", r.head.Number)
-	r.rosters = rosters{retired: old, retiredAt: r.now}
+	r.succession.HandedOver(r.now, old)
+	r.fencing = fencing{}
+	r.fileIsLost = false
+	r.historyNeeded = 0
 	r.noteOrders()
-	defer r.dropApprovalChecks()
-	if r.admit(); r.leading != nil {
-		r.root.Announce(r.head.Number, certificate) // to the newcomers too
+	defer r.succession.DropChecks()
+	r.admit()
+	g := r.leading
+	if g == nil {
+		return
+	}
+	r.root.Announce(r.head.Number, certificate) // to the newcomers too
+	if g.term.Roster == old && r.head.Number > g.term.Adopted && r.head.Number == g.term.Lodged {
+		g.ownHandover = r.head.Number
 	}
 }
 
-func (r *Replica) approved() bool {
-	p := r.orders().Proposal
-	return p != nil && p.Roster == r.next.ID() && r.orders().Approvers() >= r.head.Roster.Threshold
+// mayWaive reports whether the leader is to stamp the statement after a handover without a lodging, beside its claim from the new roster.
+//
+// Only one leader ever may, and only an empty statement, which every other leader must therefore draft there too.
+// It is the one that drafted and lodged the handover under one ballot, since every higher ballot adopts it.
+// That one may also wait for its claim, and then draft changes as usual. It does, unless that could make the tick late.
+func (r *Replica) mayWaive(tick int64) bool {
+	isOwn := r.head.Number > 0 && r.top().Number == r.leading.ownHandover
+	return isOwn && r.untilTick(tick) == 0 && (r.pathsAreSlow() || r.now.Sub(r.succession.RetiredAt) >= quickClaim)
+}
+
+// mayFollowWithChanges reports whether the statement after a handover need not be empty. An older
+// release may waive for a handover that it has only drafted, beside the leader that lodged it first.
+func (r *Replica) mayFollowWithChanges(handover uint64) bool {
+	return handover == r.leading.ownHandover && r.version.InUse() >= firstChangesAfterHandover
 }
 
 // approvedNext returns the proposed roster if it has its approvals, or nil.
-func (r *Replica) approvedNext() *cosign.Roster {
-	if r.next == nil || !r.approved() {
-		return nil
-	}
-	return r.next
-}
+func (r *Replica) approvedNext() *cosign.Roster { return r.succession.Approved(r.orders()) }
 
-// A difference is what package rosterdiff makes, with its digest.
-type difference struct {
-	cosign.Digest
-	data []byte
-}
-
-// offeredRoster returns what the witnesses in office are sent of the next roster, which there must be:
-// its difference from the present one, unless that saves little or they may not understand it.
+// offeredRoster returns what the witnesses in office are sent of the next roster, which there must be.
 func (r *Replica) offeredRoster() (cosign.Digest, []byte) {
-	d, file := &r.difference, r.orders().Proposal.File
-	if d.data == nil {
-		d.data = rosterdiff.Make(r.head.Roster.Bytes(), r.next.Bytes())
-		d.Digest = cosign.DigestOf(d.data)
-	}
-	if r.version.InUse() < rosterdiff.FirstVersion || d.Size > file.Size/2 {
-		return file, r.blobs.get(file)
-	}
-	return d.Digest, d.data
+	return r.succession.Offer(r.orders().Proposal.File, r.version.InUse())
 }
 
 // nextIsKept reports whether enough witnesses in office have stored the next roster, and checked its keys.
@@ -316,66 +260,34 @@ func (r *Replica) nextIsKept() bool {
 	return r.sender().Kept(offered)
 }
 
-func (r *Replica) nextIsReady() bool {
-	enough := r.nextReady.ready(r.now, r.directory.Ready(r.next), r.next.Threshold, (r.next.Threshold+len(r.next.Witnesses)+1)/2)
-	return r.directory.RanTogether(&r.muster, r.next) && enough
-}
-
 // readyHandover returns the handover and its batch if it can be issued without a
 // gap. There is no way back from it, so every replica must have the key that it names, and that must sign.
 func (r *Replica) readyHandover() (*cosign.Handover, []byte) {
 	if r.head.Number == 0 {
 		return nil, nil // a statement has one batch, and the first one's is the zone
 	}
-	if r.next == nil || !r.approved() || !r.nextIsKept() || !r.nextIsReady() || r.keyFor(r.next) == nil {
+	if r.approvedNext() == nil || !r.nextIsKept() || !r.succession.IsReady(r.now) || !r.signer.Has(r.succession.Next) {
 		return nil, nil
 	}
 	if !r.historyMayChangeHands() {
 		return nil, nil
 	}
-	if r.next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {
+	if r.succession.Next.Authority != r.head.Roster.Authority && !r.allHaveNextKey() {
 		return nil, nil
 	}
-	if !r.ordersInherited() {
-		r.holdOrdersBack()
+	if !r.leading.orderBook.AreInherited() {
+		r.leading.orderBook.HoldBack(r.now)
 		return nil, nil
 	}
-	if h := r.approvals(); h != nil {
-		return h, r.next.Bytes()
+	if h := r.succession.Handover(r.orders()); h != nil {
+		return h, r.succession.Next.Bytes()
 	}
 	return nil, nil
-}
-
-// approvals adds up those of the proposed roster. It returns nil if that fails.
-func (r *Replica) approvals() *cosign.Handover {
-	o := r.sum(r.orders())
-	if len(o.Approvals) > 0 {
-		return nil
-	}
-	h := o.Summed
-	h.Approvals.Signers = cosign.NewSet(len(r.head.Roster.Witnesses))
-	copy(h.Approvals.Signers, o.Summed.Approvals.Signers)
-	return &h
-}
-
-// sum returns o with its approvals added up, unless that fails. Each signature is added only once, since a thousand would hold up a tick.
-func (r *Replica) sum(o *orders.Orders) *orders.Orders {
-	if o.Proposal == nil {
-		return o
-	}
-	if r.summed != nil && r.summed.Proposal.Nonce == o.Proposal.Nonce {
-		o = o.WithSum(r.summed.Summed)
-	}
-	o, err := o.Sum(r.env.Crypto.Add)
-	if r.summed = o; err != nil {
-		r.complain("cannot add the approvals", "error", err)
-	}
-	return o
 }
 
 // allHaveNextKey reports whether every replica is in touch, and signs with the next roster's key. That one
 // is able says so only once it has read the proposal.
 func (r *Replica) allHaveNextKey() bool {
 	have := slices.DeleteFunc(r.inTouch(), func(n peers.Neighbour) bool { return !n.Able || n.Proposal != r.orders().Proposal.Nonce })
-	return len(have) >= len(r.others) && r.keyFor(r.next).signs()
+	return len(have) >= len(r.others) && r.signer.State(r.succession.Next) == signer.Sound
 }

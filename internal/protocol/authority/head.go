@@ -3,6 +3,7 @@ package authority
 import (
 	"slices"
 
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -12,11 +13,11 @@ import (
 // That rests on the order of events, and on no clock: the leader answers once it has seen, since the question came, that it has no successor.
 func (r *Replica) ConfirmHead(done func(error)) {
 	r.now = r.env.Clock.Now()
-	if !r.mayConfirmHead() || len(r.inbox.orders) >= maxRequests {
-		done(errCatchingUp)
+	if !r.mayConfirmHead() {
+		done(inbox.ErrCatchingUp)
 		return
 	}
-	r.enterOrder(&request{order: new(wire.Order), forHead: true, done: done})
+	r.inbox.AskHead(done)
 }
 
 func (r *Replica) mayConfirmHead() bool {
@@ -31,5 +32,5 @@ func (r *Replica) hasAllGiven(m *wire.Verdict) bool {
 	if given == 0 {
 		given = leader.Given
 	}
-	return !r.headIsHearsay() && r.head.Number >= max(m.Head, given)
+	return !r.headIsUnheldCertificate() && r.head.Number >= max(m.Head, given)
 }

@@ -14,13 +14,13 @@ import (
 // soonFetched statements take about ten seconds to fetch. A client asks again for that long.
 const soonFetched = 64
 
-// recalled is the least that a replica fetches behind a jump: an hour at the usual interval.
-const recalled = 3600
+// leastBehindJump is the least that a replica fetches behind a jump: an hour at the usual interval.
+const leastBehindJump = 3600
 
-// recall returns how many statements a replica with limits fetches behind a jump. It wants those of an hour, which
+// statementsBehindJump returns how many statements a replica with limits fetches behind a jump. It wants those of an hour, which
 // it serves the full certificates of, but takes none that are too old to keep.
-func recall(interval time.Duration, limits ledger.Limits) uint64 {
-	statements := max(recalled, uint64(full.Kept/interval))
+func statementsBehindJump(interval time.Duration, limits ledger.Limits) uint64 {
+	statements := max(leastBehindJump, uint64(full.Kept/interval))
 	if limits.Age > 0 {
 		return min(statements, uint64(limits.Age/interval))
 	}

@@ -15,6 +15,7 @@ import (
 // The witnesses prune, and the disk of the successor has zeroed a page that nobody reads.
 func TestAReplicaIsNotReplacedByOneWhoseDiskHasLostHistory(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, file := range []string{"ledger.index.0", "ledger.history.0"} {
 		t.Run(file, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) {

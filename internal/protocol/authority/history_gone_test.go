@@ -34,6 +34,7 @@ func newPrunedNetwork(t *testing.T, replicas int) *network {
 // The successor would keep more than anybody has, so it has a hole for good.
 func TestARemovalDoesNotWaitForWhatTheLeavingReplicaHasPruned(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, limits := range map[string]ledger.Limits{"no limits": {}, "wide ones": generous} {
 		t.Run(name, func(t *testing.T) {
 			n := newPrunedNetwork(t, 1)

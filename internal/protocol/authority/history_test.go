@@ -134,6 +134,7 @@ func (n *network) join(limits ledger.Config) *replica {
 // Only the first replica keeps everything. It is to be replaced by one that cannot show that it has fetched that.
 func TestTheLastReplicaWithThePastWaitsForItsSuccessor(t *testing.T) {
 	long(t)
+	t.Parallel()
 	lacks := func(n *network, missing map[core.Peer]uint64) {
 		n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
 			if k, ok := m.(*wire.Keepalive); ok && missing[from] > 0 {
@@ -185,6 +186,7 @@ func TestTheLastReplicaWithThePastWaitsForItsSuccessor(t *testing.T) {
 
 // The successor has a limit, as it does when it is set up from a replica that has one.
 func TestTheLastReplicaThatKeepsEverythingIsNotReplacedByOneWithALimit(t *testing.T) {
+	t.Parallel()
 	for state, age := range map[string]time.Duration{"it has pruned": 10 * time.Second, "it will prune": time.Hour} {
 		t.Run(state, func(t *testing.T) {
 			n := newNetwork(t, 1)

@@ -12,7 +12,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// The tests of package deploy import the folders that earlier releases have really written.
+// The tests of package e2e import the folders that earlier releases have really written.
 
 // writeRaftLog gives a replica the log of version 6, with changes that a leader of that term has taken.
 func (n *network) writeRaftLog(r *replica, term uint64, changes ...snapshot.Change) {

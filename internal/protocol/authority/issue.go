@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/authority/intake"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/snapshot"
@@ -22,6 +23,8 @@ type issuer struct {
 	tick  int64  // of the last draft
 	seen  uint64 // the changes that had been taken by then
 	begun bool   // the first zone is on its way
+
+	ownHandover uint64 // the last that it has drafted and lodged under one ballot, and seen published: see [Replica.mayWaive]
 
 	limit snapshot.Limit // the least that its statements state
 
@@ -70,24 +73,24 @@ func (r *Replica) issue(tick int64) {
 
 	// Behind a statement that is overdue, or behind the first, which is a whole zone,
 	// others would only queue. Each would lengthen the way back to being on time.
-	if r.triedFor() > restampEvery || top.Number > 0 && r.head.Number == 0 {
+	if r.triedFor() > timing.Restamp || top.Number > 0 && r.head.Number == 0 {
 		return
 	}
 
-	// A ballot ends at a handover. But the next statement is always empty, so whoever drafted the handover need not wait for its claim to stamp that.
-	afterHandover := top.Number > 0 && top.Statement.Handover != nil
-	waived := r.head.Roster != g.term.Roster
-	if waived && (!afterHandover || top.Number <= g.inherited || top.Number != g.term.Lodged) {
+	waived := r.head.Roster != g.term.Roster // a ballot ends at a handover
+	if waived && !r.mayWaive(tick) {
 		return
 	}
+	mustBeEmpty := top.Number > 0 && top.Statement.Handover != nil && (waived || !r.mayFollowWithChanges(top.Number))
 	var handover *cosign.Handover
 	var batchData []byte
 	var p payload
 	queue := r.queue()
-	if !afterHandover { // every leader must draft the same there
-		gated{r}.StateLimit(r.config.Limit)
+	if !mustBeEmpty {
+		gateView{r}.StateLimit(r.config.Limit)
 		top = top.Raised(g.limit)
-		if handover, batchData = r.readyHandover(); handover != nil && r.next.Authority != r.head.Roster.Authority {
+		handover, batchData = r.readyHandover()
+		if handover != nil && r.succession.Next.Authority != r.head.Roster.Authority {
 			top = r.withOwnLimit(top)
 		}
 		p = r.choose(queue, handover)
@@ -105,7 +108,7 @@ func (r *Replica) issue(tick int64) {
 	inlineData := p.join(queue)
 	var tip *ledger.Tip
 	var err error
-	if prepared, ok := r.blobs.prepared(g.batchDigest); ok && batch != nil {
+	if prepared, ok := r.blobs.Prepared(g.batchDigest); ok && batch != nil {
 		tip, err = top.NextWith(prepared, inlineData, nil)
 	} else {
 		r.expectWork(len(batchData) + len(inlineData))
@@ -122,11 +125,13 @@ func (r *Replica) issue(tick int64) {
 	l := &pendingStatement{Number: tip.Number, tip: tip, since: r.now.Add(r.untilTick(tick))}
 	l.Planned = wire.Planned{Bytes: tip.Bytes, Tick: tick, Batch: intake.Seqs(batch), Inline: intake.Seqs(inline), Parts: p.parts()}
 	r.noteDrafted(l, slices.Concat(batch, inline))
-	r.keepPayload(tip.Statement.Changes, inlineData)
-	if r.pending, g.dirty = append(r.pending, l), true; waived {
+	r.standby.Keep(r.now, tip.Statement.Changes, inlineData)
+	r.pending, g.dirty = append(r.pending, l), true
+	if waived {
 		g.term.Waive(l.Number)
 	} else {
 		r.lodge(l)
+		g.term.NoteEarly(p.early)
 	}
 	if g.tick != 0 && tick > g.tick {
 		r.counters.MergedTicks += uint64(max(1, (tick-g.tick)/interval) - 1)
@@ -144,7 +149,7 @@ func (r *Replica) triedFor() time.Duration {
 
 // firstDraftAt is for a new leader. Changes have waited for it at every replica, and one that misses its first statement waits an interval more.
 func (r *Replica) firstDraftAt() time.Time {
-	const judging, longest = 15 * time.Millisecond, 300 * time.Millisecond
+	const judging, longest = 15 * time.Millisecond, 400 * time.Millisecond // a longer round trip is that of a faulty link
 	var trip time.Duration
 	for _, n := range r.inTouch() {
 		trip = max(trip, n.Trip*time.Duration(rank(n.Fresh(r.now) && n.Trip < longest)))
@@ -154,7 +159,7 @@ func (r *Replica) firstDraftAt() time.Time {
 
 // queue returns the changes that the leader's next statements may take.
 func (r *Replica) queue() intake.Queue {
-	q := intake.Queue{Changes: r.backlog.Waiting(), Load: r.blobs.get}
+	q := intake.Queue{Changes: r.backlog.Waiting(), Load: r.blobs.Get}
 	// The gate has verified the zone after each change, and no other that their order could give.
 	q.InOrder = !r.config.Policy.Off && (zone.SealsOf(r.top().Snapshot).Any() || q.Signs())
 	return q
@@ -190,7 +195,7 @@ func (r *Replica) loadZone() error {
 
 // begin makes the first zone the first change.
 func (r *Replica) begin() {
-	if g := r.leading; !g.begun && r.backlog.Count == 0 && g.desk.takesNew {
+	if g := r.leading; !g.begun && r.backlog.Count == 0 && g.admission.takesNew {
 		g.begun = true
 		r.submit(r.zone, func(error) { g.begun = false })
 	}

@@ -5,18 +5,19 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/followers"
+	"halden.example/halden/internal/protocol/authority/orderbook"
 	"halden.example/halden/internal/protocol/authority/paxos"
-	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/wire"
 )
 
 // A leader is what a replica knows while it leads. A renewal that finds nothing new replaces only its term.
 type leader struct {
-	term      *paxos.Term
-	refused   bool      // replicas have refused the term's ballot, and no leader has come of that
-	refusedAt time.Time // when one first did; or zero
-	strays    uint64    // no refusal, proposal or withdrawal is told before this statement is published
+	term          *paxos.Term
+	refused       bool      // replicas have refused the term's ballot, and no leader has come of that
+	refusedAt     time.Time // when one first did; or zero
+	verdictsAfter uint64    // no refusal, proposal or withdrawal is told before this statement is published
 
 	inherited uint64 // the last statement that an earlier leader drafted
 	given     uint64 // the last of which a certificate may have left the authority
@@ -24,20 +25,20 @@ type leader struct {
 	serial uint64 // of its last plan; it goes on rising across terms
 	dirty  bool   // the next plan is due
 
-	followers
+	followers *followers.Followers
 	issuer
-	pace
-	newest   newest
-	desk     desk
-	book     book
-	verdicts verdicts
-	sender   *stream.Sender // see [Replica.sender]
+	stampPace
+	newest    newest
+	admission admission
+	orderBook *orderbook.Book
+	verdicts  verdicts
+	sender    *stream.Sender // see [Replica.sender]
 }
 
 // takeOver begins the term that a claim has won.
 func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
-	s, g := &r.standby, r.leading
-	goesOn := g != nil && f.OwnOrders && f.Newest.Plan.Rank == s.plan.Rank &&
+	s, g := r.standby, r.leading
+	goesOn := g != nil && f.OwnOrders && f.Newest.Plan.Rank == s.Plan.Rank &&
 		slices.EqualFunc(f.Chain, r.pending, func(o *paxos.Report, l *pendingStatement) bool { return o.Tip == l.tip })
 	if r.head.Number == 0 && f.Newest.Plan.Rank == (wire.Rank{}) && f.OwnOrders {
 		f.Orders = f.Orders.Clone()
@@ -56,34 +57,41 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 		lastTook = g.term.Takes()
 	}
 	if !goesOn {
-		if r.stepDown("its claim has found another leader's work"); !slices.Contains(f.Orders.Replicas, r.env.Self) {
-			r.candidacy.unlisted = true
+		r.stepDown("its claim has found another leader's work")
+		if !slices.Contains(f.Orders.Replicas, r.env.Self) {
+			r.unlisted = true
 			return
 		}
 	}
+	f.Lodged = max(f.Lodged, r.underway.Stamped(c.Ballot, r.head.Number+uint64(len(f.Chain))))
 	term := paxos.NewTerm(r.env, r.pacer, c.Claim, f, r.head.Number, lastTook)
 	term.Quickest, term.Shorten = r.root.Quickest, r.shortenDraft
-	term.ByCouriers = len(c.carried) > 0
+	term.Delivering = func(number, nonce uint64) { r.tellUnderway(&wire.Underway{Number: number, Nonce: nonce}) }
+	term.ByCouriers = c.ByCouriers()
 	if !goesOn {
 		g = r.beginLeading(term, f, c.leftovers)
 	}
-	g.term, g.refused, g.refusedAt, g.owed = term, false, time.Time{}, nil
+	g.term = term
+	g.refused = false
+	g.refusedAt = time.Time{}
 	r.promise(s.Kept(c.Ballot))
 	if f.Straggled {
-		g.strays = term.Adopted + cosign.Window // those bury any stamp that lost disks and liars have hidden
+		g.verdictsAfter = term.Adopted + cosign.Window // those bury any stamp that lost disks and liars have hidden
 	}
-	r.openBook()
+	g.orderBook.BeginTerm(term)
 	for _, standing := range f.Standings {
-		r.strike(standing.Struck)
+		g.orderBook.Strike(standing.Struck)
 	}
 	for _, l := range r.pending {
 		if l.Number > term.Lodged {
 			r.lodge(l)
 		}
 	}
+	r.underway.ResumeLodging(term, func(number uint64) []byte { return r.pendingAt(number).Bytes })
 	r.env.Log.Info("this replica leads", "ballot", term.Ballot, "published", r.head.Number, "pending", len(r.pending), "replicas", len(term.Set), "unheard", f.Unanswered)
-	g.awaited = 0
-	g.dirty, g.beatAt, r.choresAt = true, time.Time{}, time.Time{}
+	g.followers.BeginTerm()
+	g.dirty = true
+	r.choresAt = time.Time{}
 	r.peers.Hurry()
 	r.again()
 }
@@ -102,33 +110,39 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings, leftovers *w
 			l.Certificate = nil
 			r.counters.Adopted++
 		}
-		if l.Batch, l.Inline, l.attempt = nil, nil, (attempt{certificate: l.certificate}); l.Certificate != nil {
+		l.Batch = nil
+		l.Inline = nil
+		l.attempt = (attempt{certificate: l.certificate})
+		if l.Certificate != nil {
 			l.certificate = nil
 		}
-		r.keepPayload(o.Statement.Changes, o.Tip.Changes)
+		r.standby.Keep(r.now, o.Statement.Changes, o.Tip.Changes)
 		chain = append(chain, l)
 	}
-	if r.pending = chain; r.shown != nil {
+	r.pending = chain
+	if r.shown != nil {
 		r.keep(r.shown)
 	}
 	g := &leader{term: term, inherited: term.Adopted, given: term.Adopted}
-	g.tick, g.opensAt, g.leaving = r.lastTick(f), r.firstDraftAt(), map[core.Peer]time.Time{}
+	g.tick = r.lastTick(f)
+	g.opensAt = r.firstDraftAt()
+	g.followers = r.newFollowers(g)
 	if last := r.pendingAt(r.top().Number); last != nil && last.Tick == 0 {
 		last.Tick = g.tick
 	}
 	if term.Ballot.Sub == 0 {
 		g.claimedAt = r.now
+	} else {
+		g.newest.heldBefore = r.standby.Beat.Held
 	}
-	g.book = book{current: f.Orders, version: 1, urgent: 1, edition: f.Edition}
-	if f.OwnOrders && f.Newest.Plan.Safe {
-		g.book.mayLead = f.Orders.Replicas
-	}
-	r.leading, r.standby.coming, r.standby.leader = g, nil, ""
-	g.book.planned = r.fileOrders()
-	r.openDesk(f, leftovers)
+	g.orderBook = r.newOrderBook(g, f)
+	r.leading = g
+	r.standby.BeginLead()
+	r.openAdmission(f, leftovers)
 	r.noteOrders()
 	r.directory.Lead(true)
 	r.root.Lead(true)
+	r.underway.InheritTree(term, r.head.Roster)
 	r.counters.TermsLed++
 	return g
 }
@@ -157,7 +171,8 @@ func (r *Replica) stepDown(because string) {
 	if r.claim != nil && !r.claim.Renews.IsOld() {
 		r.claim = nil // witnesses have left out the drafts of the ballot that it renews
 	}
-	r.leading, r.standby.leader, r.standby.beat, r.standby.ledUntil = nil, "", wire.Beat{}, r.now
+	r.leading = nil
+	r.standby.EndLead(r.now)
 	r.directory.Lead(false)
 	r.root.Lead(false)
 	for _, l := range r.pending {
@@ -172,15 +187,20 @@ func (r *Replica) stepDown(because string) {
 func (r *Replica) lead() {
 	g := r.leading
 	g.term.Relays = r.relays()
-	r.tendDesk()
-	r.tendBook()
+	r.underway.TendSecret(g.term, r.replicas())
+	r.tendAdmission()
+	g.orderBook.Tend()
 	r.keepTime()
-	r.tendFollowers()
+	g.followers.SendFeed(g.dirty)
+	r.sendPlan()
+	g.followers.Tend()
 	r.due(g.term.Tend(func(message []byte) []byte { return r.sign(g.term.Roster, message) }, r.noteLodged))
 	r.collect()
 	r.tendVerdicts()
+	r.sender().SetVersion(r.version.InUse())
 	r.sender().Waiting(r.waitingSince())
-	if r.due(r.sender().Wake()); g.dirty && !r.headIsHearsay() {
+	r.due(r.sender().Wake())
+	if g.dirty && !r.headIsUnheldCertificate() {
 		r.again()
 	}
 }
@@ -209,7 +229,7 @@ func (r *Replica) rollCall(witness int) (called, answered bool) {
 }
 
 // checked returns a time before which no later leader had begun.
-func (r *Replica) checked() time.Time { return r.leading.term.Checked(r.leading.book.mayLead) }
+func (r *Replica) checked() time.Time { return r.leading.term.Checked(r.leading.orderBook.MayLead) }
 
 // complaintLasts spans several looks, since some problems are met only now and then.
 const complaintLasts = 3 * time.Second

@@ -1,14 +1,15 @@
 package authority
 
 import (
-	"cmp"
 	"encoding/hex"
-	"math"
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/blobs"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/authority/standby"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -17,8 +18,6 @@ import (
 // their migration: the leader that directly follows such a release submits the leftovers once, in order, before it takes any other change.
 // If the log has gone on without them, they are dropped, since one might undo a later change.
 const (
-	// lastAcknowledging is the version of the last such release.
-	lastAcknowledging = 7
 	// leftoverPatience is how long the gate may put off one leftover.
 	leftoverPatience = 12 * time.Second
 	// leftoverBatchWait is how long a leader looks for the bytes of a large one, before it believes that no replica has them.
@@ -35,53 +34,12 @@ type replay struct {
 	giveUpAt time.Time    // when the first is dropped; zero until the gate has put it off
 }
 
-// leftoverFeed returns the only feed that a successor of the plan's leader may replay.
-func leftoverFeed(p *wire.Plan) wire.Ballot {
-	if p.Settled == 0 {
-		return p.Since
-	}
-	return p.Feed
-}
-
-// gatherLeftovers saves the queue of a leader that still runs such a release.
-func (r *Replica) gatherLeftovers() {
-	s := &r.standby
-	leader, _ := r.peers.Last(s.leader)
-	feed := r.backlog.Feed
-	if leader.Release.Version != lastAcknowledging || feed != s.beat.Feed || feed != leftoverFeed(s.plan) {
-		return
-	}
-	own := cmp.Or(s.leftovers, &wire.Taken{Feed: feed, First: 1})
-	more := r.backlog.Piece(own.Last+1, math.MaxInt)
-	more.Changes = slices.DeleteFunc(more.Changes, func(c wire.Change) bool { return c.Seq > more.Last }) // those have come after a gap
-	if len(more.Changes) == 0 {
-		return
-	}
-	own.Last, own.Changes = more.Last, append(own.Changes, more.Changes...)
-	s.leftovers = own
-	r.journal.append(s.plan.Rank, record(takenRecord, wire.Marshal(more)))
-}
-
-// forgetLeftovers drops the replica's own once no leader will ask for them.
-func (r *Replica) forgetLeftovers() {
-	own, plan := r.standby.leftovers, r.standby.plan
-	if own == nil {
-		return
-	}
-	if own.Feed == plan.Feed {
-		own.Changes = slices.DeleteFunc(own.Changes, func(c wire.Change) bool { return c.Seq < plan.Oldest })
-	}
-	if own.Feed != leftoverFeed(plan) || len(own.Changes) == 0 {
-		r.standby.leftovers = nil
-	}
-}
-
 // fetchLeftovers returns the longest copy that a claim has found, or nil if there is none. The claim must wait until it is ready.
 func (r *Replica) fetchLeftovers(f *paxos.Findings) (leftovers *wire.Taken, ready bool) {
 	plan := &f.Newest.Plan
 	holders := slices.DeleteFunc(slices.Clone(f.Standings), func(s paxos.Standing) bool {
 		isStaleFolder := plan.Ballot.IsOld() && s.Plan.Rank != plan.Rank
-		return s.Backlog.Size == 0 || s.Feed.Ballot != leftoverFeed(plan) || isStaleFolder
+		return s.Backlog.Size == 0 || s.Feed.Ballot != standby.LeftoverFeed(plan) || isStaleFolder
 	})
 	if len(holders) == 0 || r.leading != nil {
 		return nil, true
@@ -90,7 +48,7 @@ func (r *Replica) fetchLeftovers(f *paxos.Findings) (leftovers *wire.Taken, read
 	data := r.fetcher.Get(best.Backlog)
 	if data == nil {
 		r.fetcher.Fetch(best.Backlog, 0, []core.Peer{best.Peer})
-		r.fetcher.Retry(best.Backlog, refetchAfter)
+		r.fetcher.Retry(best.Backlog, blobs.RefetchAfter)
 		return nil, false
 	}
 	leftovers = new(wire.Taken)
@@ -122,7 +80,7 @@ func (r *Replica) newReplay(leftovers *wire.Taken, f *paxos.Findings) replay {
 // replayLeftovers offers the gate one at a time, so that none overtakes another. It reports whether all are published or dropped.
 // Until then the replicas keep them for a successor.
 func (r *Replica) replayLeftovers() bool {
-	d := &r.leading.desk
+	d := &r.leading.admission
 	for range 256 { // about 10 ms
 		isDrained := r.backlog.Oldest() > r.backlog.Fed
 		if len(d.replay.changes) == 0 {
@@ -137,8 +95,8 @@ func (r *Replica) replayLeftovers() bool {
 			d.replay.next()
 		case r.obstacleTo(c) != nil || d.binding(c) != nil:
 			unfit = "it is refused, too old, or of a revoked token"
-		case c.IsBatch() && r.blobs.fetch(c.Stored, 0, r.neighbours).data == nil:
-			if !r.isLost(c.Stored, leftoverBatchWait) {
+		case c.IsBatch() && r.blobs.Fetch(c.Stored, 0, r.neighbours).Data() == nil:
+			if !r.blobs.IsLost(c.Stored, leftoverBatchWait, len(r.others)) {
 				return false
 			}
 			unfit = "no replica in touch has all of it"
@@ -164,17 +122,17 @@ func (r *Replica) replayLeftovers() bool {
 }
 
 func (r *Replica) offerLeftover(c *intake.Change) {
-	d := &r.leading.desk
+	d := &r.leading.admission
 	if !d.replay.offerAt.IsZero() && d.replay.giveUpAt.IsZero() {
 		d.replay.giveUpAt = r.now.Add(leftoverPatience)
 	}
-	d.replay.offerAt = r.now.Add(choresEvery)
+	d.replay.offerAt = r.now.Add(timing.Chores)
 	d.gate.Offer(&intake.Change{Change: intake.AsSent(c.Change), Tell: func(error) {}})
 	r.wakeGate()
 }
 
 func (r *Replica) dropLeftover(because string) {
-	p := &r.leading.desk.replay
+	p := &r.leading.admission.replay
 	r.env.Log.Error("a change that waited at the upgrade is dropped, because "+because+": submit it again", "id", hex.EncodeToString(p.changes[0].ID[:]))
 	p.open = false
 	p.next()
@@ -188,7 +146,7 @@ func (p *replay) next() {
 }
 
 // describeQueue fills in what a plan says of the leader's queue.
-func (d *desk) describeQueue(p *wire.Plan) {
+func (d *admission) describeQueue(p *wire.Plan) {
 	p.Since = p.Feed
 	if d.takesNew {
 		p.Settled = 1

@@ -14,7 +14,7 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// The tests of package deploy upgrade the real release 7.
+// The tests of package e2e upgrade the real release 7.
 
 // leaveQueue has changes to one name wait behind a batch, and writes them to the journals. One replica's lacks the last.
 func (n *network) leaveQueue(short *replica) (changes []snapshot.Change) {
@@ -102,6 +102,7 @@ func (f failingRemoval) Remove(name string) error {
 
 // F3302: the log's older copy was left, and passed for the newest.
 func TestACrashAmongTheConvertersRemovalsLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, diesAt := range []string{"raft.0", "raft.1", "hearsay"} {
 		t.Run(diesAt, func(t *testing.T) {
 			var stale, waiting snapshot.Change
@@ -126,6 +127,7 @@ func TestACrashAmongTheConvertersRemovalsLosesNothing(t *testing.T) {
 
 // F3308: a piece of the feed of a leader of release 7 comes after the next one. The audit holds the log to their order.
 func TestLeftoversKeepTheirOrderAcrossAGapInTheFeed(t *testing.T) {
+	t.Parallel()
 	for name, gap := range map[string]bool{"control": false, "gap": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)

@@ -12,7 +12,7 @@ import (
 func (r *Replica) Limit() snapshot.Limit { return max(r.ledger.Head().NextLimit(), r.config.Limit) }
 
 // StateLimit has this leader's statements state at least that limit.
-func (r gated) StateLimit(limit snapshot.Limit) { r.leading.limit = max(r.leading.limit, limit) }
+func (r gateView) StateLimit(limit snapshot.Limit) { r.leading.limit = max(r.leading.limit, limit) }
 
 // withOwnLimit is for the statement that retires a key, whose thief may have raised the limit. That falls to the
 // operator's setting, but leaves the zone room to double.

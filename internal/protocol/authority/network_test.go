@@ -128,6 +128,7 @@ func newSeeded(t *testing.T, seed uint64, replicas int, options ...func(*network
 			},
 		},
 	}
+	hashTrace(t, n.World)
 	for range replicas {
 		n.config.Replicas = append(n.config.Replicas, n.newReplica().peer)
 	}

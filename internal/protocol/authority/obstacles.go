@@ -11,10 +11,12 @@ type Obstacles struct {
 }
 
 func (r *Replica) obstacles() (o Obstacles) {
-	if r.next == nil {
+	if r.succession.Next == nil {
 		return o
 	}
-	present, next, abandoned := r.head.Roster, r.next, r.orders().Proposal.Abandoned
+	present := r.head.Roster
+	next := r.succession.Next
+	abandoned := r.orders().Proposal.Abandoned
 	waitsIf := func(waits bool, format string, args ...any) {
 		if waits {
 			o.WaitsFor = append(o.WaitsFor, fmt.Sprintf(format, args...))
@@ -24,15 +26,15 @@ func (r *Replica) obstacles() (o Obstacles) {
 		o.Advice = r.adviseOnHistory()
 	}
 	ready := r.directory.Ready(next)
-	waitsIf(!r.approved(), "approvals: it has %d of %d", r.orders().Approvers(), present.Threshold)
+	waitsIf(r.approvedNext() == nil, "approvals: it has %d of %d", r.orders().Approvers(), present.Threshold)
 	waitsIf(ready < next.Threshold, "the next roster's witnesses to run and catch up: %d of %d have", ready, next.Threshold)
 	waitsIf(o.Advice != "", "a replica that keeps the log's whole history")
-	have, needed := r.directory.Heirs(next, r.heirsNeed)
+	have, needed := r.directory.HistoryHolders(next, r.historyNeeded)
 	waitsIf(!abandoned && have < needed, `the next roster's witnesses to fetch the log's history (%d of %d have), or for "halden roster abandon-history"`, have, needed)
-	if r.leading != nil && r.approved() {
+	if r.leading != nil && r.approvedNext() != nil {
 		waitsIf(!r.nextIsKept(), "the witnesses in office to fetch the next roster, and check its keys")
-		waitsIf(len(o.WaitsFor) == 0 && !r.ordersInherited(), "the next roster to store the operators' orders")
-		waitsIf(next.Authority != present.Authority && (r.keyFor(next) == nil || !r.allHaveNextKey()), "every replica to be in touch, and to sign with authority.key.next")
+		waitsIf(len(o.WaitsFor) == 0 && !r.leading.orderBook.AreInherited(), "the next roster to store the operators' orders")
+		waitsIf(next.Authority != present.Authority && (!r.signer.Has(next) || !r.allHaveNextKey()), "every replica to be in touch, and to sign with authority.key.next")
 	}
 	return o
 }

@@ -10,25 +10,25 @@ import (
 )
 
 // hasProblem requires the leader's status to name a problem, without a break.
-func (n *network) hasProblem(words string) {
+func (n *network) hasProblem(headReports string) {
 	n.t.Helper()
 	for range 200 {
 		n.Run(200 * time.Millisecond)
-		if problem := n.leader().Status().Problem; !strings.Contains(problem, words) {
+		if problem := n.leader().Status().Problem; !strings.Contains(problem, headReports) {
 			n.t.Fatalf("the leader has stopped, and its problem is %q", problem)
 		}
 	}
 }
 
 // standsStillBecause requires that nothing is published, and that some replica's status names a problem, without a break.
-func (n *network) standsStillBecause(words string) {
+func (n *network) standsStillBecause(headReports string) {
 	n.t.Helper()
 	head := n.head()
 	for range 200 {
 		n.Run(200 * time.Millisecond)
-		if n.head() != head || !slices.ContainsFunc(n.running(), func(r *replica) bool { return strings.Contains(r.Status().Problem, words) }) {
+		if n.head() != head || !slices.ContainsFunc(n.running(), func(r *replica) bool { return strings.Contains(r.Status().Problem, headReports) }) {
 			n.logStatus()
-			n.t.Fatalf("the log has gone from %d to %d, and should stand still with the problem %q", head, n.head(), words)
+			n.t.Fatalf("the log has gone from %d to %d, and should stand still with the problem %q", head, n.head(), headReports)
 		}
 	}
 }

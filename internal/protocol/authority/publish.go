@@ -4,19 +4,17 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/holders"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
 )
 
-// restampEvery keeps a stamp within [cosign.Freshness] on a clock that is two
-// seconds ahead. Any sooner, and it would double the work of rounds that are only slow.
-const restampEvery = 2700 * time.Millisecond
-
-// pace keeps a leader from overloading witnesses that are slow. Each stamp costs every one of
+// stampPace keeps a leader from overloading witnesses that are slow. Each stamp costs every one of
 // them a signature, and a window of 8, restamped every 2.7 s, is three times the usual load.
 // So once nothing has been signed for 2.7 s, only the lowest number goes out; after a success,
 // four; and then all 8.
-type pace struct {
+type stampPace struct {
 	signed  time.Time // when a statement last reached the threshold
 	caution int       // how often the window is halved
 }
@@ -36,13 +34,12 @@ type attempt struct {
 	certificate *cosign.Certificate // nil until it has reached the threshold
 	plannedIn   uint64              // the serial of the leader's first plan with the certificate, or 0
 
-	holding
+	holders.Holding
 }
 
 // collect has the witnesses sign every statement that is lodged, and needs it.
 func (r *Replica) collect() {
-	key := r.keyFor(r.head.Roster)
-	if key == nil {
+	if !r.signer.Has(r.head.Roster) {
 		r.complain("the roster names another key for the authority: restart this replica with it", "key", r.head.Roster.Authority)
 		return
 	}
@@ -51,7 +48,8 @@ func (r *Replica) collect() {
 		if l.result != nil || l.certificate != nil || l.Certificate != nil {
 			continue
 		}
-		if inFlight++; inFlight > cosign.Window>>g.caution {
+		inFlight++
+		if inFlight > cosign.Window>>g.caution {
 			break
 		}
 		if !l.dealt {
@@ -68,22 +66,38 @@ func (r *Replica) collect() {
 		if !r.now.Before(l.restampAt) {
 			// A stamp has the time at which the signer is given it, and is used unless that took very long.
 			wall := r.env.Clock.Wall()
-			if wall.Sub(l.stamping).Abs() > restampEvery || key.request(l.stamp(l.stamping.UnixMilli()).Signed()) == nil {
+			if wall.Sub(l.stamping).Abs() > timing.Restamp || !r.signer.WasAsked(r.head.Roster, l.stamp(l.stamping.UnixMilli()).Signed()) {
 				l.stamping = wall
+			}
+			var resumed *wire.Underway
+			if l.restampAt.IsZero() {
+				resumed = r.underway.Round(l.Number, wall)
+			}
+			if resumed != nil {
+				l.stamping = time.UnixMilli(resumed.Round.Time)
 			}
 			proposal := r.proposal(l, l.stamping.UnixMilli())
 			if proposal == nil {
 				continue
 			}
-			r.presign(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // during the round
+			r.signer.Prepare(r.head.Roster, []byte(l.tip.Checkpoint.Text())) // during the round
 			var waited time.Duration
 			if l.restampAt.IsZero() {
 				l.committed, waited = l.stamping, l.lodgingTook
-			} else if r.counters.Restamps++; inFlight == 1 && r.now.Sub(g.signed) >= restampEvery {
-				g.caution = mostCaution
+			} else {
+				r.counters.Restamps++
+				if inFlight == 1 && r.now.Sub(g.signed) >= timing.Restamp {
+					g.caution = mostCaution
+				}
 			}
-			l.restampAt, l.stamping = r.now.Add(restampEvery-wall.Sub(l.stamping).Abs()), time.Time{}
-			r.root.CollectAfter(proposal, waited)
+			l.restampAt, l.stamping = r.now.Add(timing.Restamp-wall.Sub(l.stamping).Abs()), time.Time{}
+			id := wire.RoundOf(&proposal.Stamp)
+			if resumed != nil && resumed.Round == id {
+				r.root.Resume(proposal, &resumed.Tree)
+			} else {
+				r.root.CollectAfter(proposal, waited)
+			}
+			r.tellUnderway(&wire.Underway{Round: id})
 			r.again()
 		}
 		r.due(l.restampAt)
@@ -99,9 +113,11 @@ func (l *pendingStatement) stamp(time int64) *cosign.Stamp {
 // that stamp has been signed.
 func (r *Replica) proposal(l *pendingStatement, time int64) *wire.Proposal {
 	stamp := l.stamp(time)
-	if copy(stamp.Signature[:], r.sign(r.head.Roster, stamp.Signed())) == 0 {
+	signature, ready := r.signer.TrySign(r.head.Roster, stamp.Signed())
+	if !ready {
 		return nil
 	}
+	copy(stamp.Signature[:], signature)
 	p := &wire.Proposal{Stamp: *stamp, Statement: l.Bytes, Parts: l.Parts}
 	if r.ridersFit(l) { // otherwise they have come with the draft
 		p.Changes = l.riders()
@@ -130,7 +146,7 @@ func (r *Replica) publish() {
 	}
 	for _, l := range r.pending {
 		if l.certificate == nil && l.result != nil {
-			if signature := r.sign(r.head.Roster, []byte(l.tip.Checkpoint.Text())); signature != nil {
+			if signature, ready := r.signer.TrySign(r.head.Roster, []byte(l.tip.Checkpoint.Text())); ready {
 				l.certificate, l.result = cosign.NewCertificate(r.head.Roster, &l.result.Stamp, l.result.Aggregate, signature), nil
 			}
 		}
@@ -142,9 +158,11 @@ func (r *Replica) publish() {
 			break
 		}
 		if g := r.leading; l.plannedIn == 0 {
-			l.Certificate, l.plannedIn, g.dirty = l.certificate.Bytes(), g.serial+1, true
+			l.Certificate = l.certificate.Bytes()
+			l.plannedIn = g.serial + 1
+			g.dirty = true
 		}
-		if !l.held() {
+		if !l.Held() {
 			r.leading.given = max(r.leading.given, l.Number)
 			r.askToHold(l, unsafe)
 			unsafe = append(unsafe, l.Certificate)

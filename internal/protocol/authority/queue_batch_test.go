@@ -21,6 +21,7 @@ func (n *network) strandBatch() snapshot.Change {
 // F1780: the holders of a queued change are away. The next leader is offered a later change to that name.
 // The holders come back, and one leader after another dies. The later change is confirmed before all that, or after it.
 func TestAChangeWhoseHoldersReturnUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
 	for i := range 8 {
 		holders, deaths, confirmedFirst := 1+i&1, 1+i&2, i&4 != 0
 		t.Run(fmt.Sprint(holders, " holders, ", deaths, " deaths, confirmed first ", confirmedFirst), func(t *testing.T) {

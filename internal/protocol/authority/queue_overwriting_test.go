@@ -47,6 +47,7 @@ func (o overwriting) endsWithTheSecond(t *testing.T) {
 
 // F2550: one follower has missed the second change, so the backlogs differ.
 func TestADroppedChangeDoesNotComeBackFromAShorterBacklog(t *testing.T) {
+	t.Parallel()
 	for i := range 2 { // one of them is the heir
 		t.Run(fmt.Sprint("follower ", i), func(t *testing.T) {
 			o := newOverwriting(t)
@@ -63,6 +64,7 @@ func TestADroppedChangeDoesNotComeBackFromAShorterBacklog(t *testing.T) {
 
 // The leader that has dropped the first and taken the second dies too.
 func TestADroppedChangeDoesNotComeBackUnderALaterLeader(t *testing.T) {
+	t.Parallel()
 	for name, published := range map[string]bool{"the second waits": false, "the second is published": true} {
 		t.Run(name, func(t *testing.T) {
 			o := newOverwriting(t)

@@ -14,6 +14,7 @@ import (
 
 // F1500: one standby lacks the waiting changes, and leaders are deposed one after another.
 func TestRepeatedChangesArePublishedOnceThroughManyHandDowns(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n := newSeeded(t, seed, 3)

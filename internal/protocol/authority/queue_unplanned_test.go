@@ -11,6 +11,7 @@ import (
 // Two replicas are cut off with two changes, and the third confirms a later one to the name of the first. If its orders
 // have reached no witness, nothing shows that it has led.
 func TestAChangeThatTheLogHasOutrunUndoesNoOther(t *testing.T) {
+	t.Parallel()
 	for name, unseen := range map[string]bool{"the rival has written orders": false, "it has not": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.loss = 0 })

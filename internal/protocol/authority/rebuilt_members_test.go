@@ -67,6 +67,7 @@ func TestAStartWithoutDisksUndoesNoRemoval(t *testing.T) {
 }
 
 func TestADiskFromBeforeARebuildAndAReplacementRejoins(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		for _, skew := range []time.Duration{0, -time.Hour} {
 			t.Run(fmt.Sprint("seed ", seed, ", clocks off by ", skew), func(t *testing.T) {
@@ -106,6 +107,7 @@ func TestASoleDiskFromBeforeARebuildGivesWay(t *testing.T) {
 }
 
 func TestOneOfTwoGetsADiskFromBeforeBothWereLost(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

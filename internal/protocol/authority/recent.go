@@ -15,7 +15,7 @@ func (r *Replica) followRecent() {
 	if until := past.OldKeysUntil(r.orders().OldKeysUntil); r.leading != nil && until > max(r.orders().OldKeysUntil, r.env.Clock.Wall().Unix()) {
 		o := r.orders().Clone()
 		o.OldKeysUntil = until
-		r.revise(o, true)
+		r.leading.orderBook.Revise(o, true)
 	}
 	if m := past.News(r.env.Clock.Wall()); m != nil {
 		for _, to := range r.neighbours() {

@@ -3,13 +3,14 @@ package authority
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/authority/receipts"
 	"halden.example/halden/internal/protocol/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 //     that does not say when it was sent may be ten minutes old.
 //   - It is told for a shorter time than that. Afterwards the gate may refuse a bound copy anew, but not take it.
 //   - It is told only once a later statement is published, and a threshold of witnesses keep it among the orders.
-//   - The orders cannot list every one. The rest are in annexes, which only the replicas keep. A leader
+//   - The orders cannot list every one. The rest are in refusal files, which only the replicas keep. A leader
 //     that lacks one judges no copy which was sent before its own first statement.
 //   - So that none is forgotten for one token's sake, a named token gets no more than it leaves room for. Beyond that
 //     its bad changes get no final answer.
@@ -36,8 +37,8 @@ const (
 	keptRefusals, listedRefusals, listedCopies = 1 << 16, 4096, 128 << 10
 	// Of those that it remembers, mainRefusals are kept for the main token, and for each other's first.
 	mainRefusals = keptRefusals / 4
-	// The annexes have room for about as many as a leader remembers.
-	maxAnnexes, annexBytes = 256, 24 * keptRefusals
+	// The refusal files have room for about as many as a leader remembers.
+	maxRefusalFiles, refusalFileBytes = 256, 24 * keptRefusals
 )
 
 // refusals is a leader's memory of them.
@@ -68,14 +69,16 @@ func (e *refusal) isFresh(head uint64) bool { return e.reason != nil && head < e
 func (m *refusals) inherit(o *orders.Orders, file func(cosign.Digest) []byte, drafted uint64) {
 	var all []orders.Refusal
 	unknown := o.Unlisted
-	for _, a := range o.Annexes {
-		if annex, err := orders.Parse(file(a.File)); err == nil {
-			all = append(all, annex.Refusals...)
+	for _, a := range o.RefusalFiles {
+		if refusalFile, err := orders.Parse(file(a.File)); err == nil {
+			all = append(all, refusalFile.Refusals...)
 		} else {
 			unknown = max(unknown, a.Until)
 		}
 	}
-	m.byAttempt, m.byToken, m.horizon = map[wire.Attempt]*refusal{}, map[string]int{}, min(unknown, drafted+1)
+	m.byAttempt = map[wire.Attempt]*refusal{}
+	m.byToken = map[string]int{}
+	m.horizon = min(unknown, drafted+1)
 	for _, listed := range append(all, o.Refusals...) {
 		m.add(&refusal{Refusal: listed, toldAt: drafted})
 	}
@@ -100,30 +103,31 @@ func (m *refusals) binding(c *intake.Change) *refusal {
 	return nil
 }
 
-func (r gated) Refuse(c *intake.Change, reason error) {
+func (r gateView) Refuse(c *intake.Change, reason error) {
 	g, head := r.leading, r.head.Number
-	m := &g.desk.refusals
+	m := &g.admission.refusals
 	attempt := c.Attempt
 	if e := m.binding(c); c.RaisesSerial && errors.Is(reason, gate.ErrSerial) && (e == nil || e.Attempt != attempt) {
 		attempt = intake.Raising(attempt) // its sender may go on with ?serial=keep
 	}
 	if reason == gate.ErrStaleBase {
 		reason = ErrStaleBase
-	} else if reason != errKeyUsed {
+	} else if reason != inbox.ErrKeyUsed {
 		reason = fmt.Errorf("%w: %s", ErrInvalid, reason)
 	}
 	r.forgetRefusals()
-	r.noteChange() // it has cost the gate as much as one that was taken
+	r.inbox.CountChange(r.now) // it has cost the gate as much as one that was taken
 	if c.Token != "" && m.byToken[c.Token] >= max(keptRefusals-mainRefusals-len(m.all), 1) {
 		c.Tell(fmt.Errorf("%w: the token has had too many changes refused in the last twelve minutes, so this is not final: %v", ErrUnavailable, reason))
 		return
 	}
-	e := &refusal{Refusal: orders.Refusal{Attempt: attempt, Until: head + r.statementsIn(bindsFor)}, token: c.Token, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.strays)}
+	e := &refusal{Refusal: orders.Refusal{Attempt: attempt, Until: head + r.statementsIn(bindsFor)}, token: c.Token, reason: reason, madeAt: r.now, final: max(r.top().Number+1, g.verdictsAfter)}
 	e.toldUntil = head + max(uint64(toldFor/r.config.Interval), 4)
 	if late := e.final - min(e.final, head+2); late > 0 {
 		e.toldUntil, e.Until = e.toldUntil+late, e.Until+late
 	}
-	if m.add(e); reason == ErrStaleBase {
+	m.add(e)
+	if reason == ErrStaleBase {
 		r.noteOvertaken(c, e.final)
 	}
 	m.unwritten = append(m.unwritten, e)
@@ -131,30 +135,27 @@ func (r gated) Refuse(c *intake.Change, reason error) {
 
 // refuseRival refuses a change whose key is another's.
 func (r *Replica) refuseRival(c *intake.Change, by asker, echo time.Duration) {
-	if c.Tell = func(err error) { r.tell(by, echo, err) }; r.judgesAnew(c, by, echo) {
-		gated{r}.Refuse(c, errKeyUsed)
+	c.Tell = func(err error) { r.tell(by, echo, err) }
+	if r.judgesAnew(c, by, echo) {
+		gateView{r}.Refuse(c, inbox.ErrKeyUsed)
 	}
-}
-
-// expired returns the statement before which no copy that can still come was sent.
-func (r *Replica) expired() uint64 {
-	oldest := r.forgettable()
-	return oldest - min(oldest, r.statementsIn(bindsFor))
 }
 
 // forgetRefusals lets go of those that are too old or too many. One that is forgotten is no longer told.
 func (r *Replica) forgetRefusals() {
-	m := &r.leading.desk.refusals
+	m := &r.leading.admission.refusals
 	isOld := func(e *refusal) bool { // in an outage no statement counts the time, and no refusal is told
-		return e.Until < r.expired() || e.toldAt == 0 && e.reason != nil && r.now.Sub(e.madeAt) > keptFor+bindsFor
+		return e.Until < r.receipts.Expired() || e.toldAt == 0 && e.reason != nil && r.now.Sub(e.madeAt) > receipts.KeptFor+bindsFor
 	}
 	for ; len(m.all) > 0 && (len(m.all) >= keptRefusals || isOld(m.all[0])); m.all = m.all[1:] {
 		e := m.all[0]
 		m.byToken[e.token]--
-		if e.toldUntil = 0; m.byAttempt[e.Attempt] != e {
+		e.toldUntil = 0
+		if m.byAttempt[e.Attempt] != e {
 			continue
 		}
-		if delete(m.byAttempt, e.Attempt); e.toldAt != 0 {
+		delete(m.byAttempt, e.Attempt)
+		if e.toldAt != 0 {
 			m.horizon = max(m.horizon, min(e.Until, e.toldAt+r.statementsIn(lateBy)))
 		}
 	}
@@ -163,10 +164,10 @@ func (r *Replica) forgetRefusals() {
 
 // judgesAnew reports whether c should go to the gate. Otherwise its sender is told of the refusal that binds it, now or later.
 func (r *Replica) judgesAnew(c *intake.Change, by asker, echo time.Duration) bool {
-	switch e := r.leading.desk.binding(c); {
+	switch e := r.leading.admission.binding(c); {
 	case e == nil:
 	case e.isFresh(r.head.Number):
-		r.owe(by, echo, debt{outcome: e.reason, refusal: e})
+		r.owe(by, echo, owedVerdict{outcome: e.reason, refusal: e})
 		return false
 	case r.now.Sub(e.passedAt) < time.Second:
 		r.tell(by, echo, fmt.Errorf("%w: the change was refused a moment ago, and is judged anew a minute after that, or at once under a new key; without Halden-Sent it takes eleven minutes", ErrUnavailable))
@@ -178,59 +179,49 @@ func (r *Replica) judgesAnew(c *intake.Change, by asker, echo time.Duration) boo
 // listRefusals adds to the orders the refusals that are final, and drops old ones.
 func (r *Replica) listRefusals() {
 	g := r.leading
-	m, ripe := &g.desk.refusals, 0
+	m, ripe := &g.admission.refusals, 0
 	for ripe < len(m.unwritten) && m.unwritten[ripe].final <= r.safeHead() {
 		ripe++
 	}
 	if ripe == 0 {
 		return
 	}
-	o, annex := g.book.current.Clone(), new(orders.Orders)
+	o, refusalFile := g.orderBook.Current.Clone(), new(orders.Orders)
 	for i, e := range m.unwritten[:ripe] {
-		if e.version = g.book.version + 1; i*len(r.head.Roster.Witnesses) < listedCopies {
+		e.version = g.orderBook.Version + 1
+		if i*len(r.head.Roster.Witnesses) < listedCopies {
 			o.Refusals = append(o.Refusals, e.Refusal)
 		} else {
-			annex.Refusals = append(annex.Refusals, e.Refusal)
+			refusalFile.Refusals = append(refusalFile.Refusals, e.Refusal)
 		}
 	}
-	for ; len(o.Refusals) > 0 && o.Refusals[0].Until < r.expired(); o.Refusals = o.Refusals[1:] {
+	for ; len(o.Refusals) > 0 && o.Refusals[0].Until < r.receipts.Expired(); o.Refusals = o.Refusals[1:] {
 		o.Unlisted = max(o.Unlisted, o.Refusals[0].Until)
 	}
 	if over := len(o.Refusals) - listedRefusals*3/4; len(o.Refusals) > listedRefusals {
-		annex.Refusals, o.Refusals = append(annex.Refusals, o.Refusals[:over]...), o.Refusals[over:]
+		refusalFile.Refusals, o.Refusals = append(refusalFile.Refusals, o.Refusals[:over]...), o.Refusals[over:]
 	}
-	r.annex(o, annex)
+	r.addRefusalFile(o, refusalFile)
 	m.unwritten = m.unwritten[ripe:]
-	r.revise(o, false)
+	r.leading.orderBook.Revise(o, false)
 }
 
-// annex adds one to o, unless it is empty, and drops those that are too old or too many.
-func (r *Replica) annex(o, annex *orders.Orders) {
-	if len(annex.Refusals) > 0 {
-		data := annex.Bytes()
-		a := orders.Annex{File: cosign.DigestOf(data)}
-		for _, e := range annex.Refusals {
+// addRefusalFile adds one to o, unless it is empty, and drops those that are too old or too many.
+func (r *Replica) addRefusalFile(o, refusalFile *orders.Orders) {
+	if len(refusalFile.Refusals) > 0 {
+		data := refusalFile.Bytes()
+		a := orders.RefusalFile{File: cosign.DigestOf(data)}
+		for _, e := range refusalFile.Refusals {
 			a.Until = max(a.Until, e.Until)
 		}
-		r.blobs.put(a.File, data)
-		o.Annexes = append(o.Annexes, a)
+		r.blobs.Put(a.File, data)
+		o.RefusalFiles = append(o.RefusalFiles, a)
 	}
 	size := 0
-	for _, a := range o.Annexes {
+	for _, a := range o.RefusalFiles {
 		size += a.File.Size
 	}
-	for ; len(o.Annexes) > 0 && (len(o.Annexes) > maxAnnexes || size > annexBytes || o.Annexes[0].Until < r.expired()); o.Annexes = o.Annexes[1:] {
-		o.Unlisted, size = max(o.Unlisted, o.Annexes[0].Until), size-o.Annexes[0].File.Size
+	for ; len(o.RefusalFiles) > 0 && (len(o.RefusalFiles) > maxRefusalFiles || size > refusalFileBytes || o.RefusalFiles[0].Until < r.receipts.Expired()); o.RefusalFiles = o.RefusalFiles[1:] {
+		o.Unlisted, size = max(o.Unlisted, o.RefusalFiles[0].Until), size-o.RefusalFiles[0].File.Size
 	}
-}
-
-// newAnnexIsStored has most of the set store the annex that v adds to the planned orders, if there is one.
-func (r *Replica) newAnnexIsStored(v *revision) bool {
-	all := v.orders.Annexes
-	if len(all) == 0 || slices.Contains(r.leading.book.planned.orders.Annexes, all[len(all)-1]) {
-		return true
-	}
-	file := all[len(all)-1].File
-	r.spread(r.blobs.name(file))
-	return r.setHas(file)
 }

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/authority/signer"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -21,7 +23,7 @@ func (r *Replica) replicas() []core.Peer {
 }
 
 // rebuilds reports whether the configuration is to replace the list: see [Config.Rebuild].
-func (r *Replica) rebuilds() bool { return r.config.Rebuild && !r.standby.followed && r.leading == nil }
+func (r *Replica) rebuilds() bool { return r.config.Rebuild && !r.standby.Followed && r.leading == nil }
 
 // configured returns the list with which a rebuild replaces that of o. A configuration may be older than a removal,
 // so one that was removed stays out, unless no other is named.
@@ -37,10 +39,6 @@ func (r *Replica) configured(o *orders.Orders) []core.Peer {
 
 func (r *Replica) otherReplicas() []core.Peer {
 	return slices.DeleteFunc(slices.Clone(r.replicas()), func(p core.Peer) bool { return p == r.env.Self })
-}
-
-func union(a, b []core.Peer) []core.Peer {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // addresses lists replicas for people.
@@ -69,13 +67,17 @@ func (r *Replica) Replicas() (all []ReplicaInfo) {
 	for _, p := range r.replicas() {
 		n, inTouch := r.peers.Last(p)
 		s := ReplicaInfo{Address: string(p[1:]), Leader: p == r.leader(), InTouch: inTouch, Release: n.Release}
-		member, lacking := n.Member(), n.Lacking || !signs(n.Signing)
+		member, lacking := n.Member(), n.Lacking || !signer.Signs(n.Signing)
 		if p == r.env.Self {
-			s.InTouch, s.Head, s.Release, member, lacking = true, r.head.Number, wire.ReleaseCalled(r.env.Release), r.member(), r.lacksWaiting() || !signs(r.signingTold())
+			s.InTouch = true
+			s.Head = r.head.Number
+			s.Release = wire.ReleaseCalled(r.env.Release)
+			member = r.peers.Member()
+			lacking = r.lacksWaiting() || !signer.Signs(r.signer.Reported(r.head.Roster))
 		} else if inTouch {
 			s.Head = n.Head
 		}
-		s.Voter = slices.Contains(r.standby.plan.Set, member) && !lacking
+		s.Voter = slices.Contains(r.standby.Plan.Set, member) && !lacking
 		all = append(all, s)
 	}
 	return all
@@ -119,8 +121,8 @@ func (r *Replica) removeReplica(address string, force bool, done func(error)) {
 // So most of one list and most of the next have a replica in common.
 func (r *Replica) admitsChangeOfList(changes bool) error {
 	g := r.leading
-	if w := g.book.written; changes && (!g.term.Firm || w == nil || g.book.kept < g.book.edition.Serial || !slices.Equal(w.orders.Replicas, r.replicas())) {
-		return errWaiting
+	if changes && (!g.term.Firm || !g.orderBook.KeepsList(r.replicas())) {
+		return inbox.ErrWaiting
 	}
 	return nil
 }
@@ -132,7 +134,7 @@ func (r *Replica) admitsRemoval(e *orders.RemoveReplica, since time.Time) error 
 	}
 	others := r.inTouch()
 	if !e.Force && slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.AsOf.Before(since) }) {
-		return errWaiting
+		return inbox.ErrWaiting
 	}
 	stays := e.Peer != r.env.Self && slices.Contains(r.replicas(), r.env.Self)
 	if !stays && !slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer }) {
@@ -142,7 +144,7 @@ func (r *Replica) admitsRemoval(e *orders.RemoveReplica, since time.Time) error 
 	if leaving, inTouch := r.peers.Last(e.Peer); !staysGreeted && (e.Peer == r.env.Self || inTouch && leaving.Greeted && !e.Force) {
 		return fmt.Errorf("%w: no other replica hears enough of the witnesses to go on without it: check their firewalls", ErrUnavailable)
 	}
-	staysSigning := stays && signs(r.signingTold()) || slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer && signs(n.Signing) })
+	staysSigning := stays && signer.Signs(r.signer.Reported(r.head.Roster)) || slices.ContainsFunc(others, func(n peers.Neighbour) bool { return n.Peer != e.Peer && signer.Signs(n.Signing) })
 	if !staysSigning && !e.Force {
 		return fmt.Errorf("%w: no other replica can sign with the authority's key: check their keys and ssh-agents", ErrUnavailable)
 	}

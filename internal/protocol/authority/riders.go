@@ -27,10 +27,7 @@ func (r *Replica) relays() *tree.Root {
 // roomInDraft returns how many bytes of changes the next draft can carry beyond one packet. A witness
 // that misses the draft fetches all the statement's changes, so there is none beside large segments.
 func (g *leader) roomInDraft() int {
-	room := maxRiders
-	for _, s := range g.segments {
-		room -= s.Digest.Size
-	}
+	room := maxRiders - bytesOf(g.segments)
 	if room <= 0 || !g.term.MayDeliver() {
 		return 0
 	}
@@ -50,10 +47,17 @@ func (r *Replica) roomBeside(p payload, handover *cosign.Handover) int {
 		s.Batch = cosign.Digest{Size: s.Limit.Batch()}
 	}
 	stamp := cosign.Stamp{Checkpoint: cosign.Checkpoint{Origin: s.Origin, Number: s.Number}, Time: r.env.Clock.Wall().UnixMilli()}
-	return roomIn(&wire.Proposal{Stamp: stamp, Statement: s.Bytes(), Parts: p.parts()})
+	return roomIn(&wire.Proposal{Stamp: stamp, Statement: s.Bytes(), Parts: p.parts()}, handover)
 }
 
-func roomIn(p *wire.Proposal) int { return wire.OnePacket - besideProposal - len(wire.Encode(p)) }
+// roomIn gives a handover a second packet if need be, since its approvals can fill the first.
+func roomIn(p *wire.Proposal, handover *cosign.Handover) int {
+	room := wire.OnePacket - besideProposal - len(wire.Encode(p))
+	if handover != nil {
+		return max(room, piggybackRoom)
+	}
+	return room
+}
 
 // riders returns those of l's changes that follow its segments, unless they are too long to ride.
 // That is so only if l was adopted and its segments are not known. Witnesses then fetch the changes whole.
@@ -71,7 +75,7 @@ func (l *pendingStatement) riders() []byte {
 // ridersFit reports whether a proposal of l is one packet with its riders.
 func (r *Replica) ridersFit(l *pendingStatement) bool {
 	size := len(l.riders())
-	return size == 0 || size <= roomIn(&wire.Proposal{Stamp: *l.stamp(r.env.Clock.Wall().UnixMilli()), Statement: l.Bytes, Parts: l.Parts})
+	return size == 0 || size <= roomIn(&wire.Proposal{Stamp: *l.stamp(r.env.Clock.Wall().UnixMilli()), Statement: l.Bytes, Parts: l.Parts}, l.tip.Statement.Handover)
 }
 
 // shortenDraft is [paxos.Term.Shorten]. Riders that do not fit become a segment after all.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -17,8 +18,11 @@ func (r *Replica) onAskSeat(witness int, m *wire.AskSeat) {
 func (r *Replica) cutSeats() {
 	g := r.leading
 	hasOne := slices.ContainsFunc(g.segments, func(s segment) bool { return s.seats != nil })
-	if hasOne || g.seats.Len() == 0 || len(g.segments) == wire.MaxParts || r.triedFor() > restampEvery || r.version.InUse() < wire.FirstSeats {
+	if hasOne || g.seats.Len() == 0 || len(g.segments) == wire.MaxParts || r.triedFor() > timing.Restamp || r.version.InUse() < wire.FirstSeats {
 		return
+	}
+	if top := r.top(); top.Number > 0 && top.Statement.Handover != nil {
+		return // the statement after a handover gives no seat
 	}
 	data := seats.Append(nil, g.seats.Take(r.head.Number), r.env.Rand.Uint64())
 	g.segments = append(g.segments, segment{Transfer: r.sender().Send(data), seats: data})
@@ -27,6 +31,6 @@ func (r *Replica) cutSeats() {
 
 // hasOnlySeats reports whether a pending statement is known to carry requests, and no change.
 func (r *Replica) hasOnlySeats(s *cosign.Statement) bool {
-	p := r.standby.payloads[s.Changes]
-	return s.Batch.Size == 0 && p != nil && len(seats.Without(p.data)) == 0
+	data := r.standby.Find(s.Changes)
+	return s.Batch.Size == 0 && data != nil && len(seats.Without(data)) == 0
 }

@@ -38,24 +38,24 @@ func (r *Replica) NoteSerial(old, next orders.Serial, done func(error)) {
 
 // MayFollow has a change that puts the serial back wait for its order, which it gives.
 // Other changes wait meanwhile, or they would raise the serial past each order.
-func (r gated) MayFollow(old, next *snapshot.Snapshot) bool {
+func (r gateView) MayFollow(old, next *snapshot.Snapshot) bool {
 	if !putsBack(old, next) {
-		return !r.now.Before(r.leading.desk.putBackUntil)
+		return !r.now.Before(r.leading.admission.putBackUntil)
 	}
 	was, _ := zone.SerialOf(old)
 	kept := r.orders().Serial
 	covered := kept.Given && !zone.Newer(was, kept.Highest)
-	if covered && r.leading.book.confirmed(r.leading.term) >= r.leading.book.urgent {
-		r.leading.desk.putBackUntil = time.Time{}
+	if covered && r.leading.orderBook.UrgentAreConfirmed() {
+		r.leading.admission.putBackUntil = time.Time{}
 		return true
 	}
 	if !covered {
 		o := r.orders().Clone()
 		o.Serial, o.Revision = kept.Covering(was, r.head.Snapshot, r.head.Number), r.env.Rand.Uint64()
-		r.revise(o, true)
+		r.leading.orderBook.Revise(o, true)
 	}
 	if !r.orderOverdue() && r.leading.term.Firm { // witnesses whose disks are full still sign, and the others need not wait for those
-		r.leading.desk.putBackUntil = r.now.Add(putBackTurn)
+		r.leading.admission.putBackUntil = r.now.Add(putBackTurn)
 	}
 	return false
 }

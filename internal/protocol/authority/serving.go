@@ -22,7 +22,7 @@ func (r *Replica) CaughtUp() bool { return r.caughtUp.Load() }
 // may then serve by number up to [Replica.Held]. It is safe for concurrent use.
 func (r *Replica) Stranded() bool { return r.stranded.Load() }
 
-// Held returns the last statement in the ledger that a leader has released, or that witnesses hold: see hearsay.go. It is safe for concurrent use.
+// Held returns the last statement in the ledger that a leader has released, or that witnesses hold: see unheld.go. It is safe for concurrent use.
 func (r *Replica) Held() uint64 { return r.held.Load() }
 
 // Serving reports whether the replica has caught up with what a leader had, whom most of its set followed, within the
@@ -33,46 +33,46 @@ func (r *Replica) Serving() bool { return r.serving.holds(r.env.Clock) }
 // followers had better go elsewhere. It is safe for concurrent use.
 func (r *Replica) Current() bool { return r.Serving() && r.current.holds(r.env.Clock) }
 
-// A word is what a replica had heard at one moment.
-type word struct {
+// A headReport is what a replica had heard at one moment.
+type headReport struct {
 	at, until time.Time // when it was noted, and when it is too old
 	head      uint64    // may have been served by then
 }
 
-// A tenure is a lease that each word renews, once the ledger has caught up with it.
-type tenure struct {
-	words []word                    // that the ledger has yet to catch up with, oldest first
-	until atomic.Pointer[time.Time] // nil if it was never renewed, or has been ended
+// A renewableLease is a lease that each word renews, once the ledger has caught up with it.
+type renewableLease struct {
+	headReports []headReport              // that the ledger has yet to catch up with, oldest first
+	until       atomic.Pointer[time.Time] // nil if it was never renewed, or has been ended
 }
 
 // holds reads the clock, since a replica that was paused is asked before it takes its next step.
-func (t *tenure) holds(clock core.Clock) bool {
+func (t *renewableLease) holds(clock core.Clock) bool {
 	until := t.until.Load()
 	return until != nil && (until.Equal(core.Never) || clock.Now().Before(*until))
 }
 
 // renew notes w, and reports whether a ledger that is at head has caught up with any word.
-func (t *tenure) renew(w word, head uint64) (renewed bool) {
+func (t *renewableLease) renew(w headReport, head uint64) (renewed bool) {
 	if w.until.After(w.at) {
-		if last := len(t.words) - 1; last >= 0 && t.words[last].head == w.head {
-			t.words[last].until = w.until
+		if last := len(t.headReports) - 1; last >= 0 && t.headReports[last].head == w.head {
+			t.headReports[last].until = w.until
 		} else {
-			t.words = append(t.words, w)
+			t.headReports = append(t.headReports, w)
 		}
 	}
-	for ; len(t.words) > 0 && t.words[0].head <= head; t.words = t.words[1:] {
-		t.until.Store(new(t.words[0].until))
+	for ; len(t.headReports) > 0 && t.headReports[0].head <= head; t.headReports = t.headReports[1:] {
+		t.until.Store(new(t.headReports[0].until))
 		renewed = true
 	}
 	// A sole replica's lease has no other end.
-	if len(t.words) > 0 && w.at.Sub(t.words[0].at) > lease {
+	if len(t.headReports) > 0 && w.at.Sub(t.headReports[0].at) > lease {
 		t.until.Store(nil)
 	}
 	return renewed
 }
 
-func (t *tenure) end() {
-	t.words = nil
+func (t *renewableLease) end() {
+	t.headReports = nil
 	t.until.Store(nil)
 }
 
@@ -80,20 +80,20 @@ func (t *tenure) end() {
 func (r *Replica) judgeServing() {
 	r.published.Store(r.known)
 	r.held.Store(r.safeHead())
-	r.stranded.Store(!r.led() && r.now.Sub(r.standby.ledUntil) > lease && slices.Contains(r.replicas(), r.env.Self))
+	r.stranded.Store(!r.led() && r.now.Sub(r.standby.LedUntil) > lease && slices.Contains(r.replicas(), r.env.Self))
 	// A replica that was removed hears of nothing new, and would not know that it lags.
-	if r.head.Number+cosign.Window < r.known || r.headIsHearsay() || !slices.Contains(r.replicas(), r.env.Self) {
+	if r.head.Number+cosign.Window < r.known || r.headIsUnheldCertificate() || !slices.Contains(r.replicas(), r.env.Self) {
 		r.stopServing()
 		return
 	}
-	m, asOf := r.leadersWord()
+	m, asOf := r.leadersReport()
 	served := max(r.head.Number, r.known, m.Head)
-	if r.serving.renew(word{r.now, asOf.Add(lease - m.Backed), served}, r.head.Number) {
+	if r.serving.renew(headReport{r.now, asOf.Add(lease - m.Backed), served}, r.head.Number) {
 		r.caughtUp.Store(true)
 	}
-	r.current.renew(word{r.now, asOf.Add(lease - m.Checked), max(served, m.Given)}, r.head.Number)
+	r.current.renew(headReport{r.now, asOf.Add(lease - m.Checked), max(served, m.Given)}, r.head.Number)
 	if m.Backed < lease {
-		r.noteListed(asOf)
+		r.access.NoteListed(asOf)
 	}
 }
 
@@ -103,10 +103,10 @@ func (r *Replica) stopServing() {
 	r.current.end()
 }
 
-// leadersWord returns what the leader has last said, and a time since which it has said that. Both are zero if there is none.
-func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
+// leadersReport returns what the leader has last said, and a time since which it has said that. Both are zero if there is none.
+func (r *Replica) leadersReport() (wire.Keepalive, time.Time) {
 	if g := r.leading; g != nil {
-		m := r.ownWord()
+		m := r.ownReport()
 		if m.Checked > recheckAfter {
 			g.term.Check(r.now.Add(-recheckAfter / 4))
 		}
@@ -115,16 +115,16 @@ func (r *Replica) leadersWord() (wire.Keepalive, time.Time) {
 		}
 		return m, r.now
 	}
-	s := &r.standby
+	s := r.standby
 	// One that serves goes on through a change of leader. Any other may have orders from long ago, until it has that leader's plan.
-	if n, _ := r.peers.Last(s.leader); s.followed && !n.AsOf.IsZero() && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.plan.Ballot)) {
+	if n, _ := r.peers.Last(s.Leader); s.Followed && !n.AsOf.IsZero() && !n.Leads.IsOld() && s.Admits(n.Leads) && (s.Plan.Ballot == n.Leads || r.Serving() && n.Leads.Above(s.Plan.Ballot)) {
 		return n.Keepalive, n.AsOf
 	}
 	return wire.Keepalive{}, time.Time{}
 }
 
-// ownWord returns a leader's part of a keepalive.
-func (r *Replica) ownWord() wire.Keepalive {
+// ownReport returns a leader's part of a keepalive.
+func (r *Replica) ownReport() wire.Keepalive {
 	g := r.leading
 	age := func(t time.Time) time.Duration {
 		return min(max(r.now.Sub(t), 0), time.Hour)

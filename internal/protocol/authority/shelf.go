@@ -10,7 +10,7 @@ func (r *Replica) shelveApprovals(before, next *orders.Orders) {
 	was, is := before.Proposal, next.Proposal
 	hasEnded := was != nil && (is == nil || is.Roster != was.Roster)
 	if hasEnded && was.From == r.head.Roster.ID() && r.version.InUse() >= orders.FirstShelf {
-		next.Shelve(r.sum(before).Summed)
+		next.Shelve(r.succession.Sum(before).Summed)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/testkit/prereq"
 )
 
-// The case of deploy's test with a real agent: all signers pause, and after 10 s only the leader's comes back.
+// The case of e2e's test with a real agent: all signers pause, and after 10 s only the leader's comes back.
 func TestTheLogResumesSoonAfterAllSignersHavePaused(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()

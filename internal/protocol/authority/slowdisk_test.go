@@ -32,7 +32,7 @@ func (d laggingDisk) Background(work func()) *disk.Job {
 		lag = d.r.syncTime
 	} else if strings.Contains(name, "trySlowly") {
 		lag = d.r.gateTime
-	} else if strings.Contains(name, "askSigner") {
+	} else if strings.Contains(name, "signer.(*Key).ask") {
 		lag = d.r.signTime
 		// An ssh-agent signs one thing at a time.
 		if d.r.signsUntil.After(d.r.Now()) {

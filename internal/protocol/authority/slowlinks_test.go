@@ -13,6 +13,7 @@ import (
 
 // F2808: the last replica's round trip to the witnesses is longer than a poll.
 func TestALoneReplicaOnASlowLinkLeads(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{480 * time.Millisecond, 550 * time.Millisecond, 1200 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -28,6 +29,7 @@ func TestALoneReplicaOnASlowLinkLeads(t *testing.T) {
 
 // F2809: the round trip between the replicas is longer than the lease, and all are near the witnesses.
 func TestReplicasThatAreTooFarApartForALeaseGoOnAsIfCutOff(t *testing.T) {
+	t.Parallel()
 	for _, trip := range []time.Duration{1800 * time.Millisecond, 1950 * time.Millisecond, 2200 * time.Millisecond, 2900 * time.Millisecond, 3400 * time.Millisecond} {
 		for dead := range 2 {
 			t.Run(fmt.Sprint(trip, " with ", dead, " dead"), func(t *testing.T) {

@@ -142,7 +142,8 @@ func (c *Counters) note(l *pendingStatement, tick int64, certificate *cosign.Cer
 	p := Publication{Number: l.Number, Signers: certificate.Aggregate.Signers.Count(), Changes: len(l.prints), tick: l.Tick}
 	if l.Tick != 0 {
 		sinceTick := func(t time.Time) float64 { return float64(t.Sub(time.Unix(0, tick)).Microseconds()) / 1000 }
-		if p.WaitMS = sinceTick(wall); !l.committed.IsZero() && !l.signed.IsZero() {
+		p.WaitMS = sinceTick(wall)
+		if !l.committed.IsZero() && !l.signed.IsZero() {
 			p.CommittedMS, p.SignedMS = sinceTick(l.committed), sinceTick(l.signed)
 		}
 		c.Waits.add(max(p.WaitMS, 0))
@@ -153,13 +154,13 @@ func (c *Counters) note(l *pendingStatement, tick int64, certificate *cosign.Cer
 }
 
 func (r *Replica) orderOverdue() bool {
-	return r.leading != nil && r.leading.book.waited(r.now) > EscrowTimeout
+	return r.leading != nil && r.leading.orderBook.Waited(r.now) > EscrowTimeout
 }
 
 // overdue counts the changes that were queued over 3 s ago, and are in no statement yet. A batch takes
 // longer than that by nature, so one of them does not count.
 func (r *Replica) overdue() int {
-	queued := r.lately[0].taken
+	queued := r.inbox.TakenEarlier()
 	if queued.Ballot != r.backlog.Feed {
 		return 0
 	}
@@ -181,7 +182,7 @@ func (r *Replica) Status() Status {
 	r.now = r.env.Clock.Now()
 	ballot, unjudged := r.standby.Promised, 0
 	if r.leading != nil {
-		ballot, unjudged = r.leading.term.Ballot, r.leading.desk.gate.Unjudged()
+		ballot, unjudged = r.leading.term.Ballot, r.leading.admission.gate.Unjudged()
 	}
 	return Status{
 		Leading: r.leading != nil, Leader: r.leader(), Term: termOf(ballot), Serving: r.Serving(),
@@ -189,7 +190,7 @@ func (r *Replica) Status() Status {
 		Head: r.head.Number, Generation: r.head.Roster.Generation, Threshold: r.head.Roster.Threshold,
 		Reachable: r.directory.Reachable(), Pending: len(r.pending), StalledMS: r.stalledFor().Milliseconds(),
 		Backlog: r.backlog.Count, BacklogBytes: r.backlog.Bytes + r.backlog.StoredBytes, Overdue: r.overdue(), Unjudged: unjudged, Batch: r.batchProgress(),
-		ClockOffsetMS: r.poll.offset.Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(), ZoneFault: r.dnssec.watch.Fault(),
+		ClockOffsetMS: r.election.Poll.Offset().Milliseconds(), Evidence: len(r.Evidence()), SignaturesExpire: r.dnssec.watch.Expiry(), ZoneFault: r.dnssec.watch.Fault(),
 		FullOverdue: r.full.Outdated(r.head.Number), OrderOverdue: r.orderOverdue(), Handover: r.obstacles(),
 		Version: r.version.InUse(), MayLack: directory.MayLack(r.head.Roster), Versions: r.directory.Versions(),
 		Replicas: r.Replicas(), Witnesses: r.root.Census(), Full: r.full.Summarize(r.head.Roster),

@@ -15,6 +15,7 @@ import (
 // F2804: a claim that has missed over 15% of a large roster may have missed a handover that a leader of an earlier release has stamped.
 // So no order that ends a proposal is confirmed before a window of statements have buried that.
 func TestAnOrderThatEndsAProposalWaitsAfterAClaimThatHasMissedWitnesses(t *testing.T) {
+	t.Parallel()
 	for name, replaces := range map[string]bool{"a withdrawal": false, "another proposal": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, func(n *network) { n.keys, n.loss = fakebls.NewNetwork(104, 73), 0 })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/protocol/authority/gate"
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/core"
@@ -13,9 +14,19 @@ import (
 )
 
 var (
+	// ErrUnavailable means that the request may or may not take effect, and is
+	// worth repeating, at this replica or another.
+	ErrUnavailable = inbox.ErrUnavailable
+	// ErrConflict means that the request contradicts an earlier one.
+	ErrConflict = orders.ErrConflict
+	// ErrInvalid means that the request can never be granted.
+	ErrInvalid = orders.ErrInvalid
+	// ErrBusy means that the change was not taken, because more have come than can soon be
+	// published. It is an [ErrUnavailable], but another replica would say the same.
+	ErrBusy = inbox.ErrBusy
 	// ErrPending means that a change is in the present leader's queue, and in no published statement yet.
 	// That promises nothing: the queue ends with its leader. It is an [ErrUnavailable].
-	ErrPending = fmt.Errorf("%w: the change is waiting, and it is not known yet whether it will be published", ErrUnavailable)
+	ErrPending = inbox.ErrPending
 	// ErrStaleBase means that the zone is no longer the one from which a difference was made. It is an [ErrInvalid].
 	ErrStaleBase = fmt.Errorf("%w: %w", ErrInvalid, gate.ErrStaleBase)
 )
@@ -33,7 +44,7 @@ type Submission struct {
 	data         []byte         // if the entry names it by digest
 	forms        []intake.Print // of the entry, and then of whatever else the same request may have been made into
 	raisesSerial bool           // see [wire.Forward]
-	request      *request       // nil until it is taken
+	request      *inbox.Request // nil until it is taken
 }
 
 // NewSubmission encodes and hashes a change, on any goroutine. force exempts it from the
@@ -106,18 +117,18 @@ func (r *Replica) Submit(c snapshot.Change, done func(error)) {
 //
 // With no error the change has been published, and so is on the disk of every honest signer.
 // With [ErrInvalid] or [ErrConflict] it never will be. With [ErrUnavailable] that is not
-// known, and it is safe to submit it again: see keys.go for how long.
+// known, and it is safe to submit it again: see package receipts for how long.
 func (r *Replica) Take(s *Submission, done func(error)) {
 	r.now = r.env.Clock.Now()
 	if !r.Serving() || r.head.Number == 0 {
 		done(fmt.Errorf("%w: this replica is catching up, or has nothing published yet", ErrUnavailable))
 		return
 	}
-	_, _, known := r.receipt(s.entry.ID)
+	_, _, known := r.inbox.Receipt(s.entry.ID)
 	switch {
 	case !known && s.FirstAge > 0 && !r.remembersKeys(s.FirstAge):
 		done(ErrKeyTooOld)
-	case !known && r.busy(&s.entry):
+	case !known && r.inbox.IsBusy(&s.entry):
 		r.counters.Deferred++
 		done(ErrBusy)
 	default:
@@ -128,16 +139,14 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 // Abandon ends the request of a submission whose sender has gone, unless it has ended. No further copy
 // goes to any leader. One that the present leader has already may still be published.
 func (r *Replica) Abandon(s *Submission) {
-	if q := s.request; q != nil && r.inbox.byNumber[q.number] == q {
-		r.end(q, errAbandoned)
+	if s.request != nil {
+		r.inbox.Abandon(s.request)
 	}
 }
 
-var errAbandoned = fmt.Errorf("%w: the sender has hung up", ErrUnavailable)
-
 // remembersKeys reports whether the authority would recognise a change that was published up to so long ago.
 func (r *Replica) remembersKeys(age time.Duration) bool {
-	surely := r.keptStatements() * 5 / 6 // the rest allow for clocks, and for the time until the change is judged
+	surely := r.receipts.Kept() * 5 / 6 // the rest allow for clocks, and for the time until the change is judged
 	if r.head.Number <= surely || age < time.Duration(surely)*r.config.Interval {
 		return true
 	}
@@ -146,21 +155,49 @@ func (r *Replica) remembersKeys(age time.Duration) bool {
 	return known && oldest > age
 }
 
-// submit dates a change by the statements, and has the inbox take it to the leader.
+// submit has the inbox take a change to the leader.
 func (r *Replica) submit(s *Submission, done func(error)) {
-	q := &request{change: s.entry, data: s.data, forms: s.forms, raisesSerial: s.raisesSerial, early: s.Early, done: done}
-	head, dated := r.inbox.headAt(r.now.Add(-s.Age))
-	if s.Age > 0 && (!dated || !r.receipts.has(s.entry.ID) && s.entry.Base == (snapshot.Hash{}) && !r.hasKeysOf(head)) { // a difference fits only one zone
-		done(errTooOld)
-		return
+	c := inbox.Change{Entry: s.entry, Data: s.data, Forms: s.forms, RaisesSerial: s.raisesSerial, Early: s.Early, Age: s.Age, FirstAge: s.FirstAge}
+	s.request = r.inbox.AddChange(c, done)
+}
+
+// newInbox is for a replica that was opened at some time.
+func (r *Replica) newInbox(openedAt time.Time) *inbox.Inbox {
+	return inbox.New(inbox.Config{
+		Interval: r.config.Interval, Stream: inbox.Stream{Most: maxCuts * maxSegment, Least: leastAllowance, RiderRoom: piggybackRoom},
+		Peers: r.peers, Backlog: &r.backlog, Receipts: r.receipts, Blobs: r.blobs,
+		Now: func() time.Time { return r.now },
+		View: func() inbox.View {
+			return inbox.View{
+				Leader: r.leader(), Leads: r.leading != nil, Settled: r.standby.Plan.Settled != 0,
+				Others: len(r.others), Head: r.head.Number, SafeHead: r.safeHead(),
+			}
+		},
+		Due: r.due, Send: r.sendToLeader, IsWholeZone: r.isWholeZone, MayJudgeEarly: r.mayJudgeEarly,
+		IsAsFar: r.isAsFar, MayConfirmHead: r.mayConfirmHead, IsCurrent: r.Current,
+	}, openedAt)
+}
+
+// noteTaken is called for each change that comes into the backlog.
+func (r *Replica) noteTaken(c *intake.Change) {
+	r.inbox.NoteTaken(c.ID)
+	r.dnssec.watch.Past.Taken(c)
+	if c.IsBatch() {
+		r.blobs.Name(c.Stored)
+		r.choresAt = time.Time{}
 	}
-	if q.change.AsOf, q.change.First = head, r.safeHead(); s.Age == 0 { // it may have been on its way for ten minutes
-		head, _ = r.inbox.headAt(r.now.Add(-keptFor))
-		q.change.AsOf = min(r.safeHead(), max(head, r.forgettable()))
+}
+
+func (r *Replica) sendToLeader(m wire.Message) {
+	if r.leading != nil {
+		r.fromReplica(r.env.Self, m)
+	} else if leader := r.leader(); leader != "" {
+		r.env.Net.Send(m, leader)
 	}
-	if s.FirstAge > 0 {
-		q.change.First -= min(q.change.First, uint64(s.FirstAge/r.config.Interval)+1, r.keptStatements()*5/6)
+}
+
+func (r *Replica) onVerdict(m *wire.Verdict) {
+	if r.inbox.HearVerdict(m, errorOf(m)) {
+		r.counters.Refused++
 	}
-	s.request = q
-	r.addChange(q)
 }

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -19,7 +20,7 @@ import (
 //   - Of the plans in its journal it believes only the orders, since the thief may have sent them.
 //   - A claim ignores orders that the next key has not sealed.
 //   - The orders are reset once: no named token, the configured replicas, and the declared roster as the proposal, which no order can withdraw.
-//   - Approvals prove themselves, so replicas gather them without a leader. Once a threshold have approved, guard.go shuts the thief out.
+//   - Approvals prove themselves, so replicas gather them without a leader. Once a threshold have approved, fence.go shuts the thief out.
 const (
 	shareApprovalsEvery = time.Second
 	// So many ballots without a certificate are more than an outage of the witnesses brings.
@@ -55,10 +56,10 @@ func (r *Replica) believed(p *wire.Plan) *wire.Plan {
 	if !r.hasDeclaration() || p.Ballot.IsOld() {
 		return p
 	}
-	if payload := r.standby.payloads[p.Orders]; payload != nil {
-		r.blobs.put(p.Orders, payload.data)
+	if data := r.standby.Find(p.Orders); data != nil {
+		r.blobs.Put(p.Orders, data)
 	}
-	o, err := orders.Parse(r.blobs.get(p.Orders))
+	o, err := orders.Parse(r.blobs.Get(p.Orders))
 	if err == nil && r.isReset(o) {
 		return p
 	}
@@ -70,7 +71,9 @@ func (r *Replica) noteTheft() {
 	t, next := &r.theft, r.config.Theft
 	if !r.hasDeclaration() {
 		t.declared.Store(false)
-		t.file, t.orders, t.base = nil, nil, nil
+		t.file = nil
+		t.orders = nil
+		t.base = nil
 		return
 	}
 	t.declared.Store(true)
@@ -78,10 +81,10 @@ func (r *Replica) noteTheft() {
 		t.file = next.Bytes()
 		t.digest = cosign.DigestOf(t.file)
 	}
-	r.blobs.put(t.digest, t.file)
-	base := r.standby.orders
+	r.blobs.Put(t.digest, t.file)
+	base := r.standby.Orders
 	if r.leading != nil {
-		base = r.leading.book.current
+		base = r.leading.orderBook.Current
 	}
 	if base == t.base && r.isReset(t.orders) {
 		return
@@ -174,10 +177,10 @@ func (r *Replica) tendTheft() {
 	switch {
 	case !r.TheftIsDeclared():
 	case r.leading != nil:
-		if t.orders != r.leading.book.current && !r.handingOver() {
-			r.revise(t.orders, true)
+		if t.orders != r.leading.orderBook.Current && !r.handingOver() {
+			r.leading.orderBook.Revise(t.orders, true)
 		}
-	case r.now.Before(t.shareAt), r.led() && t.orders == r.standby.orders:
+	case r.now.Before(t.shareAt), r.led() && t.orders == r.standby.Orders:
 	default:
 		t.shareAt = r.now.Add(shareApprovalsEvery)
 		for _, part := range t.orders.Petitions() {
@@ -188,17 +191,17 @@ func (r *Replica) tendTheft() {
 
 // explainStandstill tells the operator what to do about a thief. It decides nothing.
 func (r *Replica) explainStandstill() {
-	isHeldUp := !r.led() && r.now.Sub(r.standby.ledUntil) > restampEvery || r.leading != nil && r.stalledFor() > restampEvery
-	isOutbid := isHeldUp && r.poll.ballots >= suspiciousBallots
+	isHeldUp := !r.led() && r.now.Sub(r.standby.LedUntil) > timing.Restamp || r.leading != nil && r.stalledFor() > timing.Restamp
+	isOutbid := isHeldUp && r.election.Poll.Ballots() >= suspiciousBallots
 	absent := slices.DeleteFunc(slices.Clone(r.others), func(p core.Peer) bool { return slices.Contains(r.neighbours(), p) })
 	switch {
 	case r.now.Before(r.complaints.until.Add(-complaintLasts / 2)): // any other problem is more telling
 	case !r.TheftIsDeclared() && isOutbid:
 		r.complain(`every claim of the lead is outbid: unless other replicas run, somebody else has the authority's key: see "halden roster declare-theft"`)
 	case !r.TheftIsDeclared():
-	case r.config.Theft.Generation <= r.head.Roster.Generation || r.rejected == r.config.Theft.ID():
+	case r.config.Theft.Generation <= r.head.Roster.Generation || r.succession.Rejected == r.config.Theft.ID():
 		r.complain("the roster that was declared after the theft cannot follow the one in office: declare another on every replica")
-	case len(absent) > 0 && r.now.Sub(r.startedAt) > restampEvery:
+	case len(absent) > 0 && r.now.Sub(r.startedAt) > timing.Restamp:
 		r.complain("a theft of the key is declared here, and not at " + addresses(absent) + ": declare it there too, or remove any replica that is lost or stolen")
 	case isOutbid:
 		r.complain("every claim of the lead is outbid, until the operators have approved the declared roster")

@@ -73,7 +73,7 @@ func TestAThiefsOrdersDoNotOutlastADeclaration(t *testing.T) {
 	for name, o := range map[string]*orders.Orders{
 		"control":  {},
 		"unlisted": {Unlisted: 1 << 50},
-		"annex":    {Annexes: []orders.Annex{{File: cosign.DigestOf([]byte("lost")), Until: 1 << 50}}},
+		"annex":    {RefusalFiles: []orders.RefusalFile{{File: cosign.DigestOf([]byte("lost")), Until: 1 << 50}}},
 		"refusal":  {Refusals: []orders.Refusal{{Attempt: c, Until: 1 << 50}}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/orders"
 )
 
@@ -26,10 +27,10 @@ func (r *Replica) noteOrders() {
 		r.directory.SetReplicas(others)
 		r.pacer.SetReplicas(others)
 	}
-	if old := r.bearers.Load(); old != nil && old.revision == o.Revision && old.followed == r.standby.followed {
+	if old := r.bearers.Load(); old != nil && old.revision == o.Revision && old.followed == r.standby.Followed {
 		return
 	}
-	next := bearers{map[[sha256.Size]byte]*orders.Token{}, o.Revision, r.now, r.standby.followed}
+	next := bearers{map[[sha256.Size]byte]*orders.Token{}, o.Revision, r.now, r.standby.Followed}
 	for _, t := range o.Tokens {
 		next.byHash[t.Hash] = t
 	}
@@ -49,7 +50,7 @@ func (r *Replica) Bearer(hash [sha256.Size]byte) (t *orders.Token, sure bool) {
 // Tokens lists the tokens, oldest first.
 func (r *Replica) Tokens() ([]*orders.Token, error) {
 	if !r.Serving() || !r.led() {
-		return nil, errCatchingUp
+		return nil, inbox.ErrCatchingUp
 	}
 	return slices.Clone(r.orders().Tokens), nil
 }

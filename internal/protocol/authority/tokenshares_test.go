@@ -74,6 +74,7 @@ func TestBatchesThatWaitForAWholeZoneDoNotKeepItOut(t *testing.T) {
 
 // F2493: the first replica stands for a thief of the key, who raises the limit and leaves.
 func TestAChangeOfTheKeyTakesBackAThiefsLimit(t *testing.T) {
+	t.Parallel()
 	for setting, want := range map[snapshot.Limit]snapshot.Limit{0: snapshot.MaxSize, 1 << 30: 1 << 30} {
 		t.Run(fmt.Sprint(setting), func(t *testing.T) {
 			key := testnet.Must(cosign.GenerateAuthorityKey(rand.NewChaCha8([32]byte{}), testnet.Origin))

@@ -7,6 +7,7 @@ import (
 )
 
 func TestTicksThatGotNoStatementShowInTheWait(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*network, *replica) (goOn func()){
 		"paused": func(n *network, r *replica) func() { r.paused = true; return func() { n.resume(r) } },
 		"killed": func(n *network, r *replica) func() { n.kill(r); return func() { n.start(r) } },

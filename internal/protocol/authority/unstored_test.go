@@ -52,6 +52,7 @@ func (n *network) hugeChange(key string) snapshot.Change {
 // Under a limit in bytes, the floor rises over what the leader has already looked at.
 func TestARebuildReadsBackBatchesThatItDoesNotKeep(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, limits := range map[string]ledger.Limits{"age": tiny, "bytes": {Bytes: 1e6}} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 3)
@@ -68,6 +69,7 @@ func TestARebuildReadsBackBatchesThatItDoesNotKeep(t *testing.T) {
 // The ledger goes on fetching them for itself, in vain. On the slow path each takes longer than the leader waits for news.
 func TestARebuildReadsBackBatchesThatItsDiskRefuses(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, perChunk := range map[string]time.Duration{"fast": 0, "slow": 50 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/followers"
+	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 )
@@ -24,9 +26,9 @@ const (
 )
 
 type verdicts struct {
-	debts    []*debt // oldest first
-	byAsker  map[asker]*debt
-	settleAt time.Time
+	owedVerdicts []*owedVerdict // oldest first
+	byAsker      map[asker]*owedVerdict
+	settleAt     time.Time
 }
 
 // An asker is one request of one replica.
@@ -35,8 +37,8 @@ type asker struct {
 	request uint64
 }
 
-// A debt is a verdict that the leader owes.
-type debt struct {
+// An owedVerdict is a verdict that the leader owes.
+type owedVerdict struct {
 	outcome  error
 	version  uint64   // of the orders that must be safe, or 0
 	refusal  *refusal // must be safe and fresh, or nil
@@ -54,27 +56,32 @@ type debt struct {
 }
 
 // owe notes a verdict, unless the request has one already.
-func (r *Replica) owe(by asker, echo time.Duration, d debt) *debt {
+func (r *Replica) owe(by asker, echo time.Duration, d owedVerdict) *owedVerdict {
 	v := &r.leading.verdicts
 	if v.byAsker == nil {
-		v.byAsker = map[asker]*debt{}
+		v.byAsker = map[asker]*owedVerdict{}
 	}
 	own := v.byAsker[by]
 	if own == nil {
-		own = &debt{asker: by, since: r.now}
-		v.debts, v.byAsker[by], own.unjudged = append(v.debts, own), own, true
+		own = &owedVerdict{asker: by, since: r.now}
+		v.owedVerdicts = append(v.owedVerdicts, own)
+		v.byAsker[by] = own
+		own.unjudged = true
 	}
 	if own.unjudged || own.refusal != d.refusal {
 		d.asker, d.since = by, own.since
 		*own = d
 	}
-	own.echo, own.lastAt, own.inEffect, own.paid = max(echo, own.echo), r.now, false, false
+	own.echo = max(echo, own.echo)
+	own.lastAt = r.now
+	own.inEffect = false
+	own.paid = false
 	return own
 }
 
 // tell sends a verdict at once.
 func (r *Replica) tell(to asker, echo time.Duration, outcome error) {
-	m := &wire.Verdict{Request: to.request, Echo: echo, Head: r.safeHead(), Plan: r.standby.plan.Rank, Feed: r.backlog.Position()}
+	m := &wire.Verdict{Request: to.request, Echo: echo, Head: r.safeHead(), Plan: r.standby.Plan.Rank, Feed: r.backlog.Position()}
 	if g := r.leading; g != nil {
 		m.Given = max(g.given, r.known)
 	}
@@ -130,16 +137,18 @@ func errorOf(m *wire.Verdict) error {
 func (r *Replica) tendVerdicts() {
 	g := r.leading
 	v := &g.verdicts
-	if len(v.debts) == 0 {
+	if len(v.owedVerdicts) == 0 {
 		return
 	}
 	if r.now.Before(v.settleAt) {
 		r.due(v.settleAt)
 		return
 	}
-	v.settleAt = r.now.Add(settleEvery + time.Duration(len(v.debts))*2*time.Microsecond)
-	checked, confirmed, inEffect := r.checked(), g.book.confirmed(g.term), r.inEffect()
-	v.debts = slices.DeleteFunc(v.debts, func(d *debt) bool {
+	v.settleAt = r.now.Add(settleEvery + time.Duration(len(v.owedVerdicts))*2*time.Microsecond)
+	checked := r.checked()
+	confirmed := g.orderBook.Confirmed()
+	inEffect := g.orderBook.InEffect()
+	v.owedVerdicts = slices.DeleteFunc(v.owedVerdicts, func(d *owedVerdict) bool {
 		over := d.paid && d.harmless || r.now.Sub(d.lastAt) > owedFor || d.refusal != nil && !d.refusal.isFresh(r.head.Number)
 		if over {
 			delete(v.byAsker, d.asker)
@@ -147,16 +156,17 @@ func (r *Replica) tendVerdicts() {
 		return over
 	})
 	var unchecked time.Time
-	for _, d := range slices.Clone(v.debts) { // an answer may bring a new request
+	for _, d := range slices.Clone(v.owedVerdicts) { // an answer may bring a new request
 		if d.refusal != nil {
 			d.version = cmp.Or(d.refusal.version, math.MaxUint64)
 		}
-		switch safe := d.version <= confirmed && (!d.file || g.book.writer.FileIsKept()) && d.after <= r.safeHead(); {
+		switch safe := d.version <= confirmed && (!d.file || g.orderBook.Writer.FileIsKept()) && d.after <= r.safeHead(); {
 		case d.paid || d.unjudged:
 		case safe && checked.Before(d.since):
 			unchecked = d.since
 		case safe:
-			if d.paid = true; d.refusal != nil {
+			d.paid = true
+			if d.refusal != nil {
 				d.refusal.toldAt = r.head.Number
 			}
 			r.tell(d.asker, d.echo, d.outcome)
@@ -164,7 +174,7 @@ func (r *Replica) tendVerdicts() {
 		case !d.strikes || !checked.Before(d.since) || r.allFollowSince(d.since):
 			d.inEffect = true
 			r.tell(d.asker, d.echo, ErrNotSafe)
-		case r.now.Sub(d.since) > requestTimeout*3/4:
+		case r.now.Sub(d.since) > inbox.Timeout*3/4:
 			d.inEffect = true
 			r.tell(d.asker, d.echo, errMayBeOutranked)
 		default:
@@ -191,11 +201,9 @@ func (r *Replica) allFollowSince(t time.Time) bool {
 // check brings about a check that is no older than some time. It asks a panel only if the replicas cannot settle that, or have not in a round trip.
 func (r *Replica) check(since time.Time) {
 	g := r.leading
-	if g.beatenAt.Before(since) && g.probedAt.Before(since) {
-		r.probe()
-	}
-	if len(r.inTouch()) < len(r.others) || r.now.Sub(since) > resendAfter+2*r.quorumTrip() {
+	g.followers.Probe(since)
+	if len(r.inTouch()) < len(r.others) || r.now.Sub(since) > followers.ResendAfter+2*r.quorumTrip() {
 		g.term.Check(since)
 	}
-	r.due(r.now.Add(resendAfter))
+	r.due(r.now.Add(followers.ResendAfter))
 }

@@ -36,9 +36,9 @@ const (
 
 // The fines, for work that turned out to do the node no good.
 const (
-	Trifle  = 20 * time.Millisecond // the check of a stamp
-	OldNews = time.Second           // a pairing, for a valid certificate of no use; or the loading of an old roster
-	Forgery = 10 * time.Second      // a pairing that failed
+	StampCheck = 20 * time.Millisecond // the check of a stamp
+	OldNews    = time.Second           // a pairing, for a valid certificate of no use; or the loading of an old roster
+	Forgery    = 10 * time.Second      // a pairing that failed
 )
 
 // A Budget holds one node's accounts of its peers.

@@ -66,7 +66,7 @@ func TestFinesBoundTheWasteOfACrowd(t *testing.T) {
 	for _, test := range []struct {
 		fine time.Duration
 		most int // in a second, once the first fines have been charged
-	}{{Trifle, 1600}, {OldNews, 51}, {Forgery, 51}} {
+	}{{StampCheck, 1600}, {OldNews, 51}, {Forgery, 51}} {
 		b, c := begin()
 		wasted, m := 0, new(wire.Published)
 		for second := range 60 {

@@ -72,12 +72,15 @@ func (d *Detours) Pass(from core.Peer, bytes int, now time.Time) bool {
 	if t.lucky {
 		spare = bytes // which others' loans must then wait for
 	}
-	if t.bytes += bytes; !t.owedUntil.IsZero() {
-		if t.broken = t.broken || t.bytes > longestTrain || bytes > spare; !t.broken {
+	t.bytes += bytes
+	if !t.owedUntil.IsZero() {
+		t.broken = t.broken || t.bytes > longestTrain || bytes > spare
+		if !t.broken {
 			t.owedUntil = t.owedUntil.Add(time.Duration(float64(bytes) / wire.Detours.Sure * float64(time.Second)))
 		}
 	}
-	if d.trains[from] = t; !t.broken {
+	d.trains[from] = t
+	if !t.broken {
 		take(d.spare, min(bytes, spare), now)
 	}
 	return !t.broken

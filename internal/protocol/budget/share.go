@@ -79,7 +79,8 @@ func (b Bill) covered() bool {
 
 // Pay takes so many units. If that is more than is left, the peer waits until it has made them up.
 func (b Bill) Pay(units int) {
-	if take(b.peer, units, b.now); b.all != nil {
+	take(b.peer, units, b.now)
+	if b.all != nil {
 		take(b.all, units, b.now)
 	}
 }

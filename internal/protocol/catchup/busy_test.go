@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/ledgertest"
@@ -75,6 +76,7 @@ func TestLiarsCannotHoldUpABusyLog(t *testing.T) {
 // Replay would take over 16 MB. It waits for the jump, but not for long if no peer gives a part.
 func TestAJumpThatIsNotFedDoesNotHoldUpReplay(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	const head = far - 9
 	g := busyLog(head-1, 1200)
 	var fetched map[uint64]bool // the statements whose changes were asked for
@@ -97,7 +99,23 @@ func TestAJumpThatIsNotFedDoesNotHoldUpReplay(t *testing.T) {
 	if _, s := took(true); s.Jumps != 1 || len(fetched) > 2 {
 		t.Errorf("beside a brisk jump it fetched the changes of %d statements: %+v", len(fetched), s)
 	}
-	if d, s := took(false); s.Jumps != 0 || d > briskAfter+6*time.Second {
+	if d, s := took(false); s.Jumps != 0 || d > startsIn+6*time.Second {
 		t.Errorf("it took %v: %+v", d, s)
+	}
+}
+
+// The changes take 6 MB, which is more than the zone. On a thin link there is no room for both.
+func TestAWitnessThatIsBackFetchesTheZoneOrTheChanges(t *testing.T) {
+	w, chunks := worldOf(t, busyLog(60, 500), 1, 61), 0
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Chunk); ok {
+			chunks++
+		}
+		return m
+	}
+	w.nodes[self].Reach(61, replica)
+	w.await(61, 10*trip)
+	if s := w.nodes[self].Status(); s.Jumps != 1 || chunks*cosign.ChunkSize > 200_000 {
+		t.Errorf("%d chunks came beside the zone: %+v", chunks, s)
 	}
 }

@@ -75,9 +75,9 @@ func (c *Catchup) ask(now time.Time, t *task, q question) time.Time {
 		return t.askAt
 	}
 	t.giveUpWaiting(now)
-	ready := slices.DeleteFunc(c.pool.ready(now, q.number, 1+min(t.tries, 3), q.replicas), func(s *source) bool { return c.owes(s, t) })
-	witness := slices.IndexFunc(ready, func(s *source) bool { return !c.pool.scarce(s) })
-	replica := slices.IndexFunc(ready, c.pool.scarce)
+	ready := slices.DeleteFunc(c.peerPool.ready(now, q.number, 1+min(t.tries, 3), q.replicas), func(s *source) bool { return c.owes(s, t) })
+	witness := slices.IndexFunc(ready, func(s *source) bool { return !c.peerPool.scarce(s) })
+	replica := slices.IndexFunc(ready, c.peerPool.scarce)
 	turn := t.tries%3 == 2
 	if c.fillsUnlisted(q.number) {
 		turn = !turn
@@ -131,7 +131,9 @@ func (c *Catchup) send(now time.Time, s *source, t *task, q question) {
 	*q.message.Header() = wire.Call{ID: k.id, Head: c.ledger.Head().Number}
 	c.calls = append(c.calls, k)
 	s.owed, s.seen = s.owed+1, now
-	t.tries, t.latest, t.askAt = t.tries+1, k, now.Add(s.timeout())
+	t.tries = t.tries + 1
+	t.latest = k
+	t.askAt = now.Add(s.timeout())
 	c.env.Net.Send(q.message, s.peer)
 }
 
@@ -161,19 +163,24 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 	i := c.callOf(from, m.Header().ID)
 	if i < 0 {
 		if entries, ok := m.(*wire.Entries); ok {
-			c.onCanvassed(from, entries)
+			c.onAskedAll(from, entries)
 		}
 		return
 	}
 	now, k := c.env.Clock.Now(), c.endCall(i)
 	s := k.source
 	s.head, s.trip = m.Header().Head, max(time.Millisecond, (s.trip+now.Sub(k.at))/2)
+	if took := now.Sub(k.at); from.IsReplica() && (c.quickest == 0 || took < c.quickest) {
+		c.quickest = took
+	}
 	if k.task.done {
 		return
 	}
 	switch err := k.take(s, m); {
 	case err == nil:
-		s.strikes, s.claimant, k.task.done = 0, false, true
+		s.strikes = 0
+		s.claimant = false
+		k.task.done = true
 	case errors.Is(err, errScant):
 		k.task.done = true
 		s.strike(now)
@@ -187,7 +194,9 @@ func (c *Catchup) onAnswer(from core.Peer, m message) {
 
 // shun rests a source that has lied.
 func (c *Catchup) shun(now time.Time, s *source, lie error) {
-	s.strikes, s.struckAt, s.restUntil = maxStrikes, now, now.Add(liarRestsFor)
+	s.strikes = maxStrikes
+	s.lastStrikeAt = now
+	s.restUntil = now.Add(liarRestsFor)
 	c.status.WrongAnswers++
 	c.env.Log.Debug("a peer gave a wrong answer", "peer", s.peer, "error", lie)
 }

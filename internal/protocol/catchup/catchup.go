@@ -93,23 +93,24 @@ const (
 // A Catchup keeps a ledger up to date. Its machine offers it every message, and
 // watches the ledger's head for the result.
 type Catchup struct {
-	env    core.Env
-	config Config
-	ledger *ledger.Ledger // what it keeps up to date
-	server server         // answers other nodes
-	pool   pool           // whom to ask
-	calls  []*call        // not yet answered, oldest first; none is older than callLasts
-	status Status         // counts what it has done
+	env      core.Env
+	config   Config
+	ledger   *ledger.Ledger // what it keeps up to date
+	server   server         // answers other nodes
+	peerPool peerPool       // whom to ask
+	calls    []*call        // not yet answered, oldest first; none is older than callLasts
+	status   Status         // counts what it has done
 
-	target     uint64    // known to be published
-	signed     uint64    // see [Catchup.Signed]
-	hint       hint      // an unverified claim beyond target
-	head       uint64    // at the last Wake
-	back       bool      // a replica has shown this witness that it is [farBehind], and it has not caught up
-	backAt     time.Time // when it was shown that
-	wasBehind  bool      // at the last Wake
-	movedAt    time.Time // when the head last moved, or had no need to
-	pauseUntil time.Time // nothing is fetched before this, because the ledger refused something
+	target     uint64        // known to be published
+	signed     uint64        // see [Catchup.Signed]
+	hint       hint          // an unverified claim beyond target
+	head       uint64        // at the last Wake
+	back       bool          // a replica has shown this witness that it is [farBehind], and it has not caught up
+	backAt     time.Time     // when it was shown that
+	quickest   time.Duration // the least time that a replica has taken to answer since then, or 0
+	wasBehind  bool          // at the last Wake
+	movedAt    time.Time     // when the head last moved, or had no need to
+	pauseUntil time.Time     // nothing is fetched before this, because the ledger refused something
 
 	started  time.Time // when it was made
 	shardsAt time.Time // no run is asked for in shards before this
@@ -129,7 +130,7 @@ type Catchup struct {
 
 	readBack *readBack // nil unless a run is being read back
 	dated    *readBack // the last such run that came with a certificate, without its payloads; or nil
-	canvass  canvass   // for a peer that has it
+	askAll   askAll    // for a peer that has it
 }
 
 // A hint is a claim that the log is longer than the target.
@@ -162,7 +163,7 @@ func New(env core.Env, config Config) *Catchup {
 	c := &Catchup{env: env, config: config, ledger: config.Ledger, started: env.Clock.Now(), refusals: refusals{}}
 	c.server = newServer(env, config.Ledger, config.Pacer, &c.status)
 	c.server.unserved = config.Unserved
-	c.pool = pool{env: env, config: &c.config}
+	c.peerPool = peerPool{env: env, config: &c.config}
 	return c
 }
 
@@ -172,9 +173,11 @@ func (c *Catchup) Reach(number uint64, from core.Peer) {
 	if head := c.ledger.Head().Number; number > head {
 		c.target = max(c.target, number)
 		if !c.back && number-head > farBehind && from.IsReplica() && !c.env.Self.IsReplica() {
-			c.back, c.backAt = true, c.env.Clock.Now()
+			c.back = true
+			c.backAt = c.env.Clock.Now()
+			c.quickest = 0
 		}
-		c.pool.heard(from, number)
+		c.peerPool.heard(from, number)
 	}
 }
 
@@ -191,7 +194,7 @@ func (c *Catchup) Greet(witness core.Peer, head uint64) {
 }
 
 // Offer says that from claims to have the log up to number, should that be needed.
-func (c *Catchup) Offer(number uint64, from core.Peer) { c.pool.heard(from, number) }
+func (c *Catchup) Offer(number uint64, from core.Peer) { c.peerPool.heard(from, number) }
 
 // Hint says that from claims number to be published. It costs a few questions at
 // most, however often it is called. A lower claim does not end the questions about a higher one.
@@ -199,7 +202,7 @@ func (c *Catchup) Hint(number uint64, from core.Peer) {
 	if number <= c.ledger.Head().Number {
 		return
 	}
-	c.pool.heard(from, number)
+	c.peerPool.heard(from, number)
 	r := &c.hint
 	if r.tries == 0 && !c.env.Clock.Now().Before(r.restUntil) {
 		*r = hint{tries: hintTries}
@@ -321,20 +324,22 @@ func (c *Catchup) advance(now time.Time) time.Time {
 	// Asking for an anchor turns a hint of a distant head into a target.
 	distant := !behind && c.hint.number-head.Number > runLength
 	if far && behind && head.Number < c.signed {
-		return core.Earliest(c.wakeReplay(now, c.signed), c.wakeJump(now, true))
+		return core.Earliest(c.wakeReplay(now, head.Number+1, c.signed), c.wakeJump(now, true))
 	} else if far || distant {
 		return c.wakeJump(now, far)
 	}
 	next := c.movedAt.Add(c.replayTimeout())
 	if !now.Before(next) || c.outweighed(head) || c.jump != nil && c.jump.anchor != nil {
 		next = c.wakeJump(now, true) // and whichever of the two ends first wins
+	} else if c.back && !c.tally.anchored {
+		next = c.wakeJump(now, false) // the anchor shows how busy the log is, and saves a jump a round trip
 	} else {
 		c.jump = nil
 	}
 	if c.yields(now, head) {
-		return core.Earliest(next, now.Add(lookEvery))
+		return core.Earliest(next, now.Add(lookEvery), c.replayBeyond(now, head.Number))
 	}
-	return core.Earliest(next, c.wakeReplay(now, c.target))
+	return core.Earliest(next, c.wakeReplay(now, head.Number+1, c.target))
 }
 
 // isFar reports whether there are so many statements up to a number that the zone is quicker to fetch, however small they are.
@@ -354,7 +359,8 @@ func (c *Catchup) pursue(now time.Time, t *task, q question) time.Time {
 	tries := t.tries
 	next := c.ask(now, t, q)
 	if t.tries > tries || now.Sub(t.since) > callLasts {
-		if c.hint.tries--; c.hint.tries == 0 {
+		c.hint.tries--
+		if c.hint.tries == 0 {
 			c.hint.restUntil, t.since = now.Add(hintRest), time.Time{}
 		}
 	}

@@ -49,6 +49,7 @@ func TestReplayWithBatchesAndHandovers(t *testing.T) {
 
 func TestJump(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	// The others stop before any handover, on the first, on the second, and after both.
 	for _, c := range [][2]uint64{{0, 110}, {7, 120}, {7, 150}, {0, 240}, {120, 240}} {
 		w := newWorld(t, c[0], c[1])

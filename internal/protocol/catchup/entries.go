@@ -204,7 +204,7 @@ func (c *Catchup) sourcesOf(now time.Time, f *fetcher, number uint64, d cosign.D
 		c.tally.overdue = overdue
 	}
 	peers := slices.Clone(f.also)
-	for _, s := range c.pool.ready(now, number, want, overdue || c.fillsUnlisted(number)) {
+	for _, s := range c.peerPool.ready(now, number, want, overdue || c.fillsUnlisted(number)) {
 		peers = append(peers, s.peer)
 	}
 	return peers

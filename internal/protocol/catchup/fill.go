@@ -132,7 +132,9 @@ func (c *Catchup) isSweeping(lack ledger.Lack) bool {
 
 // sweepOn starts the fills for the next numbers of a hole. The highest decides how the sweep goes on, and a later pass finds what the others miss.
 func (c *Catchup) sweepOn(now time.Time, lack ledger.Lack) {
-	t, asks, isLong := &c.sweeps[lack], 1, c.ledger.Holes(lack) > longHole
+	t := &c.sweeps[lack]
+	asks := 1
+	isLong := c.ledger.Holes(lack) > longHole
 	if isLong && lack == ledger.Certificates {
 		asks = longAsks // an answer with statements may be cut short, which would leave many small holes
 	}
@@ -157,8 +159,11 @@ func (c *Catchup) endFill(now time.Time, f *fill) {
 		if f.done {
 			t.at = now.Add(t.rest)
 			t.succeeded(f)
-		} else if t.failed(); t.misses >= searchAfter {
-			c.searchFor(now, &t.search, f)
+		} else {
+			t.failed()
+			if t.misses >= searchAfter {
+				c.searchFor(now, &t.search, f)
+			}
 		}
 	} else if t.search.fill == f {
 		t.search.end(now, f.done)
@@ -169,8 +174,11 @@ func (c *Catchup) endFill(now time.Time, f *fill) {
 func (t *holeSweep) succeeded(f *fill) {
 	// Going over it again tells the ledger what is whole, and finds what a short answer left out.
 	*t.cursor() = f.first + uint64(f.count) - 1
-	if t.run++; t.run == longRun {
-		t.cursors, t.misses, t.run = [2]uint64{*t.cursor(), 0}, t.misses|1, 0
+	t.run++
+	if t.run == longRun {
+		t.cursors = [2]uint64{*t.cursor(), 0}
+		t.misses = t.misses | 1
+		t.run = 0
 	}
 	switch {
 	case !f.archived:
@@ -184,7 +192,8 @@ func (t *holeSweep) succeeded(f *fill) {
 
 func (t *holeSweep) failed() {
 	t.run, t.leads = 0, 0
-	if t.misses++; t.misses%(2*nearMisses) == 0 {
+	t.misses++
+	if t.misses%(2*nearMisses) == 0 {
 		t.cursors[1] = 0
 	}
 }

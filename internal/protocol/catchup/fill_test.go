@@ -16,6 +16,7 @@ import (
 // To pass the old hole takes eight minutes.
 func TestAHoleThatNobodyCanFillKeepsNoNewerOneWaiting(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	g := ledgertest.New(testnet.New(witnesses, 7))
 	g.Grow(1150)
 	w := worldOf(t, g, 0, 1000)
@@ -44,6 +45,7 @@ func TestAHoleThatNobodyCanFillKeepsNoNewerOneWaiting(t *testing.T) {
 // To fill the old hole takes over three minutes.
 func TestALongHoleThatIsBeingFilledKeepsNoNewerOneWaiting(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	g := ledgertest.New(testnet.New(witnesses, 7))
 	g.Grow(3150)
 	w := worldOf(t, g, 0, 3000)
@@ -65,6 +67,7 @@ func TestALongHoleThatIsBeingFilledKeepsNoNewerOneWaiting(t *testing.T) {
 
 func TestAShortAnswerDoesNotHalveThePaceOfFilling(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	g := ledgertest.New(testnet.New(witnesses, 7))
 	g.Grow(1000)
 	w := worldOf(t, g, 0, 1000)
@@ -106,5 +109,25 @@ func TestALongHistoryIsFilledFastAndEndsAtTheUsualPace(t *testing.T) {
 	w.Run(15 * time.Second)
 	if filled := filledIn(10 * time.Second); filled < 100 || filled > 200 {
 		t.Errorf("with under an hour left, it has fetched %d certificates in 10 s", filled)
+	}
+}
+
+// Each statement has 20 changes, in 4 KB.
+func TestTheStatementsOfABusyHistoryAreFilledFast(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	const length = longHole + 1500
+	w := worldOf(t, busyLog(length, 20), 0, 0)
+	for _, p := range []core.Peer{"w1", "w2"} {
+		w.start(p, w.log.Tips[0].Roster, length)
+	}
+	w.reach(length, 10*time.Second)
+	w.Run(3 * fillBackoff)
+	before := w.nodes[self].Status().Filled
+	w.Run(10 * time.Second)
+	filled := w.nodes[self].Status().Filled - before
+	t.Log(filled)
+	if filled < 900 {
+		t.Errorf("it has fetched %d statements in 10 s", filled)
 	}
 }

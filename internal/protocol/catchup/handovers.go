@@ -54,8 +54,10 @@ func (c *Catchup) wakeMender(now time.Time) time.Time {
 		}
 		r.done, m.repair = true, nil
 	}
-	if m.generation, m.at = m.generation+1, now.Add(lookEvery); m.generation > c.ledger.Head().Roster.Generation {
-		if m.generation = 0; m.found {
+	m.generation, m.at = m.generation+1, now.Add(lookEvery)
+	if m.generation > c.ledger.Head().Roster.Generation {
+		m.generation = 0
+		if m.found {
 			m.at = now.Add(mendAgain)
 		}
 	}

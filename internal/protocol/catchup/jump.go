@@ -43,10 +43,10 @@ func (c *Catchup) wakeJump(now time.Time, landing bool) time.Time {
 		return j.askAt
 	}
 	if landing {
-		c.pool.ready(now, c.target, manySources, false) // so that they are there for the parts
+		c.peerPool.ready(now, c.target, manySources, false) // so that they are there for the parts
 	}
 	from := c.provable(j)
-	return c.pursue(now, &j.task, question{
+	q := question{
 		number:  j.verified.Number + 1,
 		message: &wire.AskAnchor{Generation: j.roster.Generation, From: from.Number},
 		take: func(s *source, answer message) error {
@@ -58,7 +58,15 @@ func (c *Catchup) wakeJump(now time.Time, landing bool) time.Time {
 			}
 			return errUseless
 		},
-	})
+	}
+	if j.tries == 0 && c.onWorstPath() { // a question or its answer may well be lost, so all replicas are asked
+		for _, s := range c.peerPool.ready(now, q.number, manySources, true) {
+			if s.peer.IsReplica() {
+				c.send(now, s, &j.task, q)
+			}
+		}
+	}
+	return c.pursue(now, &j.task, q)
 }
 
 func (c *Catchup) takeAnchor(j *jump, from cosign.Checkpoint, s *source, m *wire.Anchor) error {
@@ -81,7 +89,12 @@ func (c *Catchup) takeAnchor(j *jump, from cosign.Checkpoint, s *source, m *wire
 		return err
 	}
 	c.target = max(c.target, n)
-	if !j.landing && !c.isFar(n) {
+	if c.back && !c.tally.anchored {
+		c.tally.anchored = true
+		c.tally.statements++
+		c.tally.bytes += e.bytes
+	}
+	if !j.landing && !c.isFar(n) && !c.outweighed(c.ledger.Head()) {
 		c.jump = nil
 		return nil
 	}
@@ -90,7 +103,8 @@ func (c *Catchup) takeAnchor(j *jump, from cosign.Checkpoint, s *source, m *wire
 		return errUseless
 	}
 	if recent {
-		if j.transfer, err = newTransfer(c.env.Clock.Now(), c.ledger, e.last, m.Parts, s); err != nil {
+		j.transfer, err = newTransfer(c.env.Clock.Now(), c.ledger, e.last, max(m.Parts/partsTogether, 1), s)
+		if err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,7 @@ func forged(n uint64) []byte {
 
 func TestLiarsOnlyCostTime(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	g := sample()
 	lies := map[string]func(*world, wire.Message) wire.Message{
 		"a flipped bit": func(w *world, m wire.Message) wire.Message {

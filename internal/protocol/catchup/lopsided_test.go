@@ -45,7 +45,7 @@ func TestAJumpBringsAPartThatNoMessageHolds(t *testing.T) {
 	}
 }
 
-// A node that knows no pieces would take one for a lie.
+// A node that knows no fragments would take one for a lie.
 func TestAnAskerOfWholePartsGetsNoPiece(t *testing.T) {
 	g := lopsided()
 	w := worldOf(t, g, 0, g.Head().Number)

@@ -18,10 +18,10 @@ const (
 	replaceEvery = time.Second
 
 	// What a source is expected to take until it has answered once.
-	replicaTrip  = 20 * time.Millisecond // between two replicas
-	nearTrip     = 60 * time.Millisecond
-	heardTrip    = 150 * time.Millisecond
-	strangerTrip = 300 * time.Millisecond // until it has been measured
+	replicaTrip    = 20 * time.Millisecond // between two replicas
+	nearTrip       = 60 * time.Millisecond
+	heardTrip      = 150 * time.Millisecond
+	unmeasuredTrip = 300 * time.Millisecond // until it has been measured
 
 	shortestRest = 100 * time.Millisecond
 	liarRestsFor = time.Minute
@@ -32,25 +32,25 @@ const (
 
 // A source is a peer that can be asked.
 type source struct {
-	peer      core.Peer
-	unknown   bool          // its address is being looked up
-	claimant  bool          // it has only offered itself: this node has neither chosen it, nor had an answer of use
-	trip      time.Duration // from question to answer, smoothed
-	head      uint64        // what it last claimed
-	owed      int           // questions that it has not answered
-	strikes   int           // for answers that were late or of no use
-	struckAt  time.Time     // when it last got one
-	restUntil time.Time     // it is not asked before this
-	seen      time.Time     // when it was last named or asked; the oldest is dropped first
+	peer         core.Peer
+	unknown      bool          // its address is being looked up
+	claimant     bool          // it has only offered itself: this node has neither chosen it, nor had an answer of use
+	trip         time.Duration // from question to answer, smoothed
+	head         uint64        // what it last claimed
+	owed         int           // questions that it has not answered
+	strikes      int           // for answers that were late or of no use
+	lastStrikeAt time.Time     // when it last got one
+	restUntil    time.Time     // it is not asked before this
+	seen         time.Time     // when it was last named or asked; the oldest is dropped first
 }
 
 func (s *source) strike(now time.Time) {
-	s.strikes, s.struckAt = min(s.strikesAt(now)+1, maxStrikes), now
+	s.strikes, s.lastStrikeAt = min(s.strikesAt(now)+1, maxStrikes), now
 }
 
 // strikesAt returns the strikes that are left, after one has been forgiven every 10 s.
 func (s *source) strikesAt(now time.Time) int {
-	return max(0, s.strikes-int(min(now.Sub(s.struckAt)/forgiveEvery, maxStrikes)))
+	return max(0, s.strikes-int(min(now.Sub(s.lastStrikeAt)/forgiveEvery, maxStrikes)))
 }
 
 // cost ranks sources for a question about a number: the round trip, times one more than the
@@ -66,8 +66,8 @@ func (s *source) cost(now time.Time, number uint64) time.Duration {
 // timeout is how long to wait for s before asking another too.
 func (s *source) timeout() time.Duration { return min(2*s.trip+100*time.Millisecond, 2*time.Second) }
 
-// A pool is the peers that a node has in mind for catching up.
-type pool struct {
+// A peerPool is the peers that a node has in mind for catching up.
+type peerPool struct {
 	env       core.Env
 	config    *Config
 	sources   []*source // at most maxSources
@@ -77,7 +77,7 @@ type pool struct {
 }
 
 // add returns the source p, new if need be, or nil if p cannot be one.
-func (p *pool) add(peer core.Peer, trip time.Duration) *source {
+func (p *peerPool) add(peer core.Peer, trip time.Duration) *source {
 	if peer == "" || peer == p.env.Self {
 		return nil
 	}
@@ -98,18 +98,20 @@ func (p *pool) add(peer core.Peer, trip time.Duration) *source {
 }
 
 // heard notes that a peer, which is therefore connected, claims a head.
-func (p *pool) heard(peer core.Peer, head uint64) {
+func (p *peerPool) heard(peer core.Peer, head uint64) {
 	isNew := !peer.IsReplica() && !slices.ContainsFunc(p.sources, func(s *source) bool { return s.peer == peer })
 	if isNew && (peer == "" || peer == p.env.Self || !p.roomForClaimant()) {
 		return
 	}
 	if s := p.add(peer, heardTrip); s != nil {
-		s.head, s.unknown, s.claimant = head, false, s.claimant || isNew
+		s.head = head
+		s.unknown = false
+		s.claimant = s.claimant || isNew
 	}
 }
 
 // roomForClaimant reports whether there is room for one more, and may make it.
-func (p *pool) roomForClaimant() bool {
+func (p *peerPool) roomForClaimant() bool {
 	now := p.env.Clock.Now()
 	var oldest *source
 	claimants := 0
@@ -117,7 +119,8 @@ func (p *pool) roomForClaimant() bool {
 		if !s.claimant {
 			continue
 		}
-		if claimants++; oldest == nil || s.seen.Before(oldest.seen) {
+		claimants++
+		if oldest == nil || s.seen.Before(oldest.seen) {
 			oldest = s
 		}
 	}
@@ -132,16 +135,18 @@ func (p *pool) roomForClaimant() bool {
 }
 
 // scarce reports whether s is to be spared while others can help.
-func (p *pool) scarce(s *source) bool { return s.peer.IsReplica() && !p.env.Self.IsReplica() }
+func (p *peerPool) scarce(s *source) bool { return s.peer.IsReplica() && !p.env.Self.IsReplica() }
 
 // ready returns the sources that can be asked about a number now, best first.
 // If fewer than want of them look sound, it finds more for next time.
-func (p *pool) ready(now time.Time, number uint64, want int, replicas bool) []*source {
+func (p *peerPool) ready(now time.Time, number uint64, want int, replicas bool) []*source {
 	if now.Sub(p.recruited) >= recruitEvery {
 		p.recruited = now
 		for _, peer := range p.config.Near() {
 			if s := p.add(peer, nearTrip); s != nil {
-				s.seen, s.unknown, s.claimant = now, false, false
+				s.seen = now
+				s.unknown = false
+				s.claimant = false
 			}
 		}
 		for _, peer := range p.config.Replicas {
@@ -170,7 +175,7 @@ func (p *pool) ready(now time.Time, number uint64, want int, replicas bool) []*s
 }
 
 // draft adds up to n witnesses at random.
-func (p *pool) draft(n int) {
+func (p *peerPool) draft(n int) {
 	roster := p.config.Ledger.Head().Roster
 	var drafted []core.Peer
 	for range n {
@@ -178,7 +183,7 @@ func (p *pool) draft(n int) {
 		if slices.ContainsFunc(p.sources, func(s *source) bool { return s.peer == peer }) {
 			continue
 		}
-		if s := p.add(peer, strangerTrip); s != nil && !p.config.Known(peer) {
+		if s := p.add(peer, unmeasuredTrip); s != nil && !p.config.Known(peer) {
 			s.unknown, drafted = true, append(drafted, peer)
 		}
 	}

@@ -64,6 +64,7 @@ func TestBugAFolderThatLacksItsHandoversGetsThem(t *testing.T) {
 // The peers prune too, lie at first, and then are gone, so that the mended folder is the only one.
 func TestANewNodeStartsFromAMendedFolder(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, landed := range []uint64{161, 192, 239} {
 		w, g := prunedWorld(t, 0), sample()
 		w.start(replica, g.Tips[0].Roster, 240)

@@ -75,7 +75,8 @@ func (v *server) takeTurn(now time.Time) (answered bool) {
 		default:
 			return false
 		}
-		if v.waiting[p] = slices.Delete(own, 0, 1); len(own) > 1 {
+		v.waiting[p] = slices.Delete(own, 0, 1)
+		if len(own) > 1 {
 			again = append(again, p)
 		} else {
 			delete(v.waiting, p)
@@ -88,7 +89,8 @@ func (v *server) takeTurn(now time.Time) (answered bool) {
 
 // refuse says that this node is busy, unless the link has no room even for that.
 func (v *server) refuse(from core.Peer, question message) {
-	if v.status.Refused++; !v.paces(from) || v.pacer.Ready(pacer.Batch) {
+	v.status.Refused++
+	if !v.paces(from) || v.pacer.Ready(pacer.Batch) {
 		v.send(v.headed(&wire.Unavailable{Busy: true}, question), from)
 	}
 }

@@ -125,7 +125,8 @@ func (c *Catchup) readAhead(now time.Time, b *readBack, lowest uint64) {
 			above = nil
 			continue
 		}
-		if above, bytes = g.entries, bytes+g.entries.last.PayloadSize(); bytes <= readAheadBytes {
+		above, bytes = g.entries, bytes+g.entries.last.PayloadSize()
+		if bytes <= readAheadBytes {
 			c.complete(now, g.entries)
 		}
 	}
@@ -157,7 +158,9 @@ func (b *readBack) take(m *wire.Entries, root cosign.Hash) error {
 	}
 	err = checkFull(e, int(b.last+1-b.first))
 	if b.entries == nil {
-		b.first, b.entries, b.certificate = e.before.Size()+1, e, m.Certificate
+		b.first = e.before.Size() + 1
+		b.entries = e
+		b.certificate = m.Certificate
 	}
 	return err
 }

@@ -21,11 +21,12 @@ const (
 	// aheadBatches bytes of later batches are fetched beside the next.
 	aheadBatches = 64 << 20
 
-	// A replay of over heavy bytes leaves the link to a jump, for as long as that averages briskRate bytes
-	// a second. The first briskAfter is not counted: in it the sources are found, and their windows open.
-	heavy      = 16 << 20
-	briskRate  = 3 << 20
-	briskAfter = 1500 * time.Millisecond
+	// A batch of over heavy bytes is not held in memory if that can be helped.
+	heavy = 16 << 20
+
+	// A replay that outweighs the zone leaves the link to a jump, unless that is a [slowTransfer]. The first
+	// startsIn is not counted: in it the anchor comes, the sources are found, and their windows open.
+	startsIn = 1500 * time.Millisecond
 )
 
 // A tally counts the statements that replay has verified since the ledger fell behind. They
@@ -37,6 +38,7 @@ type tally struct {
 	largest    int       // and of that one
 	large      int       // how many have a large payload, at which an answer ends
 	heavyAt    time.Time // when replay first left the link to a jump, or zero
+	anchored   bool      // an anchor is among them, which shows how busy the log is now
 	overdue    bool      // the witnesses have been slow with such a payload, so the replicas are asked at once for the rest
 
 	awaited *cosign.Statement // the last whose batch was next, and [heavy], and had to be fetched; or nil
@@ -46,7 +48,9 @@ func (t *tally) add(e *entries) {
 	t.statements, t.bytes = t.statements+len(e.list), t.bytes+e.bytes
 	if e.large != nil {
 		size := e.large.Batch.Size
-		t.large, t.batches, t.largest = t.large+1, t.batches+min(size, t.largest), max(size, t.largest)
+		t.large = t.large + 1
+		t.batches = t.batches + min(size, t.largest)
+		t.largest = max(size, t.largest)
 	}
 }
 
@@ -73,10 +77,17 @@ func (c *Catchup) stride() uint64 {
 	return c.tally.stride()
 }
 
-// outweighed reports whether the changes that are missing take more bytes than the zone, and
-// more than replay fetches at a time.
+// outweighed reports whether the zone is quicker to fetch than the missing changes. A witness that is back would get the
+// changes in shards, which take twice the bytes of packed parts. On the worst paths a jump also takes fewer round trips.
 func (c *Catchup) outweighed(head *ledger.Tip) bool {
-	return c.missing(head) > max(head.Snapshot.Size(), aheadBytes)
+	zone, least := head.Snapshot.Size(), aheadBytes
+	if c.back {
+		zone /= 2
+	}
+	if c.onWorstPath() {
+		least = shardedSize
+	}
+	return c.missing(head) > max(zone, least)
 }
 
 // missing estimates the bytes that replay has still to fetch.
@@ -93,30 +104,32 @@ func (c *Catchup) missing(head *ledger.Tip) int {
 // from memory, and a jump's parts go to the disk as they come. So a new witness never holds a large first zone.
 func (c *Catchup) leavesToJump(now time.Time, s *cosign.Statement) bool {
 	head, t := c.ledger.Head(), &c.tally
-	if t.awaited = nil; s.Batch.Size <= heavy || head.Number < c.signed || c.config.Fetcher.Get(s.Batch) != nil {
+	t.awaited = nil
+	if s.Batch.Size <= heavy || head.Number < c.signed || c.config.Fetcher.Get(s.Batch) != nil {
 		return false
 	}
-	if t.awaited = s; !c.outweighed(head) || !t.heavyAt.IsZero() && !c.yields(now, head) {
+	t.awaited = s
+	if !c.outweighed(head) || !t.heavyAt.IsZero() && !c.yields(now, head) {
 		return false
 	}
 	c.config.Fetcher.Drop(s.Batch)
 	return true
 }
 
-// yields reports whether replay is to wait for the jump. Only the verified parts of the present
-// transfer count, and the clock is never set back, so liars can keep it waiting only by ending the jump soon.
+// yields reports whether replay is to wait for the jump. Only the verified parts of the present transfer count, and only while
+// most sources have its snapshot. The clock is never set back. So liars can keep replay waiting only by bringing the zone.
 func (c *Catchup) yields(now time.Time, head *ledger.Tip) bool {
-	if c.jump == nil || c.missing(head) <= heavy || head.Number < c.signed {
+	if c.jump == nil || !c.outweighed(head) {
 		return false
 	}
 	if c.tally.heavyAt.IsZero() {
 		c.tally.heavyAt = now
 	}
 	have := 0
-	if t := c.jump.transfer; t != nil {
+	if t := c.jump.transfer; t != nil && len(t.refusing) <= len(t.servers) {
 		have = t.bytes
 	}
-	return float64(have) >= briskRate*(now.Sub(c.tally.heavyAt)-briskAfter).Seconds()
+	return now.Sub(c.tally.heavyAt) <= startsIn+2*c.trip()+slowTransfer(have)
 }
 
 // A run is a stretch of statements past the head that one peer is to supply.
@@ -148,11 +161,37 @@ func (c *Catchup) reopen(now time.Time, r *run, next bool) {
 	r.task, r.beyond = task{}, nil
 }
 
-// wakeReplay keeps the statements up to a number asked for, and their changes on the way.
-func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
+// replayBeyond is replay while it yields. It fetches what the witness has signed, and then only the two
+// statements after the anchor. Later ones were proposed after the witness had come back.
+func (c *Catchup) replayBeyond(now time.Time, head uint64) time.Time {
+	if head < c.signed {
+		return c.wakeReplay(now, head+1, c.signed)
+	}
+	anchor := c.target
+	if e := c.jump.anchor; e != nil {
+		anchor = e.checkpoint.Number
+	}
+	for len(c.runs) > 0 && c.runs[0].last <= anchor {
+		r := c.runs[0]
+		if r.entries != nil && r.entries.large != nil {
+			c.config.Fetcher.Drop(r.entries.large.Changes)
+		}
+		r.done, c.runs = true, c.runs[1:]
+	}
+	if anchor >= c.target {
+		return core.Never
+	}
+	return c.wakeReplay(now, anchor+1, min(anchor+2, c.target))
+}
+
+// wakeReplay keeps the statements from one number up to another asked for, and their changes on the way.
+func (c *Catchup) wakeReplay(now time.Time, from, to uint64) time.Time {
 	next, head := core.Never, c.ledger.Head().Number
-	n, ahead, batches := head+1, 0, 0
-	for i := 0; i < maxRuns && n <= max(to, head+1); i++ {
+	n := from
+	ahead := 0
+	batches := 0
+	for i := 0; i < maxRuns && n <= max(to, from); i++ {
+		isNext := n == head+1
 		if i == len(c.runs) || c.runs[i].first > n {
 			// The last run reaches past the target, which may have moved on already.
 			r := &run{first: n, last: n + c.stride() - 1}
@@ -162,12 +201,15 @@ func (c *Catchup) wakeReplay(now time.Time, to uint64) time.Time {
 			c.runs = slices.Insert(c.runs, i, r)
 		}
 		r := c.runs[i]
-		if c.reopen(now, r, i == 0); r.entries == nil && r.beyond == nil && n <= r.last {
+		c.reopen(now, r, isNext)
+		if r.entries == nil && r.beyond == nil && n <= r.last {
 			next = core.Earliest(next, c.askRun(now, r, n))
 		} else if e := r.entries; e != nil && e.large != nil {
-			if ahead += e.large.Changes.Size; i > 0 && ahead <= aheadBytes {
+			ahead += e.large.Changes.Size
+			if !isNext && ahead <= aheadBytes {
 				c.fetch(now, &e.fetcher, e.large.Number, e.large.Changes)
-				if batches += e.large.Batch.Size; batches <= aheadBatches {
+				batches += e.large.Batch.Size
+				if batches <= aheadBatches {
 					c.fetch(now, &e.fetcher, e.large.Number, e.large.Batch)
 				}
 				e.fetcher.asked(now)
@@ -228,8 +270,7 @@ func (c *Catchup) askRun(now time.Time, r *run, first uint64) time.Time {
 		}),
 	})
 	if inShards && r.tries > tries {
-		expected := min(int(last-first+1)*c.tally.mean(), shardedSize)
-		c.shardsAt = now.Add(time.Duration(expected) * time.Second / shardedRate)
+		c.expectShards(now, min(int(last-first+1)*c.tally.mean(), shardedSize))
 	}
 	return next
 }

@@ -50,7 +50,7 @@ func (c *Catchup) searchFor(now time.Time, v *search, failed *fill) {
 	// The far one may be a replica. Those ask each other every time, and a witness asks them once in a pass.
 	if v.left == 0 || c.env.Self.IsReplica() {
 		for _, peer := range c.otherReplicas() {
-			f.others, count = append(f.others, &source{peer: peer, trip: strangerTrip}), count+1
+			f.others, count = append(f.others, &source{peer: peer, trip: unmeasuredTrip}), count+1
 		}
 	}
 	if v.left == 0 {
@@ -62,7 +62,7 @@ func (c *Catchup) searchFor(now time.Time, v *search, failed *fill) {
 	}
 	for ; v.left > 0 && len(f.others) < count; v.next, v.left = v.next+1, v.left-1 {
 		if peer := core.Witness(roster, v.next%len(roster.Witnesses)); peer != c.env.Self {
-			f.others = append(f.others, &source{peer: peer, trip: strangerTrip})
+			f.others = append(f.others, &source{peer: peer, trip: unmeasuredTrip})
 		}
 	}
 	v.fill, c.fills = f, append(c.fills, f)
@@ -88,7 +88,8 @@ func (c *Catchup) wakeSearch(now time.Time, f *fill) (next time.Time, over bool)
 
 // end notes that the search's fill is over.
 func (v *search) end(now time.Time, found bool) {
-	if v.fill = nil; found {
+	v.fill = nil
+	if found {
 		v.since = time.Time{}
 	} else if v.left == 0 {
 		v.restUntil = now.Add(min(now.Sub(v.since), longestSearchRest))

@@ -81,6 +81,7 @@ func (w *world) fillsAll(n *node, within time.Duration) {
 
 func TestHistoryIsFetchedFromTheOneFarWitnessThatKeepsIt(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for seeker, within := range map[core.Peer]time.Duration{replica: 90 * time.Second, self: 4 * time.Minute} {
 		t.Run(string(seeker), func(t *testing.T) {
 			w, n := prunedCrowd(t, seeker, func(p core.Peer) bool { return p == "w77" })
@@ -91,6 +92,7 @@ func TestHistoryIsFetchedFromTheOneFarWitnessThatKeepsIt(t *testing.T) {
 
 func TestHistoryIsFetchedFromTheOneFarReplicaThatKeepsIt(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	const near, far = core.Peer("@near"), core.Peer("@far")
 	for _, seeker := range []core.Peer{replica, self} {
 		t.Run(string(seeker), func(t *testing.T) {
@@ -114,6 +116,7 @@ func TestHistoryIsFetchedFromTheOneFarReplicaThatKeepsIt(t *testing.T) {
 // A quarter have the history. Each gives one true answer, which makes it an archive, and then none.
 func TestLiarsCannotHideTheWitnessThatKeepsHistory(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	answered := map[core.Peer]bool{}
 	for i := 50; i < 75; i++ {
 		answered[witness(i)] = false
@@ -137,6 +140,7 @@ func TestLiarsCannotHideTheWitnessThatKeepsHistory(t *testing.T) {
 
 func TestASearchInVainGrowsRareAndDoesNotEnd(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	back := false
 	w, n := prunedCrowd(t, replica, func(p core.Peer) bool { return back && p == "w77" })
 	w.Run(time.Hour)
@@ -150,6 +154,7 @@ func TestASearchInVainGrowsRareAndDoesNotEnd(t *testing.T) {
 // Nobody else has the payload of statement 21, and a fill would wait five minutes for it.
 func TestAnArchiveThatWithholdsAPayloadKeepsNoOtherHoleWaiting(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	w, n := prunedCrowd(t, replica, func(p core.Peer) bool { return p == "w77" })
 	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
 		if _, ok := m.(*wire.Chunk); ok {

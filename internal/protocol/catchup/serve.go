@@ -24,8 +24,12 @@ const (
 
 	// answerSize is where a run is cut short. The rest can come from another peer.
 	answerSize = 24 << 10
+	// Old runs are asked for one at a time, so each holds as much as a fragment of a snapshot.
+	oldAnswerSize = snapshot.PieceSize
 	// Shards wait for no congestion window, so a run in shards is cut only at shardedSize, and holds payloads up to that size.
 	shardedSize = 176 << 10
+	// A replica for which many wait cuts it at crowdedSize. Those who have missed larger statements are about to jump.
+	crowdedSize = 48 << 10
 
 	// A snapshot that peers are fetching is kept, though the log moves on. For pinnedSurely
 	// statements, in which a million names come at 2 MB a second, no other peer has a say in
@@ -77,13 +81,14 @@ func (v *server) tryAnswer(now time.Time, from core.Peer, question message) bool
 		return false
 	}
 	answer, size := v.answer(now, question)
-	if answer == nil {
-		answer = new(wire.Unavailable)
-	}
-	v.headed(answer, question)
 	var shards []*wire.Shard
-	if m, ok := answer.(*wire.Entries); ok && sharded(question) {
-		shards = shardsOf(v.env.Work, m)
+	if answer == nil {
+		answer = v.headed(new(wire.Unavailable), question)
+	} else {
+		v.headed(answer, question)
+		if sharded(question) {
+			shards = shardsOf(v.env.Work, answer)
+		}
 	}
 	for _, shard := range shards {
 		v.send(shard, from)
@@ -151,9 +156,17 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 	if m.Old && last-m.First+1 != uint64(m.Count) {
 		return nil, 0
 	}
-	answer, size, inline := new(wire.Entries), 0, largePayload
-	if m.Sharded {
+	answer := new(wire.Entries)
+	size := 0
+	inline := largePayload
+	if m.Sharded && v.env.Self.IsReplica() && len(v.turns) > maxWaiting {
+		inline = crowdedSize
+	} else if m.Sharded {
 		inline = shardedSize
+	}
+	enough := answerSize
+	if m.Old {
+		enough = oldAnswerSize
 	}
 	for i, full := uint64(0), false; i <= last-m.First && !full; i++ {
 		n := m.First + i
@@ -161,11 +174,11 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 			n = last - i
 		}
 		entry, s := v.entry(n, inline)
-		if s == nil || m.Sharded && i > 0 && size+len(entry.Payload) > shardedSize {
+		if s == nil || m.Sharded && i > 0 && size+len(entry.Payload) > inline {
 			break
 		}
 		answer.List, size = append(answer.List, entry), size+len(entry.Statement)+len(entry.Payload)
-		full = size >= answerSize && !m.Sharded || s.PayloadSize() > inline || s.Handover != nil && !m.Old
+		full = size >= enough && !m.Sharded || s.PayloadSize() > inline || s.Handover != nil && !m.Old
 	}
 
 	first := m.First
@@ -180,7 +193,8 @@ func (v *server) entries(m *wire.AskEntries) (message, int) {
 	}
 	for !m.Old && len(answer.List) > 0 && answer.Certificate == nil {
 		var err error
-		if answer.Certificate, err = v.ledger.CertificateAt(first + uint64(len(answer.List)) - 1); err != nil {
+		answer.Certificate, err = v.ledger.CertificateAt(first + uint64(len(answer.List)) - 1)
+		if err != nil {
 			answer.List = answer.List[:len(answer.List)-1]
 		}
 	}
@@ -219,7 +233,8 @@ func (v *server) unservedEntry(n uint64) (message, int) {
 // entry leaves out a payload of over inline bytes. It returns no statement if the ledger lacks something.
 func (v *server) entry(n uint64, inline int) (e wire.Entry, s *cosign.Statement) {
 	var err error
-	if e.Statement, err = v.ledger.Statement(n); err == nil {
+	e.Statement, err = v.ledger.Statement(n)
+	if err == nil {
 		s, err = cosign.ParseStatement(e.Statement)
 	}
 	if err == nil && s.PayloadSize() > 0 && s.PayloadSize() <= inline {

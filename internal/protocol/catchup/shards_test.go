@@ -92,3 +92,60 @@ func TestAWitnessGetsByWithoutShards(t *testing.T) {
 	w.comeBack(21)
 	w.await(21, stuckAfter-time.Second)
 }
+
+// comeBackOnTheWorstPath is [world.comeBack] where parts come in shards too.
+func (w *world) comeBackOnTheWorstPath(number uint64) {
+	w.comeBack(number)
+	w.nodes[self].config.Trip = func() time.Duration { return worstPath }
+}
+
+// No run comes, nor any part that takes several packets. A quarter of the shards are lost, and every other question for a part.
+func TestOnTheWorstPathAJumpWaitsForNoRepeat(t *testing.T) {
+	w, questions := worldOf(t, busyLog(20, 500), 1, 21), 0
+	w.tamper = func(_, _ core.Peer, m wire.Message) wire.Message {
+		lost := false
+		switch m := m.(type) {
+		case *wire.AskEntries, *wire.Part:
+			lost = true
+		case *wire.AskPart:
+			questions++
+			lost = questions%2 == 0
+		case *wire.Shard:
+			lost = m.Index%4 == 0
+		}
+		if lost {
+			return nil
+		}
+		return m
+	}
+	w.comeBackOnTheWorstPath(21)
+	w.await(21, 4*trip)
+}
+
+func TestAJumpOnTheWorstPathOutlastsFalseAndLostShards(t *testing.T) {
+	g := busyLog(20, 500)
+	for name, tamper := range map[string]func(core.Peer, *wire.Shard) wire.Message{
+		"false": func(from core.Peer, m *wire.Shard) wire.Message {
+			if lying(from) {
+				m.Data[wire.ShardSize/2]++
+			}
+			return m
+		},
+		"lost": func(core.Peer, *wire.Shard) wire.Message { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldOf(t, g, 1, 21)
+			w.tamper = func(from, _ core.Peer, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.AskEntries:
+					return nil
+				case *wire.Shard:
+					return tamper(from, m)
+				}
+				return m
+			}
+			w.comeBackOnTheWorstPath(21)
+			w.await(21, hopelessAfter)
+		})
+	}
+}

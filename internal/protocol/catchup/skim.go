@@ -21,7 +21,9 @@ func (c *Catchup) skim(now time.Time, head *ledger.Tip) (bool, error) {
 		if s := e.large; s != nil && s.Number > reached && (c.config.Fetcher.Get(s.Changes) == nil || !c.complete(now, e)) {
 			break
 		}
-		list, certificates, size = append(list, e.list[reached-e.before.Size():]...), append(certificates, e.certificate), size+e.bytes
+		list = append(list, e.list[reached-e.before.Size():]...)
+		certificates = append(certificates, e.certificate)
+		size = size + e.bytes
 	}
 	if len(list) < 2 {
 		return false, nil

@@ -51,6 +51,7 @@ func TestATrailLeadsAcrossAJump(t *testing.T) {
 // The only replica that has the hashes is down at first. After a while it is replaced, and the power fails.
 func TestANewReplicaGetsTheTrail(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, old := range map[string]ledger.Config{"from a trail": little, "from history": {}} {
 		t.Run(name, func(t *testing.T) {
 			const newcomer = core.Peer("@newcomer")
@@ -97,6 +98,7 @@ func TestAReplicaTakesOnlyTheHashesThatItLacks(t *testing.T) {
 // The trail has no checksum. Damage must neither stay, nor be handed on in place of a sound copy.
 func TestADamagedTrailIsMendedFromAnothers(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, damage := range [][2]int{{64, 1}, {66, 1}, {125, 1}, {32, 16}} { // the first hash, and how many
 		w, roster := prunedWorld(t, 240), sample().Tips[0].Roster
 		n := w.start("@other", roster, 240)

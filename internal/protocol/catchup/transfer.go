@@ -13,17 +13,19 @@ import (
 )
 
 const (
-	// Parts asked of one source at a time. A source gets its next question when it
-	// answers one, so the quickest do most of the work. Six fill a path's widest congestion window.
-	window        = 6
-	replicaWindow = 8 // between replicas
+	// A peer names parts of 8 to 16 KB. So many are asked for as one, since each part carries a proof, and is packed alone.
+	partsTogether = 4
+	// A source gets its next question when it answers one, so the quickest do most of the work. In all, as many
+	// parts are asked for as have come in inFlight, so a thin link is not overfilled. Each source may owe leastOwed.
+	inFlight  = 700 * time.Millisecond
+	leastOwed = 2
 
 	// A transfer that has had no part for so long turns to the replicas, and then
 	// gives up for a newer anchor.
 	starvedAfter  = time.Second
 	hopelessAfter = 4 * time.Second
 
-	// The number of parts is the word of one peer. Those that are too large come in pieces. If they
+	// The number of parts is the word of one peer. Those that are too large come in fragments. If they
 	// turn out to be far too small, the transfer starts again with this many times fewer.
 	resizeBy = 8
 	tinyPart = 4 << 10 // on average, over the first sixteen
@@ -37,18 +39,20 @@ type transfer struct {
 	anchorFrom *source        // who named it
 	began, fed time.Time      // when it began, and when a part last came
 	starved    bool           // it has once gone starvedAfter without a part, so replicas may be asked
+	unsharded  bool           // it has once gone twice as long, and shards may be what does not get through
 
 	assembler *snapshot.Assembler // verifies the parts, and holds those that have come
 	parts     int                 // into how many the snapshot is cut
 	next      int                 // the first part that has never been asked for
-	rest      []*part             // left out of pieces that have come, and not asked for yet
+	rest      []*part             // left out of fragments that have come, and not asked for yet
 	open      []*part             // asked for, and not here yet
+	answers   int                 // received
 	bytes     int                 // received, once unpacked
 
 	servers, refusing map[core.Peer]bool // peers that sent a part, and that no longer have the snapshot
 }
 
-// A part is one of a snapshot's parts, or a subtree that a piece of it has left out.
+// A part is one of a snapshot's parts, or a subtree that a fragment of it has left out.
 type part struct {
 	task
 	index  int // below [transfer.parts]
@@ -74,7 +78,12 @@ func (t *transfer) resize(parts int) error {
 	for _, p := range t.open {
 		p.done = true
 	}
-	t.assembler, t.parts, t.next, t.rest, t.open, t.bytes = assembler, parts, 0, nil, nil, 0
+	t.assembler = assembler
+	t.parts = parts
+	t.next = 0
+	t.rest = nil
+	t.open = nil
+	t.bytes = 0
 	return nil
 }
 
@@ -89,35 +98,65 @@ func (t *transfer) hopeless(now time.Time) bool {
 
 // giveUp makes sure that the next anchor comes from a peer that has moved on.
 func (c *Catchup) giveUp(now time.Time, t *transfer) {
-	for _, s := range c.pool.sources {
+	for _, s := range c.peerPool.sources {
 		if t.refusing[s.peer] {
 			s.strikes = 0
 		} else if s == t.anchorFrom || t.servers[s.peer] {
-			s.strikes, s.struckAt, s.restUntil = maxStrikes, now, now.Add(starvedAfter)
+			s.strikes = maxStrikes
+			s.lastStrikeAt = now
+			s.restUntil = now.Add(starvedAfter)
 		}
 	}
 	c.jump = nil
+}
+
+// window returns how many parts one source may owe.
+func (t *transfer) window(now time.Time) int {
+	all := int(time.Duration(t.answers) * inFlight / max(now.Sub(t.began), inFlight))
+	return min(max(all/max(len(t.servers), 1), leastOwed), maxWaiting)
+}
+
+// partsOwed counts the questions for parts that s has not answered. Other questions may never be, and must not keep those out.
+func (c *Catchup) partsOwed(s *source) (owed int) {
+	for _, k := range c.calls {
+		if _, isPart := k.message.(*wire.AskPart); isPart && k.source == s {
+			owed++
+		}
+	}
+	return owed
 }
 
 // wakeTransfer fills every source's window.
 func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 	t.open = slices.DeleteFunc(t.open, func(p *part) bool { return p.done })
 	t.starved = t.starved || now.Sub(t.fed) >= starvedAfter
-	for _, s := range c.pool.ready(now, t.number, min(1+t.parts/4, manySources), t.starved) {
-		limit := window
-		if s.peer.IsReplica() && c.env.Self.IsReplica() {
-			limit = replicaWindow
+	t.unsharded = t.unsharded || now.Sub(t.fed) >= hopelessAfter/2
+	inShards := c.onWorstPath() && !t.unsharded
+	replicas := t.starved || inShards && t.assembler.Missing() <= maxWaiting // they are half as far away
+	for _, s := range c.peerPool.ready(now, t.number, min(1+t.parts, manySources), replicas) {
+		limit := t.window(now)
+		if inShards || s.peer.IsReplica() && c.env.Self.IsReplica() {
+			limit = maxWaiting
 		}
-		for s.owed < limit {
+		for range limit - c.partsOwed(s) {
+			if inShards && now.Before(c.shardsAt) {
+				return c.shardsAt
+			}
 			p := c.nextPart(now, t, s)
+			if p == nil && inShards {
+				p = c.leastAsked(t, s)
+			}
 			if p == nil {
 				break
+			}
+			if inShards {
+				c.expectShards(now, snapshot.PieceSize/2)
 			}
 			c.send(now, s, &p.task, question{
 				number: t.number,
 				message: &wire.AskPart{
 					Number: t.number, Index: p.index, Parts: t.parts, Accept: fetch.Accepted(c.env.Self),
-					Piece: true, Bits: p.prefix.Bits, Path: p.prefix.Path,
+					Piece: true, Bits: p.prefix.Bits, Path: p.prefix.Path, Sharded: inShards,
 				},
 				take: func(s *source, m message) error { return t.take(c.env, p, s, m) },
 			})
@@ -127,7 +166,7 @@ func (c *Catchup) wakeTransfer(now time.Time, t *transfer) time.Time {
 }
 
 // nextPart returns a part that nobody was asked for, or else one that is overdue. The rest of
-// the latest piece goes first, since a piece stays in memory until its rest has come.
+// the latest fragment goes first, since a fragment stays in memory until its rest has come.
 func (c *Catchup) nextPart(now time.Time, t *transfer, s *source) *part {
 	if len(t.rest) == 0 && t.next < t.parts {
 		prefix, _ := snapshot.PrefixOf(t.next, t.parts)
@@ -144,6 +183,17 @@ func (c *Catchup) nextPart(now time.Time, t *transfer, s *source) *part {
 		}
 	}
 	return nil
+}
+
+// leastAsked returns the open part that the fewest peers owe, and s does not; or nil. On the worst paths
+// two questions in five come to nothing, and there is no time to wait and see which.
+func (c *Catchup) leastAsked(t *transfer, s *source) (least *part) {
+	for _, p := range t.open {
+		if (least == nil || p.tries < least.tries) && !c.owes(s, &p.task) {
+			least = p
+		}
+	}
+	return least
 }
 
 func (t *transfer) take(env core.Env, p *part, s *source, m message) error {
@@ -166,7 +216,9 @@ func (t *transfer) take(env core.Env, p *part, s *source, m message) error {
 	for _, prefix := range rest {
 		t.rest = append(t.rest, &part{index: p.index, prefix: prefix})
 	}
-	t.fed, t.bytes, t.servers[s.peer] = env.Clock.Now(), t.bytes+len(data), true
+	t.fed, t.servers[s.peer] = env.Clock.Now(), true
+	t.answers++
+	t.bytes += len(data)
 	if have := t.parts - t.assembler.Missing(); have == 16 && t.bytes < have*tinyPart && t.parts > 4*resizeBy {
 		t.resize(t.parts / resizeBy)
 	}

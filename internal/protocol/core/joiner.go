@@ -111,7 +111,8 @@ func (j *Joiner) Bytes() []byte {
 // Checked is [Joiner.Bytes], but returns nil unless they have that digest.
 func (j *Joiner) Checked(d cosign.Digest) []byte {
 	data := j.Bytes()
-	if j.hash(j.size); j.whole != nil && d == (cosign.Digest{Size: j.end, Root: j.hashed.Root()}) || j.whole == nil && j.work.Digest(data) == d {
+	j.hash(j.size)
+	if j.whole != nil && d == (cosign.Digest{Size: j.end, Root: j.hashed.Root()}) || j.whole == nil && j.work.Digest(data) == d {
 		return data
 	}
 	return nil

@@ -201,7 +201,8 @@ func (w Work) Prepare(s *snapshot.Snapshot, changes []byte) (*snapshot.Prepared,
 	}
 	changes = w.Share(changes)
 	r := Once(w, key{s.Root(), s.Pager(), contentOf(changes)}, func() (r result) {
-		if r.prepared, r.err = s.Prepare(changes); r.err == nil && w.Meter != nil {
+		r.prepared, r.err = s.Prepare(changes)
+		if r.err == nil && w.Meter != nil {
 			r.levels = levels(s, r.prepared.Result())
 		}
 		return r

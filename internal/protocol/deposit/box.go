@@ -35,12 +35,12 @@ const (
 type Box struct {
 	net     core.Net
 	fs      disk.FS
-	files   [fileCount]file // what each holds, once all is written
-	log     *disk.Log       // has the deposits that the files lack; nil if it cannot be opened
-	stale   map[uint64]bool // the files that lack any
-	unsound bool            // the log must be begun anew
-	owed    []receipt       // for deposits that are not being written yet, oldest first
-	saving  *saving         // nil unless some are being written
+	files   [fileCount]file   // what each holds, once all is written
+	log     *disk.Log         // has the deposits that the files lack; nil if it cannot be opened
+	stale   map[uint64]bool   // the files that lack any
+	unsound bool              // the log must be begun anew
+	owed    []acknowledgement // for deposits that are not being written yet, oldest first
+	saving  *saving           // nil unless some are being written
 }
 
 // A file holds the deposits of one minute, in the order in which they came.
@@ -62,8 +62,8 @@ func (f *file) Code(c *wire.Codec) {
 
 func nameOf(file uint64) string { return fmt.Sprintf("deposits.%02d", file) }
 
-// A receipt is a [wire.Deposited] that is due once the deposit has been written.
-type receipt struct {
+// An acknowledgement is a [wire.Deposited] that is due once the deposit has been written.
+type acknowledgement struct {
 	wire.Deposited
 	to     core.Peer
 	record []byte // for the log
@@ -71,10 +71,10 @@ type receipt struct {
 
 // saving is a write in the background.
 type saving struct {
-	job      *disk.Job
-	receipts []receipt
-	files    map[uint64]file // that take the log's place; nil if the log takes the deposits
-	err      error           // valid once the job is done
+	job              *disk.Job
+	acknowledgements []acknowledgement
+	files            map[uint64]file // that take the log's place; nil if the log takes the deposits
+	err              error           // valid once the job is done
 }
 
 // Open returns a box with what the intact files hold. names lists the folder.
@@ -124,8 +124,8 @@ func (b *Box) Receive(from core.Peer, m wire.Message) bool {
 }
 
 func (b *Box) take(from core.Peer, d wire.Deposit) {
-	r := receipt{wire.Deposited{Number: d.Grade.Number, Rank: d.Seal.Rank()}, from, wire.Marshal(&d)}
-	owed := slices.ContainsFunc(b.owed, func(o receipt) bool { return o.to == from && bytes.Equal(o.record, r.record) })
+	r := acknowledgement{wire.Deposited{Number: d.Grade.Number, Rank: d.Seal.Rank()}, from, wire.Marshal(&d)}
+	owed := slices.ContainsFunc(b.owed, func(o acknowledgement) bool { return o.to == from && bytes.Equal(o.record, r.record) })
 	if !owed && len(b.owed) < maxOwed && b.keep(d) {
 		b.owed = append(b.owed, r)
 	}
@@ -172,7 +172,9 @@ func (b *Box) answer(nonce uint64, above []wire.Merit) *wire.Deposits {
 	for _, m := range above {
 		if d, found := best[m.Number]; found && size+len(d.Certificate) <= answerSize {
 			delete(best, m.Number)
-			answer.Certificates, answer.Seals, size = append(answer.Certificates, d.Certificate), append(answer.Seals, d.Seal), size+len(d.Certificate)
+			answer.Certificates = append(answer.Certificates, d.Certificate)
+			answer.Seals = append(answer.Seals, d.Seal)
+			size = size + len(d.Certificate)
 		}
 	}
 	return answer
@@ -185,8 +187,9 @@ func (b *Box) Wake() error {
 	if b.saving != nil || len(b.owed) == 0 {
 		return err
 	}
-	s := &saving{receipts: b.owed}
-	if b.saving, b.owed = s, nil; b.unsound || b.log == nil || b.log.Full() {
+	s := &saving{acknowledgements: b.owed}
+	b.saving, b.owed = s, nil
+	if b.unsound || b.log == nil || b.log.Full() {
 		s.files = map[uint64]file{}
 		for i := range b.stale {
 			s.files[i] = slices.Clone(b.files[i])
@@ -200,7 +203,7 @@ func (b *Box) Wake() error {
 func (s *saving) write(fsys disk.FS, log *disk.Log) error {
 	if s.files == nil {
 		var records [][]byte
-		for _, r := range s.receipts {
+		for _, r := range s.acknowledgements {
 			records = append(records, r.record)
 		}
 		return log.Append(records...)
@@ -222,8 +225,9 @@ func (b *Box) endSaving() error {
 	if s == nil || !s.job.Done() {
 		return nil
 	}
-	if b.saving = nil; s.err == nil {
-		for _, r := range s.receipts {
+	b.saving = nil
+	if s.err == nil {
+		for _, r := range s.acknowledgements {
 			b.net.Send(&r.Deposited, r.to)
 		}
 		b.unsound = false

@@ -36,13 +36,13 @@ type Client struct {
 	gossip   []core.Peer   // the peers that the witness gossips with
 	asked    time.Time     // when the last new proposal came
 	interval time.Duration // see [Client.Interval]
-	book
+	addressCache
 }
 
 // NewClient returns the client for the witness env.Self.
 func NewClient(env core.Env, config Config) *Client {
 	c := &Client{env: env, config: config, asked: env.Clock.Now(), interval: wire.DefaultInterval}
-	c.book = book{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: pace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
+	c.addressCache = addressCache{known: map[core.Peer]wire.Contact{}, wanted: map[core.Peer]*want{}, urgent: lookupPace{burst: urgentBurst}, turn: env.Rand.IntN(len(config.Replicas))}
 	contact := wire.Contact{Name: string(env.Self), Address: config.Address, Time: max(0, env.Clock.Wall().UnixMilli())}
 	c.hello = wire.Hello{Contact: contact, Boot: env.Rand.Uint64(), Release: wire.ReleaseCalled(env.Release)}
 	for _, p := range config.Replicas {

@@ -10,7 +10,7 @@
 //
 // And it says which release the witness runs, from which version.go chooses the version of
 // the protocol to use. With it goes how much of the log's history the witness lacks, for which
-// heirs.go holds a handover.
+// historyholders.go holds a handover.
 //
 // Begin with server.go, then client.go.
 package directory

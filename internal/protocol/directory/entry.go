@@ -56,9 +56,18 @@ func (e *Entry) Boot() uint64 { return e.boot }
 func (e *Entry) Head() uint64 { return e.head }
 
 func (e *Entry) hear(h *wire.Hello, now time.Time) {
-	e.Contact, e.boot, e.serial, e.able, e.nextKey = h.Contact, h.Boot, h.Serial, h.Able, h.NextKey
-	e.heard, e.head, e.release, e.deaf = now, h.Head, h.Release, h.Deaf
-	e.wholeTo, e.shareTo, e.keepsAll = h.WholeTo, h.ShareTo, h.KeepsAll
+	e.Contact = h.Contact
+	e.boot = h.Boot
+	e.serial = h.Serial
+	e.able = h.Able
+	e.nextKey = h.NextKey
+	e.heard = now
+	e.head = h.Head
+	e.release = h.Release
+	e.deaf = h.Deaf
+	e.wholeTo = h.WholeTo
+	e.shareTo = h.ShareTo
+	e.keepsAll = h.KeepsAll
 	if h.Able {
 		e.Missed = min(e.Missed, 1) // it is worth one more ask
 	}
@@ -72,7 +81,11 @@ func (e *Entry) heardLately(now time.Time) bool {
 }
 
 // Answered notes that the witness has taken part in a round. So it is able, even if the hello that said so was lost.
-func (e *Entry) Answered(now time.Time) { e.answered, e.Missed, e.able = now, 0, true }
+func (e *Entry) Answered(now time.Time) {
+	e.answered = now
+	e.Missed = 0
+	e.able = true
+}
 
 // Reachable reports whether the witness has lately said hello or signed, and has answered
 // one of the last two rounds. To miss one takes only a lost packet.

@@ -116,8 +116,11 @@ func (c *Client) greet(r *replica, now time.Time) time.Time {
 	if c.hindered {
 		hello.Head = 0
 	}
-	hello.Unheard, hello.RoundTrip, hello.Deaf = !r.welcomed, r.roundTrip, r.unanswered >= deafAfter
-	if c.env.Net.Send(&hello, r.peer); c.keyless {
+	hello.Unheard = !r.welcomed
+	hello.RoundTrip = r.roundTrip
+	hello.Deaf = r.unanswered >= deafAfter
+	c.env.Net.Send(&hello, r.peer)
+	if c.keyless {
 		c.env.Net.Send(&wire.Keyless{Boot: hello.Boot, Wall: max(0, c.env.Clock.Wall().UnixMilli())}, r.peer)
 	}
 	r.said, r.helloAt = now, c.around(helloRetry)

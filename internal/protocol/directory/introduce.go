@@ -27,7 +27,8 @@ func (s *Server) seekNewcomers() {
 	case s.seekAt.IsZero():
 		s.seekAt = now.Add(introduceEvery)
 	case !now.Before(s.seekAt):
-		if s.seekAt = now.Add(introduceEvery); len(s.replicas) > 0 && s.Ready(s.next) < s.next.Threshold {
+		s.seekAt = now.Add(introduceEvery)
+		if len(s.replicas) > 0 && s.Ready(s.next) < s.next.Threshold {
 			s.env.Net.Send(new(wire.Rally), s.replicas...)
 		}
 	}

@@ -34,7 +34,9 @@ func (s *Server) list(e *Entry) *wire.Contact {
 	case e.Contact.Address == e.listed.Address:
 		e.listed, e.listedKey = e.Contact, e.contactKey
 	case !now.Before(e.listedUntil):
-		e.listed, e.listedKey, e.listedUntil = e.Contact, e.contactKey, now.Add(relistAfter)
+		e.listed = e.Contact
+		e.listedKey = e.contactKey
+		e.listedUntil = now.Add(relistAfter)
 	}
 	e.listed.Name = string(e.Peer)
 	return &e.listed
@@ -58,10 +60,13 @@ func (s *Server) inOffice(e *Entry, key ed25519.PublicKey) bool {
 
 // Paginate returns the book with those addresses, by index, or nil if they are under a threshold.
 func Paginate(roster *cosign.Roster, addresses []string) (pages []*wire.BookPage) {
-	packed, all, short := make([][]byte, len(addresses)), 0, 0
+	packed := make([][]byte, len(addresses))
+	all := 0
+	short := 0
 	for i, address := range addresses {
 		if p := wire.PackAddress(address); address != "" && wire.UnpackAddress(p) == address {
-			if packed[i], all = p, all+1; len(p) <= longAddress {
+			packed[i], all = p, all+1
+			if len(p) <= longAddress {
 				short++
 			}
 		}

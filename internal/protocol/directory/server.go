@@ -59,7 +59,9 @@ func (s *Server) SetRoster(current, next *cosign.Roster) {
 		return
 	}
 	old := s.byPeer
-	s.roster, s.next, s.byPeer = current, next, map[core.Peer]*Entry{}
+	s.roster = current
+	s.next = next
+	s.byPeer = map[core.Peer]*Entry{}
 	enrol := func(p core.Peer, index int) *Entry {
 		e := old[p]
 		if e == nil {
@@ -240,7 +242,8 @@ func (s *Server) contacts(m *wire.Where, contactOf func(*Entry) *wire.Contact) *
 		if contact.Name == "" {
 			continue
 		}
-		if size += len(wire.Marshal(contact)); size > wire.OnePacket {
+		size += len(wire.Marshal(contact))
+		if size > wire.OnePacket {
 			break // the witness asks again for the rest
 		}
 		reply.Contacts = append(reply.Contacts, *contact)
@@ -267,7 +270,8 @@ func (s *Server) onRally(lost core.Peer) {
 // Wake does what is due, and returns when there will be more.
 func (s *Server) Wake() time.Time {
 	s.seekUnheard()
-	if s.seekNewcomers(); s.leading {
+	s.seekNewcomers()
+	if s.leading {
 		return core.Never
 	}
 	if now := s.env.Clock.Now(); !now.Before(s.rallyAt) {

@@ -8,15 +8,15 @@ import (
 	"halden.example/halden/internal/protocol/core"
 )
 
-// A Muster finds out whether a threshold of one roster have been ready at once. [Server.Ready] cannot
+// A ReadinessCheck finds out whether a threshold of one roster have been ready at once. [Server.Ready] cannot
 // tell, since it counts a witness for seconds after its death. Those that are heard both before and after one moment ran at that moment.
-type Muster struct {
+type ReadinessCheck struct {
 	at    time.Time
 	ready []int // those that were then, and have been ever since
 }
 
-// RanTogether goes on with a muster, and reports whether it has succeeded. It must be called several times a second.
-func (s *Server) RanTogether(m *Muster, roster *cosign.Roster) bool {
+// RanTogether goes on with a readiness check, and reports whether it has succeeded. It must be called several times a second.
+func (s *Server) RanTogether(m *ReadinessCheck, roster *cosign.Roster) bool {
 	now, again := s.env.Clock.Now(), 0
 	if len(m.ready) < roster.Threshold {
 		m.at, m.ready = now, m.ready[:0]

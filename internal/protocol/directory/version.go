@@ -101,7 +101,8 @@ type Runner struct {
 func (s *Server) Runners() []Runner {
 	runners, now := make([]Runner, len(s.entries)), s.env.Clock.Now()
 	for i, e := range s.entries {
-		if runners[i].Witness = string(e.Peer); e.heardLately(now) {
+		runners[i].Witness = string(e.Peer)
+		if e.heardLately(now) {
 			runners[i].Release = e.release
 		}
 	}

@@ -56,6 +56,7 @@ func TestLiarsCannotForceAVersion(t *testing.T) {
 // Whatever 500 liars say, the honest who understand the version in use are enough.
 func TestLiarsCannotLeaveTooFewToSign(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	n := newIdleNetwork(2000, 1400)
 	for upgraded := 0; upgraded <= 1500; upgraded += 25 {
 		for claimers := 0; claimers <= 500; claimers += 250 { // the other liars are silent

@@ -20,7 +20,8 @@ type visit struct {
 func (c *Client) Visit(peers ...core.Peer) {
 	var names []string
 	for _, p := range peers[:min(len(peers), wire.MaxWhere)] {
-		if names = append(names, string(p)); c.visitTo(p) == nil {
+		names = append(names, string(p))
+		if c.visitTo(p) == nil {
 			c.visits = append(c.visits[max(0, len(c.visits)+1-maxVisits):], visit{peer: p})
 		}
 	}

@@ -8,7 +8,7 @@
 // same orders make the same pages, so a witness fetches only those that an order has changed.
 //
 //   - seal.go makes labels and pages, and opens them;
-//   - keeper.go is a witness's side;
+//   - store.go is a witness's side;
 //   - reader.go is a claimant's, and writer.go a leader's.
 package escrow
 
@@ -63,7 +63,7 @@ type blobs map[cosign.Digest][]byte
 type download struct {
 	label   wire.Label
 	got     blobs           // its parts, as far as they have come
-	spare   blobs           // those of the download that it has replaced
+	spare   blobs           // those of the download that it has replaced, and those that came unasked
 	table   contents        // once it has come
 	missing []cosign.Digest // the table, or else the pages that have not come
 	asked   int             // so many of those have been asked for
@@ -72,7 +72,7 @@ type download struct {
 
 // newDownload goes on from what has come of another, unless that is nil.
 func newDownload(l wire.Label, replaced *download) *download {
-	d := &download{label: l, got: blobs{}, missing: []cosign.Digest{l.Contents}}
+	d := &download{label: l, got: blobs{}, spare: blobs{}, missing: []cosign.Digest{l.Contents}}
 	if replaced != nil {
 		d.spare = replaced.got
 	}
@@ -94,7 +94,8 @@ func (d *download) advance(f *fetch.Fetcher, now time.Time, atHand blobs, from f
 			data = f.Get(digest)
 		}
 		if data == nil {
-			if i++; i > d.asked && digest.Size <= MaxBytes {
+			i++
+			if i > d.asked && digest.Size <= MaxBytes {
 				d.asked = i
 				f.Fetch(digest, 0, from())
 			}
@@ -106,7 +107,8 @@ func (d *download) advance(f *fetch.Fetcher, now time.Time, atHand blobs, from f
 		d.got[digest], d.missing = data, append(d.missing[:i], d.missing[i+1:]...)
 		if digest == d.label.Contents {
 			var ok bool
-			if d.table, ok = parseContents(data); !ok {
+			d.table, ok = parseContents(data)
+			if !ok {
 				d.missing = []cosign.Digest{digest}
 				return false
 			}

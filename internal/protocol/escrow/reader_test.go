@@ -36,7 +36,7 @@ func TestOnlyAThiefCanMakeAnEscrowCountAsSpoilt(t *testing.T) {
 		all, l := blobs{}, b.label(1, 1)
 		l.Contents = c.pages.paginate([][]byte{{1}}, all)
 		for _, data := range all {
-			b.keeper.fetcher.Put(data)
+			b.store.fetcher.Put(data)
 		}
 		l.Seals = [][]byte{own.seal(own[:], sealed(l))}
 		copy(l.Signature[:], keys.Sign(roster, new(l.Warrant()).Signed(roster)))
@@ -50,7 +50,7 @@ func TestOnlyAThiefCanMakeAnEscrowCountAsSpoilt(t *testing.T) {
 		if r == nil {
 			continue
 		}
-		if entries, whole, err := r.Read(b.env(), b.keeper.fetcher, []core.Peer{"w"}); !whole || errors.Is(err, ErrSpoilt) != c.spoilt || !c.spoilt && len(entries) != 1 {
+		if entries, whole, err := r.Read(b.env(), b.store.fetcher, []core.Peer{"w"}); !whole || errors.Is(err, ErrSpoilt) != c.spoilt || !c.spoilt && len(entries) != 1 {
 			t.Errorf("%s: %v, %v, %v", name, entries, whole, err)
 		}
 	}

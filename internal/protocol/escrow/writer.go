@@ -2,6 +2,7 @@ package escrow
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,10 +37,14 @@ type Config struct {
 type Writer struct {
 	env core.Env
 	Config
+	// Version is that of the protocol in use. Its owner keeps it up to date.
+	Version int
+
 	roster *cosign.Roster // in office
 
 	unsigned  *wire.Label // waits for its signature; or nil
 	label     *wire.Label // what the witnesses are asked to keep; nil at first
+	parts     [][]byte    // of label's escrow, which go with it
 	sealedAt  uint64      // the first serial that the next roster's key opens, or 0
 	fileAt    uint64      // the first serial that names label's file
 	witnesses []*witness  // of that roster, and of any that was proposed
@@ -100,7 +105,9 @@ func (d *Writer) Write(e wire.Edition, entries func() [][]byte, file cosign.Dige
 	}
 	if d.unsigned == nil {
 		if now := d.env.Clock.Now(); now.Sub(d.pagesSince) > servedFor {
-			d.pages, d.former, d.pagesSince = blobs{}, d.pages, now
+			d.former = d.pages
+			d.pages = blobs{}
+			d.pagesSince = now
 		}
 		l := &wire.Label{Edition: e, Contents: k.paginate(entries(), d.pages), File: file}
 		l.Seals = [][]byte{k.seal(k[:], sealed(*l))}
@@ -115,7 +122,8 @@ func (d *Writer) Write(e wire.Edition, entries func() [][]byte, file cosign.Dige
 	if copy(l.Signature[:], d.Keys.Sign(d.roster, new(l.Warrant()).Signed(d.roster))) == 0 {
 		return false
 	}
-	if d.sealedAt = cmp.Or(d.sealedAt, l.Serial); !opensTwice(l) {
+	d.sealedAt = cmp.Or(d.sealedAt, l.Serial)
+	if !opensTwice(l) {
 		d.sealedAt = 0
 	}
 	if d.label == nil || l.File != d.label.File {
@@ -123,12 +131,39 @@ func (d *Writer) Write(e wire.Edition, entries func() [][]byte, file cosign.Dige
 		d.drawPanel(l.File)
 	}
 	for _, w := range d.witnesses {
-		if w.asks = 0; d.label != nil && w.serial >= d.label.Serial {
+		w.asks = 0
+		if d.label != nil && w.serial >= d.label.Serial {
 			w.askedAt = time.Time{}
 		}
 	}
-	d.label, d.unsigned = l, nil
+	d.parts = d.newParts(l)
+	d.label = l
+	d.unsigned = nil
 	return true
+}
+
+// newParts returns l's table of contents, and as many of the pages that the last label lacks as fit in one packet with it.
+// A witness that fetched those would cost the leader three times as many messages. Most orders change only the last pages.
+func (d *Writer) newParts(l *wire.Label) (parts [][]byte) {
+	var before contents
+	if d.label != nil {
+		before, _ = parseContents(d.Find(d.label.Contents)) // without it, all pages are new
+	}
+	table, _ := parseContents(d.Find(l.Contents))
+	fits := func(part []byte) bool {
+		m := &wire.Escrow{Label: *l, Readmits: math.MaxUint64, Parts: append(slices.Clip(parts), part)}
+		return len(wire.Marshal(m)) < wire.OnePacket
+	}
+	if !fits(d.Find(l.Contents)) {
+		return nil
+	}
+	parts = append(parts, d.Find(l.Contents))
+	for _, page := range slices.Backward(table) {
+		if !slices.Contains(before, page) && fits(d.Find(page)) {
+			parts = append(parts, d.Find(page))
+		}
+	}
+	return parts
 }
 
 // Subject returns that of the last label's warrant, or zero.
@@ -167,7 +202,10 @@ func (d *Writer) drawPanel(file cosign.Digest) {
 // Readmit has a witness that has forgotten keep the orders again. A recall must be safe that was written after its [wire.Forgot] came.
 func (d *Writer) Readmit(p core.Peer, nonce uint64) {
 	if w := d.byPeer[p]; w != nil {
-		w.readmits, w.hasFile, w.asks, w.askedAt = nonce, false, 0, time.Time{}
+		w.readmits = nonce
+		w.hasFile = false
+		w.asks = 0
+		w.askedAt = time.Time{}
 	}
 }
 
@@ -225,8 +263,14 @@ func (d *Writer) Send(awaited bool) (more bool) {
 		w := d.witnesses[d.turn]
 		d.turn = (d.turn + 1) % len(d.witnesses)
 		if d.isDue(w, now, awaited) {
-			w.askedAt, w.asks, room = now, w.asks+1, room-1
-			d.Pacer.Send(&wire.Escrow{Label: *d.label, File: w.inPanel, Readmits: w.readmits}, w.peer)
+			w.askedAt = now
+			w.asks = w.asks + 1
+			room = room - 1
+			m := &wire.Escrow{Label: *d.label, File: w.inPanel, Readmits: w.readmits}
+			if w.serial < d.label.Serial && d.Version >= wire.FirstEscrowParts {
+				m.Parts = d.parts
+			}
+			d.Pacer.Send(m, w.peer)
 			ready = d.Pacer.Ready(pacer.Change)
 		}
 	}
@@ -236,7 +280,9 @@ func (d *Writer) Send(awaited bool) (more bool) {
 func (d *Writer) isDue(w *witness, now time.Time, awaited bool) bool {
 	e := d.Directory.Find(w.peer)
 	if e != nil && e.Boot() != w.boot { // it may have moved, or had its sit-out ended
-		w.restarted, w.boot, w.asks = w.boot != 0, e.Boot(), 0
+		w.restarted = w.boot != 0
+		w.boot = e.Boot()
+		w.asks = 0
 	}
 	wait := askEvery
 	if w.serial >= d.label.Serial && (w.hasFile || !w.inPanel) && w.readmits == 0 && !w.restarted {

@@ -48,7 +48,9 @@ func (b *blob) bounds(i int) (from, to int) {
 }
 
 func (b *blob) fill(data []byte) {
-	b.data, b.joiner, b.missing = b.work.Share(data), nil, 0
+	b.data = b.work.Share(data)
+	b.joiner = nil
+	b.missing = 0
 	for i := range b.has {
 		b.has[i] = true
 	}
@@ -61,14 +63,16 @@ func (b *blob) add(c *wire.Chunk) bool {
 	if len(data) != to-from || tlog.CheckRecord(c.Proof, int64(len(b.has)), b.digest.Root, int64(c.Index), b.work.Digest(data).Root) != nil {
 		return false
 	}
-	if b.has[c.Index], b.missing = true, b.missing-1; b.spool != nil {
+	b.has[c.Index], b.missing = true, b.missing-1
+	if b.spool != nil {
 		b.spool.write(data, from)
 		return true
 	}
 	if b.joiner == nil {
 		b.joiner = b.work.NewJoiner(b.digest.Size)
 	}
-	if b.joiner.Put(from, data); b.whole() {
+	b.joiner.Put(from, data)
+	if b.whole() {
 		b.fill(b.joiner.Bytes())
 	}
 	return true
@@ -79,8 +83,11 @@ func (b *blob) chunk(i int) *wire.Chunk {
 	var data []byte
 	if from, to := b.bounds(i); b.file == nil {
 		data = b.data[from:to]
-	} else if data = b.readChunk(i); data == nil {
-		return nil
+	} else {
+		data = b.readChunk(i)
+		if data == nil {
+			return nil
+		}
 	}
 	return &wire.Chunk{Digest: b.digest, Index: i, Data: data, Proof: b.proof(i)}
 }

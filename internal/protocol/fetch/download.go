@@ -16,9 +16,6 @@ const (
 	window = wire.MaxInTransit / 4
 	// Chunks asked of one peer over all blobs: its places in that peer's queue. It would drop more.
 	peerWindow = 2 * window
-	// A replica has only one source for a new change, and its submitter is waiting. This is over
-	// all blobs. The rest of what the transport can put together at a time is left to plans.
-	replicaWindow = wire.MaxInTransit * 3 / 4
 
 	overtakenBy       = 50 * time.Millisecond  // a source serves in order, so a chunk is lost if one that was asked for so much later has come
 	lostAfter         = time.Second            // a chunk, if its source has sent others since
@@ -87,7 +84,9 @@ func (f *download) rest(source *source, until time.Time) {
 func (s *Fetcher) onLack(f *download, from core.Peer) {
 	if source := f.find(from); source != nil && len(source.owed) > 0 {
 		f.rest(source, s.env.Clock.Now().Add(lackingFor))
-		source.failed, source.lacked, s.changed = true, s.betweenReplicas(from), true
+		source.failed = true
+		source.lacked = s.betweenReplicas(from)
+		s.changed = true
 	}
 }
 
@@ -106,6 +105,9 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	}
 	if at := slices.Index(source.owed, c.Index); at >= 0 {
 		source.owed, source.heard = slices.Delete(source.owed, at, at+1), now
+		if s.betweenReplicas(from) {
+			s.windows[from] = s.windows[from].after(now.Sub(f.askedAt[c.Index]))
+		}
 		if asked := f.askedAt[c.Index]; asked.After(source.reached) {
 			source.reached, source.trip = asked, now.Sub(asked)
 		}
@@ -113,7 +115,9 @@ func (s *Fetcher) onChunk(b *blob, from core.Peer, c *wire.Chunk) {
 	if !fresh {
 		return
 	}
-	b.used, source.failed, source.lacked = now, false, false
+	b.used = now
+	source.failed = false
+	source.lacked = false
 	if b.missing == 0 {
 		b.fetch = nil
 	}
@@ -129,6 +133,7 @@ func (s *Fetcher) wakeDownloads(now time.Time) time.Time {
 		}
 	}
 	if len(blobs) == 0 {
+		clear(s.windows)
 		return core.Never
 	}
 	if !s.changed && now.Before(s.lookAt) {
@@ -137,7 +142,12 @@ func (s *Fetcher) wakeDownloads(now time.Time) time.Time {
 	owed := map[core.Peer]int{}
 	for _, b := range blobs {
 		for _, source := range b.fetch.sources {
-			if b.fetch.writeOff(source, now); !source.lacked {
+			before := len(source.owed)
+			b.fetch.writeOff(source, now)
+			if s.betweenReplicas(source.peer) {
+				s.windows[source.peer] = s.windows[source.peer].changedBy(lossCosts * float64(len(source.owed)-before))
+			}
+			if !source.lacked {
 				owed[source.peer] += len(source.owed)
 			}
 		}
@@ -208,7 +218,7 @@ func (s *Fetcher) betweenReplicas(p core.Peer) bool { return p.IsReplica() && s.
 func (s *Fetcher) room(source *source, owed int) int {
 	room := min(window-len(source.owed), peerWindow-owed)
 	if s.betweenReplicas(source.peer) {
-		room = replicaWindow - owed
+		room = s.windows[source.peer].size() - owed
 	}
 	// Asking for several chunks at a time saves requests.
 	if room < window/2 {
@@ -222,10 +232,8 @@ func (s *Fetcher) ask(b *blob, source *source, room int, now time.Time) int {
 	f := b.fetch
 	var chunks []int
 	for i := f.first; i < len(b.has) && len(chunks) < room; i++ {
-		if b.has[i] || slices.Contains(source.owed, i) {
-			continue
-		}
-		if f.askedAt[i].IsZero() || len(source.owed) == 0 && now.Sub(f.askedAt[i]) >= askElsewhereAfter {
+		due := f.askedAt[i].IsZero() || len(source.owed) == 0 && now.Sub(f.askedAt[i]) >= askElsewhereAfter
+		if due && !b.has[i] && !slices.Contains(source.owed, i) {
 			chunks, f.askedAt[i] = append(chunks, i), now
 		}
 	}
@@ -236,6 +244,8 @@ func (s *Fetcher) ask(b *blob, source *source, room int, now time.Time) int {
 		source.heard = now
 	}
 	source.owed = append(source.owed, chunks...)
-	s.env.Net.Send(&wire.Want{Digest: b.digest, Number: f.number, Chunks: chunks, Accept: Accepted(s.env.Self)}, source.peer)
+	for some := range slices.Chunk(chunks, wire.MaxWanted) {
+		s.env.Net.Send(&wire.Want{Digest: b.digest, Number: f.number, Chunks: some, Accept: Accepted(s.env.Self)}, source.peer)
+	}
 	return len(chunks)
 }

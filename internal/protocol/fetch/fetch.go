@@ -48,6 +48,8 @@ type Fetcher struct {
 	blobs  []*blob // those being fetched or served; each digest at most once
 	server server  // answers peers
 
+	windows map[core.Peer]replicaWindow // while a replica has downloads, for each of the others
+
 	changed bool      // a download has had news since the last look at them
 	lookAt  time.Time // when they are looked at without any
 
@@ -59,7 +61,7 @@ type Fetcher struct {
 
 // New returns a Fetcher that holds nothing.
 func New(env core.Env, config Config) *Fetcher {
-	return &Fetcher{env: env, config: config, server: newServer(env, config.Pacer)}
+	return &Fetcher{env: env, config: config, server: newServer(env, config.Pacer), windows: map[core.Peer]replicaWindow{}}
 }
 
 func (s *Fetcher) find(d cosign.Digest) *blob {
@@ -231,7 +233,8 @@ func (s *Fetcher) Receive(from core.Peer, m wire.Message) bool {
 
 // Wake does what is due, and returns when there will be more.
 func (s *Fetcher) Wake() time.Time {
-	if s.collectFile(); len(s.blobs) == 0 {
+	s.collectFile()
+	if len(s.blobs) == 0 {
 		return core.Never
 	}
 	now := s.env.Clock.Now()

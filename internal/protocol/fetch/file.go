@@ -87,7 +87,8 @@ func (s *Fetcher) collectFile() {
 		return
 	}
 	b := s.hashing.blob
-	if s.hashing = nil; b.file == nil {
+	s.hashing = nil
+	if b.file == nil {
 		if held := s.find(b.digest); held != nil {
 			held.tree = b.tree
 		}
@@ -95,7 +96,9 @@ func (s *Fetcher) collectFile() {
 		b.file.Damaged()
 	} else if s.find(b.digest) == nil {
 		served := s.open(b.digest)
-		served.file, served.tree, served.missing = b.file, b.tree, 0
+		served.file = b.file
+		served.tree = b.tree
+		served.missing = 0
 	}
 }
 
@@ -105,7 +108,8 @@ func (b *blob) readChunk(i int) []byte {
 	from, to := b.bounds(i)
 	data := make([]byte, to-from)
 	b.file.ReadAt(data, int64(from))
-	if b.work.Charge(core.Hashing, len(data)); tlog.RecordHash(data) != b.tree[tlog.StoredHashIndex(0, int64(i))] {
+	b.work.Charge(core.Hashing, len(data))
+	if tlog.RecordHash(data) != b.tree[tlog.StoredHashIndex(0, int64(i))] {
 		return nil
 	}
 	return data

@@ -69,7 +69,7 @@ func newServer(env core.Env, p *pacer.Pacer) server {
 func (v *server) enqueue(to core.Peer, d delivery) {
 	turns, room := &v.witnesses, min(peerWindow-len(v.waiting[to]), maxQueued-v.queued)
 	if to.IsReplica() {
-		turns, room = &v.replicas, wire.MaxWanted-len(v.waiting[to])
+		turns, room = &v.replicas, widest-len(v.waiting[to])
 	}
 	// A witness that asks again may only have had to wait for its turn.
 	if room <= 0 || !to.IsReplica() && slices.Contains(v.waiting[to], d) {
@@ -87,7 +87,8 @@ func (v *server) dequeue(turns *[]core.Peer) (core.Peer, delivery) {
 	to := (*turns)[0]
 	d := v.waiting[to][0]
 	v.waiting[to], *turns = slices.Delete(v.waiting[to], 0, 1), (*turns)[1:]
-	if v.queued--; len(v.waiting[to]) > 0 {
+	v.queued--
+	if len(v.waiting[to]) > 0 {
 		*turns = append(*turns, to)
 	} else {
 		delete(v.waiting, to)

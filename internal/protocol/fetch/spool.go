@@ -22,7 +22,8 @@ type spool struct {
 func (s *Fetcher) Spool(d cosign.Digest, number uint64, from []core.Peer) (name string, err error) {
 	b := s.find(d)
 	if b == nil && s.spooling == nil {
-		if b, err = s.beginSpool(d); err != nil {
+		b, err = s.beginSpool(d)
+		if err != nil {
 			return "", err
 		}
 	}

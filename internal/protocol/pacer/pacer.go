@@ -126,6 +126,13 @@ func (p *Pacer) Send(m wire.Message, to ...core.Peer) {
 	}
 }
 
+// SendBeside is [Pacer.Send] for what the replicas send each other all the time. It takes no probes.
+func (p *Pacer) SendBeside(m wire.Message, to ...core.Peer) {
+	p.drain()
+	p.env.Net.Send(m, to...)
+	p.sent += int64(wire.CostOf(m)) * int64(len(to))
+}
+
 // Echo takes the echo of a probe to another replica, whoever sent the probe. It proves only what was sent before
 // that probe left, and counts from when it came, however long it has waited for a busy thread since.
 func (p *Pacer) Echo(m *wire.Echo) {

@@ -86,3 +86,15 @@ func TestWhatIsSentBesideThePacerTakesRoom(t *testing.T) {
 		t.Error("the queue has not drained")
 	}
 }
+
+func TestTheFeedTakesRoomAndNoProbes(t *testing.T) {
+	l := &link{now: time.Unix(1e9, 0), mbit: 100, trip: time.Millisecond}
+	p := New(core.Env{Clock: l, Net: l})
+	p.SetReplicas([]core.Peer{"@other"})
+	for range 500 {
+		p.SendBeside(&wire.Published{Certificate: make([]byte, 1000)}, "@other")
+	}
+	if p.Ready(Change) || len(l.echoes) > 0 {
+		t.Errorf("behind a queue of %v, ready is %v, and it has sent %d probes", l.queue(), p.Ready(Change), len(l.echoes))
+	}
+}

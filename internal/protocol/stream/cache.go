@@ -46,7 +46,7 @@ type segment struct {
 	digest  cosign.Digest
 	blocks  []block
 	bytes   int               // of the blocks of which a witness has a symbol
-	expires time.Time         // when it is forgotten
+	expires time.Time         // see [segment.expired]
 	served  map[core.Peer]int // symbols, in answer to each peer's repairs
 	assembly
 }
@@ -56,13 +56,15 @@ type block struct {
 	root    wire.Node      // set with the first symbol
 	symbols []*wire.Symbol // on a witness at most k, which complete any peer's set
 	have    uint64         // bit i is set if symbols has index i
-	stowed  *bulk.Piece    // if not nil it has the symbols, and the list has only the first, without its data: see [Receiver.stow]
+	spilled *bulk.Piece    // if not nil it has the symbols, and the list has only the first, without its data: see [Receiver.spill]
 	asks    int            // how often more have been asked for
 	askAt   time.Time      // when to ask for more; zero until it is known to have been sent
 }
 
 func (b *block) add(m *wire.Symbol, root wire.Node) {
-	b.root, b.symbols, b.have = root, append(b.symbols, m), b.have|1<<m.Index
+	b.root = root
+	b.symbols = append(b.symbols, m)
+	b.have = b.have | 1<<m.Index
 }
 
 // count returns how many symbols a witness has of b.
@@ -82,11 +84,11 @@ func (l *symbolList) Code(c *wire.Codec) {
 
 // all returns b's symbols in the order in which they came.
 func (b *block) all() symbolList {
-	if b.stowed == nil {
+	if b.spilled == nil {
 		return b.symbols
 	}
 	var symbols symbolList
-	if err := wire.Unmarshal(b.stowed.Bytes(), &symbols); err != nil {
+	if err := wire.Unmarshal(b.spilled.Bytes(), &symbols); err != nil {
 		panic(err) // they are as they were written
 	}
 	return symbols
@@ -118,10 +120,10 @@ func (c *cache) find(d cosign.Digest) *segment {
 func (c *cache) open(d cosign.Digest, now time.Time) *segment {
 	s := c.find(d)
 	if s == nil {
-		if c.expire(now); len(c.segments) == maxSegments {
+		c.expire(now)
+		if len(c.segments) == maxSegments {
 			first := slices.MinFunc(c.segments, func(a, b *segment) int { return a.expires.Compare(b.expires) })
-			first.expires = now
-			c.expire(now)
+			c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool { return s == first })
 		}
 		s = &segment{digest: d, blocks: make([]block, blocksIn(d.Size))}
 		s.missing = len(s.blocks)
@@ -148,8 +150,20 @@ func (c *cache) otherBytes() int {
 }
 
 func (c *cache) expire(now time.Time) {
-	c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool { return !now.Before(s.expires) })
+	c.segments = slices.DeleteFunc(c.segments, func(s *segment) bool { return !now.Before(s.expires.Add(s.awaitsLeaderFor())) })
 }
+
+// awaitsLeaderFor returns how long an expired segment is kept all the same. If a leader goes in the middle of a batch, the
+// next must get that and examine it before it goes on. A second for each MiB is some ten times what that takes.
+func (s *segment) awaitsLeaderFor() time.Duration {
+	if s.batch && s.begun && s.hasGaps() {
+		return time.Duration(s.digest.Size>>20) * time.Second
+	}
+	return 0
+}
+
+// expired reports whether there has been no news of s for [Retention]. Nothing is done for it then.
+func (s *segment) expired(now time.Time) bool { return !now.Before(s.expires) }
 
 // serve answers a repair, within the peer's share of the answers.
 //
@@ -172,7 +186,7 @@ func (c *cache) serve(env core.Env, to core.Peer, m *wire.Repair, send func(wire
 		// Two who are asked should not both begin with the same symbol.
 		b := &s.blocks[gap.Block]
 		first, owed := env.Rand.IntN(max(len(b.symbols), b.count())), lacks+lacks/2+1
-		if b.stowed != nil && (owed <= 0 || b.have&^gap.Have == 0) {
+		if b.spilled != nil && (owed <= 0 || b.have&^gap.Have == 0) {
 			continue // nothing is read that the peer does not pay for
 		}
 		symbols := b.all()

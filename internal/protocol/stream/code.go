@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/reedsolomon"
 
 	"halden.example/halden/cosign"
@@ -131,11 +130,7 @@ func (s shape) decode(symbols []*wire.Symbol) []byte {
 	if s.packed == 0 {
 		return data
 	}
-	if size, err := s2.DecodedLen(data); err != nil || size != s.to-s.from {
-		return nil
-	}
-	data, _ = s2.Decode(nil, data) // nil if it is corrupt
-	return data
+	return unpack(data, s.to-s.from)
 }
 
 // wellFormed reports whether m has the place and the size of a symbol of its segment.

@@ -50,7 +50,8 @@ func (s *Sender) await(t *Transfer) {
 		if !s.config.Alive(i) {
 			continue
 		}
-		if alive++; len(c.silent) < sampleSize {
+		alive++
+		if len(c.silent) < sampleSize {
 			c.silent = append(c.silent, core.Witness(s.config.Roster, i))
 		}
 	}
@@ -80,10 +81,12 @@ func (s *Sender) onWhole(from core.Peer, m *wire.Whole) {
 	for _, t := range s.awaited {
 		c := t.confirmation
 		if i := slices.Index(c.silent, from); i >= 0 && t.Digest == m.Segment {
-			if c.silent, c.short = slices.Delete(c.silent, i, i+1), c.short-1; c.needed == 0 {
+			c.silent, c.short = slices.Delete(c.silent, i, i+1), c.short-1
+			if c.needed == 0 {
 				continue
 			}
-			if c.needed--; c.needed == 0 {
+			c.needed--
+			if c.needed == 0 {
 				c.at = s.env.Clock.Now()
 				c.grace = stragglersNeed(c.at.Sub(t.sentAt))
 			}

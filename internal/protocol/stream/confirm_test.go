@@ -52,6 +52,7 @@ func TestAQuarterCannotConfirmASegment(t *testing.T) {
 // The liars pass nothing on and answer nothing, and the first asks are lost.
 func TestAQuarterCannotHoldASegmentBack(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	n := newNetwork(t, 512)
 	liar, began := func(i int) bool { return i >= 0 && i/4%4 == 0 }, n.Now()
 	n.tamper = func(from, _ int, m wire.Message) wire.Message {

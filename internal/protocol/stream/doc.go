@@ -21,6 +21,7 @@
 // Both sides:
 //
 //	code.go      a segment's blocks and symbols, and how a symbol is authenticated
+//	pack.go      how a block is compressed
 //	groups.go    groups and neighbours, which follow from the roster alone
 //	cache.go     the symbols that a node holds, and how it serves them
 //
@@ -29,7 +30,9 @@
 //	sender.go    dealing symbols out; begin here
 //	confirm.go   when a statement may name a lean segment
 //	pace.go      how fast a batch is dealt
+//	dealers.go   having the standbys deal most of it; and their side, a [Dealer]
 //	ahead.go     coding its next blocks meanwhile
+//	recode.go    coding an old block again, which every witness has lost
 //	offer.go     a batch's window, and when a statement may name it
 //
 // The witness's side, a [Receiver]:

@@ -11,7 +11,7 @@ import (
 // A greeter sends a first message to a witness's group and neighbours, as the directory finds them. From
 // that they learn where this witness is, so only the later of two to start has to find the other.
 type greeter struct {
-	strangers []core.Peer // those that it has yet to greet
+	ungreeted []core.Peer // those that it has yet to greet
 	// postponed is the group of a witness that has restarted. They can reach it as before, so it
 	// meets them only when it has a symbol for them: that takes a key and a signature each.
 	postponed []core.Peer
@@ -22,7 +22,8 @@ type greeter struct {
 
 func (r *Receiver) beginGreeting(known bool) {
 	r.greeter = greeter{}
-	if r.meet(r.neighbours); known {
+	r.meet(r.neighbours)
+	if known {
 		r.postponed = r.group
 	} else {
 		r.meet(r.group)
@@ -31,26 +32,28 @@ func (r *Receiver) beginGreeting(known bool) {
 
 func (r *Receiver) meet(peers []core.Peer) {
 	for _, p := range peers {
-		if !slices.Contains(r.strangers, p) {
-			r.strangers = append(r.strangers, p)
+		if !slices.Contains(r.ungreeted, p) {
+			r.ungreeted = append(r.ungreeted, p)
 		}
 	}
-	r.config.Seek(r.strangers...)
+	r.config.Seek(r.ungreeted...)
 }
 
 // dealt keeps a symbol for the members that the witness has not met yet, and finds them at once.
 func (r *Receiver) dealt(symbol *wire.Symbol) {
 	if r.postponed != nil {
 		r.meet(r.postponed)
-		r.config.Locate(r.strangers...)
-		r.postponed, r.first, r.dealtAt = nil, symbol, r.env.Clock.Now()
+		r.config.Locate(r.ungreeted...)
+		r.postponed = nil
+		r.first = symbol
+		r.dealtAt = r.env.Clock.Now()
 	}
 }
 
 // greet greets the strangers that have been found.
 func (r *Receiver) greet(now time.Time) {
 	var found []core.Peer
-	r.strangers = slices.DeleteFunc(r.strangers, func(p core.Peer) bool {
+	r.ungreeted = slices.DeleteFunc(r.ungreeted, func(p core.Peer) bool {
 		known := r.config.Known(p)
 		if known {
 			found = append(found, p)

@@ -25,6 +25,7 @@ type network struct {
 	keys      *testnet.Network
 	sender    *Sender
 	witnesses []*witness
+	standbys  []core.Peer              // see [network.addStandbys]
 	offered   map[cosign.Digest][]byte // the leader goes on offering these
 
 	// tamper may replace a message, or return nil to lose it.
@@ -89,7 +90,8 @@ func (n *network) newLeader() {
 	n.Start(leader, nil, func(env core.Env) core.Machine {
 		n.sender = NewSender(env, SenderConfig{
 			Roster: n.keys.Roster, Pacer: pacer.New(env), Alive: func(i int) bool { return !n.witnesses[i].dead },
-			Sign: func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
+			Standbys: func() []core.Peer { return n.standbys },
+			Sign:     func(message []byte) []byte { return ed25519.Sign(n.keys.Authority.PrivateKey(), message) },
 		})
 		return n
 	})

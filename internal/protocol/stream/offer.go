@@ -18,6 +18,8 @@ const (
 	// So it queues for less than horizon on any link, and it grows wherever the way to a
 	// witness through a forwarder and back, about 350 ms, is shorter than that.
 	// minWindow takes 0.4 s of a link of 5 Mbit/s.
+	//
+	// It would take 3 s to grow to 50 Mbit/s. So that of a large batch is doubled until the median witness first lags by horizon.
 	minWindow = 3
 	horizon   = 600 * time.Millisecond
 
@@ -48,6 +50,8 @@ type offer struct {
 	kept     cosign.Set  // have said that it is applied and on their disks
 	enoughAt time.Time   // when those became a threshold, or zero
 
+	starting bool // its window is doubled
+
 	answers median     // how many blocks the last to answer said they have
 	aided   median     // for how many they had to ask
 	arrived int        // the median of those
@@ -66,7 +70,7 @@ func (s *Sender) Offer(d cosign.Digest, data []byte) {
 		n := len(s.config.Roster.Witnesses)
 		o = &offer{Transfer: Transfer{Digest: d, data: data, parity: ample}, asked: cosign.NewSet(n), askedAt: make([]time.Time, n), kept: cosign.NewSet(n)}
 		if d.Size > leanAbove {
-			o.parity = lean
+			o.parity, o.starting = lean, true
 		}
 		s.offers = append(s.offers, o)
 	}
@@ -129,7 +133,11 @@ func (o *offer) hasRoom() bool {
 		return false
 	}
 	arrived := min(o.arrived, o.coded)
-	return o.coded-arrived < minWindow+max(arrived-o.history[0].arrived, 0)
+	window := minWindow + max(arrived-o.history[0].arrived, 0)
+	if o.starting {
+		window *= 2
+	}
+	return o.coded-arrived < window
 }
 
 // sendOffers tells the witnesses that lack a batch how much of it has been sent. That is
@@ -140,15 +148,22 @@ func (s *Sender) sendOffers(now time.Time) time.Time {
 	for _, o := range s.offers {
 		if !now.Before(o.stepAt) {
 			s.tendPace(o, now)
+			lag := o.lagOf(o.arrived, now)
+			o.starting = o.starting && lag < horizon
+			if lag >= 2*slowestTrip {
+				s.dealers.distrust(now)
+			}
 			o.history = slices.DeleteFunc(o.history, func(p progress) bool { return now.Sub(p.at) > horizon })
 			o.history = append(o.history, progress{now, o.sent(), min(o.arrived, o.coded)})
 			count := divideUp(n, int(time.Second/offerStep))
-			if o.stepAt = now.Add(offerStep); !o.finished() {
+			o.stepAt = now.Add(offerStep)
+			if !o.finished() {
 				count = max(count, min(n, answersKept/4)) // so that the median is no older than 100 ms
 			}
 			var peers []core.Peer
 			for range count {
-				if o.turn = (o.turn + 1) % n; o.kept.Has(o.turn) {
+				o.turn = (o.turn + 1) % n
+				if o.kept.Has(o.turn) {
 					o.hear(blocksIn(o.Digest.Size)) // or liars would soon be all who answer
 				} else {
 					o.ask(o.turn, now)
@@ -173,7 +188,8 @@ func (s *Sender) onHave(from core.Peer, m *wire.Have) {
 		return
 	}
 	if m.Kept {
-		if o.kept.Add(i); o.enoughAt.IsZero() && o.kept.Count() >= s.config.Roster.Threshold {
+		o.kept.Add(i)
+		if o.enoughAt.IsZero() && o.kept.Count() >= s.config.Roster.Threshold {
 			o.enoughAt = s.env.Clock.Now()
 		}
 	}
@@ -181,10 +197,11 @@ func (s *Sender) onHave(from core.Peer, m *wire.Have) {
 		o.asked.Remove(i)
 		blocks := max(min(m.Blocks, blocksIn(o.Digest.Size)), 0)
 		o.resumed = o.resumed || blocks > o.coded && blocks < blocksIn(o.Digest.Size)
-		s.pace.heard = true
+		s.batchPace.heard = true
 		now := s.env.Clock.Now()
-		s.pace.noteLag(max(o.lagOf(blocks, now), now.Sub(o.askedAt[i])), now)
-		if o.hear(blocks); o.aided.add(blocks-max(min(m.Unaided, blocks), 0)) > minWindow+o.arrived/5 && len(o.aided) == answersKept {
+		s.batchPace.noteLag(max(o.lagOf(blocks, now), now.Sub(o.askedAt[i])), now)
+		o.hear(blocks)
+		if o.aided.add(blocks-max(min(m.Unaided, blocks), 0)) > minWindow+o.arrived/5 && len(o.aided) == answersKept {
 			o.parity = ample
 		}
 	}
@@ -198,7 +215,8 @@ func (o *offer) ask(witness int, now time.Time) {
 }
 
 func (o *offer) hear(blocks int) {
-	if o.arrived = o.answers.add(blocks); len(o.answers) == answersKept {
+	o.arrived = o.answers.add(blocks)
+	if len(o.answers) == answersKept {
 		o.known = o.arrived
 	}
 }

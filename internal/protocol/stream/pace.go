@@ -22,8 +22,8 @@ const (
 	slowLag = 120 * time.Millisecond
 )
 
-// A pace is the bytes a second that batches take of each witness's link.
-type pace struct {
+// A batchPace is the bytes a second that batches take of each witness's link.
+type batchPace struct {
 	*rate.Limiter
 	wanted  rate.Limit // the limit, unless it is stalled
 	stalled bool       // a witness has lagged by slowLag, and in each round since by quickLag
@@ -39,20 +39,20 @@ type round struct {
 	limited bool          // a symbol has waited for the pace
 }
 
-func newPace() pace {
-	return pace{Limiter: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket), wanted: batchRate}
+func newBatchPace() batchPace {
+	return batchPace{Limiter: rate.NewLimiter(batchRate, wire.MaxSymbols*wire.SymbolPacket), wanted: batchRate}
 }
 
-// take charges a symbol, or else returns how long it must wait.
-func (p *pace) take(now time.Time) (wait time.Duration) {
-	if p.AllowN(now, wire.SymbolPacket) {
+// take charges some symbols, or else returns how long they must wait.
+func (p *batchPace) take(symbols int, now time.Time) (wait time.Duration) {
+	if p.AllowN(now, symbols*wire.SymbolPacket) {
 		return 0
 	}
 	p.limited = true
 	return time.Second * time.Duration(p.Burst()/2) / time.Duration(p.Limit())
 }
 
-func (p *pace) noteLag(lag time.Duration, now time.Time) {
+func (p *batchPace) noteLag(lag time.Duration, now time.Time) {
 	p.lag = max(p.lag, lag)
 	if lag >= slowLag && !p.stalled {
 		p.wanted, p.stalled = max(p.wanted/2, batchRate), true
@@ -61,7 +61,7 @@ func (p *pace) noteLag(lag time.Duration, now time.Time) {
 }
 
 // endRound adjusts the pace.
-func (p *pace) endRound(now time.Time) {
+func (p *batchPace) endRound(now time.Time) {
 	calm := p.lag < quickLag && p.heard && p.limited
 	switch {
 	case p.stalled:
@@ -78,7 +78,7 @@ func (p *pace) endRound(now time.Time) {
 }
 
 // set keeps the burst at 13 ms of the pace, so that a late timer wastes none of it.
-func (p *pace) set(limit rate.Limit, now time.Time) {
+func (p *batchPace) set(limit rate.Limit, now time.Time) {
 	if limit != p.Limit() {
 		p.SetLimitAt(now, limit)
 		p.SetBurstAt(now, int(wire.MaxSymbols*wire.SymbolPacket*limit/batchRate))
@@ -87,7 +87,7 @@ func (p *pace) set(limit rate.Limit, now time.Time) {
 
 // tendPace follows the witnesses' answers to an offer, and their silence. It is for each of its steps.
 func (s *Sender) tendPace(o *offer, now time.Time) {
-	p := &s.pace
+	p := &s.batchPace
 	if len(s.offers) > 1 || o.resumed || o.coded == 0 { // counts of blocks would not show the lag, or it is a new batch
 		p.wanted = batchRate
 		p.set(batchRate, now)

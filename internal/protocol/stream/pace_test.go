@@ -13,7 +13,7 @@ import (
 func (n *network) highestPace(size int, limit time.Duration) (highest float64) {
 	d := n.offer(n.random(size))
 	n.RunUntil(limit, func() bool {
-		highest = max(highest, float64(n.sender.pace.Limit())/batchRate)
+		highest = max(highest, float64(n.sender.batchPace.Limit())/batchRate)
 		return n.sender.Kept(d)
 	})
 	return highest

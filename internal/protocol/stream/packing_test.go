@@ -65,3 +65,22 @@ func TestABlockUnpacksToItsOwnLengthOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+// A witness of version 7 knows only S2.
+func TestBlocksAreInColumnsOnlyFromVersion8(t *testing.T) {
+	for version, want := range map[int]bool{7: false, 8: true} {
+		n := newNetwork(t, 4)
+		n.sender.SetVersion(version)
+		n.tamper = func(_, _ int, m wire.Message) wire.Message {
+			if symbol, ok := m.(*wire.Symbol); ok && symbol.Index == 0 && (symbol.Data[0] == inColumns) != want {
+				t.Errorf("in version %d a block begins with %d", version, symbol.Data[0])
+			}
+			return m
+		}
+		data := n.halfRepeats(2 * BlockSize)
+		n.send(data)
+		if n.Run(time.Second); len(n.lacking(data, nil)) > 0 {
+			t.Errorf("in version %d, %v lack it", version, n.lacking(data, nil))
+		}
+	}
+}

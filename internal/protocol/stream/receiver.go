@@ -66,7 +66,9 @@ func NewReceiver(env core.Env, config ReceiverConfig) *Receiver {
 // SetRoster moves the witness to its group in the roster that signs from now on. known says
 // that it has been in that group before, and so that the others have its address.
 func (r *Receiver) SetRoster(roster *cosign.Roster, known bool) {
-	r.roster, r.group, r.helpers = roster, nil, newHelpers()
+	r.roster = roster
+	r.group = nil
+	r.helpers = newHelpers()
 	if self, listed := roster.Index(string(r.env.Self)); listed {
 		for _, i := range groupOf(self, len(roster.Witnesses)) {
 			r.group = append(r.group, core.Witness(roster, i))
@@ -159,7 +161,7 @@ func (r *Receiver) authenticate(from core.Peer, m *wire.Symbol, b *block) (wire.
 		return root, true
 	}
 	if !r.env.Work.Verify(r.roster.AuthorityKey(), signed(r.roster.Origin, m, root), m.Signature[:]) {
-		r.config.Budget.Fine(from, budget.Trifle)
+		r.config.Budget.Fine(from, budget.StampCheck)
 		return root, false
 	}
 	return root, true
@@ -184,12 +186,13 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
 		return
 	}
 	b.add(m, root)
-	if s.heard, s.begun = now, true; len(b.symbols) < shape.k {
+	s.heard, s.begun = now, true
+	if len(b.symbols) < shape.k {
 		r.expectBy(b, now.Add(askEvery))
 		return
 	}
 	r.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k)*shape.k/shape.n)
-	r.env.Work.Charge(core.Hashing, shape.packed) // unpacking is as quick
+	r.env.Work.Charge(core.Hashing, unpackingCost*shape.packed)
 	type decoding struct {
 		root             wire.Node
 		from, to, packed int
@@ -202,21 +205,22 @@ func (r *Receiver) store(m *wire.Symbol, root wire.Node) {
 		s.joiner.Hash()
 	}
 	s.aided += min(b.asks, 1)
-	r.stow(s, b)
-	if s.missing--; s.missing == 0 {
+	r.spill(s, b)
+	s.missing--
+	if s.missing == 0 {
 		r.assemble(s)
 	}
 }
 
-// stowAbove bytes, a segment's symbols are kept in [bulk] memory. They take about as much as it does, and few are ever asked for.
-const stowAbove = 16 << 20
+// spillAbove bytes, a segment's symbols are kept in [bulk] memory. They take about as much as it does, and few are ever asked for.
+const spillAbove = 16 << 20
 
-// stow does that with a block that has become whole. Simulated nodes share their symbols instead.
-func (r *Receiver) stow(s *segment, b *block) {
-	if s.digest.Size > stowAbove && r.env.Work.Meter == nil {
+// spill does that with a block that has become whole. Simulated nodes share their symbols instead.
+func (r *Receiver) spill(s *segment, b *block) {
+	if s.digest.Size > spillAbove && r.env.Work.Meter == nil {
 		first := *b.symbols[0]
 		first.Data, first.Path = nil, nil
-		b.stowed, b.symbols = new(s.arena.Keep(wire.Marshal(new(b.all())))), []*wire.Symbol{&first}
+		b.spilled, b.symbols = new(s.arena.Keep(wire.Marshal(new(b.all())))), []*wire.Symbol{&first}
 	}
 }
 
@@ -246,8 +250,9 @@ func (r *Receiver) onOffer(leader core.Peer, m *wire.Offer) {
 // Confirm tells the leader of each offered batch that has now been stored and applied.
 func (r *Receiver) Confirm() {
 	for _, s := range slices.Clone(r.cache.segments) { // Keep may open others
-		if s.batch && !s.kept {
-			if s.held, s.kept = r.config.Keep(s.digest, s.leader); s.kept {
+		if s.batch && !s.kept && !s.expired(r.env.Clock.Now()) {
+			s.held, s.kept = r.config.Keep(s.digest, s.leader)
+			if s.kept {
 				r.report(s)
 			}
 		}

@@ -35,7 +35,9 @@ func (r *Receiver) Need(d cosign.Digest, from core.Peer) {
 		for i := range s.blocks {
 			s.blocks[i].askAt = now
 		}
-		s.named, s.heard, r.lookAt = true, now, now
+		s.named = true
+		s.heard = now
+		r.lookAt = now
 	}
 	if from.IsReplica() {
 		s.leader = from
@@ -79,7 +81,8 @@ func (r *Receiver) expect(d cosign.Digest, blocks int) *segment {
 
 // expectBy puts off asking for more of b until then.
 func (r *Receiver) expectBy(b *block, at time.Time) {
-	if b.askAt = at; r.lookAt.IsZero() {
+	b.askAt = at
+	if r.lookAt.IsZero() {
 		r.lookAt = at
 	}
 }
@@ -101,7 +104,8 @@ func (r *Receiver) look(now time.Time) time.Time {
 			}
 		}
 	}
-	if r.lookAt = (time.Time{}); !slices.ContainsFunc(r.cache.segments, (*segment).hasGaps) {
+	r.lookAt = (time.Time{})
+	if !slices.ContainsFunc(r.cache.segments, (*segment).hasGaps) {
 		return core.Never
 	}
 	r.lookAt = now.Add(lookEvery)
@@ -111,7 +115,7 @@ func (r *Receiver) look(now time.Time) time.Time {
 // The order in which segments are repaired.
 const (
 	smallTurn = iota
-	hearsayTurn
+	unvouchedTurn
 	batchTurn
 	never
 )
@@ -120,12 +124,14 @@ const (
 // a witness's invention, which no answer would ever complete. So it gets one round trip.
 func (s *segment) turn(now time.Time) int {
 	switch {
+	case s.expired(now):
+		return never
 	case s.batch:
 		return batchTurn
 	case s.begun || s.leader != "":
 		return smallTurn
 	case now.Sub(s.heard) < slowestTrip:
-		return hearsayTurn
+		return unvouchedTurn
 	}
 	return never
 }
@@ -144,10 +150,13 @@ func (r *Receiver) repair(s *segment, room int, now time.Time) int {
 			r.ask(s, m)
 			m, asked = &wire.Repair{Segment: s.digest}, 0
 		}
-		m.Gaps, asked, room = append(m.Gaps, wire.Gap{Block: i, Have: b.have}), asked+lacks, room-lacks
+		m.Gaps = append(m.Gaps, wire.Gap{Block: i, Have: b.have})
+		asked = asked + lacks
+		room = room - lacks
 		b.asks++
 		// No tick waits for a segment that has not been named, so its answers get longer.
-		if b.askAt = now.Add(askEvery); !s.named {
+		b.askAt = now.Add(askEvery)
+		if !s.named {
 			b.askAt = now.Add(2 * askEvery)
 		}
 	}

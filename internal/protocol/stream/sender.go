@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/pacer"
@@ -17,7 +15,7 @@ import (
 const Transit = 250 * time.Millisecond
 
 // Detour is the same for a draft. It is over what the quicker half of the symbols lose by going through a forwarder.
-// A keeper whom the draft reaches first asks for repairs.
+// A keeper that still lacks the segment then asks for repairs.
 const Detour = 190 * time.Millisecond
 
 // slowTransit is the same on the slowest paths, where the two hops take 1,000 ms or more, and a draft at least 400.
@@ -30,11 +28,11 @@ const slowRepair = 2 * slowestTrip
 // thousand packets, or 20 ms, for which plans and a round's reports must not wait.
 const slice = 2 * time.Millisecond
 
-// blocksKept is how many of a batch's last blocks the leader can repair: what [batchRate]
-// passes in two of the slowest round trips. Witnesses can repair the older ones.
+// blocksKept is how many of a batch's last blocks the leader keeps for repairs: what [batchRate]
+// passes in two of the slowest round trips. For the older ones, see recode.go.
 const blocksKept = int(batchRate * 2 * slowestTrip / time.Second / (wire.MaxSymbols * wire.SymbolPacket))
 
-// quickRepair is for how long it can repair a block however fast it deals: three asks between near witnesses.
+// quickRepair is for how long it keeps a block however fast it deals: three asks between near witnesses.
 const quickRepair = 6 * askEvery
 
 // A SenderConfig is what a [Sender] needs of its replica.
@@ -45,12 +43,15 @@ type SenderConfig struct {
 	Sign func(message []byte) []byte
 	// Alive reports whether the witness at that index has been heard from lately.
 	Alive func(index int) bool
-	Pacer *pacer.Pacer
+	// Standbys, unless it is nil, returns the other replicas that are near enough to deal for the leader.
+	Standbys func() []core.Peer
+	Pacer    *pacer.Pacer
 }
 
 // A Sender is the leader's side of the stream. It lasts for one term and one roster.
 type Sender struct {
-	pack func(dst, src []byte) []byte // the next leader's may give other bytes
+	pack    func(dst, src []byte) []byte // the next leader's may give other bytes
+	version int                          // of the protocol
 
 	env    core.Env
 	config SenderConfig
@@ -60,10 +61,13 @@ type Sender struct {
 	offers  []*offer    // batches, oldest first
 	cache   cache       // the symbols that it has lately sent, for repairs
 
-	room    int     // see [Sender.Room]
-	undealt [][]int // in each group, the members whose turn is still to come
-	pace    pace
-	yield   yield
+	recodeAt time.Time // no block is coded again before this
+
+	room      int     // see [Sender.Room]
+	undealt   [][]int // in each group, the members whose turn is still to come
+	batchPace batchPace
+	yield     yield
+	dealers   dealers
 }
 
 // A Transfer is the dealing out of one segment.
@@ -76,7 +80,10 @@ type Transfer struct {
 	queue  []*wire.Symbol // of the last of those, the symbols that have not left
 	sentAt time.Time      // when the latest symbol left
 	leftAt []time.Time    // when the last symbol of each block did, in their order
-	gone   int            // so many of the first can no longer be repaired
+	gone   int            // the symbols of so many of the first have been dropped
+
+	seals   map[int]seal // of the blocks that have been coded
+	recoded []int        // the blocks whose symbols have been brought back, oldest first
 
 	order  []int      // the blocks that have been chosen for coding
 	chosen cosign.Set // the same; nil before the first
@@ -97,6 +104,7 @@ func (t *Transfer) sent() int { return t.coded - min(len(t.queue), 1) }
 func (t *Transfer) finished() bool { return t.sent() == blocksIn(t.Digest.Size) }
 
 // choose returns the next block to code. Those that an earlier leader seems to have sent go last, or short terms would never get past them.
+// They go backwards, since what is missing among them was on its way when that leader went.
 func (t *Transfer) choose() int {
 	all := blocksIn(t.Digest.Size)
 	if t.chosen == nil {
@@ -109,8 +117,11 @@ func (t *Transfer) choose() int {
 	if t.known > t.coded {
 		block = t.known % all
 	}
-	for t.chosen.Has(block) {
-		block = (block + 1) % all
+	for block < all && t.chosen.Has(block) {
+		block++
+	}
+	for block == all || t.chosen.Has(block) {
+		block--
 	}
 	t.chosen.Add(block)
 	t.order = append(t.order, block)
@@ -125,6 +136,14 @@ func (t *Transfer) Delivered(now time.Time) bool {
 // Arrived reports whether a statement may name the segment: it is delivered, and any stragglers have had their time.
 func (t *Transfer) Arrived(now time.Time) bool {
 	return t.Delivered(now) && (t.confirmation == nil || now.Sub(t.confirmation.at) >= t.confirmation.grace)
+}
+
+// ArrivesIn returns how long it is until a segment has arrived. That is known if it has left, and nobody confirms it.
+func (t *Transfer) ArrivesIn(now time.Time) (_ time.Duration, known bool) {
+	if !t.finished() || t.confirmation != nil {
+		return 0, false
+	}
+	return max(Detour-now.Sub(t.Queued), 0), true
 }
 
 // MayLag reports whether a statement could overtake the segment on the slowest paths. Nobody confirms it,
@@ -146,10 +165,14 @@ func (t *Transfer) Age(now time.Time) time.Duration {
 
 // NewSender returns a Sender with nothing to send.
 func NewSender(env core.Env, config SenderConfig) *Sender {
-	s := &Sender{pack: s2.Encode, env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, pace: newPace()}
+	s := &Sender{pack: packerOf(wire.Oldest), env: env, config: config, cache: newCache(leaderAnswers), room: cosign.MaxBatch, batchPace: newBatchPace()}
+	s.dealers = newDealers(env, config.Pacer)
 	s.undealt = make([][]int, groupsIn(len(config.Roster.Witnesses)))
 	return s
 }
+
+// SetVersion says which version of the protocol is in use. At first that is the oldest.
+func (s *Sender) SetVersion(version int) { s.version, s.pack = version, packerOf(version) }
 
 // Roster returns the roster that s sends to.
 func (s *Sender) Roster() *cosign.Roster { return s.config.Roster }
@@ -176,9 +199,12 @@ func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
 		s.onHave(from, m)
 	case *wire.Whole:
 		s.onWhole(from, m)
+	case *wire.Dealt:
+		s.dealers.onDealt(from, m, s.env.Clock.Now())
 	case *wire.Repair:
 		// Repairs get only the room that nothing else wants. Neighbours answer them too.
 		if s.config.Pacer.Ready(pacer.Batch) {
+			s.recode(m, s.env.Clock.Now())
 			s.cache.serve(s.env, from, m, s.config.Pacer.Send)
 		}
 	default:
@@ -189,7 +215,7 @@ func (s *Sender) Receive(from core.Peer, m wire.Message) bool {
 
 // Wake sends what the link has room for, and returns when there will be more to do.
 func (s *Sender) Wake() time.Time {
-	return core.Earliest(s.sendOffers(s.env.Clock.Now()), s.deal(), s.askSamples(s.env.Clock.Now()))
+	return core.Earliest(s.sendOffers(s.env.Clock.Now()), s.dealers.wake(s.env.Clock.Now()), s.deal(), s.askSamples(s.env.Clock.Now()))
 }
 
 // deal sends the next symbol to every group, again and again, small changes first.
@@ -209,17 +235,26 @@ func (s *Sender) deal() time.Time {
 		if len(t.queue) == 0 && !s.code(t) {
 			return now.Add(offerStep)
 		}
+		standby, count := core.Peer(""), 1
 		if priority == pacer.Batch {
-			wait := s.pace.take(now)
+			standby = s.dealerFor(now)
+			if standby != "" {
+				count = min(wire.MaxCards, len(t.queue))
+			}
+			wait := s.batchPace.take(count, now)
 			if wait > 0 {
 				return now.Add(wait)
 			}
 			s.yield.dealtAt = now
 		}
-		dealt := *t.queue[0]
-		dealt.Pass = true
-		s.config.Pacer.Send(&dealt, s.forwarders()...)
-		t.queue, t.sentAt = t.queue[1:], now
+		if standby != "" {
+			s.handOver(t.queue[:count], standby, now)
+		} else {
+			dealt := *t.queue[0]
+			dealt.Pass = true
+			s.config.Pacer.Send(&dealt, witnessesAt(s.config.Roster, s.forwarders())...)
+		}
+		t.queue, t.sentAt = t.queue[count:], now
 		if len(t.queue) == 0 {
 			t.leftAt = append(t.leftAt, now)
 		}
@@ -231,7 +266,8 @@ func (s *Sender) deal() time.Time {
 
 // left follows the last symbol of the oldest small segment.
 func (s *Sender) left(t *Transfer) {
-	if s.small = slices.Delete(s.small, 0, 1); t.Digest.Size > BlockSize/2 {
+	s.small = slices.Delete(s.small, 0, 1)
+	if t.Digest.Size > BlockSize/2 {
 		s.room = max(BlockSize, int(float64(t.Digest.Size)*Transit.Seconds()/max(t.sentAt.Sub(t.Queued), slice).Seconds()))
 	}
 	if t.confirmation != nil {
@@ -256,12 +292,10 @@ func (s *Sender) code(t *Transfer) bool {
 	if t.unsigned == nil {
 		block := t.choose()
 		t.unsigned, t.root = t.encode(block, s.pack)
-		if s.pace.Limit() > batchRate {
+		if s.batchPace.Limit() > batchRate {
 			t.encodeAfter(s.env.Work, block, s.pack)
 		}
-		shape := shapeIn(t.unsigned[0])
-		s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))
-		s.env.Work.Charge(core.Hashing, shape.n*shape.size+4*(shape.to-shape.from)) // packing takes four times as long
+		s.chargeCoding(t.unsigned[0])
 	}
 	symbols := t.unsigned
 	// Witnesses take a block for as long as Retention after it was signed.
@@ -276,33 +310,54 @@ func (s *Sender) code(t *Transfer) bool {
 		m.Sent = symbols[0].Sent
 		copy(m.Signature[:], signature)
 	}
+	if t.seals == nil {
+		t.seals = map[int]seal{}
+	}
+	t.seals[t.order[t.coded]] = seal{t.root, symbols[0].Sent, symbols[0].Signature}
 	blocks := s.cache.open(t.Digest, s.env.Clock.Now()).blocks
 	blocks[t.order[t.coded]].symbols = symbols
 	for ; t.coded-t.gone >= blocksKept && s.env.Clock.Now().Sub(t.leftAt[t.gone]) > quickRepair; t.gone++ {
 		blocks[t.order[t.gone]].symbols = nil
 	}
 	dealt := min(t.parity(shapeIn(symbols[0]).k), len(symbols))
-	t.coded, t.queue, t.unsigned = t.coded+1, symbols[:dealt], nil
+	t.coded = t.coded + 1
+	t.queue = symbols[:dealt]
+	t.unsigned = nil
 	return true
+}
+
+func (s *Sender) chargeCoding(of *wire.Symbol) {
+	shape := shapeIn(of)
+	s.env.Work.Charge(core.Coding, shape.coded()*(shape.n-shape.k))
+	s.env.Work.Charge(core.Hashing, shape.n*shape.size+packingCost*(shape.to-shape.from))
 }
 
 // forwarders returns the next live member of each group. They take turns, so that the work
 // is spread evenly, in an order that is drawn anew each time. If it could be foreseen, ten
 // liars in a row in each group would get all the symbols of a small segment.
-func (s *Sender) forwarders() []core.Peer {
+func (s *Sender) forwarders() []int {
 	n, groups := len(s.config.Roster.Witnesses), len(s.undealt)
-	peers := make([]core.Peer, 0, groups)
+	indexes := make([]int, 0, groups)
 	for group := range s.undealt {
 		for range 2 * groupSize {
 			if len(s.undealt[group]) == 0 {
 				s.undealt[group] = s.env.Rand.Perm(divideUp(n-group, groups))
 			}
 			i := group + s.undealt[group][0]*groups
-			if s.undealt[group] = s.undealt[group][1:]; s.config.Alive(i) {
-				peers = append(peers, core.Witness(s.config.Roster, i))
+			s.undealt[group] = s.undealt[group][1:]
+			if s.config.Alive(i) {
+				indexes = append(indexes, i)
 				break
 			}
 		}
+	}
+	return indexes
+}
+
+func witnessesAt(roster *cosign.Roster, indexes []int) []core.Peer {
+	peers := make([]core.Peer, len(indexes))
+	for at, i := range indexes {
+		peers[at] = core.Witness(roster, i)
 	}
 	return peers
 }

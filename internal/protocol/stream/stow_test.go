@@ -10,7 +10,7 @@ import (
 // F1792: a witness kept a large batch's symbols in memory, beside the batch.
 func TestStowedSymbolsStillRepairANeighbour(t *testing.T) {
 	n := newNetwork(t, 3)
-	data := n.random(stowAbove + 1)
+	data := n.random(spillAbove + 1)
 	deaf := true
 	n.tamper = func(from, to int, m wire.Message) wire.Message {
 		if s, ok := m.(*wire.Symbol); ok && to == 0 && s.Block%50 == 7 && (deaf || from < 0) {

@@ -88,6 +88,7 @@ func TestEachWitnessSendsAboutOneCodedCopy(t *testing.T) {
 // The liars are all of one group of four but for five victims, and forge what they send.
 func TestLiarsWhoOwnAGroupDelayItsMembersByOneRepair(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	n := newNetwork(t, 400)
 	liar := func(i int) bool { return i%4 == 0 && i >= 20 }
 	n.tamper = func(from, _ int, m wire.Message) wire.Message {
@@ -302,6 +303,7 @@ func TestLiarsCannotForeseeWhoIsDealtASegment(t *testing.T) {
 // The leader does not know of the dead, and goes on dealing to them.
 func TestABatchOutlastsDeadForwardersAndForgingOnes(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	n := newNetwork(t, 100)
 	dead := func(i int) bool { return i >= 0 && i < 12 || i == 50 }
 	n.tamper = func(from, to int, m wire.Message) wire.Message {
@@ -326,6 +328,7 @@ func TestABatchOutlastsDeadForwardersAndForgingOnes(t *testing.T) {
 // A quarter say at once that they have kept the batch. Then each sends every peer one symbol a second.
 func TestABatchOutlastsForwardersThatTrickle(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	const witnesses = 900
 	n := newNetwork(t, witnesses)
 	data := n.random(60*cosign.ChunkSize + 1)

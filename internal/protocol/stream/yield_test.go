@@ -24,6 +24,7 @@ func (n *network) tick(wait time.Duration) {
 
 func TestABatchGivesWayToAStatementThatWaitsLongerThanUsual(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	n := newNetwork(t, 10)
 	n.tick(300 * time.Millisecond)
 	d := n.offer(n.random(12 << 20))

@@ -58,7 +58,7 @@ func (r *Root) announce() time.Time {
 }
 
 // Nearest returns up to k of the nearest witnesses that are in among, or if that is
-// nil, that are likely to answer. The marked and the benched come last.
+// nil, that are likely to answer. The distrusted and the benched come last.
 func (r *Root) Nearest(k int, among cosign.Set) []core.Peer {
 	now := r.env.Clock.Now()
 	return peersOf(r.best(k, now, func(w *witness) bool { return among == nil && w.Expected(now) || among.Has(w.Index) }))
@@ -70,8 +70,9 @@ func (r *Root) Quickest(k int) (indices []int, trip time.Duration) {
 	now := r.env.Clock.Now()
 	for _, g := range r.groups {
 		for _, w := range g.members {
-			if w.Expected(now) && !w.mark.holds(now) {
-				if indices = append(indices, w.Index); len(indices) >= k {
+			if w.Expected(now) && !w.distrust.holds(now) {
+				indices = append(indices, w.Index)
+				if len(indices) >= k {
 					return indices, w.plannedTrip
 				}
 			}

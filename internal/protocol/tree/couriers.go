@@ -35,7 +35,7 @@ func (r *Root) sendCouriers(o *round, now time.Time) time.Time {
 		return r.pacer.ReadyAt(pacer.Ask)
 	}
 	free := r.best(len(o.tallies), now, func(w *witness) bool {
-		return o.pieces[w.Index] != nil && !w.mark.holds(now) && !o.isRelay(w) && o.couriers[w.Index] == nil
+		return o.pieces[w.Index] != nil && !w.distrust.holds(now) && !o.isRelay(w) && o.couriers[w.Index] == nil
 	})
 	for _, t := range o.tallies {
 		p := *o.proposal
@@ -71,9 +71,9 @@ func (c *courier) hear(from int, m *wire.Report) {
 	}
 }
 
-// auditCouriers verifies the largest report from each group's couriers that shares no signer with what the leader has.
+// inspectCouriers verifies the largest report from each group's couriers that shares no signer with what the leader has.
 // It waits until those would bring so many, since a report that has been added cannot give way to a larger one.
-func (r *Root) auditCouriers(o *round, wanted int, now time.Time) {
+func (r *Root) inspectCouriers(o *round, wanted int, now time.Time) {
 	var reports []*part
 	for _, t := range o.tallies {
 		var best *part
@@ -89,7 +89,7 @@ func (r *Root) auditCouriers(o *round, wanted int, now time.Time) {
 	if wanted > 0 {
 		return
 	}
-	for _, p := range o.audit.addSingly(reports) {
+	for _, p := range o.inspection.addSingly(reports) {
 		r.blame(o, p, now)
 		*o.couriers[p.from] = courier{} // it is heard no more
 	}

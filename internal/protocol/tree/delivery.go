@@ -19,6 +19,8 @@ const (
 	spareMember = 14
 	// directFor is how long the relays carry no draft after their first failure.
 	directFor = 8 * time.Second
+	// deliveryForgiven is long enough that lying relays can slow only one tick in a hundred.
+	deliveryForgiven = 100 * time.Second
 )
 
 // A Delivery is one draft on its way through the relays.
@@ -49,8 +51,8 @@ func (r *Root) Delivers(roster *cosign.Roster) bool {
 
 func (r *Root) enoughForDelivery() int { return r.roster.Threshold + r.roster.Threshold/spareMember }
 
-// MayDeliver reports whether the relays are likely to bring a threshold of answers for a draft of that ballot.
-func (r *Root) MayDeliver(b wire.Ballot) bool {
+// MayDeliver reports whether the relays are likely to bring a threshold of answers for a draft.
+func (r *Root) MayDeliver() bool {
 	now := r.env.Clock.Now()
 	if r.direct.holds(now) || r.lossy {
 		return false
@@ -61,7 +63,7 @@ func (r *Root) MayDeliver(b wire.Ballot) bool {
 			continue
 		}
 		for _, w := range g.members {
-			if w.isWellRelayed() && w.key.Ballot == b && w.Expected(now) && !w.mark.holds(now) {
+			if w.isWellRelayed() && w.hasKey() && w.Expected(now) && !w.distrust.holds(now) {
 				likely++
 			}
 		}
@@ -96,7 +98,7 @@ func (r *Root) Deliver(m wire.Lodge, number uint64) *Delivery {
 			}
 			expected++
 			mayMissChanges := len(m.Changes) > 0 && (p == nil || !w.isWellRelayed())
-			if mayMissChanges || w.key.Ballot != m.Ballot {
+			if mayMissChanges || !w.hasKey() {
 				d.Direct = append(d.Direct, w.Index)
 			}
 		}
@@ -115,7 +117,7 @@ func (r *Root) Deliver(m wire.Lodge, number uint64) *Delivery {
 }
 
 // Hear adds to keepers those of a relay's group whose tags are right. A wrong tag may be the
-// relay's doing or that of a witness which has restarted, so the next delivery asks for the key again.
+// relay's doing or that of a witness which has restarted, so the next delivery sends the key again.
 func (d *Delivery) Hear(from core.Peer, m *wire.KeeperTags, keepers cosign.Set) (added int) {
 	i := slices.IndexFunc(d.routes, func(route route) bool { return route.relay == from })
 	if i < 0 || m.Nonce != d.lodge.Nonce {
@@ -126,13 +128,11 @@ func (d *Delivery) Hear(from core.Peer, m *wire.KeeperTags, keepers cosign.Set) 
 			continue
 		}
 		w := d.witnesses[t.Member]
-		switch {
-		case w.key.Ballot != d.lodge.Ballot:
-		case w.key.Tag(&d.lodge).Equal(t.Tag):
+		if d.root.keyOf(w).Tag(&d.lodge).Equal(t.Tag) {
 			keepers.Add(t.Member)
 			added++
-		default:
-			w.key = wire.TagKey{}
+		} else {
+			w.noteKey(false)
 		}
 	}
 	return added
@@ -142,7 +142,9 @@ func (d *Delivery) Hear(from core.Peer, m *wire.KeeperTags, keepers cosign.Set) 
 // have been enough, or a quarter of their members are missing. The near groups show the latter within about 100 ms.
 func (d *Delivery) IsBehind(keepers cosign.Set) bool {
 	r := d.root
-	age, due, answered := r.env.Clock.Now().Sub(d.began), 0, 0
+	age := r.env.Clock.Now().Sub(d.began)
+	due := 0
+	answered := 0
 	for _, route := range d.routes {
 		if age < route.due {
 			continue
@@ -157,8 +159,12 @@ func (d *Delivery) IsBehind(keepers cosign.Set) bool {
 	return age >= sweepFrom || due >= r.enoughForDelivery() || due-answered > max(due/4, 2*r.groupSize())
 }
 
-// GiveUp keeps drafts from the relays, for twice as long as the last time.
+// GiveUp keeps drafts from the relays, for twice as long as the last time unless that is long ago.
 func (d *Delivery) GiveUp() {
-	d.root.direct.impose(d.root.env.Clock.Now(), directFor)
+	now, direct := d.root.env.Clock.Now(), &d.root.direct
+	if now.Sub(direct.until) > deliveryForgiven {
+		*direct = penalty{}
+	}
+	direct.impose(now, directFor)
 	d.root.counters.DeliveriesFailed++
 }

@@ -22,10 +22,12 @@
 //
 //	ladder.go   whom to ask, and when
 //	round.go    counting pieces and reports up to the threshold
-//	audit.go    finding the wrong ones, when a sum fails
+//	inspection.go    finding the wrong ones, when a sum fails
 //	judge.go    what a round shows of the witnesses and their relays
 //	plan.go     making groups, and choosing relays
 //	delivery.go drafts, which take the same way before their round
+//	keys.go     what keeps a relay from making up answers to those
+//	successor.go going on where a leader has died
 //
 // The witness's side is [Member], in member.go, relay.go and drafts.go. Both sides use sum.go,
 // and both are deterministic parts of a core.Machine. testdata/ shows them at work.

@@ -59,6 +59,14 @@ func (m *Member) gatherTag(from core.Peer, t *wire.KeeperTag) {
 	}
 }
 
+// turnTagsTo has a job report to a leader's successor, beginning with all that it has.
+func (m *Member) turnTagsTo(leader core.Peer, nonce uint64) {
+	if j := m.findDraftJob(nonce); j != nil {
+		j.leader = leader
+		j.reportAt = m.env.Clock.Now()
+	}
+}
+
 // reportTags sends the bundles that are due, and returns when the next is.
 func (m *Member) reportTags(now time.Time) time.Time {
 	next := core.Never

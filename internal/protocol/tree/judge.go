@@ -16,17 +16,17 @@ const relayGrace = 1500 * time.Millisecond
 // by any way. So nobody is blamed for a group that is dead, or that is slow for everyone.
 // A relay that is merely slow keeps its post, and costs no time: its members are asked directly.
 // A report counts for a member only if the verified sum has it, and after a round whose
-// audit was not clean, nobody is left to the relays. A round of an older plan earns no trust.
+// inspection was not clean, nobody is left to the relays. A round of an older plan earns no trust.
 func (r *Root) judge(o *round, now time.Time) {
 	o.judged = true
 	for _, t := range o.tallies {
 		answered := 0
 		for _, w := range t.members {
-			if o.has(t, w.Index) && !w.mark.holds(now) {
+			if o.has(t, w.Index) && !w.distrust.holds(now) {
 				answered++
 			}
-			w.reported = o.audit.clean && t.reported(w.Index)
-			switch onTime := o.audit.clean && o.audit.signers.Has(w.Index) && t.reportedOnTime(w.Index); {
+			w.reported = o.inspection.clean && t.reported(w.Index)
+			switch onTime := o.inspection.clean && o.inspection.signers.Has(w.Index) && t.reportedOnTime(w.Index); {
 			case !onTime && o.relayed.Has(w.Index):
 				w.probation = trustAfter
 			case !onTime:

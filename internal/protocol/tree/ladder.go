@@ -64,7 +64,7 @@ func (o *round) calls(s step, w *witness, now time.Time) bool {
 // saves two hops and a relay's wait, or 11 ms. To ask all the others as well would save 7 more.
 func (r *Root) edge() []int {
 	n, threshold := len(r.witnesses), r.roster.Threshold
-	if threshold <= longAudit || n > mostAtOnce {
+	if threshold <= longInspection || n > mostAtOnce {
 		return nil
 	}
 	near, _ := r.Quickest(threshold + n/50)
@@ -97,7 +97,8 @@ func (r *Root) climb(o *round, now time.Time) time.Time {
 				t = other
 			}
 		}
-		if next = t.askAt; now.Before(next) {
+		next = t.askAt
+		if now.Before(next) {
 			break
 		}
 		if at, ready := r.pacer.AskAt(pacer.Ask); !ready {
@@ -164,16 +165,46 @@ func nextSweep(age time.Duration, n int) time.Duration {
 
 // acknowledged gives a group its whole timeout, once one of its relays has spoken.
 func (t *tally) acknowledged() {
-	if t.due = t.timeout; t.step == whenDue {
+	t.due = t.timeout
+	if t.step == whenDue {
 		t.askAt = t.due
 	}
+}
+
+// watchRelays has everyone asked if all the relays have fallen silent while a group is overdue, as when they
+// have died in the round. That is known long before the far groups are due. It returns when to look again.
+func (o *round) watchRelays(now time.Time) time.Time {
+	if o.reportedAt.IsZero() || o.done() {
+		return core.Never
+	}
+	overdueAt := core.Never
+	for _, t := range o.tallies {
+		if 2*t.count < t.expected {
+			overdueAt = core.Earliest(overdueAt, t.doneBy)
+		}
+	}
+	if silentAt := o.reportedAt.Add(overhead); now.Before(silentAt) {
+		return silentAt
+	}
+	if now.Before(overdueAt) {
+		return overdueAt
+	}
+	o.reportedAt = time.Time{}
+	for _, t := range o.tallies {
+		if t.step <= whenDue { // it keeps its timeout, or liars in a near group could have every far relay judged late
+			t.step, t.askAt = whenDue, now
+		}
+	}
+	return core.Never
 }
 
 // askAll brings the second step forward for every group that has yet to take it.
 func (o *round) askAll(now time.Time) {
 	for _, t := range o.tallies {
 		if t.step <= whenDue {
-			t.step, t.askAt, t.timeout = whenDue, now, now
+			t.step = whenDue
+			t.askAt = now
+			t.timeout = now
 		}
 	}
 }

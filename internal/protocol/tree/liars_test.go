@@ -81,12 +81,12 @@ func TestLiarsDelayOneRoundAndNobodyElseIsBlamed(t *testing.T) {
 }
 
 func TestALongAuditBeginsBeforeTheThreshold(t *testing.T) {
-	const size = 2 * longAudit
+	const size = 2 * longInspection
 	n := newNetwork(t, size, twelveCities(size))
 	n.everyLiarSays(n.relaysFirst(size/4), func(m wire.Message) wire.Message { return lies["wrong signatures"](n, m) })
 	stamp := n.begin()
 	o := n.root.find(wire.RoundOf(&stamp))
-	if !n.RunUntil(sweepFrom-time.Millisecond, func() bool { return o.audit != nil }) || 4*o.count > 3*n.Roster.Threshold {
+	if !n.RunUntil(sweepFrom-time.Millisecond, func() bool { return o.inspection != nil }) || 4*o.count > 3*n.Roster.Threshold {
 		t.Errorf("no audit until %d of %d were counted", o.count, n.Roster.Threshold)
 	}
 }
@@ -281,7 +281,7 @@ func TestMarksLapseEverMoreSlowly(t *testing.T) {
 	start, spoilt := time.Unix(1e9, 0), 0
 	for now := start; now.Sub(start) < time.Hour; now = now.Add(time.Second) {
 		if !m.holds(now) {
-			m.impose(now, markFor)
+			m.impose(now, distrustFor)
 			spoilt++
 		}
 	}

@@ -67,6 +67,9 @@ func (m *Member) Receive(from core.Peer, msg wire.Message) bool {
 		return true
 	case *wire.RelayDraft:
 		m.carryDraft(from, msg)
+	case *wire.AskTags:
+		m.turnTagsTo(from, msg.Nonce)
+		return true
 	case *wire.KeeperTag:
 		m.gatherTag(from, msg)
 		return true
@@ -83,7 +86,8 @@ func (m *Member) onProposal(from core.Peer, p *wire.Proposal) (answered bool) {
 		return false
 	}
 	if q == nil {
-		if q = m.newQuestion(&p.Stamp); q == nil {
+		q = m.newQuestion(&p.Stamp)
+		if q == nil {
 			return false
 		}
 		m.directory.Asked()
@@ -93,7 +97,8 @@ func (m *Member) onProposal(from core.Peer, p *wire.Proposal) (answered bool) {
 	}
 	switch {
 	case carry:
-		if m.carry(from, p); q.piece != nil {
+		m.carry(from, p)
+		if q.piece != nil {
 			m.gather(m.env.Self, q.piece)
 		}
 	case q.piece != nil:
@@ -143,7 +148,8 @@ func (m *Member) Answer(s *cosign.Stamp, signature cosign.Signature) {
 	piece := &wire.Piece{Round: wire.RoundOf(s), Signature: signature}
 	q := m.findQuestion(piece.Round)
 	if q == nil {
-		if q = m.newQuestion(s); q == nil {
+		q = m.newQuestion(s)
+		if q == nil {
 			return
 		}
 	}

@@ -240,5 +240,5 @@ func (n *network) kill(witnesses []int) {
 
 // blamed returns the witnesses that the root has ever caught.
 func (n *network) blamed() []int {
-	return indicesOf(slices.DeleteFunc(slices.Clone(n.root.witnesses), func(w *witness) bool { return w.mark.earned.IsZero() }))
+	return indicesOf(slices.DeleteFunc(slices.Clone(n.root.witnesses), func(w *witness) bool { return w.distrust.earned.IsZero() }))
 }

@@ -3,11 +3,11 @@ package tree
 import "time"
 
 const (
-	// A wrong part earns a mark for at least markFor. So one witness can spoil a sum only
-	// seven times in its first hour. A marked witness is no relay, and its pieces are
+	// A wrong part earns a mark for at least distrustFor. So one witness can spoil a sum only
+	// seven times in its first hour. A distrusted witness is no relay, and its pieces are
 	// verified singly and last. It is never shut out: machines get repaired, and the
 	// threshold may need them.
-	markFor = 30 * time.Second
+	distrustFor = 30 * time.Second
 
 	// A relay that fails is benched for at least benchFor, in which its successor is judged.
 	// It may only have been unlucky, so that is short.

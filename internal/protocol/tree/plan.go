@@ -79,13 +79,15 @@ func (r *Root) tend(now time.Time) {
 func (r *Root) plan(now time.Time) {
 	r.planned = now
 	r.counters.Plans++
-	sorted := slices.SortedStableFunc(slices.Values(r.witnesses), func(a, b *witness) int { return cmp.Compare(a.Trip(), b.Trip()) })
+	sorted := slices.SortedStableFunc(slices.Values(r.witnesses), nearerFirst)
 	for i, members := range slices.Collect(slices.Chunk(sorted, r.groupSize())) {
 		if i == len(r.groups) {
 			r.groups = append(r.groups, new(group))
 		}
 		g := r.groups[i]
-		g.members, g.indices, g.trip = members, indicesOf(members), min(members[len(members)-1].Trip(), sweepFrom)
+		g.members = members
+		g.indices = indicesOf(members)
+		g.trip = min(members[len(members)-1].Trip(), sweepFrom)
 		slices.Sort(g.indices)
 		for _, w := range members {
 			w.plannedTrip, w.probation = w.Trip(), max(w.probation, 1) // its new relays have yet to look it up
@@ -93,14 +95,16 @@ func (r *Root) plan(now time.Time) {
 	}
 }
 
+func nearerFirst(a, b *witness) int { return cmp.Compare(a.Trip(), b.Trip()) }
+
 // rank orders witnesses as relays: the nearest first, but after all those the benched,
-// and then the marked. No round trip counts for more than [sweepFrom].
+// and then the distrusted. No round trip counts for more than [sweepFrom].
 func (w *witness) rank(now time.Time) time.Duration {
 	rank := min(w.Trip(), sweepFrom)
 	if w.benched.holds(now) || w.Missed > 0 {
 		rank += sweepFrom
 	}
-	if w.mark.holds(now) {
+	if w.distrust.holds(now) {
 		rank += 2 * sweepFrom
 	}
 	return rank

@@ -24,7 +24,7 @@ const (
 type relay struct {
 	jobs      []*job                 // oldest first; at most maxRounds
 	draftJobs []*draftJob            // oldest first; at most a window
-	marks     map[core.Peer]*penalty // members whose pieces it leaves to the leader
+	distrusts map[core.Peer]*penalty // members whose pieces it leaves to the leader
 	refreshAt time.Time
 	announced uint64 // the number of the last certificate that it has passed down
 }
@@ -66,8 +66,11 @@ func (s *schedule) noteReport() {
 // carry sends a proposal on before the relay has judged it itself. Every member does
 // that anyway, and a relay that cannot sign can still relay.
 func (m *Member) carry(leader core.Peer, p *wire.Proposal) {
-	round, roster, now := wire.RoundOf(&p.Stamp), m.directory.Roster(), m.env.Clock.Now()
-	if m.findJob(round) != nil {
+	round := wire.RoundOf(&p.Stamp)
+	roster := m.directory.Roster()
+	now := m.env.Clock.Now()
+	if j := m.findJob(round); j != nil {
+		m.turnTo(j, leader)
 		return
 	}
 	down := *p
@@ -84,12 +87,12 @@ func (m *Member) carry(leader core.Peer, p *wire.Proposal) {
 		if member != m.env.Self {
 			j.unknown = append(j.unknown, member)
 		}
-		if mark := m.marks[member]; mark == nil || !mark.holds(now) {
+		if distrust := m.distrusts[member]; distrust == nil || !distrust.holds(now) {
 			j.waiting[member] = i
 		}
 	}
 	m.passProposal(j)
-	m.env.Net.Send(&wire.Report{Round: round}, leader) // an empty report says that the relay is alive
+	m.sendSum(j)
 
 	m.directory.Locate(j.unknown...)
 	if n := len(m.jobs); n > 0 && !now.Before(m.refreshAt) {
@@ -99,6 +102,15 @@ func (m *Member) carry(leader core.Peer, p *wire.Proposal) {
 	}
 	m.jobs = slices.DeleteFunc(m.jobs, func(j *job) bool { return now.Sub(j.began) > roundLasts })
 	m.jobs = append(m.jobs[max(0, len(m.jobs)+1-maxRounds):], j)
+}
+
+// turnTo has a job report to the last leader that has asked for it, beginning with all that it has.
+func (m *Member) turnTo(j *job, leader core.Peer) {
+	if leader == j.leader {
+		return
+	}
+	j.leader = leader
+	m.sendSum(j)
 }
 
 // passProposal sends the proposal to the members whose addresses have come to be known.
@@ -153,10 +165,18 @@ func (m *Member) report(j *job, now time.Time) {
 	j.noteReport()
 	if j.add(fresh) != nil {
 		for _, p := range j.addSingly(fresh) {
-			m.markOf(core.Witness(j.roster, p.from)).impose(now, markFor)
+			m.distrustOf(core.Witness(j.roster, p.from)).impose(now, distrustFor)
 		}
 	}
-	if j.count == before {
+	if j.count > before {
+		m.sendSum(j)
+	}
+}
+
+// sendSum sends what has been verified. An empty report says that the relay is alive.
+func (m *Member) sendSum(j *job) {
+	if j.count == 0 {
+		m.env.Net.Send(&wire.Report{Round: j.round}, j.leader)
 		return
 	}
 	if a := j.aggregate(); a.Signature != identity {
@@ -164,14 +184,14 @@ func (m *Member) report(j *job, now time.Time) {
 	}
 }
 
-func (m *Member) markOf(p core.Peer) *penalty {
-	if m.marks == nil {
-		m.marks = map[core.Peer]*penalty{}
+func (m *Member) distrustOf(p core.Peer) *penalty {
+	if m.distrusts == nil {
+		m.distrusts = map[core.Peer]*penalty{}
 	}
-	if m.marks[p] == nil {
-		m.marks[p] = new(penalty)
+	if m.distrusts[p] == nil {
+		m.distrusts[p] = new(penalty)
 	}
-	return m.marks[p]
+	return m.distrusts[p]
 }
 
 // passCertificate sends a certificate to the relay's last group, unverified. It came from

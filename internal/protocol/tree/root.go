@@ -32,7 +32,8 @@ type Root struct {
 	lossy          bool     // the last round that closed was
 	finished, full []Result // until they are fetched
 	announcement   announcement
-	direct         penalty // no draft goes by the relays while this holds
+	direct         penalty     // no draft goes by the relays while this holds
+	secret         wire.TagKey // see keys.go
 	counters       Counters
 }
 
@@ -40,10 +41,12 @@ type Root struct {
 // of a restart or anything else, resets it.
 type witness struct {
 	*directory.Entry
-	Index int     // in the roster that this record was made for, whatever becomes of the entry
-	mark  penalty // see [markFor]
-	state State
-	key   wire.TagKey // the last that it has given, or zero
+	Index    int     // in the roster that this record was made for, whatever becomes of the entry
+	distrust penalty // see [distrustFor]
+	state    State
+	key      wire.TagKey // see [Root.keyOf]; zero until it is needed
+	keyed    bool        // it has been sent that, and has given no wrong tag since
+	keyedIn  uint64      // its Boot at that time
 
 	// probation is how many more rounds the relays must report it on time, before it is left to them.
 	// It is at least 1 after a plan or a miss, and [trustAfter] after a miss when it was left to them.
@@ -87,7 +90,9 @@ func (r *Root) FollowRoster() {
 
 // Lead says whether this replica leads. It ends all rounds.
 func (r *Root) Lead(leading bool) {
-	r.groups, r.rounds, r.finished = nil, nil, nil
+	r.groups = nil
+	r.rounds = nil
+	r.finished = nil
 	for _, w := range r.witnesses {
 		w.post = nil
 	}
@@ -102,18 +107,22 @@ func (r *Root) Lead(leading bool) {
 // long as [Root.Finished] lacks its aggregate. The older rounds then ask no more, but
 // go on counting, so a new stamp throws away no progress. The first to finish ends the
 // others, so that both of a statement's certificates have one stamp.
-func (r *Root) Collect(p *wire.Proposal) {
+func (r *Root) Collect(p *wire.Proposal) { r.begin(p, r.groups) }
+
+// begin returns the new round, or nil if there can be none.
+func (r *Root) begin(p *wire.Proposal, groups []*group) *round {
 	id := wire.RoundOf(&p.Stamp)
 	if r.groups == nil || p.Stamp.Roster != r.roster.ID() || r.find(id) != nil {
-		return
+		return nil
 	}
 	for _, o := range r.rounds {
 		o.superseded = o.superseded || o.id.Number == id.Number
 	}
-	o := r.newRound(p)
+	o := r.newRound(p, groups)
 	r.rounds = append(r.rounds, o)
 	r.counters.Rounds++
 	r.askRelays(o)
+	return o
 }
 
 // CollectAfter is [Root.Collect] for a statement whose stamp has had to wait. If that has taken all the
@@ -149,11 +158,6 @@ func (r *Root) Receive(from core.Peer, m wire.Message) bool {
 		if o, w := r.findSender(m.Round, from); w != nil {
 			r.onReport(o, w, m)
 		}
-	case *wire.KeeperKey:
-		if i, listed := r.roster.Index(string(from)); listed {
-			r.witnesses[i].key = m.TagKey
-		}
-		return false // it is also an answer to a draft
 	default:
 		return false
 	}

@@ -19,7 +19,7 @@ const (
 // A round is the leader's attempt to have one stamp signed.
 //
 // It hopes that all parts are right, counts them unverified, and spends one pairing on the
-// total, and in a large roster one on the first half. If either fails, or [sweepFrom] comes first, it goes over to an [audit].
+// total, and in a large roster one on the first half. If either fails, or [sweepFrom] comes first, it goes over to an [inspection].
 type round struct {
 	id       wire.Round
 	proposal *wire.Proposal
@@ -31,17 +31,18 @@ type round struct {
 	roster    *cosign.Roster
 	witnesses []*witness
 
-	tallies []*tally   // one for each group, nearest first
-	tallyOf []*tally   // by roster index
-	pieces  []*part    // by roster index: the first that came directly, or nil
-	asks    []askCount // by roster index
-	relayed cosign.Set // those who are left to the relays: they were on no probation when it began, and not at the [Root.edge]
-	asked   int        // the sum of the asks that have been sent
-	count   int        // the sum of the tallies' counts
-	checkAt int        // the count at which they are next verified
-	marked  []*part    // the pieces of marked witnesses, which are in no tally
-	audit   *audit     // nil while the round hopes
+	tallies    []*tally    // one for each group, nearest first
+	tallyOf    []*tally    // by roster index
+	pieces     []*part     // by roster index: the first that came directly, or nil
+	asks       []askCount  // by roster index
+	relayed    cosign.Set  // those who are left to the relays: they were on no probation when it began, and not at the [Root.edge]
+	asked      int         // the sum of the asks that have been sent
+	count      int         // the sum of the tallies' counts
+	checkAt    int         // the count at which they are next verified
+	distrusted []*part     // the pieces of distrusted witnesses, which are in no tally
+	inspection *inspection // nil while the round hopes
 
+	reportedAt time.Time        // when a relay last spoke; zero once the leader has given them up, and in a small roster
 	couriersAt time.Time        // when the next couriers are sent
 	couriers   map[int]*courier // by roster index: see couriers.go
 
@@ -71,6 +72,9 @@ type tally struct {
 	// The second step is due at timeout, or sooner if no relay even acknowledges
 	// the proposal. Neither is ever after [sweepFrom].
 	due, timeout time.Time
+
+	expected int       // how many members were likely to answer
+	doneBy   time.Time // when they should have, which for a near group is before timeout
 }
 
 // A carrier is one relay's share of a round.
@@ -82,7 +86,7 @@ type carrier struct {
 
 func (o *round) done() bool { return o.result != nil }
 
-func (r *Root) newRound(p *wire.Proposal) *round {
+func (r *Root) newRound(p *wire.Proposal, groups []*group) *round {
 	now, n := r.env.Clock.Now(), len(r.witnesses)
 	o := &round{
 		id: wire.RoundOf(&p.Stamp), proposal: p, began: now, sweepAt: now.Add(sweepFrom), closeAt: now.Add(roundLasts),
@@ -91,16 +95,17 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 		checkAt: r.roster.Threshold, hurried: r.lossy && n <= mostAtOnce,
 		couriersAt: now.Add(sweepFrom), couriers: map[int]*courier{},
 	}
-	if o.checkAt > longAudit {
+	if o.checkAt > longInspection {
 		o.checkAt /= 2
 	}
 	// No group is due before the one that a healthy round ends with. To ask a nearer one
 	// sooner would not make the round shorter.
-	last := r.groups[(r.roster.Threshold-1)/r.groupSize()]
+	last := groups[(r.roster.Threshold-1)/r.groupSize()]
 	soonest := Timeout(last.trip, last.detour())
-	for _, g := range r.groups {
+	for _, g := range groups {
 		detour := g.detour()
 		t := &tally{members: g.members, indices: g.indices, askAt: now, due: now.Add(Timeout(detour, 0)), timeout: now.Add(max(soonest, Timeout(g.trip, detour)))}
+		t.doneBy = now.Add(Timeout(g.trip, detour))
 		if o.hurried {
 			t.due, t.timeout = now.Add(hurryEvery), now.Add(hurryEvery)
 		}
@@ -108,11 +113,18 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 			t.carriers = append(t.carriers, &carrier{post: p})
 		}
 		for _, w := range g.members {
-			if o.tallyOf[w.Index] = t; w.probation == 0 {
+			o.tallyOf[w.Index] = t
+			if w.probation == 0 {
 				o.relayed.Add(w.Index)
+			}
+			if w.Expected(now) {
+				t.expected++
 			}
 		}
 		o.tallies = append(o.tallies, t)
+	}
+	if n > fewestForDelivery {
+		o.reportedAt = now
 	}
 	for _, i := range r.edge() {
 		o.relayed.Remove(i)
@@ -121,10 +133,10 @@ func (r *Root) newRound(p *wire.Proposal) *round {
 }
 
 // has reports whether there is no need to ask the witness at index i, a member of t.
-// Its own piece is enough, even if that is wrong. In an audit, only a verified report is.
+// Its own piece is enough, even if that is wrong. In an inspection, only a verified report is.
 func (o *round) has(t *tally, i int) bool {
-	if o.audit != nil {
-		return o.pieces[i] != nil || o.audit.signers.Has(i)
+	if o.inspection != nil {
+		return o.pieces[i] != nil || o.inspection.signers.Has(i)
 	}
 	return o.pieces[i] != nil || t.reported(i)
 }
@@ -132,17 +144,18 @@ func (o *round) has(t *tally, i int) bool {
 func (t *tally) reported(i int) bool { return t.best.lists(i) }
 
 func (r *Root) onPiece(o *round, w *witness, m *wire.Piece) {
-	if o.asks[w.Index].answered++; o.pieces[w.Index] != nil {
+	o.asks[w.Index].answered++
+	if o.pieces[w.Index] != nil {
 		return
 	}
 	p, t := newPiece(w.Index, m.Signature), o.tallyOf[w.Index]
 	o.pieces[w.Index] = p
 	o.putOffCouriers(r.env.Clock.Now())
 	switch {
-	case w.mark.holds(r.env.Clock.Now()):
-		p.marked, o.marked = true, append(o.marked, p)
-	case o.audit != nil:
-		o.audit.offer(p)
+	case w.distrust.holds(r.env.Clock.Now()):
+		p.distrusted, o.distrusted = true, append(o.distrusted, p)
+	case o.inspection != nil:
+		o.inspection.offer(p)
 	case !t.reported(w.Index):
 		t.count++
 		o.count++
@@ -159,14 +172,18 @@ func (r *Root) onReport(o *round, w *witness, m *wire.Report) {
 			if c.relay != w || c.ended {
 				continue
 			}
-			if t.acknowledged(); len(m.Signers) <= c.report.size() || !ascendingWithin(m.Signers, t.indices) {
+			if !o.reportedAt.IsZero() {
+				o.reportedAt = r.env.Clock.Now()
+			}
+			t.acknowledged()
+			if len(m.Signers) <= c.report.size() || !ascendingWithin(m.Signers, t.indices) {
 				continue
 			}
 			c.report = &part{from: w.Index, signers: m.Signers, signature: m.Signature}
 			if !r.env.Clock.Now().After(t.timeout) {
 				c.onTime = c.report
 			}
-			if o.audit == nil && c.report.size() > t.best.size() && o.mayReplace(t, c.report) {
+			if o.inspection == nil && c.report.size() > t.best.size() && o.mayReplace(t, c.report) {
 				t.best = c.report
 				o.recount(t)
 			}
@@ -205,7 +222,7 @@ func (o *round) parts(parts []*part, t *tally) []*part {
 		parts = append(parts, t.best)
 	}
 	for _, i := range t.indices {
-		if p := o.pieces[i]; p != nil && !p.marked && !t.reported(i) {
+		if p := o.pieces[i]; p != nil && !p.distrusted && !t.reported(i) {
 			parts = append(parts, p)
 		}
 	}
@@ -231,13 +248,14 @@ func (r *Root) advance(o *round) time.Time {
 		r.close(o, total)
 		return core.Never
 	}
-	next := core.Earliest(r.climb(o, now), r.sendCouriers(o, now), o.closeAt)
+	next := o.watchRelays(now)
+	next = core.Earliest(next, r.climb(o, now), r.sendCouriers(o, now), o.closeAt)
 	if !o.judged && now.Before(judgeAt) {
 		next = core.Earliest(next, judgeAt)
 	} else if !o.judged {
 		r.judge(o, now)
 	}
-	if o.audit != nil && o.audit.busy {
+	if o.inspection != nil && o.inspection.busy {
 		// Not at once, so that the replica reads its messages between two slices.
 		return r.env.Clock.Now().Add(time.Millisecond)
 	}
@@ -250,7 +268,7 @@ func (r *Root) total(o *round, now time.Time, closing bool) *sum {
 	// A round that is done is verified again at sweepFrom. The reports that have come since
 	// have kept members from being asked, and are about to be judged.
 	sweeping := !now.Before(o.sweepAt)
-	if o.audit == nil && (o.done() && sweeping || !o.done() && o.count >= o.checkAt) {
+	if o.inspection == nil && (o.done() && sweeping || !o.done() && o.count >= o.checkAt) {
 		var parts []*part
 		for _, t := range o.tallies {
 			parts = o.parts(parts, t)
@@ -258,25 +276,25 @@ func (r *Root) total(o *round, now time.Time, closing bool) *sum {
 		switch total := newSum(r.env.Crypto, o.roster, &o.proposal.Stamp); {
 		case total.add(parts) != nil:
 			r.counters.Searches++
-			r.beginAudit(o, now)
+			r.beginInspection(o, now)
 		case total.count < o.roster.Threshold:
 			o.checkAt = o.roster.Threshold
 		case sweeping:
-			o.audit = &audit{sum: total, clean: true}
+			o.inspection = &inspection{sum: total, clean: true}
 		default:
 			return total
 		}
 	}
-	// Nor is it worth waiting for relays once the marked could make up the threshold.
-	if o.audit == nil && !o.done() && (sweeping || o.count+o.repairable(now) >= o.roster.Threshold) {
-		r.beginAudit(o, now)
+	// Nor is it worth waiting for relays once the distrusted could make up the threshold.
+	if o.inspection == nil && !o.done() && (sweeping || o.count+o.repairable(now) >= o.roster.Threshold) {
+		r.beginInspection(o, now)
 	}
-	if o.audit == nil {
+	if o.inspection == nil {
 		return nil
 	}
-	r.continueAudit(o, now, closing)
-	if !o.done() && o.audit.count >= o.roster.Threshold || closing && !o.audit.busy {
-		return o.audit.sum
+	r.continueInspection(o, now, closing)
+	if !o.done() && o.inspection.count >= o.roster.Threshold || closing && !o.inspection.busy {
+		return o.inspection.sum
 	}
 	return nil
 }

@@ -9,10 +9,10 @@ import (
 
 // A part is something to be added: a witness's piece, or a relay's report.
 type part struct {
-	from      int   // the roster index of its authenticated sender, who alone is blamed for it
-	signers   []int // ascending
-	signature cosign.Signature
-	marked    bool // its sender was, when it came
+	from       int   // the roster index of its authenticated sender, who alone is blamed for it
+	signers    []int // ascending
+	signature  cosign.Signature
+	distrusted bool // its sender was, when it came
 }
 
 func newPiece(from int, signature cosign.Signature) *part {
@@ -53,7 +53,9 @@ func newSum(crypto core.Crypto, roster *cosign.Roster, stamp *cosign.Stamp) *sum
 
 // reset makes s an aggregate that has been verified.
 func (s *sum) reset(a cosign.Aggregate) {
-	s.signers, s.count, s.terms = slices.Clone(a.Signers), a.Signers.Count(), []cosign.Signature{a.Signature}
+	s.signers = slices.Clone(a.Signers)
+	s.count = a.Signers.Count()
+	s.terms = []cosign.Signature{a.Signature}
 }
 
 // add verifies each lot with one pairing, adds those that are valid, and returns the
@@ -101,7 +103,8 @@ func (s *sum) combine(lot []*part) (a cosign.Aggregate, err error) {
 			a.Signers.Add(signer)
 		}
 	}
-	if a.Signature = signatures[0]; len(lot) > 1 {
+	a.Signature = signatures[0]
+	if len(lot) > 1 {
 		a.Signature, err = s.crypto.Add(signatures)
 	}
 	return a, err

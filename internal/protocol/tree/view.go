@@ -14,16 +14,18 @@ const (
 	Signed State = "signed"
 	Late   State = "late" // it answered after the threshold was reached, which is no fault
 	Absent State = "absent"
-	Lying  State = "lying" // it is marked, for a wrong piece or report
+	Lying  State = "lying" // it is distrusted, for a wrong piece or report
 )
 
 // Counters count what a root has done since it started.
 type Counters struct {
 	Rounds         uint64 `json:"rounds"`
+	Resumed        uint64 `json:"resumed"`        // those of them that an earlier leader had begun
 	AskedDirectly  uint64 `json:"asked_directly"` // proposals sent around the relays
 	Searches       uint64 `json:"searches"`       // sums that failed to verify
 	Lies           uint64 `json:"lies"`
 	RelaysRelieved uint64 `json:"relays_relieved"`
+	Inherited      uint64 `json:"inherited"` // plans taken over from the last leader
 	Plans          uint64 `json:"plans"`
 
 	Deliveries       uint64 `json:"deliveries"`        // drafts sent by the relays
@@ -89,7 +91,7 @@ func (r *Root) shown(w *witness, now time.Time) (_ State, able bool) {
 		called, answered = r.RollCall(w.Index)
 	}
 	switch {
-	case w.mark.holds(now):
+	case w.distrust.holds(now):
 		return Lying, false
 	case answered && w.Expected(now):
 		return Signed, true

@@ -90,7 +90,7 @@ const (
 	MaxSharded = 168 * ShardSize
 )
 
-// A Shard is one packet of [Entries] under an erasure code.
+// A Shard is one packet of [Entries], or of a [Part], under an erasure code.
 type Shard struct {
 	ID          uint32 // of the call
 	Size, Index int    // the bytes of the whole answer, and this shard's place in the code
@@ -172,6 +172,8 @@ type AskPart struct {
 	Piece bool
 	Bits  int
 	Path  cosign.Hash
+	// Sharded asks for the answer in [Shard]s. An earlier release ignores it.
+	Sharded bool
 }
 
 func (m *AskPart) Code(c *Codec) {
@@ -184,6 +186,9 @@ func (m *AskPart) Code(c *Codec) {
 		c.Bool(&m.Piece)
 		Number(c, &m.Bits)
 		c.Hash(&m.Path)
+	}
+	if c.More(m.Sharded) {
+		c.Bool(&m.Sharded)
 	}
 }
 

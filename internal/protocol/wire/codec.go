@@ -33,7 +33,8 @@ type Codec struct {
 }
 
 func (c *Codec) fail(err error) {
-	if c.err = cmp.Or(c.err, err); c.decoding {
+	c.err = cmp.Or(c.err, err)
+	if c.decoding {
 		c.data = nil
 	}
 }
@@ -59,8 +60,10 @@ func (c *Codec) take(n int) []byte {
 
 // length codes the length of a string or a list.
 func (c *Codec) length(n, limit int) int {
-	if Number(c, &n); n > limit {
-		if c.fail(errLong); c.decoding {
+	Number(c, &n)
+	if n > limit {
+		c.fail(errLong)
+		if c.decoding {
 			return 0
 		}
 	}
@@ -70,7 +73,8 @@ func (c *Codec) length(n, limit int) int {
 // Number codes an integer that is not negative.
 func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {
 	if !c.decoding {
-		if c.data = binary.AppendUvarint(c.data, uint64(*v)); *v < 0 {
+		c.data = binary.AppendUvarint(c.data, uint64(*v))
+		if *v < 0 {
 			c.fail(errNumber)
 		}
 		return
@@ -96,7 +100,8 @@ func (c *Codec) Optional(v *uint64) {
 	if c.decoding && len(c.data) == 0 || !c.decoding && *v == 0 {
 		return
 	}
-	if Number(c, v); *v == 0 {
+	Number(c, v)
+	if *v == 0 {
 		c.fail(errNumber)
 	}
 }
@@ -122,7 +127,8 @@ func (c *Codec) Bool(v *bool) {
 	if *v {
 		n = 1
 	}
-	if n = c.length(n, 1); c.decoding {
+	n = c.length(n, 1)
+	if c.decoding {
 		*v = n == 1
 	}
 }
@@ -135,7 +141,8 @@ func (c *Codec) Bools(flags ...*bool) {
 			n |= 1 << i
 		}
 	}
-	if n = c.length(n, 1<<len(flags)-1); c.decoding {
+	n = c.length(n, 1<<len(flags)-1)
+	if c.decoding {
 		for i, v := range flags {
 			*v = n>>i&1 == 1
 		}

@@ -108,8 +108,10 @@ type Deposited struct {
 }
 
 func (m *Deposited) Code(c *Codec) {
-	if Number(c, &m.Number); c.More(m.Rank != Ballot{}) {
-		if m.Rank.Code(c); m.Rank == (Ballot{}) {
+	Number(c, &m.Number)
+	if c.More(m.Rank != Ballot{}) {
+		m.Rank.Code(c)
+		if m.Rank == (Ballot{}) {
 			c.fail(errNumber)
 		}
 	}
@@ -145,7 +147,8 @@ func (m *Deposits) Code(c *Codec) {
 	Number(c, &m.Nonce)
 	List(c, &m.Certificates, MaxDeposits, func(data *[]byte) { c.Bytes(data, cosign.MaxCertificate) })
 	if c.More(len(m.Seals) > 0) {
-		if List(c, &m.Seals, MaxDeposits, func(s *Seal) { s.Code(c) }); len(m.Seals) == 0 {
+		List(c, &m.Seals, MaxDeposits, func(s *Seal) { s.Code(c) })
+		if len(m.Seals) == 0 {
 			c.fail(errNumber)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	register(155, Datagram, new(Escrow), Rule{From: Replicas, Size: 640, Work: Signature})
+	register(155, Datagram, new(Escrow), Rule{From: Replicas, Size: OnePacket, Work: Signature})
 	register(156, Datagram, new(Escrowed), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 10, Each: 50, All: 5000}})
 }
 
@@ -58,7 +58,8 @@ type Label struct {
 }
 
 func (l *Label) Code(c *Codec) {
-	if l.Edition.Code(c); l.Ballot.IsOld() {
+	l.Edition.Code(c)
+	if l.Ballot.IsOld() {
 		Number(c, &l.Revision)
 		Number(c, &l.Approvals)
 	}
@@ -74,7 +75,8 @@ func (l *Label) codeRest(c *Codec) {
 
 // Unsigned returns the bytes of l, as its writer made them, without the signature.
 func (l Label) Unsigned() []byte {
-	if l.Signature = [ed25519.SignatureSize]byte{}; l.Ballot.IsOld() {
+	l.Signature = [ed25519.SignatureSize]byte{}
+	if l.Ballot.IsOld() {
 		return Marshal((*OldLabel)(&l))
 	}
 	return Marshal(&l)
@@ -93,17 +95,25 @@ func (l *Label) SignedBy(r *cosign.Roster) bool {
 	return new(l.Warrant()).SignedBy(r)
 }
 
+// FirstEscrowParts is the first version whose witnesses take an [Escrow] with parts.
+const FirstEscrowParts = 8
+
 // Escrow asks a witness to fetch and keep what the label names.
 type Escrow struct {
 	Label    Label
 	File     bool   // the receiver is to keep the proposed roster too
 	Readmits uint64 // the nonce of the receiver's [Forgot], once a recall since then is safe; or 0
+	// Parts are the table of contents and some pages, which the receiver then need not fetch.
+	Parts [][]byte
 }
 
 func (m *Escrow) Code(c *Codec) {
 	m.Label.Code(c)
 	c.Bool(&m.File)
 	Number(c, &m.Readmits)
+	if c.More(len(m.Parts) > 0) {
+		List(c, &m.Parts, OnePacket, func(part *[]byte) { c.Bytes(part, OnePacket) })
+	}
 }
 
 // Escrowed answers [Escrow], with what is on the sender's disk.

@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/ed25519"
 	"fmt"
+	"time"
 
 	"halden.example/halden/cosign"
 )
@@ -71,17 +72,23 @@ const MaxDrafts = 2 * cosign.Window
 // is [Lodged] to a replica, and [Kept] to a witness.
 type Lodge struct {
 	Draft
-	Nonce    uint64
-	WantsKey bool // the answer to a replica is a [KeeperKey]
-	Relayed  bool // the answer to a witness is a [KeeperTag]
+	Nonce   uint64
+	Relayed bool          // the answer to a witness is a [KeeperTag]
+	Early   time.Duration // for so long its segments may still be on their way, and the receiver asks for no repair
+	Key     TagKey        // from a replica, the receiver's key from now on; or zero
 }
 
 func (m *Lodge) Code(c *Codec) {
 	m.code(c)
 	m.codeRest(c)
-	if !m.Ballot.IsOld() && c.More(m.WantsKey || m.Relayed) {
-		c.Bool(&m.WantsKey)
-		c.Bool(&m.Relayed)
+	hasKey := m.Key != TagKey{}
+	if m.Ballot.IsOld() || !c.More(hasKey || m.Relayed || m.Early > 0) {
+		return
+	}
+	c.Bool(&m.Relayed)
+	Number(c, &m.Early)
+	if c.More(hasKey) {
+		c.Fixed(m.Key[:])
 	}
 }
 

@@ -31,8 +31,8 @@ func OldRank(generation, ballot, revision, approvals uint64) Rank {
 	return Rank{Ballot{Count: generation, Random: ballot}, revision<<32 | min(approvals, 1<<32-1)}
 }
 
-// Standing returns the edition by which a claim judges l. An old label has signed no more than its rank.
-func (l *Label) Standing() Edition {
+// JudgedEdition returns the edition by which a claim judges l. An old label has signed no more than its rank.
+func (l *Label) JudgedEdition() Edition {
 	if l.Ballot.IsOld() {
 		return Edition{Rank: OldRank(l.Ballot.Count, l.Ballot.Random, l.Revision, l.Approvals)}
 	}

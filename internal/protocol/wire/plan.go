@@ -127,7 +127,8 @@ func (c *Codec) Runs(numbers *[]uint64) {
 	before := run{more: math.MaxUint8}
 	List(c, &runs, MaxChanges, func(r *run) {
 		Number(c, &r.first)
-		if Number(c, &r.more); c.decoding && before.more < math.MaxUint8 && r.first == before.first+uint64(before.more)+1 {
+		Number(c, &r.more)
+		if c.decoding && before.more < math.MaxUint8 && r.first == before.first+uint64(before.more)+1 {
 			c.fail(errNumber) // the two are one run
 		}
 		before = *r
@@ -151,7 +152,12 @@ type Beat struct {
 	Heir    string        // the replica that is to stand first
 	Busy    time.Duration // how long the leader expects to be silent
 	Resigns bool
+	Pulses  bool   // a beat without a number comes between every two with one
+	Held    uint64 // the last statement whose certificate the leader knows to be held
 }
+
+// PromisesPulse reports whether the next word of the leader should come within half a beat.
+func (m *Beat) PromisesPulse() bool { return m.Pulses && m.Busy == 0 }
 
 func (m *Beat) Code(c *Codec) {
 	m.Ballot.Code(c)
@@ -163,6 +169,10 @@ func (m *Beat) Code(c *Codec) {
 	c.String(&m.Heir, MaxName)
 	Number(c, &m.Busy)
 	c.Bool(&m.Resigns)
+	if c.More(true) {
+		c.Bool(&m.Pulses)
+		Number(c, &m.Held)
+	}
 }
 
 // Copied tells the leader of a ballot how far a process follows it.

@@ -8,7 +8,6 @@ import (
 
 func init() {
 	register(70, Paced, new(RelayDraft), Rule{From: Replicas, Size: MaxSize, Work: Signature})
-	register(71, Datagram, new(KeeperKey), Rule{From: Witnesses, Size: 128, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 20000}})
 	register(72, Datagram, new(KeeperTag), Rule{From: Witnesses, Size: 32, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 20000}})
 	register(73, Datagram, new(KeeperTags), Rule{From: Witnesses, Size: 16 + MaxGroup*20, Work: Transfer, Rate: Rate{Sure: 100, Each: 1000, All: 20000}})
 }
@@ -27,11 +26,15 @@ func (m *RelayDraft) Code(c *Codec) {
 	m.Lodge.Code(c)
 }
 
-// A TagKey is a secret that a witness has given to one leader, under one ballot. With it the
-// witness answers by way of a relay, who can withhold the answer but cannot make one up.
-type TagKey struct {
-	Ballot Ballot
-	Secret [16]byte
+// A TagKey is a secret that a leader has sent to one witness. With it the witness
+// answers by way of a relay, who can withhold the answer but cannot make one up.
+type TagKey [16]byte
+
+// For returns the key of the named witness. k is the secret of the replicas.
+func (k TagKey) For(witness string) TagKey {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write([]byte(witness))
+	return TagKey(mac.Sum(nil))
 }
 
 // A Tag shows a leader that the holder of a [TagKey] has answered one [Lodge].
@@ -40,28 +43,20 @@ type Tag [16]byte
 // Equal takes a time that shows nothing of either tag.
 func (t Tag) Equal(other Tag) bool { return hmac.Equal(t[:], other[:]) }
 
-// Tag returns the answer that the draft is on disk. The key must be that of its ballot.
-// The tag covers the statement itself, since a witness that has the draft already does not check the signature.
-func (k *TagKey) Tag(m *Lodge) Tag {
-	mac := hmac.New(sha256.New, k.Secret[:])
-	mac.Write(binary.BigEndian.AppendUint64(nil, m.Nonce))
+// Tag returns the answer that the draft is on disk. It covers the ballot and the statement themselves,
+// since a witness that has the draft already does not check the signature.
+func (k TagKey) Tag(m *Lodge) Tag {
+	var numbers []byte
+	for _, n := range []uint64{m.Nonce, m.Ballot.Generation, m.Ballot.Count, m.Ballot.Random, m.Ballot.Sub} {
+		numbers = binary.BigEndian.AppendUint64(numbers, n)
+	}
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(numbers)
 	mac.Write(m.Statement)
 	return Tag(mac.Sum(nil))
 }
 
-// KeeperKey is a [Lodged] for a leader that has asked for the sender's key.
-type KeeperKey struct {
-	Lodged
-	TagKey
-}
-
-func (m *KeeperKey) Code(c *Codec) {
-	m.Lodged.Code(c)
-	m.Ballot.Code(c)
-	c.Fixed(m.Secret[:])
-}
-
-// KeeperTag answers a relayed [Lodge]. Its tag is zero if the sender has given that leader no key.
+// KeeperTag answers a relayed [Lodge]. A sender that has no key uses the zero one.
 type KeeperTag struct {
 	Nonce uint64
 	Tag   Tag

@@ -90,7 +90,8 @@ func (m *Keepalive) Code(c *Codec) {
 	Number(c, &m.Checked)
 	m.Fitness.code(c)
 	m.Release.code(c)
-	if c.Optional(&m.Number); m.Number != 0 {
+	c.Optional(&m.Number)
+	if m.Number != 0 {
 		Number(c, &m.Signing)
 	}
 }

@@ -47,13 +47,16 @@ func (e *Change) Code(c *Codec) {
 	c.Fixed(e.ID[:])
 	c.Fixed(e.Sum[:])
 	c.Fixed(e.Attempt[:])
-	if c.Bytes(&e.Data, MaxInline); len(e.Data) == 0 {
+	c.Bytes(&e.Data, MaxInline)
+	if len(e.Data) == 0 {
 		c.Digest(&e.Stored)
 	}
 	c.String(&e.Token, MaxName)
 	hasBase := e.Base != cosign.Hash{}
-	if c.Bools(&e.Force, &hasBase, &e.Promised); hasBase {
-		if c.Hash(&e.Base); e.Base == (cosign.Hash{}) {
+	c.Bools(&e.Force, &hasBase, &e.Promised)
+	if hasBase {
+		c.Hash(&e.Base)
+		if e.Base == (cosign.Hash{}) {
 			c.fail(errNumber)
 		}
 	}
@@ -85,7 +88,8 @@ func (m *Forward) Code(c *Codec) {
 	for _, flag := range []*bool{&m.RaisesSerial, &m.Conflicts} {
 		if set := true; c.More(*flag || m.Conflicts) {
 			c.Bool(&set)
-			if c.Require(set); c.decoding {
+			c.Require(set)
+			if c.decoding {
 				*flag = true
 			}
 		}

@@ -117,7 +117,8 @@ func (m *AskPending) Code(c *Codec) {
 	Number(c, &m.Uptime)
 	Number(c, &m.Term)
 	if c.More(m.Recall || m.Notice.Number != 0) {
-		if c.Bool(&m.Recall); c.More(m.Notice.Number != 0) {
+		c.Bool(&m.Recall)
+		if c.More(m.Notice.Number != 0) {
 			m.Notice.Code(c)
 		}
 	}
@@ -155,7 +156,8 @@ func (m *Pending) Code(c *Codec) {
 	List(c, &m.Drafts, MaxDrafts, func(d *Draft) { d.code(c) })
 	c.Bool(&m.Escrow)
 	if c.More(!m.Promised.Ballot.IsOld() || m.Notice.Number != 0) {
-		if m.Promised.Code(c); c.More(m.Notice.Number != 0) {
+		m.Promised.Code(c)
+		if c.More(m.Notice.Number != 0) {
 			m.Notice.Code(c)
 		}
 	}

@@ -13,6 +13,8 @@ func init() {
 	register(26, Datagram, new(Repair), Rule{From: Witnesses, Size: OnePacket, Work: Transfer, Rate: Rate{Sure: 10, Each: 100, All: 2000}})
 	register(27, Datagram, new(AskWhole), Rule{From: Replicas, Size: 64, Work: Lookup})
 	register(28, Datagram, new(Whole), Rule{From: Witnesses, Size: 64, Work: Lookup, Rate: Rate{Sure: 2, Each: 50, All: 2000}})
+	register(29, Paced, new(Deal), Rule{From: Replicas, Size: 32 << 10, Work: Transfer})
+	register(30, Datagram, new(Dealt), Rule{From: Replicas, Size: 16, Work: Lookup})
 }
 
 const (
@@ -30,9 +32,18 @@ const (
 	MaxExpected = 4096
 	// MaxGaps is as many as fit in [OnePacket].
 	MaxGaps = 64
+	// MaxCards bounds the symbols of a [Deal]. At a loss of 1%, one in 200 of that size is lost.
+	MaxCards = 8
 	// MaxParts bounds the segments that one [Proposal] lists.
 	MaxParts = 8
 )
+
+// FirstColumns is the first version in which a block may be packed in columns. An older witness passes its symbols on,
+// cannot unpack it, and fetches the changes.
+const FirstColumns = 8
+
+// FirstDeals is the first version with [Deal].
+const FirstDeals = 8
 
 // A Node is a node of the Merkle tree over a block's symbols.
 type Node [16]byte
@@ -51,7 +62,7 @@ type Symbol struct {
 
 	Pass bool // the leader wants the receiver to pass it on to its group
 
-	// Packed is the block's length in S2's block format, in which it was coded, or 0 if it was
+	// Packed is the length of the block as it was compressed and coded, or 0 if it was
 	// coded as it is. Version 5 lacks it.
 	Packed int
 }
@@ -69,6 +80,33 @@ func (m *Symbol) Code(c *Codec) {
 		Number(c, &m.Packed)
 	}
 }
+
+// A Deal asks a standby to send some symbols of a batch in the leader's place.
+type Deal struct {
+	Roster cosign.Hash
+	Serial uint64
+	Cards  []Card
+}
+
+// A Card is a symbol, and the witnesses that are to get it.
+type Card struct {
+	Symbol Symbol
+	To     []int // by their indexes in the roster
+}
+
+func (m *Deal) Code(c *Codec) {
+	c.Hash(&m.Roster)
+	Number(c, &m.Serial)
+	List(c, &m.Cards, MaxCards, func(card *Card) {
+		card.Symbol.Code(c)
+		List(c, &card.To, MaxWitnesses/MaxStreamGroup, func(i *int) { Number(c, i) })
+	})
+}
+
+// Dealt answers a [Deal] once its symbols have left.
+type Dealt struct{ Serial uint64 }
+
+func (m *Dealt) Code(c *Codec) { Number(c, &m.Serial) }
 
 // Repair asks for more symbols of a segment. One without gaps is a greeting.
 type Repair struct {

@@ -22,6 +22,9 @@ import (
 // If more are on their way, reordered packets keep pushing each other out.
 const MaxInTransit = 32
 
+// MaxFromReplica is the same between two replicas, which copy whole zones.
+const MaxFromReplica = 256
+
 // MaxSize bounds an encoded message. Anything larger travels in chunks.
 const MaxSize = 256 << 10
 
@@ -84,7 +87,8 @@ func Encode(m Message) []byte {
 func Append(dst []byte, m Message) ([]byte, error) {
 	k := KindOf(m)
 	c := Codec{data: append(dst, k.Tag)}
-	if m.Code(&c); c.err != nil {
+	m.Code(&c)
+	if c.err != nil {
 		return c.data, fmt.Errorf("malformed %s: %w", k.Name, c.err)
 	}
 	return c.data, Check(Anyone, k.Tag, len(c.data)-len(dst))
@@ -101,7 +105,8 @@ func Decode(data []byte) (Message, error) {
 	}
 	k := kindByTag[data[0]]
 	m, c := k.New(), Codec{data: data[1:], decoding: true}
-	if m.Code(&c); len(c.data) > MaxExtension || len(data)-len(c.data) > k.Size {
+	m.Code(&c)
+	if len(c.data) > MaxExtension || len(data)-len(c.data) > k.Size {
 		c.fail(errLong)
 	}
 	if c.err != nil {

@@ -64,11 +64,12 @@ func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 	// A later release writes every field of this one, and these leave some out of a message of version 6.
 	b, notice := Ballot{Generation: 1}, Notice{Incarnation: Incarnation{Number: 1}}
 	whole := map[string]Message{
-		"AskSeat": &AskSeat{Notice: notice}, "RelayDraft": &RelayDraft{Lodge: Lodge{Draft: Draft{Ballot: b}, Relayed: true}},
+		"AskPart": &AskPart{Sharded: true}, "AskSeat": &AskSeat{Notice: notice}, "RelayDraft": &RelayDraft{Lodge: Lodge{Draft: Draft{Ballot: b}, Relayed: true, Key: TagKey{1}}},
 		"Welcome": &Welcome{IntervalNS: 1}, "Hello": &Hello{ShareTo: 1},
-		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}, Relayed: true}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
+		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}, Relayed: true, Key: TagKey{1}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
 		"Full": &Full{Vote: true}, "Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
 		"Forward": &Forward{RaisesSerial: true, Conflicts: true}, "Keepalive": &Keepalive{Number: 1}, "Verdict": &Verdict{Given: 1},
+		"Escrow": &Escrow{Parts: [][]byte{{1}}},
 	}
 	for _, k := range Kinds() {
 		known := Encode(cmp.Or(whole[k.Name], k.New()))

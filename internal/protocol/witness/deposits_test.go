@@ -49,7 +49,7 @@ func TestDepositsGoUnderThePromise(t *testing.T) {
 		t.Error("one that is chosen does not outrank every ballot")
 	}
 	shows(5, "d")
-	w.forget()
+	w.acceptor.Forget()
 	if search(6) != nil || keeps(n.depositOf(6, "d", false)) {
 		t.Error("it takes part though it has forgotten its promise")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/candidates"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
@@ -67,7 +68,7 @@ func TestBugFalseRootsPushAVoteOutOfTheSample(t *testing.T) {
 	}
 }
 
-// The pool holds at most maxCandidates besides the votes, and at most maxAtNumber at one
+// The pool holds at most candidates.Max besides the votes, and at most candidates.MaxAtNumber at one
 // number. Stamps of a statement that has a vote, each with another false root, are no
 // exception, for each keeps a copy of the statement's changes.
 func TestBugFalseRootsGrowThePoolWithoutBound(t *testing.T) {
@@ -95,9 +96,9 @@ func TestBugFalseRootsGrowThePoolWithoutBound(t *testing.T) {
 				w.Receive(replica, paddedPoolProposal(n, tip, i))
 			}
 			n.Run(time.Minute)
-			if grown, most := heap()-before, maxCandidates+len(w.record.votes); len(w.pool) > most {
+			if grown, most := heap()-before, candidates.Max+len(w.record.votes); len(w.candidates.All()) > most {
 				t.Errorf("a minute after %d stamps, the pool has %d candidates, where the bound is %d, and the heap has grown by %d MB",
-					stamps, len(w.pool), most, grown/1e6)
+					stamps, len(w.candidates.All()), most, grown/1e6)
 			}
 			runtime.KeepAlive(n)
 		})

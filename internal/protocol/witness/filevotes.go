@@ -31,9 +31,9 @@ func (w *Witness) fileVote(v *vote) bool {
 		return false
 	}
 	after := cosign.Checkpoint{Origin: w.head.Origin, Number: v.Stamp.Number, Root: before.Append(cosign.LeafHash(v.Statement)).Root()}
-	if root, _ := w.rootAt(after.Number); root != after.Root && !w.holdsCertificate(after) {
+	if root, _ := w.certificates.RootAt(after.Number); root != after.Root && !w.certificates.Holds(after) {
 		return false
 	}
-	batch := w.batches.read(v.Batch)
+	batch := w.batches.Read(v.Batch)
 	return len(batch) == v.Batch.Size && w.ledger.Fill(before, []ledger.Entry{{Statement: v.Statement, Payload: w.env.Work.Concat(batch, v.Changes)}}) == nil
 }

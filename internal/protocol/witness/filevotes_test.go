@@ -106,7 +106,7 @@ func TestAVoteWithoutItsChangesIsNotFiled(t *testing.T) {
 	n.restart(w, w.disk)
 	n.Run(10 * time.Second)
 	n.send(n.certificate(signed), w)
-	if len(w.fileVotes()) != 1 || !w.holdsCertificate(signed.Checkpoint) || !w.ledger.Lacks(ledger.Statements, 1) {
+	if len(w.fileVotes()) != 1 || !w.certificates.Holds(signed.Checkpoint) || !w.ledger.Lacks(ledger.Statements, 1) {
 		t.Error("it has filed a statement whose changes it lacks, or never got the certificate")
 	}
 }

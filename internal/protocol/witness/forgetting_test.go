@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
@@ -73,7 +74,7 @@ func TestAKillAndThenAPowerCutLoseNoBatch(t *testing.T) {
 			tips = append(tips, tip)
 		}
 	}
-	signBatches(maxSpareBatches + 1)
+	signBatches(payload.MaxSpareBatches + 1)
 	n.start(w)
 	signBatches(1)
 	n.restart(w, w.disk)
@@ -166,23 +167,37 @@ func TestAMovedWitnessStoresABatchBeforeItSignsAgain(t *testing.T) {
 		}
 		return disk.Works
 	})
-	w.prepare(tip.Statement.Batch, batch) // as if it had been fetched
+	w.batches.Prepare(tip.Statement.Batch, batch) // as if it had been fetched
 	n.wantRefusal(w, n.proposal(tip, 0), DiskFailed)
 }
 
-// An unreadable is a disk on which no file can be opened.
-type unreadable struct{ disk.FS }
+// An unreadable is a disk on which no file can be opened while it fails.
+type unreadable struct {
+	disk.FS
+	fails bool
+}
 
-func (unreadable) Open(string) (disk.File, error) { return nil, syscall.EMFILE }
+func (u *unreadable) Open(name string) (disk.File, error) {
+	if u.fails {
+		return nil, syscall.EMFILE
+	}
+	return u.FS.Open(name)
+}
 
 func TestAFailedReadDeletesNoBatch(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, batch := n.nodes[0], changes("a")
 	d := cosign.DigestOf(batch)
+	fsys := &unreadable{FS: w.disk}
+	w.config.FS = fsys
+	n.start(w)
 	n.check(w.keepBatch(d, batch))
-	w.batches.fsys = unreadable{w.disk}
-	w.batches.read(d)
-	if w.batches.fsys = w.disk; w.batches.read(d) == nil {
+	fsys.fails = true
+	if w.batches.Read(d) != nil {
+		t.Fatal("the read has not failed")
+	}
+	fsys.fails = false
+	if w.batches.Read(d) == nil {
 		t.Error("the batch is gone")
 	}
 }

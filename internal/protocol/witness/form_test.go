@@ -43,23 +43,23 @@ func TestRule3TooManyEditsAreRefused(t *testing.T) {
 	batch := append(binary.AppendUvarint(make([]byte, 16), snapshot.MaxEdits+1), bytes.Repeat(edit, snapshot.MaxEdits+1)...)
 	d := w.fetcher.Put(batch)
 	p := n.propose(altered(n.genesis, must(n.genesis.Next(nil, nil, nil)), func(s *cosign.Statement) { s.Batch = d }), w)
-	if c := w.pool.find(&p.Stamp); n.signed(w, p) || !errors.Is(c.fault, snapshot.ErrTooManyEdits) {
-		t.Errorf("signed is %v, and the fault is %v", n.signed(w, p), c.fault)
+	if c := w.candidates.All().Find(&p.Stamp); n.signed(w, p) || !errors.Is(c.Fault, snapshot.ErrTooManyEdits) {
+		t.Errorf("signed is %v, and the fault is %v", n.signed(w, p), c.Fault)
 	}
 }
 
 func TestOnlyACertificateRaisesWhatAWitnessTakesIn(t *testing.T) {
 	n := newNetwork(t, 1, 1)
-	w, large := n.nodes[0], download{Digest: cosign.Digest{Size: 1500 << 20}}
+	w, large := n.nodes[0], cosign.Digest{Size: 1500 << 20}
 	first := must(n.genesis.Next(nil, changes("a"), nil))
 	n.wantPiece(w, n.propose(first, w))
 	n.send(n.certificate(first), w)
 	raised := must(first.Raised(1<<30).Next(nil, nil, nil))
 	n.wantPiece(w, n.propose(raised, w))
-	if w.roomToFetch(download{Digest: cosign.Digest{Size: cosign.MaxBatch + 1}}) {
+	if w.downloads.Admit(cosign.Digest{Size: cosign.MaxBatch + 1}, "") {
 		t.Error("a stamp has raised the limit")
 	}
-	if n.send(n.certificate(raised), w); !w.roomToFetch(large) {
+	if n.send(n.certificate(raised), w); !w.downloads.Admit(large, "") {
 		t.Error("the certificate has not")
 	}
 }

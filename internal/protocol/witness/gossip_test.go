@@ -11,6 +11,8 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/candidates"
+	"halden.example/halden/internal/protocol/witness/evidence"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/ledgertest"
@@ -46,13 +48,13 @@ func TestTwoCertificatesMeet(t *testing.T) {
 func TestEvidenceIsBoundedAndOutlastsDisks(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, head := n.nodes[0], n.genesis
-	for range 2 * maxOfKind {
+	for range 2 * evidence.MaxOfKind {
 		n.send(n.proposal(after(head, "b"), time.Minute), w)
 		head = n.advance(head, 1, n.nodes...)
 	}
 	n.Run(2 * time.Second)
 	kept := w.Evidence()
-	if len(kept) != 2*maxOfKind || kept[0].Number != 1 || kept[len(kept)-1].Number != head.Number {
+	if len(kept) != 2*evidence.MaxOfKind || kept[0].Number != 1 || kept[len(kept)-1].Number != head.Number {
 		t.Fatalf("want the first and the latest few of two kinds, have %v", kept)
 	}
 	n.isolate(w)
@@ -72,7 +74,7 @@ func TestAPeerIsSentAllTheEvidenceInAsManyTurns(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, head := n.nodes[0], n.genesis
 	n.isolate(w)
-	for range maxOfKind {
+	for range evidence.MaxOfKind {
 		n.send(n.proposal(after(head, "b"), time.Minute), w)
 		head = n.advance(head, 1, n.nodes...)
 	}
@@ -85,10 +87,10 @@ func TestAPeerIsSentAllTheEvidenceInAsManyTurns(t *testing.T) {
 		return true
 	}
 	for range w.Evidence() {
-		w.shareEvidence(n.nodes[1].name)
-		w.shareEvidence(n.nodes[2].name)
+		w.evidence.Share(n.nodes[1].name)
+		w.evidence.Share(n.nodes[2].name)
 	}
-	if len(sent) != 2*maxOfKind {
+	if len(sent) != 2*evidence.MaxOfKind {
 		t.Errorf("it has sent %d of %d", len(sent), len(w.Evidence()))
 	}
 }
@@ -98,7 +100,7 @@ func TestEvidenceIsSavedBeforeItIsServed(t *testing.T) {
 	w := n.nodes[0]
 	n.isolate(w)
 	w.disk.OnWrite(func(op disk.Op) disk.Fault {
-		if len(w.Evidence()) > 0 && strings.HasPrefix(op.Name, evidencePrefix) {
+		if len(w.Evidence()) > 0 && strings.HasPrefix(op.Name, evidence.FilePrefix) {
 			t.Errorf("it is served before the %s of its file", op.Kind)
 		}
 		return disk.Works
@@ -155,7 +157,7 @@ func TestEvidenceOutlastsACrashOnAFullDisk(t *testing.T) {
 		if op == (disk.Op{Kind: "sync", Name: "reserve"}) && !failed {
 			failed = true
 			return disk.Lost
-		} else if strings.HasPrefix(op.Name, evidencePrefix) {
+		} else if strings.HasPrefix(op.Name, evidence.FilePrefix) {
 			return disk.Lost
 		}
 		return disk.Works
@@ -261,8 +263,8 @@ func TestAFloodCostsLittleAndStopsNothing(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, liar := n.nodes[0], n.nodes[1]
 	head := n.advance(n.genesis, 2, w)
-	crypto := &countingCrypto{Crypto: w.env.Crypto}
-	w.env.Crypto = crypto
+	crypto := w.crypto
+	crypto.pairings = 0
 
 	next := after(head, "a")
 	replayed, forged := n.certificate(head), n.keys.Certify(next.Checkpoint, 0)
@@ -277,7 +279,7 @@ func TestAFloodCostsLittleAndStopsNothing(t *testing.T) {
 		w.Receive(n.nodes[2].name, &wire.Gossip{Stamp: falseStamp})
 		w.Receive(n.nodes[3].name, &wire.Evidence{Text: []byte("garbage")})
 	}
-	if s := w.Status(); crypto.pairings > 2 || s.Ignored < 2990 || s.Published != head.Number || s.Evidence > 0 {
+	if s := w.Status(); crypto.pairings == 0 || crypto.pairings > 2 || s.Ignored < 2990 || s.Published != head.Number || s.Evidence > 0 {
 		t.Errorf("%d pairings, %+v", crypto.pairings, s)
 	}
 	n.wantPiece(w, n.propose(next, w))
@@ -286,14 +288,14 @@ func TestAFloodCostsLittleAndStopsNothing(t *testing.T) {
 func TestCandidatesAreBounded(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w, first := n.nodes[0], after(n.genesis, "a")
-	for tip := after(first, "a"); tip.Number < 3*maxCandidates; tip = after(tip, "a") {
+	for tip := after(first, "a"); tip.Number < 3*candidates.Max; tip = after(tip, "a") {
 		w.Receive(replica, n.proposal(tip, 0))
 	}
-	for i := range 3 * maxAtNumber {
+	for i := range 3 * candidates.MaxAtNumber {
 		w.Receive(replica, n.proposal(altered(n.genesis, first, func(s *cosign.Statement) { s.History[0] += byte(1 + i) }), 0))
 	}
-	if len(w.pool) > maxCandidates || len(w.pool.at(1)) > maxAtNumber {
-		t.Errorf("%d candidates, %d at one number", len(w.pool), len(w.pool.at(1)))
+	if len(w.candidates.All()) > candidates.Max || len(w.candidates.All().At(1)) > candidates.MaxAtNumber {
+		t.Errorf("%d candidates, %d at one number", len(w.candidates.All()), len(w.candidates.All().At(1)))
 	}
 	n.wantPiece(w, n.propose(first, w))
 }
@@ -310,7 +312,7 @@ func FuzzReceive(f *testing.F) {
 	pending := after(next, "a") // no input can certify it, so there is always a candidate
 	n.propose(pending, w)
 	for _, m := range []wire.Message{
-		p, n.certificate(head), n.certificate(next), w.view(), &wire.AskPending{Nonce: 1},
+		p, n.certificate(head), n.certificate(next), w.gossip.Message(), &wire.AskPending{Nonce: 1},
 		&wire.Pending{Certificate: n.certificate(head).Certificate, Signed: []wire.Proposal{*p}},
 		&wire.Gossip{Stamp: cosign.Stamp{Checkpoint: cosign.Checkpoint{Number: math.MaxUint64}}}, // it once overflowed
 		&wire.Evidence{Text: cosign.NewTwoStamps(&p.Stamp, &n.proposal(after(head, "b"), 0).Stamp).Bytes()},

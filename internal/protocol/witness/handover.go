@@ -7,18 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/store/ledger"
 )
-
-// All witnesses vet a roster at the same time, and many may share a processor. So each begins
-// with half a percent of one, and takes more only while its steps stay quick.
-const vetEvery = 2 * time.Second
-
-// A rebuiltRoster is the last file that the witness has made from an offered difference.
-type rebuiltRoster struct {
-	difference, digest cosign.Digest
-	file               []byte
-}
 
 // switchRoster switches to the roster that signs from now on.
 func (w *Witness) switchRoster(roster *cosign.Roster) {
@@ -27,39 +16,42 @@ func (w *Witness) switchRoster(roster *cosign.Roster) {
 		w.retired, w.retiresAt = w.roster, time.Time{}
 		w.env.Log.Info("the log was handed over", "generation", roster.Generation, "witnesses", len(roster.Witnesses))
 	}
-	w.roster, w.vetter, w.guards, w.keyHolders = roster, ledger.Vetter{}, guards{}, nil
-	w.seat, w.rebuilt = seat{}, rebuiltRoster{}
+	w.roster = roster
+	w.certificates.SetRoster(roster)
+	w.gatherer.SetRoster(roster)
+	w.acceptor.SetRoster(roster)
+	w.notices.SetRoster(roster)
+	w.evidence.SetRoster(roster)
+	w.announcer.SetRoster(roster)
 	if w.config.InOffice != nil {
 		w.config.InOffice(roster)
 	}
 	w.admitRosters(nil)
 	w.stream.SetRoster(roster, w.head.Number > 0 && w.head.Number == w.firstHead)
 	var err error
-	if w.signer, err = w.signerIn(roster); err != nil {
+	w.signer, err = w.config.signerIn(roster, w.env.Self)
+	if err != nil {
 		w.env.Log.Warn("not signing", "because", err)
 	}
 	w.reviewNextKey()
-	if _, listed := roster.Index(string(w.env.Self)); listed {
-		w.sample, w.nextRound = w.sample.redrawn(w.env, roster), time.Time{}
-		w.beginRollCall()
-	} else {
-		w.rollCall = nil
-	}
-	w.gossip.peers, w.nextRollCall = nil, nil
+	w.sampler.SetRoster(roster)
+	w.rollCalls.SetRoster(roster)
+	w.gossip.SetRoster(roster)
 }
 
-func (w *Witness) signerIn(roster *cosign.Roster) (core.Signer, error) {
-	i, listed := roster.Index(string(w.env.Self))
+// signerIn returns the key of the configuration that a roster lists under that name.
+func (c *Config) signerIn(roster *cosign.Roster, self core.Peer) (core.Signer, error) {
+	i, listed := roster.Index(string(self))
 	if !listed {
 		return nil, fmt.Errorf("the roster of generation %d does not list this witness", roster.Generation)
 	}
-	if next := w.config.NextSigner; next != nil && next.PublicKey() == roster.Key(i) {
+	if next := c.NextSigner; next != nil && next.PublicKey() == roster.Key(i) {
 		return next, nil
 	}
-	if key, ok := w.config.Signer.(*cosign.SecretKey); ok && key.PublicKey() != roster.Key(i) {
+	if key, ok := c.Signer.(*cosign.SecretKey); ok && key.PublicKey() != roster.Key(i) {
 		return nil, fmt.Errorf("the roster of generation %d lists another key for this witness: configure that one", roster.Generation)
 	}
-	return w.config.Signer, nil
+	return c.Signer, nil
 }
 
 // admitRosters says who is listened to. next is that of a pending handover, or nil.

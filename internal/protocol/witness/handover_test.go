@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/rosterdiff"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -58,7 +59,7 @@ func TestAnOfferedRosterIsConfirmedOnlyOnceItIsVetted(t *testing.T) {
 	if n.send(offer, w); saysKept(n, w) {
 		t.Fatal("it says at once that it has kept the roster")
 	}
-	n.Run(4 * vetEvery)
+	n.Run(4 * payload.VetEvery)
 	if n.send(offer, w); !saysKept(n, w) {
 		t.Error("it never says that it has kept the roster")
 	}

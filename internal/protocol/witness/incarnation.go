@@ -4,14 +4,16 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/announce"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/store/ledger"
 )
 
 // No file can show that its key has since signed from another. So a record that takes another's place is a new
@@ -19,27 +21,10 @@ import (
 // An earlier record that comes back is shown the notice, if its sample meets one of them. Peers can forget, so that no
 // peer has a notice proves nothing, and spares no sit-out.
 //
-// This file is the side of the witness that announces. notices.go is that of its peers.
+// This file changes the record. Package announce tells the peers, and package notices is their side.
 
-const (
-	// An announcement asks so many peers in each round of [sampleRetry]. Each new peer costs a key, so it takes
-	// its time unless the witness waits for nothing else.
-	hurriedCalls, calmCalls = 1000, 64
-	// maxLookups is how many addresses it looks up in a round.
-	maxLookups = 3 * wire.MaxWhere
-)
-
-// An announcement tells the roster in office of the record's incarnation.
-type announcement struct {
-	roster *cosign.Roster
-	ask    *wire.AskPending // with the notice
-
-	silent  []int32            // the indexes of those who have yet to keep the notice, in the order of asking
-	cursor  int                // in silent
-	laps    int                // how often the cursor has begun anew
-	next    time.Time          // of the next round
-	keepers map[core.Peer]bool // those that have answered with the notice
-}
+// needsNothing, as the head in a question, keeps certificates and votes out of the answer.
+const needsNothing = math.MaxInt64
 
 // renew makes the record a new incarnation. That gets its nonce only once its sample has shown no rival, and no
 // peer hears of it before. So one without a nonce keeps its number, and cannot pass a rival unseen.
@@ -76,9 +61,12 @@ func (r *record) forgets() bool { return r.SittingOut || r.Excused == untilItSig
 // incarnate makes a record that forgets a new incarnation, in memory, above seen. It goes by the clock too, so as to pass notices that it will never be shown.
 func (w *Witness) incarnate(seen uint64) {
 	if r := w.record; r.forgets() {
-		r.owner.Incarnation = wire.Incarnation{Number: max(r.owner.Incarnation.Number, seen, w.clockNumber()) + 1}
-		r.owner.Unannounced, r.unsaved, w.announcement = true, true, nil
-		w.seat = seat{}
+		r.owner.Incarnation = wire.Incarnation{Number: max(r.owner.Incarnation.Number, seen, clockNumber(w.env.Clock)) + 1}
+		r.owner.Unannounced = true
+		r.unsaved = true
+		if w.announcer != nil { // nil while the folder is opened
+			w.announcer.BeginAnew()
+		}
 	}
 }
 
@@ -94,7 +82,7 @@ func (w *Witness) heedNotice(n *wire.Notice) {
 		return
 	}
 	w.incarnate(n.Number)
-	w.noteWrite(r.save())
+	w.health.noteWrite(r.save())
 }
 
 func (w *Witness) signedByItself(n *wire.Notice) bool {
@@ -115,106 +103,113 @@ func (w *Witness) noticeOfItself() *wire.AskPending {
 }
 
 // clockNumber is the clock's reading as the number of an incarnation.
-func (w *Witness) clockNumber() uint64 { return uint64(max(0, w.env.Clock.Wall().Unix())) }
+func clockNumber(clock core.Clock) uint64 { return uint64(max(0, clock.Wall().Unix())) }
 
-// drawNonce completes a new incarnation, before anyone hears of it.
-func (w *Witness) drawNonce() {
+// newAnnouncer gives package announce its view of the record, and the three changes that it may ask for.
+func (w *Witness) newAnnouncer() *announce.Announcer {
 	r := w.record
+	return announce.New(w.env, announce.Config{
+		Directory: w.directory, RollCalls: w.rollCalls, Sampler: w.sampler, Notices: w.notices,
+		Suffices: announcementSuffices, HeadAge: w.certificates.HeadAge,
+		Standing: func() announce.Standing {
+			return announce.Standing{
+				Head: w.head.Number, InTouch: w.signer != nil && w.serving.Load() && w.sampled(),
+				Incarnation: r.owner.Incarnation, Unannounced: r.owner.Unannounced, Unsaved: r.unsaved || w.acceptor.LossIsUnsaved(),
+				SittingOut: r.SittingOut, LostAt: w.started.Add(w.forgotBy), Barred: r.Barred, BarredBy: r.BarredBy,
+			}
+		},
+		Notice: func() *wire.AskPending {
+			if r.drawNonce(w.env) {
+				w.health.noteWrite(r.save())
+			}
+			return w.noticeOfItself()
+		},
+		Seated: func(bar uint64) {
+			if r.takeSeat(bar) {
+				w.env.Log.Info("sitting out a little longer", "signs_after", r.Barred)
+				w.health.noteWrite(r.save())
+			}
+		},
+		Announced: func() {
+			r.owner.Unannounced = false
+			w.health.noteWrite(r.save())
+		},
+	})
+}
+
+// drawNonce completes a new incarnation, before anyone hears of it. It reports whether the record has changed.
+func (r *record) drawNonce(env core.Env) bool {
 	if !r.owner.Unannounced || r.owner.Incarnation.Nonce != 0 {
-		return
-	}
-	if r.SittingOut { // the clock may have been wrong at the start
-		r.owner.Incarnation.Number = max(r.owner.Incarnation.Number, w.clockNumber())
-	}
-	r.owner.Incarnation.Nonce = w.env.Rand.Uint64() | 1
-	w.noteWrite(r.save())
-}
-
-// owesNotice reports whether the roster in office has yet to be told of the record.
-func (w *Witness) owesNotice() bool {
-	o := &w.record.owner
-	return o.Unannounced || o.Incarnation.Nonce != 0 && w.announcedTo != w.roster.Generation
-}
-
-// isInTouch reports whether the witness has caught up, for until then its roster may have long retired.
-func (w *Witness) isInTouch() bool { return w.signer != nil && w.serving.Load() && w.sampled() }
-
-// mayAnnounce reports whether the witness may begin to tell its peers itself. The end of any sit-out must
-// be in sight, so that a mistaken start from an empty folder does not cost the true folder a sit-out.
-func (w *Witness) mayAnnounce() bool {
-	return w.isInTouch() && w.rollCall.complete() && !w.record.SittingOut
-}
-
-// announce asks the next peers, and returns when it will ask more. It tells each new roster too, but signs meanwhile.
-func (w *Witness) announce(now time.Time) time.Time {
-	r := w.record
-	if a := w.announcement; a == nil || a.roster != w.roster {
-		if !w.owesNotice() || !w.mayAnnounce() || w.seat.givenAt != 0 && !w.seat.isUnkept {
-			return core.Never
-		}
-		w.drawNonce()
-		ask := w.noticeOfItself()
-		if ask == nil {
-			return core.Never
-		}
-		w.announcement = &announcement{roster: w.roster, ask: ask, silent: shuffledPeers(w.env, w.roster), keepers: map[core.Peer]bool{}}
-	}
-	a := w.announcement
-	if !now.Before(a.next) {
-		a.next = now.Add(sampleRetry)
-		if !w.logCarriesNotice() {
-			w.callSilent(a)
-		}
-	}
-	if !announcementSuffices(a.roster, len(a.keepers)) && (r.owner.Unannounced || a.laps < 3) {
-		return a.next
-	}
-	if w.announcement, w.announcedTo = nil, a.roster.Generation; r.owner.Unannounced {
-		r.owner.Unannounced = false
-		w.noteWrite(r.save())
-	}
-	return core.Never
-}
-
-// callSilent is one round of an announcement.
-func (w *Witness) callSilent(a *announcement) {
-	if a.cursor == len(a.silent) {
-		a.silent = slices.DeleteFunc(a.silent, func(i int32) bool { return a.keepers[core.Witness(a.roster, int(i))] })
-		a.cursor, a.laps = 0, a.laps+1
-	}
-	waits, calls := w.record.owner.Unannounced, calmCalls
-	if waits && w.head.Number >= w.record.Barred && a.laps < 3 {
-		calls = hurriedCalls
-	}
-	var ask, unheard []core.Peer
-	for _, i := range a.silent[a.cursor:min(len(a.silent), a.cursor+calls)] {
-		peer := core.Witness(a.roster, int(i))
-		located := w.directory.Known(peer)
-		if address := w.rollCall.addressOf(i); !located && address != "" {
-			w.env.Net.Locate(peer, address)
-			located = true
-		}
-		if a.cursor++; located {
-			ask = append(ask, peer)
-		}
-		if waits && (!located || a.laps > 1) {
-			unheard = append(unheard, peer)
-		}
-	}
-	w.env.Rand.Shuffle(len(unheard), func(i, j int) { unheard[i], unheard[j] = unheard[j], unheard[i] })
-	w.directory.Locate(unheard[:min(len(unheard), maxLookups)]...)
-	w.env.Net.Send(a.ask, ask...)
-}
-
-// noteAnswer counts a peer's answer to the announcement, and reports whether it is one.
-func (w *Witness) noteAnswer(from core.Peer, m *wire.Pending) bool {
-	a := w.announcement
-	if a == nil || m.Nonce != a.ask.Nonce {
 		return false
 	}
-	_, listed := a.roster.Index(string(from))
-	if listed && m.Notice.Incarnation == a.ask.Notice.Incarnation {
-		a.keepers[from] = true
+	if r.SittingOut { // the clock may have been wrong at the start
+		r.owner.Incarnation.Number = max(r.owner.Incarnation.Number, clockNumber(env.Clock))
 	}
+	r.owner.Incarnation.Nonce = env.Rand.Uint64() | 1
 	return true
+}
+
+// takeSeat lets a sit-out end at the bar that a seat gives. It reports whether the record has changed.
+func (r *record) takeSeat(bar uint64) bool {
+	isSooner := r.SittingOut || r.BarredBy != 0 && bar < r.Barred
+	if isSooner {
+		r.SittingOut = false
+		r.Barred = bar
+		r.BarredBy = 0
+	}
+	return isSooner
+}
+
+// signedRequests yields the requests for seats in each vote that has any, with the roster of that vote.
+func (w *Witness) signedRequests(yield func(*cosign.Roster, []seats.Request) bool) {
+	for _, v := range w.record.votes {
+		requests := v.requests()
+		if len(requests) > 0 && !yield(w.certificates.RosterAt(v.Stamp.Number), requests) {
+			return
+		}
+	}
+}
+
+// rereadAtStart is how many statements a start reads again, since a crash may have come between the ledger's write and the record's.
+const rereadAtStart = 8 * cosign.Window
+
+// readSeats looks for the witness's own key in the statements after a number, up to the head. Those that a jump has
+// left out it cannot read: only its sample can then show that it has been replaced.
+func (w *Witness) readSeats(after uint64) {
+	if w.head.Number <= after {
+		return
+	}
+	first := w.head.Number
+	for first > max(after+1, w.ledger.Floor()) && !w.ledger.Lacks(ledger.Statements, first-1) {
+		first--
+	}
+	for number := first; number <= w.head.Number; number++ {
+		requests := seats.In(w.changesAt(number))
+		if len(requests) == 0 {
+			continue
+		}
+		roster := w.certificates.RosterAt(number)
+		self, listed := roster.Index(string(w.env.Self))
+		for _, request := range requests {
+			if listed && request.Witness == self {
+				w.heedNotice(&request.Notice)
+				w.announcer.NoteRequest(&request.Notice, number, roster)
+			}
+		}
+	}
+}
+
+// changesAt returns the changes of a published statement, or nil if the ledger lacks them.
+func (w *Witness) changesAt(number uint64) []byte {
+	if number == w.head.Number && len(w.head.Changes) == w.head.Statement.Changes.Size {
+		return w.head.Changes
+	}
+	s, err := w.ledger.Parsed(number)
+	if err != nil {
+		return nil
+	}
+	if changes := w.acceptor.Drafts().Changes(s.Changes); changes != nil {
+		return changes
+	}
+	return w.ledger.Find(number, s.Changes)
 }

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/notices"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/knownbug"
@@ -75,7 +76,7 @@ func TestAPeerThatHasLostANoticeIsToldAgain(t *testing.T) {
 			return from == n.nodes[0].name && !asks
 		}
 		for _, peer := range n.nodes[1:] {
-			n.check(peer.disk.Remove(noticesName))
+			n.check(peer.disk.Remove(notices.FileName))
 			n.restore(peer, peer.disk)
 		}
 		n.lose = nil
@@ -87,7 +88,7 @@ func TestAnImportSitsOutInALogThatHasGoneOn(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	n.importTwice(1, func() {
 		for _, peer := range n.nodes[1:] {
-			clear(peer.notices.saved)
+			clear(peer.notices.Filed())
 		}
 	})
 }
@@ -199,7 +200,7 @@ func TestAnImportSignsAtOnceIfTheLogWaitsForIt(t *testing.T) {
 	n.check(Import(between, testnet.Must(Export(w.disk))))
 	n.check(Import(moved, testnet.Must(Export(between))))
 	n.restart(w, moved)
-	if n.wantPiece(w, n.propose(after(head, "a"), w)); w.promise.forgetful {
+	if n.wantPiece(w, n.propose(after(head, "a"), w)); w.acceptor.IsForgetful() {
 		t.Error("it is forgetful")
 	}
 }
@@ -209,7 +210,7 @@ func TestAnImportWaitsUntilAThresholdHaveItsNoticeOnDisk(t *testing.T) {
 	w, head := n.nodes[0], n.advance(n.genesis, 2, n.nodes...)
 	for _, peer := range n.nodes[2:] {
 		peer.disk.OnWrite(func(op disk.Op) disk.Fault {
-			if strings.HasPrefix(op.Name, noticesName) {
+			if strings.HasPrefix(op.Name, notices.FileName) {
 				return disk.Lost
 			}
 			return disk.Works
@@ -332,8 +333,8 @@ func TestANewRosterIsToldOfTheIncarnation(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	n.runElsewhere(func(head *ledger.Tip) *ledger.Tip {
 		for _, peer := range n.nodes[1:] {
-			peer.notices.saved = noticeFile{}
-			n.check(errors.Join(peer.disk.Remove(noticesName), peer.disk.Sync()))
+			clear(peer.notices.Filed())
+			n.check(errors.Join(peer.disk.Remove(notices.FileName), peer.disk.Sync()))
 		}
 		return n.handOverToTheSame(head)
 	}, true)
@@ -411,7 +412,7 @@ func TestNoPeerCanForgeOrReplayANotice(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, liar, head := n.nodes[0], n.nodes[1], n.advance(n.genesis, 2, n.nodes...)
 	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
-	earlier := liar.notices.saved[w.name]
+	earlier := liar.notices.Filed()[w.name]
 	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
 	raised, ofAnother := earlier, wire.Notice{Incarnation: wire.Incarnation{Number: 9}}
 	raised.Number = 9

@@ -9,6 +9,8 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/acceptor"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
@@ -91,8 +93,8 @@ func TestADraftsBatchIsNotSpare(t *testing.T) {
 	w, batch := n.nodes[0], manyChanges(300)
 	d := w.fetcher.Put(batch)
 	n.send(n.draft(testnet.Must(n.genesis.Next(batch, nil, nil)), 1), w)
-	w.batches.sweep(nil, w.env.Clock.Now().Add(2*spareBatchLife))
-	if len(received[*wire.Lodged](n, w)) != 1 || !bytes.Equal(w.batches.read(d), batch) {
+	w.batches.Sweep(nil, w.env.Clock.Now().Add(2*payload.SpareBatchLife))
+	if len(received[*wire.Lodged](n, w)) != 1 || !bytes.Equal(w.batches.Read(d), batch) {
 		t.Error("it does not keep the batch")
 	}
 }
@@ -124,7 +126,7 @@ func TestADraftOutlastsACertificateThatIsNotSynced(t *testing.T) {
 	for name, fault := range map[string]func(disk.Op) disk.Fault{
 		"a sound disk": nil,
 		"a disk that takes only drafts and promises": func(op disk.Op) (f disk.Fault) {
-			if op.Name != "" && !strings.HasPrefix(op.Name, draftsName) && !strings.HasPrefix(op.Name, promiseName) {
+			if op.Name != "" && !strings.HasPrefix(op.Name, acceptor.DraftsName) && !strings.HasPrefix(op.Name, acceptor.PromiseName) {
 				return disk.Lost
 			}
 			return f

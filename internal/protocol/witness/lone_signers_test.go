@@ -24,6 +24,7 @@ import (
 // Its book has either the true addresses, or a false one for each honest witness that is not known to be on that side.
 func TestTheAuthorityCannotKeepTwoLoneSignersApart(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	t.Run("a true book", func(t *testing.T) { keepLoneSignersApart(t, true) })
 	t.Run("a false book", func(t *testing.T) { keepLoneSignersApart(t, false) })
 }
@@ -42,7 +43,7 @@ func keepLoneSignersApart(t *testing.T, trueBook bool) {
 		copy(contact.Signature[:], ed25519.Sign(keys.TransportKeys[i], contact.Message(keys.Roster.Origin)))
 		n.contacts[w.Name], addresses = contact, append(addresses, contact.Address)
 	}
-	n.book = directory.Paginate(keys.Roster, addresses)
+	n.addressBook = directory.Paginate(keys.Roster, addresses)
 	running, sideOf := []core.Peer{"w0", "w1"}, map[core.Peer]core.Peer{"w0": "w0", "w1": "w1"}
 	var starting core.Peer // the signer that is given addresses
 	give := func(all *wire.Addresses, to core.Peer) *wire.Addresses {

@@ -11,6 +11,8 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/candidates"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
@@ -109,7 +111,7 @@ func TestThePoolHoldsFewLargeBatches(t *testing.T) {
 		w.fetcher.Put(tip.Batch)
 		n.propose(tip, w)
 	}
-	holders := slices.DeleteFunc(slices.Clone(w.pool), func(c *candidate) bool { return c.tip == nil })
+	holders := slices.DeleteFunc(slices.Clone(w.candidates.All()), func(c *candidates.Candidate) bool { return c.Tip == nil })
 	if len(holders) != cosign.Window {
 		t.Errorf("%d candidates hold a batch of %d bytes", len(holders), len(tip.Batch))
 	}
@@ -124,7 +126,7 @@ func TestAnswersOfWhatIsPendingDoNotFillTheLink(t *testing.T) {
 	for i := range cosign.Window {
 		tip = must(tip.Next(nil, snapshot.AppendChange(nil, snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint(i)), Edits: []snapshot.Edit{{
 			Op: snapshot.Add, Name: testnet.Must(snapshot.ParseName(fmt.Sprintf("n%d.", i))), Type: 65280,
-			Records: []snapshot.Record{{Type: 65280, TTL: 60, Data: make([]byte, maxEnclosed-100)}},
+			Records: []snapshot.Record{{Type: 65280, TTL: 60, Data: make([]byte, payload.MaxEnclosed-100)}},
 		}}}), nil))
 		n.wantPiece(w, n.propose(tip, w))
 	}

@@ -5,7 +5,9 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/seats"
-	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/acceptor"
+	"halden.example/halden/internal/protocol/witness/evidence"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -18,8 +20,8 @@ import (
 // files, and only if its own mark shows that it was not restored with them. Whoever uses the
 // record without its mirror, or exports it, takes that mark away first.
 
-// openMirror takes from the mirror what the record and the keeper lack, and starts the mirror anew from both. It opens the promise.
-func (w *Witness) openMirror(keeperIsOld bool) error {
+// openMirror takes from the mirror what the record and the acceptor lack, and starts the mirror anew from both. It opens the promise.
+func (w *Witness) openMirror(acceptorIsOld bool) error {
 	log, entries, origin, err := disk.OpenMarked(w.config.Mirror, recordName, recordSize)
 	if log == nil {
 		return mirrorError(err)
@@ -37,23 +39,25 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 	kept, err := parseRecord(entries)
 	own := err == nil && kept.Name == r.Name
 
-	// The keeper comes first: once the record is saved, nothing shows that there was a restore.
-	covered, failure := w.mendKeeper(own)
-	if w.promise, err = openPromise(w.keeperFolder()); err != nil {
+	// The acceptor comes first: once the record is saved, nothing shows that there was a restore.
+	folder := disk.Mirrored{FS: w.config.FS, Mirror: w.config.Mirror}
+	covered, failure := acceptor.Mend(folder, own, r.Excused == untilItSigns)
+	w.acceptor, err = acceptor.Open(w.env, folder, w.health.complain)
+	if err != nil {
 		return err
 	}
 	spared := own && whole && (r.restored || r.isImage()) && kept.reach() >= r.reach() && seats.Vouches(r.mirrored, r.owner.Incarnation)
 	if spared {
-		r.spare(vouchedUnless(kept, w.env.Clock.Wall().Sub(kept.lastStamped(w.certifiedAt()))))
+		r.spare(vouchedUnless(kept, w.env.Clock.Wall().Sub(kept.lastStamped(w.certificates.CertifiedAt()))))
 		r.SittingOut, r.Excused = kept.SittingOut, kept.Excused
 	}
 	if own {
-		r.recallIncarnation(whole)
+		r.loadIncarnation(whole)
 	}
 	ahead := own && r.recall(kept) || spared
-	if failure != nil || ahead && !covered || keeperIsOld && !(own && whole && covered) {
-		w.forget()
-		r.SittingOut = r.SittingOut || w.promise.unsaved
+	if failure != nil || ahead && !covered || acceptorIsOld && !(own && whole && covered) {
+		w.acceptor.Forget()
+		r.SittingOut = r.SittingOut || w.acceptor.LossIsUnsaved()
 	}
 	if ahead {
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
@@ -61,15 +65,15 @@ func (w *Witness) openMirror(keeperIsOld bool) error {
 		r.owner.renew() // the folder whose place it has taken may come back after a boot
 	} else if err := log.Rewrite(r.entries()...); err != nil {
 		r.unsaved = true
-		w.noteWrite(mirrorError(err))
+		w.health.noteWrite(mirrorError(err))
 	}
 	return nil
 }
 
-// recallIncarnation is for a mirror of this witness's. If that is behind, the key has run with another, which will now
+// loadIncarnation is for a mirror of this witness's. If that is behind, the key has run with another, which will now
 // fall behind in turn. If it is ahead, only one that is whole has all that its incarnation signed. That
 // may be of another folder, which can come back, so the record must pass it.
-func (r *record) recallIncarnation(whole bool) {
+func (r *record) loadIncarnation(whole bool) {
 	switch o := &r.owner; {
 	case r.mirrored == o.Incarnation:
 	case r.mirrored.Number >= o.Incarnation.Number && whole:
@@ -81,26 +85,9 @@ func (r *record) recallIncarnation(whole bool) {
 	}
 }
 
-// maxMirrored bounds a vote or a draft in a mirror that is nearly full, so that no rush of changes can fill it. A larger one goes
-// there without its changes. After a restore it binds the witness all the same, which fetches them as it does a batch.
-const maxMirrored = 4 << 10
-
 func abridgeVote(entry []byte) []byte {
 	v := new(vote)
-	return abridge(entry, v, &v.Changes)
-}
-
-func abridgeDraft(entry []byte) []byte {
-	d := new(draft)
-	return abridge(entry, d, &d.Changes)
-}
-
-func abridge(entry []byte, as wire.Message, changes *[]byte) []byte {
-	if len(entry) <= maxMirrored || wire.Unmarshal(entry, as) != nil {
-		return entry
-	}
-	*changes = nil
-	return wire.Marshal(as)
+	return payload.Abridge(entry, v, &v.Changes)
 }
 
 func mirrorError(err error) error {
@@ -130,9 +117,11 @@ func (r *record) recall(kept *record) bool {
 		switch {
 		case own == nil && v.Stamp.Number > before.Settled:
 			votes, news = append(votes, v), true
-		case own != nil && !sameClaim(&own.Stamp, &v.Stamp):
+		case own != nil && !evidence.SameClaim(&own.Stamp, &v.Stamp):
 			r.conflicts = append(r.conflicts, cosign.NewTwoStamps(&own.Stamp, &v.Stamp))
-			*own, r.Barred, news = *v, max(r.Barred, v.Stamp.Number), true
+			r.Barred = max(r.Barred, v.Stamp.Number)
+			*own = *v
+			news = true
 		}
 	}
 	r.setVotes(votes)

@@ -211,7 +211,7 @@ func (n *network) rush(w *node) (*ledger.Tip, func(...*node) *wire.Proposal) {
 			rush = append(rush, changes(fmt.Sprintf("a%d-%d", head.Number, i))...)
 		}
 		head = must(head.Next(nil, rush, nil))
-		n.check(w.drafts.keep(&draft{Draft: wire.Draft{Statement: head.Bytes, Changes: rush}, statement: head.Statement}))
+		n.check(w.acceptor.Drafts().Keep(wire.Draft{Statement: head.Bytes, Changes: rush}, head.Statement, time.Time{}))
 		for _, o := range n.nodes {
 			o.fetcher.Put(rush)
 		}
@@ -228,7 +228,7 @@ func TestAMirrorWithRoomBringsBackAllChanges(t *testing.T) {
 	backup := w.disk.Clone()
 	head, _ := n.rush(w)
 	n.isolate(w)
-	if n.restore(w, backup); w.pool.valid(head.Number, head.Root) == nil || !w.drafts.holds(&wire.Draft{Statement: head.Bytes}) {
+	if n.restore(w, backup); w.candidates.All().Valid(head.Number, head.Root) == nil || !w.acceptor.Drafts().Holds(&wire.Draft{Statement: head.Bytes}) {
 		t.Error("some are lost")
 	}
 }
@@ -247,13 +247,13 @@ func TestARushOfChangesDoesNotFillTheMirror(t *testing.T) {
 	// It still binds the witness, which keeps and signs nothing until it has the changes again.
 	n.restore(w, backup)
 	n.wantRefusal(w, n.proposal(after(n.genesis, "b"), 0), SignedAnother)
-	if d := (&wire.Draft{Statement: head.Bytes}); len(w.draftsAfter(0)) != cosign.Window || w.drafts.holds(d) {
-		t.Errorf("it tells of %d drafts, and holds the last: %v", len(w.draftsAfter(0)), w.drafts.holds(d))
+	if d := (&wire.Draft{Statement: head.Bytes}); len(w.acceptor.Drafts().After(0)) != cosign.Window || w.acceptor.Drafts().Holds(d) {
+		t.Errorf("it tells of %d drafts, and holds the last: %v", len(w.acceptor.Drafts().After(0)), w.acceptor.Drafts().Holds(d))
 	}
 	n.Run(2 * time.Second)
 	n.wantPiece(w, propose(w))
 	n.isolate(w)
-	if n.restart(w, w.disk); w.pool.valid(head.Number, head.Root) == nil {
+	if n.restart(w, w.disk); w.candidates.All().Valid(head.Number, head.Root) == nil {
 		t.Error("it has signed what it does not have on disk")
 	}
 }

@@ -1,8 +1,10 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -29,12 +31,12 @@ type network struct {
 	keys  *testnet.Network
 	nodes []*node
 
-	genesis  *ledger.Tip
-	env      core.Env // the authority's
-	contacts map[string]wire.Contact
-	book     []*wire.BookPage // its answer to AskBook
-	pieces   map[wire.Round]map[core.Peer]cosign.Signature
-	inbox    []letter
+	genesis     *ledger.Tip
+	env         core.Env // the authority's
+	contacts    map[string]wire.Contact
+	addressBook []*wire.BookPage // its answer to AskBook
+	pieces      map[wire.Round]map[core.Peer]cosign.Signature
+	inbox       []letter
 	// leftOut is how many witnesses, from w0 on, certificates do not list. A witness that is
 	// listed for what its record lacks sits out.
 	leftOut int
@@ -55,8 +57,10 @@ type node struct {
 	skew     time.Duration
 	config   Config
 	released []AuditEntry
-	slow     bool     // work in the background waits,
-	waiting  []func() // here
+	crypto   *countingCrypto // of its present run
+	slow     bool            // work in the background waits,
+	waiting  []func()        // here
+	log      *slog.Logger    // if not nil, takes what it logs from its next start
 }
 
 // A slowDisk is a node's disk, with work in the background that the test can hold up.
@@ -92,7 +96,7 @@ func newNetwork(t testing.TB, witnesses, threshold int) *network {
 	for _, w := range n.keys.Roster.Witnesses {
 		addresses = append(addresses, w.Name+":1")
 	}
-	n.book = directory.Paginate(n.keys.Roster, addresses)
+	n.addressBook = directory.Paginate(n.keys.Roster, addresses)
 	for i := range witnesses {
 		n.add(core.Witness(n.keys.Roster, i), Config{Signer: n.keys.Keys[i], TransportKey: n.keys.TransportKeys[i]})
 	}
@@ -127,6 +131,9 @@ func (n *network) start(w *node) {
 	n.t.Helper()
 	n.Start(w.name, new(core.BLS), func(env core.Env) core.Machine {
 		env.Clock = skewed{env.Clock, &w.skew}
+		env.Log = cmp.Or(w.log, env.Log)
+		w.crypto = &countingCrypto{Crypto: env.Crypto}
+		env.Crypto = w.crypto
 		config := w.config
 		config.Roster, config.Replicas, config.Address = n.genesis.Roster, []core.Peer{replica}, string(w.name)+":1"
 		if config.FS == nil {
@@ -180,7 +187,7 @@ func (n *network) Receive(from core.Peer, m wire.Message) {
 	case *wire.AskListed:
 		n.env.Net.Send(&wire.Listed{Addresses: *n.lookUp(&m.Where)}, from)
 	case *wire.AskBook:
-		for _, page := range n.book {
+		for _, page := range n.addressBook {
 			n.env.Net.Send(page, from)
 		}
 	case *wire.Piece:

@@ -86,6 +86,7 @@ func TestARecordThatIsOlderThanItsLedgerSitsOut(t *testing.T) {
 
 func TestAPowerCutOfAllBeginsNoSitOut(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	n := newNetwork(t, 4, 3)
 	head := n.genesis
 	for range 5 {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/acceptor"
+	"halden.example/halden/internal/protocol/witness/notices"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -21,17 +23,17 @@ import (
 func Create(fsys disk.FS, name string, key ...cosign.PublicKey) error {
 	r := newRecord(recordHeader{Name: name})
 	r.owner.Keys = key
-	return install(fsys, r, new(keeperFile), nil)
+	return install(fsys, r, new(acceptor.Contents), nil)
 }
 
 // CreateSettled is [Create] for the simulator, whose logs may begin before their witnesses start. It says
 // that the key has signed nothing but the published statements up to that number, which the folder holds.
 func CreateSettled(fsys disk.FS, name string, settled uint64) error {
-	return install(fsys, newRecord(recordHeader{Name: name, Settled: settled}), new(keeperFile), nil)
+	return install(fsys, newRecord(recordHeader{Name: name, Settled: settled}), new(acceptor.Contents), nil)
 }
 
-// install puts r in a folder that has no record in use, after its keeper and its notices.
-func install(fsys disk.FS, r *record, keeper *keeperFile, notices noticeFile) error {
+// install puts r in a folder that has no record in use, after its acceptor and its notices.
+func install(fsys disk.FS, r *record, contents *acceptor.Contents, ofPeers notices.File) error {
 	old, err := openRecord(fsys)
 	if old == nil {
 		return err
@@ -40,20 +42,22 @@ func install(fsys disk.FS, r *record, keeper *keeperFile, notices noticeFile) er
 	if err == nil && !old.Exported {
 		return fmt.Errorf("the data folder already has a signing record, of witness %q: choose an empty folder", old.Name)
 	}
-	if err := writeKeeper(fsys, keeper); err != nil {
+	if err := acceptor.Write(fsys, contents); err != nil {
 		return err
 	}
-	if len(notices) > 0 {
-		if err := disk.WriteFile(fsys, noticesName, notices.sealed()); err != nil {
+	if len(ofPeers) > 0 {
+		if err := ofPeers.Write(fsys); err != nil {
 			return err
 		}
 	}
 	if r.owner.Origin != "" {
-		if err := markKeeper(fsys, keeperLogs[:]...); err != nil {
+		if err := acceptor.RenewRestoreMarkers(fsys); err != nil {
 			return err
 		}
 	}
-	r.fsys, r.log, r.savedOwner = fsys, old.log, old.savedOwner
+	r.fsys = fsys
+	r.log = old.log
+	r.savedOwner = old.savedOwner
 	if err := r.saveOwner(); err != nil {
 		return err
 	}
@@ -86,7 +90,7 @@ func IsBlank(fsys disk.FS) (bool, error) {
 	}
 	if errors.Is(err, errNoRecord) {
 		isKept := func(name string) bool {
-			return strings.HasPrefix(name, promiseName) || strings.HasPrefix(name, "ledger.")
+			return strings.HasPrefix(name, acceptor.PromiseName) || strings.HasPrefix(name, "ledger.")
 		}
 		return !slices.ContainsFunc(names, isKept), r.log.Close()
 	}
@@ -127,8 +131,8 @@ func Summarize(fsys disk.FS) (Summary, error) {
 	if r.SittingOut || r.Barred > r.reach() || r.Exported {
 		return s, nil
 	}
-	keeper, err := readKeeperLogs(fsys)
-	s.Whole = keeper != nil && !keeper.isForgetful()
+	contents, err := acceptor.Read(fsys)
+	s.Whole = contents != nil && !contents.IsForgetful()
 	return s, err
 }
 
@@ -159,7 +163,7 @@ func AcceptCopy(fsys disk.FS) error {
 		if neverUsed(r) && r.owner.Incarnation.Nonce == 0 {
 			r.owner.Incarnation, r.owner.Unannounced = wire.Incarnation{}, false
 		}
-		return markKeeper(fsys, keeperLogs[:]...)
+		return acceptor.RenewRestoreMarkers(fsys)
 	})
 }
 
@@ -169,23 +173,27 @@ func AcceptCopy(fsys disk.FS) error {
 // sampled peer saw it. Certificates that show what it forgot begin no new sit-out.
 // It also keeps drafts and orders again, and answers claims.
 func EndSitOut(fsys disk.FS) error {
-	s, err := openPromise(disk.Mirrored{FS: fsys})
+	a, err := acceptor.Open(core.Env{}, disk.Mirrored{FS: fsys}, nil)
 	if err != nil {
 		return err
 	}
-	defer s.log.Close()
+	defer a.Close()
 	return amend(fsys, func(r *record) error {
-		old, err := keeperMayBeOld(fsys, &r.owner)
+		old, err := acceptorMayBeOld(fsys, &r.owner)
 		if err != nil {
 			return err
 		}
-		if !r.SittingOut && r.Barred == 0 && !r.inDoubt() && !s.forgetful && !old {
+		if !r.SittingOut && r.Barred == 0 && !r.inDoubt() && !a.IsForgetful() && !old {
 			return errors.New("this witness is not sitting out")
 		}
-		if err := acceptLoss(fsys, s); err != nil {
+		if err := a.AcceptLoss(); err != nil {
 			return err
 		}
-		r.SittingOut, r.Barred, r.BarredBy, r.Excused, r.owner.Unless = false, 0, 0, untilItSigns, 0
+		r.SittingOut = false
+		r.Barred = 0
+		r.BarredBy = 0
+		r.Excused = untilItSigns
+		r.owner.Unless = 0
 		return nil
 	})
 }
@@ -194,16 +202,16 @@ const exportFormat = "halden-signing-record-export/v2"
 
 // An export is a signing record as one file.
 type export struct {
-	record  entries
-	keeper  keeperFile
-	owner   owner
-	notices noticeFile // of its peers
+	record   acceptor.Entries
+	acceptor acceptor.Contents
+	owner    owner
+	notices  notices.File // of its peers
 }
 
 func (e *export) Code(c *wire.Codec) {
 	e.record.Code(c)
-	for i := range e.keeper {
-		e.keeper[i].Code(c)
+	for i := range e.acceptor {
+		e.acceptor[i].Code(c)
 	}
 	e.owner.Code(c)
 	if c.More(len(e.notices) > 0) {
@@ -211,14 +219,7 @@ func (e *export) Code(c *wire.Codec) {
 	}
 }
 
-// entries are the records of a log.
-type entries [][]byte
-
-func (e *entries) Code(c *wire.Codec) {
-	wire.List(c, (*[][]byte)(e), math.MaxInt, func(entry *[]byte) { c.Bytes(entry, math.MaxInt) })
-}
-
-// Export returns the signing record and the keeper as a file for [Import]. The witness will
+// Export returns the signing record and the acceptor as a file for [Import]. The witness will
 // not start from this folder again, for two copies could sign two statements.
 //
 // Export can be repeated, but nothing here shows whether the first file was lost or
@@ -231,23 +232,32 @@ func Export(fsys disk.FS) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	keeper, err := readKeeper(fsys, &r.owner)
+	contents, err := readAcceptor(fsys, &r.owner)
 	if err != nil {
 		return nil, err
 	}
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
-	notices, err := readNotices(fsys)
+	ofPeers, err := notices.Read(fsys)
 	if err != nil {
 		return nil, err
 	}
 	heir := r.owner
 	heir.renew() // which also has every field of the owner written, before the notices
-	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), *cmp.Or(keeper, lostKeeper()), heir, notices}))
+	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), *cmp.Or(contents, acceptor.Lost()), heir, ofPeers}))
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err
 	}
 	return file, nil
+}
+
+// readAcceptor returns nil if any of it is damaged or may be old.
+func readAcceptor(fsys disk.FS, o *owner) (*acceptor.Contents, error) {
+	old, err := acceptorMayBeOld(fsys, o)
+	if old || err != nil {
+		return nil, err
+	}
+	return acceptor.Read(fsys)
 }
 
 // Import puts an exported signing record in a folder that has none. The file or a copy may have
@@ -264,7 +274,7 @@ func Import(fsys disk.FS, file []byte) error {
 	}
 	r.doubtMildly()
 	r.owner.renew()
-	return install(fsys, r, &e.keeper, e.notices)
+	return install(fsys, r, &e.acceptor, e.notices)
 }
 
 // CheckExport returns an error if a file for [Import] is known to be of another witness, key or log.
@@ -280,7 +290,7 @@ func CheckExport(file []byte, name string, key cosign.PublicKey, origin string) 
 }
 
 func parseExport(file []byte) (r *record, e *export, _ error) {
-	e = &export{notices: noticeFile{}}
+	e = &export{notices: notices.File{}}
 	data, err := disk.Unseal(exportFormat, file)
 	if err == nil {
 		err = wire.Unmarshal(data, e)

@@ -18,7 +18,7 @@ const ownerName, ownerFormat = recordName + "-owner", "halden-record-owner/v1"
 type owner struct {
 	// Keys are those of which the record has every signature. None is ever dropped.
 	Keys []cosign.PublicKey
-	// Origin is that of the log. It is set at the first start, once each of the keeper's logs has a mark.
+	// Origin is that of the log. It is set at the first start, once each of the acceptor's logs has a mark.
 	Origin string
 	// Unless, if not 0, says that the record is the newest unless the log has reached that number: see [vouchedUnless].
 	Unless uint64
@@ -33,8 +33,10 @@ type owner struct {
 func (o *owner) Code(c *wire.Codec) {
 	wire.List(c, &o.Keys, math.MaxInt, func(key *cosign.PublicKey) { c.Fixed(key[:]) })
 	c.String(&o.Origin, math.MaxInt)
-	if wire.Number(c, &o.Unless); c.More(o.Mild && o.Unless != 0 || o.Incarnation.Number != 0) {
-		if c.Bool(&o.Mild); c.More(o.Incarnation.Number != 0) {
+	wire.Number(c, &o.Unless)
+	if c.More(o.Mild && o.Unless != 0 || o.Incarnation.Number != 0) {
+		c.Bool(&o.Mild)
+		if c.More(o.Incarnation.Number != 0) {
 			o.Incarnation.Code(c)
 			c.Bool(&o.Unannounced)
 		}
@@ -108,7 +110,8 @@ func (r *record) belongsTo(name, origin string) error {
 // keys returns the witness's key, and then any next one. The simulator's signers have none.
 func (c *Config) keys() (keys []cosign.PublicKey) {
 	if key, ok := c.Signer.(*cosign.SecretKey); ok {
-		if keys = append(keys, key.PublicKey()); c.NextSigner != nil {
+		keys = append(keys, key.PublicKey())
+		if c.NextSigner != nil {
 			keys = append(keys, c.NextSigner.PublicKey())
 		}
 	}

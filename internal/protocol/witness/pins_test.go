@@ -90,7 +90,7 @@ func TestAPinOutlastsRivals(t *testing.T) {
 					n.move(w)
 				case 2:
 					n.Kill(w.name)
-					n.check(acceptLoss(w.disk, w.promise))
+					n.check(w.acceptor.AcceptLoss())
 					n.restart(w, w.disk)
 				case 3:
 					w.disk.OnWrite(func(disk.Op) disk.Fault { return disk.Fault(r.IntN(2)) * disk.Lost })
@@ -127,7 +127,7 @@ func TestAPinOutlastsAJump(t *testing.T) {
 	n.restart(w, w.disk)
 	n.Run(10 * time.Second)
 	n.send(n.draft(after(head, "a"), 1), w)
-	if len(w.drafts.kept) != 1 || w.drafts.kept[0].statement.Number == 1 || !w.ledger.Lacks(ledger.Statements, 1) {
+	if len(w.acceptor.Drafts().After(0)) != 1 || len(w.acceptor.Drafts().After(1)) != 1 || !w.ledger.Lacks(ledger.Statements, 1) {
 		t.Fatalf("it has not jumped, or has not replaced its drafts: %+v", w.Status())
 	}
 	n.restart(w, w.disk)
@@ -135,7 +135,7 @@ func TestAPinOutlastsAJump(t *testing.T) {
 	n.Run(time.Minute)
 	w.fileVotes()
 	n.wantPayload(w, signed)
-	if w.drafts.unsettled(nil); len(w.drafts.pinned) > 0 {
+	if w.acceptor.Drafts().DropSettled(); w.acceptor.Drafts().Pins() > 0 {
 		t.Error("the pin outlasts its use")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -39,7 +40,7 @@ func TestTicksGoOnWhileABatchIsPrepared(t *testing.T) {
 		t.Fatal("it does not say that it holds the batch")
 	}
 
-	tip = must(n.advance(tip, 2*staleAfter, w).Next(batch, changes("b"), nil))
+	tip = must(n.advance(tip, 2*payload.StaleAfter, w).Next(batch, changes("b"), nil))
 	before := w.disk.Counts().BytesWritten
 	w.slow = true // nothing may be left to do
 	n.wantPiece(w, n.propose(tip, w))
@@ -56,7 +57,7 @@ func TestAStatementWaitsForItsBatchToBeOnDisk(t *testing.T) {
 		w.slow = true
 		d := w.fetcher.Put(batch)
 		w.disk.OnWrite(func(op disk.Op) disk.Fault {
-			if op.Name == BatchFile(d) {
+			if op.Name == payload.BatchFile(d) {
 				return fault
 			}
 			return disk.Works
@@ -82,7 +83,7 @@ func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
 	w, batch := n.nodes[0], manyChanges(300)
 	d := w.fetcher.Put(batch)
 	w.disk.OnWrite(func(op disk.Op) disk.Fault {
-		if op.Name == BatchFile(d) {
+		if op.Name == payload.BatchFile(d) {
 			return disk.Lost
 		}
 		return disk.Works
@@ -104,8 +105,8 @@ func TestNorIsItSignedWhileItsBatchIsWrittenAgain(t *testing.T) {
 
 // keepBatch leaves w as an offer of that batch would, without letting time pass.
 func (w *node) keepBatch(d cosign.Digest, data []byte) error {
-	w.prepare(d, data)
-	return w.batches.keep(d, data, w.env.Clock.Now())
+	w.batches.Prepare(d, data)
+	return w.batches.Keep(d, data, w.env.Clock.Now())
 }
 
 // F2475. In a large zone each trial holds its pages on the disk.
@@ -121,7 +122,8 @@ func TestANewOfferEndsTheTrialOfABatchThatNothingNames(t *testing.T) {
 		w.slow = true
 		n.send(&wire.Offer{Batch: w.fetcher.Put(second)}, w)
 		n.Run(2 * cosign.Freshness)
-		if kept := len(w.prepared) > 0; kept != lodged || w.preparing == nil {
+		_, busy := w.batches.Preparing()
+		if kept := w.batches.IsPrepared(cosign.DigestOf(first)); kept != lodged || !busy {
 			t.Errorf("lodged = %v, and the first trial's being kept = %v", lodged, kept)
 		}
 		n.finishWork(w)

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"bytes"
 	"crypto"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/acceptor"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
@@ -77,7 +77,7 @@ func (n *network) wantForgetful(w *node) uint64 {
 	if n.claim(w, 5) != nil || n.lodges(w, after(w.head, "b"), 5) || n.escrows(w, 5, 1, 0) || !w.Status().Forgetful {
 		n.t.Fatal("it does not know that it has forgotten")
 	}
-	n.Run(2 * remindEvery)
+	n.Run(2 * acceptor.RemindEvery)
 	return received[*wire.Forgot](n, w)[0].Nonce
 }
 
@@ -164,14 +164,14 @@ func spoil(n *network, fsys disk.FS, log, how string) {
 
 func TestTheLossOfAnyPartOfTheKeeperIsNoticed(t *testing.T) {
 	t.Parallel()
-	for _, l := range keeperLogs {
+	for _, l := range acceptor.Logs {
 		for _, how := range []string{"damaged", "deleted"} {
 			for _, remedy := range []string{"a recall", "the operator"} {
-				t.Run(strings.Join([]string{l.name, how, remedy}, ", "), func(t *testing.T) {
+				t.Run(strings.Join([]string{l.Name, how, remedy}, ", "), func(t *testing.T) {
 					n := newNetwork(t, 1, 1)
 					w := n.nodes[0]
 					n.entrust(w)
-					spoil(n, w.disk, l.name, how)
+					spoil(n, w.disk, l.Name, how)
 					n.restart(w, w.disk)
 					earlier := n.wantForgetful(w)
 					n.restart(w, w.disk)
@@ -196,14 +196,14 @@ func TestTheLossOfAnyPartOfTheKeeperIsNoticed(t *testing.T) {
 }
 
 func TestAKeeperOfALaterReleaseIsNotOverwritten(t *testing.T) {
-	for _, l := range keeperLogs {
+	for _, l := range acceptor.Logs {
 		n := newNetwork(t, 1, 1)
 		w := n.nodes[0]
-		log, _, _ := disk.OpenLog(w.disk, l.name, l.size)
+		log, _, _ := disk.OpenLog(w.disk, l.Name, l.Size)
 		n.check(log.Rewrite(disk.Seal("halden-later/v9", nil)))
 		env := w.env
 		if _, err := New(env, w.Witness.config); !errors.Is(err, disk.ErrVersion) {
-			t.Errorf("%s: %v", l.name, err)
+			t.Errorf("%s: %v", l.Name, err)
 		}
 	}
 }
@@ -272,7 +272,7 @@ func TestAWitnessThatMovesWithoutItsKeeperIsForgetful(t *testing.T) {
 	n := newNetwork(t, 2, 2)
 	damaged := n.nodes[0]
 	n.entrust(damaged)
-	spoil(n, damaged.disk, draftsName, "damaged")
+	spoil(n, damaged.disk, acceptor.DraftsName, "damaged")
 	n.move(damaged)
 	n.wantForgetful(damaged)
 }
@@ -297,39 +297,19 @@ func TestAWitnessThatLacksTheCertificateForADraftAnswersNoClaim(t *testing.T) {
 	}
 }
 
-func FuzzKeeper(f *testing.F) {
-	n := newNetwork(f, 1, 1)
-	w := n.nodes[0]
-	n.entrust(w)
-	f.Add(wire.Marshal(&w.promise.pledge))
-	f.Add(wire.Marshal(&draftsHeader{1, 2}))
-	f.Add(wire.Marshal(w.drafts.kept[0]))
-	f.Add(testnet.Must(disk.Unseal(exportFormat, testnet.Must(Export(w.disk)))))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if p, err := parsePledge(disk.Seal(promiseFormat, data)); err == nil && !bytes.Equal(wire.Marshal(&p), data) {
-			t.Errorf("the pledge %x has two encodings", data)
-		}
-		if h, err := parseDraftsHeader(disk.Seal(draftsFormat, data)); err == nil && !bytes.Equal(wire.Marshal(&h), data) {
-			t.Errorf("the header %x has two encodings", data)
-		}
-		parseDraft(data, time.Time{})
-		parseExport(disk.Seal(exportFormat, data))
-	})
-}
-
 // F2476. An export has the drafts that have not left the disk, and no ledger.
 func TestAWitnessWithMoreDraftsThanAPromiseHoldsCatchesUpFirst(t *testing.T) {
 	n := newNetwork(t, 4, 3)
 	w, tip := n.nodes[0], n.genesis
-	for count := uint64(1); len(w.drafts.kept) <= 2*wire.MaxDrafts; count++ {
+	for count := uint64(1); len(w.acceptor.Drafts().After(0)) <= 2*wire.MaxDrafts; count++ {
 		if count > 200 || !n.lodges(w, after(tip, "a"), 1) {
-			t.Fatalf("it keeps %d drafts", len(w.drafts.kept))
+			t.Fatalf("it keeps %d drafts", len(w.acceptor.Drafts().After(0)))
 		}
 		tip = n.advance(tip, 1, n.nodes...)
 	}
 	n.isolate(w)
 	n.move(w)
-	w.promise.vetted = true // as if peers that lack the log had answered its sample
+	w.acceptor.Vet(true) // as if peers that lack the log had answered its sample
 	if n.claim(w, 2) != nil {
 		t.Error("it answers, and hides a draft")
 	}
@@ -337,4 +317,12 @@ func TestAWitnessWithMoreDraftsThanAPromiseHoldsCatchesUpFirst(t *testing.T) {
 	if n.Run(5 * time.Second); n.claim(w, 2) == nil {
 		t.Error("it does not answer once it has caught up")
 	}
+}
+
+func FuzzExport(f *testing.F) {
+	n := newNetwork(f, 1, 1)
+	w := n.nodes[0]
+	n.entrust(w)
+	f.Add(testnet.Must(disk.Unseal(exportFormat, testnet.Must(Export(w.disk)))))
+	f.Fuzz(func(t *testing.T, data []byte) { parseExport(disk.Seal(exportFormat, data)) })
 }

@@ -8,7 +8,7 @@ import (
 // ProposedRoster names the file of the roster that the authority's newest orders propose, or returns zero.
 // That is the authority's word, and may be the roster that has just taken office.
 func (w *Witness) ProposedRoster() cosign.Digest {
-	if label := w.escrow.Held(); label != nil && label.File.Size <= escrow.MaxBytes {
+	if label := w.acceptor.Orders().Held(); label != nil && label.File.Size <= escrow.MaxBytes {
 		return label.File
 	}
 	return cosign.Digest{}
@@ -20,10 +20,10 @@ func (w *Witness) FetchProposedRoster() []byte {
 	if d.Size == 0 {
 		return nil
 	}
-	if file := w.escrow.Find(d); file != nil {
+	if file := w.acceptor.Orders().Find(d); file != nil {
 		return file
 	}
-	file := w.batchAtHand(d)
+	file := w.gatherer.AtHand(d)
 	if file == nil {
 		w.fetcher.Fetch(d, 0, w.directory.Replicas())
 	}

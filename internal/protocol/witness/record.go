@@ -12,6 +12,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/acceptor"
 	"halden.example/halden/internal/store/disk"
 )
 
@@ -61,8 +62,8 @@ func (s *recordHeader) Code(c *wire.Codec) {
 type vote struct {
 	Stamp     cosign.Stamp  // the authority's, of Statement
 	Statement []byte        // its bytes
-	Changes   []byte        // all that the statement's changes line names; but see [maxMirrored]
-	Batch     cosign.Digest // which is in a file of its own: see [batches]
+	Changes   []byte        // all that the statement's changes line names; but see [payload.Abridge]
+	Batch     cosign.Digest // which is in a file of its own: see [payload.Batches]
 
 	// inDraft says that Changes are left out on disk, because a pinned draft or the synced ledger has them.
 	inDraft bool
@@ -170,16 +171,26 @@ func readRecord(fsys disk.FS) (*record, disk.Origin, error) {
 // doubtMildly has the witness sit out if its sample shows that the log has gone on without it.
 func (r *record) doubtMildly() {
 	if !r.SittingOut && !r.inDoubt() {
-		r.owner.Unless, r.owner.Mild, r.unsaved = r.reach()+1, true, true
+		r.owner.Unless = r.reach() + 1
+		r.owner.Mild = true
+		r.unsaved = true
 	}
 }
 
 // sitOut begins a sit-out that nothing spares.
-func (r *record) sitOut() { r.SittingOut, r.Excused, r.restored, r.unsaved = true, 0, false, true }
+func (r *record) sitOut() {
+	r.SittingOut = true
+	r.Excused = 0
+	r.restored = false
+	r.unsaved = true
+}
 
 // spare takes back the sit-out of a record that is a copy, on the condition in unless: see [owner].
 func (r *record) spare(unless uint64) {
-	r.SittingOut, r.restored, r.owner.Unless, r.owner.Mild = false, false, unless, false
+	r.SittingOut = false
+	r.restored = false
+	r.owner.Unless = unless
+	r.owner.Mild = false
 }
 
 // lastStamped returns the time of the newest vote, or since if that is later.
@@ -243,6 +254,23 @@ func (r *record) setVotes(votes []*vote) {
 	clear(r.voted)
 	for _, v := range votes {
 		r.remember(v)
+	}
+}
+
+// restoreChanges gives the votes that were read at the start the changes that they have left in drafts.
+func (r *record) restoreChanges(drafts *acceptor.Drafts) {
+	var bare []*vote
+	var statements [][]byte
+	for _, v := range r.votes {
+		if len(v.Changes) == 0 {
+			bare = append(bare, v)
+			statements = append(statements, v.Statement)
+		}
+	}
+	for i, changes := range drafts.Repin(statements) {
+		if changes != nil {
+			bare[i].Changes, bare[i].inDraft = changes, true
+		}
 	}
 }
 
@@ -318,4 +346,21 @@ func (r *record) settle(head uint64, lacked ...*vote) error {
 	}
 	r.setVotes(slices.DeleteFunc(r.votes, func(v *vote) bool { return v.Stamp.Number <= head && !slices.Contains(lacked, v) }))
 	return r.save()
+}
+
+// requests returns those that the vote's statement carries.
+func (v *vote) requests() []seats.Request {
+	if v.parsedSize != len(v.Changes) {
+		v.parsed = seats.In(v.Changes)
+		v.parsedSize = len(v.Changes)
+	}
+	return v.parsed
+}
+
+// stampAt returns the stamp of the vote at a number, or nil.
+func (r *record) stampAt(number uint64) *cosign.Stamp {
+	if v := r.voted[number]; v != nil {
+		return &v.Stamp
+	}
+	return nil
 }

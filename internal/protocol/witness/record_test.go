@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -171,12 +172,12 @@ func TestHeldMeansOnDisk(t *testing.T) {
 func TestBatchesDoNotPileUp(t *testing.T) {
 	n := newNetwork(t, 1, 1)
 	w := n.nodes[0]
-	for i := range 3 * maxSpareBatches {
+	for i := range 3 * payload.MaxSpareBatches {
 		batch := manyChanges(i + 1)
 		n.check(w.keepBatch(cosign.DigestOf(batch), batch))
 	}
 	files := slices.DeleteFunc(testnet.Must(w.disk.List()), func(f string) bool { return !strings.HasPrefix(f, "batch") })
-	if len(files) != maxSpareBatches {
+	if len(files) != payload.MaxSpareBatches {
 		t.Errorf("files: %v", files)
 	}
 }
@@ -222,7 +223,6 @@ func FuzzRecord(f *testing.F) {
 	f.Add(wire.Marshal(&r.recordHeader), encoded(4), encoded(5))
 	f.Fuzz(func(t *testing.T, header, first, second []byte) {
 		parseExport(disk.Seal(exportFormat, header))
-		wire.Unmarshal(header, new(peerCache))
 
 		entries := [][]byte{disk.Seal(recordFormat, header), first, second}
 		entries = slices.DeleteFunc(entries, func(e []byte) bool { return len(e) == 0 })

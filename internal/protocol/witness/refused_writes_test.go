@@ -69,7 +69,7 @@ func TestADiskThatRefusesWritesAtTheStartLosesNothing(t *testing.T) {
 
 		w.disk.OnWrite(nil)
 		n.start(w)
-		if n.Run(time.Second); w.record.SittingOut || w.promise.forgetful || w.head.Number != head.Number {
+		if n.Run(time.Second); w.record.SittingOut || w.acceptor.IsForgetful() || w.head.Number != head.Number {
 			t.Fatalf("after %d writes it has lost something: %+v", accepted, w.Status())
 		}
 		n.wantPiece(w, n.propose(signed, w))

@@ -13,6 +13,7 @@ import (
 // statement is published, and before its next save has ended, must not apply them as one list.
 func TestBugAValidStatementKeepsTheLedgerFromOpening(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, edits := range map[string]int{"control": snapshot.MaxEdits - 1, "a full batch and one change": snapshot.MaxEdits} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, 1)

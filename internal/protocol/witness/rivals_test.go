@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/evidence"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -96,7 +97,7 @@ func TestNoProofAgainstOneKeyDisplacesThatAgainstAnother(t *testing.T) {
 		n.send(&wire.Evidence{Text: cosign.NewTwoStamps(stamp(1), stamp(2)).Bytes()}, w)
 	}
 	cheat(next, 10)
-	for number := range uint64(3 * maxOfKind) {
+	for number := range uint64(3 * evidence.MaxOfKind) {
 		cheat(old, 5+number)
 	}
 	n.check(w.ledger.Sync())

@@ -49,7 +49,7 @@ func TestARollCallOfTwoThousand(t *testing.T) {
 				n.contacts[w.Name] = contact
 			}
 			if c.listed > 0 {
-				n.book = directory.Paginate(keys.Roster, list)
+				n.addressBook = directory.Paginate(keys.Roster, list)
 			}
 			lookedUp := map[string]bool{}
 			n.Path = func(_, _ core.Peer, m wire.Message) (wire.Message, time.Duration) {
@@ -69,8 +69,8 @@ func TestARollCallOfTwoThousand(t *testing.T) {
 			if c.within == 0 {
 				n.Run(time.Minute)
 			}
-			if done := n.RunUntil(c.within, w.rollCall.complete); done != (c.within > 0) || len(lookedUp) > c.lookups {
-				t.Errorf("complete = %v, after %d lookups, with %d addresses", done, len(lookedUp), len(w.rollCall.located))
+			if done := n.RunUntil(c.within, w.rollCalls.Present().Complete); done != (c.within > 0) || len(lookedUp) > c.lookups {
+				t.Errorf("complete = %v, after %d lookups, with %d addresses", done, len(lookedUp), len(w.rollCalls.Present().Located()))
 			}
 		})
 	}
@@ -97,7 +97,7 @@ func TestASignatureOfAnotherAddressProvesNoBook(t *testing.T) {
 	t.Parallel()
 	for _, falseFrom := range []int{150, 100} {
 		n, w := newLoneWitness(t, falseFrom)
-		if done := n.RunUntil(time.Second, w.rollCall.complete); done != (falseFrom == 150) {
+		if done := n.RunUntil(time.Second, w.rollCalls.Present().Complete); done != (falseFrom == 150) {
 			t.Errorf("with %d true addresses, complete = %v", falseFrom, done)
 		}
 	}
@@ -115,7 +115,7 @@ func newLoneWitness(t *testing.T, falseFrom int) (*network, *node) {
 			addresses[i] = contact.Address
 		}
 	}
-	n.book = directory.Paginate(keys.Roster, addresses)
+	n.addressBook = directory.Paginate(keys.Roster, addresses)
 	n.startAuthority()
 	return n, n.add("w0", Config{Signer: keys.Keys[0], TransportKey: keys.TransportKeys[0]})
 }
@@ -123,11 +123,11 @@ func newLoneWitness(t *testing.T, falseFrom int) (*network, *node) {
 func TestAHandoverThatKeepsMostWitnessesNeedsNoNewBook(t *testing.T) {
 	t.Parallel()
 	n, w := newLoneWitness(t, 150)
-	n.RunUntil(time.Second, w.rollCall.complete)
-	n.book = nil
+	n.RunUntil(time.Second, w.rollCalls.Present().Complete)
+	n.addressBook = nil
 	old := n.keys.Roster
-	w.expectRoster(testnet.Must(old.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, n.keys.Authority.Verifier(), 105, old.Listings()[:149]))))
-	if n.World.Wake(w.name); !n.RunUntil(100*time.Millisecond, w.nextRollCall.bookIsProved) {
-		t.Errorf("its roll call lacks %d signatures", w.nextRollCall.lacking())
+	w.rollCalls.Expect(testnet.Must(old.ParseSuccessor(cosign.FormatRoster(testnet.Origin, 2, n.keys.Authority.Verifier(), 105, old.Listings()[:149]))))
+	if n.World.Wake(w.name); !n.RunUntil(100*time.Millisecond, w.rollCalls.Next().BookIsProved) {
+		t.Errorf("its roll call lacks %d signatures", w.rollCalls.Next().Lacking())
 	}
 }

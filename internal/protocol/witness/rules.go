@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness/candidates"
 	"halden.example/halden/internal/store/ledger"
 )
 
@@ -18,7 +19,7 @@ type request struct {
 	stamp *cosign.Stamp // what a piece would sign
 	// branch leads from the certified head to the stamp's statement, inclusive. A
 	// piece signs the root of the log, and so every statement of the branch.
-	branch []*candidate
+	branch []*candidates.Candidate
 
 	wall      time.Time   // this witness's clock
 	head      *ledger.Tip // the newest certified statement that the witness holds
@@ -27,7 +28,7 @@ type request struct {
 }
 
 func (r *request) handsOver() bool {
-	return len(r.branch) > 0 && r.branch[len(r.branch)-1].statement.Handover != nil
+	return len(r.branch) > 0 && r.branch[len(r.branch)-1].Parsed.Handover != nil
 }
 
 // signingRules returns why the witness may not sign, or "". The first half of
@@ -61,7 +62,7 @@ func stampIsFresh(r *request) Refusal {
 // Rule 2: the statement extends the witness's chain, or is already on it...
 func extendsChain(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.fault != nil && !c.hidesChange() && !c.tooManyEdits() {
+		if c.Fault != nil && !c.HidesChange() && !c.TooManyEdits() {
 			return Fork
 		}
 	}
@@ -77,7 +78,7 @@ func notPublished(r *request) Refusal {
 // the statement names...
 func changesGiveSnapshot(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.hidesChange() {
+		if c.HidesChange() {
 			return HiddenChange
 		}
 	}
@@ -89,7 +90,7 @@ func changesGiveSnapshot(r *request) Refusal {
 // which repairs it can be signed.
 func wellFormed(r *request) Refusal {
 	for _, c := range r.branch {
-		if c.tooManyEdits() || c.tip != nil && c.tip.Snapshot.CheckWithin(c.statement.Limit) != nil {
+		if c.TooManyEdits() || c.Tip != nil && c.Tip.Snapshot.CheckWithin(c.Parsed.Limit) != nil {
 			return Malformed
 		}
 	}
@@ -111,7 +112,7 @@ func notFarBehind(r *request) Refusal {
 // number that the statement builds on.
 func noOtherStatement(r *request) Refusal {
 	for _, c := range r.branch {
-		if v := r.record.voted[c.number()]; v != nil && v.Stamp.Statement != c.Stamp.Statement {
+		if v := r.record.voted[c.Number()]; v != nil && v.Stamp.Statement != c.Stamp.Statement {
 			return SignedAnother
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness/sample"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 )
@@ -54,7 +55,7 @@ func TestBugASampleOfTheRetiredRosterCountsForTheNewOne(t *testing.T) {
 			}
 			n.Run(3 * time.Second)
 			n.restart(w, oldDisk)
-			t.Logf("at statement %d, with a sample of generation %d; the retired are at %d", w.head.Number, w.sample.roster.Generation, retired[1].head.Number)
+			t.Logf("at statement %d, with a sample of generation %d; the retired are at %d", w.head.Number, w.sampler.Present().Roster().Generation, retired[1].head.Number)
 			if b := n.propose(after(handover, "b"), w); n.signed(w, b) {
 				t.Error("it has signed both, and asked none of the witnesses in office")
 			}
@@ -72,14 +73,14 @@ func TestAHandoverKeepsTheAnswersOfThoseWhoStay(t *testing.T) {
 	drawn := 0
 	for seed := range uint64(300) {
 		env := core.Env{Self: core.Witness(old.Roster, 0), Rand: testworld.New(seed).Rand}
-		s := newSample(env, old.Roster)
-		for i := range s.members {
-			s.count(&s.members[i])
+		s := sample.Draw(env, old.Roster, sampleRules)
+		for i := range s.Members() {
+			s.Count(&s.Members()[i])
 		}
-		if s = s.redrawn(env, next); !s.complete || s.answers < firstSample-1 || s.member(core.Witness(old.Roster, 99)) != nil {
-			t.Fatalf("seed %d: %d of %d have answered", seed, s.answers, len(s.members))
+		if s = s.Redrawn(env, next); !s.Complete() || s.Answers() < firstSample-1 || s.Member(core.Witness(old.Roster, 99)) != nil {
+			t.Fatalf("seed %d: %d of %d have answered", seed, s.Answers(), len(s.Members()))
 		}
-		if m := s.member("newcomer"); m != nil && !m.answered {
+		if m := s.Member("newcomer"); m != nil && !m.Answered {
 			drawn++
 		}
 	}

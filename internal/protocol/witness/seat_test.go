@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/seats"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/announce"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/prereq"
@@ -131,7 +132,7 @@ func TestSignersKeepTheNoticeInAStatement(t *testing.T) {
 		}
 		n.restartPeers()
 		for _, peer := range n.nodes[1:] {
-			if peer.noticeOf(w.name) != notice {
+			if peer.notices.Of(w.name) != notice {
 				t.Errorf("settled: %v; %s has lost the notice", settles, peer.name)
 			}
 		}
@@ -161,7 +162,7 @@ func TestNoForgedOrReplayedRequestUnseatsAWitness(t *testing.T) {
 	for _, notice := range []wire.Notice{earlier, forged, latest} {
 		head = n.carry(head, notice, n.nodes...)
 		n.wantObstacle(w, "")
-		if n.nodes[1].noticeOf(w.name) != latest {
+		if n.nodes[1].notices.Of(w.name) != latest {
 			t.Errorf("a peer lets go of the latest notice for %v", notice.Incarnation)
 		}
 	}
@@ -182,7 +183,7 @@ func TestARecordWhoseSignersKeepNothingTellsItsPeersItself(t *testing.T) {
 	head = n.advance(head, cosign.Window-1, n.nodes...)
 	n.RunUntil(5*time.Second, func() bool { return w.obstacle() == "" })
 	n.wantPiece(w, n.propose(after(head, "a"), w))
-	if n.nodes[1].noticeOf(w.name) != notice && n.nodes[2].noticeOf(w.name) != notice {
+	if n.nodes[1].notices.Of(w.name) != notice && n.nodes[2].notices.Of(w.name) != notice {
 		t.Error("it signs, and no threshold keeps its notice")
 	}
 }
@@ -231,7 +232,7 @@ func TestAMirrorMendsNoCopyOfALaterRecord(t *testing.T) {
 func manyPeers(t *testing.T) (*network, *node, *ledger.Tip) {
 	prereq.Long(t)
 	t.Parallel()
-	n := newNetwork(t, calmCalls+2, 46)
+	n := newNetwork(t, announce.CalmCalls+2, 46)
 	return n, n.nodes[0], n.advance(n.genesis, 1, n.nodes...)
 }
 
@@ -252,7 +253,7 @@ func TestAnHeirAmongManyTellsItsPeersByTheLog(t *testing.T) {
 func TestAnHeirAmongManyTellsItsPeersItselfIfTheLogDoesNot(t *testing.T) {
 	n, w, head := manyPeers(t)
 	n.restart(w, n.imported(testnet.Must(Export(w.disk))))
-	n.Run(stoodStillAfter + time.Second)
+	n.Run(announce.StoodStillAfter + time.Second)
 	n.wantObstacle(w, "")
 
 	head = n.advance(head, 1, n.nodes...)
@@ -271,7 +272,7 @@ func TestAnHeirAsksItsSampleAgain(t *testing.T) {
 	n.restart(w, n.imported(file))
 	second := n.lastRequest()
 	for _, peer := range n.nodes[1:] {
-		peer.notices.saved[w.name] = first
+		peer.notices.Filed()[w.name] = first
 	}
 	n.leftOut = 1
 	n.carry(head, second, n.nodes...)

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/candidates"
 )
 
 // receiveProposal is the start of the path that every statement waits for. With
@@ -18,37 +18,37 @@ func (w *Witness) receiveProposal(from core.Peer, p *wire.Proposal) {
 	roster := w.rosterFor(&p.Stamp)
 	if roster == nil {
 		// The witness may have missed a handover.
-		w.budget.Fine(from, budget.Trifle)
+		w.budget.Fine(from, budget.StampCheck)
 		w.catchup.Hint(w.head.Number+1, from)
 		return
 	}
 	if !authoritySigned(w.env.Crypto, roster, &p.Stamp, p.Statement) {
-		w.budget.Fine(from, budget.Trifle)
+		w.budget.Fine(from, budget.StampCheck)
 		w.refuse(Forged, &p.Stamp)
 		return
 	}
 	if p.Stamp.Number <= w.head.Number {
-		w.budget.Fine(from, budget.Trifle)
-		w.contradict(&p.Stamp)
+		w.budget.Fine(from, budget.StampCheck)
+		w.evidence.Contradict(&p.Stamp)
 		w.answer(from, w.request(&p.Stamp, nil))
 		return
 	}
-	c := w.admit(from, p)
+	c := w.candidates.Admit(from, p)
 	if c == nil {
-		w.budget.Fine(from, budget.Trifle)
+		w.budget.Fine(from, budget.StampCheck)
 		w.refuse(Unusable, &p.Stamp)
 		return
 	}
 	if stale := stampIsFresh(w.request(&p.Stamp, nil)); stale != "" {
 		// It must not displace a fresh stamp that is waiting. The statement stays a
 		// candidate, for the next may build on it.
-		w.budget.Fine(from, budget.Trifle)
+		w.budget.Fine(from, budget.StampCheck)
 		w.refuse(stale, &p.Stamp)
 		return
 	}
-	c.live = true
-	if c.asked == nil || c.asked.Time <= p.Stamp.Time {
-		c.asked = &p.Stamp
+	c.Live = true
+	if c.Asked == nil || c.Asked.Time <= p.Stamp.Time {
+		c.Asked = &p.Stamp
 	}
 	w.consider(c)
 }
@@ -60,65 +60,66 @@ func (w *Witness) rosterFor(s *cosign.Stamp) *cosign.Roster {
 		return w.roster
 	}
 	if s.Number <= w.head.Number {
-		return w.rosterAt(s.Number)
+		return w.certificates.RosterAt(s.Number)
 	}
-	for _, c := range w.pool {
-		if c.tip != nil && c.tip.Roster.ID() == s.Roster {
-			return c.tip.Roster
+	for _, c := range w.candidates.All() {
+		if c.Tip != nil && c.Tip.Roster.ID() == s.Roster {
+			return c.Tip.Roster
 		}
 	}
 	return nil
 }
 
-// rosterAt returns the roster that signs a number, as far as the witness knows.
-func (w *Witness) rosterAt(number uint64) *cosign.Roster {
-	if number <= w.head.Number {
-		if roster, err := w.ledger.RosterAt(number); err == nil {
-			return roster
-		}
-	}
-	return cmp.Or(w.roster, w.head.Roster) // the first is nil while the folder is opened
-}
-
-func (w *Witness) request(stamp *cosign.Stamp, branch []*candidate) *request {
-	return &request{stamp, branch, w.env.Clock.Wall(), w.head, w.published, w.record}
+func (w *Witness) request(stamp *cosign.Stamp, branch []*candidates.Candidate) *request {
+	return &request{stamp, branch, w.env.Clock.Wall(), w.head, w.certificates.Published(), w.record}
 }
 
 // review takes every candidate as far as it will go.
 func (w *Witness) review() {
-	for _, c := range w.pool {
-		w.examine(c)
+	for _, c := range w.candidates.All() {
+		w.candidates.Examine(c)
 	}
-	w.publish()
-	for _, c := range w.pool {
-		if c.asked != nil {
+	w.certificates.Publish()
+	for _, c := range w.candidates.All() {
+		if c.Asked != nil {
 			w.consider(c)
 		}
 	}
 }
 
-// consider answers the stamp that waits on c, unless the answer is "not yet".
-func (w *Witness) consider(c *candidate) {
-	r := w.request(c.asked, nil)
-	if c.held != "" && stampIsFresh(r) != "" {
-		w.giveUp(c)
+// noteExamined acts on what a candidate has turned out to be.
+func (w *Witness) noteExamined(c *candidates.Candidate) {
+	number := c.Number()
+	if reported := w.reported[number]; reported != nil && c.HidesChange() {
+		// No honest witness can have signed it, whoever says so.
+		w.reported[number] = slices.DeleteFunc(reported, func(h cosign.Hash) bool { return h == c.Stamp.Statement })
+	}
+	if c.Fault != nil {
 		return
 	}
-	if !w.examine(c) {
-		c.held = Incomplete
-		return
+	if number > w.lastStamp.Number {
+		w.lastStamp = c.Stamp
 	}
-	r.branch = w.pool.branch(w.head, c)
-	if c.held = w.answer(c.from, r); c.held == "" {
-		c.asked = nil
+	if c.Parsed.Handover != nil {
+		w.admitRosters(c.Tip.Roster) // the newcomers will soon be sampling
 	}
 }
 
-// giveUp stops waiting to answer the stamp on c, if there is one.
-func (w *Witness) giveUp(c *candidate) {
-	if c.asked != nil {
-		w.refuse(c.held, c.asked)
-		c.asked, c.held = nil, ""
+// consider answers the stamp that waits on c, unless the answer is "not yet".
+func (w *Witness) consider(c *candidates.Candidate) {
+	r := w.request(c.Asked, nil)
+	if c.Held != "" && stampIsFresh(r) != "" {
+		w.candidates.GiveUp(c)
+		return
+	}
+	if !w.candidates.Examine(c) {
+		c.Held = string(Incomplete)
+		return
+	}
+	r.branch = w.candidates.All().Branch(w.head, c)
+	c.Held = string(w.answer(c.From, r))
+	if c.Held == "" {
+		c.Asked = nil
 	}
 }
 
@@ -128,7 +129,7 @@ func (w *Witness) answer(from core.Peer, r *request) Refusal {
 	reason := cmp.Or(signingRules(r), when(w.signer == nil, NotListed), startRules(r, w.startupFacts()))
 	switch {
 	case reason == "":
-		if w.noteWrite(w.sign(r)) != nil {
+		if w.health.noteWrite(w.sign(r)) != nil {
 			w.refuse(DiskFailed, r.stamp)
 		}
 	case reason.passes():
@@ -136,7 +137,7 @@ func (w *Witness) answer(from core.Peer, r *request) Refusal {
 	default:
 		w.refuse(reason, r.stamp)
 		if reason == AlreadyPublished {
-			w.sendCertificate(from, r.stamp.Number)
+			w.certificates.Send(from, r.stamp.Number)
 		}
 	}
 	return ""
@@ -157,7 +158,7 @@ func (w *Witness) sign(r *request) error {
 		return err
 	}
 	s := r.stamp
-	if err := w.audit(AuditEntry{s.Number, s.Time, s.Statement, s.Root}); err != nil {
+	if err := w.health.audit(AuditEntry{s.Number, s.Time, s.Statement, s.Root}); err != nil {
 		return err
 	}
 	w.highest.Store(max(w.highest.Load(), s.Number))
@@ -167,32 +168,22 @@ func (w *Witness) sign(r *request) error {
 	return nil
 }
 
-// audit writes a line of the audit log, if there is one. One that fails is kept for [Witness.retryDisk].
-func (w *Witness) audit(e AuditEntry) error {
-	if w.counters.unaudited = nil; w.config.Audit == nil {
-		return nil
-	}
-	if err := w.config.Audit(e); err != nil {
-		w.counters.unaudited = &e
-		return fmt.Errorf("audit log: %w", err)
-	}
-	return nil
-}
-
-func (w *Witness) putOnDisk(branch []*candidate) error {
+func (w *Witness) putOnDisk(branch []*candidates.Candidate) error {
 	var votes []*vote
 	for _, c := range branch {
 		// Normally the batch was stored when it was offered, and this costs nothing.
-		if d := c.statement.Batch; d.Size > 0 && c.tip != nil {
-			if err := w.batches.keep(d, c.tip.Batch, w.env.Clock.Now()); err != nil {
+		if d := c.Parsed.Batch; d.Size > 0 && c.Tip != nil {
+			if err := w.batches.Keep(d, c.Tip.Batch, w.env.Clock.Now()); err != nil {
 				return err
 			}
 		}
-		if !w.votedFor(c) {
-			v := &vote{Stamp: c.Stamp, Statement: c.Statement, Changes: c.Changes, Batch: c.statement.Batch}
-			w.drafts.pin(v)
+		if !w.candidates.VotedFor(c) {
+			v := &vote{Stamp: c.Stamp, Statement: c.Statement, Changes: c.Changes, Batch: c.Parsed.Batch}
+			if len(v.requests()) == 0 { // notices must last as long as the record does
+				v.inDraft = w.acceptor.Drafts().Pin(v.Statement)
+			}
 			votes = append(votes, v)
-		} else if v := w.record.voted[c.number()]; len(v.Changes) < len(c.Changes) { // the mirror had left them out
+		} else if v := w.record.voted[c.Number()]; len(v.Changes) < len(c.Changes) { // the mirror had left them out
 			v.Changes, w.record.unsaved = c.Changes, true
 		}
 	}
@@ -207,7 +198,7 @@ func (w *Witness) putOnDisk(branch []*candidate) error {
 // near returns peers that are likely to be up, and whose addresses are known.
 func (w *Witness) near() []core.Peer {
 	peers := slices.Clone(w.member.Neighbours())
-	for _, peer := range w.gossip.peers {
+	for _, peer := range w.gossip.Peers() {
 		if !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
@@ -233,25 +224,26 @@ type gap struct {
 // fillGap asks peers for their pending statements and their newest certificate,
 // for as long as a proposal waits for one of those.
 func (w *Witness) fillGap(now time.Time) time.Time {
-	i := slices.IndexFunc(w.pool, func(c *candidate) bool {
-		return c.asked != nil && (c.held == FarAhead || c.held == OtherRoster || c.held == Incomplete && w.parentOf(c) == nil)
+	i := slices.IndexFunc(w.candidates.All(), func(c *candidates.Candidate) bool {
+		held := Refusal(c.Held)
+		return c.Asked != nil && (held == FarAhead || held == OtherRoster || held == Incomplete && w.candidates.ParentOf(c) == nil)
 	})
-	if i < 0 || w.published > w.head.Number { // then catching up comes first
+	if i < 0 || w.certificates.Published() > w.head.Number { // then catching up comes first
 		w.gap.tries = 0
 		return core.Never
 	}
 	if now.Before(w.gap.next) {
 		return w.gap.next
 	}
-	c := w.pool[i]
-	if !c.from.IsReplica() {
-		w.askPending(0, c.from)
+	c := w.candidates.All()[i]
+	if !c.From.IsReplica() {
+		w.askPending(0, c.From)
 	}
-	if peers := w.near(); len(peers) > 0 && (w.gap.tries > 0 || c.from.IsReplica()) {
+	if peers := w.near(); len(peers) > 0 && (w.gap.tries > 0 || c.From.IsReplica()) {
 		w.askPending(0, peers[w.env.Rand.IntN(len(peers))])
 	}
 	if w.gap.tries > 0 {
-		w.catchup.Hint(w.head.Number+1, c.from)
+		w.catchup.Hint(w.head.Number+1, c.From)
 	}
 	w.gap = gap{w.gap.tries + 1, now.Add(gapRetry)}
 	return w.gap.next

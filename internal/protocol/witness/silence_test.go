@@ -6,6 +6,7 @@ import (
 
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/sample"
 )
 
 func TestAWitnessThatIsCutOffIsNotReady(t *testing.T) {
@@ -102,7 +103,7 @@ func TestAWitnessThatIsStuckIsNotReady(t *testing.T) {
 	}
 	stuck := w.Witness
 	n.restart(w, w.disk) // which leaves the first run without steps
-	if n.Run(silentAfter); stuck.Ready() {
+	if n.Run(sample.SilentAfter); stuck.Ready() {
 		t.Error("it is ready after 20 s without a step")
 	}
 }
@@ -111,7 +112,7 @@ func TestWitnessesThatAreCutOffTogetherAreNotReady(t *testing.T) {
 	n := newNetwork(t, 7, 5)
 	apart := func(p core.Peer) bool { return p == n.nodes[0].name || p == n.nodes[1].name }
 	n.lose = func(from, to core.Peer, _ wire.Message) bool { return apart(from) != apart(to) || from.IsReplica() }
-	n.Run(2 * silentAfter)
+	n.Run(2 * sample.SilentAfter)
 	for range 30 {
 		n.Run(time.Second)
 		for _, w := range n.nodes {

@@ -77,7 +77,7 @@ func sampleSuffices(roster *cosign.Roster, size, answered int) bool {
 // It adopts what they report: the statement may be one that it signed itself.
 func adoptsReported(r *request, m *startupFacts) Refusal {
 	for _, c := range r.branch {
-		if reported := m.reported[c.number()]; len(reported) > 0 && !slices.Contains(reported, c.Stamp.Statement) {
+		if reported := m.reported[c.Number()]; len(reported) > 0 && !slices.Contains(reported, c.Stamp.Statement) {
 			return AdoptedAnother
 		}
 	}
@@ -87,7 +87,7 @@ func adoptsReported(r *request, m *startupFacts) Refusal {
 // At a number with conflicting answers it signs nothing.
 func noConflictingReports(r *request, m *startupFacts) Refusal {
 	for _, c := range r.branch {
-		if len(m.reported[c.number()]) > 1 {
+		if len(m.reported[c.Number()]) > 1 {
 			return Disputed
 		}
 	}

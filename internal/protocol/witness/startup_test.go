@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/sample"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 	"halden.example/halden/internal/testkit/testnet"
@@ -113,8 +114,8 @@ func TestALiarCannotHaveAHiddenChangeOrAForgeryAdopted(t *testing.T) {
 	forged := n.proposal(after(n.genesis, "b"), 0)
 	forged.Stamp.Time++
 	n.start(w)
-	w.Receive(n.nodes[1].name, &wire.Pending{Nonce: w.sample.nonce, Signed: []wire.Proposal{*hidden}})
-	w.Receive(n.nodes[2].name, &wire.Pending{Nonce: w.sample.nonce, Signed: []wire.Proposal{*forged}})
+	w.Receive(n.nodes[1].name, &wire.Pending{Nonce: w.sampler.Present().Nonce(), Signed: []wire.Proposal{*hidden}})
+	w.Receive(n.nodes[2].name, &wire.Pending{Nonce: w.sampler.Present().Nonce(), Signed: []wire.Proposal{*forged}})
 	if answers := w.Status().SampleAnswers; answers != 1 {
 		t.Errorf("%d answers count, want all but the forged one", answers)
 	}
@@ -143,17 +144,17 @@ func TestTheWholeNetworkRestartsWithJustItsThreshold(t *testing.T) {
 
 // drawSample plays the sample of one start among 2,000 witnesses, of which a
 // share answers. It returns the sample after at most that many rounds.
-func drawSample(seed uint64, roster *cosign.Roster, share float64, rounds int) *sample {
+func drawSample(seed uint64, roster *cosign.Roster, share float64, rounds int) *sample.Sample {
 	random := testworld.New(seed).Rand
-	s := newSample(core.Env{Rand: random}, roster)
+	s := sample.Draw(core.Env{Rand: random}, roster, sampleRules)
 	answers := map[core.Peer]bool{}
-	for !s.complete && s.round < rounds {
-		for _, m := range s.nextRound() {
-			if !m.asked {
-				m.asked, answers[m.peer] = true, random.Float64() < share
+	for round := 0; round < rounds && !s.Complete(); round++ {
+		for _, m := range s.NextRound() {
+			if !m.Asked {
+				m.Asked, answers[m.Peer] = true, random.Float64() < share
 			}
-			if answers[m.peer] {
-				s.count(m)
+			if answers[m.Peer] {
+				s.Count(m)
 			}
 		}
 	}
@@ -180,7 +181,7 @@ func TestTheSampleAtFullSize(t *testing.T) {
 		complete, asked := 0, 0
 		for seed := range uint64(starts) {
 			s := drawSample(seed, roster, c.share, c.rounds)
-			if asked += len(s.members); s.complete {
+			if asked += len(s.Members()); s.Complete() {
 				complete++
 			}
 		}

@@ -105,20 +105,15 @@ func (s *Status) IsCounted() bool {
 }
 
 type counters struct {
-	signed, certificates, syncs uint64             // pieces, certificates and syncs since the start
-	syncTime, slowestSync       time.Duration      // the sum of all syncs, and the longest
-	refusals                    map[Refusal]uint64 // since the start, by reason
+	signed, syncs         uint64             // pieces and syncs since the start
+	syncTime, slowestSync time.Duration      // the sum of all syncs, and the longest
+	refusals              map[Refusal]uint64 // since the start, by reason
 
 	counted   *wire.Counted // the leader's last, or nil
 	countedAt time.Time     // when it came
 
-	trouble     error       // the last failure to write, until a write succeeds
-	unaudited   *AuditEntry // the line that the audit log last refused, until it takes one
-	cramped     error       // of [Config.AuditRoom], at the last turn of the chores
-	failure     error       // the last of any write; nil once that is over
-	lastFailure time.Time   // when that was
-	alarm       bool        // a statement has been pending for alarmAfter
-	lastWarned  time.Time   // of the last warning, which comes once a minute at most
+	alarm      bool      // a statement has been pending for gossip.AlarmAfter
+	lastWarned time.Time // of the last warning, which comes once a minute at most
 }
 
 func (c *counters) noteSync(took time.Duration) {
@@ -131,29 +126,27 @@ func (c *counters) noteSync(took time.Duration) {
 func (w *Witness) Status() Status {
 	c := &w.counters
 	s := Status{
-		Obstacle: w.obstacle(), Hindrance: w.hindrance(), Serving: w.Serving(), Forgetful: w.promise.forgetful,
-		Generation: w.roster.Generation, Head: w.head.Number, Published: w.published, HighestSigned: w.highest.Load(),
-		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.clockOffset(),
-		Stopped: w.env.Clock.Now().Sub(w.silence.movedAt) >= silentAfter, CutOff: w.cutOff(),
-		Signed: c.signed, Certificates: c.certificates, Refusals: maps.Clone(c.refusals), Ignored: w.budget.Refused(),
-		Evidence: len(w.evidence.kept),
+		Obstacle: w.obstacle(), Hindrance: w.hindrance(), Serving: w.Serving(), Forgetful: w.acceptor.IsForgetful(),
+		Generation: w.roster.Generation, Head: w.head.Number, Published: w.certificates.Published(), HighestSigned: w.highest.Load(),
+		Alarm: c.alarm, PendingFor: w.pendingFor(w.env.Clock.Now()), ClockOffset: w.gossip.ClockOffset(),
+		Stopped: w.sampler.LogHasStopped(), CutOff: w.sampler.IsCutOff(),
+		Signed: c.signed, Certificates: w.certificates.Verified(), Refusals: maps.Clone(c.refusals), Ignored: w.budget.Refused(),
+		Evidence: len(w.evidence.All()),
 		Syncs:    c.syncs, SyncTime: c.syncTime, SlowestSync: c.slowestSync,
+		SampleSize: len(w.sampler.Present().Members()), SampleAnswers: w.sampler.Present().Answers(),
 		Catchup: w.catchup.Status(),
 	}
-	if r := w.rollCall; r != nil && !r.complete() {
-		s.MissingAddresses = r.lacking()
+	if r := w.rollCalls.Present(); r != nil && !r.Complete() {
+		s.MissingAddresses = r.Lacking()
 	}
 	if c.counted != nil {
 		s.Counted, s.CountedAge = c.counted, w.env.Clock.Now().Sub(c.countedAt)
 	}
-	if err := cmp.Or(c.trouble, c.failure); err != nil {
+	if err := cmp.Or(w.health.trouble, w.health.failure); err != nil {
 		s.Trouble = err.Error()
 	}
 	if !w.record.SittingOut && w.record.Barred > w.head.Number {
 		s.SitsOutUntil = w.record.Barred
-	}
-	if w.sample != nil {
-		s.SampleSize, s.SampleAnswers = len(w.sample.members), w.sample.answers
 	}
 	return s
 }
@@ -168,54 +161,7 @@ func (w *Witness) refuse(reason Refusal, s *cosign.Stamp) {
 		if c.lastWarned.IsZero() || now.Sub(c.lastWarned) >= time.Minute {
 			c.lastWarned = now
 			w.env.Log.Warn("refused to sign", "reason", string(reason), "number", s.Number,
-				"stamp_age", w.env.Clock.Wall().Sub(time.UnixMilli(s.Time)), "clock_offset", w.clockOffset())
+				"stamp_age", w.env.Clock.Wall().Sub(time.UnixMilli(s.Time)), "clock_offset", w.gossip.ClockOffset())
 		}
-	}
-}
-
-// noteWrite returns err, the outcome of a write without which the witness cannot sign.
-func (w *Witness) noteWrite(err error) error {
-	if err != nil || w.counters.unaudited == nil {
-		w.counters.trouble = err
-	}
-	w.complain(err)
-	return err
-}
-
-// complain takes the outcome of any write. It logs a failure, and then no other until none has
-// failed for 3 s: on a full disk, some writes work and others do not.
-func (w *Witness) complain(err error) {
-	if err == nil {
-		return
-	}
-	if w.counters.failure == nil {
-		w.env.Log.Error("the disk refuses writes, and the witness signs nothing that it cannot store: free some space, or replace it", "because", err)
-	}
-	w.counters.failure, w.counters.lastFailure = err, w.env.Clock.Now()
-}
-
-// checkAuditRoom is for a newcomer, which writes its first line only when the log depends on it.
-func (w *Witness) checkAuditRoom() {
-	if w.counters.cramped = nil; w.signer == nil && w.config.AuditRoom != nil {
-		w.counters.cramped = w.config.AuditRoom()
-		w.complain(w.counters.cramped)
-	}
-}
-
-// retryDisk lets a witness that is not asked to sign find out that it could again.
-func (w *Witness) retryDisk(now time.Time) {
-	c := &w.counters
-	if w.record.unsaved || c.trouble != nil {
-		err := w.record.save()
-		if err == nil && c.unaudited != nil {
-			err = w.audit(*c.unaudited)
-		}
-		w.noteWrite(err)
-	}
-	w.complain(w.ledger.Flush())
-	w.checkAuditRoom()
-	if c.failure != nil && now.Sub(c.lastFailure) > 3*time.Second {
-		c.failure = nil
-		w.env.Log.Info("the disk takes writes again")
 	}
 }

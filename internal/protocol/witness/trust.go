@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/witness/acceptor"
+	"halden.example/halden/internal/store/disk"
 )
 
 // A witness trusts its files only on proof that they are the newest of its key and its log. What counts
@@ -17,7 +18,8 @@ const sitsOut = "sitting out until the log has passed all that this key may have
 
 // openTrusted opens the record and the promise. By its end the witness sits out, or is forgetful, if it must.
 func (w *Witness) openTrusted() (err error) {
-	if w.record, err = openRecord(w.config.FS); errors.Is(err, errNoRecord) {
+	w.record, err = openRecord(w.config.FS)
+	if errors.Is(err, errNoRecord) {
 		w.env.Log.Warn(sitsOut, "because", err)
 	} else if err != nil {
 		return err
@@ -38,15 +40,18 @@ func (w *Witness) openTrusted() (err error) {
 		w.env.Log.Warn(sitsOut, "because", "the signing record is that of another key")
 		r.sitOut()
 	}
-	keeperIsOld, err := keeperMayBeOld(w.config.FS, &r.owner)
+	acceptorIsOld, err := acceptorMayBeOld(w.config.FS, &r.owner)
 	if err != nil {
 		return err
 	}
-	keeperIsOld = keeperIsOld && !r.isImage() // then the doubt goes for the keeper too
+	acceptorIsOld = acceptorIsOld && !r.isImage() // then the doubt goes for the acceptor too
 	if w.config.Mirror != nil {
-		err = w.openMirror(keeperIsOld)
-	} else if w.promise, err = openPromise(w.keeperFolder()); err == nil && keeperIsOld {
-		w.forget()
+		err = w.openMirror(acceptorIsOld)
+	} else {
+		w.acceptor, err = acceptor.Open(w.env, disk.Mirrored{FS: w.config.FS}, w.health.complain)
+		if err == nil && acceptorIsOld {
+			w.acceptor.Forget()
+		}
 	}
 	if err != nil {
 		return err
@@ -54,20 +59,25 @@ func (w *Witness) openTrusted() (err error) {
 	if r.restored {
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, or was restored from one")
 	}
-	if w.incarnate(0); r.unsaved {
-		w.noteWrite(r.save())
+	w.incarnate(0)
+	if r.unsaved {
+		w.health.noteWrite(r.save())
 	}
-	w.complain(w.takeOwnership(keys))
+	w.health.complain(w.takeOwnership(keys))
 	return nil
+}
+
+func acceptorMayBeOld(fsys disk.FS, o *owner) (bool, error) {
+	return acceptor.MayBeOld(fsys, o.Origin != "", mayBeOld)
 }
 
 // takeOwnership makes the files pass for this witness's newest at the next start. That must wait until the disk has all doubts about them.
 func (w *Witness) takeOwnership(keys []cosign.PublicKey) error {
 	r := w.record
-	if r.unsaved || w.promise.unsaved {
+	if r.unsaved || w.acceptor.LossIsUnsaved() {
 		return nil
 	}
-	if err := errors.Join(w.promise.log.Remark(), markKeeper(w.config.FS, keeperLogs[:len(keeperLogs)-1]...)); err != nil {
+	if err := w.acceptor.RenewRestoreMarkers(); err != nil {
 		return err
 	}
 	r.owner.Origin = w.config.Roster.Origin
@@ -99,33 +109,8 @@ func (w *Witness) reviewNextKey() {
 	}
 	if r := w.record; !r.unsaved && (r.SittingOut || w.serving.Load()) {
 		r.owner.Keys, w.unownedKey = append(r.owner.Keys, *w.unownedKey), nil
-		w.noteWrite(r.save())
+		w.health.noteWrite(r.save())
 	}
-}
-
-// askCircle goes on asking the silent of a sample that is complete, for as long as the record is in doubt.
-func (w *Witness) askCircle() {
-	if !w.record.inDoubt() || !w.sampled() {
-		return
-	}
-	for _, m := range w.circle() {
-		if m.answered {
-			continue
-		}
-		if w.directory.Locate(m.peer); w.directory.Known(m.peer) {
-			w.askPending(w.sample.nonce, m.peer)
-		}
-	}
-}
-
-// certifiedAt returns the time of the ledger's newest certificate, or the zero time.
-func (w *Witness) certifiedAt() time.Time {
-	if roster, err := w.ledger.RosterAt(w.ledger.Head().Number); err == nil {
-		if c, err := cosign.ParseCertificate(roster, w.ledger.Certificate()); err == nil {
-			return time.UnixMilli(c.Time)
-		}
-	}
-	return time.Time{}
 }
 
 // inDoubt reports whether the witness has yet to learn from its peers if its files are the newest. Until then it signs and keeps nothing.
@@ -141,14 +126,14 @@ func (w *Witness) reviewDoubt() {
 	case !r.inDoubt():
 		return
 	case r.SittingOut:
-	case w.signer != nil && w.published >= r.owner.Unless:
+	case w.signer != nil && w.certificates.Published() >= r.owner.Unless:
 		w.env.Log.Warn(sitsOut, "because", "the data folder is a copy, and the log has gone on without it")
 		w.beginSitOut(0)
-	case !w.serving.Load() || w.signer != nil && (!w.sampled() || !heardEnough(&r.owner, w.circle())):
+	case !w.serving.Load() || w.signer != nil && (!w.sampled() || !heardEnough(&r.owner, w.sampler.Present().Circle())):
 		return
 	}
 	if !w.record.unsaved {
 		w.record.owner.Unless = 0
-		w.noteWrite(w.record.save())
+		w.health.noteWrite(w.record.save())
 	}
 }

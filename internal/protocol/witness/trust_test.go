@@ -142,9 +142,7 @@ func TestAKeeperThatIsDeletedOrPutBackIsNoticed(t *testing.T) {
 			m := newMachine(t)
 			m.run()
 			write := func() {
-				m.check(m.w.promise.log.Rewrite(m.w.promise.records()...))
-				m.check(m.w.drafts.rewrite(nil))
-				m.check(m.w.escrow.Clear())
+				m.check(m.w.acceptor.Overwrite())
 			}
 			for i, start := range []func(){m.run, m.boot, m.boot} { // the mirror makes up for it, and a boot takes that
 				write()
@@ -153,8 +151,8 @@ func TestAKeeperThatIsDeletedOrPutBackIsNoticed(t *testing.T) {
 				if m.stop(); i < 2 {
 					m.shell(script)
 				}
-				if start(); m.w.promise.forgetful != (forgetful && i > 0) {
-					t.Fatalf("at start %d, forgetful is %v", i, m.w.promise.forgetful)
+				if start(); m.w.acceptor.IsForgetful() != (forgetful && i > 0) {
+					t.Fatalf("at start %d, forgetful is %v", i, m.w.acceptor.IsForgetful())
 				}
 				m.wantObstacle(m.w, "")
 			}
@@ -168,14 +166,14 @@ func TestAFirstRecordFromAnImageSignsTheFirstStatement(t *testing.T) {
 	m.shell("rm -r data; mv unused data")
 	m.isolate(m.w)
 	m.boot()
-	if m.w.admits(replica, counted(1)) {
+	if m.w.acceptor.Admit(replica, counted(1)) {
 		t.Error("it keeps drafts before it knows that the log has not begun")
 	}
 	m.stop()
 	m.lose = nil
 	m.boot()
 	m.wantPiece(m.w, m.propose(after(m.genesis, "a"), m.w))
-	if m.w.promise.forgetful || !m.w.admits(replica, counted(1)) {
+	if m.w.acceptor.IsForgetful() || !m.w.acceptor.Admit(replica, counted(1)) {
 		t.Error("it keeps no drafts")
 	}
 }

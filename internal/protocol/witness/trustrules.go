@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/protocol/witness/sample"
 )
 
 // This file is the rules that say whose newest files a folder holds, where [mayBeOld] alone would not. They only look.
@@ -30,10 +31,10 @@ func vouchedUnless(r *record, idle time.Duration) uint64 {
 
 // To believe that the log has not gone on, the witness must hear from seven in eight of its circle. Two thirds could all be behind.
 // A mild doubt must not keep a log that has a threshold waiting for more.
-func heardEnough(o *owner, circle []sampled) bool {
+func heardEnough(o *owner, circle []sample.Member) bool {
 	silent := 0
 	for _, m := range circle {
-		if !m.answered {
+		if !m.Answered {
 			silent++
 		}
 	}

@@ -31,8 +31,8 @@ func TestAWitnessThatCannotHoldACertificateTakesNoLaterOneToHold(t *testing.T) {
 				askToHold()
 			}
 		}
-		if w.published != saved.Number+1 {
-			t.Errorf("its disk has %d, and it would pass on %d", saved.Number, w.published)
+		if w.certificates.Published() != saved.Number+1 {
+			t.Errorf("its disk has %d, and it would pass on %d", saved.Number, w.certificates.Published())
 		}
 		w.disk.OnWrite(nil)
 		if askToHold(); w.head.Number != tip.Number {

@@ -5,29 +5,26 @@
 // What it may sign is decided in two short files, rules.go and startrules.go. The
 // rest exists to give those rules the facts, and to act on their verdict:
 //
-//   - candidate.go holds the stamped statements past the certified head, in
+//   - package candidates holds the stamped statements past the certified head, in
 //     whatever order they arrived, and applies each to its parent;
 //   - sign.go puts requests to the rules, and is the only way to a signature;
-//   - record.go and batches.go remember on disk what was signed;
-//   - promise.go says which of the authority's leaders it serves, and answers their claims;
-//   - lodge.go and drafts.go keep statements for a leader that has yet to stamp them;
-//   - pins.go lets a vote leave its changes in a draft;
-//   - keeper.go finds out whether any of that is lost, and takes it along in a move;
-//   - payload.go puts a statement's changes together from what the stream has brought;
-//   - prepare.go does the heavy work on a batch ahead of its statement;
-//   - publish.go moves the head when a certificate comes;
+//   - record.go remembers on disk what was signed;
+//   - package acceptor keeps drafts and orders for the authority's leaders, and answers their claims;
+//   - package payload puts a statement's changes together, and stores and prepares a batch ahead of its statement;
+//   - room.go finds a payload wherever the witness holds it;
+//   - package certificates moves the head when a certificate comes, and head.go has the rest follow;
 //   - handover.go goes from one roster to the next;
-//   - startup.go and sample.go ask peers what an old disk may have forgotten;
-//   - rollcall.go and book.go get a threshold's addresses, and hearsay.go uses them to bring two views together;
+//   - startup.go and package sample ask peers what an old disk may have forgotten;
+//   - package rollcall gets a threshold's addresses, and package gossip uses them to bring two views together;
 //   - trust.go and owner.go find out whether its files are the newest of its key and its log;
-//   - incarnation.go and notices.go have peers remember which of a key's records is the latest;
-//   - seat.go and carried.go have the log do that, which also shortens a sit-out;
+//   - incarnation.go and the packages announce and notices have peers remember which of a key's records is the latest;
 //   - mirror.go keeps the record a second time, where a restore does not reach;
 //   - olddisk.go looks in certificates for proof that the disk is old;
-//   - gossip.go, rivals.go and evidence.go find out a cheating authority, and keep the proof.
+//   - package evidence keeps the proof against a cheating authority;
+//   - health.go notes which writes fail, and tries them again;
+//   - chores.go does all that is not urgent.
 //
-// Relaying, moving changes, catching up and keeping the authority's orders are left to the
-// packages tree, stream, fetch, catchup and escrow, which the machine embeds.
+// Relaying, moving changes and catching up are left to the packages tree, stream, fetch and catchup, which the machine embeds.
 package witness
 
 import (
@@ -35,6 +32,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,13 +40,21 @@ import (
 	"halden.example/halden/internal/protocol/budget"
 	"halden.example/halden/internal/protocol/catchup"
 	"halden.example/halden/internal/protocol/core"
-	"halden.example/halden/internal/protocol/deposit"
 	"halden.example/halden/internal/protocol/directory"
-	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/protocol/fetch"
 	"halden.example/halden/internal/protocol/stream"
 	"halden.example/halden/internal/protocol/tree"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/protocol/witness/acceptor"
+	"halden.example/halden/internal/protocol/witness/announce"
+	"halden.example/halden/internal/protocol/witness/candidates"
+	"halden.example/halden/internal/protocol/witness/certificates"
+	"halden.example/halden/internal/protocol/witness/evidence"
+	"halden.example/halden/internal/protocol/witness/gossip"
+	"halden.example/halden/internal/protocol/witness/notices"
+	"halden.example/halden/internal/protocol/witness/payload"
+	"halden.example/halden/internal/protocol/witness/rollcall"
+	"halden.example/halden/internal/protocol/witness/sample"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/ledger"
 )
@@ -101,6 +107,9 @@ type Config struct {
 	Far    int
 }
 
+// DraftsRoom is the [Config.DraftsRoom] of a real disk: ten seconds of 300 changes a second.
+const DraftsRoom = 1 << 20
+
 // An AuditEntry describes a piece that is about to leave the witness.
 type AuditEntry struct {
 	Number    uint64      // of the statement
@@ -125,70 +134,46 @@ type Witness struct {
 	stream    *stream.Receiver  // takes changes ahead of their statement
 	fetcher   *fetch.Fetcher    // moves blobs by digest
 	catchup   *catchup.Catchup  // fills the ledger when it lacks statements
-	escrow    *escrow.Keeper    // keeps the authority's orders for it
 
-	ledger   *ledger.Ledger // the published log
-	record   *record        // what it has signed; never behind a piece that has left
-	promise  *promiseStore  // to the authority's leaders
-	guards   guards         // against a thief of the key
-	drafts   *draftStore    // what leaders have lodged with it
-	batches  *batches       // the batches that those two name, and a few spare
-	evidence *evidenceStore // against the authority
-	suspects suspects       // what may yet become evidence
-	deposits *deposit.Box   // nil until a leader of version 7 has asked for it
+	ledger *ledger.Ledger // the published log
+	record *record        // what it has signed; never behind a piece that has left
 
-	head   *ledger.Tip    // the ledger's, when the witness last looked
-	roster *cosign.Roster // that signs the statement after head
-	signer core.Signer    // nil unless that roster lists this witness
+	// Its parts, of which none sees the witness.
+	acceptor     *acceptor.Acceptor  // what it holds for the authority's leaders
+	candidates   *candidates.Pool    // the stamped statements past head
+	certificates *certificates.Log   // those that are verified, also past head
+	gatherer     *payload.Gatherer   // completes the payloads of candidates and drafts
+	batches      *payload.Batches    // the batches that votes and drafts name, and a few spare
+	downloads    *payload.Downloads  // of what no certificate names
+	sampler      *sample.Sampler     // asks peers what it may have signed
+	rollCalls    *rollcall.Caller    // of roster, and of one that has been offered
+	announcer    *announce.Announcer // of its incarnation
+	notices      *notices.Store      // of its peers' incarnations
+	gossip       *gossip.Gossiper    // compares heads and evidence with other witnesses
+	evidence     *evidence.Collector // against the authority
 
-	retired    *cosign.Roster   // the one before, while it may still connect
-	retiresAt  time.Time        // when retired is shut out; zero until the new roster has published
-	keyHolders []*cosign.Roster // one for each key that the authority has had; nil until evidence needs them
-	vetter     ledger.Vetter    // of a roster that has been offered
-	rebuilt    rebuiltRoster
+	head      *ledger.Tip    // the ledger's, when the witness last looked
+	roster    *cosign.Roster // that signs the statement after head
+	signer    core.Signer    // nil unless that roster lists this witness
+	retired   *cosign.Roster // the roster before, while it may still connect
+	retiresAt time.Time      // when retired is shut out; zero until the new roster has published
 
-	preparing *preparation   // in the background, or nil
-	prepared  []*preparation // oldest first
-	downloads []download     // oldest first; see [Witness.roomToFetch]
-	answers   *budget.Share  // bytes of the answers to [wire.AskPending]
-
-	pool       pool         // the stamped statements past head
-	lodgings   []*lodging   // at most a window, oldest first
-	tagKey     tagKey       // for its answers to those by way of a relay
-	errands    []*errand    // at most [maxErrands], oldest first
-	lastStamp  cosign.Stamp // of the last statement signed, or found valid
-	eagerUntil time.Time    // missing payloads are fetched until then
-	gap        gap          // paces fillGap
-
-	published   uint64                // the number of the newest certificate verified; at least that of head
-	early       []*cosign.Certificate // verified, but ahead of their statements; in order
-	holds       []hold                // at most maxEarly, oldest first
-	settleAt    int                   // the size of the record at which its votes are dropped
-	settleAfter time.Time             // and not before this
+	lastStamp   cosign.Stamp // of the last statement signed, or found valid
+	gap         gap          // paces fillGap
+	settleAt    int          // the size of the record at which its votes are dropped
+	settleAfter time.Time    // and not before this
 
 	started    time.Time         // by the steady clock
 	forgotBy   time.Duration     // how long after that it found its disk to be old, or 0
 	unownedKey *cosign.PublicKey // see [Witness.reviewNextKey]; or nil
 	firstHead  uint64            // the head that was on disk
-	sample     *sample           // nil until a roster lists this witness
-	nextRound  time.Time         // when the sample is next asked
 	reported   reports           // by the sample, at numbers past head
 
-	rollCall     *rollCall // of roster; nil unless that lists this witness
-	nextRollCall *rollCall // of a roster that has been offered, or nil
-	peerCache    peerCache // whom to ask if no replica answers
-
-	seat         seat          // its request to the leader
-	announcement *announcement // of its incarnation; nil unless one is under way
-	announcedTo  uint64        // the generation of the last roster that was told, or of the one at the start
-	notices      notices       // of its peers' incarnations
-
-	lastSigned lastSigned      // what it can remind a starting peer of
-	gossip     gossip          // compares heads and evidence with other witnesses
-	hearsay    []*cosign.Stamp // genuine, of roster, past head, and shown only in gossip; one a number at most
-	silence    silence         // since when nothing has come
-	budget     *budget.Budget  // what each peer may still ask
-	counters   counters        // for the status and the log
+	chores   chores         // when it does what is not urgent
+	budget   *budget.Budget // what each peer may still ask
+	answers  *budget.Share  // bytes of the answers to [wire.AskPending]
+	health   *diskHealth    // which writes have failed
+	counters counters       // for the status and the log
 
 	serving  atomic.Bool   // see [Witness.Serving]
 	stranded atomic.Bool   // see [Witness.Stranded]
@@ -202,39 +187,82 @@ type Witness struct {
 // one, the witness will sit out.
 func New(env core.Env, config Config) (*Witness, error) {
 	w := &Witness{env: env, config: config, started: env.Clock.Now(), reported: reports{}, budget: budget.New(env.Clock)}
-	w.counters.refusals, w.gossip.sharedWith = map[Refusal]uint64{}, map[core.Peer]int{}
+	w.counters.refusals = map[Refusal]uint64{}
 	env.Crypto = signersReader{env.Crypto, w}
 	w.env = env
+	w.health = &diskHealth{env: &w.env, config: &w.config}
 	if err := w.open(); err != nil {
 		w.Close()
 		return nil, err
 	}
-	w.published, w.firstHead, w.announcedTo = w.head.Number, w.head.Number, w.head.Roster.Generation
-	w.silence.movedAt, w.silence.peers = w.started, map[core.Peer]bool{}
-	w.silence.heardAt.Store(new(w.started))
+	w.firstHead = w.head.Number
 	w.highest.Store(w.record.reach())
 	w.planSettling()
 
 	noting := env
-	noting.Net = addressNoter{env.Net, w}
+	noting.Net = w.sampler.Overhear(env.Net)
 	w.directory = directory.NewClient(noting, directory.Config{
 		Roster: w.head.Roster, Replicas: config.Replicas, Address: config.Address,
 		TransportKey: config.TransportKey, NextTransportKey: config.NextTransportKey,
 	})
+	w.sampler.SetDirectory(w.directory)
+	w.rollCalls = rollcall.New(env, rollcall.Config{
+		Directory: w.directory, Retry: sample.Retry, Suffices: rollCallSuffices, DrawSize: drawSize,
+		InSample: func(p core.Peer) bool { return w.sampler.Present().Member(p) != nil },
+	})
+	w.gossip = gossip.New(env, gossip.Config{
+		Directory: w.directory, RollCalls: w.rollCalls, Evidence: w.evidence, Budget: w.budget,
+		Votes: w.candidates.VotedStamps, RootAt: w.certificates.RootAt, SendCertificate: w.certificates.Send,
+		View: func() gossip.View {
+			return gossip.View{Head: w.head, Published: w.certificates.Published(), LastStamp: w.lastStamp}
+		},
+		Sample: func(i int) (core.Peer, bool) {
+			m := w.sampler.Present().Members()[i]
+			return m.Peer, m.Answered
+		},
+	})
+	w.announcer = w.newAnnouncer()
 	w.member = tree.NewMember(env, w.directory)
 	w.stream = stream.NewReceiver(env, stream.ReceiverConfig{
-		Budget: w.budget, Locate: w.directory.Locate, Seek: w.directory.Seek, Known: w.directory.Known, Keep: w.keepOffered, Limit: w.limit,
+		Budget: w.budget, Locate: w.directory.Locate, Seek: w.directory.Seek, Known: w.directory.Known, Limit: w.limit,
+		Keep: func(d cosign.Digest, leader core.Peer) (held, kept bool) { return w.gatherer.KeepOffered(d, leader) },
 	})
 	w.answers = budget.NewShare(pendingRate, 3*time.Second)
 	w.fetcher = fetch.New(env, fetch.Config{Find: w.find, Ledger: w.ledger, FS: config.FS})
-	if err := w.openKeeper(); err != nil {
+	w.downloads = payload.NewDownloads(env.Clock, w.fetcher, w.limit)
+	w.gatherer = payload.NewGatherer(env, payload.GathererConfig{
+		Stream: w.stream, Fetcher: w.fetcher, Batches: w.batches, Downloads: w.downloads, Budget: w.budget,
+		Near: w.near, HasRoom: w.candidates.RoomToHold, Offered: w.rollCalls.Expect,
+		Lodged: func(d cosign.Digest) []byte { return w.acceptor.Drafts().Changes(d) },
+	})
+	err := w.acceptor.Start(acceptor.Config{
+		Ledger: w.ledger, Directory: w.directory, Fetcher: w.fetcher, Gatherer: w.gatherer, Budget: w.budget, Answers: w.answers,
+		DraftsRoom: config.DraftsRoom, SittingOut: w.record.SittingOut,
+		Vote: w.record.stampAt, Changes: w.pendingChanges, SendCertificate: w.certificates.Send, Kept: w.candidates.Rehearse,
+		Standing: func() acceptor.Standing {
+			return acceptor.Standing{Head: w.head.Number, Listed: w.signer != nil, InDoubt: w.record.inDoubt(), Unannounced: w.record.owner.Unannounced}
+		},
+		Stamped: func(after uint64) []wire.Proposal { return enclosing(w.candidates.PendingAfter(after, true), false) },
+		Hint:    func(number uint64, from core.Peer) { w.catchup.Hint(number, from) },
+	}, w.started)
+	if err != nil {
 		w.Close()
 		return nil, err
 	}
+	w.record.restoreChanges(w.acceptor.Drafts())
 	w.catchup = catchup.New(env, catchup.Config{
 		Ledger: w.ledger, Fetcher: w.fetcher, Replicas: config.Replicas, Far: config.Far,
-		Near: w.sources, Locate: w.directory.Locate, Known: w.known, Trip: w.directory.RoundTrip, Prepare: w.takeBatch,
+		Near: w.sources, Locate: w.directory.Locate, Known: w.sampler.Known, Trip: w.directory.RoundTrip, Prepare: w.batches.Take,
 		Visit: w.directory.Visit, CanVisit: w.directory.CanVisit,
+	})
+	w.candidates.Start(candidates.Config{
+		Ledger: w.ledger, Evidence: w.evidence, Gatherer: w.gatherer, Behind: w.catchup.Behind, Examined: w.noteExamined,
+		Vote: w.record.stampAt, Votes: func() int { return len(w.record.votes) },
+		Refuse: func(held string, s *cosign.Stamp) { w.refuse(Refusal(held), s) },
+	})
+	w.certificates.Start(certificates.Config{
+		Candidates: w.candidates, Evidence: w.evidence, Catchup: w.catchup, Budget: w.budget,
+		Arrived: w.review, Awaited: w.reviewSitOut, Moved: w.followHead, Complain: w.health.complain,
 	})
 	// It signs nothing until the ledger is back where it once was, and its peers
 	// may have lost that certificate too.
@@ -246,21 +274,21 @@ func New(env core.Env, config Config) (*Witness, error) {
 		w.retired, _ = w.ledger.RosterAt(w.head.Number) // nil if the ledger began with this handover
 	}
 	w.switchRoster(w.head.Roster)
-	if c, err := cosign.ParseCertificate(w.rosterAt(w.head.Number), w.ledger.Certificate()); err == nil {
+	if c := w.certificates.OfHead(); c != nil {
 		w.checkMemory(c) // the record may be older than the ledger
 	}
 	w.readSeats(w.head.Number - min(w.head.Number, rereadAtStart))
 	w.reviewSitOut()
-	w.checkAuditRoom()
+	w.health.checkAuditRoom(w.signer == nil)
 	for _, v := range w.record.votes {
 		if v.Stamp.Number > w.head.Number {
-			w.admit("", &wire.Proposal{Stamp: v.Stamp, Statement: v.Statement, Changes: v.Changes})
+			w.candidates.Admit("", &wire.Proposal{Stamp: v.Stamp, Statement: v.Statement, Changes: v.Changes})
 		} else {
-			w.judgePassed(&v.Stamp)
+			w.evidence.JudgePassed(&v.Stamp)
 		}
 	}
 	for _, e := range w.record.conflicts {
-		w.keepEvidence(e)
+		w.evidence.Keep(e)
 	}
 	return w, nil
 }
@@ -273,13 +301,18 @@ func (w *Witness) open() (err error) {
 		return err
 	}
 	tuning := w.config.Ledger
-	tuning.Rand, tuning.Log, tuning.Work = w.env.Rand, w.env.Log, w.env.Work
+	tuning.Rand = w.env.Rand
+	tuning.Log = w.env.Log
+	tuning.Work = w.env.Work
 	// Enough for a peer to jump to. On a busy log, more would be most of the heap.
 	tuning.Recent = cmp.Or(tuning.Recent, cosign.Window*3/2)
-	if w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning); err != nil {
+	w.ledger, err = ledger.Open(fsys, w.config.Roster, tuning)
+	if err != nil {
 		return err
 	}
 	w.head = w.ledger.Head()
+	w.certificates = certificates.New(w.env, w.ledger)
+	w.candidates = candidates.New(w.env, w.head)
 	if err := w.openTrusted(); err != nil {
 		return err
 	}
@@ -287,15 +320,24 @@ func (w *Witness) open() (err error) {
 	if err != nil {
 		return err
 	}
-	w.batches = openBatches(fsys, w.env.Work, w.needsBatch, files, w.started)
-	w.peerCache = readPeerCache(fsys)
+	w.batches = payload.OpenBatches(w.env, payload.Config{
+		FS: fsys, Needed: w.needsBatch, Awaited: w.awaits, NewestTip: w.candidates.NewestTip, Complain: w.health.complain,
+	}, files, w.started)
+	w.sampler = sample.Open(w.env, sample.Config{FS: fsys, Rules: sampleRules, Started: w.started, Ask: w.askPending})
 	watched := &disk.Watched{FS: fsys}
 	failure := watched.Watch()
-	w.evidence = openEvidenceStore(watched, w.config.Mirror, files, w.accused, w.env.Log)
-	if w.suspects.all, err = readRivals(fsys); err != nil {
+	w.evidence, err = evidence.Open(w.env, evidence.Config{
+		FS: watched, Mirror: w.config.Mirror, Ledger: w.ledger, Budget: w.budget, MaxSuspects: 2 * candidates.Max,
+		RootAt: w.certificates.RootAt, RosterAt: w.certificates.RosterAt, Candidates: w.candidates.StampsAt, Vote: w.record.stampAt, Want: w.Want,
+		Audience: func() []core.Peer { return slices.Concat(w.gossip.Peers(), w.directory.Replicas()) },
+	}, w.head, files)
+	if err != nil {
 		return err
 	}
-	if err := w.openNotices(); err != nil {
+	w.notices, err = notices.Open(w.env, notices.Config{
+		FS: fsys, Mirror: w.config.Mirror, Signed: w.signedRequests, Answer: w.answerAskPending, Complain: w.health.complain,
+	})
+	if err != nil {
 		return err
 	}
 	return failure()
@@ -310,14 +352,8 @@ func (w *Witness) Close() error {
 	if w.record != nil {
 		errs = append(errs, w.record.close())
 	}
-	if w.drafts != nil {
-		errs = append(errs, w.drafts.log.Close())
-	}
-	if w.promise != nil {
-		errs = append(errs, w.promise.log.Close())
-	}
-	if w.escrow != nil {
-		errs = append(errs, w.escrow.Close())
+	if w.acceptor != nil {
+		errs = append(errs, w.acceptor.Close())
 	}
 	return errors.Join(errs...)
 }
@@ -327,9 +363,9 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if !w.budget.Admit(from, m) {
 		return
 	}
-	w.hear(from)
+	w.sampler.Hear(from)
 	if addresses, ok := m.(*wire.Addresses); ok && w.directory.Receive(from, m) {
-		w.receiveAddresses(addresses)
+		w.rollCalls.ReceiveAddresses(addresses)
 		return
 	}
 	if w.stream.Receive(from, m) || w.directory.Receive(from, m) || w.member.Receive(from, m) || w.fetcher.Receive(from, m) {
@@ -343,48 +379,26 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		w.receiveProposal(from, m)
-	case *wire.Lodge:
-		w.receiveLodge(from, m)
-	case *wire.RelayDraft:
-		w.receiveLodge(from, &m.Lodge)
-	case *wire.PassOn:
-		w.receivePassOn(from, m)
-	case *wire.Kept:
-		w.passBack(from, m, m.Keeper, m.Tag)
-	case *wire.PassClaim:
-		w.receivePassClaim(from, m)
-	case *wire.Pledged:
-		w.passBack(from, m, m.Witness, m.Nonce)
 	case *wire.Published:
-		w.receivePublished(from, m)
+		w.certificates.Receive(from, m)
 	case *wire.AskPending:
 		w.receiveAskPending(from, m)
 	case *wire.Pending:
 		w.receivePending(from, m)
-	case *wire.Claim:
-		w.receiveClaim(from, m)
-	case *wire.Deposit:
-		w.receiveDeposit(from, m)
-	case *wire.Search:
-		w.receiveSearch(from, m)
-	case *wire.Guard:
-		w.receiveGuard(from, m)
-	case *wire.AskAdmits:
-		w.receiveAskAdmits(from, m)
-	case *wire.Escrow:
-		w.receiveEscrow(from, m)
 	case *wire.Counted:
 		w.counters.counted, w.counters.countedAt = m, w.env.Clock.Now()
 	case *wire.BookPage:
-		w.receiveBookPage(from, m)
+		w.rollCalls.ReceiveBookPage(from, m)
 	case *wire.Listed:
-		w.receiveListed(from, m)
+		w.rollCalls.ReceiveListed(from, m)
 	case *wire.Gossip:
-		w.receiveGossip(from, m)
+		w.gossip.Receive(from, m)
 	case *wire.Evidence:
-		w.receiveEvidence(from, m)
+		w.evidence.Receive(from, m)
 	case *wire.EvidenceAgainstLater:
-		w.receiveEvidence(from, &m.Evidence)
+		w.evidence.Receive(from, &m.Evidence)
+	default:
+		w.acceptor.Receive(from, m)
 	}
 	// A claim about an old number needs that number's roster before even its signature can be checked.
 	if w.ledger.RosterLoads() != loads {
@@ -395,25 +409,24 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 // Wake implements [core.Machine].
 func (w *Witness) Wake() time.Time {
 	now := w.env.Clock.Now()
-	if w.collect() {
+	if w.batches.Collect() {
 		w.stream.Confirm()
 		w.review() // before catching up fetches what a candidate already has
 	}
 	w.fetcher.Wake()
 	w.catchup.Wake()
 	w.followHead()
-	w.tendLodgings(now) // first, so that a vote can leave its changes in the draft
+	w.acceptor.KeepDrafts(now) // first, so that a vote can leave its changes in the draft
 	w.review()
-	w.answerHolds()
-	w.tendDeposits()
-	w.complain(w.escrow.Failure())
-	w.tendErrands(now)
-	next := w.tendSeat(now) // first, since it may ask the sample anew
-	next = core.Earliest(next, w.fillGap(now), w.startUp(now), w.callRolls(now), w.doChores(now), w.vetter.Wake(), w.escrow.Wake(), w.tendPromise(now))
-	next = core.Earliest(next, w.announce(now), w.saveNotices(now))
+	w.certificates.AnswerHolds()
+	w.acceptor.Tend(now)
+	next := w.announcer.TendSeat(now) // first, since it may ask the sample anew
+	next = core.Earliest(next, w.fillGap(now), w.sampler.Wake(now), w.rollCalls.Wake(now), w.doChores(now), w.gatherer.Wake(), w.acceptor.Wake(now))
+	next = core.Earliest(next, w.announcer.Wake(now), w.notices.Wake(now))
 	w.updateServing()
 	w.reviewDoubt()
-	w.vetKeeper()
+	// A newcomer needs no sample if it has followed the log up to its own listing, since no claim has counted it before.
+	w.acceptor.Vet(w.sampled() || w.signer == nil && w.serving.Load())
 	w.reviewNextKey()
 	w.updateReadiness()
 	// The lines above may have given the parts new work, with new deadlines.
@@ -441,7 +454,7 @@ func (w *Witness) Interval() time.Duration { return time.Duration(w.interval.Loa
 
 // Evidence returns what the witness holds against the authority. It is safe for
 // concurrent use.
-func (w *Witness) Evidence() []*cosign.Evidence { return w.evidence.all() }
+func (w *Witness) Evidence() []*cosign.Evidence { return w.evidence.All() }
 
 // MayHaveSigned reports whether the witness has signed that number or a later
 // one, and so should ask others before it says that there is no such

@@ -31,6 +31,9 @@ type FS interface {
 	Open(name string) (File, error)
 	// Create is like Open, but makes an empty file if there is none.
 	Create(name string) (File, error)
+	// Adopt makes a new file of data without a copy, if that is [bulk] memory in this folder, and reports whether it has.
+	// The contents are then durable, but not the name. Nobody may change them.
+	Adopt(name string, data []byte) bool
 	// Rename atomically gives a file a new name, replacing any file of that name.
 	Rename(from, to string) error
 	// Remove deletes a file. It is no error if there is none.

@@ -18,6 +18,9 @@ import (
 // WriteFile replaces a file atomically and durably. After a crash or an error
 // the file is either the old one or the new one.
 func WriteFile(fsys FS, name string, data []byte) error {
+	if len(data) > bulk.Large && fsys.Adopt(draftOf(name), data) {
+		return putInPlace(fsys, name, nil)
+	}
 	return WriteStream(fsys, name, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
@@ -26,9 +29,15 @@ func WriteFile(fsys FS, name string, data []byte) error {
 
 // WriteStream is [WriteFile] for contents that are too large to copy in memory.
 func WriteStream(fsys FS, name string, write func(io.Writer) error) error {
-	// A fixed name means that crashes leave at most one draft behind.
-	draft := name + ".new"
-	err := overwrite(fsys, draft, write)
+	return putInPlace(fsys, name, overwrite(fsys, draftOf(name), write))
+}
+
+// draftOf is a fixed name, so that crashes leave at most one draft behind.
+func draftOf(name string) string { return name + ".new" }
+
+// putInPlace ends the writing of a draft, which has failed unless err is nil.
+func putInPlace(fsys FS, name string, err error) error {
+	draft := draftOf(name)
 	if err == nil {
 		err = fsys.Rename(draft, name)
 	}
@@ -115,6 +124,20 @@ func Seal(format string, data []byte) []byte {
 	sealed := make([]byte, 0, len(format)+1+len(data)+4)
 	sealed = append(append(append(sealed, format...), '\n'), data...)
 	return binary.BigEndian.AppendUint32(sealed, Checksum(sealed))
+}
+
+// SealStream is [Seal] for data that is too large to copy in memory.
+func SealStream(w io.Writer, format string, write func(io.Writer) error) error {
+	sum := crc32.NewIEEE()
+	both := io.MultiWriter(w, sum)
+	if _, err := io.WriteString(both, format+"\n"); err != nil {
+		return err
+	}
+	if err := write(both); err != nil {
+		return err
+	}
+	_, err := w.Write(sum.Sum(nil))
+	return err
 }
 
 // Unseal is the inverse of [Seal]. It fails with [ErrCorrupt] or [ErrVersion].

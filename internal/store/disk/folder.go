@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/node/slack"
 )
@@ -131,6 +132,9 @@ func (d *Folder) open(name string, flags int) (File, error) {
 	}
 	return &folderFile{File: f, folder: d}, nil
 }
+
+// Adopt implements [FS].
+func (d *Folder) Adopt(name string, data []byte) bool { return bulk.Keep(data, d.path(name)) }
 
 // Rename implements [FS].
 func (d *Folder) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }

@@ -231,6 +231,9 @@ func (m *Memory) Create(name string) (File, error) {
 	return m.Open(name)
 }
 
+// Adopt implements [FS].
+func (*Memory) Adopt(string, []byte) bool { return false }
+
 // Rename implements [FS].
 func (m *Memory) Rename(from, to string) error {
 	return m.change(Op{"rename", to}, func(lost bool) error {

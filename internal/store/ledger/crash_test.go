@@ -148,6 +148,7 @@ func TestFullDisk(t *testing.T) {
 
 func TestDamageIsNeverServedAndIsMended(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	m, _ := published(t, 60)
 	for _, name := range testnet.Must(m.List()) {
 		data := testnet.Must(disk.ReadFile(m, name))

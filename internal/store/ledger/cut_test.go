@@ -47,6 +47,7 @@ func wantSince(t *testing.T, l *ledger.Ledger, first, least uint64) {
 // The power fails at every step, and again after the next start.
 func TestThinningTheNewestSegmentLosesNothingWithinTheLimits(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, saveEvery := range []int{8, 70} {
 		for _, c := range []struct {
 			limits ledger.Limits

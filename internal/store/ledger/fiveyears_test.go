@@ -91,6 +91,7 @@ func (g *countedLog) fewestCopies(all []*countedWitness) int {
 // Each half year a handover replaces a tenth of the witnesses, and a fortnight later a fifth lose their disks.
 func TestFiveYearsOnDisksOf40GB(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for _, c := range []struct{ witnesses, copies, atWorst int }{{2000, 100, 50}, {10, 3, 1}} {
 		t.Run(fmt.Sprint(c.witnesses), func(t *testing.T) {
 			t.Parallel()

@@ -57,6 +57,7 @@ func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
 // The disk is full, so its operator sets a lower limit and restarts the node.
 func TestAFullDiskCanBePruned(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	g := ledgertest.New(testnet.New(4, 3))
 	g.Grow(6)
 	g.Handover()

@@ -77,6 +77,7 @@ func publishWithFiles(t *testing.T, m *disk.Memory, l *ledger.Ledger, n uint64) 
 
 func TestPruningSurvivesAPowerCutAtEveryStep(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for seed, limits := range []ledger.Limits{{Bytes: 30_000}, {Age: 40 * time.Millisecond}, {Bytes: 30_000, Age: 25 * time.Millisecond}} {
 		t.Run(fmt.Sprint(limits), func(t *testing.T) {
 			t.Parallel()
@@ -184,6 +185,7 @@ func TestDaysUntilFull(t *testing.T) {
 // The certificates are those of an ordinary day: the nearest 1,400 of 2,000, of whom 2% lose a packet.
 func TestAnEmptyStatementIsCheap(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	const statements = 70_000 // into a second volume of the index
 	network, r, m := fakebls.NewNetwork(2000, 1400), rand.New(rand.NewPCG(1, 1)), new(disk.Memory)
 	l := testnet.Must(ledger.Open(m, network.Roster, ledger.Config{Limits: ledger.Limits{Age: 30 * time.Minute}}))

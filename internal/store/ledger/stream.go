@@ -11,8 +11,12 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
-// streamBuffer is all that a payload takes in memory while it is streamed.
-const streamBuffer = 8 * cosign.ChunkSize
+// streamBuffer is all that a payload takes in memory while it is streamed, until the reader has taken longAfter bytes.
+// Each read finds and opens the file anew, which would then be half of the time.
+const (
+	streamBuffer          = 8 * cosign.ChunkSize
+	longBuffer, longAfter = 8 * streamBuffer, 32 << 20
+)
 
 // SeemsToHold reports, without reading it, whether the payload of statement n is stored and
 // has never been found damaged. If not, [Ledger.Payload] has it all the same, or says why not.
@@ -36,6 +40,9 @@ func (p payloadStream) WriteTo(w io.Writer) (written int64, err error) {
 	for i, part := range [2]cosign.Digest{p.s.Batch, p.s.Changes} {
 		var tree cosign.Frontier
 		for at := 0; at < part.Size; at += len(buffer) {
+			if at == longAfter {
+				buffer = make([]byte, longBuffer)
+			}
 			data := buffer[:min(len(buffer), part.Size-at)]
 			n, _ := p.parts()[i].ReadAt(data, int64(at))
 			for chunk := range slices.Chunk(data, cosign.ChunkSize) {

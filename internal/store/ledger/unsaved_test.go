@@ -15,6 +15,7 @@ import (
 // room. So a write that is refused must start a save too.
 func TestBugALedgerThatCouldNotSaveNeverWritesAgain(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for name, most := range map[string]uint64{"control": 400_000, "until it refuses": 600_000} {
 		t.Run(name, func(t *testing.T) {
 			network, m := testnet.New(4, 3), new(disk.Memory)

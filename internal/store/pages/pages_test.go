@@ -195,6 +195,7 @@ func plainDifferences(old, next *snapshot.Snapshot) (all []snapshot.Difference) 
 // the last snapshot whose save succeeded, or of one whose save has begun since.
 func TestPowerCutsAndFailingWrites(t *testing.T) {
 	prereq.Long(t)
+	t.Parallel()
 	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -42,13 +42,13 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 }
 
 // A bug is open, or a proved limit, if its page in the journal says so. It needs a test with a mark, or
-// a case of review/findings that is expected to fail and is not left to be played by hand.
+// a case of checker/findings that is expected to fail and is not left to be played by hand.
 func TestCIShowsEveryOpenBug(t *testing.T) {
 	shown, byHand := map[string]bool{}, map[string]bool{}
-	for _, m := range matches(t, "review/findings/by-hand", `(?m)^[^#\s]+`) {
+	for _, m := range matches(t, "checker/findings/by-hand", `(?m)^[^#\s]+`) {
 		byHand[m[0]] = true
 	}
-	for _, m := range matches(t, "review/findings/expected-failures", `(?m)^([^#\s]+) +(F\d+)`) {
+	for _, m := range matches(t, "checker/findings/expected-failures", `(?m)^([^#\s]+) +(F\d+)`) {
 		shown[m[2]] = shown[m[2]] || !byHand[m[1]]
 	}
 	var open []string

@@ -22,8 +22,8 @@ func Free() string {
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
-	for {
-		address := fmt.Sprint("127.0.0.1:", 7600+rand.N(2400))
+	for range 100_000 {
+		address := fmt.Sprint("127.0.0.1:", randomPort())
 		if !claim(address) {
 			continue
 		}
@@ -32,6 +32,16 @@ func Free() string {
 			return address
 		}
 	}
+	panic("the tests that are running have claimed all ports: widen randomPort")
+}
+
+// randomPort returns one of 5,300 ports. The gap has Halden's default ports.
+func randomPort() int {
+	port := 2100 + rand.N(5300)
+	if port >= 5000 {
+		port += 2600
+	}
+	return port
 }
 
 // claims has each address that has been handed out. On Linux it also holds a socket

@@ -27,7 +27,7 @@ func TestBugFreeAddressIsStillHeldByAChild(t *testing.T) {
 			}
 		})
 	}
-	const tries = 600 // of the 2,400 addresses that there are
+	const tries = 600 // of the 5,300 addresses that there are
 	taken := 0
 	for range tries {
 		exec.Command("true").Run()

@@ -5,6 +5,7 @@ package testworld
 import (
 	"container/heap"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -23,6 +24,8 @@ type World struct {
 	// or nil to lose it. By default every message takes 10 ms.
 	Path func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration)
 	Rand *rand.Rand
+	// Trace, if not nil, gets the time, the ends and the bytes of every message that is sent.
+	Trace io.Writer
 
 	now    atomic.Int64 // the time since start. A server's goroutines may read the clock while the world runs
 	nodes  map[core.Peer]*node
@@ -109,6 +112,9 @@ func (n *node) Send(m wire.Message, to ...core.Peer) {
 	data, err := wire.Append(nil, m)
 	if err != nil {
 		panic(fmt.Sprintf("%s sent a message that nobody can read: %v", n.self, err))
+	}
+	if n.world.Trace != nil {
+		fmt.Fprintf(n.world.Trace, "%d %s %v %s\n", n.world.now.Load(), n.self, to, data)
 	}
 	if n.self.IsReplica() {
 		n.written += int64(wire.LaneOf(m).Cost(len(data)) * len(to))

@@ -110,7 +110,7 @@ func (t *thinker) strike() {
 func (t *thinker) strikeAndSeat() {
 	t.strike()
 	m := t.restarted
-	if !t.givesSeats || !m.forgot {
+	if !t.givesSeats || !m.forgot || t.top.Number == 0 {
 		return
 	}
 	t.note("THE AUTHORITY seats %v", m)

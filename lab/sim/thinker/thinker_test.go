@@ -32,3 +32,10 @@ func TestASeedReplays(t *testing.T) {
 		t.Error("two runs of one seed differ")
 	}
 }
+
+// In this seed a witness is struck and seated while the log is still empty.
+func TestASeatBeforeTheFirstStatement(t *testing.T) {
+	if o := Try(38101097, nil); o.Broken != "" {
+		t.Error(o.Broken)
+	}
+}

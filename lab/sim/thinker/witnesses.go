@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness"
+	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
@@ -105,7 +106,7 @@ func (c skewedClock) Wall() time.Time { return c.Clock.Wall().Add(c.by) }
 // start runs m on its disk as it is now, with the next roster already sent to it.
 func (t *thinker) start(m *member) {
 	if next := t.rosters.second.Bytes(); t.handoverAt != 0 {
-		must(disk.WriteFile(m.disk, witness.BatchFile(cosign.DigestOf(next)), next))
+		must(disk.WriteFile(m.disk, payload.BatchFile(cosign.DigestOf(next)), next))
 	}
 	t.world.Start(core.Peer(m.Name), &t.crypto, func(env core.Env) core.Machine {
 		env.Clock = skewedClock{env.Clock, m.skew}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -231,7 +233,25 @@ func (p *process) stop() {
 	if p != nil && !p.hasEnded() {
 		syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
 		<-p.ended
+		// A child that was forked a moment ago has its parent's sockets until it has ended too.
+		check(retry(p.groupHasEnded))
 	}
+}
+
+// groupHasEnded counts a zombie as ended, since it holds nothing, and the machine's first process may never collect it.
+func (p *process) groupHasEnded() error {
+	group := p.cmd.Process.Pid
+	if syscall.Kill(-group, 0) != nil {
+		return nil
+	}
+	for _, file := range must(filepath.Glob("/proc/[0-9]*/stat")) {
+		stat, _ := os.ReadFile(file) // its process may be gone
+		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if len(fields) > 2 && fields[0] != "Z" && fields[2] == strconv.Itoa(group) {
+			return fmt.Errorf("a child of %v outlives SIGKILL: %s", p.cmd.Args, stat)
+		}
+	}
+	return nil
 }
 
 func (p *process) log() string {

@@ -116,6 +116,7 @@ func (w *world) startForwarder() {
 	dir := newFolder()
 	writeHints(dir)
 	file := write(dir+"/unbound.conf", `server: username: "" chroot: "" pidfile: "" use-syslog: no do-ip6: no root-hints: hints access-control: 0.0.0.0/0 allow`,
+		unboundPatience,
 		"interface: "+forwarder, "directory: "+dir)
 	check(w.far.start(w.t, dir, "unbound", "-d", "-c", file).awaitLog("start of service"))
 }

@@ -54,10 +54,14 @@ var (
 	kinds    = []*kind{unbound, bind, kresd, powerDNS}
 )
 
+// unboundPatience is the 25 s that BIND and PowerDNS get. By default Unbound drops a question after 1.9 s, which a busy machine can take.
+const unboundPatience = "discard-timeout: 25000"
+
 func init() {
 	unbound.command = func(dir string, s settings) []string {
 		return []string{"unbound", "-d", "-c", write(dir+"/unbound.conf",
 			`server: interface: 0.0.0.0 username: "" chroot: "" pidfile: "" use-syslog: no val-log-level: 2 root-hints: hints directory: `+dir,
+			unboundPatience,
 			s.eachAnchor(`trust-anchor: "%s DS %d %d %d %s"`),
 			when(s.wholeNames, "qname-minimisation: no"),
 			when(!s.ipv6, "do-ip6: no"),

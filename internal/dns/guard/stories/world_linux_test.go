@@ -125,6 +125,7 @@ func (w *world) serve(host, via string, server *dns.Server) {
 		}
 		out.WriteMsg(reply)
 	})
+	server.ReadTimeout = waitLimit // by default it hangs up if a handshake and a question take 2 s
 	started := make(chan struct{})
 	server.NotifyStartedFunc = func() { close(started) }
 	go server.ActivateAndServe()

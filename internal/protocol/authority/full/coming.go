@@ -65,7 +65,7 @@ func (s *support) add(o support) {
 }
 
 // isChosen is rule 2. It counts this replica, so the write of rule 3 may also be its vote.
-func (k *Keeper) isChosen(c *coming) bool { return c.served || len(c.voters)+1 >= k.quorum }
+func (k *Collector) isChosen(c *coming) bool { return c.served || len(c.voters)+1 >= k.quorum }
 
 // saving is a write in the background.
 type saving struct {
@@ -75,14 +75,14 @@ type saving struct {
 	err    error     // valid once the job is done
 }
 
-func (k *Keeper) comingAt(number uint64) *coming {
+func (k *Collector) comingAt(number uint64) *coming {
 	if i := slices.IndexFunc(k.coming, func(c *coming) bool { return c.number == number }); i >= 0 {
 		return k.coming[i]
 	}
 	return nil
 }
 
-func (k *Keeper) comingIn(stages ...stage) (all []*coming) {
+func (k *Collector) comingIn(stages ...stage) (all []*coming) {
 	for _, c := range k.coming {
 		if slices.Contains(stages, c.stage) {
 			all = append(all, c)
@@ -92,7 +92,7 @@ func (k *Keeper) comingIn(stages ...stage) (all []*coming) {
 }
 
 // advance takes each coming certificate as far as it can go, and returns when to do so again.
-func (k *Keeper) advance(now time.Time) time.Time {
+func (k *Collector) advance(now time.Time) time.Time {
 	for _, c := range k.coming {
 		if k.isChosen(c) {
 			c.stage = chosen
@@ -104,16 +104,16 @@ func (k *Keeper) advance(now time.Time) time.Time {
 	next := core.Never
 	for _, c := range k.comingIn(voted) {
 		if !now.Before(c.askAt) {
-			k.canvass(now, c)
+			k.askAll(now, c)
 		}
 		next = core.Earliest(next, c.askAt)
 	}
 	return next
 }
 
-// canvass tells the others of a vote, and asks whether they serve a certificate of that
+// askAll tells the others of a vote, and asks whether they serve a certificate of that
 // statement. Those of version 7 say so only when they are asked.
-func (k *Keeper) canvass(now time.Time, c *coming) {
+func (k *Collector) askAll(now time.Time, c *coming) {
 	if c.patience == 0 || c.patience >= repeatAfter {
 		k.env.Net.Send(&wire.Full{Certificate: c.bytes, Vote: true}, k.others...)
 	}
@@ -125,14 +125,16 @@ func (k *Keeper) canvass(now time.Time, c *coming) {
 }
 
 // Failure returns the error of the last write, which is tried again until it works.
-func (k *Keeper) Failure() error { return k.failure }
+func (k *Collector) Failure() error { return k.failure }
 
-func (k *Keeper) beginSaving(now time.Time) {
+func (k *Collector) beginSaving(now time.Time) {
 	if k.saving != nil || now.Before(k.saveAt) || len(k.comingIn(seen, chosen)) == 0 {
 		return
 	}
 	s := &saving{votes: k.comingIn(seen), chosen: k.comingIn(chosen)}
-	served, added, votes := k.since(0), heldIn(s.chosen), heldIn(k.comingIn(seen, voted))
+	served := k.since(0)
+	added := heldIn(s.chosen)
+	votes := heldIn(k.comingIn(seen, voted))
 	k.saving = s
 	s.job = k.files.fs.Background(func() {
 		// In this order, a vote leaves its file only when another file has the outcome.
@@ -150,7 +152,7 @@ func heldIn(coming []*coming) (all []*held) {
 	return all
 }
 
-func (k *Keeper) endSaving(now time.Time) {
+func (k *Collector) endSaving(now time.Time) {
 	s := k.saving
 	if s == nil || !s.job.Done() {
 		return

@@ -26,19 +26,19 @@ var network = testnet.New(10, 7).Edited(1, func(i int, w *cosign.Witness) { w.Co
 
 const leader, standby = core.Peer("@leader"), core.Peer("@standby")
 
-// A replica is a keeper with no more around it than it needs.
+// A replica is a collector with no more around it than it needs.
 type replica struct {
-	*full.Keeper
+	*full.Collector
 	env core.Env
-	full.Standing
+	full.ReplicaState
 }
 
-func (r *replica) Receive(from core.Peer, m wire.Message) { r.Keeper.Receive(from, m) }
+func (r *replica) Receive(from core.Peer, m wire.Message) { r.Collector.Receive(from, m) }
 
 func (r *replica) Wake() time.Time {
 	now := r.env.Clock.Now()
-	r.Tend(now, r.Standing)
-	return core.Earliest(r.Keeper.Wake(now), now.Add(100*time.Millisecond))
+	r.Tend(now, r.ReplicaState)
+	return core.Earliest(r.Collector.Wake(now), now.Add(100*time.Millisecond))
 }
 
 // A pair is two replicas that share a ledger, and any others that it was made with.
@@ -71,7 +71,7 @@ func (p *pair) publishAt(stamped time.Time) *ledger.Tip {
 func (p *pair) start(self core.Peer) {
 	others := slices.DeleteFunc(slices.Clone(p.names), func(o core.Peer) bool { return o == self })
 	p.Start(self, new(core.BLS), func(env core.Env) core.Machine {
-		standing := full.Standing{Others: others, Quorum: len(p.names)/2 + 1, CaughtUp: true, Leading: self == leader}
+		standing := full.ReplicaState{Others: others, Quorum: len(p.names)/2 + 1, CaughtUp: true, Leading: self == leader}
 		p.replicas[self] = &replica{full.Open(env, p.disks[self], p.log.Ledger, time.Second), env, standing}
 		return p.replicas[self]
 	})

@@ -38,7 +38,7 @@ type seeker struct {
 	polledAt time.Time // when it last did
 }
 
-func (k *Keeper) tendGaps(now time.Time, s Standing) {
+func (k *Collector) tendGaps(now time.Time, s ReplicaState) {
 	if head := k.ledger.Head().Number; head != k.head {
 		k.head, k.movedAt = head, now
 		k.oldest.Store(head - min(head, uint64(Kept/k.interval)) + 1)
@@ -49,7 +49,9 @@ func (k *Keeper) tendGaps(now time.Time, s Standing) {
 	// It has all that there is once each of the others has been asked twice in vain.
 	k.filling.Store(now.Sub(k.gained) < time.Duration(2*len(k.others))*askEvery)
 	if !now.Before(k.askAt) {
-		k.sought, k.asking, k.askAt = k.asking, k.lastOverdue(now), now.Add(askEvery)
+		k.sought = k.asking
+		k.asking = k.lastOverdue(now)
+		k.askAt = now.Add(askEvery)
 		if ask := k.gaps(now); ask != nil && len(k.others) > 0 {
 			k.asked++
 			k.env.Net.Send(ask, k.others[k.asked%len(k.others)])
@@ -66,10 +68,10 @@ func (k *Keeper) tendGaps(now time.Time, s Standing) {
 }
 
 // lastClosed returns the newest statement that has no round open, as far as a leader knows.
-func (k *Keeper) lastClosed() uint64 { return max(k.sought, k.inherited) }
+func (k *Collector) lastClosed() uint64 { return max(k.sought, k.inherited) }
 
 // Missing lists the last hour's statements that have neither a candidate nor an open round, the newest first.
-func (k *Keeper) Missing() (numbers []uint64) {
+func (k *Collector) Missing() (numbers []uint64) {
 	for n := k.lastClosed(); n >= k.oldest.Load(); n-- {
 		if k.lacks(n) {
 			numbers = append(numbers, n)
@@ -80,7 +82,7 @@ func (k *Keeper) Missing() (numbers []uint64) {
 
 // standIn makes the first certificate the candidate for each recent statement that has none.
 // Its leader died before it closed one, and no witness signs a statement again once it is published.
-func (k *Keeper) standIn(now time.Time) {
+func (k *Collector) standIn(now time.Time) {
 	recent := min(max(uint64(standsInFor/k.interval), 2*cosign.Window), wire.MaxAskFull, k.head)
 	poll := &wire.AskFull{First: k.head - recent + 1, Wanted: cosign.NewSet(int(recent))}
 	for n := k.lastClosed(); n >= poll.First && len(k.coming) < maxComing; n-- {
@@ -101,7 +103,7 @@ func (k *Keeper) standIn(now time.Time) {
 
 // lastOverdue returns the newest statement whose full certificate should be here: the one of
 // 4 s before the head, or the head itself once the log has stood still that long.
-func (k *Keeper) lastOverdue(now time.Time) uint64 {
+func (k *Collector) lastOverdue(now time.Time) uint64 {
 	if now.Sub(k.movedAt) >= overdue {
 		return k.head
 	}
@@ -109,7 +111,7 @@ func (k *Keeper) lastOverdue(now time.Time) uint64 {
 }
 
 // gaps returns a request for the overdue certificates of the last hour, or nil.
-func (k *Keeper) gaps(now time.Time) *wire.AskFull {
+func (k *Collector) gaps(now time.Time) *wire.AskFull {
 	end := k.lastOverdue(now) + 1
 	first := end - min(end-1, uint64(Kept/k.interval), wire.MaxAskFull)
 	wanted := cosign.Set(nil).Complement(int(end - first))
@@ -128,7 +130,7 @@ func (k *Keeper) gaps(now time.Time) *wire.AskFull {
 }
 
 // answer sends the newest of those that it serves, and any vote of which the asker may not know.
-func (k *Keeper) answer(to core.Peer, ask *wire.AskFull) {
+func (k *Collector) answer(to core.Peer, ask *wire.AskFull) {
 	wants := func(h *held) bool {
 		i := h.number - ask.First
 		return i < wire.MaxAskFull && ask.Wanted.Has(int(i))

@@ -30,7 +30,9 @@ func (s *Store) Summarize(r *cosign.Roster) Summary {
 	if all := s.contents.Load().held; len(all) > 0 && all[len(all)-1].roster == r.ID() {
 		newest := all[len(all)-1]
 		signers := byCountry(r, newest.absent)
-		summary.Number, summary.Signers, summary.Countries = newest.number, len(r.Witnesses)-newest.absent.Count(), len(signers)
+		summary.Number = newest.number
+		summary.Signers = len(r.Witnesses) - newest.absent.Count()
+		summary.Countries = len(signers)
 		summary.ToStop = fewest(signers, summary.Signers-r.Threshold+1)
 	}
 	return summary
@@ -50,7 +52,8 @@ func byCountry(r *cosign.Roster, except cosign.Set) map[string]int {
 func fewest(counts map[string]int, need int) []string {
 	countries := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
 	for i, country := range countries {
-		if need -= counts[country]; need <= 0 {
+		need -= counts[country]
+		if need <= 0 {
 			return countries[:i+1]
 		}
 	}
@@ -104,7 +107,8 @@ func (s *Store) Shares(r *cosign.Roster) *Shares {
 func (s *Store) counted(r *cosign.Roster, i int) *wire.Counted {
 	m := new(wire.Counted)
 	for _, h := range s.signedBy(r) {
-		if m.Certificates++; h.absent.Has(i) {
+		m.Certificates++
+		if h.absent.Has(i) {
 			m.Missed++
 		} else {
 			m.Signed, m.Missed = m.Signed+1, 0

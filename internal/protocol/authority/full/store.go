@@ -21,12 +21,12 @@ const keptFor = Kept + time.Minute
 type Store struct {
 	contents atomic.Pointer[contents]
 	filling  atomic.Bool
-	oldest   atomic.Uint64 // the first of the last hour's statements; 0 if no keeper fills the store
+	oldest   atomic.Uint64 // the first of the last hour's statements; 0 if no collector fills the store
 	// fewest are kept whatever their times say: an hour's statements. Else one wrong time would drop them all.
 	fewest int
 
 	withholding atomic.Bool // there are others, which the disk has refused
-	lag         uint64      // the newest is overdue if it is more statements than this behind the head; 0 if no keeper fills the store
+	lag         uint64      // the newest is overdue if it is more statements than this behind the head; 0 if no collector fills the store
 }
 
 // contents never change.

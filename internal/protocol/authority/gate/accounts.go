@@ -81,7 +81,9 @@ func (a *accounts) adopt(data []byte) {
 	if json.Unmarshal(data, &f) != nil || f.Gap != math.MaxUint64 || f.AsOf <= a.asOf {
 		return
 	}
-	a.shares, a.asOf, a.unsaved = shares{at: time.UnixMilli(f.Time)}, f.AsOf, true
+	a.shares = shares{at: time.UnixMilli(f.Time)}
+	a.asOf = f.AsOf
+	a.unsaved = true
 	for _, one := range f.Accounts {
 		a.add(charge{token: string(one.Token), lost: share{one.Removed, one.Unsecured}, grown: one.Grown}, a.at)
 	}
@@ -134,7 +136,10 @@ func (p *Past) News(now time.Time) *wire.Recent {
 	if a.altered && (a.asOf > 0 || f.Accounts != nil) {
 		a.asOf, a.unsaved = max(a.asOf+1, p.head.number), true
 	}
-	if a.altered, a.toldAt, f.AsOf = false, now, a.asOf; a.asOf == 0 {
+	a.altered = false
+	a.toldAt = now
+	f.AsOf = a.asOf
+	if a.asOf == 0 {
 		return nil
 	}
 	data, _ := json.Marshal(f)

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -41,7 +42,8 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inqui
 	if newly > 0 && newly+min(lost.removed, limit) > limit {
 		return fmt.Errorf("the change removes %d of the %d delegations, and new NS or DNAME records would hide %d below them, but the limit is %d: leave those records out"+orForce, lost.removed, old.Delegations(), newly, limit)
 	}
-	if lost.tied = lost.tied || newly > 0; newly <= freeRemovals {
+	lost.tied = lost.tied || newly > 0
+	if newly <= freeRemovals {
 		return nil
 	}
 	hidden := 0
@@ -64,11 +66,14 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 	if !lost.mayStrand(old, next, next) {
 		return nil
 	}
+	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
+	if q.mostStranded != nil && *q.mostStranded <= limit {
+		return nil
+	}
 	index, err := q.of(next)
 	if err != nil {
 		return err
 	}
-	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
 	onlyMoves := lost.bare == nil && lost.removed == 0
 	loses := func(was, is []snapshot.Record, fewest, most int) bool { // with some such number of detours
@@ -89,7 +94,8 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 		was, is := old.Lookup(name), next.Lookup(name)
 		chose := onlyMoves && has(snapshot.Difference{Old: was, New: is}.Removed(), dns.TypeNS)
 		if has(is, dns.TypeNS) && !chose && loses(was, is, maxDetours, maxDetours) && isDelegated(old, apex, name) {
-			if count++; count > max(limit, quickNames) {
+			count++
+			if count > max(limit, quickNames) {
 				return fmt.Errorf("over %d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count-1, limit)
 			}
 		}
@@ -111,7 +117,68 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 	if count > limit {
 		return fmt.Errorf("%d delegations would lose all the glue that they need, and the limit is %d: check that the export has it, with its final dots"+orForce, count, limit)
 	}
+	if q.read > quickNames {
+		q.mostStranded = &count
+	}
 	return nil
+}
+
+// passedBy raises [inquiry.mostStranded] by the delegations on which the changes that made next of old may bear,
+// or forgets it if those are many. The index must be that of the zone after them and the change, which loses so much.
+func (q *inquiry) passedBy(old, next *snapshot.Snapshot, lost losses) {
+	if q.mostStranded == nil {
+		return
+	}
+	var names []snapshot.Name
+	for d := range snapshot.Differences(old, next) {
+		if slices.ContainsFunc(slices.Concat(d.Removed(), d.Added()), bearsOnGlue) {
+			names = append(names, d.Name)
+		}
+	}
+	if names == nil {
+		return
+	}
+	names = slices.Concat(names, lost.moved, lost.gone) // the index does not know the old servers of those
+	if count, areFew := countReliant(q.index, names, old, next, q.index.Zone()); areFew {
+		q.mostStranded = new(*q.mostStranded + count)
+	} else {
+		q.mostStranded = nil
+	}
+}
+
+// countReliant counts some names and all that may rely on them, in any of some zones that differ in little else.
+func countReliant(index *zone.Dependents, names []snapshot.Name, zones ...*snapshot.Snapshot) (count int, areFew bool) {
+	apex, seen := zone.FindApex(zones[0]), map[snapshot.Name]bool{}
+	all := func([]snapshot.Record) bool { return true }
+	for i := 0; i < len(names); i++ {
+		name := names[i]
+		if name == apex || len(names) > quickNames {
+			return 0, false
+		}
+		if seen[name] {
+			continue
+		}
+		seen[name] = true
+		for above := name.Parent(); len(above) > len(apex); above = above.Parent() {
+			if slices.ContainsFunc(zones, func(s *snapshot.Snapshot) bool { return has(s.Lookup(above), dns.TypeNS) }) {
+				names = append(names, above) // its servers may be its own
+			}
+		}
+		for _, others := range []iter.Seq[snapshot.Name]{index.Below(name), index.Customers(name, true, all)} {
+			for other := range others {
+				if len(names) > quickNames {
+					return 0, false
+				}
+				names = append(names, other)
+			}
+		}
+	}
+	return len(seen), true
+}
+
+// bearsOnGlue reports whether [Policy.checkServed] reads records of that type.
+func bearsOnGlue(r snapshot.Record) bool {
+	return r.Type == dns.TypeNS || r.Type == dns.TypeDNAME || r.Type == dns.TypeA || r.Type == dns.TypeAAAA
 }
 
 // hides reports whether a name's records hide the names below it.
@@ -122,7 +189,8 @@ func hides(name snapshot.Name, records []snapshot.Record, apex snapshot.Name) bo
 // isBelow reports whether one of a name's ancestors within the zone is a cut.
 func isBelow(name, apex snapshot.Name, isCut func(snapshot.Name) bool) bool {
 	for len(name) > max(len(apex), 1) {
-		if name = name.Parent(); isCut(name) {
+		name = name.Parent()
+		if isCut(name) {
 			return true
 		}
 	}

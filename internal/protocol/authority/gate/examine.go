@@ -62,7 +62,8 @@ var (
 // examine tries a change on s, from any goroutine. If it must be quick, it may end in errSlow.
 func (s state) examine(work core.Work, policy Policy, data []byte, quick bool) *examination {
 	x := &examination{policy: policy, base: s.snapshot, inquiry: inquiry{index: s.index, lent: s.lent, quick: quick}}
-	if x.err = x.run(work, s, data, quick); quick && x.isSealed(x.base) && (x.err != nil || !x.aloof) {
+	x.err = x.run(work, s, data, quick)
+	if quick && x.isSealed(x.base) && (x.err != nil || !x.aloof) {
 		x.err = errSlow // in its turn, since it may build on a change that waits
 	}
 	return x
@@ -71,12 +72,14 @@ func (s state) examine(work core.Work, policy Policy, data []byte, quick bool) *
 func (x *examination) run(work core.Work, s state, data []byte, quick bool) error {
 	limit := weightLimit(len(data))
 	if quick {
-		if limit = quickWeight - len(data); limit < 0 || x.isSealed(x.base) && snapshot.Adds(data, dns.TypeRRSIG) || !x.policy.Off && snapshot.Adds(data, dns.TypeDNAME) {
+		limit = quickWeight - len(data)
+		if limit < 0 || x.isSealed(x.base) && snapshot.Adds(data, dns.TypeRRSIG) || !x.policy.Off && snapshot.Adds(data, dns.TypeDNAME) {
 			return errSlow
 		}
 	}
 	var err error
-	if x.oversized, err = x.policy.checkSize(work, data); err != nil {
+	x.oversized, err = x.policy.checkSize(work, data)
+	if err != nil {
 		return err
 	}
 	work.Charge(core.Checking, len(data))
@@ -92,12 +95,14 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	if err := cmp.Or(checkWeight(x.weight, len(data)), checkAdvance(x.policy.token, x.base, data)); err != nil {
 		return err
 	}
-	if x.settled, err = settle(x.base, data); err != nil {
+	x.settled, err = settle(x.base, data)
+	if err != nil {
 		return err
 	} else if x.settled != nil {
 		data = x.settled
 	}
-	if x.tried, err = work.Prepare(x.base, data); err != nil {
+	x.tried, err = work.Prepare(x.base, data)
+	if err != nil {
 		return err
 	}
 	if err := x.tried.Overflow(); err != nil {
@@ -139,7 +144,8 @@ func (x *examination) checkRules(work core.Work, s state, quick bool) (err error
 	}
 	pass := snapshot.NewPass(x.base, next)
 	r := x.beginReaders(pass, s, quick)
-	if x.lost, err = x.policy.checkNames(pass); err != nil {
+	x.lost, err = x.policy.checkNames(pass)
+	if err != nil {
 		return err
 	}
 	if r.index != nil {
@@ -164,7 +170,8 @@ func (x *examination) verify(work core.Work, r readers, now time.Time, quick boo
 		return nil // it breaks nothing, even if the zone was broken by force; a primary's tag is such a change
 	}
 	if quick {
-		if x.aloof = zone.AltersNothingSigned(x.base, next); x.aloof {
+		x.aloof = zone.AltersNothingSigned(x.base, next)
+		if x.aloof {
 			return nil
 		}
 		return errSlow
@@ -210,7 +217,9 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 		return errStale
 	}
 	moved := work.Rebase(x.tried, old)
-	next, apex, names := moved.Result(), zone.FindApex(old), map[snapshot.Name]bool{}
+	next := moved.Result()
+	apex := zone.FindApex(old)
+	names := map[snapshot.Name]bool{}
 	if err := x.policy.checkResult(next); err != nil {
 		return err
 	}
@@ -222,10 +231,13 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 		x.lost.recount(was, snapshot.Difference{Name: d.Name, Old: d.New, New: next.Lookup(d.Name)}, apex)
 		names[d.Name] = true
 	}
-	if x.inquiry.quick, x.inquiry.read = len(x.data) <= quickBytes, 0; x.inquiry.index != nil {
+	x.inquiry.quick, x.inquiry.read = len(x.data) <= quickBytes, 0
+	if x.inquiry.index != nil {
 		x.inquiry.index = x.inquiry.index.Of(next)
 	}
-	if x.base, x.tried = old, moved; x.policy.Off {
+	x.inquiry.passedBy(x.base, old, x.lost)
+	x.base, x.tried = old, moved
+	if x.policy.Off {
 		return nil
 	}
 	x.lost.tied = true
@@ -267,7 +279,8 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 	average := float64(next.Delegations()) // a forced change makes a new beginning
 	usual := averageAt(s.average, old.Delegations(), now)
 	lately := max(averageAt(s.taken.Unsecured, 0, now), averageAt(s.published.Unsecured, 0, now))
-	if x.average, x.lately = usual-x.excused.removed, max(0, lately-x.excused.unsecured); !x.policy.Off {
+	x.average, x.lately = usual-x.excused.removed, max(0, lately-x.excused.unsecured)
+	if !x.policy.Off {
 		average = usual
 		if err := cmp.Or(x.policy.checkRemovals(old, next, x.lost.removed, x.average), x.policy.checkSecured(old, x.lost, x.lately, averageAt(s.published.Unseen, 0, now))); err != nil {
 			return s, err
@@ -284,7 +297,8 @@ func (x *examination) decide(work core.Work, s state, now time.Time) (state, err
 		s.published.forgetLosses()
 	}
 	s.index = cmp.Or(x.inquiry.index, s.index)
-	if s.snapshot = next; next.Delegations() != old.Delegations() {
+	s.snapshot = next
+	if next.Delegations() != old.Delegations() {
 		s.average = wire.Average{Millionths: int64(average * 1e6), Time: now.UnixMilli()}
 	}
 	return s, nil

@@ -154,14 +154,19 @@ func (g *Gate) Examining() *intake.Change {
 func (g *Gate) Wake() (again bool) {
 	if g.hasResult() {
 		finish := g.finish
-		g.job, g.halting, g.current, g.finish = nil, false, nil, nil // or it would hold the pages of a trial
+		// or it would hold the pages of a trial
+		g.job = nil
+		g.halting = false
+		g.current = nil
+		g.finish = nil
 		finish()
 	}
 	if g.snapshot != nil {
 		g.snapshot = g.snapshot.Rebased() // likewise, once the ledger has saved its own
 	}
 	if g.snapshot != nil && g.job == nil && g.env.Clock.Now().Sub(g.opened) > reopenAfter {
-		if g.opened = g.env.Clock.Now(); g.pendingBytes() <= 4*quickBytes {
+		g.opened = g.env.Clock.Now()
+		if g.pendingBytes() <= 4*quickBytes {
 			g.snapshot = nil
 		}
 	}
@@ -204,13 +209,15 @@ func (g *Gate) open() {
 	if base == nil {
 		return
 	}
-	if g.average = g.log.Average(); g.opened.IsZero() {
+	g.average = g.log.Average()
+	if g.opened.IsZero() {
 		a := &g.log.Watch().Past.accounts
 		g.shares, a.awaited = a.clone(), nil // it judges those again
 	}
 	var lists [][]byte
 	for _, c := range changes {
-		if lists = append(lists, g.log.Data(c)); lists[len(lists)-1] == nil {
+		lists = append(lists, g.log.Data(c))
+		if lists[len(lists)-1] == nil {
 			return
 		}
 	}
@@ -232,13 +239,16 @@ func (g *Gate) open() {
 
 // brief returns what it takes to examine a change, or no data if there is no need any more.
 func (g *Gate) brief(w *waiter) (data []byte, policy Policy) {
-	if data = g.log.Data(w.Change); data == nil || g.log.Decided(w.Change) {
+	data = g.log.Data(w.Change)
+	if data == nil || g.log.Decided(w.Change) {
 		g.dismiss(w)
 		return nil, policy
 	}
-	g.recall()
+	g.restorePast()
 	w.token, policy = g.log.Token(w.Token), g.policy.Within(g.log.Limit())
-	policy.Off, policy.wholeZone, policy.token = policy.Off || w.Force, g.isWholeZone(w.Change), w.token
+	policy.Off = policy.Off || w.Force
+	policy.wholeZone = g.isWholeZone(w.Change)
+	policy.token = w.token
 	policy.anySerial = policy.wholeZone && !w.RaisesSerial
 	return data, policy
 }
@@ -317,12 +327,15 @@ func (g *Gate) catchUp(w *waiter, x *examination, halting bool) {
 	}
 	s := g.snapshot
 	g.job = g.fs.Background(func() { x.err = x.moveTo(g.env.Work, s) })
-	g.halting, g.current, g.finish = halting, w, func() { g.catchUp(w, x, true) }
+	g.finish = func() { g.catchUp(w, x, true) }
+	g.halting = halting
+	g.current = w
 }
 
 // conclude gives the verdict, or has the change examined again.
 func (g *Gate) conclude(w *waiter, x *examination) {
-	if x.excused = g.shares.ofOthers(w.Token, g.env.Clock.Wall()); !g.isBase(w.Change) {
+	x.excused = g.shares.ofOthers(w.Token, g.env.Clock.Wall())
+	if !g.isBase(w.Change) {
 		x.err = ErrStaleBase
 	}
 	next, err := x.decide(g.env.Work, g.state, g.env.Clock.Wall())
@@ -334,7 +347,8 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
 		return
 	}
-	switch g.dismiss(w); {
+	g.dismiss(w)
+	switch {
 	case !allowed:
 		g.log.PutOff(w.Change, ErrNotAllowed) // a refusal would hold for the same change under another token
 	case err != nil:
@@ -378,10 +392,14 @@ func (g *Gate) reasonToWait(w *waiter, x *examination, next *snapshot.Snapshot) 
 func (g *Gate) take(w *waiter, x *examination, next state) {
 	if x.settled != nil { // a refusal is of the change as it was sent, so that it holds for every copy
 		w.Change = new(*w.Change)
-		w.Fingerprint, w.Data, w.Stored = intake.FingerprintOf(x.settled), x.settled, cosign.Digest{}
+		w.Fingerprint = intake.FingerprintOf(x.settled)
+		w.Data = x.settled
+		w.Stored = cosign.Digest{}
 	}
 	w.Aloof = x.aloof && !w.IsBatch()
-	w.Reach, w.Slack, w.Tell = g.reachOf(w.Change, x, next.snapshot), x.slackOf(g.snapshot, next.snapshot), nil
+	w.Reach = g.reachOf(w.Change, x, next.snapshot)
+	w.Slack = x.slackOf(g.snapshot, next.snapshot)
+	w.Tell = nil
 	if !g.log.Take(w.Change, next.average) {
 		return
 	}

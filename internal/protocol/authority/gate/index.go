@@ -26,7 +26,8 @@ type indexer struct {
 }
 
 func (i *indexer) tend(fs disk.FS, s *snapshot.Snapshot, ofGate *zone.Dependents) {
-	if i.collect(); i.job != nil {
+	i.collect()
+	if i.job != nil {
 		return
 	}
 	if near := i.last.IfNear(s, quickNames/4); near != nil {
@@ -40,7 +41,9 @@ func (i *indexer) tend(fs disk.FS, s *snapshot.Snapshot, ofGate *zone.Dependents
 
 func (i *indexer) collect() {
 	if i.job != nil && i.job.Done() {
-		i.last, i.job, i.next = *i.next, nil, nil
+		i.last = *i.next
+		i.job = nil
+		i.next = nil
 	}
 }
 
@@ -80,6 +83,10 @@ type inquiry struct {
 	lent  *zone.Dependents // of the published zone, or nil
 	quick bool
 	read  int // names
+
+	// mostStranded bounds the delegations that lose their glue by the change. It is nil unless
+	// [Policy.checkServed] has read too many to do so again whenever another change passes.
+	mostStranded *int
 }
 
 // of returns the index of s.
@@ -96,7 +103,8 @@ func (q *inquiry) of(s *snapshot.Snapshot) (*zone.Dependents, error) {
 
 // reads counts a name that is about to be read.
 func (q *inquiry) reads() error {
-	if q.read++; q.quick && q.read > quickNames {
+	q.read++
+	if q.quick && q.read > quickNames {
 		return errSlow
 	}
 	return nil

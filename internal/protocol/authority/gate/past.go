@@ -91,7 +91,9 @@ func (p *Past) Taken(c *intake.Change) {
 // Tend follows the published zone to s, which is that of the statement with that number.
 func (p *Past) Tend(fs disk.FS, log History, number uint64, s *snapshot.Snapshot, now time.Time) {
 	if p.job != nil && p.job.Done() {
-		p.kept, p.job, p.next = *p.next, nil, nil
+		p.kept = *p.next
+		p.job = nil
+		p.next = nil
 	}
 	p.accounts.save(fs, now)
 	switch {
@@ -117,7 +119,8 @@ func (p *Past) Tend(fs disk.FS, log History, number uint64, s *snapshot.Snapshot
 		}
 		forced := p.forcedAfter(log, last.number)
 		p.head = head{number, s, log.NextDue(number)}
-		if p.forcedAfter(log, number); number <= p.kept.AsOf {
+		p.forcedAfter(log, number)
+		if number <= p.kept.AsOf {
 			return
 		}
 		if forced {
@@ -136,7 +139,9 @@ func (p *Past) follow(fs disk.FS, old *snapshot.Snapshot, late bool, now time.Ti
 	}
 	m.RecentKeys = before.With(head.zone, now)
 	if late {
-		m.RecentKeys, m.Gap, p.askAt = before.AfterGap(head.zone, now), head.number, time.Time{}
+		m.RecentKeys = before.AfterGap(head.zone, now)
+		m.Gap = head.number
+		p.askAt = time.Time{}
 		if old != nil && old.Len() == 0 {
 			m.Unseen = wire.Average{Millionths: 1e6, Time: now.UnixMilli()}
 		}
@@ -230,10 +235,11 @@ func (p *Past) OldKeysUntil(ordered int64) int64 {
 	return p.kept.Until.Unix()
 }
 
-// recall gives the gate's state the replica's past, less what a forced change is about to end.
-func (g *Gate) recall() {
+// restorePast gives the gate's state the replica's past, less what a forced change is about to end.
+func (g *Gate) restorePast() {
 	past := &g.log.Watch().Past
-	if g.published = past.kept.memory; len(past.forced) > 0 {
+	g.published = past.kept.memory
+	if len(past.forced) > 0 {
 		g.published.forgetLosses()
 	}
 	if past.kept.Gap != 0 && past.ordered.After(g.env.Clock.Wall()) {

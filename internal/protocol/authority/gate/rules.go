@@ -96,7 +96,8 @@ func (p Policy) checkNames(pass *snapshot.Pass) (lost losses, err error) {
 	}
 	look := func(share []snapshot.Difference) (f finding) {
 		for _, d := range share {
-			if f.fault = cmp.Or(checkForm(d), checkPlace(d, apex)); f.fault != nil {
+			f.fault = cmp.Or(checkForm(d), checkPlace(d, apex))
+			if f.fault != nil {
 				break
 			}
 			if !p.Off && f.unlessForced == nil {
@@ -325,7 +326,9 @@ func (p Policy) allowance(delegations float64) int {
 // checkRemovals refuses a change that removes too many delegations, alone or together
 // with those before it, or that leaves the zone itself without servers.
 func (p Policy) checkRemovals(old, next *snapshot.Snapshot, removed int, average float64) error {
-	before, after, apex := old.Delegations(), next.Delegations(), zone.FindApex(old)
+	before := old.Delegations()
+	after := next.Delegations()
+	apex := zone.FindApex(old)
 	limit := p.allowance(float64(before))
 	if before < placeholder {
 		limit = max(limit, p.allowance(float64(after)))

@@ -107,10 +107,12 @@ func (s *shares) add(c charge, now time.Time) {
 	if s.grown == nil {
 		s.grown = map[string]int{}
 	}
-	if s.grown[token] += c.grown; s.grown[token] <= 0 {
+	s.grown[token] += c.grown
+	if s.grown[token] <= 0 {
 		delete(s.grown, token)
 	}
-	if s.decay(now); more == (share{}) {
+	s.decay(now)
+	if more == (share{}) {
 		return
 	}
 	if s.byToken == nil {
@@ -130,7 +132,8 @@ func (g *Gate) hasRoomFor(token string) bool {
 // dismiss forgets a change that has waited.
 func (g *Gate) dismiss(w *waiter) {
 	delete(g.offered, w.ID)
-	if g.places[w.Token]--; g.places[w.Token] == 0 {
+	g.places[w.Token]--
+	if g.places[w.Token] == 0 {
 		delete(g.places, w.Token)
 	}
 }

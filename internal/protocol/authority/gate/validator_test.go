@@ -45,9 +45,9 @@ func apexAt(apex string, ttl uint32, keys, ofKeys, ofRest string) *snapshot.Snap
 		for _, rr := range rrset {
 			testnet.Must(0, b.Add(rr))
 		}
-		for word := range strings.FieldsSeq(signers) {
-			k, secret := keyOf(rune(word[0]))
-			d := dates[word[1:]]
+		for headReport := range strings.FieldsSeq(signers) {
+			k, secret := keyOf(rune(headReport[0]))
+			d := dates[headReport[1:]]
 			s := &dns.RRSIG{Algorithm: dns.ED25519, KeyTag: k.KeyTag(), SignerName: apex, Inception: uint32(start.Add(d[0]).Unix()), Expiration: uint32(start.Add(d[1]).Unix())}
 			testnet.Must(0, b.Add(testnet.Must(s, s.Sign(secret, rrset))))
 		}

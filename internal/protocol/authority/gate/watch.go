@@ -20,6 +20,7 @@ type Watch struct {
 	Check Checker
 
 	index  indexer
+	saved  savedIndexes
 	last   reading         // the newest that has ended
 	job    *disk.Job       // nil unless a zone is being read
 	next   *reading        // belongs to the job
@@ -71,10 +72,14 @@ func isNear(a, b *snapshot.Snapshot) bool {
 }
 
 func (w *Watch) tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.Time, ofGate state) {
+	if w.isRestoring() {
+		return
+	}
 	if !policy.Off {
 		w.index.tend(fs, s, ofGate.index)
 	}
-	if w.collect(); w.job != nil || s.Root() == w.of {
+	w.collect()
+	if w.job != nil || s.Root() == w.of {
 		return
 	}
 	if !zone.SealsOf(s).DNSSEC {
@@ -87,11 +92,15 @@ func (w *Watch) tend(fs disk.FS, policy Policy, s *snapshot.Snapshot, now time.T
 	i := slices.Index(w.passed, s.Root())
 	keeps := s.Large() && !policy.Off
 	next := new(w.last)
-	w.next, w.of, w.began, w.passed = next, s.Root(), now, w.passed[i+1:]
+	w.next = next
+	w.of = s.Root()
+	w.began = now
+	w.passed = w.passed[i+1:]
 	w.job = fs.Background(func() {
 		// With the policy off, only the expiry is used.
 		trusted := i >= 0 || policy.Off || keeps && next.good == nil && wasVerified(fs, s.Root())
-		if w.read(next, nearer(next.good, ofGate.verified, s), s, trusted); keeps && next.zone == s {
+		w.read(next, nearer(next.good, ofGate.verified, s), s, trusted)
+		if keeps && next.zone == s {
 			keepVerified(fs, s.Root())
 		}
 		if policy.Off {
@@ -120,14 +129,18 @@ func (w *Watch) read(r *reading, from *zone.Verified, s *snapshot.Snapshot, trus
 	if good, err := check(from, s, trusted); err == nil {
 		*r = reading{good, s, good.Expiry(), zone.SealsOf(s).ZONEMD, zone.CheckEntry(s)}
 	} else {
-		r.expiry, r.whole, r.fault = zone.Expiry(s), true, err
+		r.expiry = zone.Expiry(s)
+		r.whole = true
+		r.fault = err
 	}
 	r.expiry = zone.Sooner(r.expiry, zone.EntryExpiry(s))
 }
 
 func (w *Watch) collect() {
 	if w.job != nil && w.job.Done() {
-		w.last, w.job, w.next = *w.next, nil, nil
+		w.last = *w.next
+		w.job = nil
+		w.next = nil
 	}
 }
 
@@ -164,7 +177,11 @@ func (g *Gate) borrowVerified(w *waiter) bool {
 		return true
 	}
 	watch := g.log.Watch()
-	if watch.collect(); watch.job == nil {
+	if watch.isRestoring() {
+		return false
+	}
+	watch.collect()
+	if watch.job == nil {
 		g.verified = watch.last.good
 	}
 	return watch.job == nil

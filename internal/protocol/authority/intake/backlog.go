@@ -27,7 +27,9 @@ type Load struct{ Count, Bytes, StoredBytes, Batches int }
 
 // Add counts a change of that size, or with a sign of -1, takes it off.
 func (l *Load) Add(c *wire.Change, sign int) {
-	l.Count, l.Bytes, l.StoredBytes = l.Count+sign, l.Bytes+sign*len(c.Data), l.StoredBytes+sign*c.Stored.Size
+	l.Count = l.Count + sign
+	l.Bytes = l.Bytes + sign*len(c.Data)
+	l.StoredBytes = l.StoredBytes + sign*c.Stored.Size
 	l.Batches += sign * min(c.Stored.Size, 1)
 }
 
@@ -52,7 +54,8 @@ func (b *Backlog) count(c *Change, sign int) {
 		b.byToken[c.Token] = new(Load)
 	}
 	b.Load.Add(&c.Change, sign)
-	if b.byToken[c.Token].Add(&c.Change, sign); b.byToken[c.Token].Count == 0 {
+	b.byToken[c.Token].Add(&c.Change, sign)
+	if b.byToken[c.Token].Count == 0 {
 		delete(b.byToken, c.Token)
 	}
 }
@@ -125,8 +128,8 @@ func (b *Backlog) join() {
 	}
 }
 
-// Piece returns the feed from a place on, as far as fits in about so many bytes.
-func (b *Backlog) Piece(first uint64, bytes int) *wire.Taken {
+// Portion returns the feed from a place on, as far as fits in about so many bytes.
+func (b *Backlog) Portion(first uint64, bytes int) *wire.Taken {
 	m := &wire.Taken{Feed: b.Feed, First: first, Last: b.Fed}
 	i, _ := b.search(first)
 	for _, c := range b.changes[i:] {

@@ -27,7 +27,7 @@ func TestAStandbyHasTheFeedHoweverItsPiecesCome(t *testing.T) {
 		}
 		added := 0
 		for standby.Position() != leader.Position() {
-			added += len(standby.Receive(leader.Piece(1+random.Uint64N(200), 1000), none))
+			added += len(standby.Receive(leader.Portion(1+random.Uint64N(200), 1000), none))
 			if _, whole := standby.At(Seqs(leader.Waiting()[:standby.Fed])); !whole {
 				t.Fatalf("seed %d: it says that it has %d, and lacks one of them", seed, standby.Fed)
 			}
@@ -41,7 +41,7 @@ func TestAStandbyHasTheFeedHoweverItsPiecesCome(t *testing.T) {
 func TestALatePieceBringsBackNoChange(t *testing.T) {
 	a, b, c := change("a", 1, "a."), change("b", 1, "b."), change("c", 1, "c.")
 	leader, standby := backlogOf(a, b, c), new(Backlog)
-	late := leader.Piece(1, math.MaxInt)
+	late := leader.Portion(1, math.MaxInt)
 	standby.Begin(leader.Feed)
 	standby.Skip(2)
 	standby.Receive(late, func(id [16]byte) bool { return id == b.ID })

@@ -37,7 +37,8 @@ func (k *Keys) Restart(number uint64) { *k = Keys{From: number, To: number} }
 
 // Append adds the statement after To.
 func (k *Keys) Append(changes []Print) {
-	if k.To++; len(changes) > 0 {
+	k.To++
+	if len(changes) > 0 {
 		k.byNumber = append(k.byNumber, k.index(k.To, changes))
 	}
 }
@@ -56,9 +57,11 @@ func (k *Keys) index(number uint64, changes []Print) listing {
 		k.byID, k.outlines = map[[16]byte]receipt{}, map[[16]byte]outline{}
 	}
 	for _, c := range changes {
-		if ids = append(ids, c.ID); k.byID[c.ID].number < number {
+		ids = append(ids, c.ID)
+		if k.byID[c.ID].number < number {
 			k.byID[c.ID] = receipt{c.Sum, number}
-			if delete(k.outlines, c.ID); c.ttls != "" {
+			delete(k.outlines, c.ID)
+			if c.ttls != "" {
 				k.outlines[c.ID] = c.outline
 			}
 		}
@@ -80,6 +83,8 @@ func (k *Keys) Forget(number uint64, left int) {
 				delete(k.outlines, id)
 			}
 		}
-		k.From, k.count, k.byNumber[0] = first.number, k.count-len(first.ids), listing{}
+		k.From = first.number
+		k.count = k.count - len(first.ids)
+		k.byNumber[0] = listing{}
 	}
 }

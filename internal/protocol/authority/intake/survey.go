@@ -47,7 +47,8 @@ func SurveyOf(data []byte) *Survey {
 		}
 		s.touches = append(s.touches, t)
 		for up := name; len(up) > 1; {
-			if up = up[1+up[0]:]; isAbove(up, last) {
+			up = up[1+up[0]:]
+			if isAbove(up, last) {
 				break
 			}
 			s.above = append(s.above, touchOf(up)|atItsCut)
@@ -66,7 +67,8 @@ func signs(data []byte) bool {
 
 func isAbove(up, name []byte) bool {
 	for len(name) > len(up) {
-		if name = name[1+name[0]:]; bytes.Equal(name, up) {
+		name = name[1+name[0]:]
+		if bytes.Equal(name, up) {
 			return true
 		}
 	}

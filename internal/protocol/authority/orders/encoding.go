@@ -24,7 +24,7 @@ const (
 	restEntry // the last in the list
 	revokedEntry
 	removedEntry
-	annexEntry
+	refusalFileEntry
 	summedEntry
 	shelvedEntry
 )
@@ -37,13 +37,13 @@ const FirstShelf, FirstMayOrder = 8, 8
 const detailEntry = restEntry
 
 // A [Secret] is among the names of revoked tokens, where earlier releases keep it too. No name begins so.
-const spentMark = "#"
+const spentFlag = "#"
 
 // read reports whether a name is a secret, and then sets s.
 func (s *Secret) read(name string) bool {
-	digits, marked := strings.CutPrefix(name, spentMark)
+	digits, flagged := strings.CutPrefix(name, spentFlag)
 	data, err := hex.DecodeString(digits)
-	return marked && err == nil && len(data) == len(s) && copy(s[:], data) > 0
+	return flagged && err == nil && len(data) == len(s) && copy(s[:], data) > 0
 }
 
 // Entries returns the encoding of o. The same orders give the same bytes.
@@ -53,7 +53,7 @@ func (o *Orders) Entries() (entries [][]byte) {
 		add(tokenEntry, t)
 	}
 	for _, s := range o.Spent {
-		add(revokedEntry, new(ended(spentMark+hex.EncodeToString(s[:]))))
+		add(revokedEntry, new(ended(spentFlag+hex.EncodeToString(s[:]))))
 	}
 	for _, name := range o.Revoked {
 		add(revokedEntry, (*ended)(&name))
@@ -73,8 +73,8 @@ func (o *Orders) Entries() (entries [][]byte) {
 	for _, r := range o.Refusals {
 		add(refusalEntry, &r)
 	}
-	for _, a := range o.Annexes {
-		add(annexEntry, &a)
+	for _, a := range o.RefusalFiles {
+		add(refusalFileEntry, &a)
 	}
 	if belief := o.Serial.belief(); belief != 0 { // in a detail of its own, whose fields say nothing without Until
 		add(detailEntry, detail{&Orders{Serial: Serial{SerialDetail: SerialDetail{Counted: true, Taken: belief}}}})
@@ -108,9 +108,9 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 		case entry[0] == refusalEntry:
 			o.Refusals = append(o.Refusals, Refusal{})
 			m = &o.Refusals[len(o.Refusals)-1]
-		case entry[0] == annexEntry:
-			o.Annexes = append(o.Annexes, Annex{})
-			m = &o.Annexes[len(o.Annexes)-1]
+		case entry[0] == refusalFileEntry:
+			o.RefusalFiles = append(o.RefusalFiles, RefusalFile{})
+			m = &o.RefusalFiles[len(o.RefusalFiles)-1]
 		case entry[0] == revokedEntry:
 			o.Revoked = append(o.Revoked, "")
 			m = (*ended)(&o.Revoked[len(o.Revoked)-1])
@@ -259,7 +259,7 @@ func (r *Refusal) Code(c *wire.Codec) {
 	wire.Number(c, &r.Until)
 }
 
-func (a *Annex) Code(c *wire.Codec) {
+func (a *RefusalFile) Code(c *wire.Codec) {
 	c.Digest(&a.File)
 	wire.Number(c, &a.Until)
 }

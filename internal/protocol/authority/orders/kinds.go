@@ -53,7 +53,9 @@ func (e *AddToken) Apply(o *Orders, nonce uint64) (bool, error) {
 	case len(all) > MaxTokens || sizeOf(all) > MaxTokenBytes:
 		return false, fmt.Errorf("%w: there can be at most %d tokens, and %d MiB of them", ErrInvalid, MaxTokens, MaxTokenBytes>>20)
 	}
-	t.Nonce, o.Tokens, o.byID = nonce, all, nil
+	t.Nonce = nonce
+	o.Tokens = all
+	o.byID = nil
 	return true, nil
 }
 

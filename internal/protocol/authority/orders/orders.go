@@ -39,9 +39,9 @@ type Orders struct {
 	// Shelved has the sums of other rosters that were proposed to the one in office, oldest first. Each counts again if its roster is proposed again.
 	Shelved []cosign.Handover
 
-	Refusals []Refusal // oldest first
-	Annexes  []Annex   // likewise
-	Unlisted uint64    // the highest [Refusal.Until] of one that was told, and is in neither
+	Refusals     []Refusal     // oldest first
+	RefusalFiles []RefusalFile // likewise
+	Unlisted     uint64        // the highest [Refusal.Until] of one that was told, and is in neither
 
 	byID map[string]*Token // nil until it is needed
 }
@@ -95,8 +95,8 @@ type Refusal struct {
 	Until   uint64
 }
 
-// An Annex names refusals that only the replicas keep. Its file is orders that have nothing else.
-type Annex struct {
+// A RefusalFile names refusals that only the replicas keep. Its file is orders that have nothing else.
+type RefusalFile struct {
 	File  cosign.Digest
 	Until uint64 // the highest in it
 }
@@ -104,14 +104,19 @@ type Annex struct {
 // Clone returns a copy to change. Its slices are shared, and must be replaced and not written to.
 func (o *Orders) Clone() *Orders {
 	c := *o
-	c.Tokens, c.Replicas, c.Approvals, c.Refusals = slices.Clip(o.Tokens), slices.Clip(o.Replicas), slices.Clip(o.Approvals), slices.Clip(o.Refusals)
-	c.Annexes = slices.Clip(o.Annexes)
+	c.Tokens = slices.Clip(o.Tokens)
+	c.Replicas = slices.Clip(o.Replicas)
+	c.Approvals = slices.Clip(o.Approvals)
+	c.Refusals = slices.Clip(o.Refusals)
+	c.RefusalFiles = slices.Clip(o.RefusalFiles)
 	return &c
 }
 
 // Propose replaces the proposal, with its approvals. With nil there is none.
 func (o *Orders) Propose(p *Proposal) {
-	o.Proposal, o.Approvals, o.Summed = p, nil, cosign.Handover{}
+	o.Proposal = p
+	o.Approvals = nil
+	o.Summed = cosign.Handover{}
 }
 
 // Has reports whether a token or the proposal has that nonce.
@@ -140,7 +145,7 @@ func (o *Orders) DropBeyond(number uint64, unix int64) {
 	}
 	o.OldKeysUntil = min(o.OldKeysUntil, unix)
 	o.Refusals = slices.DeleteFunc(slices.Clone(o.Refusals), func(e Refusal) bool { return e.Until > number })
-	o.Annexes = slices.DeleteFunc(slices.Clone(o.Annexes), func(a Annex) bool { return a.Until > number })
+	o.RefusalFiles = slices.DeleteFunc(slices.Clone(o.RefusalFiles), func(a RefusalFile) bool { return a.Until > number })
 }
 
 // RevokeAll takes out every token.

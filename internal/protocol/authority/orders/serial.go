@@ -65,7 +65,10 @@ func (s Serial) AtLeast(taken uint32) uint32 {
 // Covering returns the order after which the serial was may be put back. head is the zone of a published statement.
 func (s Serial) Covering(was uint32, head *snapshot.Snapshot, number uint64) Serial {
 	if published, isZone := zone.SerialOf(head); s.Until == 0 && isZone {
-		s.Until, s.Published, s.Counted, s.Taken = number, published, s.Given, s.Highest
+		s.Until = number
+		s.Published = published
+		s.Counted = s.Given
+		s.Taken = s.Highest
 	}
 	s.Given, s.Highest = true, s.AtLeast(was)
 	return s
@@ -91,13 +94,18 @@ func (e *ResetSerial) Apply(o *Orders, _ uint64) (bool, error) {
 	old := o.Serial
 	o.Serial = Serial{Given: true, Highest: e.Highest, AsOf: e.AsOf, Resets: old.Resets + 1}
 	s := &o.Serial
-	if s.Believed = e.From; e.Head != nil {
+	s.Believed = e.From
+	if e.Head != nil {
 		published, _ := zone.SerialOf(e.Head)
-		if s.Replaced, s.Awaits, s.Sent = old.highestEver(published), true, NoZone; published == e.Highest {
+		s.Replaced = old.highestEver(published)
+		s.Awaits = true
+		s.Sent = NoZone
+		if published == e.Highest {
 			s.Sent = e.Head.Root()
 		}
 		if e.From == NoServer && !zone.Newer(old.AtLeast(published), e.Highest) { // it lowers nothing, so it casts no doubt
-			if s.Believed, s.Awaits = old.Believed, old.Awaits; old.Resets == 0 {
+			s.Believed, s.Awaits = old.Believed, old.Awaits
+			if old.Resets == 0 {
 				s.Believed = BothServers
 			}
 		}
@@ -124,17 +132,20 @@ func (e *NoteSerial) Apply(o *Orders, _ uint64) (bool, error) {
 
 func (e *ResetSerial) Code(c *wire.Codec) {
 	wire.Number(c, &e.Highest)
-	if wire.Number(c, &e.AsOf); c.More(e.From != NoServer) {
+	wire.Number(c, &e.AsOf)
+	if c.More(e.From != NoServer) {
 		wire.Number(c, &e.From)
 		c.Require(NoServer < e.From && e.From < ServerLimit)
 	}
 }
 
 func (e *NoteSerial) Code(c *wire.Codec) {
-	if e.Serial.Code(c); c.More(e.SerialDetail != SerialDetail{}) {
+	e.Serial.Code(c)
+	if c.More(e.SerialDetail != SerialDetail{}) {
 		belief := uint64(e.belief())
 		e.SerialDetail.Code(c)
-		if c.Optional(&belief); belief != uint64(e.belief()) {
+		c.Optional(&belief)
+		if belief != uint64(e.belief()) {
 			e.setBelief(uint32(belief))
 		}
 		c.Require(e.SerialDetail != SerialDetail{} && belief == uint64(e.belief()))
@@ -161,8 +172,10 @@ func (d *SerialDetail) Code(c *wire.Codec) {
 	c.Bool(&d.Counted)
 	wire.Number(c, &d.Taken)
 	wire.Number(c, &d.Published)
-	if wire.Number(c, &coded); coded != both {
-		if d.Replaced = uint32(coded >> 1); coded&1 == 1 {
+	wire.Number(c, &coded)
+	if coded != both {
+		d.Replaced = uint32(coded >> 1)
+		if coded&1 == 1 {
 			d.Believed = BothServers
 		}
 	}
@@ -182,7 +195,8 @@ func (d SerialDetail) belief() (packed uint32) {
 }
 
 func (d *SerialDetail) setBelief(packed uint32) {
-	if d.Awaits = packed&1 == 1; d.Believed != BothServers {
+	d.Awaits = packed&1 == 1
+	if d.Believed != BothServers {
 		d.Believed = Server(packed >> 1)
 	}
 }

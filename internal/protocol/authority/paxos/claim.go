@@ -88,7 +88,10 @@ func NewClaim(ballot, renews wire.Ballot, roster *cosign.Roster, candidates []wi
 
 // askAgain counts only the answers from now on. What the earlier ones have shown stays true.
 func (c *Claim) askAgain(knew wire.Rank) {
-	c.Nonce, c.Answered, c.knew, c.enoughAt = c.Nonce+1, cosign.NewSet(len(c.Roster.Witnesses)), knew, time.Time{}
+	c.Nonce = c.Nonce + 1
+	c.Answered = cosign.NewSet(len(c.Roster.Witnesses))
+	c.knew = knew
+	c.enoughAt = time.Time{}
 }
 
 // IsHandDown reports whether c takes over from a leader of its own claim.
@@ -128,7 +131,8 @@ func (c *Claim) Hear(env core.Env, witness int, m *wire.Promise, head uint64) (h
 	}
 	for _, l := range m.Orders {
 		if l.Ballot.Above(c.Ballot) {
-			if c.Refused.Add(witness); !l.SignedBy(c.Roster) {
+			c.Refused.Add(witness)
+			if !l.SignedBy(c.Roster) {
 				return wire.Ballot{}
 			}
 			return l.Ballot
@@ -182,7 +186,7 @@ func (c *Claim) note(statement, changes []byte, ballot wire.Ballot, peer core.Pe
 
 func (c *Claim) noteLabel(l wire.Label, peer core.Peer, witness int) {
 	i, found := slices.BinarySearchFunc(c.labels, &l, func(e *escrowed, l *wire.Label) int {
-		return cmp.Or(l.Standing().Compare(e.label.Standing().Rank), bytes.Compare(wire.Marshal(l), wire.Marshal(&e.label)))
+		return cmp.Or(l.JudgedEdition().Compare(e.label.JudgedEdition().Rank), bytes.Compare(wire.Marshal(l), wire.Marshal(&e.label)))
 	})
 	if !found {
 		c.labels = slices.Insert(c.labels, i, &escrowed{label: l})
@@ -253,10 +257,12 @@ func (c *Claim) Resolve(src Source, head *ledger.Tip, listed []core.Peer, now ti
 	f := &Findings{Standings: c.standings, Set: c.Set()}
 	f.Newest = slices.MaxFunc(c.standings, func(a, b Standing) int { return a.Plan.Compare(b.Plan.Rank) })
 	plan, counted := &f.Newest.Plan, slices.Clone(c.Answered)
-	if f.Edition, f.Orders, f.OwnOrders = plan.Edition, src.Planned(plan, f.Newest.Peer), true; f.Orders == nil {
+	f.Edition, f.Orders, f.OwnOrders = plan.Edition, src.Planned(plan, f.Newest.Peer), true
+	if f.Orders == nil {
 		return nil
 	}
-	if c.findOrders(src, f, counted); !askedInTime(c.knew, f.Edition) && !c.IsHandDown() {
+	c.findOrders(src, f, counted)
+	if !askedInTime(c.knew, f.Edition) && !c.IsHandDown() {
 		c.askAgain(f.Edition.Recall)
 		return nil
 	}
@@ -281,7 +287,9 @@ func (c *Claim) Resolve(src Source, head *ledger.Tip, listed []core.Peer, now ti
 	}
 	heard := slices.DeleteFunc(slices.Clone(f.Set), func(m wire.Member) bool { return !slices.Contains(listed, core.Peer(m.Name)) })
 	wide, heardMost := isWide(c.Roster, counted.Count()), IsMost(len(heard), len(listed))
-	f.Firm, f.Straggled, f.Unanswered = isFirm(wide, heardMost), needsStragglers(wide, !c.Renews.IsOld(), heardMost), len(c.Roster.Witnesses)-counted.Count()
+	f.Firm = isFirm(wide, heardMost)
+	f.Straggled = needsStragglers(wide, !c.Renews.IsOld(), heardMost)
+	f.Unanswered = len(c.Roster.Witnesses) - counted.Count()
 	if f.Straggled && now.Sub(c.enoughAt) < stragglersFor {
 		return nil
 	}
@@ -291,12 +299,14 @@ func (c *Claim) Resolve(src Source, head *ledger.Tip, listed []core.Peer, now ti
 // findOrders takes the highest orders that are at hand. The witnesses that name higher ones do not count.
 func (c *Claim) findOrders(src Source, f *Findings, counted cosign.Set) {
 	for _, e := range c.labels {
-		if !e.label.Standing().Above(f.Edition.Rank) {
+		if !e.label.JudgedEdition().Above(f.Edition.Rank) {
 			return
 		}
 		switch o, void := src.Escrowed(&e.label, e.holders); {
 		case o != nil:
-			f.Edition, f.Orders, f.OwnOrders = e.label.Standing(), o, false
+			f.Edition = e.label.JudgedEdition()
+			f.Orders = o
+			f.OwnOrders = false
 		case !void:
 			for _, i := range e.namedBy {
 				counted.Remove(i)
@@ -366,8 +376,10 @@ func (c *Claim) rivalsAt(number uint64, f *Findings) (rivals []rival) {
 			continue
 		}
 		ballot := o.ballot
-		if o.Planned = nil; o == planned {
-			if o.Planned = &plan.Pending[number-plan.Head-1]; number <= plan.Lodged {
+		o.Planned = nil
+		if o == planned {
+			o.Planned = &plan.Pending[number-plan.Head-1]
+			if number <= plan.Lodged {
 				ballot = stamped
 			} else if plan.Ballot.Above(ballot) {
 				ballot = plan.Ballot
@@ -390,7 +402,8 @@ func (c *Claim) try(src Source, before *ledger.Tip, o *Report) (tip *ledger.Tip,
 	}
 	if o.Tip == nil {
 		var err error
-		if o.Tip, err = src.Extend(before, o); err != nil {
+		o.Tip, err = src.Extend(before, o)
+		if err != nil {
 			o.misfit = before
 			return nil, false
 		}

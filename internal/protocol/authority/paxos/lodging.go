@@ -46,6 +46,8 @@ type lodging struct {
 	began  time.Time // when it first was; or zero
 
 	delivery *tree.Delivery // nil unless the relays were given the first try
+	told     bool           // [Term.Delivering] has been called for it
+	resumed  resumed
 
 	panel   []int         // those whose word counts, by index in the roster: for a draft, all
 	unsent  []int         // whom the last ask has yet to reach, since the link was full
@@ -59,13 +61,13 @@ type lodging struct {
 	done    bool          // every later claim will find it
 	took    time.Duration // from began until the last keeper that answered by itself. Only if that is long are the paths slow
 
-	brought  int             // how many of the keepers have answered only by a courier
-	couriers int             // how many have been sent
-	carried  map[errand]bool // the answers that they have yet to bring
+	brought  int                  // how many of the keepers have answered only by a courier
+	couriers int                  // how many have been sent
+	carried  map[courierTask]bool // the answers that they have yet to bring
 }
 
-// An errand is one answer that a courier is to bring. Both are indices in the roster.
-type errand struct{ courier, keeper int }
+// A courierTask is one answer that a courier is to bring. Both are indices in the roster.
+type courierTask struct{ courier, keeper int }
 
 func (t *Term) newLodging(d wire.Draft, number, serial uint64) *lodging {
 	size := len(t.Roster.Witnesses)
@@ -80,6 +82,9 @@ func (t *Term) Lodge(d wire.Draft, number, serial uint64) {
 	}
 	t.lodgings = append(t.lodgings, t.newLodging(d, number, serial))
 }
+
+// NoteEarly says that the segments of the last draft may be on their way for so long.
+func (t *Term) NoteEarly(early time.Duration) { t.lodgings[len(t.lodgings)-1].Early = early }
 
 // Waive lets the next statement be stamped without a lodging. It is for one that every leader makes the same.
 func (t *Term) Waive(number uint64) {
@@ -126,11 +131,20 @@ func (t *Term) Tend(sign func([]byte) []byte, lodged func(number uint64, took ti
 		if o == nil || o.done {
 			continue
 		}
+		if t.wasLodged(o) && t.Copied(o.serial) {
+			o.done = true
+			continue
+		}
+		if o.delivery != nil && !o.told && t.mayTell(o) && t.Delivering != nil {
+			o.told = true
+			t.Delivering(o.number, o.Nonce)
+		}
 		if !t.isLodged(o) {
 			next = core.Earliest(next, t.ask(o, sign, now))
 			continue
 		}
-		if o.done = t.Copied(o.serial); !o.done {
+		o.done = t.Copied(o.serial)
+		if !o.done {
 			continue // the witnesses have done their part
 		}
 		if o.began.After(t.witnessed) {
@@ -202,7 +216,7 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 		return t.pacer.ReadyAt(pacer.Draft)
 	}
 	if o.began.IsZero() {
-		o.began, o.WantsKey = now, t.Relays != nil
+		o.began = now
 		if o.number > 0 && t.MayDeliver() {
 			return t.deliver(o)
 		}
@@ -213,6 +227,9 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 	if size, _ := t.quorum(o); o.asked%asksPerPanel == 0 {
 		o.panel, o.news = t.env.Rand.Perm(len(t.Roster.Witnesses))[:size], true
 		t.arrange(o)
+	}
+	if o.asked > 0 || o.delivery != nil {
+		o.Early = 0
 	}
 	silent := slices.DeleteFunc(slices.Clone(o.panel), o.keepers.Has)
 	o.unsent = silent
@@ -231,7 +248,7 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 
 // MayDeliver reports whether a draft would now go by the relays. After a slow lodging none does.
 func (t *Term) MayDeliver() bool {
-	return t.Relays != nil && t.Takes() < slowLodging && !t.ByCouriers && t.Relays.MayDeliver(t.Ballot)
+	return t.Relays != nil && t.Takes() < slowLodging && !t.ByCouriers && t.Relays.MayDeliver()
 }
 
 // deliver gives the relays their try.
@@ -285,7 +302,7 @@ func (t *Term) send(o *lodging) time.Time {
 		count := min(len(o.unsent), panelSize)
 		var to []core.Peer
 		for _, i := range o.unsent[:count] {
-			if !o.keepers.Has(i) {
+			if !o.keepers.Has(i) && !t.sendWithKey(o, i) {
 				to = append(to, core.Witness(t.Roster, i))
 			}
 		}
@@ -293,6 +310,20 @@ func (t *Term) send(o *lodging) time.Time {
 		o.unsent = o.unsent[count:]
 	}
 	return o.askAt
+}
+
+// sendWithKey sends a draft to one witness if that lacks its key, and reports whether it did.
+func (t *Term) sendWithKey(o *lodging, witness int) bool {
+	if o.number == 0 || t.Relays == nil {
+		return false
+	}
+	m := o.Lodge
+	m.Key = t.Relays.KeyToSend(witness)
+	if m.Key == (wire.TagKey{}) {
+		return false
+	}
+	t.pacer.Ask(&m, core.Witness(t.Roster, witness))
+	return true
 }
 
 // pause returns the time from an ask of so many witnesses to the next. While hundreds of answers are on their way, repeats would only make work.
@@ -318,11 +349,13 @@ func (t *Term) isFlowing(o *lodging) bool {
 	_, needed := t.quorum(o)
 	have := o.keepers.Count()
 	gained := have - o.counted
-	if o.counted = have; o.number <= t.eagerTo {
+	o.counted = have
+	if o.number <= t.eagerTo {
 		return false
 	}
 	flowing := gained > 0 && gained*flowsWithin >= needed-have
-	if o.waited = o.waited || flowing; o.waited && gained == 0 {
+	o.waited = o.waited || flowing
+	if o.waited && gained == 0 {
 		t.eagerTo = o.number + eagerFor
 	}
 	return flowing
@@ -335,13 +368,13 @@ func (t *Term) sendCouriers(o *lodging, silent []int) {
 		return
 	}
 	if o.carried == nil || o.asked%asksPerPanel == 0 {
-		o.carried = map[errand]bool{}
+		o.carried = map[courierTask]bool{}
 	}
 	for to := range slices.Chunk(silent, perCourier) {
 		courier := couriers[o.couriers%len(couriers)]
 		o.couriers++
 		for _, i := range to {
-			o.carried[errand{courier, i}] = true
+			o.carried[courierTask{courier, i}] = true
 		}
 		t.pacer.Send(&wire.PassOn{Lodge: o.Lodge, To: to}, core.Witness(t.Roster, courier))
 	}
@@ -367,6 +400,9 @@ func (t *Term) HearLodged(witness int, m *wire.Lodged) {
 // HearTags takes the answers that a relay has bundled.
 func (t *Term) HearTags(relay core.Peer, m *wire.KeeperTags) {
 	for _, o := range t.lodgings {
+		if o.resumed.delivery != nil {
+			o.resumed.delivery.Hear(relay, m, o.resumed.keepers)
+		}
 		if o.delivery != nil && !o.done && o.delivery.Hear(relay, m, o.keepers) > 0 {
 			o.took, o.news = t.env.Clock.Now().Sub(o.began), true
 		}
@@ -375,7 +411,7 @@ func (t *Term) HearTags(relay core.Peer, m *wire.KeeperTags) {
 
 // HearKept checks one signature for each answer that it has asked of that courier, and no other.
 func (t *Term) HearKept(courier int, m *wire.Kept) {
-	e, o := errand{courier, m.Keeper}, t.answered(&m.Lodged)
+	e, o := courierTask{courier, m.Keeper}, t.answered(&m.Lodged)
 	if o == nil || !o.carried[e] {
 		return
 	}

@@ -74,7 +74,8 @@ func CheckPanel(roster *cosign.Roster) (panel, needed int) {
 	for n > smallRoster && panel < n {
 		panel = min(n, max(panelSize, 2*panel))
 		luck := 4.75 * math.Sqrt(float64(panel)*share*(1-share)*float64(n-panel)/float64(n))
-		if needed = panel*unfound(roster)/n + int(math.Ceil(luck)) + 1; needed <= panel*roster.Threshold/n {
+		needed = panel*unfound(roster)/n + int(math.Ceil(luck)) + 1
+		if needed <= panel*roster.Threshold/n {
 			return panel, needed
 		}
 	}
@@ -84,6 +85,15 @@ func CheckPanel(roster *cosign.Roster) (panel, needed int) {
 // MayStamp is the rest of rule 7: a draft is stamped once it and all before it are lodged under this very ballot.
 // A certificate does not stand in for that.
 func (t *Term) MayStamp(number uint64) bool { return number <= t.Lodged }
+
+// Rule 16: a leader tells its standbys of a delivery only when it lacks nothing but the keepers to stamp that draft.
+func (t *Term) mayTell(o *lodging) bool { return o.number == t.Lodged+1 && t.Copied(o.serial) }
+
+// MayResume is the rest of rule 16. A successor may count the keepers of its first draft under an earlier ballot of the
+// same claim, if that ballot's leader has told of the delivery. That leader could stamp it on the same answers.
+func (t *Term) MayResume(earlier wire.Ballot, number uint64) bool {
+	return t.Ballot.Sub > 0 && earlier.Claim() == t.Ballot.Claim() && number == t.Lodged+1 && t.Lodging()
+}
 
 // MayWrite is rule 8: a leader writes orders only once all that it adopted is published. A successor writes none.
 func (t *Term) MayWrite(head uint64) bool { return head >= t.Adopted && t.Ballot.Sub == 0 }

@@ -28,6 +28,8 @@ type Term struct {
 	Quickest func(count int) ([]int, time.Duration)
 	// Relays, unless it is nil, may carry drafts.
 	Relays *tree.Root
+	// Delivering, unless it is nil, is told of each draft that is with the relays, once rule 16 allows that.
+	Delivering func(number, nonce uint64)
 	// Shorten, unless it is nil, makes a draft fit one packet. It is called before the leader sends that to everyone.
 	Shorten func(number uint64, d *wire.Draft)
 

@@ -57,11 +57,11 @@ func (g *led) draft() {
 // copied has processes say that they have the plan with that serial, on disk or not.
 func (g *led) copied(serial uint64, saved bool, by ...wire.Member) {
 	for _, m := range by {
-		word := &wire.Copied{Life: m.Life, Has: serial}
+		headReport := &wire.Copied{Life: m.Life, Has: serial}
 		if saved {
-			word.Saved = serial
+			headReport.Saved = serial
 		}
-		g.HearCopied(core.Peer(m.Name), word, g.b.Now())
+		g.HearCopied(core.Peer(m.Name), headReport, g.b.Now())
 	}
 }
 

@@ -77,6 +77,14 @@ func New(env core.Env) *Peers {
 	return &Peers{Life: env.Rand.Uint64() | 1, env: env, epoch: env.Clock.Now().Add(-time.Hour - time.Duration(env.Rand.Int64N(1<<55)))}
 }
 
+// Member names this process.
+func (p *Peers) Member() wire.Member { return wire.Member{Name: string(p.env.Self), Life: p.Life} }
+
+// Union returns the replicas of both lists, sorted, and each once.
+func Union(a, b []core.Peer) []core.Peer {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
 // Stamp returns the present for a message, whose answer is to echo it.
 func (p *Peers) Stamp() time.Duration { return p.env.Clock.Now().Sub(p.epoch) }
 
@@ -108,7 +116,8 @@ func (p *Peers) Last(name core.Peer) (n Neighbour, inTouch bool) {
 }
 
 // InTouch returns those of the named that hear this replica, and are heard by it.
-func (p *Peers) InTouch(names []core.Peer) (all []Neighbour) {
+func (p *Peers) InTouch(names []core.Peer) []Neighbour {
+	all := make([]Neighbour, 0, len(names))
 	for _, name := range names {
 		if o := p.find(name); p.isLive(o) {
 			all = append(all, o.Neighbour)
@@ -146,10 +155,11 @@ func (p *Peers) Loss(others []core.Peer) int {
 }
 
 func quorumBy[T cmp.Ordered](p *Peers, others []core.Peer, value func(*peer) T) (worst T) {
-	var live []T
+	live := make([]T, 0, 8) // on the stack
 	for _, name := range others {
 		if o := p.find(name); o != nil && len(o.trips) > 0 {
-			if worst = max(worst, value(o)); p.isLive(o) {
+			worst = max(worst, value(o))
+			if p.isLive(o) {
 				live = append(live, value(o))
 			}
 		}
@@ -171,20 +181,25 @@ func (p *Peers) Wake(others []core.Peer, own func() (wire.Keepalive, []core.Peer
 		return p.sendAt
 	}
 	m, audience := own()
-	m.Life, m.Sent, m.Wall, m.Release = p.Life, p.Stamp(), max(0, p.env.Clock.Wall().UnixMilli()), wire.ReleaseCalled(p.env.Release)
+	m.Life = p.Life
+	m.Sent = p.Stamp()
+	m.Wall = max(0, p.env.Clock.Wall().UnixMilli())
+	m.Release = wire.ReleaseCalled(p.env.Release)
 	p.sent++
 	m.Number = p.sent
 	// The latest, or a leader would give way to a replica that has just become as slow.
 	m.Fitness.Quorum, m.Fitness.Loss = quorumBy(p, others, func(o *peer) time.Duration { return o.trips[len(o.trips)-1] }), p.Loss(others)
 	for _, name := range audience {
-		if m.Echo = 0; p.find(name) != nil {
+		m.Echo = 0
+		if p.find(name) != nil {
 			m.Echo = p.find(name).Sent + now.Sub(p.find(name).HeardAt)
 		}
 		for range p.Copies(name) {
 			p.env.Net.Send(new(m), name)
 		}
 	}
-	if p.sendAt = now.Add(keepaliveEvery); !m.Led || p.Alert {
+	p.sendAt = now.Add(keepaliveEvery)
+	if !m.Led || p.Alert {
 		p.sendAt = now.Add(keepaliveLeaderless)
 	}
 	return p.sendAt
@@ -228,7 +243,8 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 		due = int(min(max(gap, 1), 4))
 	}
 	o.missed = o.missed<<due | (1<<due - 1)
-	if o.missed &^= 1; o.confirmed.IsZero() {
+	o.missed &^= 1
+	if o.confirmed.IsZero() {
 		o.missed = 0
 	}
 	if bits.TrailingZeros32(o.missed) >= mendedAfter {
@@ -238,12 +254,15 @@ func (p *Peers) Receive(from core.Peer, m *wire.Keepalive) {
 	if recent := o.missed & (1<<10 - 1); bits.OnesCount32(recent) <= 1 && bits.OnesCount32(o.missed^recent) >= 9 {
 		o.missed = recent
 	}
-	if o.halved <<= due; o.Trip > longTrip*5/4 { // so the sender too finds the path long
+	o.halved <<= due
+	if o.Trip > longTrip*5/4 { // so the sender too finds the path long
 		o.halved |= 1
 	}
 	// Each copy counts, since only one copy of a beat does.
 	o.Missed = bits.OnesCount16(uint16(o.missed)) + bits.OnesCount16(o.halved&^1)/2
-	o.confirmed, o.Trip, o.AsOf = now, slices.Min(o.trips), sent
+	o.confirmed = now
+	o.Trip = slices.Min(o.trips)
+	o.AsOf = sent
 	o.TooFar = p.Begun && o.Trip > farthest
 	o.Offset = time.UnixMilli(m.Wall).Add(o.Trip / 2).Sub(p.env.Clock.Wall())
 }

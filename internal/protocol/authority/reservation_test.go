@@ -1,0 +1,130 @@
+package authority_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+// A bustle changes a new name twenty times a second, and repeats each change until it is published.
+type bustle struct {
+	*network
+	open    int           // changes that are not published yet
+	longest time.Duration // that one has taken
+	due     []func()
+}
+
+func (b *bustle) send(r *replica, c snapshot.Change, began time.Time) {
+	r.Submit(c, func(err error) {
+		if b.expect(c, err) != nil {
+			b.due = append(b.due, func() { b.send(r, c, began) })
+			return
+		}
+		b.open, b.longest = b.open-1, max(b.longest, b.Now().Sub(began))
+	})
+	b.Wake(r.peer)
+}
+
+// until keeps that up. With adding false, it only repeats.
+func (b *bustle) until(adding bool, done func() bool) {
+	b.t.Helper()
+	for began := b.Now(); !done(); b.Run(50 * time.Millisecond) {
+		if b.Now().Sub(began) > time.Minute {
+			b.t.Fatal("no end after a minute")
+		}
+		due := b.due
+		b.due = nil
+		for _, repeat := range due {
+			repeat()
+		}
+		if adding {
+			b.open++
+			b.send(b.replicas[b.sent%len(b.replicas)], b.change(fmt.Sprint("busy", b.sent)), b.Now())
+		}
+	}
+}
+
+func (b *bustle) goOn(d time.Duration) {
+	end := b.Now().Add(d)
+	b.until(true, func() bool { return !b.Now().Before(end) })
+}
+
+// sendZone sends a large difference from the zone that r has published. The token may be nil.
+func (b *bustle) sendZone(r *replica, token *orders.Token) (err error) {
+	c, answered := b.largeChange("zone"), false
+	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
+	if s.MadeFrom(r.Ledger().Head().Snapshot.Root()); token != nil {
+		s.SentWith(token)
+	}
+	r.Take(s, func(outcome error) { err, answered = b.expect(c, outcome), true })
+	b.Wake(r.peer)
+	b.until(true, func() bool { return answered })
+	return err
+}
+
+func (b *bustle) end() time.Duration {
+	b.until(false, func() bool { return b.open == 0 })
+	return b.longest
+}
+
+// F1481
+func TestAWholeZoneGetsIntoABusyOne(t *testing.T) {
+	b := &bustle{network: newNetwork(t, 3)}
+	for _, r := range []*replica{b.leader(), b.followers()[0]} {
+		b.goOn(12 * time.Second)
+		for refusals := 0; ; refusals++ {
+			if err := b.sendZone(r, nil); err == nil && refusals > 0 {
+				break
+			} else if err != authority.ErrStaleBase || refusals == 3 {
+				t.Fatalf("after %d refusals: %v", refusals, err)
+			}
+		}
+	}
+	if longest := b.end(); longest > 5*time.Second {
+		t.Errorf("another change took %v", longest)
+	}
+}
+
+func TestOnlyASenderOfWholeZonesWhoComesBackHoldsOthersUp(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		tries   int
+		limited bool
+		longest time.Duration
+	}{
+		"one try":         {1, false, 2 * time.Second},
+		"a limited token": {5, true, 2 * time.Second},
+		"an unused turn":  {2, false, 14 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := &bustle{network: newNetwork(t, 3)}
+			r := b.leader()
+			var token *orders.Token
+			if c.limited {
+				hash := sha256.Sum256([]byte("secret"))
+				b.must(b.call(r, func(done func(error)) {
+					r.AddToken(orders.Token{Name: "tenant", Hash: hash, Scope: []snapshot.Name{b.change("a").Edits[0].Name}}, done)
+				}))
+				token, _ = r.Bearer(hash)
+			}
+			b.goOn(1500 * time.Millisecond)
+			for range c.tries {
+				if err := b.sendZone(r, token); err != authority.ErrStaleBase {
+					t.Fatal(err)
+				}
+				b.goOn(200 * time.Millisecond)
+			}
+			b.goOn(15 * time.Second)
+			if longest := b.end(); longest > c.longest {
+				t.Errorf("another change took %v", longest)
+			}
+		})
+	}
+}

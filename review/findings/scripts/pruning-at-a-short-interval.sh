@@ -1,8 +1,0 @@
-#!/bin/bash
-# With limits on every node and a short interval, no change is taken after a restart.
-# Run it in the root of a checkout, in a network namespace of its own. It exits with 1 if the bug shows.
-root=$PWD work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
-go build -o "$work/" ./cmd/halden && mkdir "$work/run" && cd "$work/run" || exit 2
-export HALDEN=$work/halden DATA=$root/../shared/data PYTHONDONTWRITEBYTECODE=1
-bash "$root/review/findings/stories/operators/pruning-at-a-short-interval-stops-all-changes.sh"
