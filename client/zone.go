@@ -7,7 +7,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/cosign"
 	"halden.example/halden/snapshot"
 )
 
@@ -40,10 +39,7 @@ func (c *Client) checkInZone(ctx context.Context, name snapshot.Name, head *Entr
 	return nil
 }
 
-var (
-	errNoZone     = errors.New("it shows no SOA record")
-	errHiddenApex = errors.New("it does not show the zone's apex")
-)
+var errNoZone = errors.New("it shows no SOA record")
 
 // proveApex takes a statement of any age, since no change can move a zone's SOA record.
 // A server that hides the record is passed over for the next.
@@ -51,7 +47,6 @@ func (c *Client) proveApex(ctx context.Context) (snapshot.Name, error) {
 	if known := c.apex.Load(); known != nil {
 		return *known, nil
 	}
-	mark := c.Mark()
 	return race(ctx, c, c.quick(), func(s server) (snapshot.Name, error) {
 		proof, _, err := s.proofFor(0, "\x00")
 		if err != nil {
@@ -64,22 +59,6 @@ func (c *Client) proveApex(ctx context.Context) (snapshot.Name, error) {
 				return name, nil
 			}
 		}
-		if mayBePrivate(proof, mark) {
-			return "", final{errHiddenApex}
-		}
 		return "", final{errNoZone}
 	})
-}
-
-// mayBePrivate reports whether a proof could be from a private log, in which every name seems absent. The mark may be nil.
-func mayBePrivate(proof *Proof, mark *cosign.Certificate) bool {
-	if proof.Head.Statement.Snapshot == snapshot.Empty().Root() {
-		return mark != nil && proof.Head.Number < mark.Number
-	}
-	for name := range proof.Names() {
-		if !name.Within("\x07invalid\x00") {
-			return false
-		}
-	}
-	return true
 }

@@ -17,8 +17,6 @@ func TestTheGuidesWorkAsWrittenFromARelease(t *testing.T) { playOnMachines(t, "p
 
 func TestAPilotWorksAsWrittenFromARelease(t *testing.T) { playOnMachines(t, "pilot") }
 
-func TestAPrivateLogWorksAsWrittenFromARelease(t *testing.T) { playOnMachines(t, "private") }
-
 var release = sync.OnceValues(func() (string, error) {
 	return output("env", "VERSION=1.0", "SOURCE_DATE_EPOCH=1800000000", "../deploy/release", filepath.Join(scratch, "release"), "linux/"+runtime.GOARCH)
 })

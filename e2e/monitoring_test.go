@@ -71,11 +71,7 @@ func TestMetricsAreWellFormed(t *testing.T) {
 func TestRulesAndGuideNameRealMetrics(t *testing.T) {
 	t.Parallel()
 	need(t)
-	n := startNetwork(t, "--private")
-	scraped := strings.Join(n.scrape(), "")
-	for _, node := range n.privateNodes() {
-		scraped += fetch(node.URL + "/metrics")
-	}
+	scraped := strings.Join(startNetwork(t).scrape(), "")
 	selector := regexp.MustCompile(`(halden_\w+)(?:\{(\w+)=~?"([^"]+)"\})?`)
 	for _, path := range []string{alerts, "../docs/monitoring.md"} {
 		for _, m := range selector.FindAllStringSubmatch(string(must(os.ReadFile(path))), -1) {

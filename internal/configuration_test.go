@@ -20,8 +20,6 @@ func TestTheManualListsExactlyTheConfigurationKeys(t *testing.T) {
 	}{
 		{config.Witness{}, "configuration.md", []string{"Every node", "A witness"}},
 		{config.Replica{}, "configuration.md", []string{"Every node", "A replica"}},
-		{config.Blinder{}, "configuration.md", []string{"A blinder"}},
-		{config.Oracle{}, "configuration.md", []string{"An oracle"}},
 		{guard.Config{}, "guard.md", []string{"Its file"}},
 	} {
 		have := keysOf(reflect.TypeOf(c.config), "")

@@ -176,6 +176,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [The private log is not in the product](the-private-log.md) | Five tests each fooled one of an owner's tools. It is kept as a patch |
 | [Writing a private log](writing-a-private-log.md) | The log is the only memory that blinders share. A reader dates a new key by when it last looked |
 | [Reading a private log](reading-a-private-log.md) | One zone notes the passes and entries that it lacks. Answers are signed locally, since the registry's own NSEC records could deny a logged name |
 | [Testing the private log](testing-the-private-log.md) | No name could be listed. A monitor must watch all that an answer could come to rest on, the log's apex included |

@@ -1,6 +1,6 @@
 # Writing a private log
 
-Most country registries may not publish their zone, and anyone could export a log's zone in seconds. [The guide](../docs/private-log.md) and [the specification](../docs/spec-private.md) say what was built.
+Most country registries may not publish their zone, and anyone could export a log's zone in seconds. The guide and the specification say what was built.
 This page has the choices on the registry's side. A prototype of 700 lines had shown that the format needs no change to witnesses or replicas.
 
 ## The format

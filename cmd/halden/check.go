@@ -12,9 +12,7 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/compare"
 	"halden.example/halden/internal/dns/monitor"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/proof"
-	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/watch"
 	"halden.example/halden/snapshot"
@@ -32,19 +30,16 @@ It is saved with the log's proof, for "halden verify". The exit status is
 
   0  every server agrees with the log
   1  it could not check: a server did not answer, or the log could not be read
-  2  a server gives something else than the log, or a private log raises an alarm
+  2  a server gives something else than the log
   3  the authority has cheated
 
 "halden monitor --dns" does the same all the time. docs/owners.md is the guide.`,
 		Example: `  halden check bank.example --roster roster.txt --server https://nic.example
   halden check --sample 1000 --roster roster.txt --server https://nic.example`,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return c.withReader(c.store(), func(r *reader.Reader) error { return c.run(cmd, args, r) })
-		},
+		RunE: c.run,
 	}
 	c.addTo(cmd)
 	c.addDNSFlags(cmd)
-	c.addOracleFlags(cmd)
 	cmd.Flags().StringVar(&c.lists.NamesFile, "names", "", "also check the names in this `file`, one a line")
 	cmd.Flags().UintVar(&c.sample, "sample", 0, "also check this `number` of the zone's delegations, drawn at random from a whole copy")
 	cmd.Flags().StringVar(&c.folder, "save-in", ".", "the `folder` in which to save each difference")
@@ -62,11 +57,11 @@ func (f *dnsFlags) addDNSFlags(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.lag, "lag", compare.DefaultLag, "how far the DNS may be ahead of the log, or behind it")
 }
 
-func (f *dnsFlags) checker(c *client.Client, r *reader.Reader) (*compare.Checker, error) {
+func (f *dnsFlags) checker(c *client.Client) (*compare.Checker, error) {
 	if f.lag < 0 || f.lag > time.Hour {
 		return nil, errors.New("--lag must be from 0s to 1h")
 	}
-	checker := &compare.Checker{Maker: &proof.Maker{Client: c, Private: r}, Lag: f.lag}
+	checker := &compare.Checker{Maker: &proof.Maker{Client: c}, Lag: f.lag}
 	for _, text := range f.dnsServers {
 		server, err := compare.ParseServer(text)
 		if err != nil {
@@ -80,18 +75,14 @@ func (f *dnsFlags) checker(c *client.Client, r *reader.Reader) (*compare.Checker
 type checkCommand struct {
 	readingFlags
 	dnsFlags
-	oracleFlags
 	lists  watch.Lists
 	sample uint
 	folder string
 }
 
-func (c *checkCommand) run(cmd *cobra.Command, args []string, r *reader.Reader) error {
+func (c *checkCommand) run(cmd *cobra.Command, args []string) error {
 	if len(args) == 0 && c.lists.NamesFile == "" && c.sample == 0 {
 		return errors.New("give a NAME to check, --names or --sample")
-	}
-	if r != nil && c.sample > 0 {
-		return errors.New("--sample cannot go with --oracle, since a private log lists no names: give --names")
 	}
 	if err := c.lists.Add(args); err != nil {
 		return err
@@ -100,15 +91,15 @@ func (c *checkCommand) run(cmd *cobra.Command, args []string, r *reader.Reader) 
 	if err != nil {
 		return err
 	}
-	log, err := c.client(nil)
+	reader, err := c.client(nil)
 	if err != nil {
 		return err
 	}
-	checker, err := c.checker(log, r)
+	checker, err := c.checker(reader)
 	if err != nil {
 		return err
 	}
-	if names, err = c.withSample(cmd, log, names); err != nil {
+	if names, err = c.withSample(cmd, reader, names); err != nil {
 		return withEvidence(err)
 	}
 	result, err := checker.Check(cmd.Context(), names)
@@ -127,15 +118,12 @@ func (c *checkCommand) run(cmd *cobra.Command, args []string, r *reader.Reader) 
 	return show(cmd.OutOrStdout(), c.json, agreement{"agrees", len(result.Agreeing), result.Servers})
 }
 
-func (c *checkCommand) withSample(cmd *cobra.Command, log *client.Client, names []snapshot.Name) ([]snapshot.Name, error) {
+func (c *checkCommand) withSample(cmd *cobra.Command, reader *client.Client, names []snapshot.Name) ([]snapshot.Name, error) {
 	if c.sample == 0 {
 		return names, nil
 	}
-	whole, _, err := log.Snapshot(cmd.Context())
+	whole, _, err := reader.Snapshot(cmd.Context())
 	if err != nil {
-		return nil, err
-	}
-	if err := reader.CheckKind(nil, zone.FindApex(whole)); err != nil {
 		return nil, err
 	}
 	names = append(names, compare.Sample(whole, int(min(c.sample, uint(whole.Len()))))...)

@@ -27,7 +27,6 @@ process, and print every statement as it is published. 70% of the witnesses must
 sign. A node that you kill stays dead, and DIR/nodes.json says how to start it
 again. Given the same DIR, the network resumes the same log.`,
 		Example: `  halden dev
-  halden dev --private
   halden dev --witnesses 2000 --dir /tmp/halden --listen 127.0.0.1:8080`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -48,7 +47,6 @@ again. Given the same DIR, the network resumes the same log.`,
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` for keys, data and logs (default a temporary one)")
 	flags.StringVar(&o.Listen, "listen", "", "the HTTP `address` of the first replica (default "+dev.DefaultListen+", if it is free)")
 	flags.StringVar(&o.Zone, "zone", "", "the zone `file` of a new log (default a small example)")
-	flags.BoolVar(&o.Private, "private", false, "publish the zone as a private log, which lists no names, with a blinder and an oracle")
 	flags.DurationVar(&o.Interval, "interval", time.Second, "the time between statements")
 	// Off by default: Node.Profile in package config says why, and when to give it.
 	flags.BoolVar(&o.Profile, "profile", false, "serve /debug/pprof/ on every node")
@@ -96,10 +94,6 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 				}
 			}
 		case <-silence.C:
-			if first && n.Private != nil {
-				fmt.Fprintf(out, "The log does not show the zone yet. %s/status says how far the blinder is.\n", n.Private.Blinder.URL)
-				continue
-			}
 			fmt.Fprintf(out, "Nothing is being published. That takes one replica and %d witnesses; the first replica's log is %s\n",
 				n.Roster.Threshold, dev.LogOf(n.Replicas[0]))
 		case e := <-entries:
@@ -107,7 +101,7 @@ func runDev(ctx context.Context, out io.Writer, o dev.Options) error {
 				if err := n.WriteNodes(); err != nil {
 					return err
 				}
-				printHints(out, n)
+				fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir, program(), strings.Join(replicaURLs(n), ","))
 				first = false
 			}
 			silence.Reset(stallTimeout + o.Interval)
@@ -131,26 +125,6 @@ Things to try, in another terminal:
   kill a few of the processes in %[4]s/nodes.json
 
 `
-
-const privateHints = `
-The log is private. The blinder's status is at %[1]s/status, and the oracle is at %[2]s.
-Things to try, in another terminal:
-  %[3]s export %[4]s
-  %[3]s lookup %[5]s %[4]s --oracle %[2]s
-  %[3]s monitor %[5]s %[4]s --oracle %[2]s
-  change %[6]s, and raise its serial
-  kill the processes in %[7]s/private-nodes.json
-
-`
-
-func printHints(out io.Writer, n *dev.Network) {
-	servers := strings.Join(replicaURLs(n), ",")
-	if p := n.Private; p != nil {
-		fmt.Fprintf(out, privateHints, p.Blinder.URL, p.Oracle.URL, program(), "--roster "+n.RosterFile+" --server "+servers, p.SomeName, p.ZoneFile, n.Dir)
-		return
-	}
-	fmt.Fprintf(out, devHints, n.Replicas[0].URL, n.RosterFile, n.TokenFile, n.Dir, program(), servers)
-}
 
 // program returns what to type for this program, which "go run" keeps off the path.
 func program() string {
@@ -187,9 +161,6 @@ func watchDev(ctx context.Context, n *dev.Network, began time.Time, entries chan
 			return ctx.Err()
 		}
 		time.Sleep(50 * time.Millisecond)
-	}
-	if err := n.Private.AwaitLoad(ctx); err != nil {
-		return err
 	}
 	c, err := client.New(client.Config{Roster: n.Roster, Servers: servers})
 	if err != nil {

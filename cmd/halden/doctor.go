@@ -12,13 +12,13 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check a node's keys, roster, disk, clock and network, and say what to fix",
-		Long: `Check a witness, a replica, a blinder or an oracle, on its machine and as its user. With
---server, a replica also compares clocks, and tries to reach the witness from outside. The
+		Long: `Check a witness or a replica, on its machine and as its user. With --server, a
+replica also compares clocks, and tries to reach the witness from outside. The
 status is 1 if any check fails.`,
 		Example: "  halden doctor --config witness.toml --server https://root.example",
 		Args:    cobra.NoArgs,
 	}
-	file := cmd.Flags().String("config", "witness.toml", "the configuration `file` of a witness, a replica, a blinder or an oracle")
+	file := cmd.Flags().String("config", "witness.toml", "the configuration `file` of a witness or a replica")
 	servers := listVar(cmd.Flags(), new([]string), "server", "the `URL` of a replica (may be repeated)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		failed := 0

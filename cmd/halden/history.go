@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/internal/dns/monitor"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
@@ -30,12 +28,9 @@ Nothing proves that an index leaves none out. --replay does, by reading every st
 between the dates, from any server that has them. docs/owners.md is the guide.`,
 		Example: "  halden history example. --from 2027-01-01 --to 2027-01-31 --roster roster.txt --server https://archive.example",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return h.withReader(h.store(), func(r *reader.Reader) error { return h.run(cmd, args, r) })
-		},
+		RunE:    h.run,
 	}
 	h.addTo(cmd)
-	h.addOracleFlags(cmd)
 	cmd.Flags().MarkHidden("policy")
 	cmd.Flags().StringVar(&h.from, "from", "", "the first `date` (default the start of the log)")
 	cmd.Flags().StringVar(&h.to, "to", "", "the last `date` (default now)")
@@ -48,12 +43,11 @@ between the dates, from any server that has them. docs/owners.md is the guide.`,
 
 type historyCommand struct {
 	readingFlags
-	oracleFlags
 	from, to, save string
 	replay         bool
 }
 
-func (h *historyCommand) run(cmd *cobra.Command, args []string, r *reader.Reader) (err error) {
+func (h *historyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if h.policy.Policy != nil {
 		return errNoPolicyOfThePast
 	}
@@ -81,15 +75,6 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string, r *reader.Reader
 		return err
 	}
 	maker.Client, file.Names = history.Client, []snapshot.Name{history.Name}
-	if r != nil {
-		history.Entries, err = monitor.FindEntries(cmd.Context(), history.Client, r, history.Name)
-		if err != nil {
-			return withEvidence(err)
-		}
-		maker.Private, file.Passes = r, history.Entries.Passes
-		cmd.PrintErrf("These are the entries under key %s. An entry counts only while its key is in use. That is now %s, dated %s.\n",
-			strings.Join(history.Entries.Keys(), " and "), history.Entries.Head.Key.Key.ID(), history.Entries.Head.Key.Announced.Format(time.RFC3339))
-	}
 	what := history.Name.String()
 	if h.from != "" || h.to != "" {
 		what += " between those dates"

@@ -9,16 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/dns/private"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
-	"halden.example/halden/snapshot"
 )
 
 func init() {
 	var flags readingFlags
-	var oracle oracleFlags
 	var save string
 	cmd := &cobra.Command{
 		Use:   "lookup NAME",
@@ -40,76 +36,30 @@ wildcard if this name, or one between the two, has names below it.`,
 			if err != nil {
 				return err
 			}
-			var result *lookedUp
-			err = oracle.withReader(flags.store(), func(r *reader.Reader) (err error) {
-				if r != nil {
-					result, err = lookUpPrivately(cmd.Context(), c, r, name, save)
-				} else {
-					result, err = lookUp(cmd.Context(), c, name, save)
-				}
-				return withEvidence(err)
-			})
+			answer, err := c.Lookup(cmd.Context(), name)
 			if err != nil {
-				return err
+				return withEvidence(err)
+			}
+			cover, err := c.Cover(cmd.Context(), answer)
+			if err != nil {
+				return withEvidence(err)
+			}
+			if save != "" {
+				if err := saveAnswers(cmd.Context(), c, save, answer, cover); err != nil {
+					return withEvidence(err)
+				}
+			}
+			result := describeAnswer(answer)
+			if cover != nil {
+				result.Cover = describeAnswer(cover)
+				result.Cover.Kind = kindOfCover(cover)
 			}
 			return show(cmd.OutOrStdout(), flags.json, result)
 		},
 	}
 	flags.addTo(cmd)
-	oracle.addOracleFlags(cmd)
 	cmd.Flags().StringVar(&save, "save", "", "also write the proof to this `file`, for \"halden verify\"")
 	root.AddCommand(cmd)
-}
-
-// lookUp also writes the proof to the file save, unless that is "".
-func lookUp(ctx context.Context, c *client.Client, name snapshot.Name, save string) (*lookedUp, error) {
-	answer, err := c.Lookup(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	cover, err := c.Cover(ctx, answer)
-	if err == nil && save != "" {
-		err = saveAnswers(ctx, c, save, answer, cover)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return describeCovered(answer, cover), nil
-}
-
-// lookUpPrivately is [lookUp] for a private log.
-func lookUpPrivately(ctx context.Context, c *client.Client, r *reader.Reader, name snapshot.Name, save string) (*lookedUp, error) {
-	var end private.End
-	z, err := r.Read(ctx, c, func(z *reader.Zone) (err error) {
-		if !name.Within(z.Apex()) {
-			return &client.OutsideError{Name: name, Zone: z.Apex()}
-		}
-		end, err = z.Walk(name)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	file := new(proof.File)
-	answerFor := func(name snapshot.Name) *client.Answer {
-		file.Names = append(file.Names, name)
-		records, _ := z.Lookup(name) // which the walk has read
-		return &client.Answer{Name: name, Records: records, Head: z.Proof.Head}
-	}
-	answer, cover := answerFor(name), (*client.Answer)(nil)
-	if end.Node.Name != name && end.Outcome != private.Absent {
-		cover = answerFor(end.Node.Name)
-	}
-	result := describeCovered(answer, cover)
-	result.PassKey, result.HasBelow = z.Key.ID(), end.Outcome == private.Found && len(answer.Records) == 0
-	if save == "" {
-		return result, nil
-	}
-	err = (&proof.Maker{Client: c}).AddOpened(ctx, file, z)
-	if err != nil {
-		return nil, err
-	}
-	return result, saveProof(save, file)
 }
 
 // saveAnswers skips those that are nil.
@@ -120,7 +70,7 @@ func saveAnswers(ctx context.Context, c *client.Client, path string, answers ...
 			continue
 		}
 		file.Names = append(file.Names, a.Name)
-		if err := maker.AddAnswer(ctx, file, a); err != nil {
+		if err := maker.AddRecords(ctx, file, a.Head, a.Proof); err != nil {
 			return err
 		}
 	}
@@ -135,20 +85,6 @@ type lookedUp struct {
 	Server string    `json:"server"`
 	Cover  *lookedUp `json:"cover,omitempty"` // the name that speaks for this one
 	Kind   string    `json:"kind,omitempty"`  // of a cover
-
-	// Only from a private log.
-	PassKey  string `json:"pass_key,omitempty"`
-	HasBelow bool   `json:"has_below,omitempty"` // it exists only for the names below it
-}
-
-// describeCovered takes nil for no cover.
-func describeCovered(answer, cover *client.Answer) *lookedUp {
-	result := describeAnswer(answer)
-	if cover != nil {
-		result.Cover = describeAnswer(cover)
-		result.Cover.Kind = kindOfCover(cover)
-	}
-	return result
 }
 
 func describeAnswer(a *client.Answer) *lookedUp {
@@ -174,13 +110,11 @@ func (l lookedUp) String() string {
 	switch {
 	case l.Cover != nil && l.Present:
 		return fmt.Sprintf("%s\n; but the %s at %s has the last word on it:\n%v", text, l.Cover.Kind, l.Cover.Name, l.Cover)
-	case l.Cover != nil && l.Cover.Kind == "wildcard" && l.PassKey == "":
+	case l.Cover != nil && l.Cover.Kind == "wildcard":
 		return fmt.Sprintf("; %s has no records of its own in this zone, but lies under the wildcard at %s\n"+
 			"; DNS ignores that if this name, or one between the two, has names below it, which no proof can rule out\n%v", l.Name, l.Cover.Name, l.Cover)
 	case l.Cover != nil:
 		return fmt.Sprintf("; %s has no records of its own in this zone, but lies under the %s at %s\n%v", l.Name, l.Cover.Kind, l.Cover.Name, l.Cover)
-	case l.HasBelow:
-		return fmt.Sprintf("; %s has no records, but has names below it, in %v", l.Name, l.certified)
 	case !l.Present:
 		return fmt.Sprintf("; %s is proved absent from %v", l.Name, l.certified)
 	}

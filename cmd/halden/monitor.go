@@ -39,7 +39,7 @@ or in $XDG_STATE_HOME, and --replay reads the whole log every time. The exit sta
   0  nothing has changed
   1  it could not check: no server is valid and fresh, or evidence could not be fetched
   2  a watched name has changed, or a record that it rests on; or it is not as
-     expected, or the DNS differs from the log; or a private log has raised an alarm
+     expected, or the DNS differs from the log
   3  the authority has cheated
 
 With --every or --follow, it is 0 only if the last pass could check, and the files of
@@ -89,7 +89,6 @@ type watchingFlags struct {
 	exec, post, heartbeat, http string
 	light, signatures, dns      bool
 	dnsFlags
-	oracleFlags
 	dnsEvery time.Duration
 }
 
@@ -100,7 +99,6 @@ func (f *watchingFlags) addFlags(cmd *cobra.Command, http string, dns bool) {
 	flags.BoolVar(&f.dns, "dns", dns, `also compare the zone's DNS servers with the log, as "halden check" does`)
 	flags.DurationVar(&f.dnsEvery, "dns-every", time.Minute, "the pause between those comparisons, each of up to 1,000 names")
 	f.addDNSFlags(cmd)
-	f.addOracleFlags(cmd)
 	flags.StringVar(&f.lists.NamesFile, "names", "", "also watch the names in this `file`, one a line")
 	flags.StringVar(&f.lists.ExpectFile, "expect", "", "also watch the names in this `file` of records, and report only where they depart from it")
 	flags.StringVar(&f.exec, "exec", "", "run this `program` for each alert, with the text as its input")
@@ -171,9 +169,6 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 	if watcher.Client, err = m.clientWith(store, nil); err != nil {
 		return err
 	}
-	if watcher.Private, err = m.reader(m.store(), nil, ownersRoom); err != nil {
-		return err
-	}
 	w, err := m.watch(cmd, watcher, channels)
 	if err != nil {
 		return err
@@ -182,8 +177,6 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 	switch {
 	case w.Seen(monitor.Evidence):
 		return exitError{statusCheated, errors.Join(errors.New("the authority has cheated"), err)}
-	case w.Seen(monitor.Alarm):
-		return exitError{statusChanged, errors.Join(errors.New("the private log has raised an alarm"), err)}
 	case w.Seen(monitor.Change):
 		return exitError{statusChanged, errors.Join(errors.New("a watched name has changed"), err)}
 	case w.Seen(monitor.Served):
@@ -230,7 +223,7 @@ func (m *monitorCommand) watch(cmd *cobra.Command, watcher *monitor.Monitor, cha
 	}
 	if err == nil && m.dns {
 		w.CompareEvery = max(m.dnsEvery, time.Second)
-		w.Checker, err = m.checker(watcher.Client, watcher.Private)
+		w.Checker, err = m.checker(watcher.Client)
 	}
 	if err == nil && m.http != "" {
 		w.Listener, err = net.Listen("tcp", m.http)
@@ -291,10 +284,7 @@ docs/owners.md is the guide.`,
 		if err := f.complete(args); err != nil {
 			return err
 		}
-		if _, err := f.checker(nil, nil); err != nil {
-			return err
-		}
-		if err := f.checkOracleFlags(); err != nil {
+		if _, err := f.checker(nil); err != nil {
 			return err
 		}
 		flags := []string{fmt.Sprint("--signatures=", f.signatures), fmt.Sprint("--dns=", f.dns), "--dns-every=" + f.dnsEvery.String(), "--lag=" + f.lag.String()}
@@ -302,7 +292,7 @@ docs/owners.md is the guide.`,
 			flags = append(flags, "--dns-server="+server)
 		}
 		return m.Monitor(cmd.Context(), setup.MonitorOptions{
-			Trust: *trust, Lists: f.lists, Exec: f.exec, Post: f.post, Heartbeat: f.heartbeat, HTTP: f.http, Light: f.light, Flags: append(flags, setup.OracleArguments(f.oracles, f.passKey)...),
+			Trust: *trust, Lists: f.lists, Exec: f.exec, Post: f.post, Heartbeat: f.heartbeat, HTTP: f.http, Light: f.light, Flags: flags,
 		})
 	}
 	return cmd

@@ -20,7 +20,6 @@ import (
 	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/localsign"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/node"
 	"halden.example/halden/internal/ops/config"
@@ -29,7 +28,6 @@ import (
 
 type resolverFlags struct {
 	resolver.Config
-	oracleFlags
 	roster, listen, http string
 	policy               policyFlag
 	onStale, signWith    string
@@ -48,8 +46,6 @@ the servers needs to be trusted, and one good one is enough.
 
 With --light it holds no zone. It answers the resolver's questions as the zone's
 authoritative server, each from a proof that it asks the servers for.
-
-With --oracle it reads a private log, and gives no transfers.
 
 It exits with status 3 if it is shown a valid certificate that only a cheating
 authority could have had made, and again at every start on that data folder.
@@ -85,8 +81,6 @@ docs/resolver.md is the operator's guide.`,
 	// a change then waits as long. Give it on a metered link, or to many machines. See journal/polling.md.
 	flags.DurationVar(&f.Every, "every", 0, "ask for news only this often, such as 30s (default: take each statement as it comes)")
 	cmd.MarkFlagsMutuallyExclusive("light", "every")
-	f.addOracleFlags(cmd)
-	flags.IntVar(&f.ClientPasses, "client-passes", resolver.DefaultClientPasses, "with --oracle, the `number` of new names a second for each client that the DNS server names, or 0 for no limit")
 	// It lets monitoring see that the zone is stale, or was not taken. It is off because it opens another port. Give it
 	// wherever something watches the resolver. The gain was not measured, and there is no journal entry.
 	flags.StringVar(&f.http, "http", "", "the `address` for /metrics and /readyz (default none)")
@@ -122,9 +116,6 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 	if f.Roster, err = config.ReadRoster(f.roster); err != nil {
 		return err
 	}
-	if f.Private, err = f.reader(client.Folder(f.Data), f.Pins.OracleClient(), reader.DefaultRoom); err != nil {
-		return err
-	}
 	f.Policy = f.policy.Policy
 	f.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	f.Mirror, f.Sockets = resolverMirror(f.Log), os.Getenv(resolver.SocketsVariable)
@@ -151,9 +142,7 @@ func (f *resolverFlags) run(cmd *cobra.Command) (err error) {
 		}
 		go server.Serve(listener)
 	}
-	if light, is := r.(*resolver.Light); is {
-		go light.Greet(cmd.Context())
-	} else {
+	if !f.light {
 		bulk.Use(f.Data)
 		go node.LimitGarbage(cmd.Context(), 48<<20)
 	}
@@ -179,10 +168,6 @@ func (f *resolverFlags) readAnswering() error {
 	switch {
 	case !f.FallBack && f.onStale != "servfail":
 		return fmt.Errorf("--on-stale takes servfail or dnssec, not %q", f.onStale)
-	case f.ClientPasses < 0:
-		return errors.New("--client-passes cannot be negative")
-	case f.signWith == "" && len(f.oracles) > 0:
-		return errors.New("--oracle needs --sign-with, since a private log has no signatures: see docs/private-readers.md")
 	case f.signWith == "":
 		return nil
 	case f.FallBack:
@@ -207,20 +192,13 @@ type service interface {
 // Of the 48 MiB of a light resolver, the pages of the program and of libc take up to 28. Each processor has memory of its own.
 const lightHeap, lightProcessors = 16 << 20, 2
 
-// passesHeap is for [reader.DefaultRoom] passes, also while they are saved.
-const passesHeap = 96 << 20
-
 func (f *resolverFlags) open() (service, error) {
 	if !f.light {
 		return resolver.Open(f.Config)
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), lightProcessors))
 	runtime.MemProfileRate = 0 // it serves no profile
-	limit := lightHeap + reservedAtStart()
-	if f.Private != nil {
-		limit += passesHeap
-	}
-	debug.SetMemoryLimit(limit)
+	debug.SetMemoryLimit(lightHeap + reservedAtStart())
 	debug.SetGCPercent(-1) // it has that memory anyway, and collects only to stay within it
 	return resolver.OpenLight(f.Config)
 }

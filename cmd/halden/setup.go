@@ -14,14 +14,14 @@ func init() {
 	m := &setup.Machine{Log: os.Stderr}
 	cmd := &cobra.Command{
 		Use:   "setup",
-		Short: "Make this machine a witness, a resolver, an archive, a monitor, a replica, a blinder or an oracle, and start it",
+		Short: "Make this machine a witness, a resolver, an archive, a monitor or a replica, and start it",
 		Long: `Put a node's keys, roster and configuration where its systemd unit expects them,
 and start it. Run this as root, on a machine that has halden's package or archive.
 Keys, and a roster that is trusted, are never replaced.`,
 		Example: "  halden setup resolver --server https://192.0.2.10 --roster-id $ID",
 	}
 	cmd.PersistentFlags().StringVar(&m.Root, "root", "", "write below this `folder`, as for an image, and start nothing")
-	cmd.AddCommand(setupWitness(m), setupResolver(m), setupArchive(m), setupMonitor(m), setupAuthority(m), setupExport(m), setupReplica(m), setupBlinder(m), setupOracle(m))
+	cmd.AddCommand(setupWitness(m), setupResolver(m), setupArchive(m), setupMonitor(m), setupAuthority(m), setupExport(m), setupReplica(m))
 	root.AddCommand(cmd)
 }
 
@@ -57,9 +57,7 @@ For each further log on the same machines, give --instance and other ports.`,
 	cmd.Flags().StringVar(&log.OwnWitness, "own-witness", "", "run a witness on this machine too, in the country with this ISO 3166 `code`")
 	addInstance(cmd, m)
 	addKeySource(cmd, &log.Key)
-	cmd.Flags().StringVar(&log.Private, "private", "", "begin the private log of the `zone` with this name, such as de, in place of --zone")
-	cmd.MarkFlagsOneRequired("zone", "private")
-	cmd.MarkFlagsMutuallyExclusive("zone", "private")
+	cmd.MarkFlagRequired("zone")
 	cmd.MarkFlagRequired("authorities")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		log.Origin, place.address = args[0], cmp.Or(place.authorities...)

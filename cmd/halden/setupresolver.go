@@ -55,13 +55,10 @@ that log's roster. docs/resolver.md is the operator's guide.`,
 	// With it an operator sees what the guard would change before it changes anything. It is off because it then protects
 	// nothing. Give it for the first days. See journal/setting-the-guard-up.md.
 	flags.BoolVar(&o.Observe, "observe", false, "change no answer, and log each reply that differs from the log")
-	var oracle oracleFlags
-	oracle.addOracleFlags(cmd)
 	undo := flags.Bool("undo", false, "take Halden out of the DNS server's way again")
 	cmd.MarkFlagsMutuallyExclusive(servers...)
 	cmd.MarkFlagsMutuallyExclusive("light", "every")
 	cmd.MarkFlagsMutuallyExclusive("sign-locally", "on-stale")
-	cmd.MarkFlagsMutuallyExclusive("oracle", "on-stale")
 	cmd.MarkFlagsMutuallyExclusive("server", "undo")
 	cmd.MarkFlagsOneRequired("server", "undo")
 	cmd.RunE = func(*cobra.Command, []string) error {
@@ -71,11 +68,6 @@ that log's roster. docs/resolver.md is the operator's guide.`,
 		if *onStale != "servfail" && *onStale != "dnssec" {
 			return errors.New("--on-stale takes servfail or dnssec")
 		}
-		if err := oracle.checkOracleFlags(); err != nil {
-			return err
-		}
-		o.Oracles, o.PassKey = oracle.oracles, oracle.passKey
-		o.SignLocally = o.SignLocally || len(o.Oracles) > 0
 		o.Trust, o.FallBack = *trust, *onStale == "dnssec"
 		for _, name := range servers {
 			if chosen, _ := flags.GetBool(name); chosen {

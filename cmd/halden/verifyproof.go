@@ -10,7 +10,6 @@ import (
 
 	"halden.example/halden/internal/dns/compare"
 	"halden.example/halden/internal/dns/monitor"
-	"halden.example/halden/internal/dns/private"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
@@ -82,10 +81,7 @@ func (v *verifyCommand) describeFact(file *proof.File, fact proof.Fact) (result 
 			return result, fmt.Errorf("statement %d: %w", result.Number, err)
 		}
 	}
-	result.Edits = append(zone.FormatEdits(fact.Edits), fact.Opened...)
-	if fact.Key != (private.Key{}) {
-		result.PassKey = fact.Key.ID()
-	}
+	result.Edits = zone.FormatEdits(fact.Edits)
 	for _, name := range fact.Names {
 		records, _ := fact.Zone.Lookup(name)
 		result.Records = append(result.Records, zone.Lines(name, records)...)
@@ -104,7 +100,6 @@ func (v *verifyCommand) describeFact(file *proof.File, fact proof.Fact) (result 
 type validProof struct {
 	Valid string `json:"valid"`
 	certified
-	PassKey     string         `json:"pass_key,omitempty"`
 	Records     []string       `json:"records,omitempty"`
 	Absent      []string       `json:"without_records,omitempty"`
 	Edits       []string       `json:"edits,omitempty"`
@@ -117,9 +112,6 @@ func (p validProof) String() string {
 	fmt.Fprint(&text, "valid proof: ", p.certified, monitor.Indented("  ", p.Records), monitor.Indented("  edit: ", p.Edits))
 	for _, name := range p.Absent {
 		fmt.Fprintf(&text, "\n  %s has no records of its own", name)
-	}
-	if p.PassKey != "" {
-		fmt.Fprintf(&text, "\nThe log is private, and that statement has key %s for passes in use.", p.PassKey)
 	}
 	switch {
 	case p.ServedAlike:

@@ -200,24 +200,3 @@ groups:
         annotations:
           summary: A witness was caught sending wrong pieces or reports. They are left out.
           action: "The status page shows which: tell its operator."
-
-  - name: halden-private-log
-    rules:
-      - alert: HaldenBlinderBehind
-        expr: halden_blinder_behind_seconds > 300
-        labels: {severity: critical}
-        annotations:
-          summary: The log has not shown this blinder's newest version for five minutes. If all blinders say so, the zone is frozen.
-          action: The blinder's /status says why. A first load may take this long.
-      - alert: HaldenBlinderProblem
-        expr: min_over_time(halden_blinder_problem[1m]) == 1
-        labels: {severity: warning}
-        annotations:
-          summary: The blinder cannot get the zone, refuses its version, lacks a key, or cannot write the log.
-          action: Run halden doctor on the blinder.
-      - alert: HaldenPrivateLogAltered
-        expr: increase(halden_blinder_repairs_total[1h]) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: Someone other than the blinders has changed the private log.
-          action: See "A stolen token" in docs/private-log.md.

@@ -71,7 +71,7 @@ type check struct {
 // A suspect is a name for which a server has given something else than the log.
 type suspect struct {
 	name    snapshot.Name
-	log     *excerpt
+	proof   *client.Proof
 	answers []*answer // those that differ
 }
 
@@ -81,9 +81,9 @@ func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, er
 	if err != nil {
 		return nil, err
 	}
-	apex := first.Apex()
-	if apex == "" {
-		return nil, errors.New("the log shows no zone")
+	apex, err := light.Apex(first.Partial)
+	if err != nil {
+		return nil, err
 	}
 	k := &check{Checker: c}
 	names = slices.DeleteFunc(slices.Clone(names), func(name snapshot.Name) bool {
@@ -109,6 +109,10 @@ func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, er
 	return &k.Result, cmp.Or(err, ctx.Err())
 }
 
+func (c *Checker) prove(ctx context.Context, name snapshot.Name) (*client.Proof, error) {
+	return c.Maker.Client.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) })
+}
+
 // askAll returns the suspects in the order of the names.
 func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, error) {
 	suspects := make([]*suspect, len(names))
@@ -120,7 +124,7 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 			if err != nil {
 				return fmt.Errorf("looking up %v in the log: %w", name, err)
 			}
-			s := &suspect{name: name, log: p}
+			s := &suspect{name: name, proof: p}
 			answered, err := k.ask(ctx, s)
 			k.mu.Lock()
 			defer k.mu.Unlock()
@@ -143,7 +147,7 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 
 // ask fills in the answers that differ.
 func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem error) {
-	questions, err := questionsAbout(s.name, s.log)
+	questions, err := questionsAbout(s.name, s.proof.Partial)
 	if err != nil {
 		return false, err
 	}
@@ -154,9 +158,9 @@ func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem err
 	}
 	asking.Wait()
 	for _, a := range slices.Concat(answers...) {
-		a.found, err = a.differences(s.log)
+		a.found, err = a.differences(s.proof.Partial)
 		problem = cmp.Or(problem, err)
-		if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.log)) {
+		if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.proof.Partial)) {
 			s.answers = append(s.answers, a)
 		}
 	}
@@ -165,7 +169,7 @@ func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem err
 
 // questionsAbout returns two for a delegated name: the first brings the referral with its glue. For any other name
 // they are for the types that it has, and those with which it could be taken.
-func questionsAbout(name snapshot.Name, p light.Shown) (questions []rrset, _ error) {
+func questionsAbout(name snapshot.Name, p *snapshot.Partial) (questions []rrset, _ error) {
 	own, err := loggedReply(p, name, dns.TypeA)
 	if err != nil {
 		return nil, err
@@ -191,14 +195,14 @@ func questionsAbout(name snapshot.Name, p light.Shown) (questions []rrset, _ err
 
 // judge reports the suspects whose differences neither side's lead explains.
 func (k *check) judge(ctx context.Context, suspects []*suspect) error {
-	t := &timeline{client: k.Maker.Client, tracks: map[snapshot.Name]*track{}, sources: map[snapshot.Name]bool{}, from: time.Now()}
-	head := suspects[0].log.proof.Head
+	t := &timeline{client: k.Maker.Client, tracks: map[snapshot.Name]*track{}, from: time.Now()}
+	head := suspects[0].proof.Head
 	for _, s := range suspects {
-		for _, name := range append(s.restsOn(), s.log.names()...) {
-			t.track(name, s.log)
+		for _, name := range slices.AppendSeq(s.restsOn(), s.proof.Names()) {
+			t.track(name, s.proof)
 		}
-		if s.log.proof.Head.Number < head.Number {
-			head = s.log.proof.Head
+		if s.proof.Head.Number < head.Number {
+			head = s.proof.Head
 		}
 		for _, a := range s.answers {
 			t.from = slices.MinFunc([]time.Time{t.from, a.Time, head.Time()}, time.Time.Compare)
@@ -234,7 +238,7 @@ func (k *check) judge(ctx context.Context, suspects []*suspect) error {
 
 // restsOn returns the names whose edits could change the log's answers.
 func (s *suspect) restsOn() []snapshot.Name {
-	apex := s.log.Apex()
+	apex, _ := light.Apex(s.proof.Partial)
 	names := []snapshot.Name{s.name}
 	for name := s.name; len(name) > len(apex) && name != name.Parent(); name = name.Parent() {
 		names = append(names, name, zone.WildcardAt(name.Parent()))
@@ -251,7 +255,7 @@ func (s *suspect) restsOn() []snapshot.Name {
 func (k *check) dismiss(ctx context.Context, t *timeline, suspects []*suspect) ([]*suspect, error) {
 	until := time.Now()
 	for _, s := range suspects { // this machine's clock may be behind the log's
-		until = slices.MaxFunc([]time.Time{until, s.log.proof.Head.Time()}, time.Time.Compare)
+		until = slices.MaxFunc([]time.Time{until, s.proof.Head.Time()}, time.Time.Compare)
 	}
 	err := t.readPast(ctx, until.Add(k.Lag), func() bool {
 		for _, s := range suspects {
@@ -274,18 +278,18 @@ func (k *check) dismiss(ctx context.Context, t *timeline, suspects []*suspect) (
 
 // report saves the answers with the log's word from before them, and from now.
 func (k *check) report(ctx context.Context, s *suspect, stalled bool) {
-	event := describe(s.name, s.log, s.log.proof.Head.Number, s.answers)
+	event := describe(s.name, s.proof.Partial, s.proof.Head.Number, s.answers)
 	if stalled {
 		event.Text += "\nThe log has stalled, or its servers have, so it may only be late."
 	}
-	file := proof.File{Names: []snapshot.Name{shownOf(s.name, s.log)}}
+	file := proof.File{Names: []snapshot.Name{shownOf(s.name, s.proof.Partial)}}
 	for _, a := range s.answers {
 		file.Answers = append(file.Answers, a.Answer)
 	}
-	err := s.log.addTo(ctx, k.Maker, &file)
+	err := k.Maker.AddRecords(ctx, &file, s.proof.Head, s.proof.Bytes)
 	later, noLater := k.prove(ctx, s.name)
-	if noLater == nil && later.proof.Head.Number > s.log.proof.Head.Number {
-		err = errors.Join(err, later.addTo(ctx, k.Maker, &file))
+	if noLater == nil && later.Head.Number > s.proof.Head.Number {
+		err = errors.Join(err, k.Maker.AddRecords(ctx, &file, later.Head, later.Bytes))
 	}
 	if err != nil {
 		k.Problems = append(k.Problems, fmt.Errorf("the proof for %v is not whole: %w", s.name, err))
@@ -295,7 +299,7 @@ func (k *check) report(ctx context.Context, s *suspect, stalled bool) {
 }
 
 // shownOf returns the name, or the delegation above it if a proof ends there.
-func shownOf(name snapshot.Name, p light.Shown) snapshot.Name {
+func shownOf(name snapshot.Name, p *snapshot.Partial) snapshot.Name {
 	for {
 		_, shown := p.Lookup(name)
 		if shown || name == name.Parent() {

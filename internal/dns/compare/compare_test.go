@@ -241,7 +241,7 @@ func FuzzReply(f *testing.F) {
 	m := from(honest)(nil, dns.Question{Name: "bank.test.", Qtype: dns.TypeA})
 	f.Add(testnet.Must(m.SetQuestion("bank.test.", dns.TypeA).Pack()))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		event, _ := Saved([]proof.Answer{{Message: message}}, proof.Fact{Certificate: new(cosign.Certificate), Zone: light.ShownBy(partial)})
+		event, _ := Saved([]proof.Answer{{Message: message}}, proof.Fact{Certificate: new(cosign.Certificate), Zone: partial})
 		if event != nil && event.Signed {
 			t.Fatal("a zone without keys has signed", event)
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
@@ -16,7 +15,7 @@ import (
 )
 
 // describe makes one event of the answers that differ from a statement.
-func describe(name snapshot.Name, p light.Shown, number uint64, answers []*answer) monitor.Event {
+func describe(name snapshot.Name, p *snapshot.Partial, number uint64, answers []*answer) monitor.Event {
 	event := monitor.Event{Kind: monitor.Served, Name: name.String(), Number: number, Time: answers[0].Time.UTC()}
 	var servers, notes []string
 	for _, a := range answers {

@@ -89,7 +89,7 @@ type difference struct {
 
 // differences holds a reply against the one that the log's zone gives. It leaves out TTLs, and the SOA
 // record and the signer's own, which may differ between two good copies. A server need not give any glue.
-func (r *reply) differences(proof light.Shown) (found []difference, _ error) {
+func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ error) {
 	own, err := loggedReply(proof, r.question.owner, r.question.rrtype)
 	if err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (r *reply) asResolversTakeIt(own *light.Reply) map[rrset][]snapshot.Record 
 }
 
 // followsFromDNAME reports whether an alias is the one that a server makes of a DNAME record in the log.
-func followsFromDNAME(proof light.Shown, name snapshot.Name, alias []snapshot.Record) (follows bool) {
+func followsFromDNAME(proof *snapshot.Partial, name snapshot.Name, alias []snapshot.Record) (follows bool) {
 	for owner := name; owner != owner.Parent(); {
 		owner = owner.Parent()
 		records, _ := proof.Lookup(owner)
@@ -161,12 +161,13 @@ func followsFromDNAME(proof light.Shown, name snapshot.Name, alias []snapshot.Re
 }
 
 // loggedReply takes a name that may or may not exist for one without records, since only records are compared.
-func loggedReply(proof light.Shown, name snapshot.Name, rrtype uint16) (*light.Reply, error) {
-	own, err := proof.Reply(name, rrtype)
+func loggedReply(proof *snapshot.Partial, name snapshot.Name, rrtype uint16) (*light.Reply, error) {
+	own, err := light.ReplyFrom(proof, name, rrtype)
 	if !errors.Is(err, light.ErrUndecided) || errors.Is(err, light.ErrWildcard) {
 		return own, err
 	}
-	return &light.Reply{Apex: proof.Apex(), Authoritative: true}, nil
+	apex, err := light.Apex(proof)
+	return &light.Reply{Apex: apex, Authoritative: true}, err
 }
 
 func isReferral(r *light.Reply) bool {
@@ -192,9 +193,9 @@ func ofType(records []snapshot.Record, rrtype uint16) (some []snapshot.Record) {
 
 // isSigned reports whether the reply has a signature of some of its records, by one of the zone's keys in the log.
 // That of a wildcard does not count, since it holds for any name.
-func (r *reply) isSigned(set rrset, proof light.Shown) bool {
-	apex := proof.Apex()
-	if apex == "" {
+func (r *reply) isSigned(set rrset, proof *snapshot.Partial) bool {
+	apex, err := light.Apex(proof)
+	if err != nil {
 		return false
 	}
 	atApex, _ := proof.Lookup(apex)

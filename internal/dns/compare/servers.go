@@ -13,7 +13,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
@@ -69,7 +68,7 @@ func (c *Checker) findServers(ctx context.Context, apex snapshot.Name) (servers 
 	}
 	records, _ := p.Lookup(apex)
 	for _, ns := range ofType(records, dns.TypeNS) {
-		ips, err := c.addressesOf(ctx, zone.ServerOf(ns), p)
+		ips, err := c.addressesOf(ctx, zone.ServerOf(ns), p.Partial)
 		s := &server{name: zone.ServerOf(ns).String(), problem: err}
 		for _, ip := range ips {
 			s.addresses = append(s.addresses, &address{AddrPort: netip.AddrPortFrom(ip, c.port())})
@@ -83,7 +82,7 @@ func (c *Checker) findServers(ctx context.Context, apex snapshot.Name) (servers 
 }
 
 // addressesOf asks this machine's resolver only if the log has none.
-func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p light.Shown) (ips []netip.Addr, err error) {
+func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p *snapshot.Partial) (ips []netip.Addr, err error) {
 	records, _ := p.Lookup(host)
 	for _, r := range slices.Concat(ofType(records, dns.TypeA), ofType(records, dns.TypeAAAA)) {
 		ip, _ := netip.AddrFromSlice(r.Data)
@@ -104,7 +103,7 @@ func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p light.S
 }
 
 // hostsChild reports whether the log delegates a name to this very server, which then rightly answers from the child's zone.
-func (c *Checker) hostsChild(ctx context.Context, s *server, question rrset, p light.Shown) bool {
+func (c *Checker) hostsChild(ctx context.Context, s *server, question rrset, p *snapshot.Partial) bool {
 	own, err := loggedReply(p, question.owner, question.rrtype)
 	if err != nil || !isReferral(own) {
 		return false

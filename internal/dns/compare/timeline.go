@@ -17,7 +17,6 @@ import (
 type timeline struct {
 	client   *client.Client
 	tracks   map[snapshot.Name]*track
-	sources  map[snapshot.Name]bool // of all the tracks
 	follower *client.Follower
 	from     time.Time // earlier edits do not count
 	stalled  bool      // the log did not get as far as it should have
@@ -25,31 +24,25 @@ type timeline struct {
 
 // A track is one name's.
 type track struct {
-	first    *excerpt                            // has its first version
-	sources  map[snapshot.Name][]snapshot.Record // what the log has now at the names that decide it: itself, or in a private log its apex and some labels
-	versions []version                           // all from then on
-	edited   bool                                // in more than the signer's own records, at any time that has been read
+	since    uint64    // the statement that has its first version
+	versions []version // all from then on
+	edited   bool      // in more than the signer's own records, at any time that has been read
 }
 
 type version struct {
 	records []snapshot.Record
 	until   time.Time // zero for the present one
-	unknown bool      // it depends on an entry that is no source, or on another key
 }
 
 // stallLimit is how long the log may take to pass a time, once that has come.
 const stallLimit = 15 * time.Second
 
 // track begins a name's track with the earliest proof that shows it.
-func (t *timeline) track(name snapshot.Name, x *excerpt) {
-	records, shown := x.Lookup(name)
+func (t *timeline) track(name snapshot.Name, p *client.Proof) {
+	records, shown := p.Lookup(name)
 	known := t.tracks[name]
-	if !shown || known != nil && known.first.proof.Head.Number <= x.proof.Head.Number {
-		return
-	}
-	t.tracks[name] = &track{first: x, sources: x.sourcesOf(name), versions: []version{{records: records}}}
-	for source := range t.tracks[name].sources {
-		t.sources[source] = true
+	if shown && (known == nil || p.Head.Number < known.since) {
+		t.tracks[name] = &track{since: p.Head.Number, versions: []version{{records: records}}}
 	}
 }
 
@@ -92,35 +85,27 @@ func (t *timeline) readPast(ctx context.Context, until time.Time, enough func() 
 }
 
 func (t *timeline) take(ctx context.Context, e *client.Entry) error {
-	edits, err := snapshot.EditsOf(e.Changes(), func(name []byte) bool { return t.sources[snapshot.Name(name)] })
+	edits, err := snapshot.EditsOf(e.Changes(), func(name []byte) bool { return t.tracks[snapshot.Name(name)] != nil })
 	if err != nil || len(edits) == 0 {
 		return err
 	}
-	made, bySource := t.client.Date(ctx, e), map[snapshot.Name][]snapshot.Edit{}
+	made, byName := t.client.Date(ctx, e), map[snapshot.Name][]snapshot.Edit{}
 	for _, edit := range edits {
-		bySource[edit.Name] = append(bySource[edit.Name], edit)
+		byName[edit.Name] = append(byName[edit.Name], edit)
 	}
-	for name, track := range t.tracks {
-		changed := false
-		for source, records := range track.sources {
-			edits := bySource[source]
-			isOwn := source != track.first.keySource() // each version edits the serial there
-			track.edited = track.edited || isOwn && !made.Before(t.from) && slices.ContainsFunc(edits, isOfSubstance)
-			if len(edits) == 0 || e.Number <= track.first.proof.Head.Number {
-				continue
-			}
-			after, err := (&client.Answer{Name: source, Records: records}).After(edits)
-			if err != nil {
-				return err
-			}
-			track.sources[source], changed = after.Records, true
+	for name, edits := range byName {
+		track := t.tracks[name]
+		track.edited = track.edited || !made.Before(t.from) && slices.ContainsFunc(edits, isOfSubstance)
+		if e.Number <= track.since {
+			continue
 		}
-		if changed {
-			track.versions[len(track.versions)-1].until = made
-			records, known := track.first.recordsFrom(name, track.sources)
-			track.versions = append(track.versions, version{records: records, unknown: !known})
-			track.edited = track.edited || !known
+		last := &track.versions[len(track.versions)-1]
+		after, err := (&client.Answer{Name: name, Records: last.records}).After(edits)
+		if err != nil {
+			return err
 		}
+		last.until = made
+		track.versions = append(track.versions, version{records: after.Records})
 	}
 	return nil
 }
@@ -133,6 +118,6 @@ func isOfSubstance(e snapshot.Edit) bool {
 func (t *timeline) explains(d difference, since time.Time) bool {
 	track := t.tracks[d.owner]
 	return d.direct && track != nil && slices.ContainsFunc(track.versions, func(v version) bool {
-		return !v.unknown && (v.until.IsZero() || !v.until.Before(since)) && sameSet(ofType(v.records, d.rrtype), d.served)
+		return (v.until.IsZero() || !v.until.Before(since)) && sameSet(ofType(v.records, d.rrtype), d.served)
 	})
 }

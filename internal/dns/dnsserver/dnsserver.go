@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -22,8 +21,6 @@ const (
 type Port struct {
 	tcp net.Listener
 	udp *net.UDPConn
-
-	fullAt atomic.Pointer[time.Time] // when the last batch was read from udp, if that was a full one
 
 	// Beside, unless it is nil, brings more connections to [Port.ServeQueries]. It is closed with the port.
 	Beside net.Listener

@@ -28,7 +28,7 @@ func (p *Port) ServeQueries(ctx context.Context, handlers Handlers) error {
 	context.AfterFunc(running, p.Close)
 	_ = p.udp.SetReadBuffer(udpBuffer) // the system may allow less
 	for range min(runtime.GOMAXPROCS(0), maxReaders) {
-		group.Go(func() error { return p.serveUDP(handlers) })
+		group.Go(func() error { return serveUDP(p.udp, handlers) })
 	}
 	group.Go(func() error { return serveTCP(running, p.tcp, handlers) })
 	if p.Beside != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -125,30 +124,6 @@ func TestWhatIsNoQueryGetsItsOwnReply(t *testing.T) {
 			if reply := must(conn.ReadMsg()); reply.Rcode != c.rcode {
 				t.Errorf("over %s, %x got %v", network, c.wire, reply)
 			}
-		}
-	}
-}
-
-// F3785
-func TestAPortIsBehindWhileItReadsFullBatches(t *testing.T) {
-	port := must(Listen("127.0.0.1:0"))
-	defer port.Close()
-	conn := must(dns.Dial("udp", port.Addr().String()))
-	defer conn.Close()
-	for range udpBatch + 1 {
-		must(0, conn.WriteMsg(new(dns.Msg).SetQuestion("a.", dns.TypeA)))
-	}
-	full := make(chan bool, udpBatch+1)
-	go port.serveUDP(Handlers{Query: func(*Query) { full <- port.fullAt.Load() != nil }})
-	for i := range udpBatch + 1 {
-		if got := <-full; got != (i < udpBatch && runtime.GOOS == "linux") {
-			t.Errorf("at question %d, a full batch: %v", i, got)
-		}
-	}
-	for age, want := range map[time.Duration]bool{-time.Hour: true, behindFor: false} {
-		port.fullAt.Store(new(time.Now().Add(-age)))
-		if port.IsBehind() != want {
-			t.Errorf("%v after a full batch, it is behind: %v", age, !want)
 		}
 	}
 }

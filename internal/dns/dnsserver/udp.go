@@ -2,7 +2,6 @@ package dnsserver
 
 import (
 	"net"
-	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
@@ -11,15 +10,13 @@ import (
 const (
 	udpBatch  = 32      // packets for each system call, on Linux
 	udpBuffer = 4 << 20 // holds a fifth of a second of 20,000 questions a second
-	// A full batch may also have been the last. So it shows a backlog only until the next batch, or for this long.
-	behindFor = 100 * time.Millisecond
 )
 
 // serveUDP reads a batch of requests, and sends the replies together. It returns when the socket fails.
-func (p *Port) serveUDP(handlers Handlers) error {
-	batches := ipv4.NewPacketConn(p.udp) // its batches work for IPv6 too
+func serveUDP(socket *net.UDPConn, handlers Handlers) error {
+	batches := ipv4.NewPacketConn(socket) // its batches work for IPv6 too
 	requests := make([]ipv4.Message, udpBatch)
-	from := &batchPeer{udpPeer: udpPeer{socket: p.udp}, replies: make([]ipv4.Message, udpBatch)}
+	from := &batchPeer{udpPeer: udpPeer{socket: socket}, replies: make([]ipv4.Message, udpBatch)}
 	for i := range udpBatch {
 		requests[i].Buffers = [][]byte{make([]byte, dns.DefaultMsgSize)}
 		from.replies[i].Buffers = [][]byte{nil}
@@ -29,11 +26,6 @@ func (p *Port) serveUDP(handlers Handlers) error {
 		n, err := batches.ReadBatch(requests, 0)
 		if err != nil {
 			return err
-		}
-		if n == udpBatch {
-			p.fullAt.Store(new(time.Now()))
-		} else {
-			p.fullAt.Store(nil)
 		}
 		for _, request := range requests[:n] {
 			from.address = request.Addr
@@ -45,12 +37,6 @@ func (p *Port) serveUDP(handlers Handlers) error {
 		}
 		from.filled = 0
 	}
-}
-
-// IsBehind reports whether requests are backing up in the UDP socket, which drops them once it is full.
-func (p *Port) IsBehind() bool {
-	at := p.fullAt.Load()
-	return at != nil && time.Since(*at) < behindFor
 }
 
 // A udpPeer sends each reply at once.

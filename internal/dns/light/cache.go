@@ -78,14 +78,6 @@ func (c *Cache) Reply(name snapshot.Name, rrtype uint16) (*Reply, error) {
 	return viewFor(c, name).reply(name, rrtype)
 }
 
-// Apex returns the name of the zone, or "" if no proof has shown it.
-func (c *Cache) Apex() snapshot.Name { return c.apex }
-
-// Lookup is like [snapshot.Partial.Lookup].
-func (c *Cache) Lookup(name snapshot.Name) (records []snapshot.Record, shown bool) {
-	return c.shown.Lookup(name)
-}
-
 func (c *Cache) lookup(name snapshot.Name) ([]snapshot.Record, error) {
 	records, shown := c.shown.Lookup(name)
 	if !shown {

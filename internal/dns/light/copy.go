@@ -10,9 +10,7 @@ import (
 // Reply is like [ReplyFrom], for one who holds the whole zone and its shape, and has checked the form of its records.
 func (p *Prover) Reply(s *snapshot.Snapshot, shape *zone.Shape, name snapshot.Name, rrtype uint16) (*Reply, error) {
 	z := viewFor(copied{p, s}, name)
-	if shape != nil {
-		z.hasBelow = shape.HasBelow
-	}
+	z.shape = shape
 	return z.reply(name, rrtype)
 }
 
@@ -46,7 +44,7 @@ func (c copied) covering(z *view, owner snapshot.Name) (snapshot.Name, error) {
 // resolveByShape is [reply.resolveAbsent] where the zone's shape says what exists, and the chain only proves it.
 func (r *reply) resolveByShape(name, holder snapshot.Name) (alias snapshot.Name) {
 	encloser := name
-	for encloser != holder && !r.hasBelow(encloser) {
+	for encloser != holder && !r.shape.HasBelow(encloser) {
 		encloser = encloser.Parent()
 	}
 	if encloser == name {
@@ -63,7 +61,7 @@ func (r *reply) resolveByShape(name, holder snapshot.Name) (alias snapshot.Name)
 	if r.answeringType(records) == dns.TypeNone {
 		r.proveTypes(name)
 	}
-	if zone.Exists(records) || r.hasBelow(wildcard) {
+	if zone.Exists(records) || r.shape.HasBelow(wildcard) {
 		return r.answerFrom(name, wildcard, records)
 	}
 	r.deny(End{Name: encloser, Records: r.lookup(encloser), Absent: name})

@@ -21,7 +21,7 @@ func (r *reply) resolveAbsent(name snapshot.Name) (alias snapshot.Name) {
 	for holder != r.apex && !zone.Exists(r.lookup(holder)) {
 		holder = holder.Parent()
 	}
-	if r.hasBelow != nil {
+	if r.shape != nil {
 		return r.resolveByShape(name, holder)
 	}
 	if r.denier == nil {

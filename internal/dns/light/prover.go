@@ -28,11 +28,6 @@ func (p *Prover) Prove(s *snapshot.Snapshot, name snapshot.Name, pay func(names 
 	if readAll(r, name).apex == "" {
 		if apex := zone.FindApex(s); apex != "" {
 			viewFor(r, apex)
-		} else {
-			for first := range s.Names() { // any name shows that the log is not a private one
-				r.lookup(first)
-				break
-			}
 		}
 	}
 	if r.failure != nil {
@@ -52,20 +47,12 @@ func (p *Prover) Prove(s *snapshot.Snapshot, name snapshot.Name, pay func(names 
 // A further name is left out of a proof if it takes that past so many bytes of records, or so many names.
 const enoughRecords, enoughNames = 32 << 10, 256
 
-// enoughFor is more for a label of a private log, since a reader needs all the entries of an answer in one proof.
-func enoughFor(name snapshot.Name) int {
-	if name.Within("\x07invalid\x00") {
-		return MaxProof - enoughRecords
-	}
-	return enoughRecords
-}
-
 // readFurther reads for as many further names as fit, and returns how many of r.names those and the earlier ones need.
 func (r *recorder) readFurther(further []snapshot.Name) (needed int) {
 	for _, name := range further {
 		needed = len(r.names)
 		readAll(r, name)
-		if r.failure != nil || r.size > enoughFor(name) || len(r.names) > enoughNames {
+		if r.failure != nil || r.size > enoughRecords || len(r.names) > enoughNames {
 			return needed
 		}
 	}

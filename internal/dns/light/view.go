@@ -16,9 +16,8 @@ type view struct {
 	apex   snapshot.Name     // empty if the question is outside the zone
 	top    []snapshot.Record // the apex's, which most answers read several times
 	denier *zone.Denier      // nil if the zone is unsigned
-	// hasBelow reports whether a name without records has others below it. It is nil unless the source can tell.
-	hasBelow func(snapshot.Name) bool
-	err      error // the first ErrIncomplete, or else the first error
+	shape  *zone.Shape       // nil unless the source is the whole zone
+	err    error             // the first ErrIncomplete, or else the first error
 }
 
 // viewFor finds the apex, which is the highest name at or above name that has an SOA record.

@@ -18,21 +18,16 @@ import (
 type view struct {
 	*snapshot.Snapshot
 	*dependencies
-	sealed *sealed // nil unless the log is private
 }
 
 func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
-	return &view{s, newDependencies(s, watched), nil}
+	return &view{s, newDependencies(s, watched)}
 }
 
 // viewOf returns the monitor's view of a snapshot.
 func (m *Monitor) viewOf(s *snapshot.Snapshot) *view {
 	if m.Light {
 		v, _ := m.lightView(s)
-		return v
-	}
-	if m.Private != nil {
-		v, _ := m.privateView(s)
 		return v
 	}
 	return newView(s, m.Names)
@@ -84,7 +79,7 @@ func (m *Monitor) reportRecords(ctx context.Context, names []snapshot.Name, made
 	shown := make(map[snapshot.Name]bool, len(names))
 	apex := m.findApex(ctx)
 	for _, name := range names {
-		if isBeside(name, apex) || !m.canRead(name) { // the pass will fail for it, or raise an alarm
+		if isBeside(name, apex) { // the pass will fail for it
 			continue
 		}
 		event.Number, shown[name] = m.knownAt(name), true
@@ -138,24 +133,15 @@ func (m *Monitor) delegationAbove(name snapshot.Name) (cut string) {
 // below a watched name, and every change to what one of those rests on, before the
 // statement or after it. It returns the statement's date, which is fetched once if it is needed.
 func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snapshot) (made func() time.Time) {
-	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
-	if m.Private != nil {
-		m.advancePrivately(ctx, e, s, made)
-		return made
-	}
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
 	old, next := m.around(differences, s)
 	step := &Step{Entry: e}
 	if !m.Light {
 		step.Before, step.After = m.view.Snapshot, s
 	}
-	m.at, m.view = e.Checkpoint, &view{s, next, nil}
-	m.reportDifferences(step, differences, old, next, made)
-	return made
-}
-
-func (m *Monitor) reportDifferences(step *Step, differences []snapshot.Difference, old, next *dependencies, made func() time.Time) {
+	m.at, m.view = e.Checkpoint, &view{s, next}
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
+	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
 	for _, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
@@ -166,7 +152,7 @@ func (m *Monitor) reportDifferences(step *Step, differences []snapshot.Differenc
 		if len(removed)+len(added) == 0 {
 			continue
 		}
-		event := Event{Kind: Change, Number: step.Entry.Number, Name: d.Name.String(), Step: step}
+		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step}
 		if expected := m.Expected[d.Name]; expected != nil && !expected.departs(&event, d.Name, d.New) && !isAlarming(d) {
 			continue
 		}
@@ -177,6 +163,7 @@ func (m *Monitor) reportDifferences(step *Step, differences []snapshot.Differenc
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
 		m.reportChange(d.Name, event)
 	}
+	return made
 }
 
 func (m *Monitor) reportChange(name snapshot.Name, event Event) {

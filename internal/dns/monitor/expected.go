@@ -105,7 +105,7 @@ func (m *Monitor) reportDepartures() {
 	}
 	for _, name := range m.Expected.Names() {
 		event := Event{Kind: Unexpected, Number: m.knownAt(name), Name: name.String()}
-		if !m.departed[name] && m.canRead(name) && m.Expected[name].departs(&event, name, m.view.Lookup(name)) {
+		if !m.departed[name] && m.Expected[name].departs(&event, name, m.view.Lookup(name)) {
 			m.Report(event)
 		}
 	}

@@ -52,7 +52,6 @@ func (m *Monitor) keepUp(ctx, following context.Context) {
 		}
 		if m.Light && slices.Contains(slices.Collect(maps.Values(m.since)), unproved) {
 			m.learn(ctx) // until this succeeds, the edits of those names are reported as they are
-			m.reportAlarms(ctx)
 		}
 	}
 }
@@ -72,12 +71,12 @@ func NewList(names []snapshot.Name, expected Expected) *List {
 
 // SetList changes what is watched, from the statement that the monitor has reached. If it fails, nothing has changed.
 func (m *Monitor) SetList(l *List) error {
-	next := Monitor{Names: l.names, Forget: m.Forget, Light: m.Light, Private: m.Private, watched: l.watched, listed: l.file}
+	next := Monitor{Names: l.names, Forget: m.Forget, Light: m.Light, watched: l.watched, listed: l.file}
 	err := errors.Join(next.checkLight(), next.checkNames(m.namesFile()))
 	if err != nil {
 		return err
 	}
-	if m.Light || m.Private != nil || m.view == nil || len(m.added) > 0 {
+	if m.Light || m.view == nil || len(m.added) > 0 {
 		err = m.saveIfMoved()
 		if err != nil {
 			return err

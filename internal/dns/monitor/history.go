@@ -18,7 +18,6 @@ import (
 type History struct {
 	Client   *client.Client
 	Name     snapshot.Name
-	Entries  *Entries  // those of Name if the log is private, and otherwise nil
 	From, To time.Time // the first and the last stamp that count; zero for no limit
 	// Replay has it read every statement between those, and not only the ones that an archive lists.
 	Replay bool
@@ -35,7 +34,7 @@ func (h History) List(ctx context.Context) (first, last uint64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	if err := h.Client.CheckInZone(ctx, h.owners()[0]); err != nil {
+	if err := h.Client.CheckInZone(ctx, h.Name); err != nil {
 		return 0, 0, err
 	}
 	report := h.Report
@@ -51,44 +50,9 @@ func (h History) List(ctx context.Context) (first, last uint64, err error) {
 	return inner.first, inner.last, err
 }
 
-// owners returns the names that the log has for h.Name.
-func (h History) owners() []snapshot.Name {
-	if h.Entries != nil {
-		return h.Entries.labels()
-	}
-	return []snapshot.Name{h.Name}
-}
-
-// edited is [client.Client.Edited] for all the owners. Of several errors, it returns the one that leaves most unlisted.
-func (h History) edited(ctx context.Context, s span) (all []uint64, worst error) {
-	from := s.last + 1
-	for _, owner := range h.owners() {
-		numbers, err := h.Client.Edited(ctx, owner, s.first, s.last)
-		unlisted, partial := errors.AsType[*client.UnlistedError](err)
-		if err != nil && !partial {
-			return nil, err
-		}
-		if partial && (worst == nil || unlisted.From < from) {
-			from, worst = unlisted.From, err
-		}
-		all = append(all, numbers...)
-	}
-	slices.Sort(all)
-	return slices.Compact(all), worst
-}
-
-// editsIn spells a statement's edits of the name.
-func (h History) editsIn(changes []byte) ([]string, error) {
-	if h.Entries != nil {
-		return h.Entries.editsIn(changes)
-	}
-	edits, err := snapshot.EditsOf(changes, func(name []byte) bool { return string(name) == string(h.Name) })
-	return zone.FormatEdits(edits), err
-}
-
 // askArchives goes by their lists only as far as every one has answered, since any may be the honest one.
 func (h History) askArchives(ctx context.Context, s span) error {
-	numbers, err := h.edited(ctx, s)
+	numbers, err := h.Client.Edited(ctx, h.Name, s.first, s.last)
 	switch unlisted, partial := errors.AsType[*client.UnlistedError](err); {
 	case err == nil:
 		return h.fetchAll(ctx, numbers)
@@ -160,11 +124,11 @@ func (h History) replay(ctx context.Context, first, last uint64) error {
 // eventOf dates a statement only if it edits the name, and only by its own certificate.
 func (h History) eventOf(ctx context.Context, e *client.Entry) (Event, error) {
 	event := Event{Kind: Change, Number: e.Number, Name: h.Name.String(), Step: &Step{Entry: e}}
-	edits, err := h.editsIn(e.Changes())
+	edits, err := snapshot.EditsOf(e.Changes(), func(name []byte) bool { return string(name) == string(h.Name) })
 	if err != nil || len(edits) == 0 {
 		return event, err
 	}
-	event.Edits = edits
+	event.Edits = zone.FormatEdits(edits)
 	own := e.Certificate
 	if own.Number != e.Number {
 		if own, err = h.Client.Certificate(ctx, e.Checkpoint); err != nil {

@@ -49,26 +49,18 @@ func (r recorder) Lookup(name snapshot.Name) []snapshot.Record {
 
 // lightView also returns the names that the view reads, and notes as unproved those that the monitor lacks.
 func (m *Monitor) lightView(s *snapshot.Snapshot) (*view, map[snapshot.Name]bool) {
-	var v *view
-	read := map[snapshot.Name]bool{}
-	if m.Private != nil {
-		v, read = m.privateView(s)
-	} else {
-		v = &view{s, newDependencies(recorder{s, read}, m.Names), nil}
-	}
-	for name := range read {
+	r := recorder{s, map[snapshot.Name]bool{}}
+	v := &view{s, newDependencies(r, m.Names)}
+	for name := range r.read {
 		m.want(name)
 	}
-	return v, read
+	return v, r.read
 }
 
 func (m *Monitor) want(name snapshot.Name) { m.since[name] = cmp.Or(m.since[name], unproved) }
 
 // knownAt returns the statement at which the view has a name's records.
 func (m *Monitor) knownAt(name snapshot.Name) uint64 {
-	if from := m.view.sealed; from != nil && from.zone != nil {
-		name = from.zone.For(name).LastLabel()
-	}
 	if since := m.since[name]; since != unproved {
 		return max(since, m.at.Number)
 	}
@@ -86,7 +78,7 @@ func (m *Monitor) startLight(ctx context.Context) (err error) {
 	m.view = m.viewOf(snapshot.Empty())
 	report := m.Report
 	m.Report = func(e Event) {
-		if e.Kind != Change && e.Kind != Records { // watching has not begun
+		if e.Kind != Change { // watching has not begun
 			report(e)
 		}
 	}
@@ -100,28 +92,14 @@ func (m *Monitor) startLight(ctx context.Context) (err error) {
 		m.view = nil
 		return err
 	}
-	if err := m.beginPrivately(head.Time()); err != nil {
-		return err
-	}
 	m.reportRecords(ctx, m.Names, time.Time{})
 	return m.save()
 }
 
-// learn fetches what the view lacks: proofs for a light monitor, and passes on a private log.
+// learn fetches the names that are unproved, and in turn those that they lead to. Then it drops those that are no longer read.
 func (m *Monitor) learn(ctx context.Context) error {
-	switch {
-	case m.Private != nil:
-		return m.learnPrivately(ctx)
-	case m.Light:
-		return m.learnNames(ctx)
-	}
-	return nil
-}
-
-// learnNames fetches the names that are unproved, and in turn those that they lead to. Then it drops those that are no longer read.
-func (m *Monitor) learnNames(ctx context.Context) error {
 	for {
-		v, read := m.lightView(m.view.logged())
+		v, read := m.lightView(m.view.Snapshot)
 		m.view = v
 		var wanted, unread []snapshot.Name
 		for name, since := range m.since {
@@ -165,14 +143,14 @@ func (m *Monitor) fetch(ctx context.Context, names []snapshot.Name) error {
 			edits = append(edits, snapshot.Edit{Op: snapshot.Replace, Name: a.Name, Records: a.Records})
 		}
 	}
-	s, err := edited(m.view.logged(), edits)
+	s, err := edited(m.view.Snapshot, edits)
 	if err != nil {
 		return err
 	}
 	for _, a := range answers {
 		m.since[a.Name] = a.Head.Number
 	}
-	m.view.setLogged(s)
+	m.view.Snapshot = s
 	return nil
 }
 
@@ -182,9 +160,9 @@ func (m *Monitor) drop(names []snapshot.Name) error {
 		edits = append(edits, snapshot.Edit{Op: snapshot.Remove, Name: name})
 		delete(m.since, name)
 	}
-	s, err := edited(m.view.logged(), edits)
+	s, err := edited(m.view.Snapshot, edits)
 	if err == nil {
-		m.view.setLogged(s)
+		m.view.Snapshot = s
 	}
 	return err
 }
@@ -204,30 +182,31 @@ func (m *Monitor) takeEdits(ctx context.Context, e *client.Entry) error {
 	if err != nil {
 		return fmt.Errorf("statement %d: %w", e.Number, err)
 	}
-	s, err := edited(m.view.logged(), edits)
+	s, err := edited(m.view.Snapshot, edits)
 	if err != nil {
 		return fmt.Errorf("statement %d: %w", e.Number, err)
 	}
 	old := m.view.dependencies
 	made := m.advance(ctx, e, s)
-	m.reportOtherKind(e, s, made)
 
-	if m.Private != nil {
-		m.reportUnknownEntries(e, known, made)
-		return nil
-	}
 	watcher := func(edit snapshot.Edit) snapshot.Name { return cmp.Or(old.onEdit(edit), m.view.onEdit(edit)) }
 	edits, _ = snapshot.EditsOf(e.Changes(), func(name []byte) bool { // they have just been read
 		return !known(snapshot.Name(name)) && watcher(snapshot.Edit{Name: snapshot.Name(name)}) != ""
 	})
 	edits = slices.DeleteFunc(edits, func(edit snapshot.Edit) bool { return watcher(edit) == "" })
-	for _, edits := range zone.ByName(edits) {
+	slices.SortStableFunc(edits, func(a, b snapshot.Edit) int { return zone.Compare(a.Name, b.Name) })
+	for len(edits) > 0 {
 		name := edits[0].Name
 		event := Event{Kind: Change, Number: e.Number, Name: name.String(), Step: &Step{Entry: e}}
 		if !m.isWatched(name) {
 			event.For = watcher(edits[0]).String()
 		}
-		own := slices.DeleteFunc(edits, func(edit snapshot.Edit) bool { return !m.Signatures && zone.IsSignersOwn(edit.Type) })
+		count := 1
+		for count < len(edits) && edits[count].Name == name {
+			count++
+		}
+		own := slices.DeleteFunc(edits[:count], func(edit snapshot.Edit) bool { return !m.Signatures && zone.IsSignersOwn(edit.Type) })
+		edits = edits[count:]
 		if len(own) > 0 {
 			event.Time, event.Edits = made(), zone.FormatEdits(own)
 			m.reportChange(name, event)

@@ -4,7 +4,7 @@
 // change was wanted, only the owner can say. A monitor replays every statement on
 // its own copy of the snapshot, so it misses no change, not even one that was
 // undone a second later. What counts as a change to a name is in dependencies.go. A light
-// monitor has no copy, and reads the edits instead (light.go). Either kind reads a private log through private.go.
+// monitor has no copy, and reads the edits instead (light.go).
 //
 // Begin at monitor.go.
 package monitor
@@ -19,7 +19,6 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/snapshot"
 )
 
@@ -31,7 +30,6 @@ const (
 	Change     Kind = "change"     // to a watched name, one below it, or a record that they rest on
 	Unexpected Kind = "unexpected" // records that were not as [Monitor.Expected] has them, when that was given
 	Served     Kind = "dns"        // records that the zone's DNS servers give otherwise than the log, from package compare
-	Alarm      Kind = "alarm"      // of a private log: a new key, an unreadable entry or a withheld pass. Of either kind: a zone of the other
 	Evidence   Kind = "evidence"   // that the authority cheated
 	Server     Kind = "server"     // one is down, stale or lying
 	Checked    Kind = "checked"    // the end of a pass
@@ -64,16 +62,12 @@ type Event struct {
 type Step struct {
 	Entry         *client.Entry
 	Before, After *snapshot.Snapshot
-	// In a private log those have the entries, and these open them. Either may be nil.
-	OpenedBefore, OpenedAfter *reader.Zone
 }
 
 // A Monitor is for one goroutine.
 type Monitor struct {
 	Client *client.Client
-	// Private must be set for a private log, and only for that: see private.go.
-	Private *reader.Reader
-	Names   []snapshot.Name
+	Names  []snapshot.Name
 	// Expected, which may be nil, is for some of Names. Their changes are reported only if they depart from it.
 	Expected Expected
 	// Signatures has it also report the signer's routine work: see substance.go.
@@ -106,8 +100,6 @@ type Monitor struct {
 	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 	listed      string                          // Names as the place has them; "" until that is first needed
 	added       []snapshot.Name                 // those that a list has added to the view, until their records have been reported
-	provedApex  snapshot.Name                   // of a private log, as a server has shown it to a new light monitor, or as it was first opened
-	alarms      alarms
 }
 
 // patience is how long a pass keeps asking for a statement that is known to be published.
@@ -132,11 +124,10 @@ func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
 	if err == nil {
 		from, knew := m.at.Number, maps.Clone(m.since)
 		// What has been reported is stored even if the rest could not be had.
-		if err = m.replay(ctx, m.Client.Mark().Number); err == nil {
+		if err = m.replay(ctx, m.Client.Mark().Number); err == nil && m.Light {
 			err = m.learn(ctx)
 		}
 		if err == nil {
-			m.reportAlarms(ctx)
 			m.reportDepartures()
 		}
 		m.moved = m.moved || m.at.Number > from || !maps.Equal(m.since, knew)
@@ -157,14 +148,8 @@ func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
 	if err := m.checkInZone(ctx); err != nil {
 		return err
 	}
-	if err := m.checkReadable(); err != nil {
-		return errors.Join(err, m.deliver())
-	}
 	m.Report(Event{Kind: Checked, Number: m.at.Number})
-	if err := m.deliver(); err != nil {
-		return err
-	}
-	return m.savePasses()
+	return m.deliver()
 }
 
 // survey reports on the servers. It returns false if none has a valid head.
@@ -237,14 +222,6 @@ func (m *Monitor) start(ctx context.Context) error {
 	if m.view != nil {
 		return m.reportAdded(ctx)
 	}
-	err := m.findPlace(ctx)
-	if err == nil {
-		m.reportWithheld(ctx)
-	}
-	return err
-}
-
-func (m *Monitor) findPlace(ctx context.Context) error {
 	m.added = nil // the stored place tells which those are
 	if err := m.checkLight(); err != nil {
 		return err
@@ -253,30 +230,21 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 		return err
 	}
 	if m.view != nil {
-		m.regainPasses(ctx)
 		return m.takeNames(ctx)
 	}
 	if m.Light {
 		return m.startLight(ctx)
 	}
 	if m.Replay {
-		m.view = m.viewOf(snapshot.Empty())
+		m.view = newView(snapshot.Empty(), m.Names)
 		return nil
 	}
 	s, head, err := m.Client.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	m.at, m.view = head.Checkpoint, m.viewOf(s)
+	m.at, m.view = head.Checkpoint, newView(s, m.Names)
 	m.date(head)
-	if err := m.learn(ctx); err != nil {
-		m.view = nil
-		return err
-	}
-	if err := m.beginPrivately(head.Time()); err != nil {
-		return err
-	}
-	m.findOtherKind(s, head.Time())
 	m.reportRecords(ctx, m.Names, head.Time())
 	return m.save()
 }
@@ -284,9 +252,6 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 func (m *Monitor) checkLight() error {
 	if m.Light && (m.Replay || len(m.Names) > MaxLightNames) {
 		return fmt.Errorf("a light monitor starts at the head, and watches at most %d names", MaxLightNames)
-	}
-	if m.Private != nil && len(m.Names) > MaxPrivateNames {
-		return fmt.Errorf("a monitor of a private log watches at most %d names: divide them among several", MaxPrivateNames)
 	}
 	return nil
 }
@@ -323,10 +288,9 @@ func (m *Monitor) take(ctx context.Context, e *client.Entry) error {
 	if m.Light {
 		return m.takeEdits(ctx, e)
 	}
-	next, err := e.Apply(m.view.logged())
+	next, err := e.Apply(m.view.Snapshot)
 	if err == nil {
-		made := m.advance(ctx, e, next)
-		m.reportOtherKind(e, next, made)
+		m.advance(ctx, e, next)
 	}
 	return err
 }

@@ -13,8 +13,6 @@ import (
 	"golang.org/x/net/idna"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/dns/private"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/userfile"
 	"halden.example/halden/snapshot"
@@ -86,9 +84,6 @@ func (m *Monitor) checkInZone(ctx context.Context) error {
 		return nil
 	}
 	apex := m.findApex(ctx)
-	if m.Private == nil && reader.CheckKind(nil, apex) != nil {
-		return reader.ErrNeedsOracle
-	}
 	for _, name := range m.Names {
 		if isBeside(name, apex) {
 			return fmt.Errorf("%v is not in the log's zone, %v, so nothing of it is watched: write it in full, or leave it out with --forget", name, apex)
@@ -105,10 +100,6 @@ func isBeside(name, apex snapshot.Name) bool {
 
 // findApex returns "" if the log shows none. A light monitor has the apex if any of its names is in the zone.
 func (m *Monitor) findApex(ctx context.Context) (apex snapshot.Name) {
-	if m.Private != nil {
-		apex, _ = private.ZoneOf(m.logApex(m.view.logged()))
-		return apex
-	}
 	if !m.Light {
 		return zone.FindApex(m.view.Snapshot)
 	}

@@ -37,9 +37,6 @@ func (m *Monitor) save() error {
 	if err := m.deliver(); err != nil || m.Store == nil {
 		return err
 	}
-	if err := m.savePasses(); err != nil {
-		return err
-	}
 	unlock, err := client.Lock(m.Store, placeName)
 	if err != nil {
 		return err
@@ -51,7 +48,7 @@ func (m *Monitor) save() error {
 	file := bytes.NewBufferString(m.namesFile() + "\n")
 	names := file.Len()
 	file.WriteString(placeHeader + m.at.Text() + "\n")
-	if _, err := m.view.logged().WriteTo(file); err != nil {
+	if _, err := m.view.WriteTo(file); err != nil {
 		return err
 	}
 	place := file.Bytes()
@@ -61,13 +58,6 @@ func (m *Monitor) save() error {
 	err = m.Store.Save(placeName, disk.Seal(placeFormat, place))
 	m.moved = m.moved && err != nil
 	return err
-}
-
-func (m *Monitor) savePasses() error {
-	if m.Private == nil {
-		return nil
-	}
-	return m.Private.Save()
 }
 
 func (m *Monitor) saveIfMoved() error {
@@ -114,7 +104,6 @@ func (m *Monitor) deliver() error {
 	}
 	if err := m.Flush(); err != nil {
 		m.at, m.view, m.reported, m.compared, m.departed = cosign.Checkpoint{}, nil, nil, false, nil
-		m.alarms.raised = nil
 		return fmt.Errorf("writing the report: %w", err)
 	}
 	return nil
@@ -143,7 +132,6 @@ func (m *Monitor) load() error {
 		return damagedPlace(err)
 	}
 	m.at, m.view, m.loadedNames = at, m.viewOf(s), names
-	m.noteUnreadAtPlace()
 	return nil
 }
 
@@ -164,8 +152,10 @@ func (m *Monitor) takeNames(ctx context.Context) (err error) {
 		had[line] = m.NewOnly
 	}
 	shown := slices.DeleteFunc(slices.Clone(m.Names), func(name snapshot.Name) bool { return had[name.String()+"\n"] && !lacks(name) })
-	if err := m.learn(ctx); err != nil {
-		return err
+	if m.Light {
+		if err := m.learn(ctx); err != nil {
+			return err
+		}
 	}
 	m.reportRecords(ctx, shown, time.Time{})
 	return m.save()

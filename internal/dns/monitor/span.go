@@ -15,7 +15,7 @@ import (
 const disorder = 2 * cosign.Freshness
 
 // errEarlierRoster is for a statement whose own certificate cannot be checked.
-var errEarlierRoster = errors.New("statements from before this roster cannot be dated: give an earlier roster, or a later time")
+var errEarlierRoster = errors.New("statements from before this roster cannot be dated: give an earlier roster, or a later --from")
 
 // A dated statement has a zero time if it is from before the pinned roster, or is number 0.
 type dated struct {

@@ -14,8 +14,6 @@ func (e Event) String() string {
 	switch e.Kind {
 	case Evidence:
 		return strings.TrimSpace(fmt.Sprintf("EVIDENCE: %s\n%s", e.Text, e.File))
-	case Alarm:
-		return fmt.Sprintf("ALARM in statement %d: %s", e.Number, strings.TrimPrefix(e.Name+": "+e.Text, ": "))
 	case Server:
 		return fmt.Sprintf("server %s: %s", e.Server, e.Text)
 	case Checked:

@@ -7,15 +7,13 @@ import (
 	"sync"
 
 	"halden.example/halden/client"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/snapshot"
 )
 
 // A Maker puts what its client has verified into proofs. Those can be checked with the client's
 // pinned roster, or with any later one up to that of their first statement. It is safe for concurrent use.
 type Maker struct {
-	Client  *client.Client
-	Private *reader.Reader // nil for a public log
+	Client *client.Client
 
 	mu        sync.Mutex
 	handovers []Part // from the pinned roster on, as far as they have been needed
@@ -26,55 +24,18 @@ func (m *Maker) AddRecords(ctx context.Context, f *File, e *client.Entry, proof 
 	return m.add(ctx, f, &f.Records, e, proof)
 }
 
-// AddEdits adds the changes of an entry that has its payload. For a private log it also proves the apex, since only the labels below that count.
+// AddEdits adds the changes of an entry that has its payload.
 func (m *Maker) AddEdits(ctx context.Context, f *File, e *client.Entry) error {
-	if m.Private != nil && len(f.Records) == 0 {
-		err := m.addApex(ctx, f)
-		if err != nil {
-			return err
-		}
-	}
 	return m.add(ctx, f, &f.Edits, e, e.Payload)
-}
-
-func (m *Maker) addApex(ctx context.Context, f *File) error {
-	apex, err := reader.Prove(ctx, m.Client, nil)
-	if err != nil {
-		return fmt.Errorf("proving the zone's apex: %w", err)
-	}
-	return m.AddRecords(ctx, f, apex.Head, apex.Bytes)
 }
 
 // AddLookup adds a name's present records.
 func (m *Maker) AddLookup(ctx context.Context, f *File, name snapshot.Name) error {
-	if m.Private != nil {
-		p, err := m.Private.Read(ctx, m.Client, func(z *reader.Zone) error {
-			_, err := z.Records(name)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return m.AddOpened(ctx, f, p)
-	}
 	answer, err := m.Client.Lookup(ctx, name)
 	if err != nil {
 		return err
 	}
-	return m.AddAnswer(ctx, f, answer)
-}
-
-// AddAnswer adds what a public log has said of a name. For an absent name, it also proves the zone's apex, which shows that the log is public.
-func (m *Maker) AddAnswer(ctx context.Context, f *File, a *client.Answer) error {
-	err := m.AddRecords(ctx, f, a.Head, a.Proof)
-	if err != nil {
-		return err
-	}
-	shown, err := snapshot.OpenPartial(a.Head.Statement.Snapshot, a.Proof)
-	if err != nil || showsClear(shown) {
-		return err
-	}
-	return m.addApex(ctx, f)
+	return m.AddRecords(ctx, f, answer.Head, answer.Proof)
 }
 
 func (m *Maker) add(ctx context.Context, f *File, parts *[]Part, e *client.Entry, data []byte) error {

@@ -30,7 +30,6 @@ const (
 // A File is a proof that has not been checked.
 type File struct {
 	Names     []snapshot.Name
-	Passes    []Pass // only from a private log
 	Handovers []Part // each with the new roster as a difference from the last
 	Records   []Part // each with a proof of some names in the statement's snapshot
 	Edits     []Part // each with the statement's payload
@@ -57,9 +56,6 @@ func (f *File) Bytes() []byte {
 	out := []byte(Header)
 	for _, name := range f.Names {
 		out = fmt.Appendln(out, "name", name)
-	}
-	for _, p := range f.Passes {
-		out = fmt.Appendln(out, "pass", text.EncodeToString(p.Key[:]), text.EncodeToString(p.Pass[:]), p.Name)
 	}
 	parts := func(word string, parts []Part) {
 		for _, p := range parts {
@@ -105,8 +101,6 @@ func (f *File) add(line string) error {
 		name, err := snapshot.ParseName(rest)
 		f.Names = append(f.Names, name)
 		return err
-	case "pass":
-		return f.addPass(strings.SplitN(rest, " ", 3))
 	case "handover":
 		return addPart(&f.Handovers, rest)
 	case "records":

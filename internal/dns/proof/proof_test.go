@@ -10,12 +10,9 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/private"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
-	"halden.example/halden/internal/testkit/testprivate"
-	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
 
@@ -58,23 +55,6 @@ func told(data []byte, roster *cosign.Roster) (text string, err error) {
 }
 
 const truth = "3 [replace bank. 3600 NS ns.thief.]4 [][bank. 3600 IN NS ns.thief.]"
-
-// F3784. Anyone can make a true pass under a key of their own.
-func TestAPassThatIsAddedToAProofChangesNothing(t *testing.T) {
-	log, key := testlog.New(first), testprivate.Secret(9)
-	pass := key.Pass(bank)
-	planted := pass.Seal(&private.Node{Name: bank, Records: []snapshot.Record{{Type: 16, TTL: 60, Data: []byte("\x06forged")}}})
-	log.Publish("add bank. NS ns.example.")
-	number := log.Publish("replace bank. NS ns.thief.", fmt.Sprintf(`add %v TYPE%d \# %d %x`, pass.Label("\x00"), planted.Type, len(planted.Data), planted.Data)).Number
-	m := Maker{Client: testnet.Must(client.New(client.Config{Roster: first.Roster, Servers: []string{log.Serve(t)}, MaxAge: time.Hour}))}
-	f := &File{Names: []snapshot.Name{bank}, Passes: []Pass{{bank, key.Key(), pass}}}
-	testnet.Must(0, m.AddEdits(t.Context(), f, testnet.Must(m.Client.Statement(t.Context(), number))))
-
-	fact := testnet.Must(testnet.Must(Parse(f.Bytes())).Open([]*cosign.Roster{first.Roster}))[0]
-	if got := fmt.Sprint(zone.FormatEdits(fact.Edits), fact.Opened); got != "[replace bank. 3600 NS ns.thief.] []" {
-		t.Errorf("it shows %s", got)
-	}
-}
 
 func TestAProofNeedsOnlyARoster(t *testing.T) {
 	f := sample(t)
@@ -131,7 +111,6 @@ func hidden(p Part) []byte {
 
 func TestARetiredRosterProvesNothingLater(t *testing.T) {
 	fork := testlog.New(first)
-	fork.Publish("add bank. NS ns.example.")
 	fork.Grow(9)
 	m := Maker{Client: testnet.Must(client.New(client.Config{Roster: first.Roster, Servers: []string{fork.Serve(t)}, MaxAge: time.Hour}))}
 	f := sample(t)
@@ -153,66 +132,4 @@ func FuzzProof(f *testing.F) {
 		}
 		applyDifference(first.Roster.Bytes(), data)
 	})
-}
-
-// F3875. A private log holds no name as it is, so anyone can prove that it lacks one.
-func TestNoProofCallsAPrivateNameAbsentWithoutItsPass(t *testing.T) {
-	const name = snapshot.Name("\x04bank\x04test\x00")
-	r := testprivate.NewRegistry(t, testprivate.Zone("bank NS ns.example."), 0)
-	forge := func(f *File, shown ...snapshot.Name) {
-		t.Helper()
-		m := Maker{Client: r.Client()}
-		testnet.Must(0, m.AddRecords(t.Context(), f, testnet.Must(m.Client.Head(t.Context())), r.Log.Ledger.Head().Snapshot.ProveAll(shown)))
-		if got, err := told(f.Bytes(), r.Log.Network.Roster); !strings.Contains(fmt.Sprint(err), "does not show bank.test.") {
-			t.Errorf("it shows %s, %v", got, err)
-		}
-	}
-	for i := range 100 { // so that no proof shows the apex by chance
-		r.Clear = testzone.Edit(r.Clear, fmt.Sprintf("add n%d.test. NS ns.example.", i))
-	}
-	r.Publish()
-	forge(&File{Names: []snapshot.Name{name}}, name)
-
-	t.Log("nor does the registry's second apex speak for a name outside it")
-	decoy := testprivate.Head(r.Clear, r.Keys[0])
-	decoy.Zone = "\x05decoy\x00"
-	logApex := private.LogApex(decoy.Zone)
-	r.Show(testnet.Must(r.Log.Ledger.Head().Snapshot.Apply(snapshot.AppendChange(nil, snapshot.Change{Edits: []snapshot.Edit{{Op: snapshot.Add, Name: logApex, Records: decoy.Records()}}}))))
-	forge(&File{Names: []snapshot.Name{name}, Passes: []Pass{{name, r.Keys[0].Key(), r.Keys[0].Pass(name)}}}, logApex, logApex.Parent(), "\x00")
-}
-
-func TestAPublicLogProvesANameAbsent(t *testing.T) {
-	log := testlog.New(first)
-	log.PublishBatch(testprivate.Zone("$GENERATE 1-100 n$ NS ns.example.").AsChange(snapshot.ChangeID("first")), nil)
-	m := Maker{Client: testnet.Must(client.New(client.Config{Roster: first.Roster, Servers: []string{log.Serve(t)}, MaxAge: time.Hour}))}
-	for label := range strings.FieldsSeq("absent a b c d e f g h i j k l m o p") { // some of whose proofs show no other name
-		name := testnet.Must(snapshot.ParseName(label + ".test."))
-		f := &File{Names: []snapshot.Name{name}}
-		testnet.Must(0, m.AddLookup(t.Context(), f, name))
-		if got, err := told(f.Bytes(), first.Roster); got != "1 [][]" {
-			t.Errorf("it shows %s, %v", got, err)
-		}
-	}
-}
-
-// F4032. An answer to /lookup/NAME has no proof of the apex, and shows another name only by chance.
-func TestASavedAnswerThatCouldBeAPrivateLogsIsRefusedWithAdvice(t *testing.T) {
-	log := testlog.New(first)
-	log.PublishBatch(testprivate.Zone("$GENERATE 1-100 n$ NS ns.example.").AsChange(snapshot.ChangeID("first")), nil)
-	m := Maker{Client: testnet.Must(client.New(client.Config{Roster: first.Roster, Servers: []string{log.Serve(t)}, MaxAge: time.Hour}))}
-	refused := 0
-	for label := range strings.FieldsSeq("a b c d e f g h i j k l m o p") {
-		answer := testnet.Must(m.Client.Lookup(t.Context(), testnet.Must(snapshot.ParseName(label+".test."))))
-		f := &File{Names: []snapshot.Name{answer.Name}}
-		testnet.Must(0, m.AddRecords(t.Context(), f, answer.Head, answer.Proof))
-		if _, err := told(f.Bytes(), first.Roster); err != nil {
-			refused++
-			if !strings.Contains(err.Error(), "halden lookup --save") {
-				t.Error(err)
-			}
-		}
-	}
-	if refused == 0 {
-		t.Error("every answer shows another name")
-	}
 }

@@ -42,7 +42,7 @@ func (r *Resolver) audit(ctx context.Context, server *dnsServer) {
 // ask reports whether a DNS server answers from the zone, through the guard or from a copy, and with which serial.
 // If the server does not tell the serial, it is taken to be that of v.
 func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version, guarded bool) (serial uint32, holds bool) {
-	request := new(dns.Msg).SetQuestion(v.zoneName().String(), dns.TypeSOA)
+	request := new(dns.Msg).SetQuestion(v.apex.String(), dns.TypeSOA)
 	request.RecursionDesired = false
 	reply, err := dns.ExchangeContext(ctx, request, server.address.String())
 	if err != nil {
@@ -70,9 +70,6 @@ func (r *Resolver) ask(ctx context.Context, server *dnsServer, v *version, guard
 	if arrived || err == nil {
 		r.noteAsks(server, arrived)
 	}
-	if r.opener != nil { // the reply may fail for want of the canary's pass, which is a trouble of its own
-		return v.soa.Serial, arrived
-	}
 	if !known && !arrived {
 		return 0, false // the answer may have come from the zone's own servers
 	}
@@ -96,17 +93,15 @@ func (r *Resolver) noteAsks(server *dnsServer, asks bool) {
 // secondaries counts the DNS servers that take transfers, as far as is known.
 func (r *Resolver) secondaries() (n int) {
 	for _, server := range r.servers {
-		if !server.asks.Load() && r.opener == nil {
+		if !server.asks.Load() {
 			n++
 		}
 	}
 	return n
 }
 
-// allAsk reports whether there are DNS servers, and none holds a copy of its own. None can of a private log.
-func (r *Resolver) allAsk() bool {
-	return r.opener != nil || len(r.servers) > 0 && r.secondaries() == 0
-}
+// allAsk reports whether there are DNS servers, and none holds a copy of its own.
+func (r *Resolver) allAsk() bool { return len(r.servers) > 0 && r.secondaries() == 0 }
 
 func serialIn(section []dns.RR) (serial uint32, ok bool) {
 	for _, rr := range section {

@@ -9,7 +9,6 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/light"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/snapshot"
 )
 
@@ -59,18 +58,6 @@ func (d *doubt) check(reply *dns.Msg, name snapshot.Name, rrtype uint16, dnssec 
 		return errChanged
 	}
 	return err
-}
-
-// checkEntries is check for a private log. It takes the stored zone, as a question has read it.
-func (d *doubt) checkEntries(z *reader.Zone) error {
-	head, err := reader.HeadOf(d.newest.apex, reader.Whole(d.newest.snapshot))
-	differs := func(label snapshot.Name) bool {
-		return !slices.EqualFunc(d.stored.snapshot.Lookup(label), d.newest.snapshot.Lookup(label), snapshot.Record.Equal)
-	}
-	if err != nil || head.Key.Key != z.Key || slices.ContainsFunc(z.Labels(), differs) {
-		return errChanged
-	}
-	return nil
 }
 
 // gist lists a reply's records, less the signatures and the proofs of absence, which change with time or with other names.

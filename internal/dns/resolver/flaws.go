@@ -15,7 +15,7 @@ import (
 // inspect asks a DNS server whether its clients get validated answers from v.
 // It records the flaw that it finds, or none, and reports whether the server has answered.
 func (r *Resolver) inspect(ctx context.Context, s *dnsServer, v *version, guarded bool) bool {
-	keys, err := s.ask(ctx, v.zoneName().String(), dns.TypeDNSKEY)
+	keys, err := s.ask(ctx, v.apex.String(), dns.TypeDNSKEY)
 	if err != nil {
 		return false
 	}
@@ -38,7 +38,7 @@ func (s *dnsServer) ask(ctx context.Context, name string, rrtype uint16) (*dns.M
 
 // below returns the name that labels, which end in a dot, have in the zone.
 func (v *version) below(labels string) string {
-	return labels + strings.TrimPrefix(v.zoneName().String(), ".")
+	return labels + strings.TrimPrefix(v.apex.String(), ".")
 }
 
 // flawIn judges a server's answer to a client that asks for the zone's keys. A guarded server has those as its
@@ -51,7 +51,7 @@ func (r *Resolver) flawIn(keys *dns.Msg, v *version, guarded bool) trouble {
 	case keys.Rcode == dns.RcodeServerFailure:
 		return rejected
 	case r.config.Signer != nil:
-		isLocal := func(rr dns.RR) bool { return dns.IsDuplicate(rr, r.config.Signer.Anchor(v.zoneName())) }
+		isLocal := func(rr dns.RR) bool { return dns.IsDuplicate(rr, r.config.Signer.Anchor(v.apex)) }
 		if keys.AuthenticatedData && slices.ContainsFunc(keys.Answer, isLocal) {
 			return none
 		}

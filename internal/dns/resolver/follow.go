@@ -10,7 +10,6 @@ import (
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/snapshot"
 )
 
@@ -73,9 +72,6 @@ func (f *follower) run(ctx context.Context) error {
 		if err == nil {
 			err = f.judgeSkipped(ctx)
 		}
-		if err == nil {
-			err = f.checkKind()
-		}
 		if err == nil && f.config.Every > 0 {
 			err = f.poll(ctx)
 		} else if err == nil {
@@ -83,9 +79,6 @@ func (f *follower) run(ctx context.Context) error {
 		}
 		if isLie(err) {
 			return f.stop(ctx, err)
-		}
-		if wrongKind := f.checkKind(); wrongKind != nil {
-			return wrongKind
 		}
 		if err != nil && ctx.Err() == nil && time.Since(complained) > repeatEvery {
 			f.config.Log.Warn("cannot follow the log; still trying", "reason", err)
@@ -169,15 +162,7 @@ func (f *follower) advance(ctx context.Context, statements *client.Follower) err
 	if f.missed, f.stuck = missed, missed && f.missed; err == nil {
 		f.reach(at)
 	}
-	return cmp.Or(err, f.checkKind())
-}
-
-// checkKind fails if the log has turned out to be private and the resolver is for a public one, or the reverse.
-func (f *follower) checkKind() error {
-	if f.good == nil {
-		return nil
-	}
-	return reader.CheckKind(f.config.Private, f.good.apex)
+	return err
 }
 
 // longestReplay allows for the statements between two polls, at one a second.
@@ -287,7 +272,6 @@ func (f *follower) show() {
 	if !f.vouch() {
 		return
 	}
-	f.lookAtKeys(v)
 	if f.refused == nil {
 		f.broken.Store(nil)
 	}
@@ -300,7 +284,7 @@ func (f *follower) show() {
 	if f.serving() == nil || was != nil && was.snapshot.Root() == v.snapshot.Root() {
 		return
 	}
-	f.config.Log.Info("verified the zone", "zone", v.zoneName().String(), "serial", v.soa.Serial, "statement", v.Number)
+	f.config.Log.Info("verified the zone", "zone", v.apex.String(), "serial", v.soa.Serial, "statement", v.Number)
 	for _, server := range f.servers {
 		select {
 		case server.changed <- struct{}{}:

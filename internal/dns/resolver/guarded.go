@@ -28,7 +28,7 @@ func (r *Resolver) askGuard(ctx context.Context, v *version) trouble {
 		return unguarded
 	}
 	t := none
-	if err := guardIsReady(ctx, r.config.Guard, v.zoneName().String()); err != nil {
+	if err := guardIsReady(ctx, r.config.Guard, v.apex.String()); err != nil {
 		t = trouble(fmt.Sprintf("%s\nhalden-guard: %v", unguarded, err))
 	}
 	r.unsafe.Store(&t)

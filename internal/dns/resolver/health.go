@@ -88,7 +88,6 @@ func (r *Resolver) trouble(v *version) trouble {
 }
 
 func (r *Resolver) troubleWith(v *version) trouble {
-	ofPasses := r.opener.trouble()
 	switch answering, doubt := r.answering(); {
 	case v == nil && doubt != nil:
 		return doubted
@@ -100,8 +99,6 @@ func (r *Resolver) troubleWith(v *version) trouble {
 		return lingering
 	case time.Since(v.time) >= r.config.MaxAge:
 		return expired
-	case ofPasses != none:
-		return ofPasses
 	case time.Since(v.time) >= r.freshFor() && r.work.Load() != nil:
 		return behind
 	case time.Since(v.time) >= r.freshFor():
@@ -202,10 +199,6 @@ func (g gauges) add(name, help string, value func() float64) {
 	g.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value))
 }
 
-func (g gauges) addCounter(name, help string, value func() uint64) {
-	g.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value()) }))
-}
-
 // addOfVersion adds a gauge of the current version, which has the value without while there is none.
 func (g gauges) addOfVersion(name, help string, without float64, value func(*version) float64) {
 	g.add(name, help, func() float64 {
@@ -226,7 +219,6 @@ func (r *Resolver) commonGauges() gauges {
 	g.add("fallen_back", "1 while the log is silent, and questions are left to ordinary DNSSEC.", func() float64 { return asNumber[r.fallenBack.Load()] })
 	g.add("closes_timestamp_seconds", "When the log closes, and the zone is left to ordinary DNSSEC; +Inf if it is not to.", r.closingTimestamp)
 	g.add("policy_unmet", "1 while no certificate of the next statement meets the policy.", func() float64 { return asNumber[r.client.Unmet() != nil] })
-	r.opener.addGauges(g)
 	return g
 }
 
@@ -261,7 +253,7 @@ func (r *Resolver) sayIfReady(w http.ResponseWriter, v *version, t trouble) {
 		}
 		return
 	}
-	fmt.Fprintf(w, "serving %v with serial %d, from statement %d\n", v.zoneName(), v.soa.Serial, v.Number)
+	fmt.Fprintf(w, "serving %v with serial %d, from statement %d\n", v.apex, v.soa.Serial, v.Number)
 }
 
 // quiet passes on a few of the client's complaints in each period. A server that

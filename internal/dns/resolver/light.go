@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -32,14 +31,12 @@ type Light struct {
 	base    *Resolver // never run; its current version has only the apex, and is what the last probe found
 	recent  *recentProofs
 	waiting waitingList
+	workers sync.WaitGroup // those of the waiting list
 
 	explainOnce sync.Once // logs the first [light.ErrUndecided]
 
 	lie      chan error    // takes the first
 	timedOut chan struct{} // holds a value once a request has, until [Light.keepUp] takes it
-
-	kindChecked atomic.Bool
-	wrongKind   chan error // takes what [Light.checkKind] finds
 }
 
 // OpenLight is like [Open]. A data folder may serve the two in turn.
@@ -51,7 +48,7 @@ func OpenLight(config Config) (*Light, error) {
 	}
 	return &Light{
 		base: base, recent: newRecentProofs(), waiting: waitingList{patience: proofTimeout},
-		lie: make(chan error, 1), timedOut: make(chan struct{}, 1), wrongKind: make(chan error, 1),
+		lie: make(chan error, 1), timedOut: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -64,7 +61,7 @@ func (l *Light) Run(ctx context.Context) error {
 	defer l.base.mirror.close()
 	defer l.base.overflow.close()
 	l.base.config.Log.Info("listening for questions", "address", l.Addr())
-	defer l.base.workers.Wait()
+	defer l.workers.Wait()
 	serving, stopServing := context.WithCancel(ctx)
 	var group errgroup.Group
 	group.Go(func() error {
@@ -73,22 +70,19 @@ func (l *Light) Run(ctx context.Context) error {
 		return l.base.port.ServeQueries(serving, dnsserver.Handlers{Query: answer, Other: refuse})
 	})
 	group.Go(func() error { l.keepUp(serving); return nil })
-	group.Go(func() error { l.watchKeys(serving); return nil })
-	group.Go(func() error { l.base.keepSaving(serving); return nil })
 	group.Go(func() error { l.base.watchSilence(serving); return nil })
 	group.Go(func() error { l.base.watchClosing(serving); return nil })
-	var cheated, wrongKind error
+	var cheated error
 	select {
 	case lie := <-l.lie:
 		cheated = l.base.stop(ctx, lie)
-	case wrongKind = <-l.wrongKind:
 	case <-serving.Done():
 		if len(l.lie) > 0 {
 			cheated = l.base.stop(ctx, <-l.lie)
 		}
 	}
 	stopServing()
-	return errors.Join(cheated, wrongKind, group.Wait())
+	return errors.Join(cheated, group.Wait())
 }
 
 // answer replies at once if recent proofs decide the answer, and otherwise has the question wait for one.
@@ -96,14 +90,10 @@ func (l *Light) answer(ctx context.Context, q *dnsserver.Query) {
 	if !l.base.desk.admit(q) {
 		return
 	}
-	if l.base.opener != nil {
-		l.answerFromEntries(ctx, waiter{Query: q, own: l.recent.takeRenewal(time.Now())})
-		return
-	}
 	now := time.Now()
 	own := l.recent.takeOwnProof(q.Name, now)
 	if own || !l.answerFromRecent(q) {
-		l.wait(ctx, waiter{Query: q.Defer(), arrived: now, own: own})
+		l.wait(ctx, waiter{q.Defer(), now, own})
 	}
 }
 
@@ -151,7 +141,7 @@ func (l *Light) fail(waiters []waiter, err error) {
 func (l *Light) wait(ctx context.Context, waiters ...waiter) {
 	dropped, start := l.waiting.add(time.Now(), waiters...)
 	if start {
-		l.base.workers.Go(func() { l.work(ctx) })
+		l.workers.Go(func() { l.work(ctx) })
 	}
 	l.fail(dropped, errTooManyQuestions)
 }
@@ -168,6 +158,7 @@ func (l *Light) work(ctx context.Context) {
 			l.fail(batch, ctx.Err())
 			continue
 		}
+		batch = slices.DeleteFunc(batch, func(w waiter) bool { return !w.own && l.answerFromRecent(w.Query) })
 		if left := l.answerBatch(ctx, batch); len(left) > 0 {
 			l.wait(ctx, left...)
 		}
@@ -176,10 +167,6 @@ func (l *Light) work(ctx context.Context) {
 
 // answerBatch makes one request, which must decide the newest question and may decide the others. It returns those that are left.
 func (l *Light) answerBatch(ctx context.Context, batch []waiter) (left []waiter) {
-	if l.base.opener != nil {
-		return l.answerBatchFromEntries(ctx, batch)
-	}
-	batch = slices.DeleteFunc(batch, func(w waiter) bool { return !w.own && l.answerFromRecent(w.Query) })
 	if len(batch) == 0 {
 		return nil
 	}
@@ -226,19 +213,11 @@ func (l *Light) replyFrom(ctx context.Context, proof *client.Proof, q *dnsserver
 
 // prove returns a fresh proof that decides every question about a name, and perhaps about further ones.
 func (l *Light) prove(ctx context.Context, name snapshot.Name, further ...snapshot.Name) (*client.Proof, error) {
-	return l.request(ctx, name, func(ctx context.Context) (*client.Proof, error) {
-		return proveAnswers(ctx, l.base.client, name, further...)
-	})
-}
-
-// request has ask fetch a proof, which is for a name, and takes note of the outcome.
-func (l *Light) request(ctx context.Context, name snapshot.Name, ask func(context.Context) (*client.Proof, error)) (*client.Proof, error) {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	proof, err := ask(ctx)
+	proof, err := proveAnswers(ctx, l.base.client, name, further...)
 	switch {
 	case err == nil:
-		l.checkKind(proof)
 		l.recent.add(name, proof, time.Now())
 	case isLie(err):
 		l.stopFor(err)

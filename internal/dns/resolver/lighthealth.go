@@ -37,10 +37,7 @@ func (l *Light) Handler() http.Handler {
 
 // probe makes the current version that of a fresh proof of the apex, or else nil.
 func (l *Light) probe(ctx context.Context) (v *version, err error) {
-	defer func() {
-		l.base.lookAtKeys(v)
-		l.base.current.Store(v)
-	}()
+	defer func() { l.base.current.Store(v) }()
 	proof, err := l.prove(ctx, "\x00")
 	if err != nil {
 		return nil, err
@@ -59,7 +56,6 @@ func (l *Light) probe(ctx context.Context) (v *version, err error) {
 
 // trouble returns the gravest trouble, given the outcome of a probe.
 func (l *Light) trouble(ctx context.Context, v *version, err error) trouble {
-	ofPasses := l.base.opener.trouble()
 	switch {
 	case l.base.stopped.Load():
 		return cheated
@@ -69,8 +65,6 @@ func (l *Light) trouble(ctx context.Context, v *version, err error) trouble {
 		return fallenBack
 	case err != nil:
 		return trouble(fmt.Sprintf("%s: %v", unproved, err))
-	case ofPasses != none:
-		return ofPasses
 	case time.Since(v.time) >= l.base.freshFor():
 		return ageing
 	}
@@ -91,7 +85,7 @@ func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version, guar
 	if !guarded && l.base.canaries.release(v, ask) == nil {
 		return silent
 	}
-	keys, err := server.ask(ctx, v.zoneName().String(), dns.TypeDNSKEY)
+	keys, err := server.ask(ctx, v.apex.String(), dns.TypeDNSKEY)
 	if err != nil {
 		return silent
 	}
@@ -105,7 +99,7 @@ func (l *Light) inspect(ctx context.Context, server *dnsServer, v *version, guar
 // keepsDenials reports whether the server has raised the TTL of 0 that [Light.send] gives every NSEC and NSEC3 record.
 // PowerDNS always raises it to a second.
 func (s *dnsServer) keepsDenials(ctx context.Context, v *version) bool {
-	denial, err := s.ask(ctx, v.zoneName().String(), unusedType)
+	denial, err := s.ask(ctx, v.apex.String(), unusedType)
 	return err == nil && slices.ContainsFunc(denial.Ns, func(rr dns.RR) bool {
 		h := rr.Header()
 		return (h.Rrtype == dns.TypeNSEC || h.Rrtype == dns.TypeNSEC3) && h.Ttl > 1

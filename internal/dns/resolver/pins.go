@@ -78,11 +78,3 @@ func (p Pins) client() *http.Client {
 	transport.DialContext = p.dial
 	return &http.Client{Transport: transport}
 }
-
-// OracleClient returns the one for a private log's oracle, whose name may lie in the very zone that it opens.
-func (p Pins) OracleClient() *http.Client {
-	c := p.client()
-	c.Transport.(*http.Transport).MaxIdleConnsPerHost = maxProving
-	c.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return c
-}

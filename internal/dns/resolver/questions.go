@@ -20,12 +20,11 @@ import (
 // A desk sends the replies to a DNS server's ordinary questions.
 type desk struct {
 	*Resolver
-	log    *slog.Logger // for what may fail with every question
-	alarms *slog.Logger // likewise, but no flood of other failures silences it
+	log *slog.Logger // for what may fail with every question
 }
 
 func (r *Resolver) newDesk() desk {
-	return desk{r, slog.New(&quiet{Handler: r.config.Log.Handler()}), slog.New(&quiet{Handler: r.config.Log.Handler()})}
+	return desk{r, slog.New(&quiet{Handler: r.config.Log.Handler()})}
 }
 
 // admit reports whether a question is for the log to answer. If not, it has replied.

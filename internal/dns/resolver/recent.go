@@ -74,11 +74,6 @@ func (r *recentProofs) takeOwnProof(name snapshot.Name, now time.Time) bool {
 	return !justProved && r.ownProofs.AllowN(now, 1)
 }
 
-// takeRenewal is like that, but only once the cache is about to lapse.
-func (r *recentProofs) takeRenewal(now time.Time) bool {
-	return now.Sub(r.lastRenewed()) >= recentFor/2 && r.ownProofs.AllowN(now, 1)
-}
-
 // reply fails with [light.ErrIncomplete] unless the cache is renewed, and decides the answer. It also returns the statement that answers.
 func (r *recentProofs) reply(name snapshot.Name, rrtype uint16, now time.Time) (*light.Reply, *client.Entry, error) {
 	r.mu.RLock()
@@ -88,11 +83,4 @@ func (r *recentProofs) reply(name snapshot.Name, rrtype uint16, now time.Time) (
 	}
 	reply, err := r.cache.Reply(name, rrtype)
 	return reply, r.head, err
-}
-
-// read shows the cache to f, if it has an apex. It reports whether the cache is renewed, and f has returned true.
-func (r *recentProofs) read(now time.Time, f func(*light.Cache, *client.Entry) bool) bool {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.cache.Apex() != "" && f(&r.cache, r.head) && now.Sub(r.renewed) < recentFor
 }

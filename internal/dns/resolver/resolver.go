@@ -9,7 +9,7 @@
 // servers hold is in served.go and audit.go, whether they validate it in flaws.go, whether
 // their packets pass the guard in guarded.go, and what all that means for /readyz in health.go.
 //
-// A [Light] holds no zone, and answers the resolver's questions from proofs (light.go). Either kind reads a private log through private.go.
+// A [Light] holds no zone, and answers the resolver's questions from proofs (light.go).
 package resolver
 
 import (
@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,6 @@ import (
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/dns/light"
 	"halden.example/halden/internal/dns/localsign"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/pages"
 )
@@ -63,11 +61,6 @@ type Config struct {
 	FallBack bool
 	// Signer, unless it is nil, signs every answer in place of the zone's keys.
 	Signer *localsign.Key
-
-	// Private must be set for a private log, and only for that: see private.go.
-	Private *reader.Reader
-	// ClientPasses, unless it is 0, is how many new passes a second one client of the DNS server gets: see rations.go.
-	ClientPasses int
 
 	Log *slog.Logger
 
@@ -106,8 +99,6 @@ type Resolver struct {
 	desk     desk
 	prover   light.Prover
 	canaries canaries
-	opener   *opener        // nil for a public log
-	workers  sync.WaitGroup // those of the waiting lists
 }
 
 // CheckEvery returns an error unless [Config.Every] may have that value.
@@ -142,7 +133,7 @@ func open(config Config, prepare func(*Resolver) error) (_ *Resolver, err error)
 		return nil, errors.New("the maximum age must be positive")
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	r := &Resolver{config: config, started: time.Now(), opener: newOpener(config)}
+	r := &Resolver{config: config, started: time.Now()}
 	r.desk = r.newDesk()
 	if r.folder, err = disk.OpenFolder(config.Data); err != nil {
 		return nil, err
@@ -229,21 +220,17 @@ func (r *Resolver) Run(ctx context.Context) error {
 	defer r.pages.Close()
 	defer r.mirror.close()
 	r.config.Log.Info("listening for zone transfers", "address", r.Addr())
-	defer r.workers.Wait()
 	f := newFollower(r)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.run(ctx) })
 	group.Go(func() error {
-		return r.port.ServeQueries(ctx, dnsserver.Handlers{Query: r.answerer(ctx), Other: r.answer})
+		return r.port.ServeQueries(ctx, dnsserver.Handlers{Query: r.answerQuery, Other: r.answer})
 	})
 	group.Go(func() error { r.watchSilence(ctx); return nil })
 	group.Go(func() error { r.watchClosing(ctx); return nil })
-	group.Go(func() error { r.keepSaving(ctx); return nil })
 	group.Go(func() error { r.watch(ctx); return nil })
 	for _, server := range r.servers {
-		if r.opener == nil {
-			group.Go(func() error { r.notify(ctx, server); return nil })
-		}
+		group.Go(func() error { r.notify(ctx, server); return nil })
 		group.Go(func() error { r.audit(ctx, server); return nil })
 	}
 	return group.Wait()

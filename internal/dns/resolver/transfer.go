@@ -21,7 +21,7 @@ func isTransfer(request *dns.Msg) bool {
 
 // answer serves a secondary its transfers, and refuses any other request.
 func (r *Resolver) answer(w dns.ResponseWriter, request *dns.Msg) {
-	if !isTransfer(request) || r.opener != nil {
+	if !isTransfer(request) {
 		refuse(w, request)
 		return
 	}

@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/private"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
@@ -78,16 +76,7 @@ func newVersion(at position, old *version) (*version, error) {
 	if v.soa = zone.SOA(v.apex, at.snapshot.Lookup(v.apex)); v.soa == nil {
 		return nil, errors.New("not all of its names lie under one SOA record")
 	}
-	if head, err := private.ReadHead(v.apex, at.snapshot.Lookup(v.apex)); err == nil {
-		v.soa.Serial = head.Serial
-	}
 	return v, nil
-}
-
-// zoneName returns the name under which DNS servers know the zone. That is not the apex of a private log.
-func (v *version) zoneName() snapshot.Name {
-	name, _ := private.ZoneOf(v.apex)
-	return cmp.Or(name, v.apex)
 }
 
 // check returns an error if a DNS server would refuse v, load only part of it, or find

@@ -1,14 +1,11 @@
 package resolver
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"halden.example/halden/internal/dns/dnsserver"
-	"halden.example/halden/internal/dns/private"
-	"halden.example/halden/snapshot"
 )
 
 // These bound a light resolver's memory, whatever its DNS server asks and its servers send.
@@ -18,31 +15,17 @@ const (
 	maxWaiting = 2048 // questions for which no request is out
 )
 
-// A waiter is a question that needs a proof, or a pass.
+// A waiter is a question that needs a proof.
 type waiter struct {
 	*dnsserver.Query
 	arrived time.Time
 	own     bool // no proof that came before it will do
-
-	// Only for a private log.
-	labels []snapshot.Name // of the entries that its tries have come to
-	passes []snapshot.Name // whose passes it waits for
-	key    private.Key     // of those
-}
-
-// deferred returns a waiter that outlasts its question's handler.
-func (w waiter) deferred() waiter {
-	if w.arrived.IsZero() {
-		w.Query, w.arrived = w.Defer(), time.Now()
-	}
-	return w
 }
 
 // A waitingList hands questions to at most [maxProving] workers, the newest first. After a stall or in a flood the
 // oldest have been given up by their askers, and to work through those would make every later question late too.
 type waitingList struct {
 	patience time.Duration // how long a question may wait for a worker
-	batch    int           // how many questions a worker takes at once, by default [maxBatch]
 
 	mu      sync.Mutex
 	waiters []waiter // the newest last
@@ -66,7 +49,7 @@ func (w *waitingList) take(now time.Time) (batch, dropped []waiter) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	dropped = w.dropOldest(now)
-	rest := max(len(w.waiters)-cmp.Or(w.batch, maxBatch), 0)
+	rest := max(len(w.waiters)-maxBatch, 0)
 	batch = slices.Clone(w.waiters[rest:])
 	w.waiters = slices.Delete(w.waiters, rest, len(w.waiters))
 	if len(batch) == 0 {

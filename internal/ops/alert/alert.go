@@ -24,7 +24,6 @@ const (
 	Unexpected Kind = "unexpected"
 	Served     Kind = "dns"
 	Uncovered  Kind = "uncovered"
-	Alarm      Kind = "alarm"
 	Evidence   Kind = "evidence"
 	Failing    Kind = "failing"
 	Recovered  Kind = "recovered"
@@ -32,7 +31,7 @@ const (
 )
 
 // Kinds are all of them.
-var Kinds = []Kind{Change, Unexpected, Served, Uncovered, Alarm, Evidence, Failing, Recovered, Test}
+var Kinds = []Kind{Change, Unexpected, Served, Uncovered, Evidence, Failing, Recovered, Test}
 
 // An Alert is what is saved and posted, as JSON.
 type Alert struct {

@@ -145,8 +145,8 @@ func ReadNode(path string) (n *Node, isReplica bool, err error) {
 	return n, isReplica, err
 }
 
-// Write writes a configuration file.
-func Write[C Witness | Replica | Blinder | Oracle](path string, c *C) error {
+// Write writes a [Witness] or a [Replica] to a configuration file.
+func Write[C Witness | Replica](path string, c *C) error {
 	var text bytes.Buffer
 	if err := toml.NewEncoder(&text).Encode(c); err != nil {
 		return err
@@ -160,31 +160,12 @@ const noRemovals = math.SmallestNonzeroFloat64
 // Decode is the inverse of [Write]. It checks no setting, and leaves the paths as they are.
 func Decode(text string, whole any) (toml.MetaData, error) {
 	meta, err := toml.Decode(text, whole)
-	if c, ok := whole.(interface{ policy() *gate.Policy }); ok && c.policy().RemovalPercent == 0 && slices.ContainsFunc(meta.Keys(), func(key toml.Key) bool {
+	if c, ok := whole.(*Replica); ok && c.Policy.RemovalPercent == 0 && slices.ContainsFunc(meta.Keys(), func(key toml.Key) bool {
 		return strings.EqualFold(key.String(), "policy.removal_percent") // the decoder ignores case too
 	}) {
-		c.policy().RemovalPercent = noRemovals
+		c.Policy.RemovalPercent = noRemovals
 	}
 	return meta, err
-}
-
-func (c *Replica) policy() *gate.Policy { return &c.Policy }
-
-func checkPolicy(p gate.Policy) error {
-	if !(0 <= p.RemovalPercent && p.RemovalPercent <= 100) {
-		return errors.New("policy.removal_percent must be from 0 to 100")
-	}
-	return nil
-}
-
-func (p Primary) check() error {
-	switch {
-	case p != Primary{} && slices.Contains([]string{p.Address, p.Zone, p.Key, p.Notify}, ""):
-		return errors.New("primary needs all of address, zone, tsig_key and notify")
-	case p.TLSName != "" && p.TLSRoots == "":
-		return errors.New("primary.tls_name needs tls_ca, or the transfers would not use TLS")
-	}
-	return nil
 }
 
 func read[C any](path string, parse func(text, dir string) (*C, error)) (*C, error) {
@@ -217,7 +198,7 @@ func parseWitness(text, dir string) (*Witness, error) {
 func parseReplica(text, dir string) (*Replica, error) {
 	c := &Replica{Interval: time.Second}
 	err := c.parse(text, dir, c, &c.Token, &c.Zone, &c.Primary.Key, &c.Primary.TLSRoots, &c.HTTPS.Certificate, &c.HTTPS.Key)
-	switch err = cmp.Or(err, checkPolicy(c.Policy), c.Primary.check()); {
+	switch {
 	case err != nil:
 		return nil, err
 	case c.Token == "":
@@ -226,42 +207,42 @@ func parseReplica(text, dir string) (*Replica, error) {
 		return nil, errors.New(`interval must be at least "10ms"`)
 	case c.Limit() != 0 && !c.Limit().Valid():
 		return nil, fmt.Errorf("zone_limit_mib must be from %d to %d", snapshot.MaxSize>>20, snapshot.MaxLimit>>20)
+	case !(0 <= c.Policy.RemovalPercent && c.Policy.RemovalPercent <= 100):
+		return nil, errors.New("policy.removal_percent must be from 0 to 100")
 	case c.HTTPS != HTTPS{} && slices.Contains([]string{c.HTTPS.Listen, c.HTTPS.Certificate, c.HTTPS.Key}, ""):
 		return nil, errors.New("https needs all of listen, certificate and key")
+	case c.Primary != Primary{} && slices.Contains([]string{c.Primary.Address, c.Primary.Zone, c.Primary.Key, c.Primary.Notify}, ""):
+		return nil, errors.New("primary needs all of address, zone, tsig_key and notify")
+	case c.Primary.TLSName != "" && c.Primary.TLSRoots == "":
+		return nil, errors.New("primary.tls_name needs tls_ca, or the transfers would not use TLS")
 	case !slices.Contains(c.Authorities, c.Advertise):
 		return nil, fmt.Errorf("authorities must list this replica's own address, %q", c.Advertise)
 	}
 	return c, nil
 }
 
-// decodeIn is [Decode] for a file in dir. It refuses an unknown setting, and makes the paths absolute.
-func decodeIn(text, dir string, whole any, paths ...*string) error {
+// parse decodes text into whole, of which n is a part, and checks that part.
+// It makes n's paths, and the further ones given, absolute.
+func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
 	meta, err := Decode(text, whole)
 	if err != nil {
 		return err
 	}
-	if unknown := meta.Undecoded(); len(unknown) > 0 && len(unknown[0]) > 1 {
+	unknown := meta.Undecoded()
+	if len(unknown) > 0 && len(unknown[0]) > 1 {
 		return fmt.Errorf("unknown setting %q: check its spelling, or move it above the first heading if it is not for [%s]", unknown[0], unknown[0][0])
-	} else if len(unknown) > 0 {
+	}
+	if len(unknown) > 0 {
 		return fmt.Errorf("unknown setting %q", unknown[0])
-	}
-	for _, p := range paths {
-		if *p != "" && !filepath.IsAbs(*p) {
-			*p = filepath.Join(dir, *p)
-		}
-	}
-	return nil
-}
-
-// parse decodes text into whole, of which n is a part, and checks that part.
-// It makes n's paths, and the further ones given, absolute.
-func (n *Node) parse(text, dir string, whole any, paths ...*string) error {
-	if err := decodeIn(text, dir, whole, append(paths, &n.Key, &n.Roster, &n.Data)...); err != nil {
-		return err
 	}
 	for _, s := range [][2]string{{"key", n.Key}, {"roster", n.Roster}, {"data", n.Data}, {"listen", n.Listen}, {"http", n.HTTP}} {
 		if s[1] == "" {
 			return fmt.Errorf("%s is not set", s[0])
+		}
+	}
+	for _, p := range append(paths, &n.Key, &n.Roster, &n.Data) {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
 		}
 	}
 	n.Advertise = cmp.Or(n.Advertise, n.Listen)

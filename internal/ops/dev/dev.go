@@ -38,7 +38,6 @@ type Options struct {
 	Witnesses int    // by default as many as Dir has, or else [DefaultWitnesses]
 	Listen    string // the first replica's HTTP address
 	Zone      string // a zone file; by default, the example zone
-	Private   bool   // publish the zone through a blinder, and run an oracle
 	Interval  time.Duration
 	Profile   bool
 	Say       func(progress string) // hears of a long start
@@ -50,8 +49,6 @@ type Network struct {
 	Dir string
 	// Exits reports each node that ends before [Network.Stop].
 	Exits <-chan Exit
-	// Private is nil unless the log is a private one.
-	Private *Private
 
 	lock      *disk.Folder
 	ports     portPicker
@@ -78,10 +75,7 @@ func Start(o Options) (_ *Network, err error) {
 		return nil, err
 	}
 	var batch []byte
-	if n.Private, err = n.planPrivate(o, &plan); err != nil {
-		return nil, err
-	}
-	if o.Zone != "" && n.Private == nil {
+	if o.Zone != "" {
 		if batch, err = n.takeZone(o); err != nil {
 			return nil, err
 		}
@@ -98,9 +92,6 @@ func Start(o Options) (_ *Network, err error) {
 	if err == nil {
 		n.Network, err = config.LayOut(plan)
 	}
-	if err == nil && n.Private != nil {
-		err = n.layOutPrivate(plan.Program)
-	}
 	if err == nil && len(resumed) == 0 && len(batch) > largeZone {
 		o.Say(fmt.Sprintf("the zone takes %d MB, and each node will now check it", len(batch)/1e6))
 		err = n.HandOut(batch)
@@ -108,7 +99,7 @@ func Start(o Options) (_ *Network, err error) {
 	if n.ports.release(); err != nil {
 		return nil, err
 	}
-	n.processes, err = startGroup(append(n.members(), n.Private.members()...))
+	n.processes, err = startGroup(n.members())
 	n.Exits = n.processes.exits
 	return n, err
 }
@@ -164,15 +155,6 @@ const nodesFile = "nodes.json"
 // WriteNodes writes nodes.json, which tells people and programs where the nodes
 // are. It first gives those that are slow to start up to 3 s to do so.
 func (n *Network) WriteNodes() error {
-	if n.Private != nil { // the format of nodes.json has no room for other roles
-		if err := n.writeMembers(privateNodesFile, n.Private.members(), n.processes.pids[len(n.members()):]); err != nil {
-			return err
-		}
-	}
-	return n.writeMembers(nodesFile, n.members(), n.processes.pids)
-}
-
-func (n *Network) writeMembers(file string, members []config.Member, pids []int) error {
 	type node struct {
 		Role  string   `json:"role"`
 		Index int      `json:"index"`
@@ -183,17 +165,17 @@ func (n *Network) writeMembers(file string, members []config.Member, pids []int)
 	}
 	var nodes []node
 	deadline := time.Now().Add(3 * time.Second)
-	for i, m := range members {
+	for i, m := range n.members() {
 		for !started(m) && time.Now().Before(deadline) {
 			time.Sleep(10 * time.Millisecond)
 		}
-		nodes = append(nodes, node{m.Role, m.Index, pids[i], m.URL, m.Data, m.Argv})
+		nodes = append(nodes, node{m.Role, m.Index, n.processes.pids[i], m.URL, m.Data, m.Argv})
 	}
 	text, err := json.MarshalIndent(nodes, "", "  ")
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(n.lock, file, append(text, '\n'))
+	return disk.WriteFile(n.lock, nodesFile, append(text, '\n'))
 }
 
 // started reports whether a witness has opened its port, or a replica gives its head. For that a

@@ -67,9 +67,6 @@ func (c *processGroup) start(members []config.Member) error {
 		if m.Role == "authority" {
 			processors, late = min(8, runtime.NumCPU()), slack.Replica
 		}
-		if m.Role == "blinder" || m.Role == "oracle" {
-			processors = runtime.GOMAXPROCS(0)
-		}
 		slack.Bequeath(late)
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", processors))
 		err = cmd.Start()

@@ -66,10 +66,6 @@ type exam struct {
 // Examine checks the node that a configuration file describes. The checks that
 // need a view from outside are skipped unless there is the URL of a replica.
 func Examine(ctx context.Context, file string, servers []string, report func(Finding)) {
-	if role := config.PrivateRole(file); role != "" {
-		examinePrivate(ctx, role, file, report)
-		return
-	}
 	c, isReplica, err := config.ReadNode(file)
 	var replica *config.Replica
 	if err == nil && isReplica {

@@ -18,7 +18,6 @@ import (
 	"strings"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/dns/private"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/userfile"
@@ -50,7 +49,6 @@ func companions(c *config.Replica) map[string]string {
 type Log struct {
 	Origin    string
 	Zone      string // the path of a zone file
-	Private   string // in place of that, the name of the zone whose private log this is
 	Replay    bool   // see [config.Replica]
 	Witnesses []cosign.Listing
 	Threshold int // by default, [config.DefaultThreshold]
@@ -66,21 +64,6 @@ func (l Log) roster(authority string) (*cosign.Roster, error) {
 	return cosign.ParseRoster(cosign.FormatRoster(l.Origin, 1, authority, threshold, l.Witnesses))
 }
 
-// firstZone returns the text of a zone file that loads.
-func (l Log) firstZone() ([]byte, error) {
-	if l.Private != "" {
-		name, err := config.ParsePrivateZone(l.Private)
-		if err != nil {
-			return nil, err
-		}
-		return []byte(private.FirstZone(name)), nil
-	}
-	if _, err := zone.LoadFile(l.Zone); err != nil {
-		return nil, err
-	}
-	return userfile.Bytes(l.Zone, maxZoneFile)
-}
-
 // Authority makes the key, the first roster and the first replica of a new log, and starts that.
 func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster, err error) {
 	role, err := m.role("authority")
@@ -92,9 +75,8 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	}
 	// All that can be wrong with the input is found before the authority's key is written.
 	trial, err := cosign.GenerateAuthorityKey(rand.Reader, log.Origin)
-	var text []byte
 	if err == nil {
-		text, err = log.firstZone()
+		_, err = zone.LoadFile(log.Zone)
 	}
 	if err == nil && log.OwnWitness != "" {
 		err = m.makeOwnWitness(&log)
@@ -102,6 +84,10 @@ func (m Machine) Authority(ctx context.Context, log Log) (roster *cosign.Roster,
 	if err == nil {
 		_, err = log.roster(trial.Verifier())
 	}
+	if err != nil {
+		return nil, err
+	}
+	text, err := userfile.Bytes(log.Zone, maxZoneFile)
 	if err != nil {
 		return nil, err
 	}

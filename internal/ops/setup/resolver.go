@@ -21,8 +21,6 @@ import (
 	"halden.example/halden/deploy"
 	"halden.example/halden/internal/dns/guard"
 	"halden.example/halden/internal/dns/localsign"
-	"halden.example/halden/internal/dns/private"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/resolver"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/ops/config"
@@ -39,8 +37,6 @@ type ResolverOptions struct {
 	Trust    Trust
 	ZoneName string        // if empty, it is taken from the log
 	Every    time.Duration // unless it is 0, a whole copy polls
-	Oracles  []string      // the URLs of the oracles of a private log, which needs SignLocally
-	PassKey  string        // the ID of its key, or ""
 	ZoneOptions
 
 	Server  string   // the name of one of [DNSServers]; if empty, as before, or the only one that is installed
@@ -78,7 +74,7 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		return err
 	}
 	offline := m.Root != "" && o.ZoneName != ""
-	apex, keys, err := zoneOf(ctx, c, o, offline)
+	apex, keys, err := zoneOf(ctx, c, o.ZoneName, offline)
 	if err != nil {
 		return err
 	}
@@ -87,7 +83,7 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 	}
 	var pins resolver.Pins
 	if !offline {
-		pins = lookUpPins(ctx, slices.Concat(o.Trust.Servers, o.Oracles))
+		pins = lookUpPins(ctx, o.Trust.Servers)
 	}
 	return m.withPlan(func(p *plan) error {
 		z, err := p.place(roster.ID(), apex)
@@ -99,9 +95,6 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		}
 		if err := m.checkFindable(o.Trust.Servers, pins, p); err != nil {
 			return err
-		}
-		if len(o.Oracles) > 0 && m.checkFindable(o.Oracles, pins, p) != nil {
-			return errors.New("give at least one --oracle by its address, or list its name in /etc/hosts: this machine cannot look that name up without the oracle")
 		}
 		if err := m.pinForReader(filepath.Join(z.dir(), "roster.txt"), roster); err != nil {
 			return err
@@ -140,7 +133,7 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 		return err
 	}
 	if z.SignLocally && (p.Server != "unbound" && p.Server != "" || z.Name == ".") {
-		return errors.New("local signing, which --sign-locally and --oracle set up, is for Unbound, and a zone other than the root: docs/local-signing.md has the steps for the rest")
+		return errors.New("--sign-locally is for Unbound, and a zone other than the root: docs/local-signing.md has the steps for the rest")
 	}
 	if p.Observe && slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.SignLocally }) {
 		return errors.New("--observe is for the guard, and this machine signs a zone locally")
@@ -149,8 +142,7 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 }
 
 // zoneOf returns the apex of the log's zone, and unless the machine is offline its keys.
-func zoneOf(ctx context.Context, c *client.Client, o ResolverOptions, offline bool) (apex snapshot.Name, keys keySet, err error) {
-	given := o.ZoneName
+func zoneOf(ctx context.Context, c *client.Client, given string, offline bool) (apex snapshot.Name, keys keySet, err error) {
 	if given != "" {
 		if apex, err = zone.ParseName(given); err != nil || offline {
 			return apex, keys, err
@@ -159,15 +151,6 @@ func zoneOf(ctx context.Context, c *client.Client, o ResolverOptions, offline bo
 	proved, records, err := resolver.ProveApex(ctx, c)
 	if err != nil {
 		return "", keys, fmt.Errorf("no server shows which zone the log has; check --server: %w", err)
-	}
-	name, isPrivate := private.ZoneOf(proved)
-	switch {
-	case isPrivate && len(o.Oracles) == 0:
-		return "", keys, reader.ErrNeedsOracle
-	case !isPrivate && len(o.Oracles) > 0:
-		return "", keys, reader.ErrPublic
-	case isPrivate:
-		proved, records = name, nil
 	}
 	if given != "" && proved != apex {
 		return "", keys, fmt.Errorf("the log has the zone %v, and not %v", proved, apex)
@@ -236,27 +219,12 @@ func (z zonePlan) settings(o ResolverOptions, pins resolver.Pins) []byte {
 	if z.FallBack {
 		text = fmt.Appendf(text, "OPTIONS=--on-stale=dnssec\n")
 	} else if z.SignLocally {
-		options := fmt.Sprintf("--sign-with=/run/credentials/%s.service/local.key", z.unit())
-		if len(o.Oracles) > 0 {
-			options = fmt.Sprintf("'%s %s'", options, strings.Join(OracleArguments(o.Oracles, o.PassKey), " "))
-		}
-		text = fmt.Appendf(text, "OPTIONS=%s\n", options)
+		text = fmt.Appendf(text, "OPTIONS=--sign-with=/run/credentials/%s.service/local.key\n", z.unit())
 	}
 	if z.Instance != "" || z.SignLocally {
 		text = fmt.Appendf(text, "LISTEN=%s\nHTTP=%s\n", z.address(), z.http())
 	}
 	return text
-}
-
-// OracleArguments returns the flags with which a unit reads a private log.
-func OracleArguments(oracles []string, passKey string) (arguments []string) {
-	for _, url := range oracles {
-		arguments = append(arguments, "--oracle="+url)
-	}
-	if passKey != "" {
-		arguments = append(arguments, "--pass-key="+passKey)
-	}
-	return arguments
 }
 
 // startZone starts a zone's "halden resolver", and waits until that has verified the zone.

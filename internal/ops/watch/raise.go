@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/monitor"
-	"halden.example/halden/internal/dns/private/reader"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/ops/alert"
 	"halden.example/halden/snapshot"
@@ -31,8 +30,6 @@ func kindOf(e monitor.Event) alert.Kind {
 		return alert.Change
 	case e.Kind == monitor.Unexpected:
 		return alert.Unexpected
-	case e.Kind == monitor.Alarm:
-		return alert.Alarm
 	case e.Kind == monitor.Evidence:
 		return alert.Evidence
 	case e.Below != "":
@@ -49,7 +46,7 @@ func (w *Watch) gather(e monitor.Event) {
 	}
 	if len(w.gathered) > 0 {
 		first := w.gathered[0]
-		apart := kind == alert.Evidence || kind == alert.Alarm || kind == alert.Change && e.Number != first.Number
+		apart := kind == alert.Evidence || kind == alert.Change && e.Number != first.Number
 		if apart || kind != kindOf(first) || len(w.gathered) == maxEvents {
 			w.raiseGathered()
 		}
@@ -85,7 +82,7 @@ func identity(events []monitor.Event) string {
 	for _, e := range events {
 		fmt.Fprintln(&id, e.Name, e.Removed, e.Added, e.Edits, e.Unexpected, e.Missing, e.Text)
 	}
-	if events[0].Kind == monitor.Change || events[0].Kind == monitor.Alarm && !events[0].Time.IsZero() { // a new key has a time
+	if events[0].Kind == monitor.Change {
 		return fmt.Sprint(id.String(), events[0].Number)
 	}
 	return id.String() + time.Now().UTC().Format(time.DateOnly)
@@ -135,7 +132,6 @@ func (w *Watch) fill(ctx context.Context, file *proof.File, events []monitor.Eve
 		return w.addBothSides(ctx, file, step)
 	case step != nil && len(step.Entry.Payload) <= maxPayload:
 		file.Names = names
-		toProve(file, step.OpenedAfter)
 		return w.maker.AddEdits(ctx, file, step.Entry)
 	}
 	for _, name := range names {
@@ -148,17 +144,9 @@ func (w *Watch) fill(ctx context.Context, file *proof.File, events []monitor.Eve
 	return nil
 }
 
-// toProve returns the names that the log has for a file's. With a private log's zone, it adds their passes to the file.
-func toProve(file *proof.File, z *reader.Zone) []snapshot.Name {
-	if z == nil {
-		return file.Names
-	}
-	return file.AddPasses(z.For(file.Names...))
-}
-
 // addBothSides proves the records after a statement, and before it.
 func (w *Watch) addBothSides(ctx context.Context, file *proof.File, step *monitor.Step) error {
-	err := w.maker.AddRecords(ctx, file, step.Entry, step.After.ProveAll(toProve(file, step.OpenedAfter)))
+	err := w.maker.AddRecords(ctx, file, step.Entry, step.After.ProveAll(file.Names))
 	if err != nil || step.Entry.Number == 1 {
 		return err
 	}
@@ -166,7 +154,7 @@ func (w *Watch) addBothSides(ctx context.Context, file *proof.File, step *monito
 	if err != nil {
 		return err
 	}
-	return w.maker.AddRecords(ctx, file, before, step.Before.ProveAll(toProve(file, step.OpenedBefore)))
+	return w.maker.AddRecords(ctx, file, before, step.Before.ProveAll(file.Names))
 }
 
 // raise is safe for concurrent use.

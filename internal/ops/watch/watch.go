@@ -71,7 +71,6 @@ func (w *Watch) Seen(kind monitor.Kind) bool {
 // Run returns the error of the last pass, and that of any alert which is not delivered.
 func (w *Watch) Run(ctx context.Context) error {
 	w.maker.Client, w.seen, w.names = w.Monitor.Client, map[monitor.Kind]bool{}, w.Monitor.Names
-	w.maker.Private = w.Monitor.Private
 	w.reading = outage{task: "read the log", since: time.Now()}
 	w.outages = map[*outage]error{&w.reading: errStarting}
 	w.status = metrics.Monitor{Alerts: map[string]uint64{}}

@@ -17,7 +17,6 @@ const (
 	leastNoise = 8
 
 	maxName, maxLabel = 255, 63
-	firstPrivateType  = 0xff00
 )
 
 // noiseIn yields where each run of noise begins and ends, in order. It tries every place until one looks like the start
@@ -102,8 +101,6 @@ func noiseInData(rrtype int, data []byte) (from, to int) {
 	case rrtype == int(dns.TypeNSEC3) && len(data) > 5: // the next name's hash, after the salt and a length
 		from = 6 + int(data[4])
 		return from, min(from+20, len(data))
-	case rrtype >= firstPrivateType: // as a private log's encrypted entries are
-		return 0, len(data)
 	}
 	return 0, 0
 }
