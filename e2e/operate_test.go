@@ -155,9 +155,28 @@ func TestARestoreIsNotDeclaredForAnEmptyMountPoint(t *testing.T) {
 	n.stop("ann")
 	n.check(os.Rename(ann.path("data"), ann.path("volume")))
 	n.refused("not mounted", "witness", "restored", n.as("ann"))
+	n.check(os.RemoveAll(ann.path("data")))
+	n.stop("bob") // or the log would go on, and ann would sign from the mount point
 	n.start("ann")
 	n.awaitObstacle("ann", "sitting_out")
 	n.stop("ann")
+	n.check(os.Remove(ann.path("data.restored")))
+	n.refused("not mounted", "witness", "restored", n.as("ann"))
+
+	// F5013. The declaration reaches the disk all the same.
+	n.check(os.RemoveAll(ann.path("data")))
+	n.check(os.Rename(ann.path("volume"), ann.path("data")))
+	n.start("ann")
+	n.awaitObstacle("ann", "sitting_out")
+}
+
+// F5013. A folder in the note's place keeps even root from writing it.
+func TestARestoreWhoseNoteCannotBeWrittenFails(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat")
+	n.awaitSigning("ann")
+	n.stop("ann")
+	n.check(os.Mkdir(n.hosts["ann"].path("data.restored"), 0o700))
 	n.refused("not mounted", "witness", "restored", n.as("ann"))
 }
 

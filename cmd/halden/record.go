@@ -169,12 +169,7 @@ the log has passed all that it could have signed: about 12 statements.`,
 		Args:    cobra.NoArgs,
 	}, "Declared. Start the witness: it will sit out, and then sign again by itself.",
 		func(folder disk.FS, _ []string) error {
-			if blank, err := witness.IsBlank(folder); err != nil {
-				return err
-			} else if blank {
-				return errors.New("the data folder holds no record of any signature: if the restored data is on a disk that is not mounted, mount it and run this again; otherwise start the witness, which will sit out")
-			}
-			leftOver, err := witness.MayBeLeftOver(folder)
+			blank, err := witness.IsBlank(folder)
 			if err != nil {
 				return err
 			}
@@ -188,8 +183,11 @@ the log has passed all that it could have signed: about 12 statements.`,
 			if err != nil {
 				return err
 			}
-			if err := node.DeclareRestoreBeside(c.Data, folder); err != nil && leftOver {
-				return fmt.Errorf("this folder will sit out, but a disk that is mounted at %s later would not: if there is one, mount it and run this again: %w", c.Data, err)
+			if err := node.DeclareRestoreBeside(c.Data, folder); err != nil {
+				return fmt.Errorf("this folder will sit out, but a disk that is mounted at %s later would not: if the restored data is on a disk that is not mounted, mount it and run this again: %w", c.Data, err)
+			}
+			if blank {
+				return errors.New("this folder will sit out, but it holds no record of a recent signature: if the restored data is on a disk that is not mounted, mount it and run this again; otherwise start the witness")
 			}
 			return nil
 		})

@@ -77,7 +77,7 @@ func amend(fsys disk.FS, change func(*record) error) error {
 	return r.save()
 }
 
-// IsBlank reports whether a folder is empty, or has only the record that a start from an empty folder makes.
+// IsBlank reports whether a folder is empty, or has only a record that has sat out and signed nothing since, as after a start from an empty folder.
 // One that has lost its record, and kept its promise or its log, is not.
 func IsBlank(fsys disk.FS) (bool, error) {
 	names, err := fsys.List()
@@ -94,16 +94,8 @@ func IsBlank(fsys disk.FS) (bool, error) {
 		}
 		return !slices.ContainsFunc(names, isKept), r.log.Close()
 	}
-	return r.SittingOut && neverUsed(r) && !r.Exported, r.log.Close()
-}
-
-// MayBeLeftOver reports whether a folder's record was exported, or has no signature, as may one that lies under a mount point.
-func MayBeLeftOver(fsys disk.FS) (bool, error) {
-	r, err := openRecord(fsys)
-	if r == nil {
-		return false, err
-	}
-	return err == nil && (r.Exported || neverUsed(r)), r.log.Close()
+	hasSatOut := r.SittingOut || r.Barred > 0
+	return hasSatOut && r.reach() <= r.Barred && !r.Exported, r.log.Close()
 }
 
 // A Summary is what a folder's files say of its signing record, taken at their word.
