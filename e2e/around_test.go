@@ -20,7 +20,7 @@ import (
 // serveZones has NSD serve pairs of a zone's name and its text, at port 53 of a host.
 func (s *site) serveZones(host string, pairs ...string) {
 	config := fmt.Sprintf(`server: ip-address: %s username: "" pidfile: "" database: "" zonelistfile: "" xfrdfile: "" xfrdir: %q
-		remote-control: control-enable: no`, host, s.dir)
+		remote-control: control-enable: no`, host, prereq.MemoryFolder(s.t))
 	for i := 0; i < len(pairs); i += 2 {
 		config += fmt.Sprintf("\nzone: name: %q zonefile: %q", pairs[i], write(s.t, s.path(fmt.Sprint(host, "-", i)), pairs[i+1]))
 	}

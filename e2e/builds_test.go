@@ -47,7 +47,7 @@ const (
 // the files that a build with blst has written.
 func TestMixedBuilds(t *testing.T) {
 	if *builds == "" {
-		t.Skip("run .ci/builds")
+		t.Skip("it needs -builds: see .ci/builds")
 	}
 	need(t, "qemu-x86_64", "qemu-arm")
 	usual, pure := []string{"halden"}, []string{filepath.Join(*builds, "linux-amd64")}

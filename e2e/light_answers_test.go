@@ -217,7 +217,7 @@ func TestTwinZonesForceTheLimitsOfALightResolver(t *testing.T) {
 				}
 				// From a file, NSD has the zone before it answers. After a transfer, its process without the zone answers for a moment more.
 				start(t, "nsd", "-d", "-c", write(t, file+".conf", fmt.Sprintf(`server: ip-address: %s username: "" pidfile: "" database: "" zonelistfile: "" xfrdfile: "" xfrdir: %q
-					remote-control: control-enable: no zone: name: %q zonefile: %q`, at(nsd), s.dir, s.apex, file)))
+					remote-control: control-enable: no zone: name: %q zonefile: %q`, at(nsd), prereq.MemoryFolder(t), s.apex, file)))
 				awaitPort(t, nsd)
 				for _, q := range []dns.Question{{Name: "x.tld.", Qtype: dns.TypeA}, {Name: "x.w.tld.", Qtype: dns.TypeTXT}, {Name: "x.w.tld.", Qtype: dns.TypeA}} {
 					name := must(snapshot.ParseName(q.Name))

@@ -149,7 +149,7 @@ func (m *machine) serveFiles(host string, pairs ...string) {
 	}
 	dir := m.t.TempDir()
 	config := fmt.Sprintf(`server: ip-address: %s username: "" pidfile: "" database: "" zonelistfile: "" xfrdfile: "" xfrdir: %q rrl-ratelimit: 0 rrl-size: 100
-		remote-control: control-enable: no`, host, dir)
+		remote-control: control-enable: no`, host, prereq.MemoryFolder(m.t))
 	for i := 0; i < len(pairs); i += 2 {
 		config += fmt.Sprintf("\nzone: name: %q provide-xfr: 0.0.0.0/0 NOKEY zonefile: %q", pairs[i], write(m.t, fmt.Sprint(dir, "/", i), string(must(os.ReadFile(pairs[i+1])))))
 	}

@@ -100,8 +100,8 @@ func setUpMonitor(t *testing.T, root string, args ...string) []string {
 // startRegistryServer starts NSD as a zone's ordinary server. The function that it returns gives it another version.
 func startRegistryServer(t *testing.T, address, apex, text string) (serve func(text string)) {
 	dir := t.TempDir()
-	conf := write(t, dir+"/nsd.conf", fmt.Sprintf(`server: ip-address: %s username: "" database: "" pidfile: "" zonesdir: %[2]q xfrdir: %[2]q xfrdfile: ""
-		zonelistfile: "list" rrl-ratelimit: 0 remote-control: control-enable: no zone: name: %q zonefile: "zone"`, at(address), dir, apex))
+	conf := write(t, dir+"/nsd.conf", fmt.Sprintf(`server: ip-address: %s username: "" database: "" pidfile: "" zonesdir: %q xfrdir: %q xfrdfile: ""
+		zonelistfile: "list" rrl-ratelimit: 0 remote-control: control-enable: no zone: name: %q zonefile: "zone"`, at(address), dir, prereq.MemoryFolder(t), apex))
 	write(t, dir+"/zone", text)
 	nsd := start(t, "nsd", "-d", "-c", conf)
 	awaitText(t, "SOA", func() string { return dig(address, apex, "SOA") })

@@ -36,7 +36,7 @@ options { directory "DIR"; pid-file none; session-keyfile none; listen-on port P
 zone "." { type primary; file "zone"; ixfr-from-differences yes; allow-transfer { key halden; }; also-notify { 127.0.0.1 port NOTIFY key halden; }; };
 `, "AXFR"},
 	"NSD": {"nsd -d -V 2 -c", `
-server: ip-address: 127.0.0.1@PORT username: "" database: "" zonesdir: "DIR" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "DIR"
+server: ip-address: 127.0.0.1@PORT username: "" database: "" zonesdir: "DIR" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "MEMORY"
 remote-control: control-enable: no
 key: name: halden algorithm: hmac-sha256 secret: "SECRET"
 zone: name: "." zonefile: "zone" provide-xfr: 127.0.0.1 halden notify: 127.0.0.1@NOTIFY halden create-ixfr: yes store-ixfr: yes
@@ -63,7 +63,7 @@ func (n *network) startServer(server, first string, pairs ...string) *stockPrima
 	if server == "Knot" {
 		config = knotBlocks.Replace(config)
 	}
-	config = strings.NewReplacer("DIR", dir, "PORT", portOf(p.address), "NOTIFY", portOf(p.notify[0]), "SECRET", primarySecret).Replace(config)
+	config = strings.NewReplacer("DIR", dir, "MEMORY", prereq.MemoryFolder(n.t), "PORT", portOf(p.address), "NOTIFY", portOf(p.notify[0]), "SECRET", primarySecret).Replace(config)
 	p.process = start(n.t, append(strings.Fields(stock.command), write(n.t, filepath.Join(dir, "conf"), config))...)
 	awaitText(n.t, "NOERROR", func() string { return dig(p.address, ".", "SOA") })
 	return p

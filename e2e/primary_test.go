@@ -59,6 +59,20 @@ func startKnotPrimary(t *testing.T, address, secret string, listen []string, fir
 	}
 }
 
+// awaitNotified waits until a replica has acknowledged Knot's NOTIFY. Knot waits 5 s for that, and
+// tries again only after minutes, so it is told to for each time that it has given up.
+func awaitNotified(t *testing.T, knot *process, replica string, serial int) {
+	notify, repeats := "notify, outgoing, remote "+at(replica), 0
+	awaitText(t, fmt.Sprint(notify, ", serial ", serial), func() string {
+		log := knot.log()
+		if timeouts := strings.Count(log, notify+", failed (connection timeout)"); timeouts > repeats {
+			repeats = timeouts
+			output("knotc", "-c", knot.cmd.Args[2], "zone-notify", ".")
+		}
+		return log
+	})
+}
+
 func TestFollowingKnot(t *testing.T) {
 	prereq.Long(t)
 	need(t, "knotd", "knotc", "dig")
@@ -80,7 +94,7 @@ func TestFollowingKnot(t *testing.T) {
 	reload(exampleWith(3, "second. TXT incremental"))
 	awaitText(t, "incremental", s.axfr)
 	awaitText(t, "IXFR, outgoing", knot.log)
-	awaitText(t, "notify, outgoing, remote "+at(listen[0])+", serial 3", knot.log)
+	awaitNotified(t, knot, listen[0], 3)
 	if out := dryRun(file, "3"); !strings.HasPrefix(out, "; names that differ: 0,") {
 		t.Errorf("the published zone is not the primary's:\n%s", out)
 	}

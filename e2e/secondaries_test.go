@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 	"halden.example/halden/snapshot"
 )
@@ -38,7 +39,7 @@ var stockServers = map[string]stockServer{
 	},
 	"NSD": {
 		[]string{"nsd", "-d", "-c"},
-		`server: ip-address: 127.0.0.1@PORT username: "" database: "" pidfile: "" zonesdir: "DIR" xfrdir: "DIR" xfrdfile: "" zonelistfile: "DIR/list"
+		`server: ip-address: 127.0.0.1@PORT username: "" database: "" pidfile: "" zonesdir: "DIR" xfrdir: "MEMORY" xfrdfile: "" zonelistfile: "DIR/list"
 			remote-control: control-enable: no`,
 		`zone: name: "ZONE" request-xfr: AXFR 127.0.0.1@PRIMARY NOKEY`,
 		"",
@@ -101,7 +102,7 @@ func (s stockServer) follow(t *testing.T, zones []*snapshot.Snapshot) secondary 
 	for _, z := range zones {
 		lines = append(lines, strings.ReplaceAll(s.forZone, "ZONE", zone.FindApex(z).String()))
 	}
-	config := strings.NewReplacer("DIR", dir, "PORT", portOf(address), "PRIMARY", portOf(serveZones(t, zones))).Replace(strings.Join(lines, "\n") + "\n")
+	config := strings.NewReplacer("DIR", dir, "MEMORY", prereq.MemoryFolder(t), "PORT", portOf(address), "PRIMARY", portOf(serveZones(t, zones))).Replace(strings.Join(lines, "\n") + "\n")
 	return secondary{start(t, append(slices.Clip(s.argv), write(t, filepath.Join(dir, "conf"), config))...), address}
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/prereq"
 )
 
 // The mock servers.
@@ -160,9 +162,10 @@ var theInternet = sync.OnceValue(func() *internet {
 })
 
 func startNSD(o owner, n *namespace, addresses []string, zones ...zoneFile) {
-	dir := newFolder()
+	dir, inMemory := newFolder(), must(os.MkdirTemp(prereq.Memory, "halden-test-")) // see [prereq.MemoryFolder]
+	o.Cleanup(func() { os.RemoveAll(inMemory) })
 	lines := []string{"remote-control:", "control-enable: no", "server:", `username: ""`, `database: ""`, `pidfile: ""`, `zonelistfile: ""`, `xfrdfile: ""`,
-		`xfrdir: "."`, "answer-cookie: yes", "rrl-ratelimit: 0", "rrl-size: 100", "minimal-responses: yes", "tcp-count: 1000", "zonesdir: " + dir}
+		"xfrdir: " + inMemory, "answer-cookie: yes", "rrl-ratelimit: 0", "rrl-size: 100", "minimal-responses: yes", "tcp-count: 1000", "zonesdir: " + dir}
 	for _, address := range addresses {
 		lines = append(lines, "ip-address: "+strings.Replace(address, ":", "@", 1))
 	}

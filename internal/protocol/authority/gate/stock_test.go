@@ -244,7 +244,7 @@ policy.add(policy.all(policy.FORWARD('127.0.0.1@UPSTREAM')))
 func startStock(t *testing.T, command, file, config string, pairs ...string) string {
 	dir, address := t.TempDir(), testport.Free()
 	_, port, _ := net.SplitHostPort(address)
-	fill := strings.NewReplacer(append(pairs, "DIR", dir, "PORT", port)...).Replace
+	fill := strings.NewReplacer(append(pairs, "DIR", dir, "MEMORY", prereq.MemoryFolder(t), "PORT", port)...).Replace
 	testnet.Must(0, os.WriteFile(filepath.Join(dir, file), []byte(fill(config)), 0o644))
 	argv := strings.Fields(fill(command))
 	if _, err := exec.LookPath(argv[0]); err != nil {
@@ -293,7 +293,7 @@ func TestTheStockValidatorsTakeAllThatTheGatePasses(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
 	all, now, dir := designs(), time.Now(), t.TempDir()
-	config := `server: ip-address: 127.0.0.1@PORT username: "" database: "" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "DIR" rrl-ratelimit: 0 remote-control: control-enable: no `
+	config := `server: ip-address: 127.0.0.1@PORT username: "" database: "" pidfile: "" xfrdfile: "" zonelistfile: "DIR/list" xfrdir: "MEMORY" rrl-ratelimit: 0 remote-control: control-enable: no `
 	serve := func(apex string, s *snapshot.Snapshot) {
 		file := testnet.Must(os.Create(filepath.Join(dir, apex+"zone")))
 		defer file.Close()
