@@ -23,10 +23,16 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 		return fmt.Errorf("the signature of the %v records of %v does not verify", dns.Type(rrtype), name)
 	case good == 0:
 		return fmt.Errorf("the %v records of %v have no signature by a key of the zone", dns.Type(rrtype), name)
-	case rrtype != dns.TypeDNSKEY && countStrangers(records, rrtype, keys) > 1:
+	case !isOfKeys(rrtype) && countStrangers(records, rrtype, keys) > 1:
 		return fmt.Errorf("the %v records of %v have several signatures by keys that the zone lacks, and PowerDNS Recursor gives up after two: remove them", dns.Type(rrtype), name)
 	}
 	return nil
+}
+
+// isOfKeys reports whether a type is one that key-signing keys sign too. In a rollover of the algorithm,
+// two keys may sign such records before they are published (RFC 6781, section 4.1.4).
+func isOfKeys(rrtype uint16) bool {
+	return rrtype == dns.TypeDNSKEY || rrtype == dns.TypeCDS || rrtype == dns.TypeCDNSKEY
 }
 
 // countSignatures judges those signatures of an RRset that name one of the keys. For keys that cannot be checked, see [keysOf].

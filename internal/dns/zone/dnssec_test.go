@@ -88,3 +88,21 @@ func TestAZoneThatUnboundWouldNotValidateDoesNotVerify(t *testing.T) {
 		}
 	}
 }
+
+// F5076: the new key-signing and zone-signing keys both sign the records for the parent, before they are published.
+func TestTwoKeysMaySignCDSRecordsBeforeTheyArePublished(t *testing.T) {
+	for record, passes := range map[string]bool{"CDS 0 0 0 00": true, "CDNSKEY 0 3 0 AA==": true, "TXT x": false} {
+		rrtype := strings.Fields(record)[0]
+		types := "SOA RRSIG NSEC DNSKEY " + rrtype
+		if rrtype == "TXT" {
+			types = "SOA TXT RRSIG NSEC DNSKEY"
+		}
+		lines := []string{"test. 0 " + record, "test. 0 NSEC test. " + types}
+		for tag := range 2 {
+			lines = append(lines, fmt.Sprintf("!test. 0 RRSIG %s 13 1 0 1 0 %d test. AAAA", rrtype, tag))
+		}
+		if err := Verify(signedLines(dns.ZONE, lines...), nil); (err == nil) != passes {
+			t.Errorf("%s: %v", rrtype, err)
+		}
+	}
+}
