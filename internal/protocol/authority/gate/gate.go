@@ -321,7 +321,8 @@ func (g *Gate) trySlowly(w *waiter) {
 
 // catchUp moves a large change past those that have passed it, in the background. The second time they are few, and none may pass.
 func (g *Gate) catchUp(w *waiter, x *examination, halting bool) {
-	if w.Size() <= quickBytes || !x.lags(g.snapshot) || !g.isBase(w.Change) {
+	isSmall := w.Size() <= quickBytes && !x.lost.areMany()
+	if isSmall || !x.lags(g.snapshot) || !g.isBase(w.Change) {
 		g.conclude(w, x)
 		return
 	}

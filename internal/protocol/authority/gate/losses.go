@@ -27,6 +27,11 @@ type losses struct {
 	own  share // see [Policy.shareOf]
 }
 
+// areMany reports whether the replica could not wait for a rule that looks up each of the names that l lists.
+func (l *losses) areMany() bool {
+	return len(l.bare)+len(l.moved)+len(l.gone)+len(l.cuts) > quickNames/4
+}
+
 func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	l.countDelegation(d, apex)
 	if hides(d.Name, d.New, apex) && !hides(d.Name, d.Old, apex) {

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -95,5 +96,28 @@ func TestALargeChangeIsMovedPastOthersInTheBackground(t *testing.T) {
 	}
 	if !slices.Equal(b.verdicts, []string{"0", "1", "large", "2"}) {
 		t.Errorf("the verdicts are %q", b.verdicts)
+	}
+}
+
+// F5083: the replica's goroutine looked up every name that a batch had moved. Allocations count its work, whatever the machine's speed.
+func TestTheReplicaDoesNotWaitWhileEachMovedNameIsLookedUp(t *testing.T) {
+	const names = 3000
+	for _, isPassed := range []bool{false, true} {
+		b := newBench(testzone.New(names))
+		b.offer("batch", parse(numbered(names, "replace d%d.test. 60 NS elsewhere.")...))
+		if isPassed {
+			b.offer("small", parse("add s.test. TXT x"))
+		}
+		for !slices.Contains(b.verdicts, "batch") {
+			b.work[0]()
+			b.work = b.work[1:]
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			b.Wake()
+			runtime.ReadMemStats(&after)
+			if count := after.Mallocs - before.Mallocs; count > names {
+				t.Errorf("passed by another change: %v: the replica made %d allocations for %d names", isPassed, count, names)
+			}
+		}
 	}
 }
