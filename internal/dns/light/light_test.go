@@ -218,3 +218,14 @@ func TestBugAnUnsignedZoneHasNoNXDOMAINAndNoWildcards(t *testing.T) {
 		}
 	}
 }
+
+// F5075: PowerDNS leads its chain through a delegation that another hides.
+func TestALinkAtAHiddenNameDeniesIfTheChainLeadsThere(t *testing.T) {
+	s := testzone.Edit(testzone.SignWithoutDigest(testzone.New(4), testzone.Expiry, []byte{1}, 1),
+		"replace d1.test. NSEC shop.d1.test. NS RRSIG NSEC", "add shop.d1.test. NS ns.example.", "add shop.d1.test. NSEC d2.test. NS RRSIG NSEC")
+	name := nameOf("d1x.test.")
+	m, err := Answer(new(Prover).shown(s, name), name, dns.TypeA, true)
+	if err != nil || m.Rcode != dns.RcodeNameError || !strings.Contains(m.String(), "shop.d1.test.") {
+		t.Error(m, err)
+	}
+}

@@ -10,7 +10,7 @@ import (
 
 // linksAt returns the records of the zone's chain that stand at n.
 func (v view) linksAt(n node) []link {
-	if n.hidden && v.chain == nsec {
+	if n.isPassedBy() && v.chain == nsec {
 		return nil
 	}
 	return v.chain.links(n.records, v.apex)
@@ -24,7 +24,9 @@ func (v view) checkOwner(n node, links []link) error {
 	case len(links) == 0:
 		return nil
 	case len(links) > 1:
-		return fmt.Errorf("%v has %d NSEC3 records of one chain, and may have one", n.name, len(links))
+		return fmt.Errorf("%v has %d %v records of one chain, and may have one", n.name, len(links), v.chain)
+	case v.chain == nsec: // n is hidden, so no answer depends on the types that it lists
+		return nil
 	}
 	if _, ok := hashIn(n.name, v.apex); !ok {
 		return strayError(n.name)

@@ -55,6 +55,9 @@ func (d *Denier) Span(owner snapshot.Name, records []snapshot.Record) (_ Span, o
 	return Span{owner, links[0].next, links[0].optOut}, true
 }
 
+// LeadsBelow reports whether s ends at a name below its owner.
+func (s Span) LeadsBelow() bool { return s.To != s.From && s.To.Within(s.From) }
+
 // Covers reports whether an owner would lie strictly within s. The last span leads round to the first.
 func (s Span) Covers(owner snapshot.Name) bool {
 	after, before := Compare(s.From, owner) < 0, Compare(owner, s.To) < 0

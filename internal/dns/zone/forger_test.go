@@ -21,6 +21,7 @@ type forger struct {
 	chains    []chain // the first is in use
 	omit      uint32  // of four names that opt-out may leave out, how many it does
 	optOut    uint32  // of four spans that need no opt-out flag, how many have it
+	nested    uint32  // of four hidden names, how many are in the chains, as PowerDNS has some
 	published []int   // indexes of testKeys
 	signing   []int
 	apex      string // a further record, or ""
@@ -77,6 +78,8 @@ func (f *forger) drift() {
 		f.apex = pick(f.Rand, "", "", "", "DNAME example.", "ZONEMD 1 1 200 "+strings.Repeat("00", 12))
 	case 6:
 		f.epoch++
+	case 7, 8:
+		f.nested = pick[uint32](f.Rand, 0, 2, 4)
 	default:
 		f.step()
 	}
@@ -104,6 +107,11 @@ func (f *forger) chained(s *snapshot.Snapshot, sloppy bool) *snapshot.Snapshot {
 	}
 	s = must(Apply(s, edits))
 	names := existingNames(nodesOf(s, testApex), testApex)
+	for _, e := range hiddenNamesOf(nodesOf(s, testApex), testApex) {
+		if lot(e.name) < f.nested && s.Lookup(e.name) != nil {
+			names = append(names, e)
+		}
+	}
 	for _, c := range f.chains {
 		s = must(Apply(s, f.links(c, names, sloppy)))
 	}
@@ -119,7 +127,7 @@ func (f *forger) links(c chain, names []existing, sloppy bool) (edits []snapshot
 	}
 	omitted := map[snapshot.Name]bool{}
 	for _, e := range names {
-		omitted[e.name] = c == nsec && !e.answers() || c != nsec && e.mayLack && lot(e.name) < f.omit
+		omitted[e.name] = c == nsec && !e.answers() && !e.hidden || c != nsec && e.mayLack && lot(e.name) < f.omit
 	}
 	var places []place
 	var highest []snapshot.Name

@@ -17,6 +17,7 @@ type node struct {
 	records []snapshot.Record
 	cut     bool // it has NS records, and is not the apex
 	hidden  bool // it is below a cut or a DNAME record, as glue is, or outside the zone
+	linked  bool // it is hidden, but the chain of NSEC records takes it in: see [view.linksBelow]
 }
 
 // A view is a well-formed signed zone, with what its apex says of all its names.
@@ -46,12 +47,42 @@ func (v view) above(name snapshot.Name) iter.Seq[snapshot.Name] {
 func (v view) lookup(name snapshot.Name) node { return v.node(name, v.snapshot.Lookup(name)) }
 
 func (v view) node(name snapshot.Name, records []snapshot.Record) node {
-	n := node{name, v.asSigned(name, records), name != v.apex && has(records, dns.TypeNS), !name.Within(v.apex) || v.moved && name != v.apex}
-	for above := range v.above(name) {
-		n.hidden = n.hidden || hidesBelow(v.snapshot.Lookup(above))
+	n := node{name: name, records: v.asSigned(name, records), cut: name != v.apex && has(records, dns.TypeNS)}
+	if !name.Within(v.apex) {
+		n.hidden = true
+		return n
+	}
+	if hider := v.hiderOf(name); hider != "" {
+		n.hidden = true
+		n.linked = has(records, dns.TypeNSEC) && v.linksBelow(hider, v.snapshot.Lookup(hider))
 	}
 	return n
 }
+
+// hiderOf returns the highest cut or owner of a DNAME record above a name of the zone, or "" if there is none.
+func (v view) hiderOf(name snapshot.Name) (hider snapshot.Name) {
+	if v.moved && name != v.apex {
+		return v.apex
+	}
+	for above := range v.above(name) {
+		if hidesBelow(v.snapshot.Lookup(above)) {
+			hider = above
+		}
+	}
+	return hider
+}
+
+// linksBelow reports whether the zone's chain is of NSEC records, and leads from a name to one below it.
+// Most signers lead it past the names that are hidden, but PowerDNS leads it through them.
+func (v view) linksBelow(name snapshot.Name, records []snapshot.Record) bool {
+	if v.chain != nsec {
+		return false
+	}
+	return slices.ContainsFunc(nsec.links(records, v.apex), func(l link) bool { return Span{From: name, To: l.next}.LeadsBelow() })
+}
+
+// isPassedBy reports whether n is hidden, and the chain of NSEC records leads past it. An NSEC record there is spare.
+func (n node) isPassedBy() bool { return n.hidden && !n.linked }
 
 // hidesBelow reports whether the records of a name, other than the apex, hide the names below it.
 func hidesBelow(records []snapshot.Record) bool {
@@ -77,7 +108,7 @@ func (n node) types() (types []uint16) {
 // signed lists the types of those RRsets of n that need a signature.
 func (n node) signed() []uint16 {
 	types := slices.DeleteFunc(n.types(), func(t uint16) bool { return n.cut && t == dns.TypeNS })
-	if !n.hidden && has(n.records, dns.TypeNSEC) {
+	if !n.isPassedBy() && has(n.records, dns.TypeNSEC) {
 		types = append(types, dns.TypeNSEC)
 	}
 	if has(n.records, dns.TypeNSEC3) {

@@ -60,7 +60,7 @@ func (s *step) addEmptyNonTerminals() {
 	}
 }
 
-// checkHashes checks that every NSEC3 record of v lists the types of a name, and that opt-out covers
+// checkHashes checks that every NSEC3 record of v lists the types of a name, or is that of a hidden one, and that opt-out covers
 // every name that has none. It sets v.uncovered.
 func (s *step) checkHashes(v *Verified) error {
 	v.uncovered = map[string]snapshot.Name{}
@@ -70,6 +70,7 @@ func (s *step) checkHashes(v *Verified) error {
 		// If every link has the flag, and their ring turns out whole, they cover every other hash. That saves two lookups a name.
 		between := v.tables[plain] == nil && v.tables[optOuts].count(hash) == 0
 		switch owner := v.ownerAt(hash); {
+		case doubt.count < 0 && v.tables[hiddenNames].count(hash) > 0: // no answer depends on the types that its link lists
 		case doubt.count < 0 && !v.lacksLink(hash):
 			return strayError(owner)
 		case !between && v.linksAt(v.lookup(owner)) != nil:
@@ -127,6 +128,9 @@ func (s *step) doubtful(v *Verified) iter.Seq2[string, int] {
 		}
 		hashes := slices.Sorted(maps.Keys(s.old.uncovered))
 		for hash := range v.tables[needed].since(s.old.tables[needed]) {
+			hashes = append(hashes, hash)
+		}
+		for hash := range s.old.tables[hiddenNames].since(v.tables[hiddenNames]) {
 			hashes = append(hashes, hash)
 		}
 		for _, hash := range hashes {

@@ -78,15 +78,21 @@ func (n node) hides() bool { return n.cut || has(n.records, dns.TypeDNAME) }
 func nodesOf(s *snapshot.Snapshot, apex snapshot.Name) (all []node) {
 	hides := map[snapshot.Name]bool{}
 	for name, records := range s.All() {
-		n := node{name, records, name != apex && has(records, dns.TypeNS), !name.Within(apex)}
+		n := node{name: name, records: records, cut: name != apex && has(records, dns.TypeNS), hidden: !name.Within(apex)}
 		if all = append(all, n); n.hides() {
 			hides[name] = true
 		}
 	}
 	for i, n := range all {
-		for name := n.name; !all[i].hidden && name != apex; {
+		for name := n.name; !n.hidden && name != apex; {
 			name = name.Parent()
-			all[i].hidden = hides[name]
+			if !hides[name] {
+				continue
+			}
+			all[i].hidden = true
+			all[i].linked = chainAt(s.Lookup(apex)) == nsec && slices.ContainsFunc(nsec.links(s.Lookup(name), apex), func(l link) bool {
+				return len(l.next) > len(name) && l.next.Within(name)
+			})
 		}
 	}
 	return all
@@ -134,7 +140,7 @@ func verifyDenials(s *snapshot.Snapshot, nodes []node, apex snapshot.Name) error
 	chained := false
 	for _, n := range nodes {
 		if has(n.records, dns.TypeNSEC) {
-			if chained = chained || !n.hidden; n.hidden && slices.Collect(signaturesOf(n.records, dns.TypeNSEC)) != nil {
+			if chained = chained || !n.hidden; n.isPassedBy() && slices.Collect(signaturesOf(n.records, dns.TypeNSEC)) != nil {
 				return fmt.Errorf("%v has an NSEC record, though a delegation or a DNAME record hides it", n.name)
 			}
 		}
@@ -151,7 +157,7 @@ func verifyChain(c chain, nodes []node, apex snapshot.Name) error {
 	}
 	r := ring{}
 	for _, n := range nodes {
-		if links := c.links(n.records, apex); links != nil && !(n.hidden && c == nsec) {
+		if links := c.links(n.records, apex); links != nil && !(n.isPassedBy() && c == nsec) {
 			r[n.name] = links
 		}
 	}
@@ -171,6 +177,11 @@ func verifyChain(c chain, nodes []node, apex snapshot.Name) error {
 		}
 		if err := e.checkLinks(c, r[owner]); err != nil {
 			return err
+		}
+	}
+	for _, e := range hiddenNamesOf(nodes, apex) {
+		if owner := c.owner(e.name, apex); len(r[owner]) == 1 {
+			delete(stray, owner)
 		}
 	}
 	// With a record left over, no proof can be made that its name is absent.
@@ -205,6 +216,21 @@ func existingNames(nodes []node, apex snapshot.Name) (all []existing) {
 				index[name] = len(all)
 				all = append(all, existing{node{name: name}, e.mayLack})
 			}
+		}
+	}
+	return all
+}
+
+// hiddenNamesOf returns those that have records, and the empty non-terminals between them and what hides them.
+func hiddenNamesOf(nodes []node, apex snapshot.Name) (all []existing) {
+	seen := map[snapshot.Name]bool{}
+	for _, e := range existingNames(nodes, apex) {
+		seen[e.name] = true
+	}
+	for _, n := range nodes {
+		for name := n.name; n.hidden && Exists(n.records) && name.Within(apex) && !seen[name]; name = name.Parent() {
+			seen[name] = true
+			all = append(all, existing{node: node{name: name, hidden: true}})
 		}
 	}
 	return all

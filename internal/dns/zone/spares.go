@@ -19,7 +19,7 @@ func (n node) spares(c chain) (spares []snapshot.Record) {
 	for _, rrtype := range []uint16{dns.TypeNSEC, dns.TypeNSEC3} {
 		used := slices.ContainsFunc(n.records, func(r snapshot.Record) bool {
 			of, _ := chainOf(r)
-			return r.Type == rrtype && of == c && !(n.hidden && c == nsec)
+			return r.Type == rrtype && of == c && !(n.isPassedBy() && c == nsec)
 		})
 		for _, r := range n.records {
 			if !used && (r.Type == rrtype || r.Covers() == rrtype && has(n.records, rrtype)) {
@@ -71,7 +71,7 @@ func sparesSince(s, last *snapshot.Snapshot) map[snapshot.Name][]snapshot.Record
 	}
 	snapshot.CheckDifferences(last, s, func(d snapshot.Difference) error {
 		note(v.node(d.Name, d.New))
-		// A new cut hides names that do not change. The old chain leads through them, from a link that must change.
+		// The chain may come to pass by names that do not change. The old chain leads through them, from a link that must change.
 		for links := nsec.links(d.Old, v.apex); len(links) > 0 && note(v.lookup(links[0].next)); {
 			links = nsec.links(last.Lookup(links[0].next), v.apex)
 		}

@@ -24,7 +24,7 @@ type step struct {
 	settled map[keyID]bool // the IDs that name one key, which is the same in both
 	all     bool           // see [step.bearsOnAll]
 
-	cuts []snapshot.Name // the names that differ, and begin or cease to hide the names below them
+	cuts []snapshot.Name // the names that differ, and begin or cease to hide the names below them, or to link those
 
 	sums [tables]adder // those of old at first, and in the end those of next
 	read atomic.Int64  // bytes of records
@@ -69,12 +69,24 @@ type finding struct {
 
 func (s *step) visitShare(share []snapshot.Difference) (f finding) {
 	for _, d := range share {
-		if !s.all && d.Name != s.next.apex && hidesBelow(d.Old) != hidesBelow(d.New) && s.old.hasNamesBelow(d.Name) {
+		if !s.all && d.Name != s.next.apex && s.movesCut(d) && s.old.hasNamesBelow(d.Name) {
 			f.cuts = append(f.cuts, d.Name)
 		}
 	}
 	f.err = s.visit(share)
 	return f
+}
+
+// movesCut reports whether a name begins or ceases to hide the names below it, or to lead the chain through those that it hides.
+func (s *step) movesCut(d snapshot.Difference) bool {
+	if hidesBelow(d.Old) != hidesBelow(d.New) {
+		return true
+	}
+	return hidesBelow(d.New) && s.relinks(d)
+}
+
+func (s *step) relinks(d snapshot.Difference) bool {
+	return s.old.linksBelow(d.Name, d.Old) != s.next.linksBelow(d.Name, d.New)
 }
 
 // conclude follows the visits of the names that differ.
@@ -113,6 +125,10 @@ func (s *step) bearsOnAll() bool {
 		return false // every name differs
 	}
 	if s.old.chain != s.next.chain || s.old.moved != s.next.moved {
+		return true
+	}
+	apex := s.next.apex
+	if s.next.moved && s.relinks(snapshot.Difference{Name: apex, Old: s.old.snapshot.Lookup(apex), New: s.next.snapshot.Lookup(apex)}) {
 		return true
 	}
 	elsewhere := 0
