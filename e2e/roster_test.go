@@ -350,6 +350,32 @@ func TestTheRegistrySeesWhoAppliesAndWhoIsUnhealthy(t *testing.T) {
 	n.await("noc@bob", "roster", "health", "--server", n.servers[1])
 }
 
+// F5014.
+func TestCancellingAProposedClosingWithdrawsIt(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat")
+	id := n.untilProposed(func() []string { return []string{"roster", "close", "2099-01-01", n.server()} })
+	n.halden("roster", "approve", id, "--close-the-log", n.as("ann"), n.server())
+	n.untilProposed(func() []string { return []string{"roster", "close", "--cancel", n.server()} })
+	n.refused("no roster is proposed", "roster", "approve", id, "--close-the-log", n.as("bob"), n.server())
+}
+
+// F5017. It first applies once it is out of office, so the replica has never seen its application listed.
+func TestAdmitAllLeavesOutADroppedFounder(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 2, "ann", "bob", "cat.example")
+	var vouches sync.Map
+	n.env = serveDomains(t, &vouches, "cat.example")
+	vouches.Store("cat.example", string(must(os.ReadFile(n.path("cat.example.line")))))
+	n.approve(n.admit("--remove", "cat.example", "--threshold", "2"), "ann", "bob")
+	n.awaitGeneration(2)
+	n.apply("cat.example")
+	n.await("Applications: 1.", "roster", "applications", n.server())
+	n.await(`"kind":"former"`, "roster", "applications", "--json", n.server())
+	n.await(`"running":true`, "roster", "applications", "--json", n.server())
+	n.await("would change nothing", "roster", "admit", "--all", n.server())
+}
+
 func TestALogClosesOnlyWithConsentByHand(t *testing.T) {
 	need(t, "dig")
 	t.Parallel()

@@ -81,7 +81,10 @@ The organisation, the hoster and the contact are the applicant's own word.`,
 		Args:    cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a list in JSON, with each line and the grounds of its vouch")
-	return viewing(cmd, func(_ context.Context, _ *writeapi.Client, v registrar.View, _ []string) error {
+	return viewing(cmd, func(_ context.Context, replicas *writeapi.Client, v registrar.View, _ []string) error {
+		if err := v.RecallRosters(cmd.Context(), replicas); err != nil {
+			return err
+		}
 		all := v.Applicants(cmd.Context(), vouch.Checker{})
 		cmd.PrintErrf("Applications: %d. Vouched for and running: %d.\n", len(all), len(registrar.Fit(all)))
 		const heading = "name\tcountry\tis\tvouched\trunning\tcaught up\torganisation\thoster\tcontact"
@@ -125,17 +128,25 @@ a command that has failed can be repeated.`,
 		asked := append([]string{}, names...)
 		if *everyone {
 			asked = nil
+			if err := v.RecallRosters(cmd.Context(), replicas); err != nil {
+				return err
+			}
 		}
 		applicants := v.Applicants(cmd.Context(), vouch.Checker{}, asked...)
+		named := slices.Clone(names)
 		if *everyone {
 			names = append(names, slices.DeleteFunc(registrar.Fit(applicants), func(name string) bool { return slices.Contains(amendment.Remove, name) })...)
 		}
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 			line, err := registrar.Choose(applicants, name)
-			if err != nil {
+			switch {
+			case err == nil:
+				amendment.Listings = append(amendment.Listings, line)
+			case slices.Contains(named, name):
 				return err
+			default:
+				cmd.PrintErrf("Left out: %v.\n", err)
 			}
-			amendment.Listings = append(amendment.Listings, line)
 		}
 		if len(amendment.Listings)+len(amendment.Remove)+amendment.Threshold == 0 {
 			return errors.New(`that would change nothing: see "halden roster applications", and name the applicants`)

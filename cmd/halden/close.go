@@ -25,7 +25,8 @@ themselves, and you can stop the log. A date is 2027-01-31, which is the start o
 day in UTC, or a time such as 2027-01-31T09:30:00+01:00.
 
 Until then the log needs one more signature than it does now. Run this again to
-change the date, or with --cancel to keep the log open. Either needs approvals too.`,
+change the date, or with --cancel to keep the log open. Either needs approvals too,
+unless the closing is only proposed: --cancel then withdraws it.`,
 		Example: `  halden roster close 2027-03-31 --server http://127.0.0.1:7480 --token-file token
   halden roster close --cancel --server http://127.0.0.1:7480 --token-file token`,
 		Args: cobra.MaximumNArgs(1),
@@ -52,8 +53,7 @@ change the date, or with --cancel to keep the log open. Either needs approvals t
 		case !*cancel && notice < succession.UsualNotice && !*shortNotice:
 			return errors.New("that is under two weeks away: choose a later date, or give --short-notice")
 		case at.Equal(v.InOffice.ClosesAt()):
-			cmd.PrintErrln("The roster in office says that already.")
-			return nil
+			return keepClosingTime(cmd, replicas, v)
 		case v.Proposed != nil && !*cancel && at.Equal(v.Proposed.ClosesAt()):
 			return proposeNext(cmd, replicas, v, v.Proposed, false) // a repeat must not draw other keys for the closing line
 		}
@@ -63,6 +63,31 @@ change the date, or with --cancel to keep the log open. Either needs approvals t
 		}
 		return proposeNext(cmd, replicas, v, next, *replace)
 	}))
+}
+
+// keepClosingTime sees to it that the log ends, or stays open, as the roster in office says.
+func keepClosingTime(cmd *cobra.Command, replicas *writeapi.Client, v registrar.View) error {
+	if v.Unsure != nil {
+		return v.Unsure
+	}
+	ctx, cancel := withTimeout(cmd)
+	defer cancel()
+	if v.Proposed != nil && succession.DescribeClosing(v.InOffice, v.Proposed) != "" {
+		if err := replicas.WithdrawRoster(ctx); err != nil {
+			return err
+		}
+		cmd.PrintErrf("The proposed roster is withdrawn, since it %s.\n", succession.DescribeClosing(v.InOffice, v.Proposed))
+		return nil // the leader refuses a withdrawal once the handover has been issued
+	}
+	now, err := succession.Present(ctx, v.InOffice, replicas.Servers) // the last approvals may have come meanwhile
+	if err != nil {
+		return err
+	}
+	if change := succession.DescribeClosing(v.InOffice, now); change != "" {
+		return fmt.Errorf("roster %d has just taken office, and it %s: run this again", now.Generation, change)
+	}
+	cmd.PrintErrln("The roster in office says that already.")
+	return nil
 }
 
 // checkClosing keeps an operator from approving the log's end as if it were one more newcomer.

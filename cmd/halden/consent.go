@@ -132,10 +132,17 @@ for the threshold. The witness needs no restart.`,
 		if _, err := replicas.Approvers(ctx); err != nil {
 			return err
 		}
+		var proposed *cosign.Roster
+		if d.ByHand != nil && d.ByHand.Generation > reviewed.Generation {
+			proposed, err = succession.Proposed(ctx, reviewed, replicas)
+			if err != nil && !errors.Is(err, succession.ErrNoProposal) {
+				return err
+			}
+		}
 		if err := r.show(cmd.Context(), cmd.ErrOrStderr(), replicas); err != nil {
 			return err
 		}
-		d.Review(reviewed)
+		d.Review(reviewed, proposed)
 		d.Servers = replicas.Servers
 		if d.Wait == 0 || cmd.Flags().Changed("wait") {
 			d.Wait = *wait
@@ -148,6 +155,9 @@ for the threshold. The witness needs no restart.`,
 			cmd.PrintErrf("It covers replacing up to %d of the witnesses before your next review.\n", room)
 		} else {
 			cmd.PrintErrln("With this size and threshold it covers replacing no witness, so expect to approve by hand.")
+		}
+		if d.ByHand != nil {
+			cmd.PrintErrf("You have approved the proposed roster %d by hand. If it is withdrawn, consent is suspended until you review again.\n", d.ByHand.Generation)
 		}
 		return nil
 	})

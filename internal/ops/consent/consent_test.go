@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +67,36 @@ func TestWhatConsentNeverCovers(t *testing.T) {
 	}
 }
 
+// F5015. The operators have changed the roster by hand since the review.
+func TestConsentDoesNotUndoWhatWasApprovedByHand(t *testing.T) {
+	lines := mix{honest: 20}.lines()
+	reviewed := rosterOf(1, authorityKey, 14, lines)
+	rekeyed := func(seed int) []cosign.Listing {
+		all := slices.Clone(lines)
+		for i := range 3 {
+			all[i] = line(all[i].Name, seed)
+		}
+		return all
+	}
+	byReviewedKey := func(earlier, _ cosign.Listing) bool { return earlier.Key == line(earlier.Name, 0).Key }
+	for name, c := range map[string]struct {
+		inOffice *cosign.Roster
+		next     []cosign.Listing
+		want     string
+	}{
+		"a higher threshold":       {rosterOf(2, authorityKey, 18, lines), lines, "its threshold is 14"},
+		"dropped witnesses":        {rosterOf(2, authorityKey, 12, lines[3:]), lines, "3 of its witnesses are new"},
+		"replaced keys":            {rosterOf(2, authorityKey, 14, rekeyed(1)), lines, "3 of its witnesses are new"},
+		"heirs of replaced keys":   {rosterOf(2, authorityKey, 14, rekeyed(1)), rekeyed(2), "3 of its witnesses are new"},
+		"heirs that are in office": {rosterOf(2, authorityKey, 14, rekeyed(1)), rekeyed(1), "<nil>"},
+	} {
+		verdict := consent.Case{Reviewed: reviewed, InOffice: c.inOffice, Next: rosterOf(3, authorityKey, 14, c.next), Endorsed: byReviewedKey}.Judge()
+		if !strings.Contains(fmt.Sprint(verdict), c.want) {
+			t.Errorf("%s: want %q, have %v", name, c.want, verdict)
+		}
+	}
+}
+
 func TestWhatSuspendsConsent(t *testing.T) {
 	lines := mix{honest: 20}.lines()
 	first, second, rival, next := rosterOf(1, authorityKey, 14, lines), rosterOf(2, authorityKey, 14, lines), rosterOf(2, authorityKey, 15, lines), rosterOf(3, authorityKey, 14, lines)
@@ -91,11 +122,16 @@ func TestWhatSuspendsConsent(t *testing.T) {
 	}
 
 	d := consent.Decisions{Objected: true, ByHand: consent.Name(rival)}
-	d.Review(first)
+	d.Review(first, rival)
 	if _, err := d.InForce(second, false, tookOffice); err == nil {
 		t.Error("a review has ended the suspension, while the roster that was approved by hand could still take office")
 	}
-	d.Review(second)
+	withdrawn := d // F5021
+	withdrawn.Review(first, nil)
+	if _, err := withdrawn.InForce(second, false, tookOffice); err != nil {
+		t.Errorf("after a withdrawal and a review: %v", err)
+	}
+	d.Review(second, nil)
 	if _, err := d.InForce(next, false, tookOffice); err != nil {
 		t.Errorf("after a review: %v", err)
 	}
@@ -106,7 +142,7 @@ func TestTheFileGivesConsentOnlyIfItIsWhole(t *testing.T) {
 	testnet.Must(0, config.Write(file, &config.Witness{Node: config.Node{Key: "k", Roster: "r", Data: "d", Listen: "a:1", HTTP: "a:2", Authorities: []string{"a:3"}}}))
 	c := testnet.Must(config.ReadWitness(file))
 	given := consent.Decisions{Wait: time.Hour, Servers: []string{"https://nic.example"}}
-	given.Review(mix{honest: 3, threshold: 2}.roster())
+	given.Review(mix{honest: 3, threshold: 2}.roster(), nil)
 	testnet.Must(0, given.Write(c))
 	text := string(testnet.Must(os.ReadFile(c.ConsentFile())))
 	for edited, isGiven := range map[string]bool{

@@ -57,10 +57,10 @@ func Read(c *config.Witness) (Decisions, error) {
 func (d Decisions) Write(c *config.Witness) error { return config.WriteTOML(c.ConsentFile(), d) }
 
 // Review moves the baseline to a roster that has taken office, and ends any suspension. An approval
-// by hand of the roster after that one still stands.
-func (d *Decisions) Review(inOffice *cosign.Roster) {
+// by hand of the proposed roster, which may be nil, still stands.
+func (d *Decisions) Review(inOffice, proposed *cosign.Roster) {
 	d.Reviewed, d.Objected = Name(inOffice), false
-	if d.ByHand != nil && d.ByHand.Generation <= inOffice.Generation {
+	if !d.ByHand.Is(proposed) {
 		d.ByHand, d.Delivered = nil, false
 	}
 }

@@ -117,7 +117,7 @@ func daysToRescue(seed uint64, heedsApprovals bool) int {
 	}
 	operators := make([]consent.Decisions, witnesses)
 	for i := range operators {
-		operators[i].Review(log[1])
+		operators[i].Review(log[1], nil)
 	}
 	nextKey := testnet.Generation(2, 1, 1).Roster.Authority
 	for day := 1; day <= 365; day++ {

@@ -2,7 +2,7 @@
 //
 // An approval is what keeps the authority from replacing the witnesses with puppets. So standing consent is off until
 // the operator gives it, and it trusts nothing but the last roster that the operator has reviewed. Every limit is
-// measured from that roster, so an authority gains nothing by taking many small steps.
+// measured from that roster, so an authority gains nothing by taking many small steps. Where the roster in office is stricter, that counts too.
 //
 // Begin with rules.go. decisions.go is the operator's file, and package deputy applies both.
 package consent
@@ -26,8 +26,8 @@ type Case struct {
 	Reviewed *cosign.Roster // by the operator, after it took office
 	InOffice *cosign.Roster
 	Next     *cosign.Roster
-	// Endorsed, unless it is nil, reports whether a reviewed line's key has signed the line that takes its name.
-	Endorsed func(reviewed, next cosign.Listing) bool
+	// Endorsed, unless it is nil, reports whether an earlier line's key has signed the line that takes its name.
+	Endorsed func(earlier, next cosign.Listing) bool
 }
 
 // Judge returns nil if standing consent covers the case, and otherwise why it does not.
@@ -42,9 +42,12 @@ func (c Case) Judge() error {
 	if c.InOffice.Authority != reviewed.Authority {
 		return errors.New("the authority's key has changed since your review")
 	}
-	least := succession.KeepShare(reviewed.Threshold, len(reviewed.Witnesses), n)
-	if t < least {
-		return fmt.Errorf("its threshold is %d, and the share that you reviewed is %d of %d", t, least, n)
+	for _, r := range []*cosign.Roster{reviewed, c.InOffice} {
+		share := succession.ShareOf(r)
+		least := succession.KeepShare(share.Threshold, share.Witnesses, n)
+		if t < least {
+			return fmt.Errorf("its threshold is %d, and the share of roster %d is %d of %d", t, r.Generation, least, n)
+		}
 	}
 	strangers, room := c.Strangers(), Room(reviewed, n, t)
 	if room < 0 {
@@ -56,18 +59,23 @@ func (c Case) Judge() error {
 	return nil
 }
 
-// Strangers counts the next roster's lines that the operator has not reviewed. A name proves nothing, and neither does a
-// domain, which the registry may control. Each reviewed key can pass its place on to one line, of the same name.
+// Strangers counts the next roster's lines that the operator has not reviewed, or that have left office since. A name proves
+// nothing, and neither does a domain, which the registry may control.
 func (c Case) Strangers() (count int) {
-	for i, w := range c.Next.Witnesses {
-		j, same := c.Next.SameLine(i, c.Reviewed)
-		_, named := c.Reviewed.Index(w.Name)
-		isHeir := !same && named && c.Endorsed != nil && w.Country == c.Reviewed.Witnesses[j].Country && c.Endorsed(c.Reviewed.Listing(j), c.Next.Listing(i))
-		if !same && !isHeir {
+	for i := range c.Next.Witnesses {
+		if !c.descends(i, c.Reviewed) || !c.descends(i, c.InOffice) {
 			count++
 		}
 	}
 	return count
+}
+
+// descends reports whether an earlier roster has a line of the next one. Each key can also pass its place on to one line, of the same name.
+func (c Case) descends(i int, earlier *cosign.Roster) bool {
+	j, same := c.Next.SameLine(i, earlier)
+	w := c.Next.Witnesses[i]
+	_, named := earlier.Index(w.Name)
+	return same || named && c.Endorsed != nil && w.Country == earlier.Witnesses[j].Country && c.Endorsed(earlier.Listing(j), c.Next.Listing(i))
 }
 
 // Room returns how many strangers consent covers in a roster of that size and threshold. It is negative if it covers no such roster.

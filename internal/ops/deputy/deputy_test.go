@@ -2,6 +2,7 @@ package deputy
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -28,6 +29,8 @@ type scene struct {
 	proposed  []byte
 	approvals atomic.Int32
 	refusing  atomic.Bool // the authority takes no approval
+	// failOnce, unless it holds nil, is called while the authority fails one request.
+	failOnce atomic.Pointer[func()]
 }
 
 func (s *scene) Status() witness.Status        { return s.status }
@@ -42,7 +45,12 @@ func newScene(t *testing.T) *scene {
 	file := filepath.Join(dir, "witness.toml")
 	testnet.Must(0, config.Write(file, &config.Witness{Node: config.Node{Key: "k", Roster: "r", Data: ".", Listen: "a:1", HTTP: "a:2", Authorities: []string{"a:3"}}}))
 	server := testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.refusing.Load() {
+		if body, _ := io.ReadAll(r.Body); len(body) == 0 {
+			http.NotFound(w, r)
+		} else if meanwhile := s.failOnce.Swap(nil); meanwhile != nil {
+			(*meanwhile)()
+			http.Error(w, "catching up", http.StatusServiceUnavailable)
+		} else if s.refusing.Load() {
 			http.Error(w, "no roster is proposed", http.StatusConflict)
 		} else if r.URL.Path == "/handover/approvals" {
 			s.approvals.Add(1)
@@ -103,6 +111,19 @@ func TestTheWaitOutlastsARestartAndCountsNoOutage(t *testing.T) {
 	}
 	s.refusing.Store(false)
 	s.pass(1, ApprovedByConsent, 1)
+}
+
+// F5018.
+func TestAnObjectionStopsAnApprovalThatIsBeingRepeated(t *testing.T) {
+	s := newScene(t)
+	s.proposeWithout("w1")
+	s.pass(10, Waiting, 0)
+	s.failOnce.Store(new(func() {
+		decisions := testnet.Must(consent.Read(s.Settings))
+		decisions.Objected = true
+		testnet.Must(0, decisions.Write(s.Settings))
+	}))
+	s.pass(2, Wanted, 0)
 }
 
 func TestNothingIsApprovedOnEvidenceOrWithoutThisWitness(t *testing.T) {

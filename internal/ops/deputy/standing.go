@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -82,7 +83,7 @@ func (d *Deputy) consider(ctx context.Context, status witness.Status, pause time
 		d.wait(status, pause)
 		now.State, now.ApprovesIn = Waiting, max(0, decisions.Wait-p.waited)
 		if now.ApprovesIn == 0 {
-			now.State, now.Why = d.approve(ctx, key, decisions.Servers)
+			now.State, now.Why = d.approve(ctx, key, decisions)
 		}
 	}
 	d.tell(now)
@@ -131,12 +132,13 @@ func (d *Deputy) judge(ctx context.Context, reviewed *cosign.Roster, servers []s
 }
 
 // approve sends the approval if that is due. It returns the state, and why that is still [Waiting].
-func (d *Deputy) approve(ctx context.Context, key *config.WitnessKey, servers []string) (State, string) {
+func (d *Deputy) approve(ctx context.Context, key *config.WitnessKey, decisions consent.Decisions) (State, string) {
 	p := &d.proposal
 	if p.approvedAt.IsZero() || time.Since(p.approvedAt) >= repeatEvery {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)
 		defer cancel()
-		err := (&writeapi.Client{Servers: servers}).Approve(ctx, key.Name, key.Signing.Sign(cosign.ApprovalMessage(p.from.ID(), p.next.ID())))
+		sender := &http.Client{Transport: whileDecided{d.Settings, decisions, cancel}}
+		err := (&writeapi.Client{Servers: decisions.Servers, HTTP: sender}).Approve(ctx, key.Name, key.Signing.Sign(cosign.ApprovalMessage(p.from.ID(), p.next.ID())))
 		if err != nil && p.approvedAt.IsZero() {
 			return Waiting, err.Error()
 		}

@@ -32,6 +32,9 @@ type View struct {
 // proposalLimit ends the wait for the proposal, which only a leader can confirm. The rest is there in an outage too.
 const proposalLimit = 8 * time.Second
 
+// rosterLimit is for each earlier roster, of which a log may have hundreds.
+const rosterLimit = 30 * time.Second
+
 // Fetch needs a client with the right to give orders.
 func Fetch(ctx context.Context, inOffice *cosign.Roster, replicas *writeapi.Client) (v View, err error) {
 	v.InOffice, v.Now = inOffice, time.Now()
@@ -50,6 +53,41 @@ func Fetch(ctx context.Context, inOffice *cosign.Roster, replicas *writeapi.Clie
 	return v, nil
 }
 
+// RecallRosters marks the applicants that an earlier roster has listed: by their line, or by a name that is no longer in office.
+// The replicas' own memory of that goes with their disks, and begins only with an application.
+func (v View) RecallRosters(ctx context.Context, replicas *writeapi.Client) error {
+	var waiting []*application.Record
+	for i, r := range v.Records {
+		if !r.WasListed && !r.In(v.InOffice) {
+			waiting = append(waiting, &v.Records[i])
+		}
+	}
+	for generation := v.InOffice.Generation - 1; generation > 0 && len(waiting) > 0; generation-- {
+		earlier, err := fetchRoster(ctx, replicas, generation)
+		if err != nil {
+			return fmt.Errorf("roster %d would show whom the log has dropped: %w", generation, err)
+		}
+		for _, r := range waiting {
+			name := r.Listing().Name
+			_, wasNamed := earlier.Index(name)
+			_, isNamed := v.InOffice.Index(name)
+			r.WasListed = r.WasListed || wasNamed && !isNamed || r.In(earlier)
+		}
+	}
+	return nil
+}
+
+// fetchRoster takes the replicas' word, since they are the registry's own.
+func fetchRoster(ctx context.Context, replicas *writeapi.Client, generation uint64) (*cosign.Roster, error) {
+	ctx, cancel := context.WithTimeout(ctx, rosterLimit)
+	defer cancel()
+	file, err := replicas.Read(ctx, fmt.Sprint("/roster/", generation))
+	if err != nil {
+		return nil, err
+	}
+	return cosign.PeekRoster(file)
+}
+
 // A Kind says what an applicant is to the roster in office.
 type Kind string
 
@@ -57,7 +95,7 @@ type Kind string
 const (
 	Newcomer Kind = "new"
 	NewKeys  Kind = "new keys" // the roster has its name, with another line
-	Former   Kind = "former"   // an earlier roster had its line
+	Former   Kind = "former"   // an earlier roster had its name
 )
 
 // An Applicant is a line that is not in office.
@@ -76,7 +114,8 @@ type Applicant struct {
 	CaughtUp bool   `json:"caught_up"`
 	Line     string `json:"line"`
 
-	isDenied bool // its domain vouches for another line
+	isDenied bool     // its domain vouches for another line
+	replaces []string // the lines whose keys have signed it
 }
 
 // Applicants asks the domain of each. With names, it returns only the applicants that have one of those.
@@ -97,6 +136,9 @@ func (v View) Applicants(ctx context.Context, checker vouch.Checker, names ...st
 			a.Kind, a.Endorsed = NewKeys, r.Endorsements.Lead(v.InOffice.Origin, v.InOffice.Listing(i), l)
 		} else {
 			endorsers[r.Line] = r.Endorsements.Endorsers(v.InOffice.Origin, l)
+		}
+		for _, old := range r.Endorsements.Endorsers(v.InOffice.Origin, l) {
+			a.replaces = append(a.replaces, old.String())
 		}
 		if r.WasListed {
 			a.Kind = Former
@@ -120,15 +162,21 @@ func Fit(all []Applicant) (names []string) {
 	return names
 }
 
+// isReplacedAmong reports whether the applicant has made new keys, with which one of the others applies.
+func (a Applicant) isReplacedAmong(others []Applicant) bool {
+	return slices.ContainsFunc(others, func(b Applicant) bool { return slices.Contains(b.replaces, a.Line) })
+}
+
 // Choose returns the line of the applicant with a name. Anyone can apply under any name, so it takes the domain's word if there is one.
 func Choose(all []Applicant, name string) (cosign.Listing, error) {
 	rivals := slices.DeleteFunc(slices.Clone(all), func(a Applicant) bool { return a.Name != name })
 	for _, isBetter := range []func(Applicant) bool{
 		func(a Applicant) bool { return a.Vouched },
 		func(a Applicant) bool { return a.Endorsed },
+		func(a Applicant) bool { return !a.isReplacedAmong(rivals) },
 	} {
 		if slices.ContainsFunc(rivals, isBetter) {
-			rivals = slices.DeleteFunc(rivals, func(a Applicant) bool { return !isBetter(a) })
+			rivals = slices.DeleteFunc(slices.Clone(rivals), func(a Applicant) bool { return !isBetter(a) })
 		}
 	}
 	if len(rivals) == 0 {

@@ -29,6 +29,7 @@ func TestAnImpostorIsNotChosen(t *testing.T) {
 		{[]Applicant{with(impostor, func(a *Applicant) { a.isDenied = true })}, "vouches for another"},
 		{[]Applicant{with(impostor, newKeys)}, "an impostor's"},
 		{[]Applicant{with(impostor, newKeys), with(genuine, func(a *Applicant) { a.Kind, a.Endorsed = NewKeys, true })}, "w0"},
+		{[]Applicant{impostor, with(genuine, func(a *Applicant) { a.replaces = []string{impostor.Line} })}, "w0"}, // F5020
 		{[]Applicant{with(genuine, func(a *Applicant) { a.Running = false })}, "does not run"},
 	} {
 		l, err := Choose(c.all, "a")

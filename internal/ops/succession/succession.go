@@ -47,8 +47,11 @@ func Draft(present *cosign.Roster, a Amendment) (*cosign.Roster, error) {
 	listings = slices.DeleteFunc(listings, func(l cosign.Listing) bool { return slices.Contains(a.Remove, l.Name) })
 	threshold := a.Threshold
 	if threshold == 0 {
-		var err error
-		if threshold, err = nextThreshold(present.Threshold, len(present.Witnesses), len(listings)); err != nil {
+		kept, err := nextThreshold(ShareOf(present), len(withoutClosing(listings)))
+		if err == nil {
+			threshold, err = raiseForClosing(kept, listings)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -3,12 +3,29 @@ package succession
 import (
 	"fmt"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/ops/config"
 )
 
+// A Share is how many of a roster's witnesses must sign.
+type Share struct{ Threshold, Witnesses int }
+
+// ShareOf returns a roster's share. It leaves out a closing line, which is no witness, and the signature that the line adds.
+func ShareOf(r *cosign.Roster) Share {
+	witnesses := 0
+	for _, w := range r.Witnesses {
+		if !IsClosing(w.Name) {
+			witnesses++
+		}
+	}
+	closing := len(r.Witnesses) - witnesses
+	return Share{max(r.Threshold-closing, witnesses/2+1), witnesses}
+}
+
 // nextThreshold returns what [KeepShare] does, if the way back leads to the present threshold. A smaller
 // roster has fewer thresholds, so not every share can be kept, and the choice is then the operator's.
-func nextThreshold(threshold, present, next int) (int, error) {
+func nextThreshold(s Share, next int) (int, error) {
+	threshold, present := s.Threshold, s.Witnesses
 	kept := KeepShare(threshold, present, next)
 	if next == 0 {
 		return kept, nil // the roster is refused

@@ -3,7 +3,9 @@ package succession
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -13,6 +15,20 @@ func TestAWitnessThatLeavesAndComesBackLeavesTheThresholdAsItWas(t *testing.T) {
 		without := testnet.Must(Draft(first, Amendment{Remove: []string{"w9"}}))
 		if back := testnet.Must(Draft(without, Amendment{Listings: first.Listings()[9:]})); back.Threshold != threshold {
 			t.Errorf("%d of 10 became %d of 9, and then %d of 10", threshold, without.Threshold, back.Threshold)
+		}
+	}
+}
+
+// F5016.
+func TestAChangeDuringAClosingKeepsTheShare(t *testing.T) {
+	for n := 8; n <= 12; n++ {
+		first := testnet.New(n, config.DefaultThreshold(n)).Roster
+		change := Amendment{Remove: []string{"w0"}}
+		closing := testnet.Must(DraftClosing(first, time.Unix(2e9, 0)))
+		changed := testnet.Must(Draft(closing, change))
+		open := testnet.Must(DraftClosing(changed, time.Time{}))
+		if want := testnet.Must(Draft(first, change)).Threshold; open.Threshold != want || changed.Threshold != want+1 {
+			t.Errorf("%d witnesses need %d while the log closes and %d afterwards, and %d without a closing", n-1, changed.Threshold, open.Threshold, want)
 		}
 	}
 }
