@@ -16,7 +16,7 @@ Three limits shape the lanes.
 
 - **Cores.** Tests of real processes have time-outs. So the packages that only simulate, the models and the simulated findings run under `nice`. Before, they competed as equals.
 - **Memory.** A simulation of 2,000 witnesses takes 1 to 4 GB, and the authority's tests up to 24. So the findings follow the runs of 2,000, and the authority's run under the race detector follows its plain one.
-- **Ports.** A test process keeps each of `testport`'s ports that it has drawn. So [`.ci/exec-test`](../.ci/exec-test) never runs a package twice at once.
+- **Ports.** A test process keeps each of `testport`'s ports that it has drawn. So `.ci/exec-test` never runs a package twice at once.
 
 **Not chosen.** A network namespace for each run of `deploy` would let both run at once. But those tests build earlier commits, which may need modules, and twice the networks would share one disk. Fewer seeds would lose checks.
 
@@ -72,9 +72,29 @@ We repeated the tests that use real processes or time while the machine had a lo
 The end-to-end tests had about 2,400 descriptors open, and `testport` had 2,400 ports, after which it would have looped for good. It now has 5,300, and fails if they run out.
 
 **What is left.** In one run nodes stalled for up to 13 s, and nine tests of networks and DNS servers failed, as far as their logs show by time-outs. So did two tests of the transport, and one of BIND's readiness, in other runs.
-We did not change those. Instead [`.ci/exec-test`](../.ci/exec-test) gives three such packages a session each, among which Linux shares the cores first. What that gains has not been measured.
+We did not change those. Instead `.ci/exec-test` gives three such packages a session each, among which Linux shares the cores first. What that gains has not been measured.
 A negative `nice` would not do, since `halden dev` sets its witnesses to 10.
 
 **A wrong guess.** A log seemed to stall after a fail-over, in 13 runs of 200. In exactly those, witnesses were paused when the shell that had started the test in the background ended, and a paused process then dies of SIGHUP.
 
 `TestAParentsNSEC3RecordDoesNotStayToDenyANameOfTheZone` failed 3 runs of 96 with Knot Resolver. Its mock denies every name, also the parent's own server, for whose IPv6 address that resolver probably asks now and then. With that server's name in the root, 192 of 192 passed.
+
+## Real processes get the machine to themselves
+
+**The problem.** Three whole runs of four failed, each in tests that fail only now and then. In the last, five tests of two packages failed together, and their nodes logged stalls of up to 10 s.
+A model that played pauses against those tests found that one of 5 to 12 s fails four of them, and one of 40 s the fifth. The tests wait 90 s, but nginx, Knot, the resolvers and Halden's own commands give up after 1 to 30 s.
+Neither `nice` nor a session of their own protects them from a disk or from memory that the other lanes have filled. One of the failures was a bug of the product, [F5013](bugs/F5013-a-restore-was-declared-for-a-mount-point-with-a-seat.md).
+
+| option | verdict |
+| --- | --- |
+| Longer time-outs, or a second try | No. Those are the tests' limits, and some are the product's |
+| All of the tests' folders in memory | No. Halden's syncs would become free |
+| Three phases: what only computes, then real processes one step at a time, then what judges real time | Chosen. It costs about ten minutes. `.ci/exec-test` is gone, with its lock and its sessions |
+
+The second phase begins with the README's `go test ./...`, so no package can fall between two lists. Go's cache of results is emptied at the start, and has the first phase's packages by then.
+For memory, Spin runs 8 searches at once where it ran 32, and the steps that take tens of gigabytes share three lanes.
+The mock NSDs keep their mapped file of counters in memory, since a question could wait for the disk there. `TestFollowingKnot` has Knot repeat a NOTIFY that it has given up.
+
+A pause of the host itself can still fail a run. So [`.ci/stalls`](../.ci/stalls) notes each second how long tasks have waited for the disk, for memory and for processors, and a failed step is printed with its five worst seconds.
+
+A wrapper around `synctest.Test` in every package was proposed against the race detector's crash. It was not taken: `.ci/race` already covers every package, with no call for a new test to remember.
