@@ -70,8 +70,6 @@ server:
 const unboundSigner = `    do-not-query-localhost: no
     # Otherwise a local signature would count for an hour after its five minutes.
     val-sig-skew-min: 0
-    # Otherwise a zone above could deny this one, with an NSEC record in its denial of another name.
-    aggressive-nsec: no
 
 # halden signs this zone's answers with a key of its own.
 stub-zone:
@@ -105,17 +103,33 @@ func (r Resolver) unbound() string {
 	return text
 }
 
-const unboundUncached = `
-# Unbound would keep a denial that has a TTL of 0, and deny new names from it. Of two settings, the later one counts.
+const unboundAsks = `
+# Of two settings, the later one counts.
 server:
+    # Otherwise Unbound answers for one name from the denial of another, which any zone above may have signed.
+    aggressive-nsec: no
+`
+
+const unboundUncached = `    # Unbound would keep a denial that has a TTL of 0, and deny new names from it.
     cache-min-ttl: 0
 `
 
+const unboundUnexpired = `    # A denial that has a TTL of 0 replaces nothing in the cache, so a removed name would be served for ever.
+    serve-expired: no
+`
+
 func (r Resolver) unboundLast() string {
-	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached }) {
-		return unboundUncached
+	if len(r.Zones) == 0 {
+		return ""
 	}
-	return ""
+	text := unboundAsks
+	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached }) {
+		text += unboundUncached
+	}
+	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached || z.Deep }) {
+		text += unboundUnexpired
+	}
+	return text
 }
 
 const bindStub = `
@@ -170,11 +184,11 @@ func (r Resolver) kresd() string {
 const powerDNSValidates = `
 # By default PowerDNS validates only for a client that asks it to.
 dnssec=validate
+# An NSEC3 record can stand for any name below its zone, and no guard can read its hash.
+aggressive-nsec-cache-size=0
 `
 
 const powerDNSDeep = `
-# A parent's NSEC3 record can stand for any name below it, and no guard can read its hash.
-aggressive-nsec-cache-size=0
 # Otherwise the root's denial of one name would deny its whole top-level domain.
 root-nx-trust=no
 `

@@ -106,12 +106,32 @@ func isHash(label snapshot.Name) bool {
 	return len(label) == 32 && strings.Trim(string(label), "0123456789abcdefghijklmnopqrstuv") == ""
 }
 
-// keepHashesUncached gives an ancestor's NSEC3 records a TTL of 0, so that a resolver does not keep one that stands for a name in the zone.
-// A record with opt-out denies nothing from a cache.
+// isAncestorsHash reports whether a record is an NSEC3 record in an ancestor's chain, or its signature. It goes by the owner, as
+// Unbound does: a domain whose name is a hash can sign such a record with a key of its own.
+func (z *zone) isAncestorsHash(rr dns.RR) bool {
+	return coveredType(rr) == dns.TypeNSEC3 && isBelow(z.apex, ownerOf(rr).Parent())
+}
+
+// keepHashesUncached keeps a resolver from reusing an ancestor's NSEC3 record, which may stand for any name in the zone.
 func (z *zone) keepHashesUncached(reply *message) {
+	if reply.cosigned {
+		return
+	}
+	reply.drop(func(rr dns.RR) bool { return z.isAncestorsHash(rr) && ownerOf(rr).Parent() == root })
+	if !reply.has(z.isAncestorsHash) {
+		return
+	}
+	// Unbound denies DS records from the hashes in whatever it takes for a referral, even with a TTL of 0. So no reply has both.
+	// After a referral without them, a resolver asks for the DS record.
+	if reply.referral() != "" || slices.ContainsFunc(reply.Answer, isType(dns.TypeNS)) {
+		reply.drop(z.isAncestorsHash)
+	} else {
+		reply.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNS })
+	}
+	// From other replies, no resolver reuses a record with opt-out.
 	reply.capTTLs(0, func(rr dns.RR) bool {
 		nsec3, ok := rr.(*dns.NSEC3)
-		return ok && !reply.cosigned && nsec3.Flags != optOut && isBelow(z.apex, ownerOf(rr).Parent())
+		return ok && nsec3.Flags != optOut && z.isAncestorsHash(rr)
 	})
 }
 
@@ -158,15 +178,21 @@ func (z *zone) checkNSEC(nsec *dns.NSEC, reply *message) error {
 			return err
 		}
 	}
+	// Unbound places a record by its owner, whoever has signed it. The last record of another zone's chain wraps round within that zone.
+	isCutAbove := isCut(nsec.TypeBitMap) && z.apex.Within(owner)
+	endsOtherChain := !isBefore(owner, next) && !z.apex.Within(next)
+	if spans(owner, next, z.apex) && !endsOtherChain && (!isCutAbove || owner == root) {
+		return errDenied
+	}
 	for rr := range reply.records() {
 		sig, ok := rr.(*dns.RRSIG)
 		if !ok || sig.TypeCovered != dns.TypeNSEC || ownerOf(sig) != owner || !isBelow(z.apex, nameOf(sig.SignerName)) {
 			continue
 		}
 		// A parent's record of a cut says nothing of the names below it.
-		isCutAbove := isCut(nsec.TypeBitMap) && z.apex.Within(owner) && isBelow(owner, nameOf(sig.SignerName))
+		isParents := isCutAbove && isBelow(owner, nameOf(sig.SignerName))
 		signed := signedOwner(owner, sig.Labels)
-		if !isCutAbove && spans(owner, next, z.apex) || signed != owner && spans(signed, next, z.apex) {
+		if !isParents && spans(owner, next, z.apex) || signed != owner && spans(signed, next, z.apex) {
 			return errDenied
 		}
 	}

@@ -188,6 +188,9 @@ var childsReplies = map[string]struct {
 	"the parent's side of the cut": {[]string{"AA", "|", "bank.tld. DS 1 13 2 00", "bank.tld. NSEC c.tld. NS", sig("bank.tld.", "NSEC", "tld.")}, "NOERROR"},
 	"its own apex's NSEC": {[]string{"AA", "|", "bank.tld. NSEC c.bank.tld. NS SOA", sig("bank.tld.", "NSEC", "bank.tld.")},
 		"NOERROR bank.tld.NSEC bank.tld.RRSIG"},
+	"an NSEC record that spans siblings": {[]string{"AA", "|", "z.bank.tld. NSEC zz.tld. A"}, "NOERROR"},
+	"an NSEC3 record at its apex": {[]string{"AA", "|", "bank.tld. NSEC3 1 1 0 - " + strings.Repeat("V", 32) + " NS", sig("bank.tld.", "NSEC3", "bank.tld.")},
+		"NOERROR"},
 	"a denial of another's name": {[]string{"AA", "NXDOMAIN", "www.bank.tld. CNAME open.tld.", "|", "tld." + soaData}, "NOERROR www.bank.tld.CNAME"},
 	"a denial of its own name":   {[]string{"AA", "NXDOMAIN", "www.bank.tld. CNAME x.bank.tld."}, "NXDOMAIN www.bank.tld.CNAME"},
 	"a referral to the cut":      {[]string{"|", "bank.tld. NS evil."}, referralToBank},
@@ -235,18 +238,20 @@ var outsidersReplies = map[string]struct {
 	lines []string
 	fate  int
 }{
-	"a neighbour's denial":           {"tld.", nsec("tld.", "tle. NS DS", "."), passes},
-	"the denial before":              {"tld.", nsec("tlc.", "tld. NS DS", "."), passes},
-	"another zone's last denial":     {"tld.", nsec("z.other.", "other. A", "other."), passes},
-	"no DS record":                   {"tld.", nsec("tld.", "tle. NS", "."), isRefusedIfSigned},
-	"no cut":                         {"tld.", nsec("tld.", "tle. A DS", "."), isRefused},
-	"a span":                         {"tld.", nsec("tlc.", "tle. NS", "."), isRefused},
-	"a span into the zone":           {"tld.", nsec("tlc.", "a.tld. NS", "."), isRefused},
-	"a span that wraps":              {"tld.", nsec("z.", "tle. NS", "."), isRefused},
-	"a span from the root, as a cut": {"tld.", nsec(".", "z. NS DS", "."), isRefused},
-	"a wildcard's span":              {"tld.", []string{"u. NSEC v. A", "u. RRSIG NSEC 13 0 1 20400101000000 20200101000000 1 . AAAA"}, isRefused},
-	"a DNAME at the root":            {"tld.", []string{". DNAME evil."}, isRefused},
-	"a DNAME elsewhere":              {"tld.", []string{"other. DNAME tld."}, passes},
+	"a neighbour's denial":        {"tld.", nsec("tld.", "tle. NS DS", "."), passes},
+	"the denial before":           {"tld.", nsec("tlc.", "tld. NS DS", "."), passes},
+	"another zone's last denial":  {"tld.", nsec("z.other.", "other. A", "other."), passes},
+	"no DS record":                {"tld.", nsec("tld.", "tle. NS", "."), isRefusedIfSigned},
+	"no cut":                      {"tld.", nsec("tld.", "tle. A DS", "."), isRefused},
+	"a span":                      {"tld.", nsec("tlc.", "tle. NS", "."), isRefused},
+	"a span by a neighbour's key": {"tld.", nsec("tlc.", "tle. A", "tlc."), isRefused},
+	"a span that wraps, by a neighbour's key": {"tld.", nsec("tlc.", ". A", "tlc."), isRefused},
+	"a span into the zone":                    {"tld.", nsec("tlc.", "a.tld. NS", "."), isRefused},
+	"a span that wraps":                       {"tld.", nsec("z.", "tle. NS", "."), isRefused},
+	"a span from the root, as a cut":          {"tld.", nsec(".", "z. NS DS", "."), isRefused},
+	"a wildcard's span":                       {"tld.", []string{"u. NSEC v. A", "u. RRSIG NSEC 13 0 1 20400101000000 20200101000000 1 . AAAA"}, isRefused},
+	"a DNAME at the root":                     {"tld.", []string{". DNAME evil."}, isRefused},
+	"a DNAME elsewhere":                       {"tld.", []string{"other. DNAME tld."}, passes},
 
 	"the right DS record":            {"tld.", []string{"tld. DS 1 200 2 00", dsOf("tld.", dns.SHA384)}, passes},
 	"another key's":                  {"tld.", []string{"tld. DS 1 13 2 00"}, isRefused},
@@ -520,6 +525,45 @@ func TestAnAncestorsNSEC3IsNotCached(t *testing.T) {
 	for i, rr := range b.get(stranger, "bait.").Ns {
 		if isUncached := rr.Header().Ttl == 0; isUncached != (i == 0) {
 			t.Errorf("the resolver gets %v", rr)
+		}
+	}
+}
+
+// F5023: Unbound denies DS records from the NSEC3 records of a referral, whoever has signed them.
+func TestNoReferralHasAnAncestorsNSEC3(t *testing.T) {
+	hashed := func(zone string) (lines []string, owner string) {
+		record := nsec3(zone, optOut, 0, "www.bank.gov.tld.", "NS")
+		owner, _, _ = strings.Cut(record, " ")
+		return []string{record, sig(owner, "NSEC3", owner)}, owner
+	}
+	roots, _ := hashed(".")
+	parents, owner := hashed("tld.")
+	kept := " " + owner + "NSEC3 " + owner + "RRSIG"
+	for _, c := range []struct {
+		head, hash []string
+		want       string
+	}{
+		{[]string{"AA", "bait.tld. A 192.0.2.1", "|"}, roots, "NOERROR bait.tld.A"},
+		{[]string{"|", "bait.tld. NS evil."}, roots, "NOERROR bait.tld.NS"},
+		{[]string{"|", "bait.tld. NS evil."}, parents, "NOERROR bait.tld.NS"},
+		{[]string{"bait.tld. NS evil.", "|"}, parents, "NOERROR bait.tld.NS"},
+		{[]string{"AA", "|", "bait.tld. NS evil."}, parents, "NOERROR" + kept},
+		{[]string{"AA", "|", "tld." + soaData}, parents, "NOERROR tld.SOA" + kept},
+	} {
+		b := newBench("gov.tld.")
+		b.serve(stranger, slices.Concat(c.head, c.hash)...)
+		b.expect(t, stranger, "bait.tld.", c.want, stranger)
+	}
+}
+
+// F5024
+func TestALightResolversReferralLosesItsNSEC3(t *testing.T) {
+	for ttl, isKept := range map[uint32]bool{0: false, 60: true} {
+		b := newBench("tld.")
+		b.logSays = reply("|", "open.tld. NS ns.other.", nsec3("tld.", optOut, 0, "www.bank.tld.", "NS"))
+		b.logSays.Ns[1].Header().Ttl = ttl
+		if have := summary(b.get(parentServer, "www.open.tld.")); strings.Contains(have, "NSEC3") != isKept {
+			t.Errorf("with a TTL of %d: %s", ttl, have)
 		}
 	}
 }

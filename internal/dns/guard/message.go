@@ -137,6 +137,16 @@ func (m *message) records() iter.Seq[dns.RR] {
 	}
 }
 
+// has reports whether any section has such a record.
+func (m *message) has(such func(dns.RR) bool) bool {
+	for rr := range m.records() {
+		if such(rr) {
+			return true
+		}
+	}
+	return false
+}
+
 func isMeta(rr dns.RR) bool {
 	return rr.Header().Rrtype == dns.TypeOPT || rr.Header().Rrtype == dns.TypeTSIG
 }

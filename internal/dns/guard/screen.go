@@ -36,12 +36,21 @@ func screenChild(reply *message, cut, zone snapshot.Name) error {
 		}
 	}
 	// The resolver may take this address for a parent, and believe it about any name.
-	reply.drop(func(rr dns.RR) bool { return !ownerOf(rr).Within(zone) })
+	reply.drop(func(rr dns.RR) bool { return !ownerOf(rr).Within(zone) || deniesOutside(rr, cut) })
 	if referral != "" && !referral.Within(zone) {
 		return fmt.Errorf("the server of %v refers to %v", zone, referral)
 	}
 	reply.withdrawDenial(func(target snapshot.Name) bool { return !target.Within(zone) })
 	return nil
+}
+
+// deniesOutside reports whether a record of a child could pass for one of its parent's chain, and so deny a sibling's names.
+// The NSEC3 record at its apex can, if the child's name is a hash.
+func deniesOutside(rr dns.RR, cut snapshot.Name) bool {
+	if nsec, ok := rr.(*dns.NSEC); ok {
+		return !nameOf(nsec.NextDomain).Within(cut)
+	}
+	return coveredType(rr) == dns.TypeNSEC3 && ownerOf(rr) == cut
 }
 
 // checkWildcards returns an error if a zone has signed a wildcard above its own apex, from which Knot Resolver would answer for its siblings.
@@ -90,8 +99,9 @@ func (z *zone) screenOutsider(r *request, reply *message) error {
 		return !z.hasGlue(rr)
 	})
 	reply.withdrawDenial(func(target snapshot.Name) bool { return target.Within(z.apex) })
+	err := z.checkAncestors(r, reply)
 	z.keepHashesUncached(reply)
-	return z.checkAncestors(r, reply)
+	return err
 }
 
 // claims reports whether a record is the zone's, or is signed by a key in it. The parent's side of its apex is not.

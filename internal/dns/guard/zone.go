@@ -112,6 +112,11 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 	if cut == "" {
 		return m, nil, nil
 	}
+	// A light resolver has not checked the zone's chain, and says so with a TTL of 0. Unbound would still keep a referral's NSEC3
+	// records until the second ends, and deny the DS record of any name whose hash they stand for.
+	if m.has(func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeNSEC3 && rr.Header().Ttl == 0 }) {
+		m.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNSEC3 })
+	}
 	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now()}
 	d.basis = d.digest()
 	if last != nil && last.zone == cut {

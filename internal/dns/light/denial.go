@@ -3,6 +3,7 @@ package light
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/miekg/dns"
 
@@ -115,7 +116,22 @@ func (r *reply) proveEncloser(name snapshot.Name) {
 }
 
 func (r *reply) addProof(owner snapshot.Name) {
-	r.Proofs.add(SetOf(owner, r.lookup(owner), r.denier.Type()))
+	records := r.lookup(owner)
+	// A whole copy has checked its chain.
+	if r.shape == nil && r.isCut(owner, records) && hidesDS(owner, records) {
+		r.fail(fmt.Errorf("the zone is broken: its chain denies the DS record of %v", owner))
+	}
+	r.Proofs.add(SetOf(owner, records, r.denier.Type()))
+}
+
+// hidesDS reports whether a delegation's NSEC record leaves out the DS record that it has. A resolver that got the NSEC record with
+// a neighbour's denial would take the domain for unsigned.
+func hidesDS(cut snapshot.Name, records []snapshot.Record) bool {
+	return has(records, dns.TypeDS) && slices.ContainsFunc(ofType(records, dns.TypeNSEC), func(record snapshot.Record) bool {
+		rr, _ := zone.RR(cut, record)
+		nsec, ok := rr.(*dns.NSEC)
+		return !ok || !slices.Contains(nsec.TypeBitMap, dns.TypeDS)
+	})
 }
 
 // encloser returns the lowest name at or above name that the chain shows to exist. The

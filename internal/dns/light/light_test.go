@@ -175,6 +175,19 @@ func TestASearchThatIsGivenUpLosesNoWork(t *testing.T) {
 	}
 }
 
+// F5024: a resolver would keep that record from a neighbour's denial, and take the domain for unsigned.
+func TestNoDenialHidesACosignedDSRecord(t *testing.T) {
+	sound := testzone.Sign(testzone.Edit(testzone.New(0), "add bank.test. NS ns.other."), 1)
+	broken := testzone.Edit(sound, "add bank.test. DS 1 13 2 "+strings.Repeat("ab", 32))
+	neighbour := nameOf("bank0.test.")
+	for s, isSound := range map[*snapshot.Snapshot]bool{sound: true, broken: false} {
+		m, err := Answer(new(Prover).shown(s, neighbour), neighbour, dns.TypeA, true)
+		if isSound != (err == nil) {
+			t.Errorf("%v\n%v", err, m)
+		}
+	}
+}
+
 // Only the gate keeps such zones out, and it can be overruled.
 func TestBrokenZonesHarmNeitherEnd(t *testing.T) {
 	t.Parallel()

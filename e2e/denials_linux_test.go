@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"halden.example/halden/internal/dns/zone"
+)
+
+// These stories are of denials that a resolver would reuse for another name.
+
+// F5024: the guard takes the NSEC3 records out of the referral, so the resolver asks for the DS record.
+func TestAnUnsignedDomainResolvesBehindALightResolverWithNSEC3(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC3", shopRecords)
+		m.mock(childHost, saying("cosigned"))
+		m.setUp(s, "--light")
+		m.want("www.shop.tld TXT", "NOERROR 1")
+		m.want("shop.tld DS", "NOERROR ad 0")
+	})
+}
+
+// F5023: the guard takes the parent's NSEC3 records out of its referrals.
+func TestTheUnsignedNeighboursOfAZoneResolveUnderAParentWithNSEC3(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addLog("co.tld.", "NSEC", shopRecords)
+		key := m.root.path(m.root.run("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "tld."))
+		m.serveRoot("tld. NS nic.tld.\nnic.tld. A " + registryHost + "\n" + string(must(os.ReadFile(key+".ds"))))
+		m.mock(childHost, saying("neighbour"))
+		for _, flags := range [][]string{{"-n"}, {"-n", "-p"}} { // the second has opt-out
+			parent := m.signed("tld.", "", "@ NS nic\nnic A "+registryHost+"\nopen NS ns.open\nns.open A "+childHost+"\n"+s.delegation())
+			m.root.run(slices.Concat([]string{"ldns-signzone", "-t", "0", "-f", parent}, flags, []string{parent, key})...)
+			m.serveFiles(registryHost, "tld.", parent)
+			m.setUp(s, "")
+			m.restart()
+			m.want("www.open.tld TXT", "NOERROR 1")
+			m.want("a.first.co.tld TXT", "NOERROR ad 1")
+		}
+	})
+}
+
+// F5024: the registry's chain leaves out a signed domain, whose delegation stays in the log. No proof can show that.
+func TestALightResolversFalseChainAnswersForNoDomain(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s, _ := m.withBank()
+		m.setUp(s, "--light")
+		bank := regexp.MustCompile(`(?m)^(ns\.)?bank.*\n`).FindAllString(string(must(os.ReadFile(s.path("zone")))), -1)
+		for record, baitsFate := range map[string]string{"* TXT false\n": "NOERROR ad 1", "": "NXDOMAIN ad 0"} {
+			others := "@ NS nic\nnic A " + registryHost + "\na TXT x\n" + record
+			file := m.signed("tld.", s.key, others)
+			m.root.run("sh", "-c", `grep -E '^(ns\.)?bank\.' "$0" | grep -v NSEC >>"$1"`, m.signed("tld.", s.key, others+strings.Join(bank, "")), file)
+			publishSnapshot(s.log, must(zone.LoadFile(file)))
+			awaitText(m.t, baitsFate, func() string { return m.outcome(fmt.Sprintf("q%d.tld TXT", questions.Add(1))) })
+			for range 3 {
+				m.restart()
+				answers := m.dig("+short tld. DNSKEY tld. SOA bait.tld. TXT '*.tld.' TXT a.tld. NSEC www.bank.tld. TXT")
+				if !strings.HasSuffix(answers, "\"true\"\n") {
+					m.t.Errorf("with the record %q, the last of these is for the signed domain:\n%s", record, answers)
+				}
+			}
+		}
+	}, "unbound", "kresd", "pdns")
+}
+
+// F5032
+func TestARemovedNameEndsThoughUnboundServesExpiredAnswers(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", "gone 1 TXT x\n")
+		m.put("/etc/unbound/unbound.conf.d/stale.conf", "server: serve-expired: yes\n")
+		m.setUp(s, "--light")
+		m.want("gone.tld TXT", "NOERROR ad 1")
+		s.publishSigned("NSEC", "")
+		awaitText(m.t, "NXDOMAIN", func() string { return m.outcome("gone.tld TXT") })
+	}, "unbound")
+}

@@ -1,0 +1,20 @@
+# F5024: the registry's key answered for a signed domain behind a light resolver
+
+**Found by** a model testing the guard.
+
+**How it showed.** The registry published an NSEC3 chain with a record for the hash of `www.bank.tld`. The light resolver gave that record with the referral to another domain.
+In the same second Unbound took `www.bank.tld` for unsigned, and kept a false address for it.
+
+**Cause.** A light resolver cannot check the zone's chain, and relied on a TTL of 0. A resolver keeps such a record until the second ends.
+
+**Fix.** A false record must be of no use even within its second.
+
+| the false record | what stops it |
+| --- | --- |
+| NSEC3, for Unbound's DS questions | The guard takes those with a TTL of 0 out of a referral. The resolver asks for the DS record |
+| NSEC at a delegation, without the DS record that the log has | The light resolver sees both, and answers SERVFAIL |
+| NSEC or NSEC3 that spans a domain | `setup` stops the resolver from answering with another name's denial |
+
+**Cost.** One more question to the light resolver for each unsigned domain of a zone with NSEC3. The proof of the referral answers it.
+
+**Tests.** `TestALightResolversReferralLosesItsNSEC3`, `TestNoDenialHidesACosignedDSRecord` and `TestALightResolversFalseChainAnswersForNoDomain`.
