@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -24,8 +25,11 @@ const (
 	rulePriority  = "53"
 	routingTable  = "5353"
 	firewallTable = "inet halden_guard"
-	// lockPort is where the firewall table drops packets to the device's address, so that a process without privilege can see it.
-	lockPort = 9
+	// packetMark is what the firewall table gives the resolver's packets. If any table changes a packet, the kernel routes it again,
+	// and then without its user.
+	packetMark = "0x48616c64"
+	// lockProbe is a datagram that the firewall table drops, so that a process without privilege can see that table.
+	lockProbe = "halden??"
 )
 
 // The device's addresses are the source of the resolver's packets, unless it has chosen another. No packet from outside reaches them.
@@ -113,7 +117,7 @@ func (r *routing) selectors(f family) []string {
 	if r.observe {
 		return selectors
 	}
-	return append(selectors, user+" dport 853")
+	return append(selectors, user+" dport 853", "fwmark "+packetMark)
 }
 
 func (r *routing) passOf(f family) []netip.Prefix {
@@ -125,38 +129,66 @@ func (r *routing) firewall() string {
 	if r.observe {
 		return noFirewall
 	}
-	var out, in string
+	var exempt, in string
 	for _, f := range families() {
 		// Packets to this machine's own addresses are never routed to the device. Glue could send the resolver to a forwarder there.
 		if r.resolver.Is4() == f.address.Is4() {
-			out += fmt.Sprintf("oifname \"lo\" %s daddr %v accept\n", f.match, r.resolver)
+			exempt += fmt.Sprintf("oifname \"lo\" %s daddr %v accept\n", f.match, r.resolver)
 		}
 		in += fmt.Sprintf("%s daddr %v drop\n", f.match, f.address)
 		for _, prefix := range r.passOf(f) {
-			out += fmt.Sprintf("%s daddr %v accept\n", f.match, prefix)
+			exempt += fmt.Sprintf("%s daddr %v accept\n", f.match, prefix)
 			in += fmt.Sprintf("%s saddr %v accept\n", f.match, prefix)
 		}
 	}
-	// The last rule is for a resolver with a source address of its own. It works for connected sockets.
-	return noFirewall + fmt.Sprintf(`table %[1]s {
-chain resolver {
-oifname %[2]q th dport 53 accept
-%[4]smeta l4proto tcp reject with tcp reset
+	return noFirewall + strings.NewReplacer(
+		"$TABLE", firewallTable,
+		"$DEVICE", strconv.Quote(deviceName),
+		"$QUESTIONS", fmt.Sprintf("meta l4proto { tcp, udp } th dport { 53, 853 } meta skuid %d", r.uid),
+		"$USER", fmt.Sprint(r.uid),
+		"$MARK", packetMark,
+		"$PROBE", fmt.Sprintf("udp dport %d udp length %d @th,64,64 0x%x", r.servers[0].Port(), udpHeader+len(lockProbe), lockProbe),
+		"$EXEMPT", exempt,
+		"$SQUATTERS", r.squatterRules(),
+		"$INCOMING", in,
+	).Replace(firewallScript)
+}
+
+// firewallScript marks and locks after all other tables. Only the chain "leaving" sees the device by which a packet does leave.
+// The chain "refuse" comes first because it can tell the resolver at once.
+// The last rule is for a resolver with a source address of its own. It works for connected sockets.
+const firewallScript = `table $TABLE {
+chain exempt {
+$EXEMPT}
+chain refuse {
+jump exempt
+oifname $DEVICE th dport 53 accept
+meta l4proto tcp reject with tcp reset
 reject
 }
 chain output {
 type filter hook output priority filter
-meta l4proto { tcp, udp } th dport { 53, 853 } meta skuid %[3]d jump resolver
-ip daddr %[6]v udp dport %[7]d drop
-%[8]s}
+$QUESTIONS jump refuse
+oifname "lo" $PROBE drop
+$SQUATTERS}
+chain reroute {
+type route hook output priority 2147483647
+$QUESTIONS oifname $DEVICE meta mark set $MARK
+}
+chain leaving {
+type filter hook postrouting priority 2147483647
+oifname $DEVICE accept
+$QUESTIONS jump exempt
+$QUESTIONS drop
+}
 chain input {
 type filter hook input priority filter
-iifname { "lo", %[2]q } accept
-%[5]sudp sport 53 meta skuid %[3]d drop
+iifname { "lo", $DEVICE } accept
+$INCOMING
+udp sport 53 meta skuid $USER drop
 }
 }
-`, firewallTable, deviceName, r.uid, out, in, deviceIPv4, lockPort, r.squatterRules())
-}
+`
 
 // squatterRules silence any other account that listens on a zone's port while "halden resolver" is down.
 func (r *routing) squatterRules() (rules string) {
@@ -252,20 +284,21 @@ func (r *routing) check(ctx context.Context) error {
 			lesser = errRouteLost
 		}
 	}
-	if !r.observe && !isLocked() {
+	if !r.observe && !r.isLocked() {
 		return errLockLost
 	}
 	return lesser
 }
 
-// isLocked sends an empty packet to this machine, which the firewall table drops if it is there. If no socket can be had, it says yes.
-func isLocked() bool {
-	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(deviceIPv4, lockPort)))
+// isLocked sends the probe to a zone's server. No other firewall may drop packets to that, since the guard cannot work without them.
+// If no socket can be had, it says yes.
+func (r *routing) isLocked() bool {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(r.servers[0]))
 	if err != nil {
 		return true
 	}
 	defer conn.Close()
-	_, err = conn.Write(nil)
+	_, err = conn.Write([]byte(lockProbe))
 	return errors.Is(err, syscall.EPERM)
 }
 

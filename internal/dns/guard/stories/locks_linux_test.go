@@ -129,6 +129,37 @@ func TestBehindAFirewallThatLetsInOnlyReplies(t *testing.T) {
 	}, unbound)
 }
 
+// F5026: the kernel routes a packet again once a firewall has changed it, and then without its user.
+func TestBehindAFirewallThatMarksPackets(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newGuardedWorld(t, k)
+		w.tell(as("registry answers"))
+		for _, change := range []string{"meta mark set 7", "ip dscp set ef"} {
+			w.near.sh(`nft 'add table inet qos; flush table inet qos; add chain inet qos out { type route hook output priority mangle; }; add rule inet qos out %s'`, change)
+			w.expectFate("with "+change, k.user, guarded)
+			if have := w.fateOf(k.user, "@"+bankServer, "-b", secondAddress); have != guarded {
+				t.Errorf("with %s, a question over UDP from a source address %s", change, have)
+			}
+		}
+
+		// Another program's routing rule takes the packets after the guard's has passed them.
+		w.near.sh(`ip rule add priority 10 from %s uidrange 0-0 table main`, secondAddress)
+		if have := w.fateOf(k.user, "@"+bankServer, "-b", secondAddress, "+time=1"); have != held {
+			t.Errorf("with an earlier rule, a question %s", have)
+		}
+	}, unbound)
+}
+
+// F5035
+func TestNoFirewallsRulePassesForTheLock(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newGuardedWorld(t, k)
+		w.near.sh(`nft 'flush ruleset; add table inet host; add chain inet host out { type filter hook output priority 0; };
+			add rule inet host out ip daddr 169.254.0.0/16 drop'`)
+		w.awaitLog(w.guard, "nftables table is missing")
+	}, unbound)
+}
+
 func TestAMachineThatGainsIPv6(t *testing.T) {
 	withEach(t, func(t *testing.T, k *kind) {
 		w := newWorld(t, k)
