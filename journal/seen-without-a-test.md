@@ -12,7 +12,7 @@
 - Five of 2,570 seeds of the simulator's storms with a last replica fail, in 0.7.1 too: 359, 935, 1178, 2610 and 2638. Four follow a silent rollback of all or nearly all witnesses ([F36](bugs/F36-an-old-disk-signs-twice.md)). Seed 2610 is the same limit, [L1](../docs/threat-model.md#what-is-not-promised), traced at 31948006.
   One witness of four is wiped, and the other three are rolled back to before the draft of statement 13. One replica is then rolled back, the other two die, and the operators end the three sit-outs. The last replica finds no draft of 13, and stamps 13 to 15 anew.
   Gossip still has the first stamp of 15, so the witnesses serve evidence against an honest authority. Promise 6 excepts that, but the checker's `false_blame` does not. The first stamps had one signature between them, and nothing that was served or confirmed is lost.
-- `halden check` exits with 1 for a name that a wildcard answers in an opt-out zone, since a proof cannot show that the wildcard applies. So no lie about such a name is found.
+- `halden check` exits with 1 for a name that a wildcard answers in an opt-out zone, since a proof cannot show that the wildcard applies. It finds any lie but a denial of the name.
 - Behind the shipped nginx, a link to an archive's page gets a 400 if a query is added to it, as some sites do to count clicks.
 - On crowded machines at 1,000 changes a second or more, a witness with no fault has been [left out of up to 23 full certificates in a row](the-target-on-separate-machines.md#the-machines), and [of 92](release-0-8-on-separate-machines.md#2000-witnesses) in an overload.
 - After a power cut of all replicas in a re-signing, small changes [missed five statements](release-0-8-on-separate-machines.md#the-run-that-failed-last-time), which made two ticks late.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -73,13 +74,14 @@ type verifyCommand struct {
 	json       bool
 	names      []string
 
-	lists     watch.Lists // has the names
-	proofsAge bool        // --max-age was given, and so holds for proofs too
-	roster    *cosign.Roster
-	line      []*cosign.Roster // roster and its successors
-	seen      map[uint64]*cosign.Certificate
-	refused   map[uint64]error // for each number whose certificate is too old or fails the policy, and is in no conflict so far
-	out       io.Writer
+	lists       watch.Lists // has the names
+	proofsAge   bool        // --max-age was given, and so holds for proofs too
+	roster      *cosign.Roster
+	line        []*cosign.Roster       // roster and its successors
+	retirements map[uint64]*retirement // by generation, as far as they have been needed
+	seen        map[uint64]*cosign.Certificate
+	refused     map[uint64]error // for each number whose certificate is too old, is of a retired roster or fails the policy, and is in no conflict so far
+	out         io.Writer
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
@@ -106,8 +108,9 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 		}
 	}
 	v.seen, v.refused, v.out = map[uint64]*cosign.Certificate{}, map[uint64]error{}, cmd.OutOrStdout()
+	v.retirements = map[uint64]*retirement{}
 	for _, path := range args {
-		if err := v.file(path, cmd.InOrStdin()); errors.Is(err, cosign.ErrOtherRoster) {
+		if err := v.file(cmd.Context(), path, cmd.InOrStdin()); errors.Is(err, cosign.ErrOtherRoster) {
 			return fmt.Errorf("%s: %w\n%s", path, err, handedOver)
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -119,7 +122,7 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) (err error) {
 	return nil
 }
 
-func (v *verifyCommand) file(path string, in io.Reader) error {
+func (v *verifyCommand) file(ctx context.Context, path string, in io.Reader) error {
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
@@ -132,7 +135,7 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 	buffered, limit := bufio.NewReaderSize(in, cosign.EvidenceStart), userfile.Small
 	start, _ := buffered.Peek(cosign.EvidenceStart)
 	if isProof(start) {
-		return v.proof(buffered)
+		return v.proof(ctx, buffered)
 	}
 	isEvidence := bytes.HasPrefix(start, []byte(evidenceHeader))
 	if isEvidence {
@@ -146,7 +149,7 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 		return errors.New("it is empty, as /evidence is at a node that holds none")
 	}
 	if err = userfile.CheckExact(data); !isEvidence && err == nil {
-		return v.certificate(data)
+		return v.certificate(ctx, data)
 	}
 	for _, file := range cosign.SplitEvidence(data) {
 		e, problem := cosign.ParseEvidence(file)
@@ -158,12 +161,12 @@ func (v *verifyCommand) file(path string, in io.Reader) error {
 	return err
 }
 
-func (v *verifyCommand) certificate(data []byte) error {
+func (v *verifyCommand) certificate(ctx context.Context, data []byte) error {
 	c, err := v.roster.OpenCertificate(data)
 	if err != nil {
 		return err
 	}
-	var refusal error
+	refusal := v.checkRetired(ctx, c)
 	if age := time.Since(time.UnixMilli(c.Time)); v.maxAge > 0 && age > v.maxAge {
 		refusal = fmt.Errorf("certificate %d is stale: it is %v old. If it need not be the newest, give --max-age 0", c.Number, age.Round(time.Second))
 	}

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/testkit/testlog"
@@ -48,5 +50,35 @@ func TestAPolicyHidesNoConflict(t *testing.T) {
 	verify.Dir = folder
 	if out, err := verify.CombinedOutput(); !strings.Contains(string(out), "3 witnesses signed both") {
 		t.Errorf("%v: %s", err, out)
+	}
+}
+
+// F5062: the old roster's keys have leaked, and sign another log.
+func TestARetiredRosterProvesNothingBesideTheServersLog(t *testing.T) {
+	t.Parallel()
+	first, folder := testnet.New(4, 3), t.TempDir()
+	testnet.Must(0, os.WriteFile(filepath.Join(folder, "roster"), first.Roster.Bytes(), 0o644))
+	run := func(args ...string) string {
+		cmd := exec.CommandContext(t.Context(), "halden", append(args, "--roster", "roster", "--max-age", "1h")...)
+		cmd.Dir = folder
+		out, err := cmd.CombinedOutput()
+		return fmt.Sprint(err, " ", string(out))
+	}
+	log, fork := testlog.New(first), testlog.New(first)
+	log.Publish("add . SOA a. b. 1 1 1 1 1", "add bank. NS ns.example.")
+	fork.Publish("add . SOA a. b. 1 1 1 1 1", "add bank. NS ns.thief.")
+	server, forger := log.Serve(t), fork.Serve(t)
+	run("lookup", "bank", "--save", "true", "--server", server)
+	run("lookup", "bank", "--save", "beside", "--server", forger)
+	log.HandOver(testnet.Generation(2, 4, 3))
+	log.Publish()
+	fork.Grow(3)
+	run("lookup", "bank", "--save", "later", "--server", forger)
+	certificate := first.CertifyBy(fork.Publish().Checkpoint, time.Now().UnixMilli(), 0, 3)
+	testnet.Must(0, os.WriteFile(filepath.Join(folder, "certificate"), certificate.Bytes(), 0o644))
+	for file, want := range map[string]string{"true": "<nil> valid proof", "beside": "the log has another", "later": "had retired", "certificate": "had retired"} {
+		if got := run("verify", file, "--server", server); !strings.Contains(got, want) {
+			t.Errorf("%s: %s", file, got)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -43,7 +44,7 @@ func readProof(in io.Reader) (*proof.File, error) {
 }
 
 // proof prints nothing unless all of the file holds.
-func (v *verifyCommand) proof(in io.Reader) error {
+func (v *verifyCommand) proof(ctx context.Context, in io.Reader) error {
 	file, err := readProof(in)
 	if err != nil {
 		return err
@@ -57,6 +58,10 @@ func (v *verifyCommand) proof(in io.Reader) error {
 	}
 	var results []validProof
 	for _, fact := range facts {
+		err := v.checkRetired(ctx, fact.Certificate)
+		if err != nil {
+			return err
+		}
 		result, err := v.describeFact(file, fact)
 		if err != nil {
 			return err

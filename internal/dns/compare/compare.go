@@ -51,6 +51,10 @@ type Result struct {
 	Agreeing  []snapshot.Name // those that some server has answered for, and none wrongly
 	// Unanswered are those that no server has answered for. A registry can take a name down that way.
 	Unanswered []snapshot.Name
+	// Undecided are those to which the log cannot show whether a wildcard applies. No answer is wrong in both cases.
+	Undecided []snapshot.Name
+	// Uncompared says why some names could not be compared, though the DNS may answer for them.
+	Uncompared []error
 	Servers    int
 	// Problems are the servers that have not answered, and the names that could not be compared.
 	Problems []error
@@ -70,18 +74,15 @@ type check struct {
 
 // A suspect is a name for which a server has given something else than the log.
 type suspect struct {
-	name    snapshot.Name
-	proof   *client.Proof
-	answers []*answer // those that differ
+	name      snapshot.Name
+	proof     *client.Proof
+	answers   []*answer // those that differ
+	undecided bool      // some answer could not be compared
 }
 
 // Check takes up to three times c.Lag longer if anything differs. It fails if the log cannot be read.
 func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, error) {
-	first, err := c.prove(ctx, names[0])
-	if err != nil {
-		return nil, err
-	}
-	apex, err := light.Apex(first.Partial)
+	apex, err := c.findApex(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +114,32 @@ func (c *Checker) prove(ctx context.Context, name snapshot.Name) (*client.Proof,
 	return c.Maker.Client.Prove(ctx, name, func(p *snapshot.Partial) error { return light.Check(p, name) })
 }
 
+// findApex takes the first name that can be proved, since every proof shows the apex.
+func (c *Checker) findApex(ctx context.Context, names []snapshot.Name) (snapshot.Name, error) {
+	var err error
+	for _, name := range names {
+		var p *client.Proof
+		p, err = c.prove(ctx, name)
+		if err == nil {
+			return light.Apex(p.Partial)
+		}
+		if !c.isNamesOwn(ctx, err) {
+			break
+		}
+	}
+	return "", err
+}
+
+// isNamesOwn reports whether a failure to prove a name leaves the others to be compared, as when its proof is too large.
+func (c *Checker) isNamesOwn(ctx context.Context, failure error) bool {
+	_, forked := errors.AsType[*client.ForkError](failure)
+	if forked {
+		return false
+	}
+	_, err := c.Maker.Client.Head(ctx)
+	return err == nil
+}
+
 // askAll returns the suspects in the order of the names.
 func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, error) {
 	suspects := make([]*suspect, len(names))
@@ -121,28 +148,45 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 	for i, name := range names {
 		group.Go(func() error {
 			p, err := k.prove(ctx, name)
-			if err != nil {
+			if err != nil && !k.isNamesOwn(ctx, err) {
 				return fmt.Errorf("looking up %v in the log: %w", name, err)
 			}
 			s := &suspect{name: name, proof: p}
-			answered, err := k.ask(ctx, s)
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			switch {
-			case len(s.answers) > 0:
-				suspects[i] = s
-			case err != nil:
-				k.Problems = append(k.Problems, fmt.Errorf("%v cannot be compared: %w", name, err))
-			case answered:
-				k.Agreeing = append(k.Agreeing, name)
-			default:
-				k.Unanswered = append(k.Unanswered, name)
+			answered := false
+			if err == nil {
+				answered, err = k.ask(ctx, s)
 			}
+			if len(s.answers) > 0 {
+				suspects[i] = s
+			}
+			k.note(s, answered, err)
 			return nil
 		})
 	}
 	err := group.Wait()
 	return slices.DeleteFunc(suspects, func(s *suspect) bool { return s == nil }), err
+}
+
+// note adds what is known of a name before the suspects are judged.
+func (k *check) note(s *suspect, answered bool, problem error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case problem != nil:
+		s.undecided = true
+		problem = fmt.Errorf("%v cannot be compared: %w", s.name, problem)
+		k.Problems = append(k.Problems, problem)
+		if !errors.Is(problem, light.ErrWildcard) {
+			k.Uncompared = append(k.Uncompared, problem)
+		} else if len(s.answers) == 0 {
+			k.Undecided = append(k.Undecided, s.name)
+		}
+	case len(s.answers) > 0:
+	case answered:
+		k.Agreeing = append(k.Agreeing, s.name)
+	default:
+		k.Unanswered = append(k.Unanswered, s.name)
+	}
 }
 
 // ask fills in the answers that differ.
@@ -151,37 +195,44 @@ func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem err
 	if err != nil {
 		return false, err
 	}
-	answers, whole := make([][]*answer, len(k.servers)), make([]bool, len(k.servers))
+	said := make([]replies, len(k.servers))
 	var asking sync.WaitGroup
 	for i, server := range k.servers {
-		asking.Go(func() { answers[i], whole[i] = server.askAll(ctx, questions) })
+		asking.Go(func() { said[i] = server.askAll(ctx, questions) })
 	}
 	asking.Wait()
-	for _, a := range slices.Concat(answers...) {
-		a.found, err = a.differences(s.proof.Partial)
-		problem = cmp.Or(problem, err)
-		if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.proof.Partial)) {
-			s.answers = append(s.answers, a)
+	for _, r := range said {
+		answered = answered || r.whole
+		problem = cmp.Or(r.unreadable, problem)
+		for _, a := range r.answers {
+			a.found, err = a.differences(s.proof.Partial)
+			problem = cmp.Or(problem, err)
+			if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.proof.Partial)) {
+				s.answers = append(s.answers, a)
+			}
 		}
 	}
-	return slices.Contains(whole, true), problem
+	return answered, problem
 }
 
 // questionsAbout returns two for a delegated name: the first brings the referral with its glue. For any other name
 // they are for the types that it has, and those with which it could be taken.
 func questionsAbout(name snapshot.Name, p *snapshot.Partial) (questions []rrset, _ error) {
 	own, err := loggedReply(p, name, dns.TypeA)
-	if err != nil {
+	records, _ := p.Lookup(name)
+	switch {
+	case errors.Is(err, light.ErrWildcard) && len(records) == 0:
+		records = nearestWildcard(p, name)
+	case errors.Is(err, light.ErrWildcard):
+	case err != nil:
 		return nil, err
-	}
-	if isReferral(own) {
+	case isReferral(own):
 		return []rrset{{name, dns.TypeA}, {own.End.Name, dns.TypeDS}}, nil
 	}
 	types := []uint16{dns.TypeA, dns.TypeAAAA, dns.TypeNS, dns.TypeMX, dns.TypeTXT}
-	if name != own.Apex {
+	if own == nil || name != own.Apex {
 		types = append(types, dns.TypeDS)
 	}
-	records, _ := p.Lookup(name)
 	for _, r := range records {
 		if !zone.IsSignersOwn(r.Type) && !slices.Contains(types, r.Type) {
 			types = append(types, r.Type)
@@ -263,7 +314,7 @@ func (k *check) dismiss(ctx context.Context, t *timeline, suspects []*suspect) (
 				a.found = slices.DeleteFunc(a.found, func(d difference) bool { return t.explains(d, a.Time.Add(-k.Lag)) })
 			}
 			s.answers = slices.DeleteFunc(s.answers, func(a *answer) bool { return len(a.found) == 0 })
-			if len(s.answers) == 0 {
+			if len(s.answers) == 0 && !s.undecided {
 				k.Agreeing = append(k.Agreeing, s.name)
 			}
 		}

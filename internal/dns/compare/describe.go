@@ -31,7 +31,7 @@ func describe(name snapshot.Name, p *snapshot.Partial, number uint64, answers []
 			}
 			event.Unexpected = append(event.Unexpected, zone.Lines(d.owner, zone.Lacking(d.served, d.logged))...)
 			event.Missing = append(event.Missing, zone.Lines(d.owner, zone.Lacking(d.logged, d.served))...)
-			if d.direct && a.isSigned(d.rrset, p) {
+			if d.direct && a.isSigned(d, p) {
 				notes = append(notes, fmt.Sprintf("The zone's key has signed the served %v records of %v", dns.Type(d.rrtype), d.owner))
 				event.Signed = true
 			}
@@ -57,7 +57,7 @@ func Saved(answers []proof.Answer, fact proof.Fact) (*monitor.Event, error) {
 		}
 		a := &answer{Answer: saved, reply: r}
 		a.found, err = r.differences(fact.Zone)
-		if err != nil {
+		if err != nil && len(a.found) == 0 {
 			return nil, fmt.Errorf("statement %d does not decide the question about %v: %w", fact.Certificate.Number, r.question.owner, err)
 		}
 		if len(a.found) > 0 {

@@ -88,9 +88,13 @@ type difference struct {
 }
 
 // differences holds a reply against the one that the log's zone gives. It leaves out TTLs, and the SOA
-// record and the signer's own, which may differ between two good copies. A server need not give any glue.
+// record and the signer's own, which may differ between two good copies. Of the glue, a server need give only
+// that within the delegation, without which nobody can reach the name (RFC 9471).
 func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ error) {
 	own, err := loggedReply(proof, r.question.owner, r.question.rrtype)
+	if errors.Is(err, light.ErrWildcard) {
+		return r.besideWildcard(proof), err
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +125,37 @@ func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ erro
 	return found, nil
 }
 
+// besideWildcard is for a name without records, to which the log cannot show whether a wildcard applies. The true
+// answer is then empty, or that of the nearest wildcard. It returns the served RRsets of the name that are neither.
+func (r *reply) besideWildcard(proof *snapshot.Partial) (found []difference) {
+	name := r.question.owner
+	own, _ := proof.Lookup(name)
+	if len(own) > 0 { // it is the target of an alias that is undecided
+		return r.ofOwner(name, own)
+	}
+	return r.ofOwner(name, nearestWildcard(proof, name))
+}
+
+// ofOwner holds the RRsets that the reply has for a name against some records.
+func (r *reply) ofOwner(name snapshot.Name, records []snapshot.Record) (found []difference) {
+	for _, set := range slices.SortedFunc(maps.Keys(r.records), compareSets) {
+		d := difference{rrset: set, served: r.records[set], logged: ofType(records, set.rrtype)}
+		if set.owner == name && !zone.IsSignersOwn(set.rrtype) && !sameSet(d.served, d.logged) {
+			found = append(found, d)
+		}
+	}
+	return found
+}
+
+// nearestWildcard returns its records.
+func nearestWildcard(proof *snapshot.Partial, name snapshot.Name) (records []snapshot.Record) {
+	for len(records) == 0 && name != name.Parent() {
+		name = name.Parent()
+		records, _ = proof.Lookup(zone.WildcardAt(name))
+	}
+	return records
+}
+
 // asResolversTakeIt returns the reply's RRsets, and an empty one for each that the log's reply needs and this one lacks or denies.
 func (r *reply) asResolversTakeIt(own *light.Reply) map[rrset][]snapshot.Record {
 	served := maps.Clone(r.records)
@@ -136,6 +171,14 @@ func (r *reply) asResolversTakeIt(own *light.Reply) map[rrset][]snapshot.Record 
 	servers, keys := rrset{own.End.Name, dns.TypeNS}, rrset{own.End.Name, dns.TypeDS}
 	if r.records[servers] == nil || r.rcode == dns.RcodeNameError {
 		served[servers] = nil
+	}
+	for _, ns := range served[servers] {
+		for _, glue := range own.Additional {
+			set := rrset{glue.Owner, glue.Type}
+			if glue.Owner == zone.ServerOf(ns) && glue.Owner.Within(own.End.Name) && r.records[set] == nil {
+				served[set] = nil
+			}
+		}
 	}
 	// A validator believes a referral's denial of DS records, and then never asks for them.
 	for set := range r.records {
@@ -191,31 +234,14 @@ func ofType(records []snapshot.Record, rrtype uint16) (some []snapshot.Record) {
 	return some
 }
 
-// isSigned reports whether the reply has a signature of some of its records, by one of the zone's keys in the log.
-// That of a wildcard does not count, since it holds for any name.
-func (r *reply) isSigned(set rrset, proof *snapshot.Partial) bool {
+// isSigned reports whether the reply has a signature of just the served records of a difference, by one of the zone's
+// keys in the log. That of a wildcard does not count, since it holds for any name.
+func (r *reply) isSigned(d difference, proof *snapshot.Partial) bool {
 	apex, err := light.Apex(proof)
-	if err != nil {
+	if err != nil || len(d.served) == 0 {
 		return false
 	}
 	atApex, _ := proof.Lookup(apex)
-	records := decoded[dns.RR](set.owner, r.records[set])
-	for _, signature := range decoded[*dns.RRSIG](set.owner, r.records[rrset{set.owner, dns.TypeRRSIG}]) {
-		verifies := func(key *dns.DNSKEY) bool { return signature.Verify(key, records) == nil }
-		ofThisName := int(signature.Labels) == dns.CountLabel(set.owner.String())
-		if ofThisName && slices.ContainsFunc(decoded[*dns.DNSKEY](apex, atApex), verifies) {
-			return true
-		}
-	}
-	return false
-}
-
-func decoded[T dns.RR](owner snapshot.Name, records []snapshot.Record) (all []T) {
-	for _, r := range records {
-		rr, _ := zone.RR(owner, r)
-		if typed, is := rr.(T); is {
-			all = append(all, typed)
-		}
-	}
-	return all
+	signatures := r.records[rrset{d.owner, dns.TypeRRSIG}]
+	return zone.KeysAt(apex, atApex).HaveSigned(d.owner, slices.Concat(d.served, signatures), d.rrtype)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/miekg/dns"
@@ -18,8 +19,8 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A server is one of the zone's, for the length of one check. It has answered if any of its addresses has,
-// since this machine may lack IPv6.
+// A server is one of the zone's, for the length of one check. Resolvers may ask any of its addresses, so it has answered
+// only if all have to which this machine has a route.
 type server struct {
 	name      string
 	addresses []*address
@@ -81,13 +82,18 @@ func (c *Checker) findServers(ctx context.Context, apex snapshot.Name) (servers 
 	return servers, nil
 }
 
-// addressesOf asks this machine's resolver only if the log has none.
-func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p *snapshot.Partial) (ips []netip.Addr, err error) {
+func loggedAddresses(host snapshot.Name, p *snapshot.Partial) (ips []netip.Addr) {
 	records, _ := p.Lookup(host)
 	for _, r := range slices.Concat(ofType(records, dns.TypeA), ofType(records, dns.TypeAAAA)) {
 		ip, _ := netip.AddrFromSlice(r.Data)
 		ips = append(ips, ip)
 	}
+	return ips
+}
+
+// addressesOf asks this machine's resolver only if the log has none.
+func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p *snapshot.Partial) (ips []netip.Addr, err error) {
+	ips = loggedAddresses(host, p)
 	if len(ips) > 0 {
 		return ips, nil
 	}
@@ -103,13 +109,21 @@ func (c *Checker) addressesOf(ctx context.Context, host snapshot.Name, p *snapsh
 }
 
 // hostsChild reports whether the log delegates a name to this very server, which then rightly answers from the child's zone.
+// What the DNS says of a name within the zone does not count, since that comes from the servers under test.
 func (c *Checker) hostsChild(ctx context.Context, s *server, question rrset, p *snapshot.Partial) bool {
 	own, err := loggedReply(p, question.owner, question.rrtype)
 	if err != nil || !isReferral(own) {
 		return false
 	}
 	return slices.ContainsFunc(ofType(own.End.Records, dns.TypeNS), func(ns snapshot.Record) bool {
-		ips, _ := c.addressesOf(ctx, zone.ServerOf(ns), p)
+		host := zone.ServerOf(ns)
+		if host.String() == s.name {
+			return true
+		}
+		ips := loggedAddresses(host, p)
+		if !host.Within(own.Apex) {
+			ips, _ = c.addressesOf(ctx, host, p)
+		}
 		return slices.ContainsFunc(s.addresses, func(a *address) bool { return slices.Contains(ips, a.Addr()) })
 	})
 }
@@ -122,33 +136,55 @@ type answer struct {
 	found  []difference
 }
 
-// askAll returns the answers of all of a server's addresses, and whether one of those has answered every question.
-func (s *server) askAll(ctx context.Context, questions []rrset) (answers []*answer, whole bool) {
-	var asking sync.WaitGroup
-	for _, a := range s.addresses {
-		asking.Go(func() {
-			some, err := a.askAll(ctx, questions)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			answers, whole = append(answers, some...), whole || err == nil
-			if err != nil && err != errGivenUp {
-				s.problem = err
-			}
-		})
-	}
-	asking.Wait()
-	for _, a := range answers {
-		a.server = s
-	}
-	if !whole {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.unanswered++
-	}
-	return answers, whole
+// replies are what a server has said to the questions about one name.
+type replies struct {
+	answers    []*answer
+	whole      bool  // some address has answered every question
+	unreadable error // of a reply that a resolver may take all the same
 }
 
-var errGivenUp = errors.New("it is asked no more")
+// askAll asks all of a server's addresses.
+func (s *server) askAll(ctx context.Context, questions []rrset) (said replies) {
+	answers := make([][]*answer, len(s.addresses))
+	failures := make([]error, len(s.addresses))
+	var asking sync.WaitGroup
+	for i, a := range s.addresses {
+		asking.Go(func() { answers[i], failures[i] = a.askAll(ctx, questions) })
+	}
+	asking.Wait()
+	said.answers = slices.Concat(answers...)
+	for _, a := range said.answers {
+		a.server = s
+	}
+	said.whole = slices.Contains(failures, nil)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	complete := said.whole
+	for i, err := range failures {
+		if err == nil || said.whole && errors.Is(err, errNoRoute) {
+			continue
+		}
+		complete = false
+		if err == errGivenUp {
+			continue
+		}
+		s.problem = fmt.Errorf("%w (at %v)", err, s.addresses[i])
+		if errors.Is(err, errUnreadable) {
+			said.unreadable = s.problem
+		}
+	}
+	if !complete {
+		s.unanswered++
+	}
+	return said
+}
+
+var (
+	errGivenUp    = errors.New("it is asked no more")
+	errNoRoute    = errors.New("this machine has no route to it")
+	errUnreadable = errors.New("a reply cannot be read")
+)
 
 func (a *address) askAll(ctx context.Context, questions []rrset) (answers []*answer, _ error) {
 	for _, question := range questions {
@@ -156,6 +192,9 @@ func (a *address) askAll(ctx context.Context, questions []rrset) (answers []*ans
 			return answers, errGivenUp
 		}
 		message, err := a.ask(ctx, question)
+		if errors.Is(err, errNoRoute) { // which takes no time
+			return answers, err
+		}
 		if err != nil {
 			a.failures.Add(1)
 			return answers, err
@@ -164,7 +203,7 @@ func (a *address) askAll(ctx context.Context, questions []rrset) (answers []*ans
 		r, err := parseReply(message)
 		switch {
 		case err != nil:
-			return answers, err
+			return answers, fmt.Errorf("%w: %w", errUnreadable, err)
 		case r.rcode != dns.RcodeSuccess && r.rcode != dns.RcodeNameError:
 			return answers, fmt.Errorf("it says %s for %v", dns.RcodeToString[r.rcode], question.owner)
 		case r.question != question:
@@ -196,6 +235,9 @@ func (a *address) exchange(ctx context.Context, network string, query *dns.Msg) 
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	conn, err := (&dns.Client{Net: network, UDPSize: dns.DefaultMsgSize}).DialContext(ctx, a.String())
+	if network == "udp" && isUnroutable(err) { // no packet has left, so no server can have said that
+		return nil, fmt.Errorf("%w: %w", errNoRoute, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -211,4 +253,9 @@ func (a *address) exchange(ctx context.Context, network string, query *dns.Msg) 
 		}
 	}
 	return nil, err
+}
+
+func isUnroutable(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.ENETUNREACH || errno == syscall.EHOSTUNREACH || errno == syscall.EADDRNOTAVAIL || errno == syscall.EAFNOSUPPORT
 }

@@ -22,8 +22,9 @@ type Fact struct {
 
 // Open checks all of a proof, and returns its facts in the log's order. The rosters are
 // those that the caller trusts, the earliest first. The proof's handovers lead on from the last.
+// A proof need not have the handovers between those rosters, so the caller holds each fact to [CheckNotRetired].
 func (f *File) Open(rosters []*cosign.Roster) (facts []Fact, err error) {
-	t := trust{rosters: slices.Clone(rosters)}
+	t := trust{rosters: slices.Clone(rosters), retired: map[uint64]uint64{}}
 	for _, p := range f.Handovers {
 		err := t.follow(p)
 		if err != nil {
@@ -66,19 +67,23 @@ func (f *File) Open(rosters []*cosign.Roster) (facts []Fact, err error) {
 // A trust is a line of rosters.
 type trust struct {
 	rosters []*cosign.Roster
-	retired map[*cosign.Roster]uint64 // the last statement of each that has handed over in the proof
+	retired map[uint64]uint64 // by generation, the last statement of each that has handed over in the proof
 }
 
-// follow passes over a handover from another roster than the last: the reader may trust a later one than the maker did.
+// follow passes over a handover from a roster that it does not know: the reader may trust a later one than the maker did.
 func (t *trust) follow(p Part) error {
-	old := t.rosters[len(t.rosters)-1]
-	_, statement, err := certified(old, p.Excerpt)
+	certificate, statement, err := t.open(p)
 	if errors.Is(err, cosign.ErrOtherRoster) {
 		return nil
 	} else if err != nil {
 		return err
 	} else if statement.Handover == nil {
 		return fmt.Errorf("statement %d is none", statement.Number)
+	}
+	old := certificate.Roster()
+	t.retired[old.Generation] = statement.Number
+	if old.Generation < t.rosters[len(t.rosters)-1].Generation { // the reader has its successor
+		return nil
 	}
 	file, err := applyDifference(old.Bytes(), p.Data)
 	if err != nil {
@@ -88,10 +93,7 @@ func (t *trust) follow(p Part) error {
 	if err != nil {
 		return err
 	}
-	if t.retired == nil {
-		t.retired = map[*cosign.Roster]uint64{}
-	}
-	t.rosters, t.retired[old] = append(t.rosters, next), statement.Number
+	t.rosters = append(t.rosters, next)
 	return nil
 }
 
@@ -101,13 +103,21 @@ func (t *trust) open(p Part) (*cosign.Certificate, *cosign.Statement, error) {
 		if errors.Is(err, cosign.ErrOtherRoster) {
 			continue
 		}
-		last, retired := t.retired[roster]
-		if err == nil && retired && statement.Number > last {
-			err = fmt.Errorf("statement %d is signed by roster %d, which had retired", statement.Number, roster.Generation)
+		last, retired := t.retired[roster.Generation]
+		if err == nil && retired {
+			err = CheckNotRetired(certificate, last)
 		}
 		return certificate, statement, err
 	}
 	return nil, nil, cosign.ErrOtherRoster
+}
+
+// CheckNotRetired fails for a certificate of a later statement than the one in which its roster handed over.
+func CheckNotRetired(c *cosign.Certificate, handover uint64) error {
+	if c.Number > handover {
+		return fmt.Errorf("statement %d is signed by roster %d, which had retired", c.Number, c.Roster().Generation)
+	}
+	return nil
 }
 
 func certified(roster *cosign.Roster, x *cosign.Excerpt) (*cosign.Certificate, *cosign.Statement, error) {

@@ -37,8 +37,10 @@ func (k key) in(keys []key) bool {
 	return slices.ContainsFunc(keys, func(other key) bool { return dns.IsDuplicate(k.DNSKEY, other.DNSKEY) })
 }
 
-func allKeys(s *snapshot.Snapshot, apex snapshot.Name) (keys []key) {
-	for _, k := range decode[*dns.DNSKEY](apex, s.Lookup(apex), dns.TypeDNSKEY) {
+func allKeys(s *snapshot.Snapshot, apex snapshot.Name) []key { return keysAmong(apex, s.Lookup(apex)) }
+
+func keysAmong(apex snapshot.Name, records []snapshot.Record) (keys []key) {
+	for _, k := range decode[*dns.DNSKEY](apex, records, dns.TypeDNSKEY) {
 		next := key{DNSKEY: k, owner: apex, id: idOf(k.Algorithm, k.KeyTag())}
 		if read := checkers[k.Algorithm]; read != nil {
 			public, _ := base64.StdEncoding.DecodeString(k.PublicKey) // the library has just encoded it

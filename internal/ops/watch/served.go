@@ -50,7 +50,7 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 	if result == nil {
 		return err
 	}
-	for _, name := range result.Agreeing {
+	for _, name := range slices.Concat(result.Agreeing, result.Undecided) {
 		delete(c.differing, name)
 	}
 	for _, e := range result.Differing {
@@ -67,14 +67,19 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 	}
 	w.forgetUnlisted(c)
 	problems := errors.Join(result.Problems...)
-	if len(result.Agreeing)+len(result.Differing) == 0 {
-		return errors.Join(err, problems, errors.New("no DNS server has answered: if this machine cannot reach port 53, give --dns=false"))
-	} else if len(result.Unanswered) > 0 {
-		return errors.Join(err, problems, fmt.Errorf("no DNS server has answered for %v, though they have for other names", result.Unanswered[0]))
-	} else if problems != nil {
+	switch {
+	case err != nil || len(result.Uncompared) > 0:
+		return errors.Join(err, problems)
+	case len(result.Unanswered) > 0 && len(result.Agreeing)+len(result.Differing) == 0:
+		return errors.Join(problems, errors.New("no DNS server has answered: if this machine cannot reach port 53, give --dns=false"))
+	case len(result.Unanswered) > 0:
+		return errors.Join(problems, fmt.Errorf("no DNS server has answered for %v, though they have for other names", result.Unanswered[0]))
+	case len(result.Agreeing)+len(result.Differing)+len(result.Undecided) == 0:
+		return problems
+	case problems != nil:
 		w.Complain(problems)
 	}
-	return err
+	return nil
 }
 
 func (w *Watch) forgetUnlisted(c *comparison) {

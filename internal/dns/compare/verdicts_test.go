@@ -1,0 +1,110 @@
+package compare
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testzone"
+)
+
+// altered serves a zone, and passes each reply through alter.
+func altered(serve func(*world, dns.Question) *dns.Msg, alter func(*dns.Msg)) func(*world, dns.Question) *dns.Msg {
+	return func(w *world, q dns.Question) *dns.Msg {
+		m := serve(w, q)
+		alter(m)
+		return m
+	}
+}
+
+// F5061: the true records keep their signature.
+func TestASetIsSignedOnlyAsItIsSaidToBeServed(t *testing.T) {
+	t.Parallel()
+	signed := testzone.Sign(testzone.Edit(honest, "remove ns.bank.test.", "replace bank.test. NS ns.example."), 1)
+	madeUp := testnet.Must(dns.NewRR("bank.test. DS 666 13 1 " + strings.Repeat("66", 32)))
+	for lie, alter := range map[string]func(*dns.Msg){
+		"a record that does not decode": func(m *dns.Msg) { m.Answer = append(m.Answer, madeUp) },
+		"records outside of the answer": func(m *dns.Msg) { m.Answer, m.Extra = nil, m.Answer },
+	} {
+		result, said := newWorld(t, signed, altered(from(signed), alter)).check(t, "bank.test")
+		if len(result.Differing) != 1 || result.Differing[0].Signed || strings.Contains(reopen(t, result.Differing[0].File), "has signed") {
+			t.Errorf("%s: %s", lie, said)
+		}
+	}
+}
+
+// F5063: nothing listens at the server's second address.
+func TestEachAddressOfAServerMustAnswer(t *testing.T) {
+	t.Parallel()
+	logged := testzone.Edit(honest, "add ns.test. A 127.0.0.2")
+	_, said := newWorld(t, logged, from(logged)).check(t, "bank.test")
+	if !strings.Contains(said, "ns.test. has not answered") || !strings.Contains(said, "at 127.0.0.2") {
+		t.Error(said)
+	}
+}
+
+// F5063
+func TestAReferralMustHaveTheGlueWithinIt(t *testing.T) {
+	t.Parallel()
+	result, said := newWorld(t, honest, altered(from(honest), func(m *dns.Msg) { m.Extra = nil })).check(t, "bank.test", "own.test")
+	if len(result.Differing) != 1 || len(result.Agreeing) != 1 || !strings.Contains(said, "only in the log: ns.bank.test. 3600 IN A") {
+		t.Error(said)
+	}
+}
+
+// F5063: the log has no address for the name server, and the registry's DNS gives its own.
+func TestTheZonesServersCannotSayThatTheyHostAChild(t *testing.T) {
+	t.Parallel()
+	logged := testzone.Edit(honest, "add shop.test. NS ns.host.test.", "add host.test. NS ns.example.")
+	w := newWorld(t, logged, altered(from(logged), func(m *dns.Msg) { m.Authoritative = true }))
+	w.resolve = func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+	}
+	_, said := w.check(t, "shop.test")
+	if !strings.Contains(said, "answers from the zone shop.test. itself") {
+		t.Error(said)
+	}
+}
+
+// F5064
+func TestANameThatCannotBeProvedHidesNoOther(t *testing.T) {
+	t.Parallel()
+	var edits []string
+	for server := range 5 {
+		edits = append(edits, fmt.Sprintf("add large.test. NS ns%d.large.test.", server))
+		for i := range 50 {
+			edits = append(edits, fmt.Sprintf("add ns%d.large.test. TXT %d %s", server, i, strings.Repeat(strings.Repeat("x", 250)+" ", 4)))
+		}
+	}
+	logged := testzone.Edit(honest, edits...)
+	w := newWorld(t, logged, from(testzone.Edit(honest, "replace bank.test. NS ns.thief.")))
+	names := []string{"large.test", "bank.test"}
+	for range 2 {
+		result, said := w.check(t, names...)
+		if len(result.Uncompared) != 1 || !strings.Contains(said, "ns.thief.") || !strings.Contains(said, "large.test. cannot be compared") {
+			t.Error(said)
+		}
+		slices.Reverse(names)
+	}
+}
+
+// F5460: without NSEC records, the log cannot show that the wildcard applies.
+func TestALieAboutANameUnderAWildcardIsFound(t *testing.T) {
+	t.Parallel()
+	logged := testzone.Edit(honest, "add *.test. A 192.0.2.7")
+	for address, differing := range map[string]int{"192.0.2.7": 0, "203.0.113.66": 1} {
+		result, said := newWorld(t, logged, from(testzone.Edit(honest, "add any.test. A "+address))).check(t, "any.test")
+		if len(result.Differing) != differing || len(result.Agreeing) > 0 {
+			t.Fatal(said)
+		}
+		if differing > 0 && !strings.Contains(reopen(t, result.Differing[0].File), "only in the DNS: any.test. 3600 IN A "+address) {
+			t.Error(said)
+		}
+	}
+}
