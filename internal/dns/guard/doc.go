@@ -5,7 +5,7 @@
 //  1. Halden answers the zone's questions, whichever address was asked (guard.go).
 //  2. A question at or below a delegation goes only to a server that the cosigned delegation leads to. A server of the
 //     zone, or of a zone above it, "answers" with the cosigned referral. For any other address the guard asks a right
-//     server instead. An address outside the child is taken from the log or the resolver, never from a reply (servers.go).
+//     server instead. A server's address counts only while the present delegation of its name vouches for it (servers.go, addresses.go).
 //  3. Every reply loses the zone's records, except cosigned glue and the answering child's own. It is refused whole if a
 //     child's record is signed from above. A referral to the cut is replaced by the cosigned one (screen.go).
 //  4. A reply is refused whole if an ancestor denies the zone or its DS record, puts a DNAME over it, or lists none of its

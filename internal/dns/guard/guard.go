@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// lookupWait is how long a question to an unknown address waits for the resolver to say whose that is.
+	// lookupWait is how long a question to an unknown address waits for the lookups that say whose that is.
 	lookupWait = time.Second
 	// cacheWait is enough for what the resolver has in its cache.
 	cacheWait = 50 * time.Millisecond
@@ -30,6 +30,7 @@ const (
 type Guard struct {
 	zones       []*zone // the deepest first
 	addresses   addressBook
+	lookups     lookups
 	learned     cache[learnedKey, *serverSet]
 	comparisons comparisons // while observing
 	// exchange puts a request to a server. See [upstream.exchange].
@@ -44,7 +45,7 @@ func newGuard(zones []*zone, resolver source, log *slog.Logger) *Guard {
 	slices.SortStableFunc(zones, func(a, b *zone) int { return len(b.apex) - len(a.apex) })
 	return &Guard{
 		zones:       zones,
-		addresses:   addressBook{resolver: resolver, running: map[addressKey]chan struct{}{}},
+		lookups:     lookups{resolver: resolver, running: map[addressKey]chan struct{}{}},
 		comparisons: comparisons{running: map[*request]comparison{}},
 		log:         log,
 		lines:       rate.NewLimiter(10, 200),
@@ -67,6 +68,16 @@ func (g *Guard) zoneFor(r *request) *zone {
 	return nil
 }
 
+// zoneOf returns the deepest guarded zone that holds a name, or nil.
+func (g *Guard) zoneOf(name snapshot.Name) *zone {
+	for _, z := range g.zones {
+		if name.Within(z.apex) {
+			return z
+		}
+	}
+	return nil
+}
+
 // answer returns the reply that the resolver gets, or nil if it gets none.
 func (g *Guard) answer(r *request) *message {
 	if r.Opcode != dns.OpcodeQuery {
@@ -78,7 +89,11 @@ func (g *Guard) answer(r *request) *message {
 	z := g.zoneFor(r)
 	if z == nil {
 		g.metrics.outside.Inc()
-		return g.screened(r, nil, g.ask(r, r.to))
+		reply := g.screened(r, nil, g.ask(r, r.to))
+		if reply != nil {
+			g.learnOutside(r, reply)
+		}
+		return reply
 	}
 	if r.Question[0].Qclass != dns.ClassINET {
 		return r.failure(dns.RcodeRefused)
@@ -225,9 +240,18 @@ func (g *Guard) askChild(r *request, z *zone, d *delegation) *message {
 
 // detour answers for an address that the delegation does not lead to: it has changed, or the guard has forgotten the way.
 // The guard does not know for which zone the resolver takes that address, so it follows referrals to their end.
-// It waits for one server at a time, since the resolver asks again if that one is silent.
 func (g *Guard) detour(r *request, d *delegation) *message {
 	g.metrics.detours.Inc()
+	reply, err := g.follow(r, d)
+	if err != nil {
+		return g.refuse(r, dns.RcodeServerFailure, err)
+	}
+	return reply
+}
+
+// follow returns the reply at which a delegation's referrals end, or nil for silence.
+// It waits for one server at a time, since the resolver asks again if that one is silent.
+func (g *Guard) follow(r *request, d *delegation) (*message, error) {
 	var tried []netip.Addr
 	for range maxDetour {
 		sets := g.setsFor(r, d)
@@ -235,13 +259,13 @@ func (g *Guard) detour(r *request, d *delegation) *message {
 		sets = slices.DeleteFunc(sets, func(set *serverSet) bool { return set.zone != zone })
 		server := g.nextServer(r, sets, tried)
 		set := g.setOf(server, sets)
-		if set == nil {
+		if set == nil || r.isOwn && !r.maySendOwn() {
 			break
 		}
 		tried = append(tried, server)
 		reply := g.ask(r, server)
 		if reply == nil {
-			return nil
+			return nil, nil
 		}
 		if reply.isFailure() || screenChild(reply, d.zone, zone) != nil {
 			continue
@@ -249,13 +273,13 @@ func (g *Guard) detour(r *request, d *delegation) *message {
 		g.learn(r, set, reply)
 		referral := reply.referral()
 		if referral == "" {
-			return reply
+			return reply, nil
 		}
 		if isBelow(referral, zone) && r.isFor(referral) {
 			tried = nil
 		}
 	}
-	return g.refuse(r, dns.RcodeServerFailure, errNoServer)
+	return nil, errNoServer
 }
 
 // nextServer picks an address of the sets' servers that has not been tried, or returns the zero address.
@@ -265,8 +289,15 @@ func (g *Guard) nextServer(r *request, sets []*serverSet, tried []netip.Addr) ne
 		untried = slices.DeleteFunc(g.addressesOf(sets), func(a netip.Addr) bool { return slices.Contains(tried, a) })
 		return len(untried) > 0
 	}
-	if !hasOne() {
-		await(append(g.lookUpServers(r, sets, dns.TypeA), g.lookUpServers(r, sets, dns.TypeAAAA)...), lookupWait, hasOne)
+	// Some lookups fail, or only show that a name is an alias, and others may then be begun.
+	for range maxAliases {
+		if hasOne() {
+			break
+		}
+		begun := append(g.lookUpServers(r, sets, dns.TypeA), g.lookUpServers(r, sets, dns.TypeAAAA)...)
+		if !await(begun, lookupWait, hasOne) {
+			break
+		}
 	}
 	if !hasOne() {
 		return netip.Addr{}

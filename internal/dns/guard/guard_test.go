@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,6 +125,8 @@ func (b *bench) askLog(name string, rrtype uint16) *dns.Msg {
 		return reply("|", bank+" NS ns."+bank, "|", "ns."+bank+" A "+b.bankGlue)
 	case dns.IsSubDomain(hosted, name):
 		return reply("|", hosted+" NS ns.host.other.")
+	case dns.IsSubDomain("guest."+b.apex, name):
+		return reply("|", "guest."+b.apex+" NS dns."+bank)
 	case name == b.apex && rrtype == dns.TypeDNSKEY && b.signed:
 		return reply("AA", b.apex+zoneKey, b.apex+oddKey)
 	}
@@ -143,12 +146,17 @@ func (b *bench) serve(address string, lines ...string) {
 	b.servers[address] = must(reply(lines...).Pack())
 }
 
-// get returns what the resolver reads. A type may follow the name, after a space.
-func (b *bench) get(server, question string) *dns.Msg {
+// requestTo returns a question of the resolver's. A type may follow the name, after a space.
+func requestTo(server, question string) *request {
 	name, rrtype, _ := strings.Cut(question, " ")
 	q := new(dns.Msg).SetQuestion(name, dns.StringToType[cmp.Or(rrtype, "A")]).SetEdns0(1232, true)
 	q.RecursionDesired = false
-	r := must(parseRequest(must(q.Pack()), deviceIPv4, netip.MustParseAddr(server), false))
+	return must(parseRequest(must(q.Pack()), deviceIPv4, netip.MustParseAddr(server), false))
+}
+
+// get returns what the resolver reads.
+func (b *bench) get(server, question string) *dns.Msg {
+	r := requestTo(server, question)
 	b.contacted = nil
 	answer := b.answer(r)
 	if answer == nil {
@@ -400,6 +408,115 @@ func TestARepeatedQuestionToAParentIsAnswered(t *testing.T) {
 		b.expect(t, parentServer, "a.sub.bank.tld.", referralToBank)
 		b.expect(t, parentServer, "a.sub.bank.tld.", "NOERROR a.sub.bank.tld.A", bankServer, parentServer)
 	})
+}
+
+// F5027: the resolver has the address from the former server itself.
+func TestAnAddressEndsWithTheDelegationThatVouchedForIt(t *testing.T) {
+	for _, asked := range []string{"www.bank.tld.", "www.guest.tld."} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench("tld.")
+			b.resolves["ns.bank.tld."], b.resolves["dns.bank.tld."] = stranger, stranger
+			b.bankGlue = subServer
+			for _, server := range []string{subServer, stranger} {
+				b.serve(server, "AA", "ns.bank.tld. A "+stranger)
+			}
+			for _, name := range []string{"ns.bank.tld.", "dns.bank.tld."} {
+				b.get(subServer, name)
+			}
+			b.get(stranger, asked)
+			if !slices.Equal(b.contacted, []string{stranger}) {
+				t.Errorf("under the former delegation, %s is asked of %v", asked, b.contacted)
+			}
+
+			b.bankGlue = bankServer
+			b.serve(bankServer, "AA", "ns.bank.tld. A "+bankServer)
+			time.Sleep(freshFor)
+			b.get(stranger, asked)
+			synctest.Wait()
+			if slices.Contains(b.contacted, stranger) || !slices.Contains(b.contacted, bankServer) {
+				t.Errorf("under the present delegation, %s is asked of %v", asked, b.contacted)
+			}
+		})
+	}
+}
+
+// F5027: the domain's own server has named another address, once.
+func TestAnAddressCannotVouchForItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.resolves["ns.bank.tld."] = stranger
+		for _, server := range []string{bankServer, stranger} {
+			b.serve(server, "AA", "ns.bank.tld. 100 A "+stranger, "|", "bank.tld. NS ns.bank.tld.", "|", "ns.bank.tld. A "+stranger)
+		}
+		b.get(bankServer, "ns.bank.tld.")
+		for range 3 {
+			time.Sleep(25 * time.Minute)
+			b.get(stranger, "ns.bank.tld.")
+		}
+		if !slices.Equal(b.contacted, []string{bankServer}) {
+			t.Errorf("after every TTL of the domain's own server, the question goes to %v", b.contacted)
+		}
+	})
+}
+
+// F5040: a block list, or a limit for each client, keeps the resolver from answering the guard.
+func TestAnAddressIsLearnedFromTheReplyThatPasses(t *testing.T) {
+	for question, lines := range map[string][]string{
+		"ns.host.other.": {"AA", "ns.host.other. A " + subServer},
+		"host.other.":    {"|", "host.other. NS ns.host.other.", "|", "ns.host.other. A " + subServer},
+		"evil.other.":    {"|", "other. NS ns.host.other.", "|", "ns.host.other. A " + subServer},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench("tld.")
+			b.serve(stranger, lines...)
+			b.serve(subServer, "AA", "a.hosted.tld. A 192.0.2.1")
+			b.get(stranger, question)
+			if question == "evil.other." {
+				b.expect(t, subServer, "a.hosted.tld.", "SERVFAIL")
+			} else {
+				b.expect(t, subServer, "a.hosted.tld.", "NOERROR a.hosted.tld.A", subServer)
+			}
+		})
+	}
+}
+
+// F5040
+func TestTheResolverIsAskedWithoutValidation(t *testing.T) {
+	q := new(dns.Msg)
+	if err := q.Unpack(queryFor(1, nameOf("ns.host.other."), dns.TypeA, true, false)); err != nil || !q.CheckingDisabled {
+		t.Error(q, err)
+	}
+}
+
+// F5039: every referral of the bank's server names new servers, without glue.
+func TestAMazeOfServersCostsLittle(t *testing.T) {
+	for _, suffix := range []string{"bank.tld.", "maze.other."} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench("tld.")
+			var names, lookups, questions atomic.Int32
+			b.exchange = func(r *request, _ netip.Addr) (*message, int, error) {
+				questions.Add(1)
+				labels, lines := dns.SplitDomainName(r.name.String()), []string{"|"}
+				for range 12 {
+					lines = append(lines, fmt.Sprintf("%s.bank.tld. NS ns.z%d.%s", labels[1], names.Add(1), suffix))
+				}
+				return parseHead(must(reply(lines...).SetReply(&r.Msg).Pack()))
+			}
+			// For each lookup, the resolver asks an address that the guard does not know.
+			b.lookups.resolver = sourceFunc(func(name string, _ uint16) *dns.Msg {
+				if strings.HasPrefix(name, "ns.z") && lookups.Add(1) < 2000 {
+					time.Sleep(time.Millisecond)
+					b.answer(requestTo(stranger, fmt.Sprintf("www.z%d.bank.tld.", names.Add(1))))
+				}
+				return reply()
+			})
+			b.answer(requestTo(stranger, "www.z0.bank.tld."))
+			time.Sleep(time.Minute)
+			if lookups.Load() > lookupBurst || questions.Load() > maxOwnQuestions+maxDetour {
+				t.Errorf("in %s, one question causes %d lookups and %d questions", suffix, lookups.Load(), questions.Load())
+			}
+		})
+	}
 }
 
 func TestAServerCannotKeepItselfInTheDelegation(t *testing.T) {

@@ -82,7 +82,7 @@ func (g *Guard) checkZone(z *zone) error {
 		return fmt.Errorf("%v is too long a name to check", z.apex)
 	}
 	g.surveyParents(z)
-	_, err := g.addresses.resolver.ask(canary, dns.TypeA, false, canaryTimeout)
+	_, err := g.lookups.resolver.ask(canary, dns.TypeA, false, canaryTimeout)
 	last := z.lastProof.Load()
 	switch {
 	case last != nil && last.failure != nil:

@@ -158,15 +158,16 @@ func (s *localServer) askOverTCP(query []byte, timeout time.Duration) (*message,
 
 // queryFor returns a query that takes replies of 4,096 bytes.
 func queryFor(id uint16, name snapshot.Name, rrtype uint16, recursive, dnssec bool) []byte {
-	var rd, do byte
+	var rd, cd, do byte
 	if recursive {
-		rd = 0x01
+		// A resolver does not validate the addresses of servers for its own use either.
+		rd, cd = 0x01, 0x10
 	}
 	if dnssec {
 		do = 0x80
 	}
 	query := be.AppendUint16(make([]byte, 0, 32+len(name)), id)
-	query = append(query, rd, 0, 0, 1, 0, 0, 0, 0, 0, 1)
+	query = append(query, rd, cd, 0, 1, 0, 0, 0, 0, 0, 1)
 	query = append(query, name...)
 	query = be.AppendUint16(query, rrtype)
 	query = be.AppendUint16(query, dns.ClassINET)

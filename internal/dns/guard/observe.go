@@ -75,6 +75,7 @@ func (g *Guard) difference(r *request, reply *message) error {
 			return err
 		}
 	}
+	g.learnOutside(r, reply)
 	return nil
 }
 

@@ -48,11 +48,16 @@ func (z *zone) inPlaceOf(address netip.Addr) (server netip.Addr, ok bool) {
 	return (*own)[rand.IntN(len(*own))], true
 }
 
+// hasParent reports whether one of the addresses is a parent of any guarded zone.
+func (g *Guard) hasParent(addresses []netip.Addr) bool {
+	return slices.ContainsFunc(g.zones, func(z *zone) bool { return slices.ContainsFunc(addresses, z.isParent) })
+}
+
 // suspectParents notes the names that a reply gives to parents, since a child may have such a name for a server.
 func (g *Guard) suspectParents(reply *message) {
 	for rr := range reply.records() {
 		address, ok := addressOf(rr)
-		if ok && slices.ContainsFunc(g.zones, func(z *zone) bool { return z.isParent(address) }) {
+		if ok && g.hasParent([]netip.Addr{address}) {
 			g.addresses.suspect(ownerOf(rr), address)
 		}
 	}
@@ -85,7 +90,7 @@ func (g *Guard) surveyParents(z *zone) <-chan struct{} {
 
 // noteServersOf notes the servers of the zone or of an ancestor as parents, and reports whether it could ask for them.
 func (g *Guard) noteServersOf(z *zone, name snapshot.Name) bool {
-	from := g.addresses.resolver
+	from := g.lookups.resolver
 	if name == z.apex {
 		from = z.log
 	}
@@ -93,24 +98,33 @@ func (g *Guard) noteServersOf(z *zone, name snapshot.Name) bool {
 	if err != nil || m.isFailure() {
 		return false
 	}
-	var lookups sync.WaitGroup
-	set := serversIn(m, name, name)
-	for _, s := range set.servers {
-		for _, address := range s.glue {
+	var (
+		searches sync.WaitGroup
+		mu       sync.Mutex
+		all      []netip.Addr
+	)
+	note := func(addresses []netip.Addr) {
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, addresses...)
+		for _, address := range addresses {
 			z.noteParent(address)
 		}
-		for _, rrtype := range []uint16{dns.TypeA, dns.TypeAAAA} {
-			lookups.Go(func() {
-				<-g.addresses.lookUp(s.name, rrtype)
-				for _, address := range g.addresses.known(s.name, rrtype) {
-					z.noteParent(address)
+	}
+	for _, s := range serversIn(m, name, name).servers {
+		note(s.glue)
+		for _, rrtype := range addressTypes {
+			searches.Go(func() {
+				if entry := g.lookups.resolve(s.name, rrtype); entry != nil {
+					g.addresses.keep(addressKey{s.name, rrtype, fromResolver}, entry)
+					note(entry.addresses)
 				}
 			})
 		}
 	}
-	lookups.Wait()
+	searches.Wait()
 	if name == z.apex {
-		z.own.Store(new(g.addressesOf([]*serverSet{set})))
+		z.own.Store(new(askable(all)))
 	}
 	return true
 }

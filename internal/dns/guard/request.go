@@ -3,6 +3,7 @@ package guard
 import (
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"github.com/miekg/dns"
 
@@ -16,6 +17,8 @@ type request struct {
 	rrtype   uint16
 	from, to netip.Addr
 	overTCP  bool
+	isOwn    bool          // the guard asks it, to find a server
+	ownSent  *atomic.Int32 // shared by one of the resolver's requests and all that the guard asks for its sake
 }
 
 // parseRequest reads the records only of a query. Other operations, such as NOTIFY, feed no cache and are relayed unread.
@@ -27,8 +30,25 @@ func parseRequest(wire []byte, from, to netip.Addr, overTCP bool) (*request, err
 	if m.Opcode == dns.OpcodeQuery {
 		err = m.parseRecords(at)
 	}
-	return &request{m, nameOf(m.Question[0].Name), m.Question[0].Qtype, from, to, overTCP}, err
+	return &request{m, nameOf(m.Question[0].Name), m.Question[0].Qtype, from, to, overTCP, false, new(atomic.Int32)}, err
 }
+
+// ownRequest returns a question of the guard's, which is for no address in particular.
+func ownRequest(name snapshot.Name, rrtype uint16) *request {
+	own, _ := parseRequest(queryFor(0, name, rrtype, false, false), deviceIPv4, netip.Addr{}, false) // which takes any valid name
+	own.isOwn = true
+	return own
+}
+
+// followUp returns a question that the guard asks for the request's sake, and sends the same way.
+func (r *request) followUp(name snapshot.Name, rrtype uint16) *request {
+	own := ownRequest(name, rrtype)
+	own.from, own.overTCP, own.ownSent = r.from, r.overTCP, r.ownSent
+	return own
+}
+
+// maySendOwn counts a question of the guard's against the request, and reports whether that has any left.
+func (r *request) maySendOwn() bool { return r.ownSent.Add(1) <= maxOwnQuestions }
 
 func (r *request) isTransfer() bool { return r.rrtype == dns.TypeAXFR || r.rrtype == dns.TypeIXFR }
 

@@ -170,17 +170,17 @@ func (s *Server) begin(work func()) {
 		return
 	}
 	go func() {
-		defer s.end()
+		defer s.guard.containPanic()
+		defer func() { <-s.questions }()
 		work()
 	}()
 }
 
-// end also contains a panic. One reply must not end all of the resolver's questions, and the resolver gets nothing of that one.
-func (s *Server) end() {
-	<-s.questions
+// containPanic is to be deferred. One reply must not end all of the resolver's questions, and the resolver gets nothing of that one.
+func (g *Guard) containPanic() {
 	cause := recover()
-	if cause != nil && s.guard.lines.Allow() {
-		s.guard.log.Error("a question was dropped by a bug: please report it", "panic", cause, "stack", string(debug.Stack()))
+	if cause != nil && g.lines.Allow() {
+		g.log.Error("a question was dropped by a bug: please report it", "panic", cause, "stack", string(debug.Stack()))
 	}
 }
 

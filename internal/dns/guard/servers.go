@@ -21,8 +21,6 @@ const (
 	minTTL = 5 * time.Second
 	// maxServers of a set are kept, and maxAddresses of each. The log has no larger set.
 	maxServers, maxAddresses = 100, 32
-	// maxLookups bounds the names that one question makes the resolver look up for each set, and twice as many in all.
-	maxLookups = 13
 )
 
 // A serverSet is a zone's NS records, with their glue. It does not change.
@@ -30,7 +28,13 @@ type serverSet struct {
 	zone    snapshot.Name
 	servers []server
 	expires time.Time
-	basis   uint64 // the digest of the cosigned delegation that led to it. Under any other delegation the set is void
+	warrant
+}
+
+// A warrant names the cosigned delegation that led to a server. Under any other delegation, what that server said is void.
+type warrant struct {
+	cut   snapshot.Name
+	basis uint64 // the digest of its NS records and glue
 }
 
 type server struct {
@@ -96,8 +100,9 @@ type learnedKey struct {
 	byParent bool
 }
 
-// learn keeps the NS records on the way to the request's name, from a screened reply by a server of a set.
+// learn keeps the addresses, and the NS records on the way to the request's name, from a screened reply by a server of a set.
 func (g *Guard) learn(r *request, by *serverSet, reply *message) {
+	g.learnAddresses(r, by, reply)
 	i := slices.IndexFunc(reply.Answer, isType(dns.TypeNS))
 	section := reply.Answer
 	if i < 0 {
@@ -111,11 +116,9 @@ func (g *Guard) learn(r *request, by *serverSet, reply *message) {
 		return
 	}
 	set := serversIn(reply, owner, by.zone)
-	set.basis = by.basis
+	set.warrant = by.warrant
 	// Or a server that was once slipped in could keep naming itself for ever.
-	if set.expires.After(by.expires) {
-		set.expires = by.expires
-	}
+	set.expires = earlier(set.expires, by.expires)
 	g.learned.put(learnedKey{owner, reply.referral() != ""}, set, set.bytes())
 }
 
@@ -126,7 +129,7 @@ func (g *Guard) setsFor(r *request, d *delegation) []*serverSet {
 	for name := r.name; len(name) >= len(d.zone) && name != name.Parent(); name = name.Parent() {
 		for _, byParent := range []bool{false, true} {
 			set := g.learned.get(learnedKey{name, byParent})
-			if set != nil && set.basis == d.basis && now.Before(set.expires) && r.isFor(name) {
+			if set != nil && set.warrant == d.warrant && now.Before(set.expires) && r.isFor(name) {
 				sets = append(sets, set)
 			}
 		}
@@ -136,56 +139,38 @@ func (g *Guard) setsFor(r *request, d *delegation) []*serverSet {
 	return sets
 }
 
-// setOf returns the first of the sets of which an address is known to be a server, or nil.
+// setOf returns the first of the sets of which an address is known to be a server, or nil. If only a child's server has
+// vouched for the address, the result expires with that word, so that the address cannot vouch for itself for longer.
 func (g *Guard) setOf(address netip.Addr, sets []*serverSet) *serverSet {
 	for _, set := range sets {
+		if slices.ContainsFunc(set.servers, func(s server) bool { return slices.Contains(s.glue, address) }) {
+			return set
+		}
 		for _, s := range set.servers {
-			if slices.Contains(s.glue, address) || slices.Contains(g.addresses.known(s.name, typeOf(address)), address) {
-				return set
+			entries, _ := g.known(s.name, typeOf(address), set.warrant)
+			if slices.ContainsFunc(entries, func(e *addressEntry) bool { return slices.Contains(e.addresses, address) }) {
+				return set.limitedBy(entries)
 			}
 		}
 	}
 	return nil
 }
 
+func (s *serverSet) limitedBy(entries []*addressEntry) *serverSet {
+	limited := *s
+	for _, entry := range entries {
+		if entry.cut != "" {
+			limited.expires = earlier(limited.expires, entry.expires)
+		}
+	}
+	return &limited
+}
+
 // mayBeServer reports whether an address was, or is suspected to be, one of the sets' servers.
 func (g *Guard) mayBeServer(address netip.Addr, sets []*serverSet) bool {
 	return slices.ContainsFunc(sets, func(set *serverSet) bool {
-		return slices.ContainsFunc(set.servers, func(s server) bool { return slices.Contains(g.addresses.last(s.name, typeOf(address)), address) })
+		return slices.ContainsFunc(set.servers, func(s server) bool { return g.addresses.mayHave(s.name, address) })
 	})
-}
-
-// lookUpServers asks the resolver for the addresses of the sets' servers. Each channel is closed when one lookup has ended.
-func (g *Guard) lookUpServers(r *request, sets []*serverSet, rrtype uint16) (lookups []<-chan struct{}) {
-	for _, set := range slices.Backward(sets) {
-		for _, i := range rand.Perm(len(set.servers))[:min(len(set.servers), maxLookups)] {
-			// The resolver may be looking up this very name, and would wait for itself.
-			if name := set.servers[i].name; !name.Within(r.name) && len(lookups) < 2*maxLookups {
-				lookups = append(lookups, g.addresses.lookUp(name, rrtype))
-			}
-		}
-	}
-	return lookups
-}
-
-// await returns once enough is known, all the channels are closed, or the time is up.
-func await(channels []<-chan struct{}, wait time.Duration, enough func() bool) {
-	closed := make(chan struct{}, len(channels))
-	for _, channel := range channels {
-		go func() {
-			<-channel
-			closed <- struct{}{}
-		}()
-	}
-	timeout := time.NewTimer(wait)
-	defer timeout.Stop()
-	for left := len(channels); left > 0 && !enough(); left-- {
-		select {
-		case <-closed:
-		case <-timeout.C:
-			return
-		}
-	}
 }
 
 // addressesOf returns the known addresses of the sets' servers, in a random order.
@@ -193,9 +178,20 @@ func (g *Guard) addressesOf(sets []*serverSet) []netip.Addr {
 	var all []netip.Addr
 	for _, set := range sets {
 		for _, s := range set.servers {
-			all = slices.Concat(all, s.glue, g.addresses.known(s.name, dns.TypeA), g.addresses.known(s.name, dns.TypeAAAA))
+			all = append(all, s.glue...)
+			for _, rrtype := range addressTypes {
+				entries, _ := g.known(s.name, rrtype, set.warrant)
+				for _, entry := range entries {
+					all = append(all, entry.addresses...)
+				}
+			}
 		}
 	}
+	return askable(all)
+}
+
+// askable returns those of the addresses that a resolver would ask, in a random order.
+func askable(all []netip.Addr) []netip.Addr {
 	// Glue may name this machine, or a whole link, which no resolver would ask.
 	all = slices.DeleteFunc(all, func(a netip.Addr) bool { return !a.IsGlobalUnicast() || a.Is4In6() })
 	slices.SortFunc(all, netip.Addr.Compare)

@@ -95,6 +95,22 @@ func (z *zone) lastDelegation(r *request) *delegation {
 	return nil
 }
 
+// upholds reports whether a warrant is that of the present delegation, or of the last one while the log cannot be asked.
+func (z *zone) upholds(w warrant) bool {
+	if w.cut == "" {
+		return true
+	}
+	d := z.cuts.get(w.cut)
+	if d != nil && d.needsRefresh() {
+		defer d.refreshing.Store(false)
+		_, latest, err := z.consult(ownRequest(w.cut, dns.TypeNS), d)
+		if err == nil {
+			d = latest
+		}
+	}
+	return d != nil && d.warrant == w
+}
+
 // consult asks the log, and returns its answer, and the delegation if that is a referral. last is the one that was known before.
 func (z *zone) consult(r *request, last *delegation) (*message, *delegation, error) {
 	// "halden resolver" takes a question for the SOA record without DO for a secondary's.
@@ -118,7 +134,7 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 		m.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNSEC3 })
 	}
 	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now()}
-	d.basis = d.digest()
+	d.warrant = warrant{cut, d.digest()}
 	if last != nil && last.zone == cut {
 		d.referred.Store(last.referred.Load())
 	}
