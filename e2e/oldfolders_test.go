@@ -20,11 +20,14 @@ import (
 // In these tests an earlier commit's programs write their folders and are killed, and this
 // tree's go on from there.
 var earlierBuilds = map[string]func() (string, error){
-	"8b69e1c": buildOf("8b69e1c"), "a1858023": buildOf("a1858023"), "2b0540e1": buildOf("2b0540e1"), lastRelease: buildOf(lastRelease),
+	"8b69e1c": buildOf("8b69e1c"), "a1858023": buildOf("a1858023"), "2b0540e1": buildOf("2b0540e1"), lastRelease: buildOf(lastRelease), release080: buildOf(release080),
 }
 
 // lastRelease is the oldest commit that can share a network with this tree.
 const lastRelease = "cb358474"
+
+// release080 speaks version 8.
+const release080 = "38943846"
 
 func buildOf(commit string) func() (string, error) {
 	return sync.OnceValues(func() (string, error) {
@@ -172,7 +175,7 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 	n.handOver(witnesses[:3], "--threshold", "3")
 	receipt := submit("kept.token", "published", "--wait", "add kept. TXT published")
 
-	if earlierCommit != lastRelease { // which keeps ten minutes, whatever the limit
+	if earlierCommit != lastRelease && earlierCommit != release080 { // which keeps ten minutes, whatever the limit
 		t.Log("ann prunes")
 		n.pruneAnn(replicas, witnesses)
 	}
@@ -196,18 +199,25 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 	n.awaitLog("a", published)
 	last := fetch(n.hosts["a"].url() + lastPath)
 
-	t.Log("cat loses its disk and dan is away, so changes have to wait")
-	n.kill("cat", "dan")
-	n.check(os.RemoveAll(n.hosts["cat"].path("data")))
-	n.start("cat")
-	n.awaitObstacle("cat", "sitting_out")
 	var large strings.Builder
 	for i := range 3000 {
 		fmt.Fprintf(&large, "add n%d.large. TXT %0100d\n", i, i)
 	}
 	write(t, n.path("large"), large.String())
-	n.leaveWaiting("kept.token", "small", "add kept. TXT small\n")
-	n.leaveWaiting("token", "large", large.String())
+	if earlierCommit == release080 { // which stores no change that waits
+		submit("kept.token", "small", "add kept. TXT small")
+		submit("token", "large", "--file", "large")
+	}
+
+	t.Log("cat loses its disk and dan is away, so changes have to wait")
+	n.kill("cat", "dan")
+	n.check(os.RemoveAll(n.hosts["cat"].path("data")))
+	n.start("cat")
+	n.awaitObstacle("cat", "sitting_out")
+	if earlierCommit != release080 {
+		n.leaveWaiting("kept.token", "small", "add kept. TXT small\n")
+		n.leaveWaiting("token", "large", large.String())
+	}
 	before := map[string]node.WitnessStatus{}
 	for _, name := range witnesses[:3] {
 		before[name] = must(n.hosts[name].status())
@@ -220,7 +230,7 @@ func openEarlierFolders(t *testing.T, earlierCommit string) {
 
 	t.Log("this tree starts on those folders, each node alone at first")
 	n.program = ""
-	if earlierCommit != lastRelease {
+	if earlierCommit != lastRelease && earlierCommit != release080 {
 		n.declareNewest("ann", "bob", "dan")
 	}
 	n.refused("nothing to declare", "witness", "newest", n.as("cat"))

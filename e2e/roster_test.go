@@ -29,13 +29,15 @@ import (
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/deputy"
 	"halden.example/halden/internal/ops/registrar"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testport"
 )
 
-func (n *byHand) awaitVersion8() {
+func (n *byHand) awaitNewestVersion() { n.awaitVersion(wire.Version) }
+
+func (n *byHand) awaitVersion(version int) {
 	for _, server := range n.servers {
-		awaitText(n.t, `"version": 8,
-  "may_lack"`, func() string { return fetch(server + "/status") })
+		awaitText(n.t, fmt.Sprintf("\"version\": %d,\n  \"may_lack\"", version), func() string { return fetch(server + "/status") })
 	}
 }
 
@@ -114,7 +116,7 @@ func (n *byHand) awaitGeneration(generation int) {
 func TestOperatorsAreToldAndTheirApprovalsKept(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "ab", 3, "ann", "bob", "cat", "dan")
-	n.awaitVersion8()
+	n.awaitNewestVersion()
 	first := n.propose("--remove", "dan", "--threshold", "2")
 	n.copy(n.path("roster.next"), n.path("roster.first"))
 	n.awaitProposal(first, deputy.Wanted, "ann", "bob", "cat", "dan")

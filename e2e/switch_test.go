@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -80,7 +81,33 @@ func (n *byHand) keepSubmitting(token string) (stop func() []string) {
 
 // Clients of the last release submit changes meanwhile.
 func TestAnUpgradeNodeByNodeAndARollbackLoseNothing(t *testing.T) {
-	n := setUpEarlier(t, lastRelease, "abc", 3, "ann", "bob", "cat", "dan")
+	t.Parallel()
+	for _, commit := range []string{lastRelease, release080} {
+		t.Run(commit, func(t *testing.T) { upgradeAndRollBack(t, commit) })
+	}
+}
+
+// F5340, F5341. The replicas must send nothing that those witnesses cannot read.
+func TestUpgradedReplicasWorkWithWitnessesOfVersion8(t *testing.T) {
+	n := setUpEarlier(t, release080, "a", 3, "ann", "bob", "cat", "dan")
+	n.restartAs("", "a")
+	n.use("")
+	n.awaitVersion(8)
+	n.halden("token", "add", "late", n.server())
+	var batch strings.Builder
+	for i := range 5000 {
+		fmt.Fprintf(&batch, "add name%d. NS ns.example.\nadd name%[1]d. DS 1 13 2 %x\n", i, sha256.Sum256(fmt.Append(nil, i)))
+	}
+	n.halden("submit", n.server(), "--token-file", "late.token", "--file", write(t, n.path("batch"), batch.String()))
+	for _, name := range []string{"ann", "bob", "cat", "dan"} {
+		if log := n.hosts[name].log(); strings.Contains(log, "malformed") {
+			t.Errorf("%s says:\n%s", name, log)
+		}
+	}
+}
+
+func upgradeAndRollBack(t *testing.T, earlierCommit string) {
+	n := setUpEarlier(t, earlierCommit, "abc", 3, "ann", "bob", "cat", "dan")
 	n.halden("token", "add", "load", "--only", "load.", n.server())
 	n.halden("token", "add", "revoked", n.server())
 	n.copy(n.path("revoked.token"), n.path("stolen.token"))
@@ -93,11 +120,11 @@ func TestAnUpgradeNodeByNodeAndARollbackLoseNothing(t *testing.T) {
 	n.halden("token", "revoke", "revoked", n.server())
 	n.use("") // an upgraded replica takes no secret of the last release's making
 	n.halden("token", "add", "late", n.server())
-	n.use(lastRelease)
+	n.use(earlierCommit)
 	n.approve(proposed, "ann", "cat")
 
 	t.Log("they are rolled back")
-	n.restartAs(lastRelease, "b", "bob", "a", "ann")
+	n.restartAs(earlierCommit, "b", "bob", "a", "ann")
 	n.awaitSigning("ann", "bob", "cat", "dan")
 	n.halden("token", "add", "later", n.server())
 	n.halden("submit", n.server(), "--token-file", "late.token", "add early. TXT x")

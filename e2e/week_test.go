@@ -80,7 +80,7 @@ func TestTheZoneIsExportedAsItWasAcrossAHandover(t *testing.T) {
 func TestOrdersAreLoggedByTheirAdministrator(t *testing.T) {
 	t.Parallel()
 	n := setUp(t, "a", 2, "ann", "bob", "cat")
-	n.awaitVersion8()
+	n.awaitNewestVersion()
 	n.halden("token", "add", "carol", "--admin", n.server())
 	asCarol := func(args ...string) []string { return append(args, n.server(), "--token-file", "carol.token") }
 	n.halden(asCarol("token", "add", "signer")...)

@@ -6,7 +6,7 @@ import (
 )
 
 // Number is this release's version. The newest heading of CHANGELOG.md has the same, and deploy/release reads it here.
-const Number = "0.8.0"
+const Number = "0.9.0"
 
 // release is set by deploy/release, so that a program has the version of its package.
 var release string

@@ -131,7 +131,7 @@ func TestApprovalsAreCheckedOnceAndInTheBackground(t *testing.T) {
 // One witness of eight leaves. Until version 8 is in use, some of them may not know what a difference is.
 func TestARosterTravelsAsItsDifference(t *testing.T) {
 	t.Parallel()
-	for name, wait := range map[string]time.Duration{"version 7": 0, "version 8": 10 * time.Second} {
+	for name, wait := range map[string]time.Duration{"version 7": 0, "the newest version": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 1, withRealKeys, func(n *network) { n.keys = testnet.New(8, 6) })
 			r, old := n.leader(), n.keys.Roster
@@ -150,7 +150,7 @@ func TestARosterTravelsAsItsDifference(t *testing.T) {
 			}
 			n.Wake(r.peer)
 			n.await(4*time.Second, "the handover", n.hasHandedOver)
-			if wait == 0 && sizes[7] != len(next.Bytes()) || wait > 0 && (sizes[8] == 0 || sizes[8] > 150) {
+			if wait == 0 && sizes[7] != len(next.Bytes()) || wait > 0 && (sizes[wire.Version] == 0 || sizes[wire.Version] > 150) {
 				t.Errorf("for a roster of %d bytes, the witnesses were offered %v", len(next.Bytes()), sizes)
 			}
 		})

@@ -21,7 +21,7 @@ import (
 const quickClaim = time.Second
 
 // firstChangesAfterHandover is a version of the protocol: see [Replica.mayFollowWithChanges].
-const firstChangesAfterHandover = 8
+const firstChangesAfterHandover = 9
 
 const lostFile = "no replica in touch has the file of the proposed roster, and no witness has given it: propose it again, or withdraw it"
 

@@ -64,9 +64,9 @@ func TestTheStatementAfterAHandover(t *testing.T) {
 	}
 }
 
-// Until version 8 is in use, some witnesses may refuse the longer message.
+// Until version 9 is in use, some witnesses may refuse the longer message.
 func TestWitnessesNeedNotFetchAnOrder(t *testing.T) {
-	for version, wait := range map[int]time.Duration{7: 0, 8: 10 * time.Second} {
+	for version, wait := range map[int]time.Duration{7: 0, 9: 10 * time.Second} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			n := newNetwork(t, 1)
 			n.Run(wait)
@@ -78,7 +78,7 @@ func TestWitnessesNeedNotFetchAnOrder(t *testing.T) {
 				return false
 			}
 			n.must(n.addToken("a"))
-			if inUse := n.leader().Status().Version; inUse != version || (wants == 0) != (version == 8) {
+			if inUse := n.leader().Status().Version; inUse != version || (wants == 0) != (version == 9) {
 				t.Errorf("under version %d the witnesses asked %d times", inUse, wants)
 			}
 		})

@@ -71,22 +71,25 @@ func Speakers(versions map[int]int, version int) (have, lack int) {
 type Switch struct {
 	above   int       // the version in use, less wire.Oldest
 	risesAt time.Time // zero unless a newer one is possible
+	risesTo int       // the newest that has been possible since risesAt was set
 }
 
 // InUse returns the version.
 func (s *Switch) InUse() int { return wire.Oldest + s.above }
 
-// Follow falls to the version that is possible at once, and rises towards it by one in
-// each [riseAfter]. It reports whether the version has changed.
+// Follow falls to the version that is possible at once, and rises to one that has been
+// possible for [riseAfter]. It reports whether the version has changed.
 func (s *Switch) Follow(possible int, now time.Time) bool {
 	before := s.InUse()
 	switch {
 	case possible <= before:
 		*s = Switch{above: possible - wire.Oldest}
 	case s.risesAt.IsZero():
-		s.risesAt = now.Add(riseAfter)
-	case !now.Before(s.risesAt):
-		*s = Switch{above: s.above + 1}
+		s.risesAt, s.risesTo = now.Add(riseAfter), possible
+	case now.Before(s.risesAt):
+		s.risesTo = min(s.risesTo, possible)
+	default:
+		*s = Switch{above: min(s.risesTo, possible) - wire.Oldest}
 	}
 	return s.InUse() != before
 }

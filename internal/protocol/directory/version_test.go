@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,18 @@ func TestLiarsCannotLeaveTooFewToSign(t *testing.T) {
 			if claiming(n, upgraded+claimers, 1500-upgraded).Common(next) == next && upgraded < 1450 {
 				t.Errorf("it is in use, though only %d honest witnesses have it", upgraded)
 			}
+		}
+	}
+}
+
+func TestTheVersionRisesOnlyAsFarAsWasPossibleThroughout(t *testing.T) {
+	for _, possible := range [][]int{{next + 1, next + 1, next + 1}, {next, next + 1, next + 1}, {next + 1, next, next + 1}, {next + 1, next + 1, next}} {
+		var version Switch
+		for i, p := range possible {
+			version.Follow(p, time.Unix(0, 0).Add(time.Duration(i)*riseAfter/2))
+		}
+		if version.InUse() != slices.Min(possible) {
+			t.Errorf("version %d, after %v were possible", version.InUse(), possible)
 		}
 	}
 }

@@ -66,15 +66,15 @@ func (n *dealing) deliver(blocks int, limit time.Duration) {
 	}
 }
 
-func TestStandbysDealABatchFromVersion8(t *testing.T) {
+func TestStandbysDealABatchFromVersion9(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()
 	const blocks, copies = 6, 3
-	for version, leadersShare := range map[int]float64{7: 1, 8: 0.5} {
+	for version, leadersShare := range map[int]float64{7: 1, 8: 1, 9: 0.5} {
 		n := newDealing(t, version)
 		n.deliver(blocks, 3*time.Second)
 		all := n.dealt[leader] + n.dealt[n.standbys[0]] + n.dealt[n.standbys[1]]
-		if all != blocks*copies*wire.MaxSymbols || float64(n.dealt[leader]) > leadersShare*float64(all) || version == 7 && len(n.dealt) > 1 {
+		if all != blocks*copies*wire.MaxSymbols || float64(n.dealt[leader]) > leadersShare*float64(all) || version < 9 && len(n.dealt) > 1 {
 			t.Errorf("in version %d the replicas dealt %v", version, n.dealt)
 		}
 	}

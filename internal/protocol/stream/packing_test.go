@@ -66,9 +66,9 @@ func TestABlockUnpacksToItsOwnLengthOrNotAtAll(t *testing.T) {
 	}
 }
 
-// A witness of version 7 knows only S2.
-func TestBlocksAreInColumnsOnlyFromVersion8(t *testing.T) {
-	for version, want := range map[int]bool{7: false, 8: true} {
+// A witness of version 7 or 8 knows only S2.
+func TestBlocksAreInColumnsOnlyFromVersion9(t *testing.T) {
+	for version, want := range map[int]bool{7: false, 8: false, 9: true} {
 		n := newNetwork(t, 4)
 		n.sender.SetVersion(version)
 		n.tamper = func(_, _ int, m wire.Message) wire.Message {

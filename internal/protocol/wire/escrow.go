@@ -96,7 +96,7 @@ func (l *Label) SignedBy(r *cosign.Roster) bool {
 }
 
 // FirstEscrowParts is the first version whose witnesses take an [Escrow] with parts.
-const FirstEscrowParts = 8
+const FirstEscrowParts = 9
 
 // Escrow asks a witness to fetch and keep what the label names.
 type Escrow struct {

@@ -72,20 +72,25 @@ const MaxDrafts = 2 * cosign.Window
 // is [Lodged] to a replica, and [Kept] to a witness.
 type Lodge struct {
 	Draft
-	Nonce   uint64
-	Relayed bool          // the answer to a witness is a [KeeperTag]
-	Early   time.Duration // for so long its segments may still be on their way, and the receiver asks for no repair
-	Key     TagKey        // from a replica, the receiver's key from now on; or zero
+	Nonce    uint64
+	WantsKey bool          // set only by a leader of version 8. It gets no key, and so asks the witness itself
+	Relayed  bool          // the answer to a witness is a [KeeperTag]
+	Early    time.Duration // for so long its segments may still be on their way, and the receiver asks for no repair
+	Key      TagKey        // from a replica, the receiver's key from now on; or zero
 }
 
 func (m *Lodge) Code(c *Codec) {
 	m.code(c)
 	m.codeRest(c)
 	hasKey := m.Key != TagKey{}
-	if m.Ballot.IsOld() || !c.More(hasKey || m.Relayed || m.Early > 0) {
+	if m.Ballot.IsOld() || !c.More(m.WantsKey || m.Relayed || m.Early > 0 || hasKey) {
 		return
 	}
+	c.Bool(&m.WantsKey)
 	c.Bool(&m.Relayed)
+	if !c.More(m.Early > 0 || hasKey) {
+		return
+	}
 	Number(c, &m.Early)
 	if c.More(hasKey) {
 		c.Fixed(m.Key[:])

@@ -8,12 +8,13 @@ import (
 
 func init() {
 	register(70, Paced, new(RelayDraft), Rule{From: Replicas, Size: MaxSize, Work: Signature})
+	// Tag 71 is taken: a witness of version 8 answers [Lodge.WantsKey] with it.
 	register(72, Datagram, new(KeeperTag), Rule{From: Witnesses, Size: 32, Work: Lookup, Rate: Rate{Sure: 50, Each: 500, All: 20000}})
 	register(73, Datagram, new(KeeperTags), Rule{From: Witnesses, Size: 16 + MaxGroup*20, Work: Transfer, Rate: Rate{Sure: 100, Each: 1000, All: 20000}})
 }
 
-// FirstRelayedDrafts is the first version whose witnesses relay drafts.
-const FirstRelayedDrafts = 8
+// FirstRelayedDrafts is the first version whose witnesses take their [TagKey] from the leader.
+const FirstRelayedDrafts = 9
 
 // RelayDraft asks a witness to keep a draft, to pass it on to a group, and to bring back their tags.
 type RelayDraft struct {

@@ -38,12 +38,11 @@ const (
 	MaxParts = 8
 )
 
-// FirstColumns is the first version in which a block may be packed in columns. An older witness passes its symbols on,
-// cannot unpack it, and fetches the changes.
-const FirstColumns = 8
+// FirstColumns is the first version in which a block may be packed in columns. An older witness cannot unpack it.
+const FirstColumns = 9
 
 // FirstDeals is the first version with [Deal].
-const FirstDeals = 8
+const FirstDeals = 9
 
 // A Node is a node of the Merkle tree over a block's symbols.
 type Node [16]byte

@@ -8,7 +8,7 @@ func init() {
 }
 
 // FirstResumedRounds is the first version whose relays report to a second leader.
-const FirstResumedRounds = 8
+const FirstResumedRounds = 9
 
 // Underway tells a standby of a delivery or a round that the leader of a ballot has begun.
 type Underway struct {

@@ -3,9 +3,9 @@ package wire
 import "errors"
 
 // Version is the newest version of the protocol that this release speaks, and Oldest the
-// oldest: the one before it, if there is one. README.md has the rules for raising them.
+// oldest: that of the oldest release from which a running network can upgrade. README.md has the rules for raising them.
 const (
-	Version = 8
+	Version = 9
 	Oldest  = 7
 )
 

@@ -31,7 +31,7 @@ const (
 )
 
 // FirstSavedIndexes is the first version of the protocol in which a replica writes those files.
-const FirstSavedIndexes = 8
+const FirstSavedIndexes = 9
 
 func isWorthSaving(s *snapshot.Snapshot) bool { return s.Large() || s.Size() > pages.Large }
 
