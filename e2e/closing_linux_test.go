@@ -40,7 +40,7 @@ func TestAResolverReturnsToOrdinaryDNSSECWhenItsLogCloses(t *testing.T) {
 			awaitText(m.t, "serving", m.readyz(s, 0))
 
 			s.closeAt(time.Now().Add(time.Second))
-			awaitText(m.t, "CLOSED", func() string { out, _ := m.try("curl -s 127.0.0.1:9530/readyz"); return out })
+			awaitText(m.t, "CLOSED", m.readyz(s, 0))
 			awaitText(m.t, "The log of tld. is closed, so", logs)
 			if m.kind == "kresd" { // its cache outlasts a restart, and rightly keeps the cosigned wildcard for its TTL
 				restartEmpty()

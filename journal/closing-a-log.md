@@ -14,7 +14,7 @@
 **Ways in that are shut.** A volunteer could send a line with such a name: applications and `roster next` refuse it, and it counts for nothing in a first roster. Standing consent never covers it, and `roster approve` demands `--close-the-log`, and a date that has not passed.
 
 **The notice is what the operators approve.** We weighed having each resolver count some days from the handover. But a handover can be stamped again at any time, so its certificate dates nothing. An authority can hold an approved roster back until the date, and resolvers then get no warning. It cannot close before that date.
-If a closing is cancelled, a resolver that is cut off from then until the date lets go of the log.
+A resolver lets go only when the closing roster has certified a statement from the date or later, since the roster alone may have been replaced ([F5029](bugs/F5029-a-cancelled-closing-closed-the-log-at-a-resolver.md)).
 
 **At the resolver,** refusing questions as `--on-stale dnssec` does was not enough. The DNS server still had the zone's pinned trust anchor, which would have failed at the next rollover, and with local signing it had nothing else.
 So `halden-anchors` takes the zone out of the DNS server's files and the guard's. It has no right to remove the guard, which therefore only observes once it has no zone left. A test plays this with all four resolvers, and then rolls the zone's key with Halden stopped.

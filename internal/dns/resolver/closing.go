@@ -15,16 +15,28 @@ const closed trouble = `CLOSED: the registry has closed its log, with the consen
 // remindEvery is how often the log says that the log is to close, or has.
 const remindEvery = 24 * time.Hour
 
-// isClosed goes by the roster of the last handover that the client has verified, which is in the data folder. So
-// only a threshold of the witnesses' operators can bring it about, and it lasts when no server answers any more.
 func (r *Resolver) isClosed() bool { return r.closed.Load() && !r.stopped.Load() }
+
+// hasSeenClosing reports whether the closing roster has certified a statement at or after its date, and is still the newest.
+// The roster alone shows nothing, since a later one may have cancelled the closing. Nor does this machine's clock.
+// The mark is in the data folder, so the answer lasts when no server answers any more.
+func (r *Resolver) hasSeenClosing() bool {
+	mark := r.client.Mark()
+	if mark == nil || mark.Roster() != r.client.Roster() {
+		return false
+	}
+	return mark.Roster().IsClosed(time.UnixMilli(mark.Time))
+}
 
 // watchClosing tells the operator of the date, and notes when that has come.
 func (r *Resolver) watchClosing(ctx context.Context) {
 	var toldOf, toldAt time.Time
 	for {
-		roster := r.client.Roster()
-		at, is := roster.ClosesAt(), roster.IsClosed(time.Now())
+		is := r.hasSeenClosing()
+		at := r.client.Roster().ClosesAt()
+		if is && !r.closed.Load() && r.mark != nil {
+			_ = r.mark.Flush() // the log is closed all the same, and the follower reports a disk that fails
+		}
 		was := r.closed.Swap(is)
 		if is != was || !at.Equal(toldOf) || !at.IsZero() && time.Since(toldAt) >= remindEvery {
 			toldOf, toldAt = at, time.Now()
