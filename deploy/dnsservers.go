@@ -158,6 +158,11 @@ func (r Resolver) bind() string {
 	return text
 }
 
+// GuardedUnit is a drop-in for the unit of any DNS server behind a guard.
+//
+//go:embed resolvers/guarded.conf
+var GuardedUnit string
+
 //go:embed resolvers/kresd.lua
 var kresdModules string
 

@@ -238,7 +238,7 @@ func TestAForwarderForEverythingGetsNoQuestionOfTheZone(t *testing.T) {
 		} else {
 			m.forward(".")
 		}
-		m.setUp(s, "--pass "+forwarderHost)
+		m.setUp(s, "--island --pass "+forwarderHost) // which shows no DS record
 		awaitText(m.t, "forwarded", func() string { return m.dig("+cd other. TXT") })
 		m.want("a.shop.tld TXT", "NOERROR 1")
 		if m.kind == "unbound" {

@@ -41,6 +41,7 @@ func TestInstalling(t *testing.T) {
 	}
 	sh("dpkg-deb -x dist/*.deb system; cd system/usr; test -s share/bash-completion/completions/halden; grep -q =/usr/bin/halden lib/systemd/system/halden-witness.service")
 	sh("cd system/usr/lib; grep -q '=+/usr/bin/halden guard install' systemd/system/halden-guard.service; test -s systemd/system/halden-anchors.service; grep -q halden-guard sysusers.d/halden.conf")
+	sh("dpkg-deb -I dist/*.deb preinst | grep -q -e --policy")
 	links.Check(t, os.DirFS(dir), "system/usr/share/doc/halden/*.md", "system/usr/share/doc/halden/docs/*.md")
 	sh("halden version | grep -q '^halden 1.0,'")
 

@@ -83,14 +83,15 @@ func ask(ctx context.Context, network, server, name string, rrtype uint16) (*dns
 
 // A parentsWord is a zone's DS records, if the machine's DNS server has validated those or their absence.
 type parentsWord struct {
-	secure bool
-	listed []deploy.Anchor
+	secure  bool
+	listed  []deploy.Anchor
+	failure error // why the DNS server gave no answer, or nil
 }
 
 func askParent(ctx context.Context, zone string) (word parentsWord) {
 	reply, err := ask(ctx, "tcp", resolverAddress, zone, dns.TypeDS)
 	if err != nil || !reply.AuthenticatedData {
-		return word
+		return parentsWord{failure: err}
 	}
 	word.secure = true
 	for _, rr := range reply.Answer {

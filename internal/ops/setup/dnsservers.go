@@ -27,6 +27,7 @@ type DNSServer struct {
 	copies map[string]string // where it reads some of the files of [deploy.Resolver.Files], by their names
 	// Unless it reads all of those unasked, hookLine at the end of hookFile has it do so.
 	hookFile, hookLine string
+	included           string   // the copy that its operator may include in further places, or ""
 	check              []string // a command that fails for a configuration with which it would not start; may be nil
 }
 
@@ -39,7 +40,8 @@ var DNSServers = []DNSServer{{
 	Name: "bind", Title: "BIND", user: "bind", unit: "named.service", config: "/etc/bind/named.conf",
 	copies:   map[string]string{"bind.conf": "/etc/bind/halden-zones.conf"},
 	hookFile: "/etc/bind/named.conf.local", hookLine: `include "/etc/bind/halden-zones.conf";`,
-	check: []string{"named-checkconf"},
+	included: "/etc/bind/halden-zones.conf",
+	check:    []string{"named-checkconf"},
 }, {
 	Name: "kresd", Title: "Knot Resolver", user: "knot-resolver", unit: "kresd@*.service", config: "/etc/knot-resolver/kresd.conf",
 	hookFile: "/etc/knot-resolver/kresd.conf", hookLine: `dofile('/etc/halden/kresd.lua')`,
@@ -47,7 +49,13 @@ var DNSServers = []DNSServer{{
 	Name: "pdns", Title: "PowerDNS Recursor", user: "pdns", unit: "pdns-recursor.service", config: "/etc/powerdns/recursor.conf",
 	copies:   map[string]string{"pdns.conf": "/etc/powerdns/recursor.d/halden.conf"},
 	hookFile: "/etc/powerdns/recursor.lua", hookLine: `dofile("/etc/halden/pdns.lua")`,
+	check: []string{"pdns_recursor", "--config=check"},
 }}
+
+// dropIn returns the path of [deploy.GuardedUnit].
+func (s DNSServer) dropIn() string {
+	return "/etc/systemd/system/" + strings.Replace(s.unit, "*", "", 1) + ".d/halden.conf"
+}
 
 // server returns the plan's DNS server, or one with no files and no unit.
 func (p *plan) server() DNSServer {
@@ -113,6 +121,9 @@ func (m Machine) put(files fileSet) (before fileSet, err error) {
 			continue
 		}
 		before[path] = old
+		if _, noted := m.replaced[path]; !noted && m.replaced != nil {
+			m.replaced[path] = old
+		}
 		switch {
 		case data == nil:
 			err = os.Remove(m.path(path))
@@ -169,6 +180,11 @@ func (m Machine) configureServer(p *plan) error {
 		}
 		files[s.hookFile] = []byte(strings.TrimSuffix(string(text), "\n") + "\n" + s.hookLine + "\n")
 	}
+	return m.putChecked(s, files)
+}
+
+// putChecked writes a DNS server's files, or if it would not start with those, changes nothing.
+func (m Machine) putChecked(s DNSServer, files fileSet) error {
 	before, err := m.put(files)
 	if err == nil && s.check != nil {
 		err = m.run(s.check...)
@@ -203,7 +219,12 @@ func (m Machine) hookedFiles(s DNSServer) fileSet {
 	entries, _ := os.ReadDir(m.path(dir)) // a folder that cannot be read has no such file
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
-		if text, _ := os.ReadFile(m.path(path)); entry.Type().IsRegular() && slices.ContainsFunc(strings.Split(string(text), "\n"), s.isHook) {
+		file, err := os.Stat(m.path(path)) // which follows a link
+		if err != nil || !file.Mode().IsRegular() {
+			continue
+		}
+		text, _ := os.ReadFile(m.path(path))
+		if slices.ContainsFunc(strings.Split(string(text), "\n"), s.beginsWithHook) {
 			files[path] = text
 		}
 	}
@@ -212,19 +233,40 @@ func (m Machine) hookedFiles(s DNSServer) fileSet {
 
 func (s DNSServer) isHook(line string) bool { return strings.TrimSpace(line) == s.hookLine }
 
+func (s DNSServer) beginsWithHook(line string) bool {
+	return strings.HasPrefix(strings.TrimSpace(line), s.hookLine)
+}
+
 func (m Machine) isHooked(s DNSServer) bool { return len(m.hookedFiles(s)) > 0 }
 
-// releaseServer takes Halden out of the DNS server's configuration. The files in resolverDir stay, with no zone, for an operator may include them.
-func (m Machine) releaseServer(s DNSServer) error {
+// releaseServer takes Halden out of the DNS server's configuration. A file that an operator may still include stays, with no zone.
+// It changes nothing if the server runs, and would not start again.
+func (m Machine) releaseServer(s DNSServer, isRunning bool) error {
 	files := new(plan).serverFiles()
-	for _, path := range s.copies {
+	for name, path := range s.copies {
 		files[path] = nil
+		if path == s.included && exists(m.path(path)) {
+			files[path] = files[filepath.Join(resolverDir, name)]
+		}
 	}
 	if s.hookFile != "" {
 		for path, text := range m.hookedFiles(s) {
 			files[path] = []byte(strings.Join(slices.DeleteFunc(strings.Split(string(text), "\n"), s.isHook), "\n"))
 		}
 	}
-	_, err := m.put(files)
-	return err
+	unlessStopped := s
+	if !isRunning {
+		unlessStopped.check = nil // its package may be gone
+	}
+	if err := m.putChecked(unlessStopped, files); err != nil {
+		return err
+	}
+	if files[s.included] == nil {
+		return nil
+	}
+	// Only the server's own check can tell that nothing includes the file.
+	if m.Root != "" || m.putChecked(s, fileSet{s.included: nil}) != nil {
+		m.say("%s stays, with no zone, since the configuration of %s may still include it.", s.included, s.Title)
+	}
+	return nil
 }

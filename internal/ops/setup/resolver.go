@@ -86,6 +86,7 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		pins = lookUpPins(ctx, o.Trust.Servers)
 	}
 	return m.withPlan(func(p *plan) error {
+		zonesBefore := slices.Clone(p.Zones)
 		z, err := p.place(roster.ID(), apex)
 		if err != nil {
 			return err
@@ -99,27 +100,55 @@ func (m Machine) Resolver(ctx context.Context, o ResolverOptions) error {
 		if err := m.pinForReader(filepath.Join(z.dir(), "roster.txt"), roster); err != nil {
 			return err
 		}
-		if err := m.anchor(ctx, z, apex, keys); err != nil {
+		parentIsUnheard, err := m.anchor(ctx, z, apex, keys)
+		if err != nil {
 			return err
 		}
-		if err := m.startZone(ctx, p, *z, o, pins); err != nil {
-			return err
+		point := m.restorePointFor(zonesBefore, *z, p.server())
+		noting := m
+		noting.replaced = point.files
+		err = noting.startZone(ctx, p, *z, o, pins)
+		if err == nil {
+			err = noting.takeOver(ctx, p, *z, apex, point)
 		}
-		if err := m.configure(p); err != nil {
-			return err
-		}
-		if err = m.switchOver(p); err == nil {
-			err = m.confirm(ctx, p, *z)
+		if err == nil && parentIsUnheard {
+			err = z.checkParentLate(ctx, keys)
 		}
 		if err != nil {
-			return fmt.Errorf("%s has its new files, but %w\nSee docs/resolver.md, or run: halden setup resolver --undo", p.server().Title, err)
+			return m.goBack(point, *z, p.server(), err)
 		}
+		m.sayDone(p, *z)
 		return nil
 	})
 }
 
+// takeOver has the DNS server take the plan's zones from their logs, and sees that it resolves what it did before.
+func (m Machine) takeOver(ctx context.Context, p *plan, z zonePlan, apex snapshot.Name, point *restorePoint) error {
+	names := m.resolvingNames(ctx, apex)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := m.configureServer(p); err != nil {
+		return err
+	}
+	if err := m.writePlan(p); err != nil {
+		return err
+	}
+	point.hasSwitched = true
+	if err := m.switchOver(p); err != nil {
+		return err
+	}
+	if err := m.confirm(ctx, p, z); err != nil {
+		return err
+	}
+	return checkStillResolves(ctx, p.server(), names)
+}
+
 // choose puts the options into the plan.
 func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
+	if err := p.checkMayObserve(*z, o); err != nil {
+		return err
+	}
 	old := *z
 	z.ZoneOptions, z.Closed = o.ZoneOptions, false
 	if old.SignLocally != z.SignLocally || old.Closed {
@@ -139,6 +168,19 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 		return errors.New("--observe is for the guard, and this machine signs a zone locally")
 	}
 	return errors.Join(m.checkKeepsPolicy(old, *z), m.checkNoEarlierViews(p), m.checkNoCopy(p, *z))
+}
+
+// checkMayObserve refuses to end the protection of another zone, for one guard serves them all.
+func (p *plan) checkMayObserve(z zonePlan, o ResolverOptions) error {
+	if !o.Observe || p.Observe {
+		return nil
+	}
+	for _, other := range p.Zones {
+		if other.Name != z.Name && !other.Closed && !other.SignLocally {
+			return fmt.Errorf("--observe is for the whole machine, and would end the protection of %s: leave it out, or observe on another machine", other.Name)
+		}
+	}
+	return nil
 }
 
 // zoneOf returns the apex of the log's zone, and unless the machine is offline its keys.
@@ -165,31 +207,53 @@ func zoneOf(ctx context.Context, c *client.Client, given string, offline bool) (
 }
 
 // anchor gives a zone its first trust anchors. Later ones are for [Machine.KeepAnchors] to judge.
-func (m Machine) anchor(ctx context.Context, z *zonePlan, apex snapshot.Name, keys keySet) (err error) {
+// It reports whether the DNS server could not say what the zone's parent lists, which must then be asked again.
+func (m Machine) anchor(ctx context.Context, z *zonePlan, apex snapshot.Name, keys keySet) (parentIsUnheard bool, err error) {
 	switch {
 	case z.SignLocally:
 		key, err := m.localKey(*z)
 		if err == nil {
 			z.Anchors = []deploy.Anchor{anchorOf(key.Anchor(apex).ToDS(dns.SHA256))}
 		}
-		return err
+		return false, err
 	case z.Name == "." || len(z.Anchors) > 0:
-		return nil
+		return false, nil
 	}
 	var parent parentsWord
 	if m.Root == "" {
 		parent = askParent(ctx, z.Name)
 	}
 	if parent.secure && len(keys.keys) == 0 && isDenied(ctx, z.Name) {
-		return fmt.Errorf("%s is unsigned, and its signed parent does not delegate it, so your resolver would refuse every answer: have the zone signed and give --island, or give --sign-locally", z.Name)
+		return false, fmt.Errorf("%s is unsigned, and its signed parent does not delegate it, so your resolver would refuse every answer: have the zone signed and give --island, or give --sign-locally", z.Name)
 	}
+	z.Anchors, err = z.anchorsUnder(parent, keys)
+	return parent.failure != nil && len(z.Anchors) > 0 && !z.Island, err
+}
+
+// anchorsUnder returns the zone's first anchors, unless its parent contradicts the log or the operator.
+func (z zonePlan) anchorsUnder(parent parentsWord, keys keySet) ([]deploy.Anchor, error) {
 	if parent.secure && len(parent.listed) == 0 && len(keys.keys) > 0 && !z.Island {
-		return fmt.Errorf("%s is signed, but its parent has no DS record for it: if you expect that, give --island", z.Name)
+		return nil, fmt.Errorf("%s is signed, but its parent has no DS record for it: if you expect that, give --island", z.Name)
 	}
-	if z.Anchors, err = firstAnchors(keys, parent); err != nil {
-		return fmt.Errorf("%s: %w; tell the authority", z.Name, err)
+	anchors, err := firstAnchors(keys, parent)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; tell the authority", z.Name, err)
 	}
-	return nil
+	return anchors, nil
+}
+
+// checkParentLate is for a DNS server that did not run before, or could not reach the parent.
+func (z zonePlan) checkParentLate(ctx context.Context, keys keySet) error {
+	var parent parentsWord
+	err := persistently(ctx, func() error {
+		parent = askParent(ctx, z.Name)
+		return parent.failure
+	})
+	if err != nil {
+		return fmt.Errorf("nothing shows that the parent of %s lists the keys in the log: %w\nTry \"dig @127.0.0.1 %[1]s DS\". If the parent has no DS record for the zone, give --island", z.Name, err)
+	}
+	_, err = z.anchorsUnder(parent, keys)
+	return err
 }
 
 // localKey makes the zone's key for local signing, unless it has one.
@@ -284,14 +348,6 @@ func (p *plan) guardConfig() guard.Config {
 	return c
 }
 
-// configure writes the DNS server's files, and then the plan.
-func (m Machine) configure(p *plan) error {
-	if err := m.configureServer(p); err != nil {
-		return err
-	}
-	return m.writePlan(p)
-}
-
 // switchOver starts the guard for the plan, and restarts the DNS server behind it.
 func (m Machine) switchOver(p *plan) error {
 	if slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.Name == "." }) && p.Server == "unbound" && !p.Observe {
@@ -300,13 +356,16 @@ func (m Machine) switchOver(p *plan) error {
 	}
 	c := p.guardConfig()
 	if len(c.Zones) == 0 {
-		return errors.Join(m.removeGuard(), m.runAll(
+		return errors.Join(m.removeGuard(), m.putDropIn(p.server(), nil), m.runAll(
 			[]string{"systemctl", "restart", p.server().unit},
 			[]string{"systemctl", "enable", anchorsUnit}, // which waits for the log to close
 			[]string{"systemctl", "restart", anchorsUnit},
 		))
 	}
 	if err := m.writeTOML(guardFile, c); err != nil {
+		return err
+	}
+	if err := m.putDropIn(p.server(), []byte(deploy.GuardedUnit)); err != nil {
 		return err
 	}
 	return m.runAll(
@@ -317,22 +376,31 @@ func (m Machine) switchOver(p *plan) error {
 	)
 }
 
+// putDropIn gives the DNS server's unit a drop-in, or for nil takes that away.
+func (m Machine) putDropIn(s DNSServer, text []byte) error {
+	if s.unit == "" {
+		return nil
+	}
+	if text != nil {
+		if err := m.makeDir(m.path(filepath.Dir(s.dropIn()))); err != nil {
+			return err
+		}
+	}
+	if _, err := m.put(fileSet{s.dropIn(): text}); err != nil {
+		return err
+	}
+	return m.run("systemctl", "daemon-reload")
+}
+
 // confirm waits until the zone's /readyz shows that all works.
 func (m Machine) confirm(ctx context.Context, p *plan, z zonePlan) error {
-	switch {
-	case m.Root != "" && p.Server == "":
-		m.say("No DNS server is installed there. The files for each are in %s, and %s is for Unbound.", resolverDir, guardFile)
+	if m.Root != "" {
 		return nil
-	case m.Root != "" && z.SignLocally:
-		return nil
-	case m.Root != "":
-		m.say("Then run: systemctl enable --now %s %s", guardUnit, anchorsUnit)
-		return nil
-	case p.Observe:
+	}
+	if p.Observe {
 		if err := m.await(ctx, "http://"+guard.DefaultHTTP+"/metrics", "#"); err != nil {
 			return fmt.Errorf("%w\nIts log may say why: journalctl -u %s", err, guardUnit)
 		}
-		m.say("The guard changes no answer, and protects nothing. It logs each reply that differs from the log: journalctl -fu %s", guardUnit)
 		return nil
 	}
 	// The zone's own /readyz may still go by the guard that ran before.
@@ -341,11 +409,21 @@ func (m Machine) confirm(ctx context.Context, p *plan, z zonePlan) error {
 			return err
 		}
 	}
-	if err := m.await(ctx, z.readyz(), "serving"); err != nil {
-		return err
+	return m.await(ctx, z.readyz(), "serving")
+}
+
+func (m Machine) sayDone(p *plan, z zonePlan) {
+	switch {
+	case m.Root != "" && p.Server == "":
+		m.say("No DNS server is installed there. The files for each are in %s, and %s is for Unbound.", resolverDir, guardFile)
+	case m.Root != "" && z.SignLocally:
+	case m.Root != "":
+		m.say("Then run: systemctl enable --now %s %s", guardUnit, anchorsUnit)
+	case p.Observe:
+		m.say("The guard changes no answer, and protects nothing. It logs each reply that differs from the log: journalctl -fu %s", guardUnit)
+	default:
+		m.say("%s now takes the zone %q from the log, and from nowhere else. To undo that, run: halden setup resolver --undo", p.server().Title, z.Name)
 	}
-	m.say("%s now takes the zone %q from the log, and from nowhere else. To undo that, run: halden setup resolver --undo", p.server().Title, z.Name)
-	return nil
 }
 
 func (m Machine) removeGuard() error {
@@ -359,7 +437,8 @@ func (m Machine) removeGuard() error {
 	if err := m.runAll([]string{"systemctl", "disable", "--now", guardUnit}, []string{self, "guard", "remove"}); err != nil {
 		return err
 	}
-	return os.Remove(m.path(guardFile))
+	_, err = m.put(fileSet{guardFile: nil})
+	return err
 }
 
 // UndoResolver gives the DNS server back one zone, or if no name is given all of them. Rosters and data folders stay.
@@ -367,6 +446,7 @@ func (m Machine) UndoResolver(zoneName string) error {
 	return m.withPlan(func(p *plan) error { return m.undo(p, zoneName) })
 }
 
+// undo writes the plan last, so that a run that was cut short can be repeated.
 func (m Machine) undo(p *plan, zoneName string) (err error) {
 	dropped, kept := p.Zones, []zonePlan(nil)
 	if zoneName != "" {
@@ -388,11 +468,12 @@ func (m Machine) undo(p *plan, zoneName string) (err error) {
 		return errors.New("an earlier release set this machine up: take its files out of the DNS server's configuration, and disable its units")
 	case len(kept) > 0:
 		p.Zones = kept
-		if err = m.configure(p); err == nil {
+		if err = m.configureServer(p); err == nil {
 			err = m.switchOver(p)
 		}
 	default:
 		err = m.release(p.server())
+		p = new(plan)
 	}
 	if err != nil {
 		return err
@@ -403,16 +484,21 @@ func (m Machine) undo(p *plan, zoneName string) (err error) {
 		}
 		m.say("The zone %q comes from its own servers again. Its roster stays in %s.", z.Name, z.dir())
 	}
-	return nil
+	return m.writePlan(p)
 }
 
-// release takes all of Halden out of the DNS server's way. The plan goes last, so that a run that was cut short can be repeated.
+// release takes all of Halden out of the DNS server's way.
 func (m Machine) release(s DNSServer) error {
-	if err := errors.Join(m.run("systemctl", "disable", "--now", anchorsUnit), m.removeGuard(), m.releaseServer(s)); err != nil {
+	isRunning := m.isRunning(s.unit)
+	if err := m.releaseServer(s, isRunning); err != nil {
 		return err
 	}
-	if err := m.run("systemctl", "try-restart", s.unit); err != nil {
+	if err := errors.Join(m.run("systemctl", "disable", "--now", anchorsUnit), m.removeGuard(), m.putDropIn(s, nil)); err != nil {
 		return err
 	}
-	return m.writePlan(new(plan))
+	// One that waits for the guard has yet to read its configuration, and goes on by itself.
+	if !isRunning && !m.isRunning(s.unit) {
+		return nil
+	}
+	return m.run("systemctl", "restart", s.unit)
 }

@@ -38,6 +38,8 @@ type Machine struct {
 	Log  io.Writer // hears of each step
 	// Instance names the witness or the replica of a further log. It is "" for the machine's first.
 	Instance string
+
+	replaced fileSet // unless it is nil, [Machine.put] notes there what each file was at first
 }
 
 const (
@@ -100,6 +102,11 @@ func (m Machine) run(argv ...string) error {
 		return fmt.Errorf("%s: %w\n%s", strings.Join(argv, " "), err, out)
 	}
 	return nil
+}
+
+// isRunning reports whether a unit is active. One that is masked, or whose package is gone, is not.
+func (m Machine) isRunning(unit string) bool {
+	return m.Root == "" && m.run("systemctl", "is-active", unit) == nil
 }
 
 // runAll stops at the first program that fails.

@@ -17,7 +17,6 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/deploy"
-	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/snapshot"
 )
 
@@ -142,7 +141,9 @@ func (m Machine) writeTOML(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return config.WritePublic(m.path(path), append([]byte("# Written by \"halden setup resolver\", which replaces any edit.\n"), text...))
+	const header = "# Written by \"halden setup resolver\", which replaces any edit.\n"
+	_, err = m.put(fileSet{path: append([]byte(header), text...)})
+	return err
 }
 
 // Earlier releases kept no plan. What a zone was is in the file that they wrote for Unbound.
