@@ -3,6 +3,7 @@ package zone
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -19,12 +20,19 @@ func (id keyID) algorithm() uint8 { return id[0] }
 
 func (id keyID) tag() uint16 { return be.Uint16(id[1:]) }
 
+func (id keyID) String() string { return fmt.Sprint(id.algorithm(), "/", id.tag()) }
+
 type key struct {
 	*dns.DNSKEY
 	owner    snapshot.Name
 	id       keyID
 	verifies checker  // nil if the algorithm cannot be checked
 	p256     *p256Key // nil for other algorithms
+}
+
+func (k key) public() []byte {
+	public, _ := base64.StdEncoding.DecodeString(k.PublicKey) // the library has encoded it
+	return public
 }
 
 func (k key) checkable() bool { return k.verifies != nil }
@@ -43,7 +51,7 @@ func keysAmong(apex snapshot.Name, records []snapshot.Record) (keys []key) {
 	for _, k := range decode[*dns.DNSKEY](apex, records, dns.TypeDNSKEY) {
 		next := key{DNSKEY: k, owner: apex, id: idOf(k.Algorithm, k.KeyTag())}
 		if read := checkers[k.Algorithm]; read != nil {
-			public, _ := base64.StdEncoding.DecodeString(k.PublicKey) // the library has just encoded it
+			public := next.public()
 			if next.verifies = read(public); k.Algorithm == dns.ECDSAP256SHA256 {
 				next.p256 = newP256Key(public)
 			}

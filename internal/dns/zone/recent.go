@@ -13,9 +13,12 @@ import (
 // RecentKeys says which of a zone's keys the resolvers' caches may still lack. It is never modified.
 // The zero value is for a zone that had no keys before, so no cache can have others.
 type RecentKeys struct {
-	Keys  map[string]time.Time // for each public key, when all resolvers have it
-	TTL   time.Duration        // of the DNSKEY records
-	Until time.Time            // earlier DNSKEY records, with a longer TTL, may be cached until then
+	Keys map[string]time.Time // for each public key, when all resolvers have it
+	// Tags has the same for each algorithm and tag, since a public key with other flags is a new key to a resolver.
+	// It is nil in what release 0.8.0 has saved. Each tag is then as old as its key.
+	Tags  map[string]time.Time
+	TTL   time.Duration // of the DNSKEY records
+	Until time.Time     // earlier DNSKEY records, with a longer TTL, may be cached until then
 }
 
 // signersLead is how long before its publication a signer may have begun to count a key's age.
@@ -23,18 +26,24 @@ const signersLead = time.Minute
 
 // With returns the recent keys once s is published. The later now is, the longer its new keys must wait.
 func (recent RecentKeys) With(s *snapshot.Snapshot, now time.Time) RecentKeys {
-	next := RecentKeys{map[string]time.Time{}, keysTTL(s), recent.Until}
+	next := RecentKeys{map[string]time.Time{}, map[string]time.Time{}, keysTTL(s), recent.Until}
 	flushed := slices.MaxFunc([]time.Time{recent.Until, now.Add(recent.TTL)}, time.Time.Compare)
 	if next.TTL < recent.TTL {
 		next.Until = flushed
 	}
-	for _, keys := range keyringOf(s) {
+	cachedBy := func(times map[string]time.Time, name string) time.Time {
+		if cached, known := times[name]; known {
+			return cached
+		}
+		return flushed.Add(-signersLead).Truncate(time.Second) // as a refusal names it
+	}
+	for id, keys := range keyringOf(s) {
 		for _, key := range keys {
-			cached, known := recent.Keys[key]
-			if !known {
-				cached = flushed.Add(-signersLead).Truncate(time.Second) // as a refusal names it
-			}
-			next.Keys[key] = cached
+			next.Keys[key] = cachedBy(recent.Keys, key)
+		}
+		next.Tags[id.String()] = cachedBy(recent.Tags, id.String())
+		if recent.Tags == nil {
+			next.Tags[id.String()] = next.Keys[keys[0]]
 		}
 	}
 	return next
@@ -52,7 +61,7 @@ func (recent RecentKeys) CachedUntil(until time.Time) RecentKeys {
 	if !recent.Until.Before(flushed) {
 		return recent
 	}
-	next := RecentKeys{maps.Clone(recent.Keys), recent.TTL, until}
+	next := RecentKeys{maps.Clone(recent.Keys), recent.Tags, recent.TTL, until}
 	for key, cached := range next.Keys {
 		if cached.Before(flushed) {
 			next.Keys[key] = flushed
@@ -61,8 +70,11 @@ func (recent RecentKeys) CachedUntil(until time.Time) RecentKeys {
 	return next
 }
 
-// Equal reports whether both say the same.
+// Equal reports whether both say the same, as far as recent says anything.
 func (recent RecentKeys) Equal(other RecentKeys) bool {
+	if recent.Tags != nil && !maps.EqualFunc(recent.Tags, other.Tags, time.Time.Equal) {
+		return false
+	}
 	return recent.TTL == other.TTL && recent.Until.Equal(other.Until) && maps.EqualFunc(recent.Keys, other.Keys, time.Time.Equal)
 }
 
@@ -79,7 +91,8 @@ func keysTTL(s *snapshot.Snapshot) (ttl time.Duration) {
 func (recent RecentKeys) cachedBy(ring keyring, names []keyID) (first time.Time) {
 	for _, name := range names {
 		for _, key := range ring[name] {
-			first = Sooner(first, recent.Keys[key])
+			cached := slices.MaxFunc([]time.Time{recent.Keys[key], recent.Tags[name.String()]}, time.Time.Compare)
+			first = Sooner(first, cached)
 		}
 	}
 	return first

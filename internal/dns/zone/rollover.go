@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -125,7 +124,7 @@ func (s succession) addsUntimely(d snapshot.Difference, rrtype uint16) bool {
 		if s.next[signature.keyID()] == nil || signature.isCurrent(s.now) {
 			continue
 		}
-		if !slices.ContainsFunc(d.Old, func(r snapshot.Record) bool { return bytes.Equal(r.Data, signature) }) {
+		if !hasSignature(d.Old, signature) {
 			return true
 		}
 	}
@@ -156,7 +155,7 @@ func (s succession) checkEntry(before, after view) error {
 }
 
 // CheckSuccession returns an error if validating resolvers that use old would fail when next takes its place: its
-// signatures have expired, or a step of a key rollover is left out (RFC 6781, section 4.1). Both must be well-formed.
+// signatures have expired or are flawed, or a step of a key rollover is left out (RFC 6781, section 4.1). Both must be well-formed.
 // If old is signed and its SOA record has no current signature, resolvers cannot do worse, and anything may follow.
 func CheckSuccession(old, next *snapshot.Snapshot, recent RecentKeys, now time.Time) error {
 	return BeginSuccession(snapshot.NewPass(old, next), recent, now)()
@@ -184,7 +183,7 @@ func BeginSuccession(pass *snapshot.Pass, recent RecentKeys, now time.Time) func
 				return fmt.Errorf("the %v records of %v %s", dns.Type(r.Type), d.Name, fault)
 			}
 		}
-		return nil
+		return after.checkNewSignatures(d, now)
 	})
 	return func() error { return cmp.Or(wait(), s.checkEntry(before, after)) }
 }

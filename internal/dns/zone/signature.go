@@ -24,18 +24,34 @@ type rrsig []byte
 
 const signerAt = 18
 
-func (s rrsig) keyID() keyID      { return idOf(s[2], be.Uint16(s[16:])) }
-func (s rrsig) expiry() uint32    { return be.Uint32(s[8:]) }
-func (s rrsig) inception() uint32 { return be.Uint32(s[12:]) }
+func (s rrsig) keyID() keyID        { return idOf(s[2], be.Uint16(s[16:])) }
+func (s rrsig) originalTTL() uint32 { return be.Uint32(s[4:]) }
+func (s rrsig) expiry() uint32      { return be.Uint32(s[8:]) }
+func (s rrsig) inception() uint32   { return be.Uint32(s[12:]) }
 
 // isMadeFor reports whether s counts the labels of its owner, less the star of a wildcard. With
 // fewer it is a wildcard's, which verifies at any name below, and a validator then wants proof that the name is absent.
 func (s rrsig) isMadeFor(name snapshot.Name) bool {
-	count := len(labels(nil, name))
+	count := 0
+	for rest := name; len(rest) > 1; rest = rest.Parent() {
+		count++
+	}
 	if strings.HasPrefix(string(name), "\x01*") {
 		count--
 	}
 	return int(s[3]) == count
+}
+
+// isInNameOf reports whether that zone is the signer of s.
+func (s rrsig) isInNameOf(apex snapshot.Name) bool {
+	if bytes.HasPrefix(s[signerAt:], []byte(apex)) {
+		return true // without a copy in lower case
+	}
+	return bytes.HasPrefix(canonical(snapshot.Record{Type: dns.TypeRRSIG, Data: s})[signerAt:], []byte(apex))
+}
+
+func hasSignature(records []snapshot.Record, s rrsig) bool {
+	return slices.ContainsFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeRRSIG && bytes.Equal(r.Data, s) })
 }
 
 // isTrue reports whether s is k's signature of those of a name's records that it covers.

@@ -1,15 +1,12 @@
 package zone
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"iter"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-
-	"github.com/miekg/dns"
 
 	"halden.example/halden/snapshot"
 )
@@ -254,8 +251,7 @@ type pair struct {
 // passed returns what reports whether a signature of one of p's RRsets was found true in the old zone.
 func (s *step) passed(p pair, rrtype uint16) func(rrsig) bool {
 	return func(signature rrsig) bool {
-		isOld := func(r snapshot.Record) bool { return r.Type == dns.TypeRRSIG && bytes.Equal(r.Data, signature) }
-		return slices.ContainsFunc(p.was.records, isOld) && s.settled[signature.keyID()] &&
+		return hasSignature(p.was.records, signature) && s.settled[signature.keyID()] &&
 			slices.Contains(p.was.signed(), rrtype) && slices.EqualFunc(p.was.rrset(rrtype), p.is.rrset(rrtype), snapshot.Record.Equal)
 	}
 }

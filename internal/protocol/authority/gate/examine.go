@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -70,7 +71,11 @@ func (s state) examine(work core.Work, policy Policy, data []byte, quick bool) *
 }
 
 func (x *examination) run(work core.Work, s state, data []byte, quick bool) error {
-	limit := weightLimit(len(data))
+	allowed := weightLimit(len(data))
+	if x.policy.wholeZone {
+		allowed = math.MaxInt // it cannot be sent in parts, and touches no more than the zone
+	}
+	limit := allowed
 	if quick {
 		limit = quickWeight - len(data)
 		if limit < 0 || x.isSealed(x.base) && snapshot.Adds(data, dns.TypeRRSIG) || !x.policy.Off && snapshot.Adds(data, dns.TypeDNAME) {
@@ -92,7 +97,7 @@ func (x *examination) run(work core.Work, s state, data []byte, quick bool) erro
 	case quick && x.weight > limit:
 		return errSlow
 	}
-	if err := cmp.Or(checkWeight(x.weight, len(data)), checkAdvance(x.policy.token, x.base, data)); err != nil {
+	if err := cmp.Or(checkWeight(x.weight, allowed, len(data)), checkAdvance(x.policy.token, x.base, data)); err != nil {
 		return err
 	}
 	x.settled, err = settle(x.base, data)

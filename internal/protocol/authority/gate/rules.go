@@ -74,9 +74,9 @@ const (
 // weightLimit bounds the work that a change of that size causes every witness.
 func weightLimit(size int) int { return baseWeight + weightPerByte*size }
 
-func checkWeight(weight, size int) error {
-	if weight > weightLimit(size) {
-		return fmt.Errorf("the change takes %d bytes but touches over %d bytes of records, which is too much work at once: send it in smaller changes", size, weightLimit(size))
+func checkWeight(weight, allowed, size int) error {
+	if weight > allowed {
+		return fmt.Errorf("the change takes %d bytes but touches over %d bytes of records, which is too much work at once: send it in smaller changes", size, allowed)
 	}
 	return nil
 }

@@ -301,3 +301,14 @@ func TestManyRemovalsAtOneNameReadItOnce(t *testing.T) {
 		t.Errorf("one removal takes %v allocations, and a hundred %v", one, many)
 	}
 }
+
+// F5077: the removal of a name takes a few bytes, whatever it has.
+func TestAVersionMayRemoveLargeNames(t *testing.T) {
+	plain := testzone.New(100)
+	heavy := testzone.Edit(plain, numbered(13, blob("large%d", 65280, 60000))...)
+	for _, p := range []Policy{{}, forced} {
+		s := state{snapshot: heavy}
+		wantError(t, s.take(p, encode(snapshot.Diff(heavy, plain)), start), "too much work")
+		wantError(t, s.become(p, plain), "")
+	}
+}

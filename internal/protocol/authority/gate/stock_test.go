@@ -66,9 +66,13 @@ func twins(flags, otherFlags uint16) (signer, signer) {
 // A design says how a zone is signed. The parent names the first key.
 type design struct {
 	keys, ofKeys, ofRest []signer
-	nsec3                string // its iterations and salt, or "" for NSEC
-	refusal              string // what the gate says, or ""
+	nsec3                string   // its iterations and salt, or "" for NSEC
+	refusal              string   // what the gate says, or ""
+	lines                []string // further keys, and signatures that are left as they are. APEX stands for the zone
 }
+
+// keysTTL is long enough that a new key must wait.
+const keysTTL = 3600
 
 // build signs a zone with those further records, which must be at the names www or of delegations.
 func (d design) build(apex string, now time.Time, lines ...string) *snapshot.Snapshot {
@@ -86,15 +90,19 @@ func (d design) build(apex string, now time.Time, lines ...string) *snapshot.Sna
 		}
 		names[h.Name][h.Rrtype] = append(names[h.Name][h.Rrtype], rr)
 	}
-	read := func(line string) { add(testnet.Must(dns.NewRR("$ORIGIN " + apex + "\n$TTL 60\n" + line))) }
-	for _, line := range append(lines, "@ SOA ns.example. h.example. 1 1800 900 604800 60", "@ NS ns.example.", "www TXT x") {
+	read := func(line string) {
+		add(testnet.Must(dns.NewRR("$ORIGIN " + apex + "\n$TTL 60\n" + strings.ReplaceAll(line, "APEX", apex))))
+	}
+	for _, line := range append(slices.Concat(lines, d.lines), "@ SOA ns.example. h.example. 1 1800 900 604800 60", "@ NS ns.example.", "www TXT x") {
 		read(line)
 	}
 	for _, k := range d.keys {
-		add(k.key(apex))
+		rr := k.key(apex)
+		rr.Hdr.Ttl = keysTTL
+		add(rr)
 	}
 	typesAt := func(name string, more ...uint16) (text string) {
-		for _, rrtype := range slices.Sorted(slices.Values(slices.AppendSeq(more, maps.Keys(names[name])))) {
+		for _, rrtype := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(more, maps.Keys(names[name]))))) {
 			text += " " + dns.Type(rrtype).String()
 		}
 		return text
@@ -123,7 +131,7 @@ func (d design) build(apex string, now time.Time, lines ...string) *snapshot.Sna
 			signers := d.ofRest
 			if rrtype == dns.TypeDNSKEY {
 				signers = d.ofKeys
-			} else if rrtype == dns.TypeNS && name != apex {
+			} else if rrtype == dns.TypeRRSIG || rrtype == dns.TypeNS && name != apex {
 				signers = nil
 			}
 			for _, rr := range rrset {
@@ -131,7 +139,7 @@ func (d design) build(apex string, now time.Time, lines ...string) *snapshot.Sna
 			}
 			for _, k := range signers {
 				s := &dns.RRSIG{
-					Hdr: dns.RR_Header{Ttl: 60}, Algorithm: dns.ED25519, KeyTag: k.tag(), SignerName: apex,
+					Hdr: dns.RR_Header{Ttl: rrset[0].Header().Ttl}, Algorithm: dns.ED25519, KeyTag: k.tag(), SignerName: apex,
 					Inception: uint32(now.Add(k.from).Unix()), Expiration: uint32(now.Add(k.until).Unix()),
 				}
 				testnet.Must(0, s.Sign(k.secret, rrset))
@@ -156,11 +164,39 @@ func designs() map[string]design {
 	a, b := twins(zsk, zsk)
 	entryTwin, keyTwin := twins(ksk, zsk)
 	signedBy := func(refusal string, signers ...signer) design {
-		return design{keys{entry, key}, keys{entry}, signers, "", refusal}
+		return design{keys{entry, key}, keys{entry}, signers, "", refusal, nil}
 	}
 	hashed := func(refusal, nsec3 string) design {
-		return design{keys{entry, key}, keys{entry}, keys{key}, nsec3, refusal}
+		return design{keys{entry, key}, keys{entry}, keys{key}, nsec3, refusal, nil}
 	}
+	with := func(refusal string, lines ...string) design {
+		d := signedBy(refusal, key)
+		d.lines = lines
+		return d
+	}
+	// These sort before the zone's keys, and the signatures before its own.
+	idle := func(algorithm int, public string) string {
+		return fmt.Sprintf("@ %d DNSKEY 256 3 %d %s", keysTTL, algorithm, base64.StdEncoding.EncodeToString([]byte(public)))
+	}
+	ones := func(count int) string { return strings.Repeat("\xff", count) }
+	leftover := func(fields, signer string) string {
+		return fmt.Sprintf("www RRSIG TXT %s 20600101000000 20200101000000 1 %s %s", fields, signer, base64.StdEncoding.EncodeToString([]byte(ones(64))))
+	}
+	byDSA := func(ttl int) string {
+		return fmt.Sprintf("www RRSIG TXT 3 2 %d 20600101000000 20200101000000 1028 APEX AAAA", ttl)
+	}
+	flagged := func(refusal string, flag uint16) design {
+		k := newSigner(zsk|flag, 0)
+		return design{keys: keys{entry, k}, ofKeys: keys{entry}, ofRest: keys{k}, refusal: refusal}
+	}
+	crowded := func(refusal string, count int) design {
+		d := with(refusal)
+		for i := range count - len(d.keys) {
+			d.lines = append(d.lines, idle(100, fmt.Sprint(string(rune(i+1)), "a")))
+		}
+		return d
+	}
+	const year = 365 * 24 * time.Hour
 	expired := func(count int) (all keys) {
 		for i := range time.Duration(count) {
 			all = append(all, key.dated(-48*time.Hour, -24*time.Hour-i*time.Hour))
@@ -180,22 +216,53 @@ func designs() map[string]design {
 		"strangers-1":       signedBy("", others[0], key),
 		"strangers-2":       signedBy("PowerDNS", others[0], others[1], key),
 		"strangers-9":       signedBy("PowerDNS", append(others[:9:9], key)...),
-		"key-strangers-2":   {keys{entry, key}, keys{others[0], others[1], entry}, keys{key}, "", ""},
-		"key-signers-10":    {append(keys{entry, key}, others...), append(keys{entry}, others...), keys{key}, "", ""},
-		"ten-signers":       {append(keys{entry, key}, others...), keys{entry}, append(keys{key}, others...), "", ""},
+		"key-strangers-2":   {keys{entry, key}, keys{others[0], others[1], entry}, keys{key}, "", "", nil},
+		"key-signers-10":    {append(keys{entry, key}, others...), append(keys{entry}, others...), keys{key}, "", "", nil},
+		"ten-signers":       {append(keys{entry, key}, others...), keys{entry}, append(keys{key}, others...), "", "", nil},
 
-		"entry-expired-too": {keys{entry, key}, keys{entry.dated(-48*time.Hour, -time.Hour), entry}, keys{key}, "", ""},
-		"entry-early-too":   {keys{entry, key}, keys{entry.dated(time.Hour, 2*time.Hour), entry}, keys{key}, "", ""},
-		"keys-expired-too":  {keys{entry, key, others[0]}, keys{others[0].dated(-48*time.Hour, -time.Hour), entry}, keys{key}, "", ""},
-		"keys-early-too":    {keys{entry, key, others[0]}, keys{others[0].dated(time.Hour, 2*time.Hour), entry}, keys{key}, "", ""},
-		"other-expired":     {keys{entry, key, others[0]}, keys{entry}, keys{others[0].dated(-48*time.Hour, -time.Hour), key}, "", "BIND"},
+		"entry-expired-too": {keys{entry, key}, keys{entry.dated(-48*time.Hour, -time.Hour), entry}, keys{key}, "", "", nil},
+		"entry-early-too":   {keys{entry, key}, keys{entry.dated(time.Hour, 2*time.Hour), entry}, keys{key}, "", "", nil},
+		"keys-expired-too":  {keys{entry, key, others[0]}, keys{others[0].dated(-48*time.Hour, -time.Hour), entry}, keys{key}, "", "", nil},
+		"keys-early-too":    {keys{entry, key, others[0]}, keys{others[0].dated(time.Hour, 2*time.Hour), entry}, keys{key}, "", "", nil},
+		"other-expired":     {keys{entry, key, others[0]}, keys{entry}, keys{others[0].dated(-48*time.Hour, -time.Hour), key}, "", "BIND", nil},
 		"stranger-expired":  signedBy("", others[0].dated(-48*time.Hour, -time.Hour), key),
-		"first-twin-signs":  {keys{entry, a, b}, keys{entry}, keys{a}, "", "tag"},
-		"second-twin-signs": {keys{entry, a, b}, keys{entry}, keys{b}, "", "tag"},
-		"both-twins-sign":   {keys{entry, a, b}, keys{entry}, keys{a, b}, "", "tag"},
-		"idle-twins":        {keys{entry, key, a, b}, keys{entry}, keys{key}, "", "tag"},
-		"entry-and-signer":  {keys{entryTwin, keyTwin}, keys{entryTwin}, keys{keyTwin}, "", "tag"},
-		"entry-and-idle":    {keys{entryTwin, keyTwin, key}, keys{entryTwin}, keys{key}, "", "tag"},
+		"first-twin-signs":  {keys{entry, a, b}, keys{entry}, keys{a}, "", "tag", nil},
+		"second-twin-signs": {keys{entry, a, b}, keys{entry}, keys{b}, "", "tag", nil},
+		"both-twins-sign":   {keys{entry, a, b}, keys{entry}, keys{a, b}, "", "tag", nil},
+		"idle-twins":        {keys{entry, key, a, b}, keys{entry}, keys{key}, "", "tag", nil},
+		"entry-and-signer":  {keys{entryTwin, keyTwin}, keys{entryTwin}, keys{keyTwin}, "", "tag", nil},
+		"entry-and-idle":    {keys{entryTwin, keyTwin, key}, keys{entryTwin}, keys{key}, "", "tag", nil},
+
+		"idle-off-the-curve": with("cannot read", idle(13, ones(64))),
+		"idle-short-ecdsa":   with("cannot read", idle(14, ones(60))),
+		"idle-short-eddsa":   with("cannot read", idle(15, "\x00\x01")),
+		"idle-broken-rsa":    with("cannot read", idle(8, "\x09\x01\x00\x01")),
+		"idle-dh":            with("cannot read", idle(2, ones(10))),
+		"idle-unknown":       with("", idle(100, ones(10))),
+		"idle-rsa-512":       with("", idle(8, "\x01\x03"+ones(64))),
+		"idle-rsa-768":       with("768 bits", idle(10, "\x01\x03"+ones(96))),
+		"idle-rsa-1024":      with("", idle(10, "\x01\x03"+ones(128))),
+		"idle-exponent-35":   with("", idle(8, "\x05\x07"+ones(4+128))),
+		"idle-exponent-36":   with("exponent", idle(8, "\x05\x0f"+ones(4+128))),
+		"keys-100":           crowded("", 100),
+		"keys-101":           crowded("at most 100", 101),
+		"flag-0x007e":        flagged("", 0x007e),
+		"flag-0x0200":        flagged("flags", 0x0200),
+		"flag-0x0400":        flagged("flags", 0x0400),
+		"flag-0x0800":        flagged("flags", 0x0800),
+		"flag-0x1000":        flagged("flags", 0x1000),
+		"flag-0x2000":        flagged("flags", 0x2000),
+		"flag-0x4000":        flagged("flags", 0x4000),
+		"flag-0x8000":        flagged("flags", 0x8000),
+
+		"span-67-years":    signedBy("", key.dated(-27*year, 40*year)),
+		"span-69-years":    signedBy("68 years apart", key.dated(-27*year, 42*year)),
+		"leftover":         with("", leftover("13 2 60", "APEX")),
+		"leftover-foreign": with("another zone", leftover("13 2 60", "www.APEX")),
+		"leftover-labels":  with("labels", leftover("13 1 60", "APEX")),
+		"leftover-ttl":     with("original TTL", leftover("13 2 2147483648", "APEX")),
+		"leftover-unknown": with("PowerDNS", leftover("3 2 60", "APEX"), leftover("3 2 61", "APEX")),
+		"two-by-a-dsa-key": with("PowerDNS", fmt.Sprint("@ ", keysTTL, " DNSKEY 257 3 3 AAAA"), byDSA(60), byDSA(61)),
 
 		"nsec3-0":           hashed("", "0 -"),
 		"nsec3-50":          hashed("", "50 "+salt(8)),
@@ -329,8 +396,31 @@ func TestTheStockValidatorsTakeAllThatTheGatePasses(t *testing.T) {
 
 // A zone that had such a fault before the gate knew of it must go on.
 func TestAValidatorsLimitThatIsBrokenHoldsUpNoVersion(t *testing.T) {
-	for _, name := range []string{"idle-twins", "nsec3-150"} {
+	for _, name := range []string{"idle-twins", "nsec3-150", "idle-off-the-curve", "keys-101", "leftover-foreign"} {
 		d := designs()[name]
 		play(t, d.build("test.", start), version{0, d.build("test.", start, "www TXT y"), ""})
+	}
+}
+
+// F5074: a resolver finds a key by its tag, which changes with the flags.
+func TestAnOldKeyWithOtherFlagsWaitsLikeANewOne(t *testing.T) {
+	entry, old, again := newSigner(dns.ZONE|dns.SEP, 0), newSigner(dns.ZONE, 1), newSigner(dns.ZONE|dns.SEP, 1)
+	signedBy := func(k signer, keys ...signer) *snapshot.Snapshot {
+		return design{keys: append(keys, entry, old), ofKeys: []signer{entry}, ofRest: []signer{k}}.build("test.", start)
+	}
+	play(t, signedBy(old),
+		version{0, signedBy(old, again), ""},
+		version{time.Second, signedBy(again, again), "some resolvers lack"},
+		version{time.Hour, signedBy(again, again), ""})
+}
+
+// What release 0.8.0 has saved has no tags. That must not pass for a gap, after which few DS records may go.
+func TestKeysThatWereSavedWithoutTagsKeepTheirAge(t *testing.T) {
+	s := apexWith(3600, "Ka", "K", "a")
+	kept := zone.RecentKeys{}.With(s, start)
+	saved := kept
+	saved.Tags = nil
+	if later := saved.With(s, start.Add(time.Hour)); !saved.Equal(later) || !later.Equal(kept) {
+		t.Errorf("%v has become %v", kept, later)
 	}
 }
