@@ -51,6 +51,23 @@ func TestAHeldBackVersionIsAcceptedByItsSerial(t *testing.T) {
 	}
 	reload(withoutDelegations(5, "behind. TXT takedown\n"))
 	n.awaitAtEachReplica("behind.", "takedown")
+
+	// F5079, F5080: an edit takes the next serial, and the next version is refused for what only the leader's gate remembers.
+	var delegations []string
+	for i := range 8 {
+		delegations = append(delegations, fmt.Sprintf("d%d. NS ns.example.\n", i))
+	}
+	reload(withoutDelegations(6, strings.Join(delegations, "")+"sixth. TXT whole\n"))
+	n.awaitAtEachReplica("sixth.", "whole")
+	n.submit("--force", "remove d0.")
+	n.submit("remove d1.", "remove d2.", "remove d3.")
+	reload(withoutDelegations(7, "seventh. TXT purged\n"))
+	awaitText(t, "average of the last hour", func() string { return accept("7", "--dry-run") })
+	awaitText(t, "with serial 7 is published", func() string { return accept("7") })
+	n.awaitAtEachReplica("seventh.", "purged")
+	n.awaitAtEachReplica(".", " 9 1800 ")
+	reload(withoutDelegations(8, "eighth. TXT follows\n"))
+	n.awaitAtEachReplica("eighth.", "follows")
 }
 
 func TestTheZoneIsExportedAsItWasAcrossAHandover(t *testing.T) {

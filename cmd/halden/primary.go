@@ -32,8 +32,11 @@ func primaryAccept() *cobra.Command {
 		Use:   "accept SERIAL",
 		Short: "Publish a version that the gate holds back",
 		Long: `Transfer the zone from the hidden primary, and if it has that serial, publish it as
-"halden submit --force" would. Run this on a replica, which has the TSIG key. Read first
-why the gate has refused it: "halden status" says so, and --dry-run shows the difference.
+"halden submit --force" would. Run this on a replica, which has the TSIG key. Run it
+first with --dry-run, which shows the difference, and why the gate has refused it.
+
+If edits have raised the published serial to that of an unsigned version, the version
+is published under the next free serial.
 
 The primary's later versions are then judged against the accepted one.`,
 		Example: "  halden primary accept 2027013105 --config authority.toml --server http://127.0.0.1:7480",
@@ -61,6 +64,8 @@ The primary's later versions are then judged against the accepted one.`,
 		f.client.Servers, f.client.Token, f.client.PlainHTTP, f.client.Force = replicas.Servers, replicas.Token, replicas.PlainHTTP, !f.dryRun
 		f.timeout, _ = cmd.Flags().GetDuration("timeout")
 		f.zone = fmt.Sprint("the primary's serial ", have)
+		f.isAccepted = true
+		f.heldBack = primary.AskHeldBack(cmd.Context(), replicas)
 		return f.sendVersion(cmd, version)
 	})
 	return cmd

@@ -36,6 +36,9 @@ type submitFlags struct {
 	tokenFile, file, zone, key, serial string
 	dryRun, json                       bool
 	timeout                            time.Duration
+
+	isAccepted bool              // the zone is a hidden primary's, from "halden primary accept"
+	heldBack   *primary.HeldBack // what the gate has then said of that, or nil
 }
 
 func init() {
@@ -309,10 +312,14 @@ func (f *submitFlags) sendVersion(cmd *cobra.Command, loaded *snapshot.Snapshot)
 		return err
 	}
 	allow := func(published *snapshot.Snapshot) error {
-		if err := primary.CheckSerial(published, target, apex); err != nil && f.serial != "keep" {
+		switch err := primary.CheckSerial(published, target, apex); {
+		case err == nil, f.serial == "keep", f.heldBack.MayRenumber(target):
+		case f.isAccepted:
+			return err
+		default:
 			return fmt.Errorf("%w (--serial keep sends it all the same)", err)
 		}
-		if err := zone.CheckForKnot(published, target); err != nil && !f.client.Force { // the gate spares a whole zone that
+		if err := zone.CheckForKnot(published, target); err != nil && !f.client.Force && !f.isAccepted { // the gate spares a whole zone that
 			return fmt.Errorf("%w; if this is meant, send it with --force", err)
 		}
 		return nil
@@ -326,10 +333,20 @@ func (f *submitFlags) sendVersion(cmd *cobra.Command, loaded *snapshot.Snapshot)
 		if err != nil || published.Root() == target.Root() {
 			return err
 		}
-		f.warnOfGate(cmd, published, snapshot.Diff(published, target))
+		if f.heldBack != nil {
+			warn(cmd, fmt.Sprintf("the gate holds back serial %d: %s", f.heldBack.Serial, f.heldBack.Reason))
+		}
+		if f.heldBack == nil || f.heldBack.Serial != zone.SOA(apex, target.Lookup(apex)).Serial {
+			f.warnOfGate(cmd, published, snapshot.Diff(published, target))
+		}
 		return allow(published)
 	}
-	number, err := primary.Publish(ctx, primary.Authority{Published: read, Writer: &f.client}, target, allow)
+	var number uint64
+	if to := (primary.Authority{Published: read, Writer: &f.client}); f.heldBack.MayRenumber(target) {
+		number, err = primary.PublishRenumbered(ctx, to, target)
+	} else {
+		number, err = primary.Publish(ctx, to, target, allow)
+	}
 	if _, refused := errors.AsType[*writeapi.Refusal](err); refused {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if errors.Is(err, context.DeadlineExceeded) {

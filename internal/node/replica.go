@@ -153,7 +153,7 @@ func runReplica(ctx context.Context, stop context.CancelCauseFunc, c *config.Rep
 	})
 	mux.Handle("GET /releases", n.asJSON(func() any { return r.Runners() }))
 	page.Register(mux)
-	writeapi.Register(mux, writes, append(desk.Routes(), writeapi.Route{Pattern: "GET /ailments", Guarded: true, Handle: page.Health})...)
+	writeapi.Register(mux, writes, append(desk.Routes(), follower.Route(), writeapi.Route{Pattern: "GET /ailments", Guarded: true, Handle: page.Health})...)
 	n.readers = newReaderLimiter(readapi.ReplicaLimits.Connections(), readerRequests, writes.Authorized)
 	err = n.run(ctx, mux, listeners...)
 	return errors.Join(err, unbegun(), r.Ledger().Close())

@@ -63,7 +63,9 @@ func (f *Follower) takeWholes(ctx context.Context) {
 		if last != nil && last.from == from {
 			guess = last.value
 		}
-		whole, _, err := f.wholeLike(ctx, f.servers[from], guess)
+		timed := context.WithValue(ctx, attemptKey{}, new(attempt))
+		noteTime := f.timeWhole(timed)
+		whole, _, err := f.wholeLike(timed, f.servers[from], guess)
 		f.health.tookWhole(err == nil)
 		pause = max(compareEvery, restFactor*time.Since(began))
 		if err != nil {
@@ -71,6 +73,7 @@ func (f *Follower) takeWholes(ctx context.Context) {
 			pause = compareEvery
 			continue
 		}
+		noteTime()
 		select {
 		case f.wholes <- heard[*snapshot.Snapshot]{from, whole}:
 			f.wake()
@@ -90,7 +93,7 @@ func (f *Follower) fetchChecked(ctx context.Context, must bool) (*snapshot.Snaps
 	if err != nil || !f.needsCheck(version) || !must && !followed.begun {
 		return version, err
 	}
-	began, isEarly := time.Now(), followed.begun
+	noteTime, isEarly := f.timeWhole(ctx), followed.begun
 	version, guessed, err := f.wholeLike(ctx, followed, version)
 	if err != nil {
 		return nil, err
@@ -100,17 +103,18 @@ func (f *Follower) fetchChecked(ctx context.Context, must bool) (*snapshot.Snaps
 	}
 	f.vouched = version.Root()
 	if !isEarly {
-		f.wholeTook = time.Since(began)
+		noteTime()
 	}
 	return version, nil
 }
 
 // advance is [server.transfer] from the followed server, and notes a zone that comes whole.
 func (f *Follower) advance(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, error) {
-	began := time.Now()
+	noteTime := f.timeWhole(ctx)
 	next, isWhole, err := f.servers[f.followed.Load()].transfer(ctx, base, until)
 	if err == nil && isWhole {
-		f.vouched, f.wholeTook = next.Root(), time.Since(began)
+		f.vouched = next.Root()
+		noteTime()
 	}
 	return next, err
 }

@@ -17,6 +17,9 @@ import (
 
 const hungAfter = 2 * time.Second
 
+// usualWait is the longest wait for the server that says something of how long its next transfer will take.
+const usualWait = time.Second
+
 var errHung = errors.New("the primary is silent, and the other one is ahead")
 
 // An attempt is a transfer that is under way.
@@ -24,6 +27,7 @@ type attempt struct {
 	cancel context.CancelCauseFunc
 	spared bool                      // the last one was cut short, so this one is not
 	since  atomic.Pointer[time.Time] // it has waited for the server since then; nil while it does not wait
+	paused atomic.Int64              // the nanoseconds by which its waits have exceeded [usualWait]
 }
 
 type attemptKey struct{}
@@ -37,8 +41,12 @@ func attemptIn(ctx context.Context) *attempt {
 }
 
 func (a *attempt) await() (heard func()) {
-	a.since.Store(new(time.Now()))
-	return func() { a.since.Store(nil) }
+	began := time.Now()
+	a.since.Store(&began)
+	return func() {
+		a.since.Store(nil)
+		a.paused.Add(int64(max(0, time.Since(began)-usualWait)))
+	}
 }
 
 // A watched connection tells an attempt of its waits.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,4 +128,65 @@ func TestOtherSignaturesOfTheSameDatesAreTheSameVersion(t *testing.T) {
 			t.Error("nobody hears of the new dates")
 		}
 	})
+}
+
+// F5081: PowerDNS gives every message the time of the request, however late it sends it.
+func TestAMessageMayBearAnyTimeSinceTheRequest(t *testing.T) {
+	const pause = 9 * time.Minute
+	for dated, passes := range map[time.Duration]bool{-6 * time.Minute: false, 0: true, pause: true, pause + 6*time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ours, theirs := net.Pipe()
+			defer ours.Close()
+			go func() {
+				conn, request := &dns.Conn{Conn: theirs}, new(dns.Msg)
+				must(0, request.Unpack(must(conn.ReadMsgHeader(nil))))
+				reply := new(dns.Msg).SetReply(request)
+				reply.Answer = records("1")
+				reply.SetTsig(key.name, key.algorithm, fudge, time.Now().Add(dated).Unix())
+				packed, _, _ := dns.TsigGenerate(reply, key.secret, request.IsTsig().MAC, false)
+				time.Sleep(pause)
+				conn.Write(packed)
+			}()
+			_, err := must(send(ours, key, new(dns.Msg).SetAxfr("."))).next()
+			if (err == nil) != passes {
+				t.Errorf("dated %v after the request: %v", dated, err)
+			}
+		})
+	}
+}
+
+// A slowOnce server is silent for so many times before its first transfer, as a [watched] connection would report that.
+type slowOnce struct {
+	*livePrimary
+	waits *[]time.Duration
+}
+
+func (s slowOnce) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, bool, error) {
+	for _, wait := range *s.waits {
+		heard := attemptIn(ctx).await()
+		sleep(ctx, wait)
+		heard()
+	}
+	*s.waits = nil
+	return s.livePrimary.transfer(ctx, base, until)
+}
+
+// F5082: a pause does not count at all, and a slow transfer only until the next comparison.
+func TestOneSlowTransferDelaysNoLaterStandIn(t *testing.T) {
+	for later, waits := range map[time.Duration][]time.Duration{
+		40 * time.Second: {30 * time.Second},
+		3 * compareEvery: slices.Repeat([]time.Duration{usualWait}, 30),
+	} {
+		live(t, "1 a", func(t *testing.T, p *livePrimary) {
+			f := p.followerAsGiven(Config{}, slowOnce{p, &waits})
+			f.Leads = leads(false)
+			for _, job := range f.jobs() {
+				go job(t.Context())
+			}
+			pass(later)
+			p.load("2 b")
+			f.wake()
+			p.after(2*standbyWait, "2 b")
+		})
+	}
 }

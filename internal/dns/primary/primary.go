@@ -93,15 +93,17 @@ type Follower struct {
 	wholes      chan heard[*snapshot.Snapshot] // whole transfers, to be compared with the copy
 	loading     atomic.Bool                    // the copy is being transferred whole, or is not published yet after that
 	offered     atomic.Pointer[datedCopy]      // nil while there is no copy
+	heldBack    atomic.Pointer[HeldBack]       // nil unless the gate has refused the last version
 	sums        runningSum
 	counter     counter
 	health      health
 	sighted     sync.Mutex  // guards sightings
 	sightings   [2]sighting // of each server
 
-	// These belong to [Follower.follow], and to [Follower.readAhead] while that runs.
-	vouched   snapshot.Hash // the root of the last zone that an AXFR has shown
-	wholeTook time.Duration // for the last AXFR of a version
+	wholeTook atomic.Int64 // the nanoseconds of the last AXFR: see [Follower.timeWhole]
+
+	// This belongs to [Follower.follow], and to [Follower.readAhead] while that runs.
+	vouched snapshot.Hash // the root of the last zone that an AXFR has shown
 
 	// The rest belongs to [Follower.follow].
 	copy      *snapshot.Snapshot // the primary's zone, as last transferred; nil if the next transfer is to be whole
@@ -283,12 +285,15 @@ func (f *Follower) look(ctx context.Context, checks bool) error {
 			f.noteUnchecked(nil)
 		}
 		f.health.caughtUp()
+		f.heldBack.Store(nil)
 		if f.share(ctx); err == nil && !doubted && len(f.servers) > 1 {
 			f.counter.lastVersion.Store(&found{f.trimmed, f.resets.Load(), max(number, f.countedTo())})
 		}
 	case badSerial:
+		f.heldBack.Store(nil)
 		f.health.failed(err.Error())
 	case refused:
+		f.heldBack.Store(&HeldBack{serial, err.Error(), time.Now()})
 		f.health.failed(fmt.Sprintf("the primary's version %d is refused: this replica's log says why", serial))
 	default:
 		err = inDoubtError{err}

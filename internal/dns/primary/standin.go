@@ -20,9 +20,20 @@ const (
 // patience returns how long the leader may take from one version to the next, going by this replica's own transfers.
 func (f *Follower) patience(fetchTook time.Duration, needsCheck bool) time.Duration {
 	if needsCheck {
-		fetchTook += f.wholeTook
+		fetchTook += time.Duration(f.wholeTook.Load())
 	}
 	return standbyWait + 2*fetchTook
+}
+
+// timeWhole begins to time a transfer. note is for one that has turned out to be an AXFR. It leaves out the server's
+// pauses, or else one of those would delay every later stand-in.
+func (f *Follower) timeWhole(ctx context.Context) (note func()) {
+	a := attemptIn(ctx)
+	began, pausedBefore := time.Now(), a.paused.Load()
+	return func() {
+		paused := a.paused.Load() - pausedBefore
+		f.wholeTook.Store(max(0, int64(time.Since(began))-paused))
+	}
 }
 
 // leaveToLeader returns once a serial is taken, this replica leads, or no serial has been taken for as long as its patience lasts.

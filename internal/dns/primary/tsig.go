@@ -86,6 +86,7 @@ func (k Key) sign(m *dns.Msg) *dns.Msg {
 // A verifier authenticates the messages of one answer. The library's wants each to be signed, and decodes every record.
 type verifier struct {
 	mac      hash.Hash // has had the last MAC, and the messages since
+	asked    time.Time // when the request was made
 	begun    bool      // a message has been signed
 	unsigned int       // messages since the last signed one, for which nothing vouches yet
 }
@@ -95,7 +96,7 @@ func (k Key) ask(request *dns.Msg) ([]byte, *verifier, error) {
 	packed, macText, err := dns.TsigGenerate(k.sign(request), k.secret, "", false)
 	secret, _ := base64.StdEncoding.DecodeString(k.secret) // ParseKey has checked it
 	mac, _ := hex.DecodeString(macText)
-	v := &verifier{mac: hmac.New(hashes[k.algorithm], secret)}
+	v := &verifier{mac: hmac.New(hashes[k.algorithm], secret), asked: time.Now()}
 	v.restart(mac)
 	return packed, v, err
 }
@@ -143,7 +144,9 @@ func (v *verifier) check(message []byte, at int) error {
 	if !hmac.Equal(mac, v.mac.Sum(nil)) {
 		return errors.New("the signature is false")
 	}
-	if off := time.Since(time.Unix(int64(t.TimeSigned), 0)).Abs(); off > time.Duration(t.Fudge)*time.Second {
+	// PowerDNS gives every message the time of the request. None can be a replay, since each MAC depends on the request's.
+	signed := time.Unix(int64(t.TimeSigned), 0)
+	if off := max(v.asked.Sub(signed), time.Until(signed)); off > time.Duration(t.Fudge)*time.Second {
 		return fmt.Errorf("the clocks differ by %v", off.Round(time.Second))
 	}
 	v.restart(mac)
