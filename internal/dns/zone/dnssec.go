@@ -16,6 +16,7 @@ const maxFailures = 8
 // verifyRRset asks for a true signature by one of the keys, and for no false one: BIND gives up at the first of those.
 // PowerDNS Recursor tries only two signatures, so one at most may be by a key that the zone lacks.
 func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, keys []key, known func(rrsig) bool) error {
+	_, strangers := countStrangers(records, rrtype, keys)
 	switch good, bad := countSignatures(name, records, rrtype, keys, known); {
 	case bad > 0 && good > 0:
 		return fmt.Errorf("a signature of the %v records of %v does not verify, though another does: remove it", dns.Type(rrtype), name)
@@ -23,7 +24,7 @@ func verifyRRset(name snapshot.Name, records []snapshot.Record, rrtype uint16, k
 		return fmt.Errorf("the signature of the %v records of %v does not verify", dns.Type(rrtype), name)
 	case good == 0:
 		return fmt.Errorf("the %v records of %v have no signature by a key of the zone", dns.Type(rrtype), name)
-	case !isOfKeys(rrtype) && countStrangers(records, rrtype, keys) > 1:
+	case strangers > 1:
 		return fmt.Errorf("the %v records of %v have several signatures by keys that the zone lacks, and PowerDNS Recursor gives up after two: remove them", dns.Type(rrtype), name)
 	}
 	return nil

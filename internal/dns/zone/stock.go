@@ -136,6 +136,9 @@ func (v view) checkNewSignatures(d snapshot.Difference, now time.Time) error {
 			continue
 		}
 		flaw := rrsig(r.Data).flaw(d.Name, v.apex, now)
+		if strangers, _ := countStrangers(d.New, r.Covers(), v.keys); flaw == "" && strangers > 1 {
+			flaw = "among several that PowerDNS Recursor cannot use"
+		}
 		if flaw != "" && !hasSignature(d.Old, r.Data) && slices.Contains(v.node(d.Name, d.New).signed(), r.Covers()) {
 			return fmt.Errorf("the %v records of %v would have a signature %s, on which validators fail: remove it, or sign them again", dns.Type(r.Covers()), d.Name, flaw)
 		}
@@ -167,13 +170,20 @@ func checkHashCost(s *snapshot.Snapshot) error {
 	return nil
 }
 
-// countStrangers counts those signatures of an RRset for which a validator finds no key that it can use.
-func countStrangers(records []snapshot.Record, rrtype uint16, keys []key) (count int) {
+// countStrangers counts those signatures of an RRset for which a validator finds no key that it can use: all, and those in algorithms that it has.
+func countStrangers(records []snapshot.Record, rrtype uint16, keys []key) (all, checkable int) {
+	if isOfKeys(rrtype) {
+		return 0, 0
+	}
 	for s := range signaturesOf(records, rrtype) {
 		hasKey := slices.ContainsFunc(keys, func(k key) bool { return k.id == s.keyID() && !k.revoked() })
-		if !hasKey {
-			count++
+		if hasKey {
+			continue
+		}
+		all++
+		if checkers[s.keyID().algorithm()] != nil {
+			checkable++
 		}
 	}
-	return count
+	return all, checkable
 }

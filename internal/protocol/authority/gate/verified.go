@@ -9,7 +9,7 @@ import (
 
 // A replica keeps the root of the last large zone that its watch has verified. If it starts with that very zone, it
 // makes the indexes and checks no signature. A release that holds signatures to new rules must name another format.
-const verifiedFile, verifiedFormat = "verified", "halden-verified/v2"
+const verifiedFile, verifiedFormat = "verified", "halden-verified/v1"
 
 func wasVerified(fs disk.FS, root snapshot.Hash) bool {
 	sealed, _ := disk.ReadFile(fs, verifiedFile)
