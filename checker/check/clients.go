@@ -9,9 +9,6 @@ import (
 
 // This file checks what Halden's own clients printed: halden follow and halden monitor.
 
-// backlog is how many statements a follower that is behind must print in each 15 s of calm.
-const backlog = 1000
-
 // A Client is one run of a command, with the policy that it was given.
 type Client struct {
 	Name, Command string
@@ -70,20 +67,12 @@ func (c *checker) checkFollower(client Client) {
 	}
 	// What comes just before a refused handover may be vouched for only by what comes after it.
 	for n := uint64(1); n <= c.head() && n+window < usurped && vouched[n] != never; n++ {
-		due := c.calmAfter(max(vouched[n], c.log[n].seen, client.setOutFor(n)))
+		due := c.calmAfter(max(vouched[n], c.log[n].seen, client.Started))
 		if due < c.lastFollowed-deadline && !c.require("statements that a follower had to reach", n <= uint64(len(client.Lines)) && client.Lines[n-1].At <= due,
 			Policies, "the follower %s had not printed statement %d at %s, though it could have from %s", client.Name, n, clock(due), clock(vouched[n])) {
 			return
 		}
 	}
-}
-
-// setOutFor returns when a follower came within the backlog of a statement. If it never did, that is its start.
-func (client Client) setOutFor(number uint64) int64 {
-	if number <= backlog || number-backlog > uint64(len(client.Lines)) {
-		return client.Started
-	}
-	return client.Lines[number-backlog-1].At
 }
 
 // calmAfter returns the end of the first 15 s, from some time on, in which no replica has a fault.

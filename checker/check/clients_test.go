@@ -74,12 +74,3 @@ func TestPlantedInClients(t *testing.T) {
 		{"a silent monitor", NothingHidden, "printed no records", tale{}, func(t *tale) { t.Clients = []Client{{Command: "monitor"}} }},
 	})
 }
-
-func TestAFollowerGetsMoreTimeOnlyAsItGoesOn(t *testing.T) {
-	client := Client{Started: 5, Lines: []Line{{At: 10}, {At: 20}}}
-	for number, want := range map[uint64]int64{1: 5, backlog: 5, backlog + 1: 10, backlog + 2: 20, backlog + 3: 5} {
-		if got := client.setOutFor(number); got != want {
-			t.Errorf("the time for statement %d runs from %d, want %d", number, got, want)
-		}
-	}
-}
