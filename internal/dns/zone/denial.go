@@ -57,16 +57,20 @@ func (s *step) checkChain(v *Verified) error {
 		return err
 	}
 	for place := range v.tables[looseEnds].from("") {
-		if owner := v.ownerAt(place); v.linksAt(v.lookup(owner)) == nil {
+		if owner := v.ownerAt(place); v.linksAt(v.lookup(owner)) == nil && !s.excused.forChain("no link at "+place) {
 			return fmt.Errorf("an %v record leads to %v, which has none", v.chain, owner)
 		}
 	}
 	for place, count := range v.tables[looseEnds].from("") {
-		if count > 0 { // the counts add up to 0, so if there are any, there is such a one
+		if count > 0 && !s.excused.forChain("skips "+place) { // the counts add up to 0, so if there are any, there is such a one
 			return fmt.Errorf("the chain of %v records skips %v", v.chain, v.ownerAt(place))
 		}
 	}
-	if t := v.tables[turns]; t == nil || t.size != 1 {
+	turned := 0
+	if t := v.tables[turns]; t != nil {
+		turned = t.size
+	}
+	if turned != 1 && !s.excused.forChain(fmt.Sprint("turns ", turned)) {
 		return fmt.Errorf("the chain of %v records is out of order", v.chain)
 	}
 	return nil

@@ -69,20 +69,26 @@ func (s *step) checkHashes(v *Verified) error {
 		hash, types := doubt.key[:sha1.Size], doubt.key[sha1.Size:]
 		// If every link has the flag, and their ring turns out whole, they cover every other hash. That saves two lookups a name.
 		between := v.tables[plain] == nil && v.tables[optOuts].count(hash) == 0
+		var fault func() error // its words take a search
 		switch owner := v.ownerAt(hash); {
 		case doubt.count < 0 && v.tables[hiddenNames].count(hash) > 0: // no answer depends on the types that its link lists
 		case doubt.count < 0 && !v.lacksLink(hash):
-			return strayError(owner)
+			fault = func() error { return strayError(owner) }
 		case !between && v.linksAt(v.lookup(owner)) != nil:
-			return fmt.Errorf("the NSEC3 record for %s lists other types than it has", s.describe(hash))
+			fault = func() error {
+				return fmt.Errorf("the NSEC3 record for %s lists other types than it has", s.describe(hash))
+			}
 		case v.tables[optOuts] == nil, types != "" && types != typesKey(dns.TypeNS), types == "" && v.tables[needed].count(hash) > 0:
-			return fmt.Errorf("%s has no NSEC3 record", s.describe(hash))
+			fault = func() error { return fmt.Errorf("%s has no NSEC3 record", s.describe(hash)) }
 		case !between && !v.optsOut(hash):
 			mu.Lock()
 			defer mu.Unlock()
 			v.uncovered[hash] = s.old.uncovered[hash]
 		}
-		return nil
+		if fault == nil || s.excused.forChain("unmatched "+doubt.key) {
+			return nil
+		}
+		return fault()
 	}
 	doubts := func(yield func(counted) bool) {
 		s.doubtful(v)(func(key string, count int) bool { return yield(counted{key, count}) })
@@ -100,7 +106,9 @@ func (s *step) checkHashes(v *Verified) error {
 	v.findNames(v.uncovered, s.visited)
 	v.findNames(v.uncovered, v.deepNames)
 	for _, hash := range slices.Sorted(maps.Keys(v.uncovered)) {
-		if name := v.uncovered[hash]; name == "" || !v.lacksLink(v.chain.hash(name.Parent())) {
+		name := v.uncovered[hash]
+		isHighest := name == "" || !v.lacksLink(v.chain.hash(name.Parent()))
+		if isHighest && !s.excused.forChain("uncovered "+hash) {
 			return fmt.Errorf("%s has no NSEC3 record, and opt-out does not cover it", s.describe(hash))
 		}
 	}

@@ -16,6 +16,7 @@ type step struct {
 	old     *Verified
 	next    view
 	trusted bool // the signatures of next are known to be true
+	excused excuses
 
 	altered map[keyID]bool // the IDs of the keys that are in only one of the two zones
 	settled map[keyID]bool // the IDs that name one key, which is the same in both
@@ -30,17 +31,17 @@ type step struct {
 }
 
 func (v *Verified) stepTo(next view, trusted bool) (*Verified, error) {
-	return v.beginStep(snapshot.NewPass(snapshot.Empty(), next.snapshot), next, trusted)()
+	return v.beginStep(snapshot.NewPass(snapshot.Empty(), next.snapshot), next, trusted, excuses{})()
 }
 
-func (v *Verified) beginStep(pass *snapshot.Pass, next view, trusted bool) func() (*Verified, error) {
+func (v *Verified) beginStep(pass *snapshot.Pass, next view, trusted bool, excused excuses) func() (*Verified, error) {
 	if v == nil || v.apex != next.apex {
 		v = &Verified{view: view{snapshot: snapshot.Empty(), apex: next.apex}}
 	}
 	if err := next.chain.check(); err != nil {
 		return concluded(nil, err)
 	}
-	s := &step{old: v, next: next, trusted: trusted}
+	s := &step{old: v, next: next, trusted: trusted, excused: excused}
 	s.compareKeys()
 	s.all = s.bearsOnAll()
 	for i := range s.sums {
@@ -221,7 +222,7 @@ func (s *step) visit(batch []snapshot.Difference) error {
 		if err := s.checkSignatures(pairs[i], proved); err != nil {
 			return err
 		}
-		if err := s.next.checkOwner(is, links); err != nil {
+		if err := s.next.checkOwner(is, links); err != nil && !s.excused.forChain(err.Error()) {
 			return err
 		}
 		t.addNode(s.old.view, was, oldLinks, -1)
@@ -303,7 +304,7 @@ func (s *step) checkSignatures(p pair, proved map[proof]bool) error {
 		known := func(signature rrsig) bool {
 			return proved[proof{p.is.name, &signature[0]}] || s.passed(p, rrtype)(signature)
 		}
-		if err := verifyRRset(p.is.name, p.is.records, rrtype, s.next.keys, known); err != nil {
+		if err := verifyRRset(p.is.name, p.is.records, rrtype, s.next.keys, known); err != nil && !s.excused.forRRset(p.is, rrtype) {
 			return err
 		}
 	}

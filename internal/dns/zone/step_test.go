@@ -28,6 +28,11 @@ func (r *registry) zone() *snapshot.Snapshot {
 func judge(t *testing.T, old *Verified, s *snapshot.Snapshot, now time.Time) *Verified {
 	t.Helper()
 	got, err := old.Next(s)
+	if old != nil {
+		if _, despite := old.NextDespite(old.snapshot, s); (despite == nil) != (err == nil) {
+			t.Fatalf("a sound zone excuses %v", err)
+		}
+	}
 	if want := plainVerify(s); (err == nil) != (want == nil) {
 		t.Fatalf("by the difference: %v; whole: %v", err, want)
 	} else if err != nil || !SealsOf(s).DNSSEC {

@@ -86,18 +86,27 @@ func (v *Verified) Next(s *snapshot.Snapshot) (*Verified, error) {
 
 // Begin is [Verified.Next] for the new snapshot of a pass.
 func (v *Verified) Begin(pass *snapshot.Pass) func() (*Verified, error) {
-	s, advance := pass.New, v.beginAdvance(pass, false)
+	advance := v.beginAdvance(pass, false)
 	return func() (*Verified, error) {
 		next, err := advance()
-		if err != nil || !SealsOf(s).ZONEMD {
-			return next, err
+		if err == nil {
+			err = next.checkDigest()
 		}
-		if err := cmp.Or(next.checkDigestedSpares(), verifyDigest(s, FindApex(s))); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		next.read += s.Size()
 		return next, nil
 	}
+}
+
+// checkDigest is the last step in making v, if its zone has a ZONEMD record.
+func (v *Verified) checkDigest() error {
+	s := v.snapshot
+	if !SealsOf(s).ZONEMD {
+		return nil
+	}
+	v.read += s.Size()
+	return cmp.Or(v.checkDigestedSpares(), verifyDigest(s, FindApex(s)))
 }
 
 // Recall is [Verified.Next] for a snapshot that is known to have passed. It checks no signature and no digest.
@@ -113,7 +122,7 @@ func (v *Verified) beginAdvance(pass *snapshot.Pass, trusted bool) func() (*Veri
 	case !seals.DNSSEC:
 		return concluded(&Verified{view: view{snapshot: s}}, nil)
 	}
-	return v.beginStep(pass, viewOf(s), trusted)
+	return v.beginStep(pass, viewOf(s), trusted, excuses{})
 }
 
 func concluded(v *Verified, err error) func() (*Verified, error) {

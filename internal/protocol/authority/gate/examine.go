@@ -163,13 +163,13 @@ func (x *examination) checkRules(work core.Work, s state, quick bool) (err error
 		return err
 	}
 	if x.isSealed(x.base, next) {
-		err = x.verify(work, r, s.now, quick)
+		err = x.verify(work, r, s, quick)
 	}
 	return cmp.Or(err, x.policy.checkSerial(x.base, next, x.setsSOA))
 }
 
 // verify is the rest of the examination, for a zone that is signed before or after the change.
-func (x *examination) verify(work core.Work, r readers, now time.Time, quick bool) error {
+func (x *examination) verify(work core.Work, r readers, s state, quick bool) error {
 	next := x.tried.Result()
 	if next.Root() == x.base.Root() {
 		return nil // it breaks nothing, even if the zone was broken by force; a primary's tag is such a change
@@ -181,13 +181,26 @@ func (x *examination) verify(work core.Work, r readers, now time.Time, quick boo
 		}
 		return errSlow
 	}
-	verified, err := checkSeals(x.base, next, r.verify)
+	report, err := checkSeals(x.base, next, func() (zone.Report, error) { return x.checkSignatures(r, s.verified) })
 	if err != nil {
 		return err
 	}
-	work.Charge(core.Checking, verified.Read())
-	x.verified, x.validAt = verified, verified.Inception(now)
+	work.Charge(core.Checking, report.Read())
+	x.validAt = report.Inception(s.now)
 	return r.succession(x.lost)
+}
+
+// checkSignatures holds against a change only the faults that it brings. It sets x.verified if the result has none at all.
+func (x *examination) checkSignatures(r readers, good *zone.Verified) (zone.Report, error) {
+	verified, err := r.verify()
+	if err == nil {
+		x.verified = verified
+		return verified, nil
+	}
+	if !zone.SealsOf(x.base).DNSSEC || good.Zone().Root() == x.base.Root() {
+		return nil, err
+	}
+	return good.NextDespite(x.base, x.tried.Result())
 }
 
 // ErrOpenTTL refuses a large change in which an add leaves out a TTL that is not the default.

@@ -280,8 +280,8 @@ func (p Policy) checkResult(next *snapshot.Snapshot) error {
 	return nil
 }
 
-// checkSeals refuses a zone that validating resolvers would. verify is [zone.Verified.Begin]'s for next.
-func checkSeals(old, next *snapshot.Snapshot, verify func() (*zone.Verified, error)) (*zone.Verified, error) {
+// checkSeals refuses a zone that validating resolvers would. verify checks the signatures of next.
+func checkSeals(old, next *snapshot.Snapshot, verify func() (zone.Report, error)) (zone.Report, error) {
 	was, is := zone.SealsOf(old), zone.SealsOf(next)
 	switch {
 	case was.DNSSEC && !is.DNSSEC:

@@ -128,11 +128,21 @@ func TestWhatIsRefusedAndWhatForceOverrides(t *testing.T) {
 }
 
 func TestASignatureThatWasBrokenByForceIsNotTakenAsVerified(t *testing.T) {
-	signed := testzone.Sign(testzone.New(3), 1)
+	signed := testzone.SignWithoutDigest(testzone.New(3), testzone.Expiry, []byte{1}, 1)
 	s := verifiedState(signed)
 	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
-	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "d1.test.")
+	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "") // F5078
+	if s.verified != nil {
+		t.Error("a broken zone vouches for the next")
+	}
+	wantError(t, s.take(Policy{}, parse("add d1.test. DS 2 13 2 "+strings.Repeat("00", 32)), start), "d1.test.")
+	wantError(t, s.take(Policy{}, parse("add d2.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "d2.test.")
 	wantError(t, s.become(Policy{}, signed), "")
+
+	// A digest is of all records, so a false one is the fault of each change.
+	s = verifiedState(testzone.Sign(testzone.New(3), 1))
+	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
+	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "ZONEMD record does not match")
 }
 
 func TestAChangeThatAltersNothingPassesAndVerifiesNothing(t *testing.T) {
@@ -140,7 +150,10 @@ func TestAChangeThatAltersNothingPassesAndVerifiesNothing(t *testing.T) {
 	s := verifiedState(signed)
 	wantError(t, s.take(forced, parse("add d1.test. DS 1 13 2 "+strings.Repeat("00", 32)), start), "")
 	wantError(t, s.take(Policy{}, parse("remove absent.test."), start), "")
-	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "d1.test.")
+	if s.verified != nil {
+		t.Error("the broken zone is taken as verified")
+	}
+	wantError(t, s.take(Policy{}, parse("replace d2.test. NS elsewhere."), start), "would not verify")
 }
 
 func TestRemovalsAddUpOverAnHour(t *testing.T) {

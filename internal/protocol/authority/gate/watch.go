@@ -164,7 +164,7 @@ func (w *Watch) Pass(root snapshot.Hash) {
 // HasPassed reports whether a gate has verified the zone with that root, which is not yet published.
 func (w *Watch) HasPassed(root snapshot.Hash) bool { return slices.Contains(w.passed, root) }
 
-// isGood reports whether the gate's zone is known to verify. One that was broken by force takes no change but a repair.
+// isGood reports whether the gate's zone is known to verify. In one that was broken by force, every change is examined in full.
 func (g *Gate) isGood() bool {
 	read := g.log.Watch().last.zone
 	return g.good == g.snapshot.Root() || read != nil && zone.AltersNothingSigned(read, g.snapshot)

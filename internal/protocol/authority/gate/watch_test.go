@@ -52,7 +52,10 @@ func TestTheWatchVouchesForNothingThatWasForced(t *testing.T) {
 	b.finishOne()
 	b.offer("later", parse("replace d2.test. NS elsewhere."))
 	b.finishOne()
-	if b.want(t, "sound", "", "nothing", "no later"); b.watch.Expiry().Unix() != testzone.Expiry {
+	if root := b.snapshot.Root(); b.isGood() || b.watch.HasPassed(root) || b.verified.Zone().Root() == root || !strings.Contains(b.watch.Fault(), "d1.test.") {
+		t.Errorf("the broken zone is vouched for; the watch says %q", b.watch.Fault())
+	}
+	if b.want(t, "sound", "", "nothing", "later"); b.watch.Expiry().Unix() != testzone.Expiry {
 		t.Errorf("the broken zone is said to expire at %v", b.watch.Expiry())
 	}
 }
