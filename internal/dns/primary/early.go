@@ -35,9 +35,11 @@ func (e *earlySum) begin(ctx context.Context) {
 }
 
 func (e *earlySum) sum(ctx context.Context) (uint32, sum, error) {
-	e.begin(ctx)
 	e.running.Wait()
-	return e.its, e.total, e.err
+	if !e.begun || e.err != nil { // a server may have had no room for a second transfer
+		return e.server.sum(ctx)
+	}
+	return e.its, e.total, nil
 }
 
 type longStepsKey struct{}

@@ -1,9 +1,15 @@
 package primary
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"halden.example/halden/snapshot"
 )
 
 func TestALongIXFRIsCheckedBesideItsTransferByOneAXFR(t *testing.T) {
@@ -40,4 +46,38 @@ func TestALongIXFRIsCheckedBesideItsTransferByOneAXFR(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A narrow server has room for one transfer, and all its IXFRs are long.
+type narrow struct {
+	*livePrimary
+	busy *atomic.Bool
+}
+
+func (n narrow) transfer(ctx context.Context, base *snapshot.Snapshot, until *uint32) (*snapshot.Snapshot, bool, error) {
+	n.busy.Store(true)
+	defer n.busy.Store(false)
+	ctx.Value(longStepsKey{}).(func())()
+	sleep(ctx, time.Second)
+	return n.livePrimary.transfer(ctx, base, until)
+}
+
+func (n narrow) sum(ctx context.Context) (uint32, sum, error) {
+	if n.busy.Load() {
+		return 0, sum{}, errors.New("quota reached")
+	}
+	return n.livePrimary.sum(ctx)
+}
+
+// F5320
+func TestAnAXFRThatIsRefusedBesideTheIXFRIsAskedForAfterIt(t *testing.T) {
+	live(t, "1 a", func(t *testing.T, p *livePrimary) {
+		f := p.followerAsGiven(Config{}, narrow{p, new(atomic.Bool)})
+		f.copy = p.head()
+		p.load("2 b")
+		version, err := f.fetchChecked(t.Context(), true)
+		if err != nil || version.Root() != zoneOf("2 b").Root() || f.needsCheck(version) {
+			t.Errorf("it is another version, or unchecked, or none: %v", err)
+		}
+	})
 }
