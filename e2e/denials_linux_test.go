@@ -77,3 +77,25 @@ func TestARemovedNameEndsThoughUnboundServesExpiredAnswers(t *testing.T) {
 		awaitText(m.t, "NXDOMAIN", func() string { return m.outcome("gone.tld TXT") })
 	}, "unbound")
 }
+
+// N51: the record that denies the root server's IPv6 address denies the island too. Knot Resolver asks for that address
+// with one question in twenty.
+func TestKnotResolverDoesWithoutAnAddressThatTheGuardRefuses(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		const names = 300
+		var records, asked string
+		for i := range names {
+			records += fmt.Sprintf("n%d. TXT x\n", i)
+			asked += fmt.Sprintf(" n%d. TXT", i)
+		}
+		s := m.addLog("tld.", "NSEC", shopRecords)
+		m.serveRoot(records)
+		m.restart()
+		m.setUp(s, "--island")
+		// A pause of the machine may fail the question that it interrupts.
+		if failed := strings.Count(m.dig(asked), "status: SERVFAIL"); failed > 2 {
+			m.t.Errorf("%d of %d names fail", failed, names)
+		}
+		m.want("n0. TXT", "NOERROR ad 1")
+	}, "kresd")
+}

@@ -189,9 +189,8 @@ func TestSetupDoesNotOverruleTheParent(t *testing.T) {
 		m.want("zz. A", "NXDOMAIN ad 0")
 		m.want("a.first.tld TXT", "NOERROR ad 1")
 
-		// The root now denies the zone, by the record with which it denies zz. That must not be its own server's
-		// record, or the guard would also refuse the answer about that server's IPv6 address, which Knot Resolver asks at random.
-		m.serveRoot("s. TXT between\n")
+		// The root now denies the zone, by the record with which it denies zz.
+		m.serveRoot("")
 		m.sh("rm -f /run/knot-resolver/*.mdb")
 		m.restart()
 		m.setUp(s, "--island")

@@ -5,7 +5,6 @@
 - With 35 nodes under load on one core, the log stands still, and [changes](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
 - Replicas that are starved of processor time pass the lead back and forth. At 1,000 changes a second, with stalls of 300 to 400 ms, one run published nothing for 14 s. [The shorter wait for a silent leader](a-successor-finishes-the-work.md) may begin that sooner. With 86 nodes on two cores, both builds collapsed: three runs had 6, 11 and 15 terms or renewals with it, and 10, 15 and 21 without.
 - With liars on slow paths, single ticks have taken 3.5 s.
-- Knot Resolver failed about one first question in twenty for an island, if the parent's record that denied the island was that of the parent's own name server. The guard refuses the answer about that server's IPv6 address, which is the likely cause. The next question succeeded. `TestSetupDoesNotOverruleTheParent` showed it until a name was put between the two.
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
 - If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
 - A leader that loses four packets in five [keeps the lead for over 3 s](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) about once in 400 runs, and more often on full cores.

@@ -41,6 +41,29 @@ end
 package.loaded["kres_modules.halden_parent"] = { layer = { consume = enter_zone } }
 modules.load("halden_parent < iterate")
 
+local function is_above_a_zone(query)
+	for _, apex in ipairs(apexes) do
+		if is_within(apex, query.zone_cut.name) and not is_within(query.zone_cut.name, apex) then
+			return true
+		end
+	end
+	return false
+end
+
+-- The guard refuses a parent's word that its own server has no IPv6 address, if the same record denies an island.
+-- A search for an address that fails would end the client's question, so this one ends without an address.
+local function do_without_address(state, request, packet)
+	local query = request:current()
+	local is_search = query ~= nil and query.parent ~= nil and query.stype == kres.type.AAAA
+	if is_search and packet:rcode() == kres.rcode.SERVFAIL and is_above_a_zone(query) then
+		query.flags.RESOLVED = true
+	end
+	return state
+end
+
+package.loaded["kres_modules.halden_address"] = { layer = { consume = do_without_address } }
+modules.load("halden_address < iterate")
+
 local function is_unjudged(entry)
 	return not entry.yielded and (ffi.C.kr_rank_test(entry.rank, ffi.C.KR_RANK_INITIAL) or ffi.C.kr_rank_test(entry.rank, ffi.C.KR_RANK_TRY))
 end
