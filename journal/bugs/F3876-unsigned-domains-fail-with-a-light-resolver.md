@@ -14,6 +14,8 @@
 **Cause.** A light resolver gives a denial a TTL of 0, so that it denies no other name ([F2364](F2364-a-busy-unbound-still-denies-a-new-ds-record.md)). The resolver therefore asks again and again whether the domain has a DS record.
 When that question fails, Unbound marks the domain's key as invalid, and keeps the mark for a minute.
 
-**Still open.** Two ways are untried. The guard could keep each domain's last denial, and give it out while the log cannot be asked. It could also stay silent in place of SERVFAIL, since Unbound got over a short silence under local signing.
+**Fix.** The guard keeps the proof from each unsigned domain's referral, and the zone's SOA record. While the log cannot be asked, and the delegation's TTL lasts, it answers the question for the DS record from those.
 
-**Test.** `TestBugAnUnsignedDomainFailsWhileALightResolverIsDown` is expected to fail.
+**Cost.** Up to 2 KB for each such delegation, within the guard's bounded cache. A guard that restarts during the outage has no proofs, and no delegations either.
+
+**Tests.** `TestAnUnsignedDomainResolvesWhileALightResolverIsDown` and `TestALightResolversDenialOfADSRecordOutlastsIt`.

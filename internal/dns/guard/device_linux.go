@@ -46,9 +46,19 @@ func reservePort() (uint16, *os.File, error) {
 
 // onDevice makes a socket share the reserved port, and send only to the device.
 func onDevice(_, _ string, conn syscall.RawConn) error {
-	var inner error
-	outer := conn.Control(func(fd uintptr) {
-		inner = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.BindToDevice(int(fd), deviceName))
+	return control(conn, func(fd int) error {
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.BindToDevice(fd, deviceName), freeBind(fd))
 	})
+}
+
+// fromAnyAddress lets a socket have the resolver's source address, which may be any of a prefix that is routed to this machine.
+func fromAnyAddress(_, _ string, conn syscall.RawConn) error { return control(conn, freeBind) }
+
+// freeBind holds for IPv6 too.
+func freeBind(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_FREEBIND, 1) }
+
+func control(conn syscall.RawConn, set func(fd int) error) error {
+	var inner error
+	outer := conn.Control(func(fd uintptr) { inner = set(int(fd)) })
 	return errors.Join(outer, inner)
 }

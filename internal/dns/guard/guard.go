@@ -155,6 +155,9 @@ func (g *Guard) answerInZone(r *request, z *zone) *message {
 		z.prove(r, err)
 		return g.askUnguarded(r, z)
 	case err != nil && (d == nil || !isToChild && z.isParent(r.to)):
+		if denial := z.lastNoDS(r); denial != nil {
+			return denial
+		}
 		return g.fail(r, z, err)
 	case err != nil:
 		// The resolver still has the delegation, and would go on using it if the zone's own servers were down.
@@ -253,6 +256,7 @@ func (g *Guard) detour(r *request, d *delegation) *message {
 // It waits for one server at a time, since the resolver asks again if that one is silent.
 func (g *Guard) follow(r *request, d *delegation) (*message, error) {
 	var tried []netip.Addr
+	var complaint *message // about the form of the question, which the resolver can change
 	for range maxDetour {
 		sets := g.setsFor(r, d)
 		zone := sets[len(sets)-1].zone
@@ -267,6 +271,9 @@ func (g *Guard) follow(r *request, d *delegation) (*message, error) {
 		if reply == nil {
 			return nil, nil
 		}
+		if reply.Rcode == dns.RcodeBadCookie || reply.Rcode == dns.RcodeFormatError {
+			complaint = reply
+		}
 		if reply.isFailure() || screenChild(reply, d.zone, zone) != nil {
 			continue
 		}
@@ -278,6 +285,9 @@ func (g *Guard) follow(r *request, d *delegation) (*message, error) {
 		if isBelow(referral, zone) && r.isFor(referral) {
 			tried = nil
 		}
+	}
+	if complaint != nil {
+		return complaint, nil
 	}
 	return nil, errNoServer
 }
@@ -385,7 +395,9 @@ func (g *Guard) standIn(r *request, err error) *message {
 		g.metrics.mismatched.Inc()
 		return r.truncated()
 	}
-	return r.failure(dns.RcodeServerFailure)
+	failure := r.failure(dns.RcodeServerFailure)
+	failure.bounced = isUndelivered(err)
+	return failure
 }
 
 // refuse answers with a code, for what a rule forbids.

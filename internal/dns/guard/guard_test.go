@@ -711,6 +711,84 @@ func TestDataThatTheLibraryRefusesPassesAsItIs(t *testing.T) {
 	}
 }
 
+// F5047: stock resolvers take these.
+func TestTheRepliesOfOldServersPass(t *testing.T) {
+	q := new(dns.Msg).SetQuestion("old.", dns.TypeA)
+	answer, failure := must(reply("AA", "old. A 192.0.2.1").SetReply(q).Pack()), must(new(dns.Msg).SetRcode(q, dns.RcodeFormatError).Pack())
+	withExtra := func(wire []byte, record string) []byte {
+		wire = append(slices.Clone(wire), record...)
+		be.PutUint16(wire[10:], 1)
+		return wire
+	}
+	opt := func(option string) string {
+		return "\x00\x00\x29\x04\xd0\x00\x00\x00\x00\x00" + string([]byte{byte(len(option))}) + option
+	}
+	const answered = "NOERROR old.A"
+	for title, c := range map[string]struct {
+		wire []byte
+		want string
+	}{
+		"a count without a record":    {withExtra(answer, ""), answered},
+		"the same in a failure":       {withExtra(failure, ""), "FORMERR"},
+		"the question's header alone": {withExtra(failure[:headerSize], ""), "FORMERR"},
+		"a short address":             {withExtra(answer, "\xc0\x0c\x00\x1c\x00\x01\x00\x00\x00\x3c\x00\x04\xc0\x00\x02\x01"), answered},
+		"a subnet with a long scope":  {withExtra(answer, opt("\x00\x08\x00\x07\x00\x01\x18\x38\xc0\x00\x02")), answered},
+		"an empty extended error":     {withExtra(answer, opt("\x00\x0f\x00\x00")), answered},
+		"a short keepalive":           {withExtra(answer, opt("\x00\x0b\x00\x01\x01")), answered},
+		"more than was allowed":       {withExtra(answer, "\xc0\x0c\x00\x0a\x00\x01\x00\x00\x00\x3c\x06\x00"+strings.Repeat("x", 0x600)), answered + " old.NULL"},
+		"an answer that is cut short": {answer[:len(answer)-1], "SERVFAIL"},
+	} {
+		b := newBench("tld.")
+		b.servers[stranger] = c.wire
+		if have := summary(b.get(stranger, "old.")); have != c.want {
+			t.Errorf("%s: %s, want %s", title, have, c.want)
+		}
+	}
+}
+
+// F5049: the resolver then asks again, with the server's cookie or without EDNS.
+func TestADetourPassesOnAComplaintAboutTheQuestion(t *testing.T) {
+	for _, code := range []string{"BADCOOKIE", "FORMERR"} {
+		b := newBench("tld.")
+		b.servers[bankServer] = must(reply(code).SetEdns0(1232, true).Pack())
+		b.expect(t, stranger, "www.bank.tld.", code, bankServer)
+	}
+}
+
+// F3876
+func TestALightResolversDenialOfADSRecordOutlastsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		isDown, isSigned := false, false
+		b.zones[0].log = sourceFunc(func(name string, rrtype uint16) *dns.Msg {
+			switch {
+			case isDown:
+				return nil
+			case name == "tld.":
+				return reply("AA", "tld."+soaData)
+			case rrtype == dns.TypeDS && isSigned:
+				return reply("AA", "open.tld. DS 1 13 2 00")
+			}
+			return reply("|", "open.tld. NS ns.other.", "open.tld. 0 NSEC p.tld. NS")
+		})
+		whileDown := func(after time.Duration, want string) {
+			t.Helper()
+			isDown = true
+			time.Sleep(after)
+			b.expect(t, parentServer, "open.tld. DS", want)
+			isDown = false
+		}
+		b.get(parentServer, "www.open.tld.")
+		whileDown(time.Minute, "NOERROR tld.SOA open.tld.NSEC")
+		whileDown(time.Hour, "SERVFAIL")
+
+		b.get(parentServer, "www.open.tld.")
+		isSigned = true
+		b.get(parentServer, "open.tld. DS")
+		whileDown(time.Minute, "SERVFAIL")
+	})
+}
+
 // FuzzReplies has a child's server and an outsider say anything, and reads what the resolver gets.
 func FuzzReplies(f *testing.F) {
 	for _, c := range childsReplies {

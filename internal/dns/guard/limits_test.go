@@ -1,8 +1,12 @@
 package guard
 
 import (
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestACacheKeepsWhatIsUsedAndNoMoreThanItsBytes(t *testing.T) {
@@ -17,6 +21,36 @@ func TestACacheKeepsWhatIsUsedAndNoMoreThanItsBytes(t *testing.T) {
 	if held := (len(c.young) + len(c.old)) * bytes; held > 2*generation || c.get(1) {
 		t.Errorf("it holds %d bytes", held)
 	}
+}
+
+// F5048
+func TestQuestionsOverTCPShareAConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := requestTo(stranger, "old.")
+		near, far := net.Pipe()
+		go func() {
+			for wire, err := readFrame(far); err == nil; wire, err = readFrame(far) {
+				wire[2] |= 0x80 // which makes it a reply
+				writeFrame(far, wire)
+			}
+		}()
+		var u upstream
+		var isClosed atomic.Bool
+		u.idle.put(streamEnds{server: r.to}, &stream{Conn: near, done: func() { isClosed.Store(near.Close() == nil) }})
+		for range 3 {
+			time.Sleep(keepIdle / 2)
+			if isClosed.Load() {
+				t.Fatal("the connection is closed while it is in use")
+			}
+			if _, _, err := u.exchangeTCP(r, r.to); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(2 * keepIdle)
+		if !isClosed.Load() || len(u.idle.byEnds) > 0 {
+			t.Error("the idle connection stays")
+		}
+	})
 }
 
 type closerFunc func()

@@ -162,7 +162,7 @@ func (g *Guard) trace(own *request, z *zone) *addressEntry {
 	case len(reply.Answer) > 0:
 		g.addresses.keep(key, entryIn(reply.Answer, own.rrtype))
 	}
-	if reply == nil || reply.Truncated || len(reply.Answer) > 0 {
+	if reply == nil || reply.Truncated || reply.isFailure() || len(reply.Answer) > 0 {
 		return nil
 	}
 	return entryIn(nil, own.rrtype)

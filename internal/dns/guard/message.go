@@ -22,6 +22,8 @@ type message struct {
 	dns.Msg
 	wire     []byte // as it arrived, or nil once it has been changed
 	cosigned bool   // it is a log's answer
+	size     int    // as it arrived, or 0
+	bounced  bool   // it stands in for a question that could not be delivered
 	unread   bool   // only its head was read, and it goes to the resolver as it arrived
 }
 
@@ -30,8 +32,9 @@ func parseHead(wire []byte) (*message, int, error) {
 	if len(wire) < headerSize || be.Uint16(wire[4:]) > 1 {
 		return nil, 0, errMalformed
 	}
-	m := &message{wire: wire}
-	if err := m.Unpack(wire[:headerSize]); err != nil || be.Uint16(wire[4:]) == 0 {
+	m := &message{wire: wire, size: len(wire)}
+	// Some old servers send back the question's header alone, with its counts.
+	if err := m.Unpack(wire[:headerSize]); err != nil || be.Uint16(wire[4:]) == 0 || len(wire) == headerSize {
 		return m, headerSize, err
 	}
 	name, at, err := dns.UnpackDomainName(wire, headerSize)
@@ -43,15 +46,21 @@ func parseHead(wire []byte) (*message, int, error) {
 }
 
 // parseRecords reads the three sections. What the resolver gets is written anew from these, so it cannot read
-// anything in a reply that the guard did not.
+// anything in a reply that the guard did not. As in the resolvers, a reply can do without additional records that are
+// missing or unreadable, and a failure without any.
 func (m *message) parseRecords(at int) error {
+	wire := m.wire
 	for i, section := range m.sections() {
-		for range be.Uint16(m.wire[6+2*i:]) {
-			rr, next, err := parseRecord(m.wire, at)
-			if err != nil {
+		for range be.Uint16(wire[6+2*i:]) {
+			rr, next, err := parseRecord(wire, at)
+			if err == nil {
+				*section, at = append(*section, rr), next
+				continue
+			}
+			if !m.Response || section != &m.Extra && !m.isFailure() {
 				return err
 			}
-			*section, at = append(*section, rr), next
+			m.wire, at = nil, next
 		}
 	}
 	if opt := m.IsEdns0(); opt != nil {
@@ -62,33 +71,53 @@ func (m *message) parseRecords(at int) error {
 
 // parseRecord leaves a record's data as it is, unless a rule reads it or it may hold a compressed name (RFC 3597, section 4).
 // The library refuses or respells the data of some types, which would break their signatures.
+// After an error, next is where reading can go on, or the end.
 func parseRecord(wire []byte, at int) (rr dns.RR, next int, err error) {
 	name, at, err := dns.UnpackDomainName(wire, at)
 	if err != nil || at+10 > len(wire) {
-		return nil, 0, errMalformed
+		return nil, len(wire), errMalformed
 	}
 	h := dns.RR_Header{Name: name, Rrtype: be.Uint16(wire[at:]), Class: be.Uint16(wire[at+2:]), Ttl: be.Uint32(wire[at+4:]), Rdlength: be.Uint16(wire[at+8:])}
 	start := at + 10
 	next = start + int(h.Rdlength)
 	if next > len(wire) {
-		return nil, 0, errMalformed
+		return nil, len(wire), errMalformed
 	}
 	switch h.Rrtype {
 	case dns.TypeOPT:
+		return parseOPT(h, wire[start:next]), next, nil
 	case dns.TypeA, dns.TypeAAAA, dns.TypeDS, dns.TypeDNSKEY, dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNSEC3, dns.TypeDNAME,
 		dns.TypeNS, dns.TypeMD, dns.TypeMF, dns.TypeCNAME, dns.TypeSOA, dns.TypeMB, dns.TypeMG, dns.TypeMR, dns.TypePTR, dns.TypeMINFO,
 		dns.TypeMX, dns.TypeRP, dns.TypeAFSDB, dns.TypeRT, dns.TypeSIG, dns.TypePX, dns.TypeNAPTR, dns.TypeSRV, dns.TypeKX:
 		if h.Rdlength == 0 {
-			return nil, 0, errMalformed
+			return nil, next, errMalformed
 		}
 	default:
 		return &dns.RFC3597{Hdr: h, Rdata: hex.EncodeToString(wire[start:next])}, next, nil
 	}
 	rr, _, err = dns.UnpackRRWithHeader(h, wire[:next], start)
 	if err != nil || !hasItsNames(rr) {
-		return nil, 0, errMalformed
+		return nil, next, errMalformed
 	}
 	return rr, next, nil
+}
+
+// parseOPT reads the two options that the guard knows, and leaves the others as they are. The library refuses some that resolvers take.
+func parseOPT(h dns.RR_Header, data []byte) *dns.OPT {
+	opt := &dns.OPT{Hdr: h}
+	for len(data) >= 4 && len(data) >= 4+int(be.Uint16(data[2:])) {
+		code, value := be.Uint16(data), data[4:][:be.Uint16(data[2:])]
+		var option dns.EDNS0 = &dns.EDNS0_LOCAL{Code: code, Data: value}
+		switch {
+		case code == dns.EDNS0COOKIE:
+			option = &dns.EDNS0_COOKIE{Code: code, Cookie: hex.EncodeToString(value)}
+		case code == dns.EDNS0EDE && len(value) >= 2:
+			option = &dns.EDNS0_EDE{InfoCode: be.Uint16(value), ExtraText: string(value[2:])}
+		}
+		opt.Option = append(opt.Option, option)
+		data = data[4+len(value):]
+	}
+	return opt
 }
 
 // hasItsNames is false for data that ends before its last name. The library allows that, and would write what follows in the name's place.

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	protocolTCP = 6
-	protocolUDP = 17
+	protocolICMP   = 1
+	protocolTCP    = 6
+	protocolUDP    = 17
+	protocolICMPv6 = 58
 
 	ipv4Header, ipv6Header = 20, 40
 	udpHeader, tcpHeader   = 8, 20
@@ -60,21 +62,48 @@ func datagram(from, to netip.AddrPort, payload []byte) packet {
 	return packet{protocolUDP, from, to, append(segment, payload...)}
 }
 
-// marshal returns the packet with its own addresses and ports, whatever ports the segment has, and with new checksums.
-func (p packet) marshal() []byte {
+// header returns the packet's IP header, with room for its segment.
+func (p packet) header() []byte {
 	const hopLimit = 64
 	wire := make([]byte, 0, ipv6Header+len(p.segment))
-	addresses := append(p.from.Addr().AsSlice(), p.to.Addr().AsSlice()...)
 	if p.from.Addr().Is4() {
 		wire = append(wire, 0x45, 0, 0, 0, 0, 0, 0x40, 0, hopLimit, p.protocol, 0, 0)
-		wire = append(wire, addresses...)
+		wire = append(wire, p.addresses()...)
 		be.PutUint16(wire[2:], uint16(ipv4Header+len(p.segment)))
 		be.PutUint16(wire[10:], checksum(0, wire))
-	} else {
-		wire = append(wire, 0x60, 0, 0, 0, 0, 0, p.protocol, hopLimit)
-		wire = append(wire, addresses...)
-		be.PutUint16(wire[4:], uint16(len(p.segment)))
+		return wire
 	}
+	wire = append(wire, 0x60, 0, 0, 0, 0, 0, p.protocol, hopLimit)
+	be.PutUint16(wire[4:], uint16(len(p.segment)))
+	return append(wire, p.addresses()...)
+}
+
+func (p packet) addresses() []byte { return append(p.from.Addr().AsSlice(), p.to.Addr().AsSlice()...) }
+
+// pseudoSum is what the IP header adds to the checksum of the segment.
+func (p packet) pseudoSum() uint64 {
+	return uint64(^checksum(0, p.addresses())) + uint64(p.protocol) + uint64(len(p.segment))
+}
+
+// unreachable returns the ICMP message which says that the packet's port is closed. Unlike "no route", that ends a socket's wait.
+func (p packet) unreachable() []byte {
+	const maxQuoted = 512
+	quoted := p.marshal()
+	reply := packet{protocolICMP, p.to, p.from, []byte{3, 3, 0, 0, 0, 0, 0, 0}}
+	reply.segment = append(reply.segment, quoted[:min(len(quoted), maxQuoted)]...)
+	var sum uint64
+	if p.from.Addr().Is6() {
+		reply.protocol = protocolICMPv6
+		copy(reply.segment, []byte{1, 4})
+		sum = reply.pseudoSum()
+	}
+	be.PutUint16(reply.segment[2:], checksum(sum, reply.segment))
+	return append(reply.header(), reply.segment...)
+}
+
+// marshal returns the packet with its own addresses and ports, whatever ports the segment has, and with new checksums.
+func (p packet) marshal() []byte {
+	wire := p.header()
 	start := len(wire)
 	wire = append(wire, p.segment...)
 	segment := wire[start:]
@@ -85,7 +114,7 @@ func (p packet) marshal() []byte {
 		field = segment[16:]
 	}
 	be.PutUint16(field, 0)
-	sum := checksum(uint64(^checksum(0, addresses))+uint64(p.protocol)+uint64(len(segment)), segment)
+	sum := checksum(p.pseudoSum(), segment)
 	if sum == 0 {
 		sum = 0xffff // which is the same in ones' complement, while in UDP 0 means none
 	}

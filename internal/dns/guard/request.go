@@ -106,7 +106,7 @@ func (r *request) pack(reply *message) []byte {
 	switch {
 	case err != nil || len(wire) > dns.MaxMsgSize:
 		wire, _ = r.failure(dns.RcodeServerFailure).Pack()
-	case len(wire) > r.room():
+	case len(wire) > r.roomFor(reply):
 		wire, _ = r.truncated().Pack()
 	}
 	return wire
@@ -116,6 +116,14 @@ func (r *request) pack(reply *message) []byte {
 func (r *request) withID(wire []byte) []byte {
 	be.PutUint16(wire, r.Id)
 	return wire
+}
+
+// roomFor leaves it to the resolver whether to take a reply that a server has sent larger than it should.
+func (r *request) roomFor(reply *message) int {
+	if reply.size > r.room() {
+		return dns.DefaultMsgSize
+	}
+	return r.room()
 }
 
 // room is the size of the largest reply that the resolver takes.

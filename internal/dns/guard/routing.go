@@ -58,17 +58,43 @@ func families() []family {
 	return []family{ipv4, ipv6}
 }
 
-// inUse reports whether packets of the family are to reach the guard. On a machine without an IPv6 address they fail at once,
-// as they would without it. A resolver would take the guard's quick refusals for a near server.
-func (f family) inUse() bool {
+// The destinations that may be routed to the guard, as the ip command spells them.
+const (
+	everywhere  = "default"
+	privateIPv6 = "fc00::/7"
+	nowhere     = ""
+)
+
+// reach returns the destinations of the family that are to be routed to the guard. Packets to the others fail at once,
+// as they would without it. Knot Resolver heeds no later error, and would wait for each such server.
+func (f family) reach(ctx context.Context) (string, error) {
 	if f == ipv4 {
-		return true
+		return everywhere, nil
 	}
+	reach := nowhere
 	addresses, _ := net.InterfaceAddrs()
-	return slices.ContainsFunc(addresses, func(a net.Addr) bool {
+	for _, a := range addresses {
 		prefix, _ := netip.ParsePrefix(a.String())
-		return prefix.Addr().Is6() && prefix.Addr().IsGlobalUnicast() && prefix.Addr() != deviceIPv6
-	})
+		switch address := prefix.Addr(); {
+		case !address.Is6() || !address.IsGlobalUnicast() || address == deviceIPv6:
+		case address.IsPrivate():
+			reach = privateIPv6
+		default:
+			return everywhere, nil
+		}
+	}
+	if reach == nowhere {
+		return reach, nil
+	}
+	routes, err := f.ip(ctx, "route list table all type unicast")
+	for line := range strings.Lines(routes) {
+		to, _, _ := strings.Cut(line, " ")
+		isPublic := to == everywhere || strings.HasPrefix(to, "2") || strings.HasPrefix(to, "3") || strings.HasPrefix(to, "::/")
+		if isPublic && !strings.Contains(line, " dev "+deviceName) {
+			return everywhere, nil
+		}
+	}
+	return reach, err
 }
 
 // routing is what a configuration asks of the kernel.
@@ -223,10 +249,10 @@ func (f family) ip(ctx context.Context, commands ...string) (string, error) {
 
 // listed is what the kernel has of one family.
 type listed struct {
-	rules  int  // that lead to the table
-	closed bool // the table has its last route, which refuses
-	open   bool // the table has the route to the device
-	down   bool // the kernel passes over that route, since no guard has the device open
+	rules  int    // that lead to the table
+	closed bool   // the table has its last route, which refuses
+	open   string // the destinations of the table's route to the device
+	down   bool   // the kernel passes over that route, since no guard has the device open
 }
 
 func (f family) list(ctx context.Context) (listed, error) {
@@ -238,10 +264,16 @@ func (f family) list(ctx context.Context) (listed, error) {
 	if err != nil && !strings.Contains(err.Error(), "does not exist") {
 		return listed{}, err
 	}
+	open := nowhere
+	for _, to := range []string{everywhere, privateIPv6} {
+		if strings.Contains(routes, to+" dev "+deviceName) {
+			open = to
+		}
+	}
 	return listed{
 		rules:  strings.Count(rules, "\n"),
 		closed: strings.Contains(routes, "prohibit default"),
-		open:   strings.Contains(routes, "default dev "+deviceName),
+		open:   open,
 		down:   strings.Contains(routes, "linkdown"),
 	}, nil
 }
@@ -275,12 +307,16 @@ func (r *routing) check(ctx context.Context) error {
 	var lesser error
 	for _, f := range families() {
 		have, err := f.list(ctx)
+		if err != nil {
+			return err
+		}
+		reach, err := f.reach(ctx)
 		switch {
 		case err != nil:
 			return err
 		case have.rules != len(r.selectors(f)) || have.closed == r.observe:
 			return errRulesLost
-		case have.open != f.inUse():
+		case have.open != reach:
 			lesser = errRouteLost
 		}
 	}
@@ -384,28 +420,48 @@ func (r *routing) build(ctx context.Context, owner uint32) error {
 	return r.openRoutes(ctx)
 }
 
-// openRoutes gives each family that is in use a route to the device, and the others none.
+// openRoutes gives each family the route to the device that fits its reach.
 func (r *routing) openRoutes(ctx context.Context) error {
 	for _, f := range families() {
-		have, err := f.list(ctx)
-		if err != nil {
-			return err
-		}
-		route := "default dev " + deviceName + " metric 1 table " + routingTable
-		// Other programs must not choose this address as their source.
-		shunned := map[family]string{ipv4: "scope link", ipv6: "nodad preferred_lft 0"}[f]
-		switch inUse := f.inUse(); {
-		case inUse && !have.open:
-			_, err = f.ip(ctx, "link set "+deviceName+" up", fmt.Sprintf("address replace %v dev %s %s", f.address, deviceName, shunned),
-				fmt.Sprintf("route add %s src %v", route, f.address))
-		case !inUse && have.open:
-			_, err = f.ip(ctx, "route delete "+route, "address flush scope global dev "+deviceName)
-		}
-		if err != nil {
+		if err := f.openRoute(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f family) openRoute(ctx context.Context) error {
+	have, err := f.list(ctx)
+	if err != nil {
+		return err
+	}
+	reach, err := f.reach(ctx)
+	if err != nil || reach == have.open {
+		return err
+	}
+	const way = " dev " + deviceName + " metric 1 table " + routingTable
+	if have.open != nowhere {
+		_, err = f.ip(ctx, "route delete "+have.open+way, "address flush scope global dev "+deviceName)
+	}
+	if err != nil || reach == nowhere {
+		return err
+	}
+	if err := f.enableOnDevice(); err != nil {
+		return err
+	}
+	// Other programs must not choose this address as their source.
+	shunned := map[family]string{ipv4: "scope link", ipv6: "nodad preferred_lft 0"}[f]
+	_, err = f.ip(ctx, "link set "+deviceName+" up", fmt.Sprintf("address replace %v dev %s %s", f.address, deviceName, shunned),
+		fmt.Sprintf("route add %s%s src %v", reach, way, f.address))
+	return err
+}
+
+// enableOnDevice is for a machine on which new devices get no IPv6.
+func (f family) enableOnDevice() error {
+	if f == ipv4 {
+		return nil
+	}
+	return os.WriteFile("/proc/sys/net/ipv6/conf/"+deviceName+"/disable_ipv6", []byte("0"), 0)
 }
 
 // Remove undoes [Install]. It needs root, and may be repeated.

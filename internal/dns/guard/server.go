@@ -186,20 +186,29 @@ func (g *Guard) containPanic() {
 
 func (s *Server) serveDatagram(from, to netip.AddrPort, wire []byte) {
 	r, err := parseRequest(wire, from.Addr(), to.Addr(), false)
-	if err == nil {
-		s.serve(r, func(reply []byte) { s.device.Write(datagram(to, from, reply).marshal()) })
-	}
-}
-
-// serve sends the reply to a request, if there is one.
-func (s *Server) serve(r *request, send func([]byte)) {
-	if s.routing.observe {
-		if reply := s.guard.relay(r); reply != nil {
-			s.guard.observe(r, r.pack(reply), send)
-		}
+	if err != nil {
 		return
 	}
-	if reply := s.guard.answer(r); reply != nil {
+	send := func(reply []byte) { s.device.Write(datagram(to, from, reply).marshal()) }
+	bounce := func([]byte) { s.device.Write(datagram(from, to, wire).unreachable()) }
+	s.serve(r, send, bounce)
+}
+
+// serve sends the reply to a request, if there is one. If the question could not be delivered, it calls bounce instead.
+// A resolver would take a quick SERVFAIL for the word of a near server, and Knot Resolver gives up after a few.
+func (s *Server) serve(r *request, send, bounce func([]byte)) {
+	decide := s.guard.answer
+	if s.routing.observe {
+		decide = s.guard.relay
+	}
+	reply := decide(r)
+	switch {
+	case reply == nil:
+	case reply.bounced:
+		bounce(r.pack(reply))
+	case s.routing.observe:
+		s.guard.observe(r, r.pack(reply), send)
+	default:
 		send(r.pack(reply))
 	}
 }

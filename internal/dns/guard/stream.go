@@ -60,7 +60,8 @@ func (s *Server) connect(resolver netip.AddrPort, server netip.Addr) {
 			s.begin(func() { s.relayTransfer(open, r, conn) })
 			continue
 		}
-		s.begin(func() { s.serve(r, func(reply []byte) { writeFrame(conn, reply) }) })
+		send := func(reply []byte) { writeFrame(conn, reply) }
+		s.begin(func() { s.serve(r, send, send) })
 	}
 }
 

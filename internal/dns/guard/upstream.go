@@ -3,6 +3,7 @@ package guard
 import (
 	"bytes"
 	"container/list"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -31,6 +32,7 @@ const (
 type upstream struct {
 	reserved []uint16 // the ports of local programs, which must find them free when they restart
 	open     crowd
+	idle     idleStreams
 }
 
 // A crowd holds open connections. When it is full the oldest goes, so that dead servers cannot use up the room of live ones.
@@ -63,6 +65,12 @@ func (c *crowd) add(conn io.Closer) (done func()) {
 // isSilence reports whether an error means that no reply came, so that the resolver should get none either.
 func isSilence(err error) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, net.ErrClosed) || os.IsTimeout(err)
+}
+
+// isUndelivered reports whether an error means that the question has reached no server.
+func isUndelivered(err error) bool {
+	causes := []error{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.EADDRNOTAVAIL, syscall.ECONNREFUSED, syscall.EACCES, syscall.EPERM}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // sourceFor returns the address that the resolver has chosen to send from, or the zero address if it leaves that to the kernel.
@@ -121,14 +129,22 @@ func (r *request) match(wire []byte, id uint16) (*message, int, error) {
 	return m, at, nil
 }
 
+// dialerFrom returns a dialer for a source address, which may be the zero address.
+func dialerFrom(source netip.Addr) *net.Dialer {
+	dialer := &net.Dialer{}
+	if source.IsValid() {
+		dialer.Control = fromAnyAddress
+	}
+	return dialer
+}
+
 func (u *upstream) dialUDP(source, server netip.Addr) (*net.UDPConn, error) {
-	remote := net.UDPAddrFromAddrPort(netip.AddrPortFrom(server, dnsPort))
 	for try := 1; ; try++ {
-		port := firstPort + rand.IntN(1<<16-firstPort)
-		if slices.Contains(u.reserved, uint16(port)) {
+		port := uint16(firstPort + rand.IntN(1<<16-firstPort))
+		if slices.Contains(u.reserved, port) {
 			continue
 		}
-		conn, err := net.DialUDP("udp", &net.UDPAddr{IP: source.AsSlice(), Port: port}, remote)
+		conn, err := dialerFrom(source).DialUDP(context.Background(), "udp", netip.AddrPortFrom(source, port), netip.AddrPortFrom(server, dnsPort))
 		if !errors.Is(err, syscall.EADDRINUSE) || try >= 50 {
 			return conn, err
 		}
@@ -161,8 +177,10 @@ func readDatagram(conn *net.UDPConn) ([]byte, error) {
 
 // dialTCP returns a connection to a server, and the function that ends it.
 func (u *upstream) dialTCP(r *request, server netip.Addr) (net.Conn, func(), error) {
-	dialer := net.Dialer{Timeout: serverTimeout}
-	if source := r.sourceFor(server); source.IsValid() {
+	source := r.sourceFor(server)
+	dialer := dialerFrom(source)
+	dialer.Timeout = serverTimeout
+	if source.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
 	}
 	conn, err := dialer.Dial("tcp", netip.AddrPortFrom(server, dnsPort).String())
@@ -173,17 +191,40 @@ func (u *upstream) dialTCP(r *request, server netip.Addr) (net.Conn, func(), err
 	return conn, u.open.add(conn), nil
 }
 
+// exchangeTCP uses an idle connection if it can. Each that is closed holds a port for a minute.
 func (u *upstream) exchangeTCP(r *request, server netip.Addr) (*message, int, error) {
-	conn, done, err := u.dialTCP(r, server)
-	if err != nil {
-		return nil, 0, err
+	ends := streamEnds{r.sourceFor(server), server}
+	s := u.idle.take(ends)
+	for {
+		isNew := s == nil
+		if isNew {
+			conn, done, err := u.dialTCP(r, server)
+			if err != nil {
+				return nil, 0, err
+			}
+			s = &stream{Conn: conn, done: done}
+		}
+		reply, at, err := r.exchangeOn(s)
+		if err == nil {
+			u.idle.put(ends, s)
+			return reply, at, nil
+		}
+		s.done()
+		// The server may have closed an idle one.
+		if isNew || os.IsTimeout(err) {
+			return nil, 0, err
+		}
+		s = nil
 	}
-	defer done()
+}
+
+func (r *request) exchangeOn(conn net.Conn) (*message, int, error) {
+	conn.SetDeadline(time.Now().Add(serverTimeout))
 	wire, id := r.withNewID()
 	if err := writeFrame(conn, wire); err != nil {
 		return nil, 0, err
 	}
-	wire, err = readFrame(conn)
+	wire, err := readFrame(conn)
 	if err != nil {
 		return nil, 0, err
 	}

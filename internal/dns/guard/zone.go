@@ -35,6 +35,7 @@ type zone struct {
 	cuts        cache[snapshot.Name, *delegation]
 	parents     cache[netip.Addr, time.Time] // servers of this zone or of one above, each with when that was last seen
 	own         atomic.Pointer[[]netip.Addr] // the addresses of the zone's own servers at the last survey, or nil
+	soa         atomic.Pointer[signedSOA]    // the last that a light resolver gave, or nil
 	keys        atomic.Pointer[keySet]       // the last that the log gave, or nil
 	silentAt    atomic.Int64                 // when a question for another zone's sake last went unanswered, in Unix nanoseconds
 	unguardedAt atomic.Int64                 // when a reply last passed unguarded, in Unix nanoseconds
@@ -82,6 +83,7 @@ type delegation struct {
 	readAt     time.Time
 	refreshing atomic.Bool              // one question is asking the log about it again
 	referred   atomic.Pointer[referral] // the last time that the resolver was given it, or nil
+	noDS       []dns.RR                 // a light resolver's proof that it has no DS record, or nil
 }
 
 // lastDelegation returns the delegation that holds the request's name, if the log has given it within its TTL.
@@ -114,12 +116,15 @@ func (z *zone) upholds(w warrant) bool {
 // consult asks the log, and returns its answer, and the delegation if that is a referral. last is the one that was known before.
 func (z *zone) consult(r *request, last *delegation) (*message, *delegation, error) {
 	// "halden resolver" takes a question for the SOA record without DO for a secondary's.
-	m, err := z.ask(r.name, r.rrtype, r.wantsDNSSEC() || r.rrtype == dns.TypeSOA, logTimeout)
+	m, err := z.ask(r.name, r.rrtype, r.wantsDNSSEC() || r.rrtype == dns.TypeSOA || r.isOwn, logTimeout)
 	if err != nil {
 		return nil, nil, err
 	}
 	if !r.wantsDNSSEC() && r.rrtype == dns.TypeSOA {
 		m.drop(isDNSSEC)
+	}
+	if r.rrtype == dns.TypeDS && len(m.Answer) > 0 {
+		z.forgetNoDS(r.name)
 	}
 	cut := m.referral()
 	if last != nil && last.zone != cut {
@@ -128,17 +133,18 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 	if cut == "" {
 		return m, nil, nil
 	}
-	// A light resolver has not checked the zone's chain, and says so with a TTL of 0. Unbound would still keep a referral's NSEC3
-	// records until the second ends, and deny the DS record of any name whose hash they stand for.
-	if m.has(func(rr dns.RR) bool { return rr.Header().Rrtype == dns.TypeNSEC3 && rr.Header().Ttl == 0 }) {
+	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now()}
+	if m.has(isUnchecked) {
+		d.noDS = copies(m.Ns, func(rr dns.RR) bool { return coveredType(rr) != dns.TypeNS })
+		z.readSOA()
+		// Unbound would keep a referral's NSEC3 records until the second ends, and deny the DS record of any name whose hash they stand for.
 		m.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNSEC3 })
 	}
-	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now()}
 	d.warrant = warrant{cut, d.digest()}
 	if last != nil && last.zone == cut {
 		d.referred.Store(last.referred.Load())
 	}
-	z.cuts.put(cut, d, d.bytes())
+	z.cuts.put(cut, d, d.bytes()+recordBytes*len(d.noDS))
 	return m, d, nil
 }
 

@@ -180,6 +180,77 @@ func TestAMachineThatGainsIPv6(t *testing.T) {
 	}, unbound)
 }
 
+// F5043
+func TestAMachineWhereNewDevicesGetNoIPv6(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newWorld(t, k)
+		w.follow(tldNetwork())
+		w.tell(as("registry answers"))
+		w.near.sh("echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
+		w.install()
+		w.startGuard()
+		w.expectFate("without IPv6 by default", k.user, guarded)
+	}, unbound)
+}
+
+// F5045: a SERVFAIL would pass for the word of a near server.
+func TestAQuestionWithoutARouteBounces(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newGuardedWorld(t, k)
+		w.near.sh("ip route delete default; ip -6 route delete default")
+		for _, server := range []string{bankServer, bankIPv6} {
+			if out, _ := w.digAs(k.user, "@"+server, "www.example"); !strings.Contains(out, "connection refused") {
+				t.Errorf("a question to %s gets:\n%s", server, out)
+			}
+		}
+	}, unbound)
+}
+
+// F5045: the kernel then refuses a question to a public address at once.
+func TestAMachineWithOnlyAPrivateIPv6Address(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newWorld(t, k)
+		w.follow(tldNetwork())
+		w.tell(as("registry answers"))
+		w.near.sh("ip -6 route delete default; ip address delete 2001:db8:1::2/64 dev near; ip address add fd00:1::2/64 dev near nodad")
+		w.far.sh("ip address add fd00:1::1/64 dev far nodad")
+		w.serve(bankServer, "udp", &dns.Server{PacketConn: w.far.listenUDP("[fd00:1::1]:53")})
+		w.install()
+		w.startGuard()
+		if route, err := w.near.run("sh", "-c", "ip route get "+bankIPv6+" uid $(id -u "+k.user+") dport 53"); err == nil {
+			t.Errorf("the resolver has the route %s", route)
+		}
+		if out, _ := w.digAs(k.user, "@fd00:1::1", "www.example"); !strings.Contains(out, "status: ") {
+			t.Errorf("a question to a private address gets:\n%s", out)
+		}
+
+		w.near.sh("ip route add 2001:db8:53::/48 via fd00:1::1")
+		w.awaitLog(w.guard, "does not fit the machine's addresses")
+		w.install()
+		w.startGuard()
+		w.expectFate("with a route", k.user, guarded)
+	}, unbound)
+}
+
+// F5050
+func TestASourceAddressFromAPrefix(t *testing.T) {
+	withEach(t, func(t *testing.T, k *kind) {
+		w := newGuardedWorld(t, k)
+		const prefix = "2001:db8:99::/64"
+		w.near.sh("ip route add local %s dev lo", prefix)
+		w.far.sh("ip route add %s via 2001:db8:1::2", prefix)
+		w.tell(func(q question) *dns.Msg {
+			if q.host == bankServer {
+				return sure(dns.RcodeRefused, nil, nil)
+			}
+			return nil
+		})
+		more := "ip-freebind: yes outgoing-interface: " + nearAddress + " outgoing-interface: " + prefix
+		w.startResolver(settings{ipv6: true, more: map[*kind]string{unbound: more}})
+		w.expect("www.bank.tld=true+AD")
+	}, unbound)
+}
+
 func TestReadinessProvesThatTheResolversPacketsPass(t *testing.T) {
 	withEach(t, func(t *testing.T, k *kind) {
 		w := newGuardedWorld(t, k)
