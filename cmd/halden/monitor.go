@@ -153,6 +153,7 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 		return sendTestAlert(cmd, channels)
 	}
 	watcher := &monitor.Monitor{Replay: m.replay, Light: m.light, Forget: m.forget, Signatures: m.signatures, NewOnly: m.hasLists()}
+	watcher.Retain = m.hasLists() && (m.follow || m.every > 0)
 	if err := m.readNames(cmd, watcher); err != nil {
 		return err
 	}
@@ -163,7 +164,7 @@ func (m *monitorCommand) run(cmd *cobra.Command, args []string) error {
 	defer unlock()
 	store := m.store()
 	watcher.Store = store
-	if store != nil && (m.follow || m.every > 0) {
+	if store != nil {
 		store, watcher.Store = watch.SplitStore(store)
 	}
 	if watcher.Client, err = m.clientWith(store, nil); err != nil {
@@ -210,7 +211,7 @@ func (m *monitorCommand) watch(cmd *cobra.Command, watcher *monitor.Monitor, cha
 	}
 	out := &report{Writer: cmd.OutOrStdout()}
 	w = &watch.Watch{
-		Monitor: watcher, Lists: &m.lists, Every: max(m.every, 0), Follow: m.follow, Heartbeat: m.heartbeat, Flush: out.flush,
+		Monitor: watcher, Lists: &m.lists, Every: max(m.every, 0), Follow: m.follow, AsResolver: !m.light, Heartbeat: m.heartbeat, Flush: out.flush,
 		Complain: func(err error) { cmd.PrintErrln("halden:", err) },
 		Print: func(e monitor.Event) {
 			if out.err == nil && (e.Kind != monitor.Checked || m.verbose) {
@@ -240,7 +241,8 @@ func (m *monitorCommand) openOutbox(channels []alert.Channel) (*alert.Outbox, er
 	if err != nil || m.testOnce == "" || outbox.Has(test.ID) {
 		return outbox, err
 	}
-	return outbox, outbox.Add(test, nil)
+	outbox.Add(test, nil) // if it cannot be saved it is still sent, and each pass says so
+	return outbox, nil
 }
 
 // sendTestAlert uses a folder of its own, so a running monitor need not stop for it.
@@ -273,11 +275,13 @@ func setupMonitor(m *setup.Machine) *cobra.Command {
 		Long: `Start a monitor that follows the log, and wait until it has delivered a test alert.
 The lists are copied to /etc/halden, where you can edit them while it runs. A later
 run replaces all the settings, and each list whose file it is given. A NAME is added.
+No name is dropped without --forget. If a later run fails, the earlier settings stay.
 docs/owners.md is the guide.`,
 		Example: "  halden setup monitor bank.example --post https://chat.example/hooks/KEY --server https://nic.example --roster-id $ID",
 	}
 	var f watchingFlags
 	f.addFlags(cmd, "127.0.0.1:9540", true)
+	forget := cmd.Flags().Bool("forget", false, "stop watching the names that the lists leave out, now and whenever you edit them")
 	trust := addTrustFlags(cmd)
 	cmd.MarkFlagRequired("server")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -292,7 +296,7 @@ docs/owners.md is the guide.`,
 			flags = append(flags, "--dns-server="+server)
 		}
 		return m.Monitor(cmd.Context(), setup.MonitorOptions{
-			Trust: *trust, Lists: f.lists, Exec: f.exec, Post: f.post, Heartbeat: f.heartbeat, HTTP: f.http, Light: f.light, Flags: flags,
+			Trust: *trust, Lists: f.lists, Exec: f.exec, Post: f.post, Heartbeat: f.heartbeat, HTTP: f.http, Light: f.light, Forget: *forget, Flags: flags,
 		})
 	}
 	return cmd

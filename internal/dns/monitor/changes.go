@@ -20,17 +20,13 @@ type view struct {
 	*dependencies
 }
 
-func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
-	return &view{s, newDependencies(s, watched)}
-}
-
 // viewOf returns the monitor's view of a snapshot.
 func (m *Monitor) viewOf(s *snapshot.Snapshot) *view {
 	if m.Light {
 		v, _ := m.lightView(s)
 		return v
 	}
-	return newView(s, m.Names)
+	return &view{s, m.dependenciesOf(s, m.Names)}
 }
 
 // around returns the dependencies before and after some differences, which lead to s. Outside
@@ -43,7 +39,7 @@ func (m *Monitor) around(differences []snapshot.Difference, s *snapshot.Snapshot
 		old.extend(s, outdating)
 	}
 	if old.loose && slices.ContainsFunc(differences, func(d snapshot.Difference) bool { return old.touchedBy(d) && !m.isWatched(d.Name) }) {
-		old, anew = newDependencies(m.view.Snapshot, m.Names), len(outdating) > 0
+		old, anew = m.dependenciesOf(m.view.Snapshot, m.Names), len(outdating) > 0
 	}
 	if anew {
 		return old, m.viewOf(s).dependencies
@@ -74,7 +70,7 @@ func restedOn(records []snapshot.Record, watcher func(snapshot.Record) snapshot.
 func (m *Monitor) reportRecords(ctx context.Context, names []snapshot.Name, made time.Time) {
 	event, of := Event{Kind: Records, Time: made.UTC()}, m.view.dependencies
 	if len(names) < len(m.Names) {
-		of = newDependencies(m.view.Snapshot, names)
+		of = m.dependenciesOf(m.view.Snapshot, names)
 	}
 	shown := make(map[snapshot.Name]bool, len(names))
 	apex := m.findApex(ctx)
@@ -139,21 +135,27 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 	if !m.Light {
 		step.Before, step.After = m.view.Snapshot, s
 	}
-	m.at, m.view = e.Checkpoint, &view{s, next}
+	signer := newSigner(m.view.Snapshot, s)
+	m.at, m.view, m.moved = e.Checkpoint, &view{s, next}, true
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
 	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
-	for _, d := range differences {
+	differences = slices.DeleteFunc(differences, func(d snapshot.Difference) bool { return !old.touchedBy(d) && !next.touchedBy(d) })
+	spoilt := signer.spoilt(differences, e.Time(), made)
+	touched := false
+	for i, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
 		added, second := restedOn(d.Added(), watcher)
 		if !m.Signatures {
-			removed, added = ofSubstance(d, removed), ofSubstance(d, added)
+			removed, added = ofSubstance(removed, spoilt[i]), ofSubstance(added, spoilt[i])
 		}
 		if len(removed)+len(added) == 0 {
 			continue
 		}
-		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step}
-		if expected := m.Expected[d.Name]; expected != nil && !expected.departs(&event, d.Name, d.New) && !isAlarming(d) {
+		touched = true
+		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step, Text: describeSpoilt(spoilt[i])}
+		alarming := losesLastServer(d) || len(spoilt[i]) > 0
+		if expected := m.Expected[d.Name]; expected != nil && !expected.departs(&event, d.Name, d.New) && !alarming {
 			continue
 		}
 		event.Time = made()
@@ -163,7 +165,15 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
 		m.reportChange(d.Name, event)
 	}
+	m.showZone(touched)
 	return made
+}
+
+// showZone calls [Monitor.Reached].
+func (m *Monitor) showZone(touched bool) {
+	if m.Reached != nil && !m.Light {
+		m.Reached(m.at.Number, m.view.Snapshot, touched)
+	}
 }
 
 func (m *Monitor) reportChange(name snapshot.Name, event Event) {

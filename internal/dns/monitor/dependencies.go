@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
 
@@ -25,12 +26,20 @@ import (
 // Records that are not there count too, since adding one is a change.
 //
 // Whatever can take a record off this list is itself on it, so nothing drops out of
-// sight unreported.
+// sight unreported. An optional record may come and go without a report, so all that it
+// leads to is on the list, whether the zone has it or not.
 type dependencies struct {
-	snapshot source
-	seen     map[question]bool
-	todo     []question
+	expected Expected
 	loose    bool // it has been extended, or a name is no longer watched. So it may also list what nothing rests on any more
+
+	// A light monitor must look up each name that it reads, so each watched name has a budget. See [dependencies.afford].
+	spent    map[snapshot.Name]int // nil in a whole monitor
+	cutShort map[snapshot.Name]bool
+
+	// These are set only while some are added.
+	snapshot source
+	seen     map[snapshot.Name]map[question]bool // see [dependencies.seenFor]
+	todo     []question
 
 	// Each of these gives one of the watched names that rests on its key. What lies within trees is in no other, or need not be.
 	rrsets map[rrset]snapshot.Name         // the records of this RRset
@@ -92,18 +101,29 @@ const (
 // Resolvers give up after about a dozen.
 const maxRewrites = 32
 
-func newDependencies(s source, watched []snapshot.Name) *dependencies {
+// What one watched name of a light monitor may lead to: a chain of so many names, and so many labels in all.
+const maxDepth, maxLabels = 48, 4000
+
+// dependenciesOf returns what some of the watched names rest on in s.
+func (m *Monitor) dependenciesOf(s source, watched []snapshot.Name) *dependencies {
 	b := &dependencies{
-		rrsets: map[rrset]snapshot.Name{}, trees: make(map[snapshot.Name]snapshot.Name, len(watched)),
+		expected: m.Expected,
+		rrsets:   map[rrset]snapshot.Name{}, trees: make(map[snapshot.Name]snapshot.Name, len(watched)),
 		apexes: map[snapshot.Name]snapshot.Name{}, hiders: map[snapshot.Name]snapshot.Name{},
+	}
+	if m.Light {
+		b.spent, b.cutShort = map[snapshot.Name]int{}, map[snapshot.Name]bool{}
 	}
 	b.watch(s, watched)
 	return b
 }
 
-// watch adds what some names rest on in s.
+// watch adds what some names rest on in s. It takes one look at all of s, and a second if DNAME records lead to other trees.
 func (b *dependencies) watch(s source, watched []snapshot.Name) {
-	b.snapshot, b.seen = newMemo(s), make(map[question]bool, len(watched))
+	if len(watched) == 0 {
+		return
+	}
+	b.snapshot, b.seen = newMemo(s), map[snapshot.Name]map[question]bool{"": make(map[question]bool, len(watched))}
 	unsearched := b.trees
 	if len(b.trees) > 0 {
 		unsearched = asSet(watched)
@@ -115,37 +135,59 @@ func (b *dependencies) watch(s source, watched []snapshot.Name) {
 	for _, name := range watched {
 		b.add(question{name: name, scope: tree}, name)
 	}
-	// Each look adds the trees that are one DNAME record further on.
-	for looks := 0; looks < maxRewrites && len(unsearched) > 0; looks++ {
-		if known < len(b.trees) {
-			unsearched, known = b.trees, len(b.trees)
-		}
-		b.addBelow(unsearched)
-		if known == len(b.trees) {
-			break
-		}
+	below, rewriters := b.search(unsearched)
+	b.followDNAMEs(rewriters)
+	if known < len(b.trees) {
+		below, _ = b.search(b.trees)
+	}
+	for _, name := range below {
+		b.add(question{name: name, scope: records}, above(b.trees, name))
 	}
 	b.seen, b.snapshot = nil, nil
 }
 
-// addBelow adds what the names within some trees rest on. The trie has no order by which to find those, so it takes a look at all.
-func (b *dependencies) addBelow(trees map[snapshot.Name]snapshot.Name) {
-	var below []snapshot.Name
+// search returns the names within some trees that are yet to be visited, and all names that may have a DNAME record.
+// The trie has no order by which to find those, so it takes a look at all.
+func (b *dependencies) search(trees map[snapshot.Name]snapshot.Name) (below, rewriters []snapshot.Name) {
 	for name, records := range b.snapshot.All() {
-		done := b.seen[question{name: name, scope: tree}] && !has(records, dns.TypeDNAME)
-		if !done && above(trees, name) != "" {
+		if has(records, dns.TypeDNAME) {
+			rewriters = append(rewriters, name)
+		}
+		watched := above(trees, name)
+		if watched != "" && !b.seenFor(watched)[question{name: name, scope: tree}] {
 			below = append(below, name)
 		}
 	}
+	for name, x := range b.expected {
+		if has(x.allowed, dns.TypeDNAME) {
+			rewriters = append(rewriters, name)
+		}
+	}
 	slices.Sort(below)
-	for _, name := range below {
-		if !b.seen[question{name: name, scope: tree}] {
-			b.add(question{name: name, scope: records}, above(b.trees, name))
+	slices.Sort(rewriters)
+	return below, rewriters
+}
+
+// followDNAMEs adds the trees that stand for those below the DNAME records within b's own, and so on.
+func (b *dependencies) followDNAMEs(rewriters []snapshot.Name) {
+	for range maxRewrites {
+		var within, others []snapshot.Name
+		for _, name := range rewriters {
+			if above(b.trees, name) != "" {
+				within = append(within, name)
+			} else {
+				others = append(others, name)
+			}
 		}
-		// All below a DNAME record stands for all below its target.
-		if to, ok := targetOf(b.snapshot.Lookup(name), dns.TypeDNAME); ok {
-			b.add(question{name: to, scope: tree}, above(b.trees, name))
+		if len(within) == 0 {
+			return
 		}
+		for _, name := range within {
+			for _, to := range b.targets(name, dns.TypeDNAME) {
+				b.add(question{name: to, scope: tree}, above(b.trees, name))
+			}
+		}
+		rewriters = others
 	}
 }
 
@@ -168,7 +210,7 @@ func (b *dependencies) canExtend(d snapshot.Difference) bool {
 // extend adds what the names of some differences rest on in s, and takes nothing away. So
 // a change to one of a million watched names costs no look at the others.
 func (b *dependencies) extend(s source, differences []snapshot.Difference) {
-	b.snapshot, b.seen, b.loose = s, map[question]bool{}, true
+	b.snapshot, b.seen, b.loose = s, map[snapshot.Name]map[question]bool{}, true
 	for _, d := range differences {
 		b.add(question{name: d.Name, scope: records}, above(b.trees, d.Name))
 	}
@@ -177,12 +219,46 @@ func (b *dependencies) extend(s source, differences []snapshot.Difference) {
 
 // add adds what a question rests on, the nearest first, for the sake of a watched name.
 func (b *dependencies) add(q question, watched snapshot.Name) {
-	for b.todo = []question{q}; len(b.todo) > 0; b.todo = b.todo[1:] {
-		if q := b.todo[0]; !b.seen[q] {
-			b.seen[q] = true
+	seen := b.seenFor(watched)
+	b.todo = []question{q}
+	for depth := 0; len(b.todo) > 0; depth++ {
+		level := b.todo
+		b.todo = nil
+		for _, q := range level {
+			if seen[q] || !b.afford(q, depth, watched) {
+				continue
+			}
+			seen[q] = true
 			b.visit(q, watched)
 		}
 	}
+}
+
+// seenFor returns the questions that need no visit for a watched name. With budgets each name has its
+// own, or one that has spent its budget would leave the others short as well.
+func (b *dependencies) seenFor(watched snapshot.Name) map[question]bool {
+	if b.spent == nil {
+		watched = ""
+	}
+	if b.seen[watched] == nil {
+		b.seen[watched] = map[question]bool{}
+	}
+	return b.seen[watched]
+}
+
+// afford charges a watched name for a question that it has led to, or notes that it is cut short.
+func (b *dependencies) afford(q question, depth int, watched snapshot.Name) bool {
+	if b.spent == nil || depth == 0 {
+		return true
+	}
+	for name := q.name; name != name.Parent(); name = name.Parent() {
+		b.spent[watched]++
+	}
+	if depth > maxDepth || b.spent[watched] > maxLabels {
+		b.cutShort[watched] = true
+		return false
+	}
+	return true
 }
 
 // visit adds what a question rests on directly, and queues those that it leads to.
@@ -197,7 +273,7 @@ func (b *dependencies) visit(q question, watched snapshot.Name) {
 	}
 	// answer takes the records of a name that may answer the question.
 	answer := func(owner snapshot.Name) {
-		if to, ok := targetOf(b.snapshot.Lookup(owner), dns.TypeCNAME); ok {
+		for _, to := range b.targets(owner, dns.TypeCNAME) {
 			b.todo = append(b.todo, question{name: to, scope: min(q.scope, records)})
 		}
 		if take(owner, dns.TypeA, dns.TypeAAAA, dns.TypeCNAME); q.scope > addresses || owner != q.name {
@@ -233,13 +309,16 @@ func (b *dependencies) visit(q question, watched snapshot.Name) {
 			break
 		}
 		take(owner, dns.TypeDNAME)
-		// The highest DNAME record hides the others.
-		if to, ok := targetOf(b.snapshot.Lookup(owner), dns.TypeDNAME); ok && !rewritten {
-			rewritten, to = true, q.name[:len(q.name)-len(owner)]+to
+		if rewritten { // the highest DNAME record hides the others
+			continue
+		}
+		for _, to := range b.targets(owner, dns.TypeDNAME) {
+			to = q.name[:len(q.name)-len(owner)] + to
 			if to.Valid() && q.rewrites < maxRewrites { // it may have become too long
 				b.todo = append(b.todo, question{to, q.scope, q.rewrites + 1})
 			}
 		}
+		rewritten = has(b.lasting(owner), dns.TypeDNAME)
 	}
 	if delegated {
 		return
@@ -247,24 +326,46 @@ func (b *dependencies) visit(q question, watched snapshot.Name) {
 
 	// Wildcards count up to the first name that has records. If that name goes and lays
 	// one bare, it is among the hiders of the next snapshot.
-	for i := 1; i < len(path) && len(b.snapshot.Lookup(path[i-1])) == 0; i++ {
+	for i := 1; i < len(path) && len(b.lasting(path[i-1])) == 0; i++ {
 		wildcard := "\x01*" + path[i]
 		answer(wildcard)
 		b.askServers(wildcard)
-		if len(b.snapshot.Lookup(wildcard)) > 0 {
+		if len(b.snapshot.Lookup(wildcard)) > 0 || b.expected[wildcard] != nil {
 			note(b.hiders, path[i-1], watched)
 		}
 	}
 }
 
-// askServers queues the name servers of owner, and reports whether it has any.
+// askServers queues the name servers of owner, and reports whether it has any now. The loss of the last is always reported.
 func (b *dependencies) askServers(owner snapshot.Name) (found bool) {
-	for _, r := range b.snapshot.Lookup(owner) {
-		if r.Type == dns.TypeNS {
-			found, b.todo = true, append(b.todo, question{name: lower(r.Data), scope: addresses})
+	for _, server := range b.targets(owner, dns.TypeNS) {
+		b.todo = append(b.todo, question{name: server, scope: addresses})
+	}
+	return has(b.snapshot.Lookup(owner), dns.TypeNS)
+}
+
+// targets returns the names that an owner's NS, CNAME or DNAME records give, or may come to give without a report.
+func (b *dependencies) targets(owner snapshot.Name, rrtype uint16) (names []snapshot.Name) {
+	possible := b.snapshot.Lookup(owner)
+	if x := b.expected[owner]; x != nil {
+		possible = slices.Concat(possible, x.allowed)
+	}
+	for _, r := range possible {
+		if r.Type == rrtype {
+			names = append(names, lower(r.Data))
 		}
 	}
-	return found
+	return names
+}
+
+// lasting returns those of an owner's records that cannot go without a report.
+func (b *dependencies) lasting(owner snapshot.Name) []snapshot.Record {
+	present := b.snapshot.Lookup(owner)
+	x := b.expected[owner]
+	if x == nil {
+		return present
+	}
+	return zone.Lacking(present, zone.Lacking(present, x.required))
 }
 
 // on returns a watched name that rests on a record of owner, or "".
@@ -274,7 +375,7 @@ func (b *dependencies) on(owner snapshot.Name, r snapshot.Record) snapshot.Name 
 
 // onChange is [dependencies.on] for a record that a difference adds or removes.
 func (b *dependencies) onChange(d snapshot.Difference, r snapshot.Record) snapshot.Name {
-	watched := b.on(d.Name, r)
+	watched := cmp.Or(b.on(d.Name, r), b.rrsets[rrset{d.Name, r.Covers()}])
 	if r.Type == dns.TypeSOA && has(d.Old, dns.TypeSOA) != has(d.New, dns.TypeSOA) {
 		watched = cmp.Or(watched, b.apexes[d.Name])
 	}
@@ -330,16 +431,6 @@ func above(m map[snapshot.Name]snapshot.Name, name snapshot.Name) snapshot.Name 
 		name = name.Parent()
 	}
 	return m[name]
-}
-
-// targetOf returns the name that the one CNAME or DNAME record among records gives.
-func targetOf(records []snapshot.Record, rrtype uint16) (snapshot.Name, bool) {
-	for _, r := range records {
-		if r.Type == rrtype {
-			return lower(r.Data), true
-		}
-	}
-	return "", false
 }
 
 // lower returns the name in a record's data in lower case, or the root if it is malformed.

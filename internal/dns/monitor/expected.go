@@ -91,11 +91,10 @@ func (x *expectation) departs(e *Event, name snapshot.Name, records []snapshot.R
 	return len(e.Unexpected)+len(e.Missing) > 0
 }
 
-// isAlarming reports whether a difference needs a report even if it leads to expected records. During a
+// losesLastServer reports whether a difference needs a report even if it leads to expected records. During a
 // move all the name servers may be optional, but the name must keep one.
-func isAlarming(d snapshot.Difference) bool {
-	lost := func(r snapshot.Record) bool { return isLostSignature(d, r) }
-	return has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS) || slices.ContainsFunc(d.Old, lost)
+func losesLastServer(d snapshot.Difference) bool {
+	return has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS)
 }
 
 // reportDepartures reports, once for each list of names, those whose records were not as expected to begin with.

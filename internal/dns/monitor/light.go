@@ -50,7 +50,7 @@ func (r recorder) Lookup(name snapshot.Name) []snapshot.Record {
 // lightView also returns the names that the view reads, and notes as unproved those that the monitor lacks.
 func (m *Monitor) lightView(s *snapshot.Snapshot) (*view, map[snapshot.Name]bool) {
 	r := recorder{s, map[snapshot.Name]bool{}}
-	v := &view{s, newDependencies(r, m.Names)}
+	v := &view{s, m.dependenciesOf(r, m.Names)}
 	for name := range r.read {
 		m.want(name)
 	}
@@ -93,12 +93,24 @@ func (m *Monitor) startLight(ctx context.Context) (err error) {
 		return err
 	}
 	m.reportRecords(ctx, m.Names, time.Time{})
-	return m.save()
+	m.moved = true
+	return nil
 }
 
 // learn fetches the names that are unproved, and in turn those that they lead to. Then it drops those that are no longer read.
 func (m *Monitor) learn(ctx context.Context) error {
 	for {
+		done, err := m.learnSome(ctx)
+		if done || err != nil {
+			return err
+		}
+	}
+}
+
+// learnSome is a part of [Monitor.learn] that is short enough for the next statement to wait.
+func (m *Monitor) learnSome(ctx context.Context) (done bool, _ error) {
+	const rounds, perRound = 8, 8 * lookups
+	for range rounds {
 		v, read := m.lightView(m.view.Snapshot)
 		m.view = v
 		var wanted, unread []snapshot.Name
@@ -110,12 +122,26 @@ func (m *Monitor) learn(ctx context.Context) error {
 			}
 		}
 		if len(wanted) == 0 {
-			return m.drop(unread)
+			return true, m.drop(unread)
 		}
-		if err := m.fetch(ctx, wanted); err != nil {
-			return err
+		err := m.fetch(ctx, wanted[:min(len(wanted), perRound)])
+		if err != nil {
+			return false, err
 		}
 	}
+	m.view = m.viewOf(m.view.Snapshot)
+	return false, nil
+}
+
+// reportCutShort tells the owner, once, of each name that leads to more than its budget.
+func (m *Monitor) reportCutShort() {
+	for _, name := range slices.Sorted(maps.Keys(m.view.cutShort)) {
+		if !m.cutShort[name] {
+			text := fmt.Sprintf("%v is not covered in full: its name servers and aliases lead to more names than a light monitor follows", name)
+			m.Report(Event{Kind: Uncovered, Number: m.at.Number, Name: name.String(), Text: text})
+		}
+	}
+	m.cutShort = m.view.cutShort
 }
 
 func (m *Monitor) fetch(ctx context.Context, names []snapshot.Name) error {
@@ -150,7 +176,7 @@ func (m *Monitor) fetch(ctx context.Context, names []snapshot.Name) error {
 	for _, a := range answers {
 		m.since[a.Name] = a.Head.Number
 	}
-	m.view.Snapshot = s
+	m.view.Snapshot, m.moved = s, true
 	return nil
 }
 
@@ -159,6 +185,7 @@ func (m *Monitor) drop(names []snapshot.Name) error {
 	for _, name := range names {
 		edits = append(edits, snapshot.Edit{Op: snapshot.Remove, Name: name})
 		delete(m.since, name)
+		m.moved = true
 	}
 	s, err := edited(m.view.Snapshot, edits)
 	if err == nil {

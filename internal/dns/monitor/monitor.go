@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +29,7 @@ const (
 	Change     Kind = "change"     // to a watched name, one below it, or a record that they rest on
 	Unexpected Kind = "unexpected" // records that were not as [Monitor.Expected] has them, when that was given
 	Served     Kind = "dns"        // records that the zone's DNS servers give otherwise than the log, from package compare
+	Uncovered  Kind = "uncovered"  // names that are no longer watched, or not in full
 	Evidence   Kind = "evidence"   // that the authority cheated
 	Server     Kind = "server"     // one is down, stale or lying
 	Checked    Kind = "checked"    // the end of a pass
@@ -79,11 +79,17 @@ type Monitor struct {
 	Light bool
 	// Forget lets Names leave out some that the stored place is for.
 	Forget bool
+	// Retain has it go on watching those, unless Forget is set: see [Monitor.Unlisted]. With neither, it refuses the place.
+	Retain bool
 	// NewOnly has a run that adds names report the records of those alone, and not of all.
 	NewOnly bool
 	Report  func(Event)
-	// Flush, which may be nil, fails unless all that was reported has been delivered.
+	// Flush, which may be nil, fails unless all that was reported has been delivered. The monitor
+	// reads on meanwhile and repeats no report, but does not store its place.
 	Flush func() error
+	// Reached, which may be nil, is given each zone that a whole monitor reaches. touched says whether
+	// a watched name, or what it rests on, may differ from the zone before, even in an expected way.
+	Reached func(number uint64, zone *snapshot.Snapshot, touched bool)
 
 	at          cosign.Checkpoint        // of the last statement that was reported on
 	view        *view                    // of its snapshot; nil before the first pass
@@ -92,6 +98,9 @@ type Monitor struct {
 	lostMark    bool                     // the client had no mark when a pass began, so the one that it has now says nothing of the place
 	fresh       bool                     // this pass has seen a fresh statement
 	inZone      bool                     // an earlier pass has found all of Names in the zone. A change of its apex is reported as any other
+	apex        snapshot.Name            // as that pass has found it
+	unlisted    []snapshot.Name          // those of Names that the last list has left out
+	cutShort    map[snapshot.Name]bool   // the names of which it has reported that they lead too far
 	moved       bool                     // the place differs from the stored one
 	changes     int                      // how many have been reported
 	compared    bool                     // all of Expected has been held against the view
@@ -122,15 +131,12 @@ func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
 	}
 	err := m.start(ctx)
 	if err == nil {
-		from, knew := m.at.Number, maps.Clone(m.since)
 		// What has been reported is stored even if the rest could not be had.
-		if err = m.replay(ctx, m.Client.Mark().Number); err == nil && m.Light {
-			err = m.learn(ctx)
-		}
+		err = m.catchUp(ctx)
 		if err == nil {
 			m.reportDepartures()
+			m.reportCutShort()
 		}
-		m.moved = m.moved || m.at.Number > from || !maps.Equal(m.since, knew)
 		err = errors.Join(err, m.saveIfMoved())
 	}
 	if fork, ok := errors.AsType[*client.ForkError](err); ok {
@@ -150,6 +156,31 @@ func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
 	}
 	m.Report(Event{Kind: Checked, Number: m.at.Number})
 	return m.deliver()
+}
+
+// catchUp reports on the statements up to the client's mark. A light monitor then looks up what
+// has come to matter, and between those lookups takes the statements that have come meanwhile.
+func (m *Monitor) catchUp(ctx context.Context) error {
+	err := m.replay(ctx, m.Client.Mark().Number)
+	if err != nil || !m.Light {
+		return err
+	}
+	giveUp := time.Now().Add(patience)
+	for {
+		done, err := m.learnSome(ctx)
+		switch {
+		case err != nil:
+			return err
+		case done:
+			return m.reportAdded(ctx)
+		case time.Now().After(giveUp):
+			return errors.New("what the watched names rest on changes faster than a light monitor can look it up")
+		}
+		err = m.replay(ctx, m.Client.Mark().Number)
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // survey reports on the servers. It returns false if none has a valid head.
@@ -217,41 +248,55 @@ func (m *Monitor) reportFork(fork *client.ForkError, server string) {
 	}
 }
 
-// start finds the monitor's place, the first time.
+// start finds the monitor's place, the first time. From then on the monitor never leaves out a statement, whatever
+// becomes of its store. So start fails only without a place: the end of the pass meets any other problem again.
 func (m *Monitor) start(ctx context.Context) error {
-	if m.view != nil {
-		return m.reportAdded(ctx)
+	if m.view == nil {
+		err := m.findPlace(ctx)
+		if err != nil {
+			return err
+		}
+		m.saveIfMoved()
 	}
-	m.added = nil // the stored place tells which those are
-	if err := m.checkLight(); err != nil {
+	m.reportAdded(ctx)
+	return nil
+}
+
+func (m *Monitor) findPlace(ctx context.Context) error {
+	if m.Light && m.Replay {
+		return errors.New("a light monitor starts at the head")
+	}
+	if err := checkLight(m.Light, len(m.Names)); err != nil {
 		return err
 	}
 	if err := m.load(); err != nil {
 		return err
 	}
-	if m.view != nil {
-		return m.takeNames(ctx)
-	}
-	if m.Light {
+	switch {
+	case m.view != nil:
+		m.takeNames(ctx)
+		m.showZone(false)
+		return nil
+	case m.Light:
 		return m.startLight(ctx)
-	}
-	if m.Replay {
-		m.view = newView(snapshot.Empty(), m.Names)
+	case m.Replay:
+		m.view = m.viewOf(snapshot.Empty())
 		return nil
 	}
 	s, head, err := m.Client.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	m.at, m.view = head.Checkpoint, newView(s, m.Names)
+	m.at, m.view, m.moved = head.Checkpoint, m.viewOf(s), true
 	m.date(head)
 	m.reportRecords(ctx, m.Names, head.Time())
-	return m.save()
+	m.showZone(true)
+	return nil
 }
 
-func (m *Monitor) checkLight() error {
-	if m.Light && (m.Replay || len(m.Names) > MaxLightNames) {
-		return fmt.Errorf("a light monitor starts at the head, and watches at most %d names", MaxLightNames)
+func checkLight(light bool, names int) error {
+	if light && names > MaxLightNames {
+		return fmt.Errorf("a light monitor watches at most %d names", MaxLightNames)
 	}
 	return nil
 }
@@ -283,8 +328,14 @@ func (m *Monitor) replay(ctx context.Context, head uint64) error {
 	return nil
 }
 
-// take moves on by one statement, unless its changes are not what it says.
+// take moves on by one statement, unless its changes are not what it says. Its reports leave before anything else is fetched.
 func (m *Monitor) take(ctx context.Context, e *client.Entry) error {
+	before := m.changes
+	defer func() {
+		if m.changes > before {
+			m.deliver() // if that fails, so does the end of the pass
+		}
+	}()
 	if m.Light {
 		return m.takeEdits(ctx, e)
 	}

@@ -32,6 +32,11 @@ func pass(t *testing.T, store client.Store, replay bool, servers ...string) (eve
 	return events, err
 }
 
+// newView returns a whole monitor's view.
+func newView(s *snapshot.Snapshot, watched []snapshot.Name) *view {
+	return (&Monitor{Names: watched}).viewOf(s)
+}
+
 func expect(t *testing.T, got []string, want ...string) {
 	t.Helper()
 	if !slices.Equal(got, want) {
@@ -102,7 +107,7 @@ func TestAChainOfDNAMERecordsIsFollowedOnlySoFar(t *testing.T) {
 		edits = append(edits, fmt.Sprintf("add link%d. DNAME link%d.", i, i+1))
 	}
 	s := testnet.Must(snapshot.Empty().Apply(testlog.Changes(edits...)))
-	if links := len(newDependencies(s, []snapshot.Name{"\x07example\x00"}).trees) - 1; links != maxRewrites {
+	if links := len(newView(s, []snapshot.Name{"\x07example\x00"}).trees) - 1; links != maxRewrites {
 		t.Errorf("it follows %d links", links)
 	}
 }

@@ -83,13 +83,22 @@ func (m *Monitor) checkInZone(ctx context.Context) error {
 	if m.inZone {
 		return nil
 	}
-	apex := m.findApex(ctx)
-	for _, name := range m.Names {
+	m.apex = m.findApex(ctx)
+	err := CheckInZone(m.Names, m.apex)
+	if err != nil && !m.Retain {
+		return fmt.Errorf("%w with --forget", err)
+	}
+	m.inZone = err == nil && m.apex != ""
+	return err
+}
+
+// CheckInZone fails if one of some names lies beside a zone.
+func CheckInZone(names []snapshot.Name, apex snapshot.Name) error {
+	for _, name := range names {
 		if isBeside(name, apex) {
-			return fmt.Errorf("%v is not in the log's zone, %v, so nothing of it is watched: write it in full, or leave it out with --forget", name, apex)
+			return fmt.Errorf("%v is not in the log's zone, %v, so nothing of it is watched: write it in full, or leave it out", name, apex)
 		}
 	}
-	m.inZone = apex != ""
 	return nil
 }
 
@@ -111,10 +120,16 @@ func (m *Monitor) findApex(ctx context.Context) (apex snapshot.Name) {
 	if apex != "" {
 		return apex
 	}
-	if outside, ok := errors.AsType[*client.OutsideError](m.Client.CheckInZone(ctx, "\x00")); ok {
-		return outside.Zone
+	return AskApex(ctx, m.Client)
+}
+
+// AskApex returns "" if the zone is the root, or the servers show none.
+func AskApex(ctx context.Context, c *client.Client) snapshot.Name {
+	outside, ok := errors.AsType[*client.OutsideError](c.CheckInZone(ctx, "\x00"))
+	if !ok {
+		return ""
 	}
-	return ""
+	return outside.Zone
 }
 
 // ReadNames returns the names in a file that has one on each line. A # or ; begins a comment.

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
@@ -97,16 +95,24 @@ func damagedPlace(err error) error {
 	return fmt.Errorf("the monitor's stored place is damaged or of an unknown version; remove it to start afresh: %w", err)
 }
 
-// deliver makes sure of the reports so far. If they may be lost, the monitor goes back to its stored place.
+// deliver makes sure of the reports so far.
 func (m *Monitor) deliver() error {
 	if m.Flush == nil {
 		return nil
 	}
 	if err := m.Flush(); err != nil {
-		m.at, m.view, m.reported, m.compared, m.departed = cosign.Checkpoint{}, nil, nil, false, nil
 		return fmt.Errorf("writing the report: %w", err)
 	}
 	return nil
+}
+
+func isLight(position []byte) bool { return bytes.HasPrefix(position, []byte(lightFormat)) }
+
+// Stored returns the names that the place in a store is for, and whether it is a light monitor's.
+func Stored(store client.Store) (names []snapshot.Name, light bool, _ error) {
+	m := Monitor{Store: store, Retain: true}
+	file, position, err := m.readPlace()
+	return namesIn(file), isLight(position), err
 }
 
 // load takes the stored place, if there is one.
@@ -120,11 +126,12 @@ func (m *Monitor) load() error {
 	} else if err != nil {
 		return err
 	}
-	if light := bytes.HasPrefix(data, []byte(lightFormat)); light && !m.Light {
+	switch light := isLight(data); {
+	case light && !m.Light:
 		return errors.New("this state is that of a light monitor: add --light, or use another folder")
-	} else if !light && m.Light {
+	case !light && m.Light:
 		return errors.New("this state has the whole zone: leave out --light, or use another folder")
-	} else if m.Light {
+	case light:
 		m.since, data = unsealLight(data)
 	}
 	at, s, err := parsePlace(data)
@@ -133,32 +140,6 @@ func (m *Monitor) load() error {
 	}
 	m.at, m.view, m.loadedNames = at, m.viewOf(s), names
 	return nil
-}
-
-// takeNames claims a place that has just been loaded for the monitor's names. Watching starts here
-// for those that it does not list, and for those of which a light one has no proof.
-func (m *Monitor) takeNames(ctx context.Context) (err error) {
-	stored, lacks := m.loadedNames, func(name snapshot.Name) bool { return m.since[name] == unproved }
-	if m.loadedNames = ""; stored == m.namesFile() && !slices.ContainsFunc(m.Names, lacks) {
-		return nil
-	}
-	defer func() {
-		if err != nil {
-			m.at, m.view = cosign.Checkpoint{}, nil
-		}
-	}()
-	had := map[string]bool{}
-	for line := range strings.Lines(stored) {
-		had[line] = m.NewOnly
-	}
-	shown := slices.DeleteFunc(slices.Clone(m.Names), func(name snapshot.Name) bool { return had[name.String()+"\n"] && !lacks(name) })
-	if m.Light {
-		if err := m.learn(ctx); err != nil {
-			return err
-		}
-	}
-	m.reportRecords(ctx, shown, time.Time{})
-	return m.save()
 }
 
 func (m *Monitor) namesFile() string {
@@ -192,7 +173,7 @@ func DefaultFolder(pinned *cosign.Roster, names []snapshot.Name) (string, error)
 
 // checkNames fails if the monitor does not watch all of a place's names.
 func (m *Monitor) checkNames(names string) error {
-	if m.Forget || names == m.namesFile() {
+	if m.Forget || m.Retain || names == m.namesFile() {
 		return nil
 	}
 	for line := range strings.Lines(names) {

@@ -1,8 +1,11 @@
 package monitor
 
 import (
-	"encoding/binary"
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -11,24 +14,105 @@ import (
 )
 
 // A signer renews a name's signatures every few days, and rewrites its NSEC record whenever a neighbour comes or goes. Neither
-// changes what the name resolves to. But records that stay and lose their last signature do: validators then refuse them.
+// changes what the name resolves to. But records that stay and lose their last valid signature do: validators then refuse them.
 
-// ofSubstance returns the records of a difference that are not the signer's routine work.
-func ofSubstance(d snapshot.Difference, records []snapshot.Record) []snapshot.Record {
-	return slices.DeleteFunc(records, func(r snapshot.Record) bool { return zone.IsSignersOwn(r.Type) && !isLostSignature(d, r) })
+// ofSubstance returns those of some records that are not the signer's routine work, given the types whose signatures are spoilt.
+func ofSubstance(records []snapshot.Record, spoilt []uint16) []snapshot.Record {
+	return slices.DeleteFunc(records, func(r snapshot.Record) bool {
+		return zone.IsSignersOwn(r.Type) && !slices.Contains(spoilt, r.Covers()) && !slices.Contains(spoilt, r.Type)
+	})
 }
 
-// isLostSignature reports whether r signed records that are still there, and now have no signature.
-func isLostSignature(d snapshot.Difference, r snapshot.Record) bool {
-	signed := covered(r)
-	signs := func(other snapshot.Record) bool { return covered(other) == signed }
-	return signed != 0 && has(d.New, signed) && !slices.ContainsFunc(d.New, signs)
-}
-
-// covered returns the type that an RRSIG record signs, and 0 for any other record.
-func covered(r snapshot.Record) uint16 {
-	if r.Type != dns.TypeRRSIG || len(r.Data) < 2 {
-		return 0
+func describeSpoilt(spoilt []uint16) string {
+	if len(spoilt) == 0 {
+		return ""
 	}
-	return binary.BigEndian.Uint16(r.Data)
+	var types []string
+	for _, rrtype := range spoilt {
+		types = append(types, dns.Type(rrtype).String())
+	}
+	return "Its " + strings.Join(types, " and ") + " records have lost their valid signature."
+}
+
+// A signer has the zone's keys before a statement and after it.
+type signer struct{ before, after *keyring }
+
+func newSigner(before, after *snapshot.Snapshot) signer {
+	return signer{&keyring{zone: before}, &keyring{zone: after}}
+}
+
+// A keyring reads the keys of a zone once they are needed. It is safe for concurrent use.
+type keyring struct {
+	zone *snapshot.Snapshot
+
+	mu   sync.Mutex
+	apex snapshot.Name
+	keys zone.ApexKeys
+}
+
+// keysFor returns the keys of the highest name above a name that has an SOA record. Even a light monitor has those names.
+func (k *keyring) keysFor(name snapshot.Name) zone.ApexKeys {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.apex != "" && name.Within(k.apex) {
+		return k.keys
+	}
+	k.apex, k.keys = "", nil
+	for ; ; name = name.Parent() {
+		records := k.zone.Lookup(name)
+		if has(records, dns.TypeSOA) {
+			k.apex, k.keys = name, zone.KeysAt(name, records)
+		}
+		if name == name.Parent() {
+			return k.keys
+		}
+	}
+}
+
+// spoilt returns, for each difference, the types that have lost their last valid signature. The statement was made by
+// a time, and made gives the exact one, which may take a request. It uses all processors, since a new signing changes every name.
+func (s signer) spoilt(differences []snapshot.Difference, by time.Time, made func() time.Time) [][]uint16 {
+	spoilt := make([][]uint16, len(differences))
+	workers := min(runtime.GOMAXPROCS(0), len(differences))
+	var working sync.WaitGroup
+	for first := range workers {
+		working.Go(func() {
+			for i := first; i < len(differences); i += workers {
+				spoilt[i] = s.spoiltBy(differences[i], by, made)
+			}
+		})
+	}
+	working.Wait()
+	return spoilt
+}
+
+func (s signer) spoiltBy(d snapshot.Difference, by time.Time, made func() time.Time) (spoilt []uint16) {
+	var changed []uint16
+	for _, r := range slices.Concat(d.Removed(), d.Added()) {
+		changed = append(changed, r.Type, r.Covers())
+	}
+	slices.Sort(changed)
+	for _, rrtype := range slices.Compact(changed) {
+		if !has(d.New, rrtype) || !hasSignature(d.Old, rrtype) {
+			continue
+		}
+		if !hasSignature(d.New, rrtype) {
+			spoilt = append(spoilt, rrtype)
+			continue
+		}
+		before, after := s.before.keysFor(d.Name), s.after.keysFor(d.Name)
+		if after.Validate(d.Name, d.New, rrtype, by) || !before.HaveSigned(d.Name, d.Old, rrtype) {
+			continue
+		}
+		// One expired signature in place of another is no loss.
+		isRefused := before.Validate(d.Name, d.Old, rrtype, made()) && !after.Validate(d.Name, d.New, rrtype, made())
+		if isRefused || !after.HaveSigned(d.Name, d.New, rrtype) {
+			spoilt = append(spoilt, rrtype)
+		}
+	}
+	return spoilt
+}
+
+func hasSignature(records []snapshot.Record, rrtype uint16) bool {
+	return slices.ContainsFunc(records, func(r snapshot.Record) bool { return r.Type == dns.TypeRRSIG && r.Covers() == rrtype })
 }

@@ -23,6 +23,8 @@ func (e Event) String() string {
 	case Served:
 		return fmt.Sprintf("%s is served otherwise than statement %d has it, by %s%s%s\n%s", e.Name, e.Number, e.Server,
 			Indented("only in the DNS: ", e.Unexpected), Indented("only in the log: ", e.Missing), e.Text)
+	case Uncovered:
+		return e.Text
 	case Records:
 		return e.watching() + Indented("  ", e.Added)
 	}
@@ -30,7 +32,11 @@ func (e Event) String() string {
 	if e.For != "" {
 		head += fmt.Sprintf(", and %s rests on it", e.For)
 	}
-	return head + Indented("- ", e.Removed) + Indented("+ ", e.Added) + Indented("  ", e.Edits) + departures
+	text := head + Indented("- ", e.Removed) + Indented("+ ", e.Added) + Indented("  ", e.Edits) + departures
+	if e.Text != "" {
+		text += "\n" + e.Text
+	}
+	return text
 }
 
 func (e Event) watching() string {

@@ -46,9 +46,11 @@ type Alert struct {
 }
 
 const (
-	// maxText keeps an alert within what chat services and pagers take. Its events are whole.
+	// maxText bounds what people are given to read. The events are whole.
 	maxText        = 16 << 10
 	maxPostedProof = 256 << 10
+	// maxBrief is within what chat services and pagers take, in the longer of the two spellings.
+	maxBrief = 1500
 )
 
 // New returns an alert whose first line sums it up. Two with the same kind and identity are one alert.
@@ -57,12 +59,27 @@ func New(kind Kind, identity, text string) *Alert {
 	if len(text) > maxText {
 		text = strings.ToValidUTF8(text[:maxText], "") + "\n[cut short: the alert's JSON has all of it]"
 	}
-	summary, _, _ := strings.Cut(text, "\n")
 	hash := sha256.Sum256([]byte(identity))
-	return &Alert{
-		ID: fmt.Sprintf("%s-%x", kind, hash[:10]), Kind: kind, Raised: time.Now().UTC(),
-		Summary: summary, Plain: text + "\n", Text: "```\n" + withoutMarkup.Replace(text) + "\n```",
+	a := &Alert{ID: fmt.Sprintf("%s-%x", kind, hash[:10]), Kind: kind, Raised: time.Now().UTC()}
+	a.setText(text)
+	return a
+}
+
+func (a *Alert) setText(text string) {
+	a.Summary, _, _ = strings.Cut(text, "\n")
+	a.Plain = text + "\n"
+	a.Text = "```\n" + withoutMarkup.Replace(text) + "\n```"
+}
+
+// brief returns the bare news, for a receiver that has refused the whole. A hijacker chooses how large that is.
+func (a *Alert) brief() *Alert {
+	text := strings.TrimSuffix(a.Plain, "\n")
+	for len(withoutMarkup.Replace(text)) > maxBrief {
+		text = strings.ToValidUTF8(text[:len(text)*9/10], "")
 	}
+	b := &Alert{ID: a.ID, Kind: a.Kind, Raised: a.Raised}
+	b.setText(text + "\n[cut short: the monitor has all of it in alerts/" + a.ID + ".json]")
+	return b
 }
 
 // printable keeps a server's words from steering a terminal.

@@ -3,6 +3,7 @@ package alert
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -50,22 +51,30 @@ func Program(name string) (Channel, error) {
 		return Channel{}, err
 	}
 	return Channel{"exec", func(ctx context.Context, a *saved) error {
-		ctx, cancel := context.WithTimeout(ctx, programTimeout)
-		defer cancel()
-		cmd := exec.CommandContext(ctx, path)
-		cmd.Env = append(slices.DeleteFunc(os.Environ(), isSecret),
-			"HALDEN_ID="+a.ID, "HALDEN_KIND="+string(a.Kind), "HALDEN_SUMMARY="+a.Summary, "HALDEN_JSON="+a.file, "HALDEN_PROOF="+a.proofFile)
-		cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(a.Plain), os.Stderr, os.Stderr
-		cmd.WaitDelay = time.Second
-		// A script that hangs is ended with all that it has started, or each try would leave a process behind.
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-		err := cmd.Run()
-		if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-			return fmt.Errorf("%s: %w", path, errors.Join(err, ctx.Err()))
+		err := run(ctx, path, a)
+		if err == nil || len(a.Plain) <= maxBrief {
+			return err
 		}
-		return nil
+		return run(ctx, path, &saved{Alert: *a.brief(), file: a.file, proofFile: a.proofFile})
 	}}, nil
+}
+
+func run(ctx context.Context, path string, a *saved) error {
+	ctx, cancel := context.WithTimeout(ctx, programTimeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, path)
+	cmd.Env = append(slices.DeleteFunc(os.Environ(), isSecret),
+		"HALDEN_ID="+a.ID, "HALDEN_KIND="+string(a.Kind), "HALDEN_SUMMARY="+a.Summary, "HALDEN_JSON="+a.file, "HALDEN_PROOF="+a.proofFile)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(a.Plain), os.Stderr, os.Stderr
+	cmd.WaitDelay = time.Second
+	// A script that hangs is ended with all that it has started, or each try would leave a process behind.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	err := cmd.Run()
+	if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return fmt.Errorf("%s: %w", path, errors.Join(err, ctx.Err()))
+	}
+	return nil
 }
 
 // checkScript finds what an editor has done to a script's first line. The system would say only that there is no such file, or no such format.
@@ -94,8 +103,58 @@ func isSecret(setting string) bool {
 // Post returns a channel that posts each alert as JSON. It is delivered if the status is from 200 to 299.
 func Post(address string) (Channel, error) {
 	return Channel{"post", func(ctx context.Context, a *saved) error {
-		return request(ctx, http.MethodPost, address, a.json)
+		err := request(ctx, http.MethodPost, address, a.json)
+		if err == nil || !mayBeTooLarge(err, len(a.json)) {
+			return err
+		}
+		brief, err := json.Marshal(a.brief())
+		if err != nil {
+			return err
+		}
+		return request(ctx, http.MethodPost, address, brief)
 	}}, CheckURL("--post", address)
+}
+
+// mayBeTooLarge reports whether a post may have failed for its size. Some receivers hang up on a large one, or fail themselves.
+func mayBeTooLarge(err error, size int) bool {
+	const large = 64 << 10
+	refusal, refused := errors.AsType[*statusError](err)
+	switch {
+	case refused && refusal.isBusy():
+		return false
+	case refused && refusal.status/100 == 4:
+		return size > maxBrief
+	}
+	return size > large
+}
+
+// A statusError is a receiver's refusal.
+type statusError struct {
+	host       string
+	status     int
+	retryAfter time.Duration // 0 unless it has named a time
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("%s answered with the status %d", e.host, e.status)
+}
+
+// isBusy reports whether the receiver wants no request at all for a while.
+func (e *statusError) isBusy() bool {
+	return e.status == http.StatusTooManyRequests || e.retryAfter > 0
+}
+
+// retryAfter reads that header, which has seconds or a date.
+func retryAfter(header string) time.Duration {
+	date, err := http.ParseTime(header)
+	if err == nil {
+		return max(time.Until(date), firstPause)
+	}
+	wait, err := time.ParseDuration(header + "s")
+	if err != nil {
+		return 0
+	}
+	return max(wait, firstPause)
 }
 
 // Beat tells a service that expects it that the monitor is well.
@@ -131,7 +190,7 @@ func request(ctx context.Context, method, address string, body []byte) error {
 	defer response.Body.Close()
 	io.CopyN(io.Discard, response.Body, 4<<10) // so that the connection can be used again
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s answered with the status %d", r.URL.Host, response.StatusCode)
+		return &statusError{r.URL.Host, response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
 	}
 	return nil
 }

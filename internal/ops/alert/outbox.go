@@ -22,26 +22,10 @@ import (
 type Outbox struct {
 	alerts, marks string
 	queues        []*queue
-}
-
-// A queue is what one channel has yet to take. So one that is broken holds up no other.
-type queue struct {
-	Channel
-	added chan struct{} // has a value if waiting has grown
 
 	mu      sync.Mutex
-	waiting []*delivery // the oldest first
+	unsaved []*unsavedAlert // the oldest first
 }
-
-type delivery struct {
-	id      string
-	problem error         // with the last try, if there was one
-	pause   time.Duration // after it
-	due     time.Time
-}
-
-// A delivery that fails is tried again after firstPause, and then less and less often.
-const firstPause, longestPause = time.Second, time.Minute
 
 // Open takes up the alerts that an earlier run has left in a folder. Only one process may use that.
 func Open(folder string, channels ...Channel) (*Outbox, error) {
@@ -109,7 +93,7 @@ func (o *Outbox) takeUp(mark string) error {
 }
 
 // Has reports whether an alert is known to have been raised. A folder that cannot be read has none, so each is raised again.
-func (o *Outbox) Has(id string) bool { return o.find(id) == nil }
+func (o *Outbox) Has(id string) bool { return o.find(id) == nil || o.findUnsaved(id) != nil }
 
 func (o *Outbox) find(id string) error {
 	_, err := os.Stat(filepath.Join(o.alerts, id+".json"))
@@ -117,38 +101,37 @@ func (o *Outbox) find(id string) error {
 }
 
 // Add raises an alert, with a proof that may be empty. Once it has returned nil, the alert survives a crash.
+// If it fails, as on a full disk, the alert is delivered all the same, and waits for [Outbox.SaveUnsaved].
 func (o *Outbox) Add(a *Alert, proof []byte) error {
 	if len(proof) <= maxPostedProof {
 		a.Proof = string(proof)
 	}
-	if len(proof) > 0 {
-		err := client.Folder(o.alerts).Save(a.ID+".proof", proof)
+	data, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	u := &unsavedAlert{saved{Alert: *a, json: append(data, '\n')}, proof}
+	u.Events = nil // the JSON has them, and they hold on to whole zones
+	err = o.save(u)
+	if err != nil {
+		o.keepUnsaved(u)
+	}
+	o.enqueue(a.ID)
+	return err
+}
+
+func (o *Outbox) save(u *unsavedAlert) error {
+	if len(u.proof) > 0 {
+		err := client.Folder(o.alerts).Save(u.ID+".proof", u.proof)
 		if err != nil {
 			return err
 		}
 	}
-	data, err := json.Marshal(a)
+	err := o.mark(u.ID)
 	if err != nil {
 		return err
 	}
-	err = o.mark(a.ID)
-	if err != nil {
-		return err
-	}
-	err = client.Folder(o.alerts).Save(a.ID+".json", append(data, '\n'))
-	if o.Has(a.ID) { // even if the sync has failed, since it will not be added again
-		o.enqueue(a.ID)
-	}
-	return err
-}
-
-// SendUnsaved tries once to deliver an alert that could not be added, as on a full disk.
-func (o *Outbox) SendUnsaved(ctx context.Context, a *Alert) error {
-	data, err := json.Marshal(a)
-	for _, q := range o.queues {
-		err = errors.Join(err, q.send(ctx, &saved{Alert: *a, json: data}))
-	}
-	return err
+	return client.Folder(o.alerts).Save(u.ID+".json", u.json)
 }
 
 func (o *Outbox) mark(id string) error {
@@ -173,10 +156,7 @@ func (o *Outbox) Run(ctx context.Context, complain func(error)) {
 		for ctx.Err() == nil {
 			d, wait := q.next()
 			if wait <= 0 {
-				err := o.try(ctx, q, d)
-				if err != nil && ctx.Err() == nil {
-					complain(err)
-				}
+				o.tryInOrder(ctx, q, d, complain)
 				continue
 			}
 			select {
@@ -188,12 +168,38 @@ func (o *Outbox) Run(ctx context.Context, complain func(error)) {
 	})
 }
 
-// Flush tries each waiting alert once, and fails if any is left. It must not overlap with [Outbox.Run].
+// tryInOrder first tries the older alerts, until one fails. So after an outage all arrive in order, and one that is refused holds up no other.
+func (o *Outbox) tryInOrder(ctx context.Context, q *queue, d *delivery, complain func(error)) {
+	arrives := func(d *delivery) bool {
+		err := o.try(ctx, q, d)
+		if err != nil && ctx.Err() == nil {
+			complain(err)
+		}
+		return err == nil
+	}
+	for _, older := range q.before(d) {
+		if !arrives(older) {
+			break
+		}
+	}
+	if q.rest() <= 0 {
+		arrives(d)
+	}
+}
+
+// Flush tries each waiting alert once, and fails if any is left. If the channel asks for a short
+// rest, it tries once more after that. It must not overlap with [Outbox.Run].
 func (o *Outbox) Flush(ctx context.Context) error {
 	o.eachQueue(func(q *queue) {
 		for _, d := range slices.Clone(q.waiting) {
-			if ctx.Err() == nil {
-				o.try(ctx, q, d)
+			for range 2 {
+				if !q.awaitRest(ctx) {
+					return
+				}
+				err := o.try(ctx, q, d)
+				if err == nil || q.rest() <= 0 {
+					break
+				}
 			}
 		}
 	})
@@ -234,21 +240,19 @@ func (o *Outbox) try(ctx context.Context, q *queue, d *delivery) error {
 	if err == nil {
 		err = q.send(ctx, a)
 	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
 	if err != nil {
-		d.problem = fmt.Errorf("the alert %s is not yet delivered by --%s: %w", d.id, q.Name, err)
-		d.pause = min(max(2*d.pause, firstPause), longestPause)
-		d.due = time.Now().Add(d.pause)
-		return d.problem
+		return q.postpone(d, err)
 	}
 	os.Remove(filepath.Join(o.marks, d.id+"."+q.Name)) // if it stays, the next run delivers the alert again
-	q.waiting = slices.DeleteFunc(q.waiting, func(other *delivery) bool { return other == d })
+	q.remove(d)
 	return nil
 }
 
 // load stands in for an alert whose file is damaged or has been removed, or the owner would never hear of it.
 func (o *Outbox) load(id string) (*saved, error) {
+	if u := o.findUnsaved(id); u != nil {
+		return &u.saved, nil
+	}
 	a := &saved{file: filepath.Join(o.alerts, id+".json"), proofFile: filepath.Join(o.alerts, id+".proof")}
 	_, err := os.Stat(a.proofFile)
 	if err != nil {
@@ -264,27 +268,4 @@ func (o *Outbox) load(id string) (*saved, error) {
 	a.Alert = *New(Failing, id, fmt.Sprintf("The alert %s was damaged or removed before it was delivered. The monitor's log has its text.", id))
 	a.json, err = json.Marshal(a.Alert)
 	return a, err
-}
-
-func (q *queue) add(id string) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !slices.ContainsFunc(q.waiting, func(d *delivery) bool { return d.id == id }) {
-		q.waiting = append(q.waiting, &delivery{id: id})
-	}
-	select {
-	case q.added <- struct{}{}:
-	default:
-	}
-}
-
-// next returns the delivery that is due first, and how long until then. So one that keeps failing holds up no new alert.
-func (q *queue) next() (*delivery, time.Duration) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
-		return nil, time.Hour
-	}
-	d := slices.MinFunc(q.waiting, func(a, b *delivery) int { return a.due.Compare(b.due) })
-	return d, time.Until(d.due)
 }

@@ -20,6 +20,8 @@ const (
 	// The owner is told once a task has failed for so long. A shorter outage is caught up with.
 	failingAfter = 5 * time.Minute
 	beatEvery    = time.Minute
+	// A pass ends once it has caught up with the log. A monitor whose pass is so much overdue is not well.
+	behindAfter = time.Minute
 )
 
 // "halden setup" waits for as long as a service says that it is at work.
@@ -60,16 +62,48 @@ func (w *Watch) note(o *outage, err error) {
 }
 
 func (w *Watch) notePass(ctx context.Context, err error) {
+	w.mu.Lock()
+	w.passed = time.Now()
 	if err == nil {
-		w.mu.Lock()
-		w.status.Checked = time.Now()
-		w.mu.Unlock()
+		w.status.Checked = w.passed
 	}
+	w.mu.Unlock()
 	w.note(&w.reading, err)
 	if err == nil && w.Outbox != nil {
 		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 		defer cancel()
 		w.maker.Prepare(ctx) // an alert would try again
+	}
+}
+
+var errBehind = errors.New("a pass is stuck, or far behind the log")
+
+// keepTiming tells the owner of a pass that does not end, and so cannot fail.
+func (w *Watch) keepTiming(ctx context.Context) {
+	pace := &outage{task: "keep up with the log"}
+	for sleep(ctx, behindAfter) {
+		w.timePass(pace)
+	}
+}
+
+func (w *Watch) timePass(pace *outage) {
+	w.mu.Lock()
+	pace.since = w.passed.Add(w.Every)
+	w.mu.Unlock()
+	if time.Since(pace.since) >= failingAfter {
+		w.note(pace, errBehind)
+	} else {
+		w.note(pace, nil)
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
 }
 
@@ -88,11 +122,11 @@ func (w *Watch) health() (status metrics.Monitor, err error) {
 	if w.Outbox != nil {
 		status.Undelivered, err = w.Outbox.Waiting()
 	}
-	if w.outages[&w.reading] == nil && time.Since(status.Checked) > w.Every+failingAfter {
-		err = errors.Join(err, errors.New("a pass is stuck"))
+	if w.outages[&w.reading] == nil && time.Since(w.passed) > w.Every+behindAfter {
+		err = errors.Join(err, errBehind)
 	}
 	problems := slices.SortedFunc(maps.Values(w.outages), func(a, b error) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
-	err = errors.Join(append(problems, w.badList, err)...)
+	err = errors.Join(append(problems, w.badList, w.unlisted, err)...)
 	status.Well = err == nil
 	return status, err
 }
@@ -117,10 +151,7 @@ func (w *Watch) keepBeating(ctx context.Context) {
 				w.Complain(err)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(wait):
-		}
+		sleep(ctx, wait)
 	}
 }
 

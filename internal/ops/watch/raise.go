@@ -1,9 +1,7 @@
 package watch
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -32,7 +30,7 @@ func kindOf(e monitor.Event) alert.Kind {
 		return alert.Unexpected
 	case e.Kind == monitor.Evidence:
 		return alert.Evidence
-	case e.Below != "":
+	case e.Below != "" || e.Kind == monitor.Uncovered:
 		return alert.Uncovered
 	}
 	return ""
@@ -46,7 +44,7 @@ func (w *Watch) gather(e monitor.Event) {
 	}
 	if len(w.gathered) > 0 {
 		first := w.gathered[0]
-		apart := kind == alert.Evidence || kind == alert.Change && e.Number != first.Number
+		apart := kind == alert.Evidence || e.Kind != first.Kind || kind == alert.Change && e.Number != first.Number
 		if apart || kind != kindOf(first) || len(w.gathered) == maxEvents {
 			w.raiseGathered()
 		}
@@ -54,7 +52,6 @@ func (w *Watch) gather(e monitor.Event) {
 	w.gathered = append(w.gathered, e)
 }
 
-// raiseGathered leaves any failure in w.unraised.
 func (w *Watch) raiseGathered() {
 	events := w.gathered
 	w.gathered = nil
@@ -67,11 +64,10 @@ func (w *Watch) raiseGathered() {
 	a.Events = events
 	switch {
 	case w.Outbox.Has(a.ID):
-	case w.unraised != nil && (w.Every == 0 || w.wasSentUnsaved(a)): // it will be reported again
 	case a.Kind == alert.Change || a.Kind == alert.Unexpected:
-		w.unraised = cmp.Or(w.unraised, w.raise(a, w.prove(events)))
+		w.raise(a, w.prove(events))
 	default:
-		w.unraised = cmp.Or(w.unraised, w.raise(a, []byte(evidence)))
+		w.raise(a, []byte(evidence))
 	}
 }
 
@@ -85,8 +81,10 @@ func identity(events []monitor.Event) string {
 	if events[0].Kind == monitor.Change {
 		return fmt.Sprint(id.String(), events[0].Number)
 	}
-	return id.String() + time.Now().UTC().Format(time.DateOnly)
+	return id.String() + today()
 }
+
+func today() string { return time.Now().UTC().Format(time.DateOnly) }
 
 func describe(events []monitor.Event) string {
 	var texts []string
@@ -157,45 +155,31 @@ func (w *Watch) addBothSides(ctx context.Context, file *proof.File, step *monito
 	return w.maker.AddRecords(ctx, file, before, step.Before.ProveAll(file.Names))
 }
 
-// raise is safe for concurrent use.
-func (w *Watch) raise(a *alert.Alert, proof []byte) error {
-	err := w.Outbox.Add(a, proof)
-	if err != nil {
-		return errors.Join(fmt.Errorf("saving an alert: %w", err), w.sendUnsaved(a))
-	}
+// raise is safe for concurrent use. An alert that cannot be saved is sent all the same, and each pass fails until it is saved.
+func (w *Watch) raise(a *alert.Alert, proof []byte) {
+	w.Outbox.Add(a, proof)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.status.Alerts[string(a.Kind)]++
-	return nil
 }
 
-// sendUnsaved keeps a full disk from holding an alert back. The alert is still raised once it can be saved.
-// A single run leaves that to its output and its exit status, since the next would not know what has been sent.
-func (w *Watch) sendUnsaved(a *alert.Alert) error {
-	if w.Every == 0 || w.wasSentUnsaved(a) {
+// saveAlerts fails unless all alerts so far are on the disk.
+func (w *Watch) saveAlerts() error {
+	w.raiseGathered()
+	if w.Outbox == nil {
 		return nil
 	}
-	err := w.Outbox.SendUnsaved(context.Background(), a)
-	if err == nil {
-		w.sentUnsaved.Store(a.ID, true)
+	err := w.Outbox.SaveUnsaved()
+	if err != nil {
+		return fmt.Errorf("saving an alert: %w", err)
 	}
-	return err
-}
-
-func (w *Watch) wasSentUnsaved(a *alert.Alert) bool {
-	_, sent := w.sentUnsaved.Load(a.ID)
-	return sent
+	return nil
 }
 
 // announce raises an alert about the monitor itself.
 func (w *Watch) announce(kind alert.Kind, text string) {
-	if w.Outbox == nil {
-		return
-	}
-	a := alert.New(kind, time.Now().String(), text)
-	err := w.raise(a, nil)
-	if err != nil {
-		w.Complain(err)
+	if w.Outbox != nil {
+		w.raise(alert.New(kind, time.Now().String(), text), nil)
 	}
 }
 

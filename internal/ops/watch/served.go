@@ -2,12 +2,16 @@ package watch
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/ops/alert"
 	"halden.example/halden/snapshot"
@@ -16,16 +20,49 @@ import (
 // perRound bounds the names that the DNS is asked for in one round. A longer list takes its turns.
 const perRound = 1000
 
+// differingName is the file that has [comparison.differing]. Without it, a difference that is still there is alerted again.
+const differingName = "monitor-dns"
+
 // A comparison is the state of the rounds in which the zone's DNS servers are asked.
 type comparison struct {
-	next      int                      // the place in the list at which the next round begins
-	differing map[snapshot.Name]string // how each name differed when it was last asked for
+	store     client.Store          // may be nil
+	next      int                   // the place in the list at which the next round begins
+	differing map[string]difference // by name, as of when each was last asked for
+	stored    map[string]difference // what the store has of that
 	outage    outage
 }
 
-func newComparison() *comparison {
+type difference struct {
+	How   string `json:"how"`   // a hash of the records
+	Began int64  `json:"began"` // in Unix nanoseconds
+	shown bool   // by this run
+}
+
+func newComparison(store client.Store) *comparison {
 	// A monitor that is restarted often, or run from cron, must not always ask for the same names.
-	return &comparison{next: rand.IntN(1 << 30), differing: map[snapshot.Name]string{}, outage: outage{task: "compare the DNS with the log", since: time.Now()}}
+	c := &comparison{store: store, next: rand.IntN(1 << 30), outage: outage{task: "compare the DNS with the log", since: time.Now()}}
+	if store != nil {
+		data, _ := store.Load(differingName)
+		json.Unmarshal(data, &c.stored)
+	}
+	c.differing = map[string]difference{}
+	maps.Copy(c.differing, c.stored)
+	return c
+}
+
+func (c *comparison) save() error {
+	if c.store == nil || maps.Equal(c.differing, c.stored) {
+		return nil
+	}
+	data, err := json.Marshal(c.differing)
+	if err == nil {
+		err = c.store.Save(differingName, data)
+	}
+	if err != nil {
+		return fmt.Errorf("saving which names differ in the DNS: %w", err)
+	}
+	c.stored = maps.Clone(c.differing)
+	return nil
 }
 
 func (w *Watch) keepComparing(ctx context.Context, c *comparison) {
@@ -35,10 +72,8 @@ func (w *Watch) keepComparing(ctx context.Context, c *comparison) {
 			return
 		}
 		w.note(&c.outage, err)
-		select {
-		case <-ctx.Done():
+		if !sleep(ctx, w.CompareEvery) {
 			return
-		case <-time.After(w.CompareEvery):
 		}
 	}
 }
@@ -51,21 +86,22 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 		return err
 	}
 	for _, name := range slices.Concat(result.Agreeing, result.Undecided) {
-		delete(c.differing, name)
+		delete(c.differing, name.String())
 	}
 	for _, e := range result.Differing {
-		name, _ := snapshot.ParseName(e.Name)
-		how := fmt.Sprint(e.Unexpected, e.Missing)
-		if how != c.differing[name] {
-			unraised := w.reportServed(e)
-			if unraised != nil {
-				err = errors.Join(err, unraised)
-				continue
-			}
+		how := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, e.Unexpected, e.Missing)))
+		d := c.differing[e.Name]
+		if d.How != how {
+			d = difference{How: how, Began: e.Time.UnixNano()}
 		}
-		c.differing[name] = how
+		if !d.shown {
+			w.reportServed(e, d)
+		}
+		d.shown = true
+		c.differing[e.Name] = d
 	}
 	w.forgetUnlisted(c)
+	err = errors.Join(err, c.save())
 	problems := errors.Join(result.Problems...)
 	switch {
 	case err != nil || len(result.Uncompared) > 0:
@@ -85,10 +121,15 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 func (w *Watch) forgetUnlisted(c *comparison) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	listed := map[snapshot.Name]string{}
+	differs := map[snapshot.Name]bool{}
+	for text := range c.differing {
+		name, _ := snapshot.ParseName(text)
+		differs[name] = true
+	}
+	listed := map[string]difference{}
 	for _, name := range w.names {
-		if how, differs := c.differing[name]; differs {
-			listed[name] = how
+		if differs[name] {
+			listed[name.String()] = c.differing[name.String()]
 		}
 	}
 	c.differing, w.status.Differing = listed, len(listed)
@@ -105,19 +146,14 @@ func (w *Watch) turn(c *comparison) []snapshot.Name {
 	return slices.Concat(w.names[first:min(c.next, len(w.names))], w.names[:max(c.next-len(w.names), 0)])
 }
 
-func (w *Watch) reportServed(e monitor.Event) error {
+// reportServed raises an alert for a difference that has just begun. Of an older one, a new run reminds the owner once a day.
+func (w *Watch) reportServed(e monitor.Event, d difference) {
 	file := e.File
 	e.File = ""
 	w.print(e)
-	events := []monitor.Event{e}
-	occasion := identity(events)
-	if w.Every > 0 { // it has just begun, perhaps for the second time today
-		occasion += e.Time.String()
+	a := alert.New(alert.Served, fmt.Sprintln(e.Name, d.How, d.Began, today()), e.String())
+	a.Events = []monitor.Event{e}
+	if !w.Outbox.Has(a.ID) {
+		w.raise(a, []byte(file))
 	}
-	a := alert.New(alert.Served, occasion, e.String())
-	a.Events = events
-	if w.Outbox.Has(a.ID) {
-		return nil
-	}
-	return w.raise(a, []byte(file))
 }

@@ -7,7 +7,7 @@ import (
 	"halden.example/halden/client"
 )
 
-// SplitStore returns the stores for a running monitor's client and for its place, both within one.
+// SplitStore returns the stores for a monitor's client and for its place, both within one.
 //
 // A client reads no further while it cannot save, so a full disk would hide every change. Its files therefore wait in
 // memory, and the place is saved only after them. A crash then leaves what one would have left when the disk filled up.

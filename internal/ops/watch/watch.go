@@ -1,5 +1,6 @@
 // Package watch runs a monitor for its owner. It makes alerts of the monitor's events (raise.go), reads
-// the lists again when they change (lists.go), asks the zone's DNS servers (served.go), and shows whether it is itself well (health.go).
+// the lists again when they change (lists.go), asks the zone's DNS servers (served.go), judges
+// the zone as resolvers do (heldback.go), and shows whether it is itself well (health.go).
 //
 // Begin at [Watch.Run].
 package watch
@@ -31,6 +32,9 @@ type Watch struct {
 	Checker      *compare.Checker
 	CompareEvery time.Duration
 
+	// AsResolver has it judge the zone as resolvers with a whole copy do: see heldback.go. It needs a whole monitor.
+	AsResolver bool
+
 	Print    func(monitor.Event)
 	Flush    func() error // fails unless all has been printed, and ends the watch then
 	Complain func(error)  // is called from several goroutines
@@ -41,17 +45,17 @@ type Watch struct {
 
 	maker    proof.Maker
 	gathered []monitor.Event // for the next alert
-	unraised error           // an alert since the last flush could not be saved
+	heldBack *heldBack       // nil unless AsResolver is set
 
-	sentUnsaved sync.Map // the ids of the alerts that were delivered although they could not be saved
-
-	mu      sync.Mutex
-	seen    map[monitor.Kind]bool
-	status  metrics.Monitor
-	names   []snapshot.Name
-	outages map[*outage]error // what keeps each task from being done
-	reading outage            // the passes
-	badList error             // why the present files are not in use
+	mu       sync.Mutex
+	seen     map[monitor.Kind]bool
+	status   metrics.Monitor
+	names    []snapshot.Name
+	outages  map[*outage]error // what keeps each task from being done
+	reading  outage            // the passes
+	passed   time.Time         // when the last pass ended, well or not
+	unlisted error             // names the watched ones that the present files leave out
+	badList  error             // why the present files are not in use
 }
 
 const (
@@ -78,6 +82,11 @@ func (w *Watch) Run(ctx context.Context) error {
 		w.status.Alerts[string(kind)] = 0
 	}
 	w.Monitor.Report, w.Monitor.Flush = w.report, w.flush
+	w.passed = time.Now()
+	if w.AsResolver {
+		w.heldBack = newHeldBack(w.Monitor.Store)
+		w.Monitor.Reached = w.heldBack.reach
+	}
 
 	running, stop := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
@@ -85,9 +94,15 @@ func (w *Watch) Run(ctx context.Context) error {
 		helpers.Go(func() { w.Outbox.Run(running, w.Complain) })
 	}
 	if w.Every > 0 && w.Checker != nil {
-		c := newComparison()
+		c := newComparison(w.Monitor.Store)
 		w.outages[&c.outage] = errNotCompared
 		helpers.Go(func() { w.keepComparing(running, c) })
+	}
+	if w.Every > 0 && w.AsResolver {
+		helpers.Go(func() { w.keepJudging(running) })
+	}
+	if w.Every > 0 {
+		helpers.Go(func() { w.keepTiming(running) })
 	}
 	if w.Every > 0 && w.Heartbeat != "" {
 		helpers.Go(func() { w.keepBeating(running) })
@@ -99,8 +114,14 @@ func (w *Watch) Run(ctx context.Context) error {
 	stop()
 	helpers.Wait()
 
-	if w.Every == 0 && w.Checker != nil && err == nil {
-		err = w.compare(ctx, newComparison())
+	if w.Every == 0 && w.AsResolver {
+		err = errors.Join(err, w.judgeOnce(ctx))
+	}
+	if w.Every == 0 && w.Checker != nil && !w.Seen(monitor.Evidence) { // whatever else has failed may be meant to hide a difference
+		err = errors.Join(err, w.compare(ctx, newComparison(w.Monitor.Store)))
+	}
+	if err == nil {
+		err = w.saveAlerts()
 	}
 	if w.Outbox != nil {
 		last, cancel := context.WithTimeout(ctx, lastTries)
@@ -117,10 +138,10 @@ func (w *Watch) passes(ctx context.Context) error {
 	err := w.Monitor.Pass(ctx)
 	for {
 		w.raiseGathered() // evidence may end a pass before its reports are flushed
-		err = errors.Join(err, w.unraised)
 		if w.Every == 0 || ctx.Err() != nil || w.flushPrinted() != nil || w.Seen(monitor.Evidence) && !w.Follow {
 			return err
 		}
+		w.noteNames()
 		w.notePass(ctx, err)
 		err = w.nextPass(ctx, err)
 	}
@@ -201,13 +222,35 @@ func (w *Watch) reload(list *monitor.List, err error) {
 		w.Complain(err)
 		w.announce(alert.Failing, fmt.Sprintf("halden monitor on %s: %v", hostname(), err))
 	}
+	w.raiseGathered()
+	w.noteNames()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.badList, w.names = err, w.Monitor.Names
+	w.badList = err
+}
+
+// noteNames takes up what the monitor watches, and tells the owner if that is more than the lists have.
+func (w *Watch) noteNames() {
+	var unlisted error
+	if names := w.Monitor.Unlisted(); len(names) > 0 {
+		unlisted = fmt.Errorf("left out of the list, and still watched: %s\nComplete the list, or give --forget if that is what you want", monitor.Several(names))
+	}
+	w.mu.Lock()
+	known := fmt.Sprint(unlisted) == fmt.Sprint(w.unlisted)
+	w.names, w.unlisted = w.Monitor.Names, unlisted
+	w.mu.Unlock()
+	if unlisted != nil && !known {
+		w.Complain(unlisted)
+		w.announce(alert.Failing, fmt.Sprintf("halden monitor on %s: %v", hostname(), unlisted))
+	}
 }
 
 func (w *Watch) report(e monitor.Event) {
-	w.print(e)
+	if e.Kind == monitor.Uncovered { // it is about the monitor, and not the log
+		w.Complain(errors.New(e.String()))
+	} else {
+		w.print(e)
+	}
 	w.gather(e)
 }
 
@@ -229,8 +272,9 @@ func (w *Watch) flushPrinted() error {
 
 // flush lets the monitor move its place only if all that it has reported is safe.
 func (w *Watch) flush() error {
-	w.raiseGathered()
-	err := errors.Join(w.unraised, w.flushPrinted())
-	w.unraised = nil
+	err := errors.Join(w.saveAlerts(), w.flushPrinted())
+	if err == nil && w.heldBack != nil {
+		return w.heldBack.save()
+	}
 	return err
 }

@@ -118,6 +118,7 @@ func TestAFollowerAlertsWithAProofAndReloadsItsList(t *testing.T) {
 			o.expect(alert.Change, "bank. changed in statement 3")
 
 			o.edit("www.shop\n")
+			o.expect(alert.Uncovered, "no longer watched after statement 3: bank.")
 			o.expect(alert.Uncovered, "www.shop. is not covered")
 			o.log.Publish("remove bank.")
 			o.log.Publish("replace shop. NS ns.thief.")
@@ -158,11 +159,14 @@ func TestThePlaceMovesOnlyOnceTheAlertIsSavedAndARepeatIsKnown(t *testing.T) {
 
 	w := o.watch(false)
 	testnet.Must(0, os.Remove(marks))
-	if err := w.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "saving an alert") || len(o.alerts) > 0 {
+	if err := w.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "saving an alert") || len(o.alerts) != 1 {
 		t.Fatal(err)
 	}
+	unsaved := o.expect(alert.Change, "ns.thief.")
 	testnet.Must(0, o.watch(false).Run(t.Context()))
-	o.expect(alert.Change, "ns.thief.")
+	if again := o.expect(alert.Change, "ns.thief."); again.ID != unsaved.ID {
+		t.Errorf("first %s, and then %s", unsaved.ID, again.ID)
+	}
 
 	testnet.Must(0, os.WriteFile(place, before, 0o600)) // as after a crash
 	if err := o.watch(false).Run(t.Context()); err != nil || len(o.alerts) > 0 {
@@ -189,7 +193,7 @@ func TestADifferenceInTheDNSIsAnAlertEachTimeItBegins(t *testing.T) {
 	w := o.watch(false)
 	w.Run(t.Context()) // it fails for the typing error, which must not keep the other name from being compared
 	w.Every, w.Checker = time.Hour, &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}}
-	c := newComparison()
+	c := newComparison(nil)
 	for _, round := range []struct {
 		server string
 		alerts int

@@ -1,0 +1,89 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/halden/internal/dns/monitor"
+	"halden.example/halden/internal/testkit/testlog"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// F5060
+func TestTheBareNewsArrivesIfTheWholeIsRefused(t *testing.T) {
+	padding := strings.Repeat("<", 100<<10)
+	a := New(Change, "1", "bank. changed\n"+padding)
+	a.Events = []monitor.Event{{Added: []string{padding}}}
+	for _, status := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusBadGateway} {
+		arrived := make(chan Alert, 1)
+		url := testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var got Alert
+			body, _ := io.ReadAll(r.Body)
+			json.Unmarshal(body, &got)
+			if len(body) > 16<<10 || len(got.Text) > 2000 {
+				w.WriteHeader(status)
+				return
+			}
+			arrived <- got
+		}))
+		o := testnet.Must(Open(t.TempDir(), testnet.Must(Post(url))))
+		testnet.Must(0, errors.Join(o.Add(a, nil), o.Flush(t.Context())))
+		if got := <-arrived; got.ID != a.ID || got.Summary != "bank. changed" {
+			t.Errorf("%+v", got)
+		}
+	}
+	script := filepath.Join(t.TempDir(), "page")
+	testnet.Must(0, os.WriteFile(script, []byte("#!/bin/sh\n[ $(wc -c) -le 2000 ]\n"), 0o755))
+	testnet.Must(0, testnet.Must(Program(script)).send(t.Context(), &saved{Alert: *a}))
+}
+
+// F5071
+func TestAlertsArriveInOrder(t *testing.T) {
+	for story, refusal := range map[string]func(sinceStart, sinceLast time.Duration) error{
+		"one in 3 s": func(_, sinceLast time.Duration) error {
+			if sinceLast < 3*time.Second {
+				return &statusError{status: http.StatusTooManyRequests, retryAfter: retryAfter(fmt.Sprint((3*time.Second - sinceLast).Seconds()))}
+			}
+			return nil
+		},
+		"an outage": func(sinceStart, _ time.Duration) error {
+			if sinceStart < 20*time.Second {
+				return errors.New("it is down")
+			}
+			return nil
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			taken, refused, start, last := "", 0, time.Now(), time.Time{}
+			o := testnet.Must(Open(t.TempDir(), Channel{"post", func(_ context.Context, a *saved) error {
+				err := refusal(time.Since(start), time.Since(last))
+				if err == nil {
+					taken, last = taken+a.Summary, time.Now()
+				} else if _, busy := errors.AsType[*statusError](err); busy {
+					refused++
+				}
+				return err
+			}}))
+			go o.Run(t.Context(), func(error) {})
+			for _, letter := range "abcdefghijkl" {
+				testnet.Must(0, o.Add(New(Change, string(letter), string(letter)), nil))
+				time.Sleep(time.Second)
+			}
+			time.Sleep(48 * time.Second)
+			synctest.Wait()
+			if taken != "abcdefghijkl" || refused > 12 {
+				t.Errorf("%s: %s arrive, after %d refusals", story, taken, refused)
+			}
+		})
+	}
+}

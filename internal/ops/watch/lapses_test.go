@@ -1,0 +1,171 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/client"
+	"halden.example/halden/internal/dns/compare"
+	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/ops/alert"
+	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// F5058: the monitor has never stored a place, and then gets a longer list.
+func TestAMonitorThatCanSaveNothingMissesNothing(t *testing.T) {
+	t.Parallel()
+	for _, light := range []bool{false, true} {
+		t.Run(fmt.Sprint("light=", light), func(t *testing.T) {
+			t.Parallel()
+			o := newOwner(t, "bank\n")
+			w, disk, alerts := o.watch(light), smallDisk{client.Folder(o.folder), new(atomic.Bool)}, filepath.Join(o.folder, "alerts")
+			disk.full.Store(true)
+			testnet.Must(0, errors.Join(os.Remove(alerts), os.WriteFile(alerts, nil, 0o600)))
+			w.Monitor.Store, w.Follow, w.Every = disk, true, time.Hour
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			running.Go(func() { w.Run(t.Context()) })
+			o.await("watching bank.")
+			hijack := func(name string) {
+				o.log.Publish("replace " + name + " NS ns.thief.")
+				o.log.Publish("replace " + name + " NS ns.example.")
+				o.expect(alert.Change, "+ "+name+" 3600 IN NS ns.thief.")
+				o.expect(alert.Change, "- "+name+" 3600 IN NS ns.thief.")
+			}
+			hijack("bank.")
+			o.edit("bank\nshop\n")
+			o.await("watching shop.")
+			hijack("shop.")
+			hijack("bank.")
+		})
+	}
+}
+
+// F5461: the list is half written while the monitor runs, and still so when it starts again.
+func TestANameThatAListLeavesOutIsStillWatched(t *testing.T) {
+	t.Parallel()
+	for _, light := range []bool{false, true} {
+		t.Run(fmt.Sprint("light=", light), func(t *testing.T) {
+			t.Parallel()
+			o := newOwner(t, "bank\nshop\n")
+			testnet.Must(0, o.watch(light).Run(t.Context()))
+			o.edit("bank\n")
+			w := o.watch(light)
+			w.Monitor.Forget, w.Monitor.Retain = false, true
+			o.follow(w, time.Hour)
+			o.expect(alert.Failing, "still watched: shop.")
+			o.edit("other\n")
+			o.expect(alert.Failing, "still watched: bank. shop.")
+			o.log.Publish("replace shop. NS ns.thief.", "add other. NS ns.thief.")
+			o.expect(alert.Change, "and 1 more")
+			if _, err := w.health(); !strings.Contains(fmt.Sprint(err), "--forget") {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// F5066
+func TestEachRunKnowsWhichNamesDifferedInTheDNS(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	o := newOwner(t, "bank\n")
+	o.log.Run(t)
+	var served atomic.Value
+	port := testnet.Must(dnsserver.Listen("127.0.0.1:0"))
+	go port.Serve(t.Context(), dns.HandlerFunc(func(out dns.ResponseWriter, query *dns.Msg) {
+		reply := new(dns.Msg).SetReply(query)
+		if query.Question[0].Qtype != dns.TypeDS {
+			reply.Ns = []dns.RR{testnet.Must(dns.NewRR(fmt.Sprint("bank. NS ", served.Load())))}
+		}
+		out.WriteMsg(reply)
+	}), nil)
+	for _, run := range []struct {
+		server string
+		alerts int
+	}{{"ns.thief.", 1}, {"ns.thief.", 0}, {"ns.example.", 0}, {"ns.thief.", 1}} {
+		served.Store(run.server)
+		w, before := o.watch(true), len(o.alerts)
+		w.Checker = &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}}
+		testnet.Must(0, w.Run(t.Context()))
+		firstOfTheDay := time.Since(time.Now().Truncate(24*time.Hour)) < 5*time.Minute // which reminds the owner
+		if got := len(o.alerts) - before; got < run.alerts || got > run.alerts && !firstOfTheDay {
+			t.Fatalf("%d alerts in place of %d, with %s", got, run.alerts, run.server)
+		}
+	}
+}
+
+// F5056: the repair comes with a second SOA record.
+func TestARepairThatResolversHoldBackIsAnAlarm(t *testing.T) {
+	t.Parallel()
+	begin := func() (o *owner, watch func() *Watch) {
+		o = newOwner(t, "bank\n")
+		o.log.Publish("add . NS a.")
+		watch = func() *Watch {
+			w := o.watch(false)
+			w.AsResolver = true
+			return w
+		}
+		testnet.Must(0, watch().Run(t.Context()))
+		o.log.Publish("replace bank. NS ns.thief.")
+		testnet.Must(0, watch().Run(t.Context()))
+		o.expect(alert.Change, "+ bank. 3600 IN NS ns.thief.")
+		o.log.Publish("replace bank. NS ns.example.", "add shop. SOA a. b. 1 1 1 1 1")
+		return o, watch
+	}
+	o, watch := begin()
+	for range 2 {
+		if err := watch().Run(t.Context()); !strings.Contains(fmt.Sprint(err), "hold the zone of statement 4 back") {
+			t.Fatal(err)
+		}
+	}
+	o.expect(alert.Change, "- bank. 3600 IN NS ns.thief.")
+	o.expect(alert.Failing, "second SOA record")
+	o.log.Publish("remove shop. SOA")
+	testnet.Must(0, watch().Run(t.Context()))
+	o.log.Publish("add shop. SOA a. b. 1 1 1 1 1") // resolvers keep the repair
+	testnet.Must(0, watch().Run(t.Context()))
+
+	o, watch = begin()
+	w := watch()
+	o.follow(w, 20*time.Millisecond)
+	if got := receive(t, o.alerts).Plain + receive(t, o.alerts).Plain; !strings.Contains(got, "second SOA record") {
+		t.Fatal(got)
+	}
+	if _, err := w.health(); !strings.Contains(fmt.Sprint(err), "second SOA record") {
+		t.Error(err)
+	}
+	o.log.Publish("remove shop. SOA")
+	o.expect(alert.Recovered, "sound again")
+}
+
+// F5059
+func TestAPassThatDoesNotEndIsAFailure(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, "bank\n")
+	w, pace := o.watch(false), &outage{task: "keep up"}
+	testnet.Must(0, w.Run(t.Context()))
+	w.notePass(t.Context(), nil)
+	w.passed = time.Now().Add(-behindAfter - time.Second)
+	if _, err := w.health(); !errors.Is(err, errBehind) {
+		t.Error(err)
+	}
+	w.passed = time.Now().Add(-failingAfter)
+	w.timePass(pace)
+	w.notePass(t.Context(), nil)
+	w.timePass(pace)
+	testnet.Must(0, w.Outbox.Flush(t.Context()))
+	o.expect(alert.Failing, "far behind")
+	o.expect(alert.Recovered, "can keep up again")
+}
