@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/escrow"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testport"
 )
 
@@ -208,6 +210,38 @@ func TestARestoreThatIsDeclaredUnderAMountPointReachesTheDisk(t *testing.T) {
 	n.halden("witness", "end-sit-out", "--accept-the-risk", n.as("ann"))
 	n.start("ann")
 	n.awaitSigning("ann")
+}
+
+// F5093.
+func TestAnExportWithoutRoomRetiresNothing(t *testing.T) {
+	t.Parallel()
+	n := setUp(t, "a", 3, "ann", "bob", "cat")
+	n.stop("ann")
+	full := newSmallDisk(t, "4k")
+	write(t, full.outside("filler"), strings.Repeat("x", 4096))
+	if said, err := output(full.command("halden", "witness", "export", filepath.Join(full.dir, "record"), n.as("ann"))...); !strings.Contains(said, "no space left") {
+		t.Fatalf("%v: %s", err, said)
+	}
+	n.start("ann")
+	n.awaitSigning("ann")
+}
+
+// F5099.
+func TestNextKeysThatRootMakesBelongToTheNode(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		prereq.Missing(t, "it needs root")
+	}
+	const service = 54321
+	n := layOut(t, "", "a", 1, "ann")
+	for name, key := range map[string]string{"a": "authority.key", "ann": "witness.key"} {
+		path := n.hosts[name].path(key)
+		n.check(os.Chown(path, service, service))
+		n.halden("keygen", "next", n.as(name))
+		if owner := must(os.Stat(path + ".next")).Sys().(*syscall.Stat_t).Uid; owner != service {
+			t.Errorf("%s.next belongs to user %d", key, owner)
+		}
+	}
 }
 
 // F2900. The backup has all but the signing record, and then lacks the promise too.

@@ -66,14 +66,17 @@ imports it sits out, as after a restore.`,
 			if err := node.LeaveMirror(folder); err != nil {
 				return err
 			}
-			// The file comes first, so that a mistyped path does not retire the folder.
+			// The file and its room come first, so that neither a mistyped path nor a full disk retires the folder.
 			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 			if err != nil {
 				return err
 			}
-			record, err := witness.Export(folder)
+			record, err := witness.ExportWithRoom(folder, func(size int) error {
+				_, err := f.Write(make([]byte, size))
+				return errors.Join(err, f.Sync())
+			})
 			if err == nil {
-				_, err = f.Write(record)
+				_, err = f.WriteAt(record, 0)
 			}
 			if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 				os.Remove(args[0])

@@ -43,6 +43,9 @@ After the handover, move it over the old file, which destroys the retired keys.`
 				advice = "They were made earlier. If a roster has taken office with them, move them over the old ones first."
 			}
 			line, err := makeNext(c)
+			if err == nil {
+				err = config.CopyOwner(c.Key, c.NextKeyFile())
+			}
 			if err != nil {
 				return err
 			}

@@ -58,6 +58,7 @@ type Archive struct {
 
 	// An old disk looks intact. So nothing is served until the ledger has reached the newest head that any server had at the start.
 	caughtUp atomic.Bool
+	stranded atomic.Bool // no server has shown it the log at its last try
 	wanted   chan uint64 // numbers that readers have found missing
 	full     *fullCertificates
 	evidence evidence
@@ -185,7 +186,7 @@ func (a *Archive) write(change func() error) error {
 func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	readapi.Register(mux, readapi.Config{
-		Ledger: a.ledger, Serving: a.caughtUp.Load, Evidence: a.evidence.all, Full: a.full, Want: a.want, Wall: time.Now, Limits: Limits,
+		Ledger: a.ledger, Serving: a.caughtUp.Load, Stranded: a.stranded.Load, Evidence: a.evidence.all, Full: a.full, Want: a.want, Wall: time.Now, Limits: Limits,
 		Sure: func() bool { return false }, // all its servers may be hiding statements
 	})
 	mux.Handle("GET /edited/{first}/{last}/{name...}", a.index)

@@ -143,6 +143,23 @@ func TestAnOldDiskServesNothingUntilItHasCaughtUp(t *testing.T) {
 	a.mirrors(l, "/lookup/a")
 }
 
+// F5090. The log has been closed, and its servers are gone.
+func TestAnArchiveWithoutServersServesWhatItHoldsByNumber(t *testing.T) {
+	t.Parallel()
+	l, data := newLog(), t.TempDir()
+	l.HandOver(testnet.Generation(2, 4, 3))
+	l.Publish()
+	a := run(t, data, l.Serve(t))
+	a.mirrors(l, "/statement/3")
+	a.stop()
+
+	a = run(t, data, testlog.Serve(t, http.NotFoundHandler()))
+	a.mirrors(l, "/statement/1", "/entry/3", "/certificate/3", "/handover/2", "/roster/2")
+	for _, path := range []string{"/head", "/lookup/a", "/statement/4"} {
+		a.await(path, "503")
+	}
+}
+
 func TestDamageIsMended(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()

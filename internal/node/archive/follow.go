@@ -12,6 +12,7 @@ const maxWaiting = 16 << 20
 // follow adds statement after statement to the ledger, from where that is.
 func (a *Archive) follow(ctx context.Context) error {
 	newest, err := a.client.Newest(ctx)
+	a.stranded.Store(err != nil)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,16 @@ func WriteSecret(path, text string) error {
 	})
 }
 
+// CopyOwner gives a file to the user who owns another. A node cannot read a secret that root has written for it.
+func CopyOwner(from, to string) error {
+	info, err := os.Stat(from)
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return os.Lchown(to, int(owner.Uid), int(owner.Gid))
+}
+
 // writeWhole writes and syncs a draft, and has rename give that its name.
 func writeWhole(path string, data []byte, mode fs.FileMode, rename func(draft, path string) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".draft")

@@ -21,6 +21,11 @@ func describe(r wire.Release) string {
 	return fmt.Sprintf("%s, protocol %d", r.Name, r.Version)
 }
 
+// mayMix reports whether replicas of two versions work together: neighbours do, and so do any that this release speaks.
+func mayMix(oldest, newest int) bool {
+	return newest <= oldest+1 || wire.Oldest <= oldest && newest <= wire.Version
+}
+
 // versions says what the replicas and the witnesses run, and what the next version waits for.
 func (s *Summary) versions(r authority.Status) {
 	var known []int // the replicas' versions
@@ -34,7 +39,7 @@ func (s *Summary) versions(r authority.Status) {
 			waitsFor = append(waitsFor, "the replica "+replica.Address)
 		}
 	}
-	s.troubleIf(len(known) > 0 && slices.Max(known) > slices.Min(known)+1,
+	s.troubleIf(len(known) > 0 && !mayMix(slices.Min(known), slices.Max(known)),
 		"The replicas are more than one version apart, and the oldest may be unable to read their log: upgrade it.")
 	begun, lack := len(waitsFor) < len(r.Replicas), 0
 

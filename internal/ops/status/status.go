@@ -112,6 +112,7 @@ func (s *Summary) history(d node.DiskStatus, c catchup.Status) {
 	}
 	if missing := max(c.MissingStatements, c.MissingCertificates); missing > 0 {
 		s.line("filling", "up to %d old statements have yet to be fetched", missing)
+		s.troubleIf(d.Cramped, "The disk has too little room for the witness to fetch its share of the old statements: make room.")
 	}
 	if c.Fetching >= 1e6 {
 		s.line("fetching", "%d of about %d MB have come", c.Fetched/1e6, c.Fetching/1e6)

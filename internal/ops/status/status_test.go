@@ -16,6 +16,7 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","leader":"@a","threshold":7,"witnesses":{"able":9}}`, "! It serves no readers"},
 	{`{"role":"witness","obstacle":"not_listed"}`, "! It cannot sign (not_listed): the roster"},
 	{`{"role":"witness","clock_offset_ns":-4000000000}`, "! The clock is off"},
+	{`{"role":"witness","serving":true,"disk":{"cramped":true},"catchup":{"missing_statements":9}}`, "! The disk has too little room"},
 	{`{"role":"witness","evidence":1}`, "! THERE IS PROOF"},
 	{`{"role":"witness","name":"\u001b[2J"}`, "witness    ?[2J"},
 	{`{"role":"authority","leading":true,"leader":"@a","threshold":7,"witnesses":{"able":9}}`, "+2: 9 witnesses can sign"},
@@ -44,6 +45,7 @@ var cases = []struct{ json, want string }{
 	{`{"role":"authority","version":5,"may_lack":50,"versions":{"5":70,"6":1900}}`, "protocol   5 is in use; 70 witnesses speak up to 5, 1900 up to 6\nnext       6 waits for 20 more witnesses"},
 	{`{"role":"authority","version":5,"versions":{"6":9},"replicas":[{"address":"b:1","release":{"name":"v1","version":5}}]}`, "6 waits for the replica b:1"},
 	{`{"role":"authority","replicas":[{"release":{"version":5}},{"release":{"version":7}}]}`, "! The replicas are more than one version apart"},
+	{`{"role":"authority","leader":"@a","witnesses":{"able":1},"serving":true,"replicas":[{"in_touch":true,"release":{"version":7}},{"in_touch":true,"release":{"version":9}}]}`, "All is well."},
 }
 
 func TestSummarize(t *testing.T) {

@@ -217,6 +217,11 @@ func (e *export) Code(c *wire.Codec) {
 // Export can be repeated, but nothing here shows whether the first file was lost or
 // was used. So the second is a backup, and whoever imports it sits out.
 func Export(fsys disk.FS) ([]byte, error) {
+	return ExportWithRoom(fsys, func(int) error { return nil })
+}
+
+// ExportWithRoom is [Export], but changes nothing unless takeRoom succeeds for the size of the file.
+func ExportWithRoom(fsys disk.FS, takeRoom func(size int) error) ([]byte, error) {
 	r, err := openRecord(fsys)
 	if r != nil {
 		defer r.log.Close()
@@ -236,6 +241,9 @@ func Export(fsys disk.FS) ([]byte, error) {
 	heir := r.owner
 	heir.renew() // which also has every field of the owner written, before the notices
 	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), *cmp.Or(contents, acceptor.Lost()), heir, ofPeers}))
+	if err := takeRoom(len(file)); err != nil {
+		return nil, err
+	}
 	r.Exported = true
 	if err := r.save(); err != nil {
 		return nil, err

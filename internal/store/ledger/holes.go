@@ -8,6 +8,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/store/share"
 )
 
 // A Lack is what a hole lacks.
@@ -21,13 +22,19 @@ const (
 // Hole passes over up to limit numbers that are whole, going down from the highest that is at most
 // from and may be in a hole. If the next lack what is asked about, it returns up to
 // limit of them. next is where to look next, or 0 if there is nothing further down.
-// While a witness lacks its [Reserve], it returns only those of the last [Config.SaveEvery] statements: signing comes before fetching.
+// While a witness lacks its [Reserve], it returns only those of the last [Config.SaveEvery] statements, and those of its share
+// below the floor: it would only thin the others. Unless it has its [leastRoom], it leaves its share too: signing comes before fetching.
 func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count int, next uint64) {
+	floor := l.Floor()
 	l.mu.RLock()
 	s, ok := l.holes[lack].highest(min(from, l.head.Number))
 	old := s.last+uint64(l.config.SaveEvery) <= l.head.Number
+	if ok && old && l.lacksReserve.Load() {
+		s, ok = l.holes[lack].highest(min(from, floor-1))
+		ok = ok && !l.lacksLeastRoom.Load()
+	}
 	l.mu.RUnlock()
-	if !ok || old && l.lacksReserve.Load() {
+	if !ok {
 		return 0, 0, 0
 	}
 	n, failure := s.last, l.fsys.Watch() // after a failed read, a stray may pass for held
@@ -57,11 +64,24 @@ func (l *Ledger) Lacks(lack Lack, n uint64) bool {
 		s, err := l.Parsed(n)
 		return err != nil || l.hasRoster(s.Roster)
 	}
+	if l.lacksWayIn(n) {
+		return true
+	}
 	hashes, err := l.store.get(kindHashes, n)
 	if err == nil && !l.holdsLarge(n) {
 		_, _, err = l.storedEntry(n)
 	}
 	return err != nil || len(hashes) != (bits.TrailingZeros64(n)+1)*tlog.HashSize || l.store.isStray(kindStatement, n)
+}
+
+// lacksWayIn reports whether n begins a stripe, and the hashes of the log before it are missing. Without those, no statement of the
+// stripe can be served. They lie outside the share, and only the saved state knows where.
+func (l *Ledger) lacksWayIn(n uint64) bool {
+	if !l.config.keepsShare() || share.StripeOf(n).First != n {
+		return false
+	}
+	_, err := l.FrontierAt(n - 1)
+	return err != nil
 }
 
 // isListed reports whether n is in the list of holes.

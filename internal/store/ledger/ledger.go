@@ -101,6 +101,8 @@ type Ledger struct {
 	opened atomic.Bool
 	// lacksReserve is set while the disk of a witness that thins has less free than its [Reserve].
 	lacksReserve atomic.Bool
+	// lacksLeastRoom is the same for its [leastRoom].
+	lacksLeastRoom atomic.Bool
 	// startedOver is set if it was opened without its state, and has not scanned its history.
 	startedOver bool
 

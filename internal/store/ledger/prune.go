@@ -305,11 +305,13 @@ type Usage struct {
 	// below which it thins to that. Both are 0 for a ledger that does not thin.
 	Share   float64 `json:"share,omitzero"`
 	Reserve int64   `json:"reserve_bytes,omitzero"`
+	// Cramped says that the witness has too little room to fetch what it lacks of its share.
+	Cramped bool `json:"cramped,omitzero"`
 }
 
 // Usage may be called from any goroutine.
 func (l *Ledger) Usage() Usage {
-	u, perDay := Usage{Oldest: l.Floor()}, 0.0
+	u, perDay := Usage{Oldest: l.Floor(), Cramped: l.lacksLeastRoom.Load()}, 0.0
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	l.store.mu.RLock()

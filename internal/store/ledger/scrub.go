@@ -70,7 +70,7 @@ func (l *Ledger) stepScrub(now time.Time) {
 				if !l.wants(n) {
 					continue
 				}
-				if empty := v.find(slotOf(kindStatement, n)) == 0 && l.isListed(Statements, n) && l.isListed(Certificates, n); !empty && !v.passes(n) {
+				if empty := v.find(slotOf(kindStatement, n)) == 0 && l.isListed(Statements, n) && l.isListed(Certificates, n); !empty && (!v.passes(n) || l.lacksWayIn(n)) {
 					l.readBack(n)
 				}
 			}

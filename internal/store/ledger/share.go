@@ -143,7 +143,12 @@ func (l *Ledger) wantedUpTo(n uint64) uint64 {
 
 // Reserve returns the free bytes below which a witness thins, if its history above the floor and its zone take so many.
 func Reserve(history, zone int64) int64 {
-	return max(history/reserveToHistory, min(history, leastReserve)) + zonesInReserve*zone
+	return leastRoom(history, zone) + (zonesInReserve-1)*zone
+}
+
+// leastRoom returns the free bytes below which a witness fetches none of its share. It is less than the [Reserve], since no thinning can free the room for four zones.
+func leastRoom(history, zone int64) int64 {
+	return max(history/reserveToHistory, min(history, leastReserve)) + zone
 }
 
 // LimitsForRoom returns the limits by which a witness thins: none, or as much less history as its disk lacks of the [Reserve].
@@ -173,6 +178,7 @@ func (l *Ledger) measureRoom() (_ Limits, segmentBytes int64) {
 	free, thins := l.room()
 	history, zone := l.size(l.segments, l.store.floor), int64(l.head.Snapshot.Size())
 	l.lacksReserve.Store(thins && free < Reserve(history, zone))
+	l.lacksLeastRoom.Store(thins && free < leastRoom(history, zone))
 	if !thins {
 		return l.config.Limits, maxSegment
 	}

@@ -89,24 +89,29 @@ func (s *sharer) publish(to uint64) {
 
 // fill does what package catchup would while the log goes on, and returns how many statements it has fetched.
 func (s *sharer) fill() (fetched int) {
-	g := shared()
 	for round := 0; s.Holes(ledger.Statements)+s.Holes(ledger.Certificates) > 0; round++ {
 		if round > 1000 {
 			s.t.Fatal("the holes never close")
 		}
 		s.publish(min(sharedEnd, s.Head().Number+1))
-		if first, count, _ := s.Hole(ledger.Statements, math.MaxUint64, 50); count > 0 {
-			var entries []ledger.Entry
-			for _, tip := range g.Tips[first:][:count] {
-				entries = append(entries, ledger.Entry{Statement: tip.Bytes, Payload: tip.Payload()})
-			}
-			check(s.t, s.Fill(g.Tips[first-1].Frontier, entries))
-			fetched += count
+		fetched += s.fillOnce()
+	}
+	return fetched
+}
+
+func (s *sharer) fillOnce() (fetched int) {
+	g := shared()
+	if first, count, _ := s.Hole(ledger.Statements, math.MaxUint64, 50); count > 0 {
+		var entries []ledger.Entry
+		for _, tip := range g.Tips[first:][:count] {
+			entries = append(entries, ledger.Entry{Statement: tip.Bytes, Payload: tip.Payload()})
 		}
-		first, count, _ := s.Hole(ledger.Certificates, math.MaxUint64, 50)
-		for _, c := range g.Certificates[first:][:count] {
-			check(s.t, s.AddCertificate(c))
-		}
+		check(s.t, s.Fill(g.Tips[first-1].Frontier, entries))
+		fetched += count
+	}
+	first, count, _ := s.Hole(ledger.Certificates, math.MaxUint64, 50)
+	for _, c := range g.Certificates[first:][:count] {
+		check(s.t, s.AddCertificate(c))
 	}
 	return fetched
 }
@@ -273,6 +278,43 @@ func TestANewWitnessWithASmallDiskFetchesItsShare(t *testing.T) {
 	if s.requireShare(1); s.Floor() < head {
 		t.Errorf("it has thinned only up to %d", s.Floor())
 	}
+}
+
+// F5011.
+func TestAThinnedWitnessThatLosesItsStateServesItsShareAgain(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	s, _, _ := thinned(t)
+	g, head := shared(), s.Head().Number
+	check(t, s.disk.Remove("ledger.state"))
+	s.open(s.disk.Memory)
+	check(t, s.Jump(g.Tips[head-1].Frontier, g.Tips[head].Bytes, g.Tips[head].Snapshot, g.Certificates[head]))
+	s.fill()
+	s.requireShare(1)
+}
+
+// F5012. No thinning can give this disk its reserve.
+func TestAWitnessWithoutRoomForFourZonesFetchesItsShare(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	g := shared()
+	const head = sharedHandover - 200
+	zone := int64(g.Tips[head].Snapshot.Size())
+	s := &sharer{t: t, name: "w2"}
+	free := int64(0)
+	s.disk = &smallDisk{new(disk.Memory), math.MaxInt64}
+	s.Ledger = testnet.Must(ledger.Open(s.disk.Memory, g.Tips[0].Roster, ledger.Config{SaveEvery: 32, Witness: s.name, Free: func() (int64, error) { return free, nil }}))
+	check(t, s.Jump(g.Tips[head-1].Frontier, g.Tips[head].Bytes, g.Tips[head].Snapshot, g.Certificates[head]))
+	s.publish(head + 100)
+	if _, count, _ := s.Hole(ledger.Statements, head-1, 50); count > 0 || !s.Usage().Cramped {
+		t.Fatalf("on a full disk it would fetch %d statements, and says %+v", count, s.Usage())
+	}
+	for n := range uint64(90) {
+		free = ledger.Reserve(s.Usage().Bytes, zone) - zone
+		s.publish(head + 101 + n)
+		s.fillOnce()
+	}
+	s.requireShare(1)
 }
 
 // Something else has taken the last byte, and the log has stopped. The power fails before each write.
