@@ -22,20 +22,21 @@ const (
 // Hole passes over up to limit numbers that are whole, going down from the highest that is at most
 // from and may be in a hole. If the next lack what is asked about, it returns up to
 // limit of them. next is where to look next, or 0 if there is nothing further down.
-// While a witness lacks its [Reserve], it returns only those of the last [Config.SaveEvery] statements, and those of its share
-// below the floor: it would only thin the others. Unless it has its [leastRoom], it leaves its share too: signing comes before fetching.
+// While a witness lacks its [Reserve], it returns only those of the last [Config.SaveEvery] statements, and those of its
+// share: it would only thin the others. Unless it has its [leastRoom], it leaves its share too: signing comes before fetching.
 func (l *Ledger) Hole(lack Lack, from uint64, limit int) (first uint64, count int, next uint64) {
-	floor := l.Floor()
 	l.mu.RLock()
 	s, ok := l.holes[lack].highest(min(from, l.head.Number))
 	old := s.last+uint64(l.config.SaveEvery) <= l.head.Number
-	if ok && old && l.lacksReserve.Load() {
-		s, ok = l.holes[lack].highest(min(from, floor-1))
-		ok = ok && !l.lacksLeastRoom.Load()
-	}
 	l.mu.RUnlock()
-	if !ok {
+	if !ok || old && l.lacksLeastRoom.Load() {
 		return 0, 0, 0
+	}
+	if old && l.lacksReserve.Load() && s.last >= l.Floor() {
+		s.first = max(s.first, share.StripeOf(s.last).First, l.Floor())
+		if !l.store.duty.Load().owes(s.last) {
+			return 0, 0, s.first - 1
+		}
 	}
 	n, failure := s.last, l.fsys.Watch() // after a failed read, a stray may pass for held
 	for left := limit; n >= s.first && left > 0 && !l.Lacks(lack, n) && failure() == nil; left-- {

@@ -94,14 +94,15 @@ func (s *sharer) fill() (fetched int) {
 			s.t.Fatal("the holes never close")
 		}
 		s.publish(min(sharedEnd, s.Head().Number+1))
-		fetched += s.fillOnce()
+		fetched += s.fillFrom(math.MaxUint64)
 	}
 	return fetched
 }
 
-func (s *sharer) fillOnce() (fetched int) {
+// fillFrom fetches some of the highest hole at or below a number.
+func (s *sharer) fillFrom(from uint64) (fetched int) {
 	g := shared()
-	if first, count, _ := s.Hole(ledger.Statements, math.MaxUint64, 50); count > 0 {
+	if first, count, _ := s.Hole(ledger.Statements, from, 50); count > 0 {
 		var entries []ledger.Entry
 		for _, tip := range g.Tips[first:][:count] {
 			entries = append(entries, ledger.Entry{Statement: tip.Bytes, Payload: tip.Payload()})
@@ -109,7 +110,7 @@ func (s *sharer) fillOnce() (fetched int) {
 		check(s.t, s.Fill(g.Tips[first-1].Frontier, entries))
 		fetched += count
 	}
-	first, count, _ := s.Hole(ledger.Certificates, math.MaxUint64, 50)
+	first, count, _ := s.Hole(ledger.Certificates, from, 50)
 	for _, c := range g.Certificates[first:][:count] {
 		check(s.t, s.AddCertificate(c))
 	}
@@ -299,22 +300,24 @@ func TestAWitnessWithoutRoomForFourZonesFetchesItsShare(t *testing.T) {
 	t.Parallel()
 	g := shared()
 	const head = sharedHandover - 200
-	zone := int64(g.Tips[head].Snapshot.Size())
-	s := &sharer{t: t, name: "w2"}
-	free := int64(0)
-	s.disk = &smallDisk{new(disk.Memory), math.MaxInt64}
-	s.Ledger = testnet.Must(ledger.Open(s.disk.Memory, g.Tips[0].Roster, ledger.Config{SaveEvery: 32, Witness: s.name, Free: func() (int64, error) { return free, nil }}))
+	s := &sharer{t: t, name: "w2", disk: &smallDisk{new(disk.Memory), math.MaxInt64}}
+	free := func() int64 { return 0 }
+	s.Ledger = testnet.Must(ledger.Open(s.disk.Memory, g.Tips[0].Roster, ledger.Config{SaveEvery: 32, Witness: s.name, Free: func() (int64, error) { return free(), nil }}))
 	check(t, s.Jump(g.Tips[head-1].Frontier, g.Tips[head].Bytes, g.Tips[head].Snapshot, g.Certificates[head]))
 	s.publish(head + 100)
-	if _, count, _ := s.Hole(ledger.Statements, head-1, 50); count > 0 || !s.Usage().Cramped {
-		t.Fatalf("on a full disk it would fetch %d statements, and says %+v", count, s.Usage())
+	if fetched := s.fillFrom(head - 100); fetched > 0 || !s.Usage().Cramped {
+		t.Fatalf("on a full disk it has fetched %d statements, and says %+v", fetched, s.Usage())
 	}
-	for n := range uint64(90) {
-		free = ledger.Reserve(s.Usage().Bytes, zone) - zone
-		s.publish(head + 101 + n)
-		s.fillOnce()
+	free = func() int64 { return s.Usage().Reserve - int64(s.Head().Snapshot.Size()) }
+	s.publish(head + 101)
+	for from := uint64(head - 1); from > 0; from-- {
+		s.fillFrom(from)
 	}
-	s.requireShare(1)
+	for n := uint64(1); n < head; n++ {
+		if err := s.serves(n); s.owed().Holds(n) != (err == nil) {
+			t.Fatalf("statement %d, of which it is a holder: %v, gives %v", n, s.owed().Holds(n), err)
+		}
+	}
 }
 
 // Something else has taken the last byte, and the log has stopped. The power fails before each write.
