@@ -176,3 +176,38 @@ func TestNoCachedDenialUnderOptOutHidesANewDSRecord(t *testing.T) {
 		m.want("fresh.tld DS", "NOERROR ad 1")
 	}, "unbound")
 }
+
+// F5028: each of these resolvers gives a client that asks for no DNSSEC whatever it is told.
+func TestNotReadyWhileTheResolverTakesABrokenSignature(t *testing.T) {
+	t.Parallel()
+	for _, apex := range []string{".", "tld."} {
+		t.Run(apex, func(t *testing.T) {
+			onEachResolver(t, func(m *machine) {
+				s := m.addZone(apex, "NSEC", shopRecords)
+				m.setUp(s, "")
+				m.sh(map[string]string{
+					"unbound": "echo server: val-permissive-mode: yes >/etc/unbound/unbound.conf.d/zzz.conf",
+					"bind":    "sed -i 's/dnssec-validation yes/dnssec-validation no/' /etc/bind/named.conf.options",
+					"kresd":   `echo "trust_anchors.remove('.') trust_anchors.remove('tld.')" >>/etc/knot-resolver/kresd.conf`,
+					"pdns":    "echo dnssec=process >/etc/powerdns/recursor.d/zzz.conf",
+				}[m.kind])
+				m.restartBoth()
+				awaitText(m.t, "a broken signature", m.readyz(s, 0))
+			})
+		})
+	}
+}
+
+func TestNotReadyWhileNoQuestionOverTCPPassesTheGuard(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", shopRecords)
+		m.setUp(s, "")
+		m.sh(`nft 'add table inet own; add chain inet own out { type filter hook output priority 0; }
+			add rule inet own out meta skuid unbound tcp dport 53 reject with tcp reset'`)
+		m.restartBoth()
+		awaitText(m.t, "over TCP do not pass the guard", m.readyz(s, 0))
+		m.sh("nft delete table inet own")
+		m.restart()
+		awaitText(m.t, "serving", m.readyz(s, 0))
+	}, "unbound")
+}

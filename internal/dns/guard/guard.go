@@ -31,6 +31,7 @@ type Guard struct {
 	zones       []*zone // the deepest first
 	addresses   addressBook
 	lookups     lookups
+	client      source // the resolver, as its clients have it
 	learned     cache[learnedKey, *serverSet]
 	comparisons comparisons // while observing
 	// exchange puts a request to a server. See [upstream.exchange].
@@ -45,6 +46,7 @@ func newGuard(zones []*zone, resolver source, log *slog.Logger) *Guard {
 	slices.SortStableFunc(zones, func(a, b *zone) int { return len(b.apex) - len(a.apex) })
 	return &Guard{
 		zones:       zones,
+		client:      resolver,
 		lookups:     lookups{resolver: resolver, running: map[addressKey]chan struct{}{}},
 		comparisons: comparisons{running: map[*request]comparison{}},
 		log:         log,
@@ -97,6 +99,9 @@ func (g *Guard) answer(r *request) *message {
 	}
 	if r.Question[0].Qclass != dns.ClassINET {
 		return r.failure(dns.RcodeRefused)
+	}
+	if forged := z.forge(r); forged != nil {
+		return forged
 	}
 	reply := g.answerInZone(r, z)
 	if reply != nil && !reply.cosigned {

@@ -74,7 +74,7 @@ func denies(rr dns.RR, name snapshot.Name) bool {
 	return covers
 }
 
-// checkZone returns nil if the resolver's questions for the zone pass the guard, and the log answers them.
+// checkZone returns nil if the resolver's questions for the zone pass the guard, the log answers them, and the resolver validates.
 func (g *Guard) checkZone(z *zone) error {
 	label := rand.Text()
 	canary := nameOf(label + "." + z.canaryParent().String())
@@ -82,6 +82,7 @@ func (g *Guard) checkZone(z *zone) error {
 		return fmt.Errorf("%v is too long a name to check", z.apex)
 	}
 	g.surveyParents(z)
+	credulous := g.checkValidation(z) // first, since the resolver keeps its denial of the canary
 	_, err := g.lookups.resolver.ask(canary, dns.TypeA, false, canaryTimeout)
 	last := z.lastProof.Load()
 	switch {
@@ -96,7 +97,7 @@ func (g *Guard) checkZone(z *zone) error {
 	if last == nil || time.Since(last.at) > proofLasts {
 		return fmt.Errorf("the DNS resolver's questions for %v do not pass the guard: check its user, and that it has no copy, stub or forwarder for the zone", z.apex)
 	}
-	return nil
+	return credulous
 }
 
 var errObserving = errors.New("the guard only observes, and protects nothing")

@@ -76,6 +76,7 @@ func (s *Server) open(ctx context.Context, c *Config, log *slog.Logger) (err err
 		zones = append(zones, &zone{apex: nameOf(z.Name), island: z.Island, log: server})
 	}
 	s.guard = newGuard(zones, resolver, log)
+	s.guard.client = plainClient(c.Resolver)
 	s.guard.exchange = s.upstream.exchange
 
 	var port io.Closer

@@ -41,6 +41,7 @@ type zone struct {
 	unguardedAt atomic.Int64                 // when a reply last passed unguarded, in Unix nanoseconds
 	surveyed    atomic.Pointer[survey]       // the latest search for parents, or nil
 	lastProof   atomic.Pointer[proof]        // of the resolver's last question that only the zone can answer, or nil
+	forgery     forgeryCheck
 }
 
 // ask returns the cosigned answer to a question.

@@ -1,0 +1,17 @@
+# F5028: ready while clients got forged answers
+
+**Found by** a model testing the guard, at 0.8.0.
+
+**How it shows.** `/readyz` says `serving` while anyone on the path can answer for a signed domain. In one case the guarded zone is the root, and Unbound's validator is off. In the other a later file sets PowerDNS's `dnssec=process`, which validates only for clients that ask.
+
+**Cause.** The only check was that a true answer has AD, for a client that sets DO, and the root was exempt.
+
+**Fix.** In a signed zone the guard asks the resolver for the text at `halden_guard.ZONE`, with no DNSSEC flag. It truncates its reply to the resolver's question, and over TCP gives a text with a broken signature. If the client gets that text, or the resolver answers without having come back by TCP, the guard is not ready. `setup` then goes back. A root is exempt only with `--island`.
+
+**Tests.** `TestNotReadyWhileTheResolverTakesABrokenSignature`, for the root and a top-level domain with all four resolvers, and `TestNotReadyWhileNoQuestionOverTCPPassesTheGuard`.
+
+**Cost.** The resolver sees a failed validation up to every 10 s for each zone, and may log it. A signed root of one's own, for which the resolver has no anchor, now needs `--island`.
+
+**What failed.** The guard's ordinary questions to the resolver set CD, so they would always get the text. This one is asked as the C library would.
+
+**Left open.** A try shows nothing if the resolver is silent, or denies the name from its cache, and the last verdict then stands. That is ready until a try has failed. The guard caps the life of that denial at 5 s, but a resolver's minimum TTL can overrule that.
