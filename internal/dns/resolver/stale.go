@@ -25,13 +25,15 @@ func (r *Resolver) lastNews() time.Time {
 //
 // After a boot or a sleep the last news is old, though the log may be well. So the servers first get the time to show that.
 func (r *Resolver) watchSilence(ctx context.Context) {
-	heard, warned := time.Now(), time.Time{} // heard is when the log was last not found silent
+	var waited time.Duration // since the log was last not found silent; it counts checks, so that a pause of this process adds nothing
+	var warned time.Time
 	for r.config.FallBack && sleep(ctx, r.checkEvery()) {
 		news := r.lastNews()
+		waited += r.checkEvery()
 		if time.Since(news) < r.config.MaxAge {
-			heard = time.Now()
+			waited = 0
 		}
-		silent := time.Since(heard) >= r.freshFor() && !r.stopped.Load() && !r.isClosed()
+		silent := waited >= r.freshFor() && !r.stopped.Load() && !r.isClosed()
 		was := r.fallenBack.Swap(silent)
 		switch {
 		case silent && (!was || time.Since(warned) >= repeatEvery):

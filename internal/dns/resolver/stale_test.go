@@ -1,13 +1,16 @@
 package resolver
 
 import (
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -88,5 +91,40 @@ func TestAnIdleLightResolverKeepsItsMarkNearTheHead(t *testing.T) {
 	eventually(t, "a mark", func() bool {
 		log.Publish()
 		return l.base.client.Mark() != nil
+	})
+}
+
+// onLog is a log's output that calls a function with each line.
+type onLog func(line string)
+
+func (f onLog) Write(line []byte) (int, error) {
+	f(string(line))
+	return len(line), nil
+}
+
+// F5323: the watcher stands still for twice the maximum age, as when its process is stopped.
+func TestAPauseIsNoSilence(t *testing.T) {
+	c := must(client.New(client.Config{Roster: testnet.New(4, 3).Roster, Servers: []string{"http://127.0.0.1:1"}, MaxAge: time.Hour}))
+	synctest.Test(t, func(t *testing.T) {
+		r := &Resolver{client: c, config: Config{FallBack: true, MaxAge: time.Hour}}
+		woken := make(chan struct{})
+		r.config.Log = slog.New(slog.NewTextHandler(onLog(func(line string) {
+			if strings.Contains(line, "the log is back") {
+				time.Sleep(2 * r.config.MaxAge)
+				close(woken)
+			} else if r.started.IsZero() {
+				r.started = time.Now() // which stands for news
+			}
+		}), nil))
+		go r.watchSilence(t.Context())
+		<-woken
+		time.Sleep(r.freshFor() / 2)
+		if r.fallenBack.Load() {
+			t.Error("it falls back before the servers have had their minute")
+		}
+		time.Sleep(r.freshFor())
+		if !r.fallenBack.Load() {
+			t.Error("it does not fall back")
+		}
 	})
 }
