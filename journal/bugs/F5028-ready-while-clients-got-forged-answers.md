@@ -6,12 +6,14 @@
 
 **Cause.** The only check was that a true answer has AD, for a client that sets DO, and the root was exempt.
 
-**Fix.** In a signed zone the guard asks the resolver for the text at `halden_guard.ZONE`, with no DNSSEC flag. It truncates its reply to the resolver's question, and over TCP gives a text with a broken signature. If the client gets that text, or the resolver answers without having come back by TCP, the guard is not ready. `setup` then goes back. A root is exempt only with `--island`.
+**Fix.** In a signed zone the guard asks the resolver for the text at `halden_guard_forged.ZONE`, with no DNSSEC flag. It truncates its reply to the resolver's question, and over TCP gives a text with a broken signature. If the client gets that text, or the resolver fails three times in a row without having come back by TCP, the guard is not ready. `setup` then goes back. A root is exempt only with `--island`.
 
 **Tests.** `TestNotReadyWhileTheResolverTakesABrokenSignature`, for the root and a top-level domain with all four resolvers, and `TestNotReadyWhileNoQuestionOverTCPPassesTheGuard`.
 
 **Cost.** The resolver sees a failed validation up to every 10 s for each zone, and may log it. A signed root of one's own, for which the resolver has no anchor, now needs `--island`.
 
 **What failed.** The guard's ordinary questions to the resolver set CD, so they would always get the text. This one is asked as the C library would.
+At first only the text was forged, at the other canaries' parent. Unbound with a light resolver, and Knot Resolver for the root, asked for another type first, and stopped at its true denial. So the name is now one of its own, and exists for every type while the guard asks.
+A denial that follows the truncation was at first taken for TCP that goes round the guard. Knot Resolver finds one in its cache on its way to TCP, so that gave false alarms.
 
-**Left open.** A try shows nothing if the resolver is silent, or denies the name from its cache, and the last verdict then stands. That is ready until a try has failed. The guard caps the life of that denial at 5 s, but a resolver's minimum TTL can overrule that.
+**Left open.** A try shows nothing if the resolver is silent, or denies the name from its cache, and the last verdict then stands. That is ready until a try has failed. The guard caps the life of that denial at 5 s, but a resolver's minimum TTL can overrule that. TCP that is dropped in silence, or that reaches the zone's own servers, looks the same.

@@ -18,6 +18,10 @@ import (
 // The guard leaves signatures to the resolver, and AD shows only that it takes true ones. So the guard asks it for a text, as a client
 // that wants no DNSSEC, and then gives it that text with a broken signature, over TCP. The client must get SERVFAIL.
 const (
+	// forgedLabel is no host name. It sorts next to canaryLabel, so that one NSEC record denies both.
+	forgedLabel = canaryLabel + "_forged"
+	// maxMisses allows for a connection that fails by chance.
+	maxMisses = 3
 	// forgeEvery is how long a refusal counts. The resolver may log each one.
 	forgeEvery     = 10 * time.Second
 	forgeryTimeout = 1500 * time.Millisecond
@@ -36,6 +40,7 @@ type forgeryCheck struct {
 
 	mu        sync.Mutex // held while it asks
 	refusedAt time.Time
+	misses    int   // tries in a row in which the resolver failed without having come back by TCP
 	verdict   error // of the last try that showed anything
 }
 
@@ -45,10 +50,14 @@ type forgery struct {
 	truncated, given atomic.Bool // to the resolver
 }
 
+func (z *zone) forgedName() snapshot.Name {
+	return snapshot.Name(rune(len(forgedLabel))) + forgedLabel + z.apex
+}
+
 // forge returns the forged reply, if the request is the one that the guard has caused. Otherwise it returns nil.
 func (z *zone) forge(r *request) *message {
 	f := z.forgery.offer.Load()
-	if f == nil || r.rrtype != dns.TypeTXT || r.name != z.canaryParent() {
+	if f == nil || r.name != z.forgedName() {
 		return nil
 	}
 	if !r.overTCP {
@@ -56,11 +65,14 @@ func (z *zone) forge(r *request) *message {
 		return r.truncated()
 	}
 	f.given.Store(true)
+	m := new(message)
+	m.Authoritative = true
+	if r.rrtype != dns.TypeTXT { // the resolver minimises its question, and would stop at the true denial
+		return r.adopt(m)
+	}
 	name, now := r.Question[0].Name, uint32(time.Now().Unix())
 	signature := make([]byte, 64)
 	rand.Read(signature)
-	m := new(message)
-	m.Authoritative = true
 	m.Answer = []dns.RR{
 		&dns.TXT{Hdr: dns.RR_Header{Name: name, Rrtype: dns.TypeTXT, Class: dns.ClassINET}, Txt: []string{forgedText}},
 		&dns.RRSIG{
@@ -73,7 +85,7 @@ func (z *zone) forge(r *request) *message {
 	return r.adopt(m)
 }
 
-// checkValidation returns nil unless the resolver was last seen to take a broken signature in the zone, or to go round the guard by TCP.
+// checkValidation returns nil unless the resolver was last seen to take a broken signature in the zone, or to fail over TCP.
 func (g *Guard) checkValidation(z *zone) error {
 	keys := z.currentKeys()
 	isRoot := z.apex == z.apex.Parent()
@@ -89,8 +101,11 @@ func (g *Guard) checkValidation(z *zone) error {
 	}
 	f := &forgery{key: keys.keys[0]}
 	c.offer.Store(f)
-	reply, err := g.client.ask(z.canaryParent(), dns.TypeTXT, false, forgeryTimeout)
+	reply, err := g.client.ask(z.forgedName(), dns.TypeTXT, false, forgeryTimeout)
 	c.offer.Store(nil)
+	if f.given.Load() {
+		c.misses = 0
+	}
 	// Silence shows nothing, and nor does an answer from the resolver's cache. That keeps a denial of the name for canaryTTL.
 	switch {
 	case err != nil:
@@ -101,8 +116,11 @@ func (g *Guard) checkValidation(z *zone) error {
 	case f.given.Load() && reply.Rcode == dns.RcodeServerFailure:
 		c.verdict = nil
 		c.refusedAt = time.Now()
-	case f.truncated.Load() && !f.given.Load():
-		c.verdict = errNoTCP
+	case f.truncated.Load() && reply.Rcode == dns.RcodeServerFailure:
+		c.misses++
+		if c.misses >= maxMisses {
+			c.verdict = errNoTCP
+		}
 	}
 	return c.verdict
 }

@@ -47,13 +47,13 @@ func (z *zone) canaryParent() snapshot.Name {
 
 // keepCanaryUncached shortens the lives of the records in a cosigned answer that deny the canaries.
 func (z *zone) keepCanaryUncached(r *request, m *message) {
-	parent := z.canaryParent()
-	if r.name.Within(parent) {
+	parent, forged := z.canaryParent(), z.forgedName()
+	if r.name.Within(parent) || r.name.Within(forged) {
 		m.capTTLs(canaryTTL, anyRecord)
 		return
 	}
 	for _, rr := range m.Ns {
-		if isDenial(rr) && denies(rr, parent) {
+		if isDenial(rr) && (denies(rr, parent) || denies(rr, forged)) {
 			m.capTTLs(canaryTTL, func(other dns.RR) bool {
 				return other.Header().Name == rr.Header().Name && coveredType(other) == rr.Header().Rrtype
 			})
