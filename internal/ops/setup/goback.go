@@ -10,23 +10,25 @@ import (
 
 // A restorePoint is a resolver's machine as it was before one zone was set up.
 type restorePoint struct {
-	files       fileSet // what each file was before the run first wrote it
-	zones       []zonePlan
-	zoneUnit    string // the one that served the zone, or ""
-	hadGuard    bool
-	hadAnchors  bool
-	serverRan   bool
-	hasSwitched bool // the run has come as far as the guard and the DNS server
+	files         fileSet // what each file was before the run first wrote it
+	zones         []zonePlan
+	zoneUnit      string // the one that served the zone, or ""
+	hadGuard      bool
+	hadAnchors    bool
+	resolvconfRan bool
+	serverRan     bool
+	hasSwitched   bool // the run has come as far as the guard and the DNS server
 }
 
 // restorePointFor takes the plan's zones as they were read, and the zone that is to be set up.
 func (m Machine) restorePointFor(zones []zonePlan, z zonePlan, s DNSServer) *restorePoint {
 	point := &restorePoint{
-		files:      fileSet{},
-		zones:      zones,
-		hadGuard:   exists(m.path(guardFile)),
-		hadAnchors: len(zones) > 0 && exists(m.path(planFile)),
-		serverRan:  m.isRunning(s.unit),
+		files:         fileSet{},
+		zones:         zones,
+		hadGuard:      exists(m.path(guardFile)),
+		hadAnchors:    len(zones) > 0 && exists(m.path(planFile)),
+		resolvconfRan: m.isRunning(resolvconfUnit),
+		serverRan:     m.isRunning(s.unit),
 	}
 	i := slices.IndexFunc(zones, func(old zonePlan) bool { return old.Instance == z.Instance })
 	switch {
@@ -82,6 +84,9 @@ func (m Machine) restore(point *restorePoint, z zonePlan, s DNSServer) error {
 	}
 	if point.serverRan || m.isRunning(s.unit) {
 		systemctl("restart", s.unit)
+	}
+	if point.resolvconfRan {
+		systemctl("enable", "--now", resolvconfUnit)
 	}
 	if point.hadAnchors {
 		revive(anchorsUnit)

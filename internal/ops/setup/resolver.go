@@ -30,6 +30,7 @@ import (
 const (
 	guardFile              = resolverDir + "/guard.toml"
 	guardUnit, anchorsUnit = "halden-guard", "halden-anchors"
+	resolvconfUnit         = "unbound-resolvconf"
 )
 
 // ResolverOptions say how to set up one zone. The last four are for the whole machine.
@@ -150,7 +151,9 @@ func (m Machine) choose(p *plan, z *zonePlan, o ResolverOptions) error {
 		return err
 	}
 	old := *z
-	z.ZoneOptions, z.Closed = o.ZoneOptions, false
+	z.ZoneOptions = o.ZoneOptions
+	z.Closed = false
+	z.hasOpenPort = false
 	if old.SignLocally != z.SignLocally || old.Closed {
 		z.Anchors = nil
 	}
@@ -352,7 +355,7 @@ func (p *plan) guardConfig() guard.Config {
 func (m Machine) switchOver(p *plan) error {
 	if slices.ContainsFunc(p.Zones, func(z zonePlan) bool { return z.Name == "." }) && p.Server == "unbound" && !p.Observe {
 		// That service would have Unbound forward every question. Only Debian has it.
-		_ = m.run("systemctl", "disable", "--now", "unbound-resolvconf")
+		_ = m.run("systemctl", "disable", "--now", resolvconfUnit)
 	}
 	c := p.guardConfig()
 	if len(c.Zones) == 0 {

@@ -48,6 +48,8 @@ type zonePlan struct {
 	ZoneOptions
 	Closed  bool            `toml:"closed,omitempty"` // its log is, so the DNS server and the guard leave it alone
 	Anchors []deploy.Anchor `toml:"anchor"`           // none for the root, whose anchor is the DNS server's own, nor for an unsigned zone
+
+	hasOpenPort bool // it is signed locally, but its resolver still listens where release 0.8.0 had it
 }
 
 // ZoneOptions are an operator's choices for one zone.
@@ -79,7 +81,7 @@ func (z zonePlan) unit() string {
 
 // port is a privileged one where no guard keeps other accounts from answering in Halden's place.
 func (z zonePlan) port() int {
-	if z.SignLocally {
+	if z.SignLocally && !z.hasOpenPort {
 		return 200 + z.Index
 	}
 	return 5300 + z.Index
@@ -131,7 +133,16 @@ func (m Machine) readPlan() (*plan, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", planFile, err)
 	}
+	for i, z := range p.Zones {
+		p.Zones[i].hasOpenPort = z.SignLocally && !m.listensAtItsPort(z)
+	}
 	return p, nil
+}
+
+// listensAtItsPort goes by the file that the zone's unit reads.
+func (m Machine) listensAtItsPort(z zonePlan) bool {
+	settings, _ := os.ReadFile(m.path(z.dir() + "/resolver.env")) // without it the unit listens nowhere
+	return strings.Contains(string(settings), z.address())
 }
 
 func (m Machine) writePlan(p *plan) error { return m.writeTOML(planFile, p) }
