@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -9,7 +10,7 @@ import (
 
 // A run below the mark takes two round trips: one for its statements, and one for its proof. So a follower that is far
 // behind the mark asks for further runs beside the next.
-// Each is verified like any other, and none is needed: what fails is asked for in its turn.
+// Each is verified like any other, and none is needed: what fails is asked for in its turn. Only proof of a fork cannot be had again, so the follower keeps it.
 const (
 	maxAhead = 15
 	// The runs that are fetched together double while they take less than this. Then a thin link is not crowded.
@@ -33,7 +34,10 @@ func (f *Follower) fetchAhead(ctx context.Context, number uint64) (runs runsAhea
 		run := make(chan []*Entry, 1)
 		runs = append(runs, run)
 		go func() {
-			entries, _ := race(ctx, c, p, func(s server) ([]*Entry, error) { return s.entriesAfter(after, false, path, limit) })
+			entries, err := race(ctx, c, p, func(s server) ([]*Entry, error) { return s.entriesAfter(after, false, path, limit) })
+			if fork, is := errors.AsType[*ForkError](err); is {
+				f.fork.CompareAndSwap(nil, fork)
+			}
 			run <- entries
 		}()
 	}

@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,4 +97,28 @@ func TestARunThatIsFetchedAheadMustBeOfTheSameLog(t *testing.T) {
 	if err == nil {
 		t.Errorf("it took statement %d of the fork", e.Number)
 	}
+}
+
+// F5324. The fork is shown only once, so the request in turn gets the true run.
+func TestAForkInARunThatIsFetchedAheadIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, fork := logOfRuns(4, 1, ""), logOfRuns(4, 200, "x")
+		honest, other := testlog.Handler(log.Config()), testlog.Handler(fork.Config())
+		var shown atomic.Bool
+		both := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/entries/257/") && !shown.Swap(true) {
+				other.ServeHTTP(w, r)
+			} else {
+				honest.ServeHTTP(w, r)
+			}
+		})
+		reader := must(client.New(client.Config{Roster: network.Roster, Servers: []string{"http://a"}, HTTP: &http.Client{Transport: direct{both}}}))
+		must(reader.Head(t.Context()))
+		follower := reader.FollowFrom(1)
+		expect(t, follower, log, 1, 256)
+		_, err := follower.Next(t.Context())
+		if proof, is := errors.AsType[*client.ForkError](err); !is || proof.Evidence == nil {
+			t.Errorf("it goes on with %v", err)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"halden.example/halden/cosign"
@@ -42,6 +43,8 @@ type Follower struct {
 	asOf     time.Time         // the [Entry.AsOf] of last
 	large    bool              // the payload of last was over smallPayload
 	restsTo  time.Time         // no payload is asked for early before this
+
+	fork atomic.Pointer[ForkError] // the first that a run ahead has shown, until it is reported
 }
 
 // Follow returns a follower that starts with the statement after a checkpoint
@@ -102,6 +105,9 @@ func (f *Follower) Next(ctx context.Context) (*Entry, error) {
 		defer f.endEarly(early)
 	}
 	if len(f.fetched) == 0 {
+		if fork := f.fork.Swap(nil); fork != nil {
+			return nil, fork
+		}
 		if err := f.fetch(ctx); err != nil {
 			return nil, err
 		}

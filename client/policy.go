@@ -123,6 +123,12 @@ func (s server) seek(e *Entry, next *cosign.Roster, unmet error) (*cosign.Certif
 	for _, path := range []string{newestFull, "/checkpoint"} {
 		data, err := s.get(path, cosign.MaxCertificate)
 		later, _ := cosign.PeekCheckpoint(data)
+		if err == nil && later == e.Checkpoint { // an archive adds outside witnesses' lines there
+			own, err := e.Certificate.Roster().OpenCertificate(data)
+			if err == nil && policy.Check(own) == nil {
+				return own, nil
+			}
+		}
 		if err != nil || later.Number <= e.Number {
 			continue
 		}

@@ -249,3 +249,24 @@ func TestALaterFirstCertificateVouchesInAnOutage(t *testing.T) {
 		}
 	})
 }
+
+// F5321. An archive's /checkpoint has more signers than the certificate that comes with the statement.
+func TestTheCheckpointMayVouchForItsOwnStatement(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log := logOf(1)
+		honest := testlog.Handler(log.Config())
+		fuller := network.CertifyBy(log.Ledger.Head().Checkpoint, time.Now().UnixMilli(), 0, 4)
+		archive := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/checkpoint" {
+				w.Write(fuller.Bytes())
+			} else {
+				honest.ServeHTTP(w, r)
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		if _, err := under(demandW3, nil, archive).FollowFrom(1).Next(ctx); err != nil {
+			t.Errorf("statement 1 is held back, though w3 has signed it: %v", err)
+		}
+	})
+}

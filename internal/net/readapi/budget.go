@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
 	"halden.example/halden/internal/net/shared"
 )
 

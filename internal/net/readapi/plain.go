@@ -36,6 +36,10 @@ func (a *api) checkpoint(*request) (response, error) {
 	if certificate == nil {
 		return response{}, ledger.ErrUnpublished
 	}
+	if a.Cosignatures != nil {
+		checkpoint, _ := cosign.PeekCheckpoint(certificate)
+		certificate = slices.Concat(certificate, a.Cosignatures(checkpoint.Number))
+	}
 	return response{cache: forASecond, kind: text, body: certificate}, nil
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	Interval func() time.Duration
 	// ConfirmHead, which may be nil, blocks until the ledger has all that was published before the call: see confirm.go.
 	ConfirmHead func(context.Context) error
+	// Cosignatures, which may be nil, returns the lines of outside witnesses for a statement. /checkpoint has them too, since an outage leaves the head without a full certificate.
+	Cosignatures func(number uint64) []byte
 	// Stranded, which may be nil, reports that the node has waited in vain to catch up. It then
 	// serves the statements that it holds, since those never change, and nothing else.
 	Stranded func() bool

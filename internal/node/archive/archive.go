@@ -186,7 +186,7 @@ func (a *Archive) write(change func() error) error {
 func (a *Archive) Handler() http.Handler {
 	mux := http.NewServeMux()
 	readapi.Register(mux, readapi.Config{
-		Ledger: a.ledger, Serving: a.caughtUp.Load, Stranded: a.stranded.Load, Evidence: a.evidence.all, Full: a.full, Want: a.want, Wall: time.Now, Limits: Limits,
+		Ledger: a.ledger, Serving: a.caughtUp.Load, Stranded: a.stranded.Load, Evidence: a.evidence.all, Full: a.full, Cosignatures: a.full.cosignatures, Want: a.want, Wall: time.Now, Limits: Limits,
 		Sure: func() bool { return false }, // all its servers may be hiding statements
 	})
 	mux.Handle("GET /edited/{first}/{last}/{name...}", a.index)

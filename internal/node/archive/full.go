@@ -35,12 +35,18 @@ func (f *fullCertificates) Certificate(number uint64) []byte {
 	if certificate == nil {
 		certificate = f.Store.Certificate(number)
 	}
-	for _, w := range f.outside {
-		if certificate != nil {
-			certificate = slices.Concat(certificate, w.cosignatures(number))
-		}
+	if certificate == nil {
+		return nil
 	}
-	return certificate
+	return slices.Concat(certificate, f.cosignatures(number))
+}
+
+// cosignatures returns the outside witnesses' lines for a statement.
+func (f *fullCertificates) cosignatures(number uint64) (lines []byte) {
+	for _, w := range f.outside {
+		lines = append(lines, w.cosignatures(number)...)
+	}
+	return lines
 }
 
 // Newest implements [readapi.Full].

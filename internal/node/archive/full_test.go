@@ -24,3 +24,21 @@ func TestAFullerCertificateReplacesTheOneThatWasTaken(t *testing.T) {
 		}
 	}
 }
+
+// F5321. The log has no full certificate, as in an outage.
+func TestTheCheckpointHasTheOutsideWitnessesLines(t *testing.T) {
+	t.Parallel()
+	l, data := newLog(), t.TempDir()
+	first := run(t, data, l.Serve(t))
+	first.mirrors(l, "/checkpoint")
+	first.stop()
+
+	const line = "— outside.example AAAA\n"
+	a := must(Open(Config{Roster: network.Roster, Servers: []string{l.Serve(t)}, Data: data, Outside: []string{"http://127.0.0.1:1"}}))
+	defer a.Close()
+	a.caughtUp.Store(true)
+	a.full.outside[0].lines[1] = []byte(line)
+	if got, want := get(a.Handler(), "/checkpoint"), "200 "+string(l.Ledger.Certificate())+line; got != want {
+		t.Errorf("it gives %q", got)
+	}
+}

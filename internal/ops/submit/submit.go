@@ -153,7 +153,7 @@ func FindApex(ctx context.Context, c *writeapi.Client, owner snapshot.Name) (Ape
 // SetsSerial reports whether edits see to the serial themselves.
 func SetsSerial(edits []snapshot.Edit) bool {
 	return slices.ContainsFunc(edits, func(e snapshot.Edit) bool {
-		return e.Op == snapshot.Advance || zone.SOA(e.Name, e.Records) != nil
+		return e.Op == snapshot.Advance || e.Op != snapshot.Remove && zone.SOA(e.Name, e.Records) != nil
 	})
 }
 

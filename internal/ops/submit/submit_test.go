@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -95,4 +96,14 @@ func TestAZoneIsNotReadFromAReplicaThatWasJustCutOff(t *testing.T) {
 			t.Errorf("statement %d, %v", number, err)
 		}
 	})
+}
+
+// F5303.
+func TestRemovingAnSOARecordSetsNoSerial(t *testing.T) {
+	for verb, want := range map[string]bool{"replace": true, "remove": false} {
+		edits, err := zone.ParseEdits(strings.NewReader(verb + " . 60 SOA a. b. 1 2 3 4 5\n"))
+		if err != nil || SetsSerial(edits) != want {
+			t.Errorf("%s: it does not give %v: %v", verb, want, err)
+		}
+	}
 }

@@ -68,7 +68,7 @@ func (s *Sender) Offer(d cosign.Digest, data []byte) {
 	o := s.offer(d)
 	if o == nil {
 		n := len(s.config.Roster.Witnesses)
-		o = &offer{Transfer: Transfer{Digest: d, data: data, parity: ample}, asked: cosign.NewSet(n), askedAt: make([]time.Time, n), kept: cosign.NewSet(n)}
+		o = &offer{Transfer: Transfer{Digest: d, data: data, isBatch: true, parity: ample}, asked: cosign.NewSet(n), askedAt: make([]time.Time, n), kept: cosign.NewSet(n)}
 		if d.Size > leanAbove {
 			o.parity, o.starting = lean, true
 		}

@@ -13,7 +13,11 @@ const inColumns = 0
 // To pack a byte, and to unpack a packed one, take so many times as long as to hash it.
 const packingCost, unpackingCost = 8, 3
 
-// packerOf returns the best compressor that a version of the protocol has.
+// packBatch is the same in every version of the protocol. The version can fall while a batch is on its way, and
+// a witness that could not unpack a block would keep it for as long as the batch is offered.
+var packBatch = s2.Encode
+
+// packerOf returns the best compressor for small changes that a version of the protocol has.
 func packerOf(version int) func(dst, src []byte) []byte {
 	if version < wire.FirstColumns {
 		return s2.Encode

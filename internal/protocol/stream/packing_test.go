@@ -66,6 +66,21 @@ func TestABlockUnpacksToItsOwnLengthOrNotAtAll(t *testing.T) {
 	}
 }
 
+// F5344. A witness may go back to such a version while the batch is offered.
+func TestABatchIsNeverInColumns(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.sender.SetVersion(wire.Version)
+	n.tamper = func(_, _ int, m wire.Message) wire.Message {
+		if symbol, ok := m.(*wire.Symbol); ok && symbol.Index == 0 && symbol.Data[0] == inColumns {
+			t.Fatalf("block %d is in columns", symbol.Block)
+		}
+		return m
+	}
+	if !n.awaitKept(n.offer(n.halfRepeats(4*BlockSize)), 5*time.Second) {
+		t.Error("it does not arrive")
+	}
+}
+
 // A witness of version 7 or 8 knows only S2.
 func TestBlocksAreInColumnsOnlyFromVersion9(t *testing.T) {
 	for version, want := range map[int]bool{7: false, 8: false, 9: true} {

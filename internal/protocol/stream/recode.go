@@ -34,9 +34,9 @@ func (s *Sender) recode(m *wire.Repair, now time.Time) {
 			continue
 		}
 		s.recodeAt = now.Add(recodeEvery)
-		symbols, root := encode(o.Digest, o.data, gap.Block, s.pack)
+		symbols, root := encode(o.Digest, o.data, gap.Block, packBatch)
 		s.chargeCoding(symbols[0])
-		if root != seal.root { // it was packed for another version of the protocol
+		if root != seal.root { // S2 does not promise the same bytes twice
 			return
 		}
 		for _, symbol := range symbols {

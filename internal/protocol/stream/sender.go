@@ -72,15 +72,16 @@ type Sender struct {
 
 // A Transfer is the dealing out of one segment.
 type Transfer struct {
-	Digest cosign.Digest
-	Queued time.Time // when it was given to the sender
-	data   []byte
-	parity parity
-	coded  int            // how many blocks have been coded
-	queue  []*wire.Symbol // of the last of those, the symbols that have not left
-	sentAt time.Time      // when the latest symbol left
-	leftAt []time.Time    // when the last symbol of each block did, in their order
-	gone   int            // the symbols of so many of the first have been dropped
+	Digest  cosign.Digest
+	Queued  time.Time // when it was given to the sender
+	data    []byte
+	isBatch bool
+	parity  parity
+	coded   int            // how many blocks have been coded
+	queue   []*wire.Symbol // of the last of those, the symbols that have not left
+	sentAt  time.Time      // when the latest symbol left
+	leftAt  []time.Time    // when the last symbol of each block did, in their order
+	gone    int            // the symbols of so many of the first have been dropped
 
 	seals   map[int]seal // of the blocks that have been coded
 	recoded []int        // the blocks whose symbols have been brought back, oldest first
@@ -290,10 +291,13 @@ func (s *Sender) next() (*Transfer, pacer.Priority) {
 // code queues the symbols of t's next block, and reports whether it could sign them.
 func (s *Sender) code(t *Transfer) bool {
 	if t.unsigned == nil {
-		block := t.choose()
-		t.unsigned, t.root = t.encode(block, s.pack)
+		block, pack := t.choose(), s.pack
+		if t.isBatch {
+			pack = packBatch
+		}
+		t.unsigned, t.root = t.encode(block, pack)
 		if s.batchPace.Limit() > batchRate {
-			t.encodeAfter(s.env.Work, block, s.pack)
+			t.encodeAfter(s.env.Work, block, pack)
 		}
 		s.chargeCoding(t.unsigned[0])
 	}
