@@ -63,7 +63,7 @@ func TestALightResolversFalseChainAnswersForNoDomain(t *testing.T) {
 				}
 			}
 		}
-	}, "unbound", "kresd", "pdns")
+	})
 }
 
 // F5032

@@ -182,9 +182,13 @@ func (m Machine) keepAnchor(ctx context.Context, p *plan, z *zonePlan) (pause ti
 	if err != nil || slices.Equal(next, old) {
 		return pause, err
 	}
-	z.Anchors = next
-	if err := m.reloadServer(p); err != nil {
-		z.Anchors = old // so that the next look tries again
+	wasUnsigned, update := z.Unsigned, m.reloadServer
+	z.Anchors, z.Unsigned = next, len(set.keys) == 0
+	if z.Unsigned != wasUnsigned {
+		update = m.restartByPlan
+	}
+	if err := update(p); err != nil {
+		z.Anchors, z.Unsigned = old, wasUnsigned // so that the next look tries again
 		return time.Minute, err
 	}
 	m.say("The trust anchor of %s is now %v.", z.Name, next)

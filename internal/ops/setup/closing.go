@@ -14,7 +14,7 @@ func (m Machine) releaseIfClosed(ctx context.Context, p *plan, z *zonePlan, retr
 		return
 	}
 	z.Closed = true
-	if err := m.restartWithout(p); err != nil {
+	if err := m.restartByPlan(p); err != nil {
 		z.Closed, retryAt[z.Name] = false, time.Now().Add(time.Minute)
 		m.say("The log of %s is closed, but the zone cannot be given back to the DNS server: %v", z.Name, err)
 		return
@@ -22,8 +22,8 @@ func (m Machine) releaseIfClosed(ctx context.Context, p *plan, z *zonePlan, retr
 	m.say("The log of %s is closed, so the zone comes from its own servers again, under ordinary DNSSEC. To remove the rest, run: halden setup resolver --undo", z.Name)
 }
 
-// restartWithout leaves out the plan's closed zones. It writes the plan last, so that a run that was cut short is repeated.
-func (m Machine) restartWithout(p *plan) error {
+// restartByPlan gives the guard and the DNS server the plan, without its closed zones. It writes the plan last, so that a run that was cut short is repeated.
+func (m Machine) restartByPlan(p *plan) error {
 	if err := m.writeServerFiles(p); err != nil {
 		return err
 	}

@@ -180,6 +180,9 @@ func (m Machine) configureServer(p *plan) error {
 		}
 		files[s.hookFile] = []byte(strings.TrimSuffix(string(text), "\n") + "\n" + s.hookLine + "\n")
 	}
+	if err := m.setBINDOptions(s, p.Zones, files); err != nil {
+		return err
+	}
 	return m.putChecked(s, files)
 }
 
@@ -253,6 +256,9 @@ func (m Machine) releaseServer(s DNSServer, isRunning bool) error {
 		for path, text := range m.hookedFiles(s) {
 			files[path] = []byte(strings.Join(slices.DeleteFunc(strings.Split(string(text), "\n"), s.isHook), "\n"))
 		}
+	}
+	if err := m.setBINDOptions(s, nil, files); err != nil {
+		return err
 	}
 	unlessStopped := s
 	if !isRunning {

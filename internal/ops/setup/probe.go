@@ -53,6 +53,7 @@ func checkStillResolves(ctx context.Context, s DNSServer, names []string) error 
 		err := persistently(ctx, func() error { return resolves(ctx, name) })
 		if err != nil {
 			return fmt.Errorf("%s no longer resolves %q: %w\nIf it forwards over TLS, or to another server on this machine, give that address with --pass. "+
+				"If a zone above yours is unsigned, or is signed only with SHA-1, give --island. "+
 				"For other causes, see: journalctl -u %s -u '%s'", s.Title, name, err, guardUnit, s.unit)
 		}
 	}

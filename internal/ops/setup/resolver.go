@@ -230,6 +230,7 @@ func (m Machine) anchor(ctx context.Context, z *zonePlan, apex snapshot.Name, ke
 		return false, fmt.Errorf("%s is unsigned, and its signed parent does not delegate it, so your resolver would refuse every answer: have the zone signed and give --island, or give --sign-locally", z.Name)
 	}
 	z.Anchors, err = z.anchorsUnder(parent, keys)
+	z.Unsigned = m.Root == "" && len(keys.keys) == 0
 	return parent.failure != nil && len(z.Anchors) > 0 && !z.Island, err
 }
 
@@ -338,7 +339,7 @@ func (p *plan) guardConfig() guard.Config {
 	}
 	var closed []guard.Zone
 	for _, z := range p.Zones {
-		guarded := guard.Zone{Name: z.Name, Server: z.address(), Island: z.Island}
+		guarded := guard.Zone{Name: z.Name, Server: z.address(), Island: z.Island || z.Unsigned}
 		if !z.SignLocally && z.Closed {
 			closed = append(closed, guarded)
 		} else if !z.SignLocally {

@@ -46,8 +46,9 @@ type zonePlan struct {
 	Index    int    `toml:"index"`    // is added to each port of the first
 	Roster   string `toml:"roster"`   // the id of the one that is pinned
 	ZoneOptions
-	Closed  bool            `toml:"closed,omitempty"` // its log is, so the DNS server and the guard leave it alone
-	Anchors []deploy.Anchor `toml:"anchor"`           // none for the root, whose anchor is the DNS server's own, nor for an unsigned zone
+	Closed   bool            `toml:"closed,omitempty"`   // its log is, so the DNS server and the guard leave it alone
+	Unsigned bool            `toml:"unsigned,omitempty"` // it was when last seen, so its parent may rightly deny its DS record once it has keys
+	Anchors  []deploy.Anchor `toml:"anchor"`             // none for the root, whose anchor is the DNS server's own, nor for an unsigned zone
 
 	hasOpenPort bool // it is signed locally, but its resolver still listens where release 0.8.0 had it
 }

@@ -217,9 +217,13 @@ func TestAMachineWithOnlyAPrivateIPv6Address(t *testing.T) {
 		w.serve(bankServer, "udp", &dns.Server{PacketConn: w.far.listenUDP("[fd00:1::1]:53")})
 		w.install()
 		w.startGuard()
-		if route, err := w.near.run("sh", "-c", "ip route get "+bankIPv6+" uid $(id -u "+k.user+") dport 53"); err == nil {
-			t.Errorf("the resolver has the route %s", route)
+		expectRoute := func(want bool) {
+			route, _ := w.near.run("sh", "-c", "ip route get "+bankIPv6+" uid $(id -u "+k.user+") ipproto udp dport 53")
+			if strings.Contains(route, "halden0") != want {
+				t.Errorf("the resolver's route is: %s", route)
+			}
 		}
+		expectRoute(false)
 		if out, _ := w.digAs(k.user, "@fd00:1::1", "www.example"); !strings.Contains(out, "status: ") {
 			t.Errorf("a question to a private address gets:\n%s", out)
 		}
@@ -228,6 +232,7 @@ func TestAMachineWithOnlyAPrivateIPv6Address(t *testing.T) {
 		w.awaitLog(w.guard, "does not fit the machine's addresses")
 		w.install()
 		w.startGuard()
+		expectRoute(true)
 		w.expectFate("with a route", k.user, guarded)
 	}, unbound)
 }
