@@ -2,7 +2,9 @@ package setup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 
 // probeTries and probePause give a DNS server that has just started the time to find its servers, and to forget a failure.
 const probeTries, probePause = 15, time.Second
+
+// slowTries keeps a busy DNS server from passing for one that does not resolve a name.
+const slowTries = 3
 
 // persistently calls try until it succeeds, and otherwise returns its last error.
 func persistently(ctx context.Context, try func() error) error {
@@ -35,7 +40,11 @@ func (m Machine) resolvingNames(ctx context.Context, apex snapshot.Name) []strin
 	}
 	slices.Reverse(names)
 	for i, name := range names {
-		if resolves(ctx, name) != nil {
+		err := resolves(ctx, name)
+		for n := 1; n < slowTries && errors.Is(err, os.ErrDeadlineExceeded); n++ {
+			err = resolves(ctx, name)
+		}
+		if err != nil {
 			return names[:i]
 		}
 	}
