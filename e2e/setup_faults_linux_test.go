@@ -123,8 +123,11 @@ func TestAnInterruptedSetupLeavesNothingRunning(t *testing.T) {
 		m.restart()
 		m.sh("python3 -m http.server -b 127.0.0.1 5300 >/run/other.log 2>&1 &")
 		awaitText(m.t, "<html", func() string { out, _ := m.try("curl -s 127.0.0.1:5300"); return out })
-		m.refuses(m.setupCommand(s, "")+` &
-			until grep -qs "in use" /run/halden-resolver.log; do kill -0 $!; sleep 0.1; done; kill $!; wait $!`, "This machine is back as it was")
+		for _, signal := range []string{"TERM", "HUP"} {
+			m.refuses("rm -f /run/halden-resolver.log; env --default-signal=HUP "+m.setupCommand(s, "")+` &
+				until grep -qs "in use" /run/halden-resolver.log; do kill -0 $!; sleep 0.1; done
+				kill -`+signal+` $!; wait $!`, "This machine is back as it was")
+		}
 	}, "unbound")
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -77,7 +79,13 @@ that log's roster. docs/resolver.md is the operator's guide.`,
 		if flags.Changed("pass") && o.Pass == nil {
 			o.Pass = []string{}
 		}
-		return m.Resolver(cmd.Context(), o)
+		ctx := cmd.Context()
+		if !signal.Ignored(syscall.SIGHUP) { // unless it runs under nohup, a lost terminal makes it go back, as Ctrl-C does
+			var stop func()
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stop()
+		}
+		return m.Resolver(ctx, o)
 	}
 	return cmd
 }

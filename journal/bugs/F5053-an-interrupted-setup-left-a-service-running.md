@@ -6,7 +6,7 @@
 
 **Cause.** `setup` started the service before it wrote the plan, by which `--undo` goes.
 
-**Fix.** An interrupted `setup` [goes back](../setup-goes-back.md) by itself. `--undo` writes the plan last, so it can be repeated.
+**Fix.** An interrupted `setup` [goes back](../setup-goes-back.md) by itself, also if its terminal is lost. `--undo` writes the plan last, so it can be repeated.
 
 **Test.** `TestAnInterruptedSetupLeavesNothingRunning`.
 
