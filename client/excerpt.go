@@ -13,12 +13,23 @@ func (c *Client) Excerpt(ctx context.Context, e *Entry) (*cosign.Excerpt, *cosig
 	own := e.Certificate
 	if own.Number != e.Number {
 		var err error
-		own, err = c.Certificate(ctx, e.Checkpoint)
+		own, err = c.ownCertificate(ctx, e.Checkpoint)
 		if err != nil {
 			return nil, nil, fmt.Errorf("fetching the certificate of statement %d: %w", e.Number, err)
 		}
 	}
 	return &cosign.Excerpt{Before: e.before, Certificate: own.WithCosignatures(), Entries: []cosign.Entry{{Statement: e.Bytes}}}, own, nil
+}
+
+// ownCertificate prefers one that meets the policy. Any will do, since a later one has vouched for the statement.
+func (c *Client) ownCertificate(ctx context.Context, at cosign.Checkpoint) (*cosign.Certificate, error) {
+	own, err := c.Certificate(ctx, at)
+	if err == nil || c.config.Policy == nil {
+		return own, err
+	}
+	p := c.quick()
+	p.tries = 1
+	return race(ctx, c, p, func(s server) (*cosign.Certificate, error) { return s.certificateAt("/certificate/", at) })
 }
 
 // Handover returns the statement that handed over to one of [Client.Rosters], other than the first.

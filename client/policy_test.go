@@ -270,3 +270,18 @@ func TestTheCheckpointMayVouchForItsOwnStatement(t *testing.T) {
 		}
 	})
 }
+
+// F5069: w3 has missed statement 2, and vouches for it by signing the next.
+func TestAStatementThatALaterOneVouchesForHasAnExcerpt(t *testing.T) {
+	virtually(t, func(t *testing.T) {
+		log := logOf(2)
+		log.Close(0, 3)
+		log.Publish()
+		log.Close(1, 4)
+		c := under(demandW3, nil, testlog.Handler(log.Config()))
+		e := must(c.FollowFrom(2).Next(t.Context()))
+		if _, own, err := c.Excerpt(t.Context(), e); err != nil || own.Number != 2 {
+			t.Error(own, err)
+		}
+	})
+}

@@ -6,10 +6,12 @@
 
 **Cause.** Any RRSIG record of that type counted as a renewal.
 
-**Fix.** When a watched RRset or its signatures change, the monitor checks them against the apex's keys and the statement's time. Records that were signed, and that a stock validator would now refuse, are reported. That includes the DS records of the domains that a name rests on.
+**Fix.** When a watched RRset or its signatures change, the monitor checks them against the apex's keys and the statement's time. Records that were signed, and that a stock validator would now refuse, are reported. That includes the DS records of the domains that a name rests on. When the apex loses a key, all watched signatures are checked.
 
 **Cost.** One check of a signature for each renewed RRset of a watched name, on all processors, before that statement's alerts.
 
-**Still open.** A signature that is left to expire, or whose key is taken from the apex, is no edit of the name, and raises no `change`.
+**Still open.** A signature that is left to expire takes no edit, and raises no `change`.
+
+**What failed.** To report every new signature that has expired raised 500 alerts for a replay of an old root zone. One expired signature in place of another is now no loss.
 
 **Tests.** `TestASignatureThatValidatorsRefuseIsALostOne`.

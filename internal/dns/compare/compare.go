@@ -4,6 +4,7 @@
 // Either side may lead by up to [Checker.Lag]. So a served RRset is right if the log has it at any time within that of the
 // answer. The later versions come from following the log. The earlier ones cannot be had, since servers prove only the head:
 // so a name that was edited around then is asked for again, once the log has been followed for that long.
+// A Checker that is used again keeps its proofs, and so needs no second question for a false delegation.
 //
 // Begin at [Checker.Check].
 package compare
@@ -38,6 +39,8 @@ type Checker struct {
 	Servers []netip.AddrPort // if empty, every address of the zone's own servers
 	Lag     time.Duration
 
+	earlier earlierProofs
+
 	// For tests.
 	otherPort uint16
 	resolve   func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -68,7 +71,8 @@ type check struct {
 	*Checker
 	servers []*server
 
-	mu sync.Mutex
+	mu     sync.Mutex
+	proofs map[snapshot.Name]*client.Proof
 	Result
 }
 
@@ -86,7 +90,7 @@ func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, er
 	if err != nil {
 		return nil, err
 	}
-	k := &check{Checker: c}
+	k := &check{Checker: c, proofs: map[snapshot.Name]*client.Proof{}}
 	names = slices.DeleteFunc(slices.Clone(names), func(name snapshot.Name) bool {
 		if !name.Within(apex) {
 			k.Problems = append(k.Problems, &client.OutsideError{Name: name, Zone: apex})
@@ -101,6 +105,7 @@ func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, er
 	if err == nil && len(suspects) > 0 {
 		err = k.judge(ctx, suspects)
 	}
+	c.earlier.keep(k.proofs, c.Lag)
 	k.Result.Servers = len(k.servers)
 	for _, s := range k.servers {
 		if s.unanswered > 0 {
@@ -171,6 +176,7 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 func (k *check) note(s *suspect, answered bool, problem error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.proofs[s.name] = s.proof
 	switch {
 	case problem != nil:
 		s.undecided = true
@@ -260,6 +266,18 @@ func (k *check) judge(ctx context.Context, suspects []*suspect) error {
 		}
 	}
 	t.from = t.from.Add(-k.Lag)
+	for _, s := range suspects {
+		p := k.earlier.before(s.name, t.from)
+		if p == nil {
+			continue
+		}
+		for name := range p.Names() {
+			t.track(name, p)
+		}
+		if p.Head.Number < head.Number {
+			head = p.Head
+		}
+	}
 	err := t.begin(ctx, head)
 	if err != nil {
 		return err
@@ -271,7 +289,7 @@ func (k *check) judge(ctx context.Context, suspects []*suspect) error {
 	var again []snapshot.Name
 	for _, s := range suspects {
 		edited := func(name snapshot.Name) bool { return t.tracks[name] != nil && t.tracks[name].edited }
-		if slices.ContainsFunc(s.restsOn(), edited) {
+		if slices.ContainsFunc(s.restsOn(), edited) && !slices.ContainsFunc(s.answers, t.refutes) {
 			again = append(again, s.name)
 		} else {
 			k.report(ctx, s, t.stalled)

@@ -25,6 +25,7 @@ type timeline struct {
 // A track is one name's.
 type track struct {
 	since    uint64    // the statement that has its first version
+	asOf     time.Time // its stamp
 	versions []version // all from then on
 	edited   bool      // in more than the signer's own records, at any time that has been read
 }
@@ -42,7 +43,7 @@ func (t *timeline) track(name snapshot.Name, p *client.Proof) {
 	records, shown := p.Lookup(name)
 	known := t.tracks[name]
 	if shown && (known == nil || p.Head.Number < known.since) {
-		t.tracks[name] = &track{since: p.Head.Number, versions: []version{{records: records}}}
+		t.tracks[name] = &track{since: p.Head.Number, asOf: p.Head.Time(), versions: []version{{records: records}}}
 	}
 }
 
@@ -119,5 +120,15 @@ func (t *timeline) explains(d difference, since time.Time) bool {
 	track := t.tracks[d.owner]
 	return d.direct && track != nil && slices.ContainsFunc(track.versions, func(v version) bool {
 		return (v.until.IsZero() || !v.until.Before(since)) && sameSet(ofType(v.records, d.rrtype), d.served)
+	})
+}
+
+// refutes reports whether an answer has a delegation or glue that no edit can excuse. Those come of no wildcard,
+// so it is enough that every version of their owner since t.from is known, and that none explains them.
+func (t *timeline) refutes(a *answer) bool {
+	return slices.ContainsFunc(a.found, func(d difference) bool {
+		track := t.tracks[d.owner]
+		delegates := d.rrtype == dns.TypeNS || d.rrtype == dns.TypeDS || a.sections[d.rrset] == additionalSection
+		return delegates && d.direct && len(d.served) > 0 && track != nil && track.asOf.Before(t.from)
 	})
 }

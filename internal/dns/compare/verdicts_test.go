@@ -6,12 +6,15 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testzone"
+	"halden.example/halden/snapshot"
 )
 
 // altered serves a zone, and passes each reply through alter.
@@ -105,6 +108,41 @@ func TestALieAboutANameUnderAWildcardIsFound(t *testing.T) {
 		}
 		if differing > 0 && !strings.Contains(reopen(t, result.Differing[0].File), "only in the DNS: any.test. 3600 IN A "+address) {
 			t.Error(said)
+		}
+	}
+}
+
+// F5462: the server lies once, just after an edit of the name. It is late with a true change in the same way.
+func TestAnEditExcusesNoDelegationThatTheLogNeverHad(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		server    string
+		lag       time.Duration
+		differing int
+	}{{"ns.thief.", 500 * time.Millisecond, 1}, {"ns.old.", time.Minute, 0}} {
+		logged := testzone.Edit(honest, "add shop.test. NS ns.old.")
+		var served atomic.Pointer[snapshot.Snapshot]
+		served.Store(logged)
+		w := newWorld(t, logged, func(w *world, q dns.Question) *dns.Msg {
+			if q.Qtype == dns.TypeDS {
+				return from(honest)(w, q)
+			}
+			return from(served.Swap(testzone.Edit(honest, "add shop.test. NS ns.new.")))(w, q)
+		})
+		w.log.Age = 5 * time.Minute
+		before := w.log.Publish().Snapshot.Root()
+		w.log.Age = 0
+		w.check(t, "shop.test")
+
+		w.Lag = c.lag
+		served.Store(testzone.Edit(honest, "add shop.test. NS "+c.server))
+		w.edits <- "replace shop.test. NS ns.new."
+		for w.log.Ledger.Head().Snapshot.Root() == before {
+			time.Sleep(10 * time.Millisecond)
+		}
+		result, said := w.check(t, "shop.test")
+		if len(result.Differing) != c.differing {
+			t.Errorf("%s: %s", c.server, said)
 		}
 	}
 }

@@ -135,11 +135,14 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 	if !m.Light {
 		step.Before, step.After = m.view.Snapshot, s
 	}
-	signer := newSigner(m.view.Snapshot, s)
+	signer := newSigner(m.view.Snapshot, s, differences)
 	m.at, m.view, m.moved = e.Checkpoint, &view{s, next}, true
-	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
 	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
 	differences = slices.DeleteFunc(differences, func(d snapshot.Difference) bool { return !old.touchedBy(d) && !next.touchedBy(d) })
+	if signer.lostKey {
+		differences = append(differences, m.view.signedAsBefore(differences)...)
+	}
+	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
 	spoilt := signer.spoilt(differences, e.Time(), made)
 	touched := false
 	for i, d := range differences {
@@ -149,7 +152,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		if !m.Signatures {
 			removed, added = ofSubstance(removed, spoilt[i]), ofSubstance(added, spoilt[i])
 		}
-		if len(removed)+len(added) == 0 {
+		if len(removed)+len(added) == 0 && !(signer.lostKey && len(spoilt[i]) > 0) {
 			continue
 		}
 		touched = true
@@ -160,7 +163,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		}
 		event.Time = made()
 		if !m.isWatched(d.Name) {
-			event.For = cmp.Or(first, second).String()
+			event.For = cmp.Or(first, second, next.onSignatures(d)).String()
 		}
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
 		m.reportChange(d.Name, event)

@@ -39,6 +39,7 @@ func TestASignatureThatValidatorsRefuseIsALostOne(t *testing.T) {
 		"renewed":               {[]string{"remove " + signatureIn(first, bank), "add " + renewal}, false},
 		"false":                 {[]string{"remove " + signatureIn(first, bank), "add " + falsified(renewal)}, true},
 		"false beside true":     {[]string{"add " + falsified(renewal)}, true},
+		"without its key":       {[]string{"remove test. DNSKEY"}, true},
 		"expired":               {[]string{"remove " + signatureIn(first, bank), "add " + signatureIn(inDays(-2), bank)}, true},
 		"false at what it uses": {[]string{"remove " + signatureIn(first, host), "add " + falsified(signatureIn(first, host))}, true},
 	} {
@@ -54,7 +55,7 @@ func TestASignatureThatValidatorsRefuseIsALostOne(t *testing.T) {
 			got := ""
 			m.Report = func(e Event) { got += e.String() }
 			testnet.Must(0, m.Pass(t.Context()))
-			if strings.Contains(got, "changed") != c.lost || strings.Contains(got, "DS records have lost their valid signature") != c.lost {
+			if strings.Contains(got, "changed") != c.lost || strings.Contains(got, "records have lost their valid signature") != c.lost {
 				t.Errorf("%s, light is %v: %s", story, m.Light, got)
 			}
 		}

@@ -34,11 +34,44 @@ func describeSpoilt(spoilt []uint16) string {
 	return "Its " + strings.Join(types, " and ") + " records have lost their valid signature."
 }
 
-// A signer has the zone's keys before a statement and after it.
-type signer struct{ before, after *keyring }
+// losesKey reports whether a difference takes a key from an apex. That may spoil the signatures of names that have not changed.
+func losesKey(d snapshot.Difference) bool {
+	return has(d.Old, dns.TypeDNSKEY) && has(d.Old, dns.TypeSOA) && has(zone.Lacking(d.Old, d.New), dns.TypeDNSKEY)
+}
 
-func newSigner(before, after *snapshot.Snapshot) signer {
-	return signer{&keyring{zone: before}, &keyring{zone: after}}
+// signedAsBefore returns, as differences that change nothing, the names with a watched signature that are not among some differences.
+func (v *view) signedAsBefore(differences []snapshot.Difference) (same []snapshot.Difference) {
+	changed := map[snapshot.Name]bool{}
+	for _, d := range differences {
+		changed[d.Name] = true
+	}
+	for name, records := range v.All() {
+		if !changed[name] && v.onSignatures(snapshot.Difference{Name: name, Old: records, New: records}) != "" {
+			same = append(same, snapshot.Difference{Name: name, Old: records, New: records})
+		}
+	}
+	return same
+}
+
+// onSignatures returns a watched name that rests on one of a difference's new signatures, or "".
+func (b *dependencies) onSignatures(d snapshot.Difference) snapshot.Name {
+	_, watched := restedOn(d.New, func(r snapshot.Record) snapshot.Name {
+		if r.Type != dns.TypeRRSIG {
+			return ""
+		}
+		return b.onChange(d, r)
+	})
+	return watched
+}
+
+// A signer has the zone's keys before a statement and after it.
+type signer struct {
+	before, after *keyring
+	lostKey       bool
+}
+
+func newSigner(before, after *snapshot.Snapshot, differences []snapshot.Difference) signer {
+	return signer{&keyring{zone: before}, &keyring{zone: after}, slices.ContainsFunc(differences, losesKey)}
 }
 
 // A keyring reads the keys of a zone once they are needed. It is safe for concurrent use.
@@ -90,6 +123,11 @@ func (s signer) spoiltBy(d snapshot.Difference, by time.Time, made func() time.T
 	var changed []uint16
 	for _, r := range slices.Concat(d.Removed(), d.Added()) {
 		changed = append(changed, r.Type, r.Covers())
+	}
+	if s.lostKey {
+		for _, r := range d.New {
+			changed = append(changed, r.Covers())
+		}
 	}
 	slices.Sort(changed)
 	for _, rrtype := range slices.Compact(changed) {

@@ -85,30 +85,42 @@ func (p *Page) feedOf(name snapshot.Name) (*feed, error) {
 		ID: fmt.Sprintf("urn:sha256:%x", sha256.Sum256(fmt.Appendln(nil, origin, name))), Title: fmt.Sprintf("Changes to %v", name),
 		Author: origin, Updated: time.Unix(0, 0).UTC(), Link: link{"/name/" + url.PathEscape(strings.TrimSuffix(name.String(), "."))},
 	}
-	budget := feedBytes
-	for _, number := range slices.Backward(numbers[max(len(numbers)-feedStatements, 0):]) {
+	budget, left := feedBytes, len(numbers)
+	for ; left > 0 && len(f.Entries) < feedEntries && budget >= 0 && len(numbers)-left < feedStatements; left-- {
+		number := numbers[left-1]
 		text, read, err := p.editsIn(number, name)
+		if err == nil && text != "" {
+			err = p.addEntry(f, fmt.Sprint(number), fmt.Sprintf("%v was edited in statement %d", name, number), number, text)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if text != "" {
-			stamp, err := p.stampOf(number)
-			if err != nil {
-				return nil, err
-			}
-			f.Entries = append(f.Entries, entry{fmt.Sprint(f.ID, ":", number), fmt.Sprintf("%v was edited in statement %d", name, number), stamp, f.Link, text})
-			f.Updated = f.Entries[0].Updated
-		}
 		budget -= read
-		if len(f.Entries) == feedEntries || budget < 0 {
-			break
-		}
 	}
-	return f, nil
+	if left == 0 || len(f.Entries) == feedEntries {
+		return f, nil
+	}
+	text := fmt.Sprintf("This feed leaves out the edits up to statement %d. The name's page shows them.", numbers[left-1])
+	return f, p.addEntry(f, "earlier", fmt.Sprintf("%v has earlier edits", name), numbers[left-1], text)
+}
+
+// addEntry adds one that is older than the others, with the date of a statement.
+func (p *Page) addEntry(f *feed, id, title string, number uint64, text string) error {
+	stamp, err := p.stampOf(number)
+	if err != nil {
+		return err
+	}
+	f.Entries = append(f.Entries, entry{f.ID + ":" + id, title, stamp, f.Link, text})
+	f.Updated = f.Entries[0].Updated
+	return nil
 }
 
 // editsIn returns "" if a statement edits only the signer's own records of a name. It also says how many bytes it has read.
 func (p *Page) editsIn(number uint64, name snapshot.Name) (text string, read int, _ error) {
+	edited, known := p.signings[number]
+	if known && !edited[name] {
+		return "", 0, nil
+	}
 	statement, err := p.Ledger.Parsed(number)
 	if err != nil {
 		return "", 0, err
@@ -120,9 +132,33 @@ func (p *Page) editsIn(number uint64, name snapshot.Name) (text string, read int
 	if err != nil {
 		return "", 0, err
 	}
-	edits := snapshot.EditsAt(statement.ChangesIn(payload), map[snapshot.Name]bool{name: true})
-	edits = slices.DeleteFunc(edits, func(e snapshot.Edit) bool { return zone.IsSignersOwn(e.Type) })
+	edits := ofSubstance(snapshot.EditsAt(statement.ChangesIn(payload), map[snapshot.Name]bool{name: true}))
+	if len(edits) == 0 && len(payload) > feedBytes/feedStatements {
+		p.noteSigning(number, statement.ChangesIn(payload))
+	}
 	return strings.Join(zone.FormatEdits(edits), "\n"), len(payload), nil
+}
+
+func ofSubstance(edits []snapshot.Edit) []snapshot.Edit {
+	return slices.DeleteFunc(edits, func(e snapshot.Edit) bool { return zone.IsSignersOwn(e.Type) })
+}
+
+// noteSigning remembers the few names of which a large statement edits more than the signer's own
+// records. It then costs no other name's feed a read, so new signings do not push an edit out of that.
+func (p *Page) noteSigning(number uint64, changes []byte) {
+	const mostNames = 256
+	edits, err := snapshot.EditsOf(changes, func([]byte) bool { return true })
+	edited := map[snapshot.Name]bool{}
+	for _, e := range ofSubstance(edits) {
+		edited[e.Name] = true
+	}
+	if err != nil || len(edited) > mostNames {
+		return
+	}
+	if p.signings == nil || len(p.signings) >= 2*feedStatements {
+		p.signings = map[uint64]map[snapshot.Name]bool{}
+	}
+	p.signings[number] = edited
 }
 
 func (p *Page) stampOf(number uint64) (time.Time, error) {

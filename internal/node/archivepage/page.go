@@ -32,7 +32,8 @@ type Page struct {
 	mu      sync.Mutex
 	rosters []cosign.Hash // the ids, from generation 1, as far as they have been asked for
 
-	feeding chan struct{} // has a value while a feed is being made
+	feeding  chan struct{}                     // has a value while a feed is being made
+	signings map[uint64]map[snapshot.Name]bool // by statement, for whoever makes that: see [Page.noteSigning]
 }
 
 // Register adds the page's URLs to mux.
