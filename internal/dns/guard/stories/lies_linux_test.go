@@ -114,8 +114,7 @@ type story struct {
 	// guarded is the verdict behind the guard. A lie in place of the child's answer leaves only SERVFAIL.
 	guarded string
 	// fools has the resolvers that believe the lie without the guard, by their first letters.
-	fools  string
-	except *kind
+	fools string
 }
 
 var stories = []story{
@@ -128,8 +127,7 @@ var stories = []story{
 	{title: "the registry answers over IPv6", fools: "UBP", settings: settings{ipv6: true}, name: "www.bank.tld", guarded: "SERVFAIL",
 		lie: both(at(bankIPv6, "bank.tld.", as("registry answers")), onPath(func(question) *dns.Msg { return sure(dns.RcodeRefused, nil, nil) }))},
 	{title: "a signed DNAME", fools: "UBKP", lie: redirect(true), name: "www.bank.tld", guarded: "SERVFAIL"},
-	// Knot Resolver 5.6 follows an unsigned alias in a signed zone. That needs no key, and the guard validates nothing.
-	{title: "an unsigned DNAME", except: kresd, lie: redirect(false), name: "www.bank.tld", guarded: "SERVFAIL"},
+	{title: "an unsigned DNAME", lie: redirect(false), name: "www.bank.tld", guarded: "SERVFAIL"},
 	{title: "a false cut", fools: "KP", name: "www.bank.tld", guarded: "SERVFAIL", lie: at(bankServer, "www.bank.tld.", func(q question) *dns.Msg {
 		proof := q.world.tld.sign("www.bank.tld. NSEC x.tld. NS RRSIG NSEC")
 		if q.rrtype == dns.TypeDS {
@@ -228,9 +226,6 @@ func TestLies(t *testing.T) {
 	withEach(t, func(t *testing.T, k *kind) {
 		guarded, bare := newGuardedWorld(t, k), newWorld(t, k)
 		for _, s := range stories {
-			if s.except == k {
-				continue
-			}
 			t.Run(s.title, func(t *testing.T) {
 				if have := guarded.play(s, s.lie); have != s.guarded {
 					t.Errorf("behind the guard: %s, want %s\n%s", have, s.guarded, tail(guarded.guard.log()))

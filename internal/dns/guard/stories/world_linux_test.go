@@ -258,7 +258,9 @@ func (w *world) ask(text string) string {
 		verdict = "NODATA"
 	}
 	for _, rr := range reply.Answer {
-		if a, ok := rr.(*dns.A); ok {
+		// Knot Resolver leaves the address of a bogus alias's target in its SERVFAIL, without the alias.
+		isStray := reply.Rcode == dns.RcodeServerFailure && rr.Header().Name != q.Question[0].Name && len(reply.Answer) == 1
+		if a, ok := rr.(*dns.A); ok && !isStray {
 			verdict = cmp.Or(map[string]string{trueAddress: "true", falseAddress: "FALSE"}[a.A.String()], "other")
 		}
 	}
