@@ -97,20 +97,26 @@ func TestNotReadyWhileAForwarderAnswersForTheWholeZone(t *testing.T) {
 func TestReadyHoweverBINDMinimises(t *testing.T) {
 	t.Parallel()
 	for _, apex := range []string{".", "tld."} {
-		t.Run(apex, func(t *testing.T) {
-			onEachResolver(t, func(m *machine) {
-				s := m.addZone(apex, "NSEC", shopRecords)
-				m.setUp(s, "")
-				stock := m.sh("cat /etc/bind/named.conf.options")
-				for _, options := range []string{"qname-minimization off;", "qname-minimization strict;", "max-ncache-ttl 3;"} {
-					m.put("/etc/bind/named.conf.options", stock)
+		for _, options := range []string{"recursion yes;", "qname-minimization off;", "qname-minimization strict;", "max-ncache-ttl 3;"} { // the first is the default
+			t.Run(apex+options, func(t *testing.T) {
+				onEachResolver(t, func(m *machine) {
+					s := m.addZone(apex, "NSEC", shopRecords)
+					m.mock(forwarderHost, saying("forwarded"))
+					m.forward(s.below("shop"))
+					m.setUp(s, "")
 					m.addBINDOptions(options)
 					m.restartBoth()
 					awaitText(m.t, "guarding", m.askGuard)
 					awaitText(m.t, "serving", m.readyz(s, 0))
-				}
-			}, "bind")
-		})
+					// One question that has passed counts for 15 s.
+					for end := time.Now().Add(18 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+						if said := m.askGuard(); strings.Contains(said, "do not pass the guard") {
+							m.t.Fatal(said)
+						}
+					}
+				}, "bind")
+			})
+		}
 	}
 }
 
