@@ -198,6 +198,10 @@ func (m *monitorCommand) readNames(cmd *cobra.Command, watcher *monitor.Monitor)
 	case m.hasLists() && m.state == "" && !m.replay:
 		return errors.New("--names or --expect needs --state: without it, each change to the list would start afresh, and miss what has happened since the last run")
 	}
+	if watcher.Retain {
+		watcher.Names, watcher.Expected, err = m.lists.ReadToRun(m.store())
+		return err
+	}
 	watcher.Names, watcher.Expected, err = m.lists.Read()
 	if err == nil && m.state == "" && !m.replay {
 		m.state, err = m.defaultState(cmd, watcher.Names)

@@ -27,6 +27,7 @@ type reply struct {
 	authoritative bool
 	records       map[rrset][]snapshot.Record
 	sections      map[rrset]section // the first that has each set
+	room          int               // how many more bytes the server could surely have sent
 }
 
 type section int
@@ -51,7 +52,8 @@ func parseReply(message []byte) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reply{rrset{name, uint16(field(at))}, field(2) & 0xf, field(2)&0x400 != 0, map[rrset][]snapshot.Record{}, map[rrset]section{}}
+	r := &reply{rrset{name, uint16(field(at))}, field(2) & 0xf, field(2)&0x400 != 0, map[rrset][]snapshot.Record{}, map[rrset]section{}, 0}
+	limit := dns.MinMsgSize
 	at += 4
 	for i := range field(6) + field(8) + field(10) {
 		var record zone.WireRecord
@@ -68,6 +70,9 @@ func parseReply(message []byte) (*reply, error) {
 		if in == additionalSection && record.Type == dns.TypeNS { // no resolver takes it for part of the referral
 			continue
 		}
+		if record.Type == dns.TypeOPT {
+			limit = int(record.Class)
+		}
 		if record.Type == dns.TypeOPT || record.Class != dns.ClassINET || len(zone.Lacking([]snapshot.Record{record.Record}, r.records[set])) == 0 {
 			continue
 		}
@@ -75,6 +80,10 @@ func parseReply(message []byte) (*reply, error) {
 			r.sections[set] = in
 		}
 		r.records[set] = append(r.records[set], record.Record)
+	}
+	r.room = min(limit, udpSize-12) - len(message) // NSD stops 12 bytes short over IPv6
+	if len(message) > udpSize {
+		r.room = dns.MaxMsgSize - len(message)
 	}
 	return r, nil
 }
@@ -131,15 +140,18 @@ func (r *reply) besideWildcard(proof *snapshot.Partial) (found []difference) {
 	name := r.question.owner
 	own, _ := proof.Lookup(name)
 	if len(own) > 0 { // it is the target of an alias that is undecided
-		return r.ofOwner(name, own)
+		return r.ofOwner(proof, name, own)
 	}
-	return r.ofOwner(name, nearestWildcard(proof, name))
+	return r.ofOwner(proof, name, nearestWildcard(proof, name))
 }
 
 // ofOwner holds the RRsets that the reply has for a name against some records.
-func (r *reply) ofOwner(name snapshot.Name, records []snapshot.Record) (found []difference) {
+func (r *reply) ofOwner(proof *snapshot.Partial, name snapshot.Name, records []snapshot.Record) (found []difference) {
 	for _, set := range slices.SortedFunc(maps.Keys(r.records), compareSets) {
 		d := difference{rrset: set, served: r.records[set], logged: ofType(records, set.rrtype)}
+		if set.rrtype == dns.TypeCNAME && followsFromDNAME(proof, name, d.served) {
+			continue
+		}
 		if set.owner == name && !zone.IsSignersOwn(set.rrtype) && !sameSet(d.served, d.logged) {
 			found = append(found, d)
 		}
@@ -172,13 +184,8 @@ func (r *reply) asResolversTakeIt(own *light.Reply) map[rrset][]snapshot.Record 
 	if r.records[servers] == nil || r.rcode == dns.RcodeNameError {
 		served[servers] = nil
 	}
-	for _, ns := range served[servers] {
-		for _, glue := range own.Additional {
-			set := rrset{glue.Owner, glue.Type}
-			if glue.Owner == zone.ServerOf(ns) && glue.Owner.Within(own.End.Name) && r.records[set] == nil {
-				served[set] = nil
-			}
-		}
+	for _, set := range r.lostGlue(own) {
+		served[set] = nil
 	}
 	// A validator believes a referral's denial of DS records, and then never asks for them.
 	for set := range r.records {
@@ -188,6 +195,34 @@ func (r *reply) asResolversTakeIt(own *light.Reply) map[rrset][]snapshot.Record 
 		}
 	}
 	return served
+}
+
+// lostGlue returns the addresses within a delegation that its referral lacks. NSD and BIND leave out what does
+// not fit, without saying that the reply is truncated. That is no loss while the domain can be reached.
+func (r *reply) lostGlue(own *light.Reply) (lost []rrset) {
+	servers := map[snapshot.Name]bool{}
+	for _, ns := range r.records[rrset{own.End.Name, dns.TypeNS}] {
+		servers[zone.ServerOf(ns)] = true
+	}
+	const beforeData = 10
+	size, reachable := 0, false
+	for _, glue := range own.Additional {
+		set := rrset{glue.Owner, glue.Type}
+		switch {
+		case !servers[glue.Owner] || !glue.Owner.Within(own.End.Name):
+		case r.records[set] != nil:
+			reachable = true
+		default:
+			lost = append(lost, set)
+			for _, record := range glue.Data() {
+				size += len(glue.Owner) + beforeData + len(record.Data)
+			}
+		}
+	}
+	if reachable && size > r.room {
+		return nil
+	}
+	return lost
 }
 
 // followsFromDNAME reports whether an alias is the one that a server makes of a DNAME record in the log.

@@ -38,6 +38,7 @@ type address struct {
 const (
 	exchangeTimeout = 2 * time.Second
 	udpTries        = 2
+	udpSize         = 1232
 	// An address that has failed so often in a row is asked no more, or it would cost every name its timeout.
 	maxFailures = 3
 )
@@ -216,7 +217,7 @@ func (a *address) askAll(ctx context.Context, questions []rrset) (answers []*ans
 
 // ask puts a question as a validating resolver would, and returns the reply as it came.
 func (a *address) ask(ctx context.Context, question rrset) (message []byte, err error) {
-	query := new(dns.Msg).SetQuestion(question.owner.String(), question.rrtype).SetEdns0(1232, true)
+	query := new(dns.Msg).SetQuestion(question.owner.String(), question.rrtype).SetEdns0(udpSize, true)
 	query.RecursionDesired = false
 	for range udpTries {
 		message, err = a.exchange(ctx, "udp", query)

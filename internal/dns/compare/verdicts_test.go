@@ -146,3 +146,38 @@ func TestAnEditExcusesNoDelegationThatTheLogNeverHad(t *testing.T) {
 		}
 	}
 }
+
+// F5063: as NSD and BIND do, the server leaves out what does not fit, and does not say so.
+func TestGlueThatDoesNotFitIsNotLost(t *testing.T) {
+	t.Parallel()
+	var edits []string
+	for i := range 22 {
+		edits = append(edits, fmt.Sprintf("add wide.test. NS nameserver%d.wide.test.", i),
+			fmt.Sprintf("add nameserver%d.wide.test. A 192.0.2.1", i), fmt.Sprintf("add nameserver%d.wide.test. AAAA 2001:db8::1", i))
+	}
+	logged := testzone.Edit(honest, edits...)
+	for glue, differing := range map[int]int{26: 0, 0: 1} {
+		result, said := newWorld(t, logged, altered(from(logged), func(m *dns.Msg) {
+			m.Extra, m.Compress = m.Extra[:min(glue, len(m.Extra))], true
+			m.SetEdns0(udpSize, true)
+		})).check(t, "wide.test")
+		if len(result.Differing) != differing {
+			t.Errorf("with %d addresses: %s", glue, said)
+		}
+	}
+	logged = testzone.Edit(honest, "add ns.bank.test. AAAA 2001:db8::1")
+	_, said := newWorld(t, logged, from(honest)).check(t, "bank.test")
+	if !strings.Contains(said, "only in the log: ns.bank.test. 3600 IN AAAA") {
+		t.Error(said)
+	}
+}
+
+// F5460
+func TestADNAMEMayLeadUnderAWildcard(t *testing.T) {
+	t.Parallel()
+	logged := testzone.Edit(honest, "add old.test. DNAME new.test.", "add *.new.test. A 192.0.2.7")
+	result, said := newWorld(t, logged, from(testzone.Edit(logged, "add a.new.test. A 192.0.2.7"))).check(t, "a.old.test")
+	if len(result.Differing) > 0 {
+		t.Error(said)
+	}
+}

@@ -169,3 +169,18 @@ func TestAPassThatDoesNotEndIsAFailure(t *testing.T) {
 	o.expect(alert.Failing, "far behind")
 	o.expect(alert.Recovered, "can keep up again")
 }
+
+// F5461
+func TestAMonitorStartsWithItsStoredNamesIfItsListIsCutShort(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, "bank\nshop\n")
+	testnet.Must(0, o.watch(false).Run(t.Context()))
+	o.edit("bank\nsh")
+	w := o.watch(false)
+	names, _, err := w.Lists.ReadToRun(w.Monitor.Store)
+	w.Monitor.Names = testnet.Must(names, err)
+	o.follow(w, time.Hour)
+	o.expect(alert.Failing, "ends in mid-line")
+	o.log.Publish("replace shop. NS ns.thief.")
+	o.expect(alert.Change, "shop. changed")
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/snapshot"
 )
@@ -14,7 +15,8 @@ type Lists struct {
 	Names                 []snapshot.Name
 	NamesFile, ExpectFile string
 
-	read string // the state of the files when they were last read
+	read   string // the state of the files when they were last read
+	unread error  // why [Lists.ReadToRun] has not used them
 }
 
 // Add takes names as people type them.
@@ -52,6 +54,21 @@ func (l *Lists) Read() (names []snapshot.Name, expected monitor.Expected, err er
 		}
 	}
 	return names, expected, nil
+}
+
+// ReadToRun is [Lists.Read] for a monitor that keeps running, and will read the files again. If they cannot be
+// read, as when one is half written, it returns the names that a store's place is for. The watch then tells the owner.
+func (l *Lists) ReadToRun(store client.Store) ([]snapshot.Name, monitor.Expected, error) {
+	names, expected, unread := l.Read()
+	if unread == nil || store == nil {
+		return names, expected, unread
+	}
+	names, _, err := monitor.Stored(store)
+	if err != nil || len(names) == 0 {
+		return nil, nil, unread
+	}
+	l.unread = unread
+	return names, nil, nil
 }
 
 // state changes whenever one of the files does.

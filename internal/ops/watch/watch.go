@@ -87,6 +87,9 @@ func (w *Watch) Run(ctx context.Context) error {
 		w.heldBack = newHeldBack(w.Monitor.Store)
 		w.Monitor.Reached = w.heldBack.reach
 	}
+	if w.Lists.unread != nil {
+		w.reload(nil, w.Lists.unread)
+	}
 
 	running, stop := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
