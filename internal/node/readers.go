@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"halden.example/halden/internal/net/readapi"
+	"halden.example/halden/internal/net/writeapi"
 )
 
 // A readerLimiter keeps a replica's readers out of the way of its ticks and its submitters,
@@ -62,7 +63,7 @@ func (c *readerLimiter) limit(s *http.Server) {
 	next := s.Handler
 	s.ConnState = c.note
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, conn)
+		return context.WithValue(writeapi.WithConn(ctx, conn), connKey{}, conn)
 	}
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c.isSubmitter(r) {

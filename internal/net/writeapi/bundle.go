@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -21,8 +22,9 @@ import (
 // Each is answered as it would be alone, as soon as its answer is known. This file is the replica's end.
 
 const (
-	maxBundle  = 1 << 20
-	bundleType = "application/jsonl"
+	bundleRoute = "POST /bundle"
+	maxBundle   = 1 << 20
+	bundleType  = "application/jsonl"
 	// perTurn is how many requests of a bundle the machine sees before its other work. To take a change costs it some 20 µs.
 	perTurn = 64
 )
@@ -115,7 +117,7 @@ func (s Server) postBundle(w http.ResponseWriter, r *http.Request) {
 	})(r)
 	if err != nil {
 		beginAnswer(w)
-		fail(w, err)
+		fail(w, r, err)
 	}
 }
 
@@ -233,7 +235,7 @@ func (b *bundle) hand(ctx context.Context, changes []*taken, d *door, verdicts c
 		for _, t := range changes {
 			shortest = min(shortest, b.items[t.index].size())
 			b.handed = append(b.handed, t.change)
-			b.take(t.change, func(v verdict) {
+			b.take(ctx, t.change, func(v verdict) {
 				if t.verdict = v; errors.Is(v.err, authority.ErrBusy) {
 					busy++
 				}
@@ -293,9 +295,22 @@ func (b *bundle) review(ctx context.Context, wait bool) {
 		b.flush()
 	}
 	o := b.newOutlook(ctx)
-	for _, a := range doubtful {
-		receipt, err := b.lookUp(ctx, a.question, false, o)
-		b.answer(a.index, receipt, err)
+	for some := range slices.Chunk(doubtful, perTurn) {
+		b.lookUpTogether(ctx, some, o)
+	}
+}
+
+// lookUpTogether answers questions that may each take a round trip to the leader.
+func (b *bundle) lookUpTogether(ctx context.Context, questions []asked, o *outlook) {
+	receipts := make([]Receipt, len(questions))
+	errs := make([]error, len(questions))
+	var all sync.WaitGroup
+	for i, a := range questions {
+		all.Go(func() { receipts[i], errs[i] = b.lookUp(ctx, a.question, false, o) })
+	}
+	all.Wait()
+	for i, a := range questions {
+		b.answer(a.index, receipts[i], errs[i])
 	}
 }
 

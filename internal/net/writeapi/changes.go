@@ -147,7 +147,7 @@ func (s Server) submit(ctx context.Context, c *change) (Receipt, error) {
 		c.edits = nil // nothing is said of them to it, and those of a zone are gigabytes that would wait for minutes
 	}
 	if v.err == nil {
-		v.err = s.Do(ctx, func() { s.take(c, func(v verdict) { given <- v }) })
+		v.err = s.Do(ctx, func() { s.take(ctx, c, func(v verdict) { given <- v }) })
 	}
 	if v.err == nil {
 		select {
@@ -183,7 +183,12 @@ func (s Server) log(level slog.Level, c *change, message string, more ...slog.At
 }
 
 // take runs on the machine's thread, and so does done, which must not wait.
-func (s Server) take(c *change, done func(verdict)) {
+func (s Server) take(ctx context.Context, c *change, done func(verdict)) {
+	if err := ctx.Err(); err != nil {
+		done(verdict{err: err})
+		return
+	}
+	c.prepared.HasHungUp = func() bool { return isConnClosed(ctx) }
 	if !c.sent.IsZero() {
 		c.prepared.Age = max(time.Since(c.sent), 1)
 	}
@@ -332,6 +337,9 @@ func (s Server) lookUp(ctx context.Context, q question, wait bool, o *outlook) (
 		return receipt, err
 	}
 	if receipt, known, err = s.receipt(ctx, q, wait && !known); err != nil || known {
+		return receipt, err
+	}
+	if err := s.await(ctx, func(done func(error)) { s.Replica.AskGate(q.id, done) }); err != nil {
 		return receipt, err
 	}
 	denial, err := ask(ctx, s, func() error {

@@ -1,7 +1,6 @@
 package writeapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -13,9 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"halden.example/halden/cosign"
 	"halden.example/halden/internal/net/shared"
 	"halden.example/halden/internal/node/procs"
 	"halden.example/halden/internal/protocol/authority"
@@ -46,7 +42,7 @@ type Server struct {
 func Register(mux *http.ServeMux, s Server, further ...Route) {
 	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), s.newCatchUps(), make(chan struct{}, 1)
 	s.replays, s.proposals = new(replays), s.newProposals()
-	mux.HandleFunc("POST /bundle", s.postBundle)
+	mux.HandleFunc(bundleRoute, s.postBundle)
 	for pattern, h := range map[string]handler{
 		"POST /changes":               s.withToken(s.unlessQueued(s.withRoom(s.postChange))),
 		"GET /changes/{key...}":       s.forBearers(s.getChange),
@@ -93,7 +89,11 @@ func beginAnswer(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerLimit)) // only a recorder has none
 }
 
-func fail(w http.ResponseWriter, err error) {
+func fail(w http.ResponseWriter, r *http.Request, err error) {
+	if err == errKeyQueued || err == errNoRoom {
+		refuseUnread(w, r, err.(*Refusal))
+		return
+	}
 	status := statusOf(err)
 	if status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
@@ -110,12 +110,8 @@ func fail(w http.ResponseWriter, err error) {
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer, err := h(r)
 	beginAnswer(w)
-	if err == errKeyQueued {
-		refuseUnread(w, r, errKeyQueued)
-		return
-	}
 	if err != nil {
-		fail(w, err)
+		fail(w, r, err)
 		return
 	}
 	// A failed write means that the client has gone.
@@ -206,52 +202,6 @@ func (b authorizedBody) Read(p []byte) (int, error) {
 		err = cmp.Or(b.check(), err)
 	}
 	return n, err
-}
-
-// reserve waits until the heavy bodies of one token that are in memory, with r's, take at most
-// [cosign.MaxBatch], or r's is the only one. So one submitter can neither exhaust the replica's memory nor hold up another.
-// A limited token is charged for every body, and for all that it may grow to.
-func (s Server) reserve(r *http.Request, by bearer) (release func(), err error) {
-	v, found := s.room.Load(by.label)
-	if !found {
-		v, _ = s.room.LoadOrStore(by.label, &room{semaphore.NewWeighted(cosign.MaxBatch), semaphore.NewWeighted(1)})
-	}
-	room := v.(*room)
-	if r.ContentLength < 0 {
-		err = measure(r, heavyBody)
-	}
-	if r.ContentLength < 0 && err == nil {
-		if err := room.measuring.Acquire(r.Context(), 1); err != nil {
-			return nil, err
-		}
-		defer room.measuring.Release(1)
-		if err = measure(r, measured); r.ContentLength < 0 {
-			r.ContentLength = cosign.MaxBatch
-		}
-	}
-	if err != nil || r.ContentLength <= heavyBody && !by.limited() {
-		return func() {}, err
-	}
-	size := min(cosign.MaxBatch, min(cosign.MaxBatch, r.ContentLength)*int64(cosign.MaxBatch/by.maxBody(0)))
-	return func() { room.bytes.Release(size) }, room.bytes.Acquire(r.Context(), size)
-}
-
-// A room is the memory for one token's bodies.
-type room struct {
-	bytes     *semaphore.Weighted
-	measuring *semaphore.Weighted // held for the one heavy body without a length that is in memory, and not counted yet
-}
-
-// measured is the most that is read of a body to learn its length. A longer one takes all of its token's room.
-const measured = 2 << 20
-
-// measure reads ahead in a body without a length, and gives it one unless it has over so many bytes.
-func measure(r *http.Request, most int) error {
-	start, err := io.ReadAll(io.LimitReader(r.Body, int64(most)+1))
-	if r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body)); len(start) <= most {
-		r.ContentLength = int64(len(start))
-	}
-	return err
 }
 
 // await starts a request on the machine's thread, and waits for its outcome.

@@ -30,7 +30,8 @@
 // means that the gate has refused it; ?force=1 overrides the gate's policy.
 //
 // Answers are JSON, and errors are one line of text. The status 429 means that changes
-// are coming faster than they can be published, or that a large one's key is queued: send it again after Retry-After. Any other
+// are coming faster than they can be published, that a large one's key is queued, or that a token's uploads take all its room:
+// send it again after Retry-After. Any other
 // from 400 to 499 means that nothing was done and that asking again is no use. After any
 // other failure the request may or may not have taken effect, and is safe to repeat.
 //

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
 	"halden.example/halden/internal/protocol/authority/paxos"
+	"halden.example/halden/internal/protocol/authority/senders"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/store/disk"
@@ -20,6 +21,7 @@ import (
 // An admission is a leader's state for judging changes. It begins empty: senders repeat what the last leader had not drafted.
 type admission struct {
 	gate    *gate.Gate
+	senders *senders.Senders // of the changes at the gate
 	average wire.Average
 	turn    reservation
 	refusals
@@ -39,6 +41,7 @@ func (r *Replica) openAdmission(f *paxos.Findings, leftovers *wire.Taken) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.admission
 	*d = admission{gate: gate.New(r.env, r.config.FS, gateView{r}, r.config.Policy), average: plan.Average}
+	d.senders = senders.New(senders.Config{Self: r.env.Self, Peers: r.peers, IsOpen: r.inbox.IsOpen})
 	d.refusals.inherit(f.Orders, r.blobs.Get, g.term.Adopted)
 	d.replay = r.newReplay(leftovers, f)
 	r.backlog.Begin(g.term.Ballot)
@@ -121,10 +124,36 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 			r.tell(by, m.Sent, err)
 		} else if r.judgesAnew(c, by, m.Sent) && !r.inbox.HasNoRoomFor(&c.Change) {
 			c.Tell = func(err error) { r.tell(by, m.Sent, err) }
+			d.senders.HearCopy(r.now, from, &sent)
 			d.gate.Offer(c)
 		}
 	}
 	r.again()
+}
+
+func (r *Replica) onEnded(from core.Peer, m *wire.Ended) {
+	if r.leading != nil {
+		r.leading.admission.senders.HearEnded(r.now, from, m)
+	}
+}
+
+// senderOf says who waits for a change at the gate. The leader itself waits for a leftover.
+func (r *Replica) senderOf(c *intake.Change) senders.State {
+	d := &r.leading.admission
+	if !d.takesNew {
+		return senders.Open
+	}
+	return d.senders.Of(r.now, &c.Change)
+}
+
+// tellWhetherAtGate answers [Replica.AskGate].
+func (r *Replica) tellWhetherAtGate(by asker, echo time.Duration, id [16]byte) {
+	d := &r.leading.admission
+	var outcome error
+	if d.gate.Has(id) && (!d.takesNew || d.senders.MayWaitFor(r.now, id)) {
+		outcome = errUnjudged
+	}
+	r.tell(by, echo, outcome)
 }
 
 // hasTaken is rule 6: a leader drafts no change that its chain has, adopted drafts included.
@@ -149,13 +178,16 @@ func (r gateView) Watch() *gate.Watch { return &r.dnssec.watch }
 
 func (r gateView) Decided(c *intake.Change) bool {
 	e := r.leading.admission.binding(c)
-	return r.hasTaken(c.ID) || e != nil && e.isFresh(r.head.Number)
+	return r.hasTaken(c.ID) || e != nil && e.isFresh(r.head.Number) || r.senderOf(c) < senders.Unheard
 }
 
 func (r gateView) Take(c *intake.Change, average wire.Average) bool {
 	d := &r.leading.admission
 	if e := d.binding(c); e != nil {
 		e.passedAt = r.now
+		return false
+	}
+	if r.senderOf(c) != senders.Open {
 		return false
 	}
 	// Others may have filled the backlog while it waited at the gate.
@@ -176,7 +208,7 @@ func (r gateView) PutOff(c *intake.Change, reason error) {
 	if reason == gate.ErrNotAllowed {
 		c.Tell(fmt.Errorf("%w: %w", ErrUnavailable, reason))
 	}
-	if reason == gate.ErrNotCopied {
+	if reason == gate.ErrNotCopied && r.senderOf(c) == senders.Open {
 		r.blobs.PutOff(c.Stored)
 	}
 }

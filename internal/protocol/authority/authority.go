@@ -11,7 +11,7 @@
 // A change waits in an open request, in the present leader's queue, or in a draft. The queue ends with its leader, and the only yes is a receipt:
 //
 //	submit.go     any replica has package inbox take it to the leader, or say to wait; package blobs moves a large one, and knows who has it
-//	admission.go  the leader's gate takes it, or refusals.go remembers why not; reservation.go gets a whole zone in
+//	admission.go  the leader's gate takes it while package senders finds its request open, or refusals.go remembers why not; reservation.go gets a whole zone in
 //	date.go       the gate waits while the date is in doubt
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go, unless riders.go finds room beside its statement
 //	issue.go      it is drafted and lodged; early.go makes time for that before the tick
@@ -363,6 +363,8 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 		r.onCopied(from, m)
 	case *wire.Forward:
 		r.onForward(from, m)
+	case *wire.Ended:
+		r.onEnded(from, m)
 	case *wire.Order:
 		r.onOrder(from, m)
 	case *wire.Petition:
@@ -500,6 +502,7 @@ func (r *Replica) chores() {
 	r.noteDate()
 	r.watchDNSSEC()
 	if r.leading != nil {
+		r.leading.admission.senders.Forget(r.now, r.leading.admission.gate.Has)
 		r.tendOffers()
 		r.tendPause()
 	}

@@ -10,6 +10,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/paxos"
 	"halden.example/halden/internal/protocol/authority/peers"
+	"halden.example/halden/internal/protocol/authority/senders"
 	"halden.example/halden/internal/protocol/authority/timing"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/escrow"
@@ -150,8 +151,11 @@ func (r *Replica) mayJudgeEarly(c *wire.Change, it *blobs.Blob) bool {
 
 func isZoneSized(c *wire.Change) bool { return c.Token == "" && c.Stored.Size > pages.Large }
 
-// Copying is [gate.Log.Copying].
+// Copying is [gate.Log.Copying]. A verdict also waits for a sender who may be back: a long examination could otherwise end between two requests each time.
 func (r gateView) Copying(c *intake.Change) gate.Copying {
+	if sender := r.senderOf(c); sender == senders.Ended || sender == senders.Unheard {
+		return gate.BeingCopied
+	}
 	switch it := r.blobs.Find(c.Stored); {
 	case it == nil || !isZoneSized(&c.Change) || r.blobs.MostHold(it):
 		return gate.Copied

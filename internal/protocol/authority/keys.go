@@ -75,7 +75,20 @@ func (r *Replica) Supplanted(id, sum [16]byte) bool {
 	return known && !holder.Answers(sum)
 }
 
-// Lacks is for after [Replica.CatchUp]. It returns nil if no recent change has that ID.
+var errUnjudged = fmt.Errorf("%w: a request with this key is open, and its change is not queued yet", ErrUnavailable)
+
+// AskGate is for after [Replica.CatchUp]. It calls done with an error if a change with that ID waits in a request
+// to this replica, or at the leader's gate. Otherwise the replica then knows all that has left the gate.
+func (r *Replica) AskGate(id [16]byte, done func(error)) {
+	r.now = r.env.Clock.Now()
+	if r.inbox.Has(id) {
+		done(errUnjudged)
+		return
+	}
+	r.inbox.AddOrder(&wire.Order{ID: id}, nil, done)
+}
+
+// Lacks is for after [Replica.AskGate]. It returns nil if no recent change has that ID.
 func (r *Replica) Lacks(id [16]byte) error {
 	if _, known := r.Receipt(id); known {
 		return inbox.ErrCatchingUp

@@ -68,6 +68,10 @@ func (r *Replica) onOrder(from core.Peer, m *wire.Order) {
 	if r.leading == nil {
 		return
 	}
+	if m.ID != [16]byte{} {
+		r.tellWhetherAtGate(asker{from, m.Request}, m.Sent, m.ID)
+		return
+	}
 	d := r.owe(asker{from, m.Request}, m.Sent, owedVerdict{unjudged: len(m.Body) > 0, harmless: len(m.Body) == 0})
 	r.leading.verdicts.settleAt = time.Time{}
 	if !d.unjudged {

@@ -83,6 +83,7 @@ func TestAChangeAtTheGateOutlastsAPause(t *testing.T) {
 	r.paused = true
 	n.Run(time.Minute)
 	n.resume(r)
-	n.acked = append(n.acked, c)
-	n.awaitPublished(c, 10*time.Second)
+	n.Run(time.Second) // the request has timed out
+	n.must(n.submit(r, c))
+	n.awaitPublished(c, 9*time.Second)
 }

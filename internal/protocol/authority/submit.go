@@ -39,6 +39,8 @@ type Submission struct {
 	FirstAge time.Duration
 	// Early asks for [ErrPending] as soon as that is so, in place of the wait for a statement.
 	Early bool
+	// HasHungUp, if not nil, reports whether the sender has gone, which may be before [Replica.Abandon] is called. It must not wait.
+	HasHungUp func() bool
 
 	entry        wire.Change    // what goes to the leader
 	data         []byte         // if the entry names it by digest
@@ -136,8 +138,8 @@ func (r *Replica) Take(s *Submission, done func(error)) {
 	}
 }
 
-// Abandon ends the request of a submission whose sender has gone, unless it has ended. No further copy
-// goes to any leader. One that the present leader has already may still be published.
+// Abandon ends the request of a submission whose sender has gone, unless it has ended. Its change
+// is published only if the leader has queued it already.
 func (r *Replica) Abandon(s *Submission) {
 	if s.request != nil {
 		r.inbox.Abandon(s.request)
@@ -157,7 +159,7 @@ func (r *Replica) remembersKeys(age time.Duration) bool {
 
 // submit has the inbox take a change to the leader.
 func (r *Replica) submit(s *Submission, done func(error)) {
-	c := inbox.Change{Entry: s.entry, Data: s.data, Forms: s.forms, RaisesSerial: s.raisesSerial, Early: s.Early, Age: s.Age, FirstAge: s.FirstAge}
+	c := inbox.Change{Entry: s.entry, Data: s.data, Forms: s.forms, RaisesSerial: s.raisesSerial, Early: s.Early, HasHungUp: s.HasHungUp, Age: s.Age, FirstAge: s.FirstAge}
 	s.request = r.inbox.AddChange(c, done)
 }
 

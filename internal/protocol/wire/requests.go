@@ -12,6 +12,7 @@ func init() {
 	register(167, Paced, new(Taken), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 	register(168, Paced, new(Order), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 	register(169, Datagram, new(Verdict), Rule{From: Replicas, Size: OnePacket, Work: Lookup})
+	register(183, Paced, new(Ended), Rule{From: Replicas, Size: MaxSize, Work: Transfer})
 }
 
 // A Fingerprint tells a repeated change from another with the same ID.
@@ -96,6 +97,16 @@ func (m *Forward) Code(c *Codec) {
 	}
 }
 
+// MaxEnded bounds the requests in one [Ended].
+const MaxEnded = 512
+
+// Ended names requests that a [Forward] has brought, and that have ended before the leader took their changes.
+type Ended struct{ Requests []uint64 }
+
+func (m *Ended) Code(c *Codec) {
+	List(c, &m.Requests, MaxEnded, func(request *uint64) { Number(c, request) })
+}
+
 // Taken is a piece of a leader's feed: those from First to Last of the changes that it has taken, which are not published yet.
 type Taken struct {
 	Feed        Ballot
@@ -116,6 +127,8 @@ type Order struct {
 	Sent     time.Duration // as in [Forward]
 	Revision uint64        // of the orders, when the operator sent it
 	Body     []byte        // as package orders encodes it
+	// ID, unless it is zero, asks whether that change waits at the gate. The verdict is [Later] if it does.
+	ID [16]byte
 }
 
 func (m *Order) Code(c *Codec) {
@@ -123,6 +136,10 @@ func (m *Order) Code(c *Codec) {
 	Number(c, &m.Sent)
 	Number(c, &m.Revision)
 	c.Bytes(&m.Body, MaxSize)
+	if c.More(m.ID != [16]byte{}) {
+		c.Fixed(m.ID[:])
+		c.Require(m.ID != [16]byte{})
+	}
 }
 
 // An Outcome is the kind of a [Verdict].

@@ -69,7 +69,7 @@ func TestWhatALaterReleaseAddsIsIgnored(t *testing.T) {
 		"AskPending": &AskPending{Notice: notice}, "Pending": &Pending{Notice: notice}, "Lodge": &Lodge{Draft: Draft{Ballot: b}, Relayed: true, Key: TagKey{1}}, "PassOn": &PassOn{Lodge: Lodge{Draft: Draft{Ballot: b}}},
 		"Full": &Full{Vote: true}, "Deposited": &Deposited{Rank: b}, "Deposits": &Deposits{Seals: make([]Seal, 1)},
 		"Forward": &Forward{RaisesSerial: true, Conflicts: true}, "Keepalive": &Keepalive{Number: 1}, "Verdict": &Verdict{Given: 1},
-		"Escrow": &Escrow{Parts: [][]byte{{1}}},
+		"Escrow": &Escrow{Parts: [][]byte{{1}}}, "Order": &Order{ID: [16]byte{1}},
 	}
 	for _, k := range Kinds() {
 		known := Encode(cmp.Or(whole[k.Name], k.New()))

@@ -45,7 +45,7 @@ type Log interface {
 	Average() wire.Average
 	// Token returns the valid token with that ID, or nil.
 	Token(id string) *orders.Token
-	// Decided reports whether a change with c's ID has been taken, or c refused.
+	// Decided reports whether a change with c's ID has been taken, or c refused, or given up by its sender.
 	Decided(c *intake.Change) bool
 	// Watch returns that of the replica.
 	Watch() *Watch

@@ -20,6 +20,7 @@ type Change struct {
 	Forms        []intake.Print // of the entry, and then of whatever else the same request may have been made into
 	RaisesSerial bool           // see [wire.Forward]
 	Early        bool           // it ends with [ErrPending] as soon as that is so
+	HasHungUp    func() bool    // whether its sender has gone; or nil
 
 	// How long ago the client sent it, and the first copy that may have been taken; or 0.
 	Age, FirstAge time.Duration
@@ -27,7 +28,7 @@ type Change struct {
 
 // AddChange takes a change to the leader. The result is for [Inbox.Abandon].
 func (b *Inbox) AddChange(c Change, done func(error)) *Request {
-	q := &Request{change: c.Entry, data: c.Data, forms: c.Forms, raisesSerial: c.RaisesSerial, early: c.Early, done: done}
+	q := &Request{change: c.Entry, data: c.Data, forms: c.Forms, raisesSerial: c.RaisesSerial, early: c.Early, hasHungUp: c.HasHungUp, done: done}
 	if b.date(&q.change, c.Age, c.FirstAge) {
 		b.addChange(q)
 	} else {
@@ -59,6 +60,27 @@ func (b *Inbox) Abandon(q *Request) {
 	if b.byNumber[q.number] == q {
 		b.end(q, errAbandoned)
 	}
+}
+
+// IsOpen reports whether the request of that number has yet to end, and its sender is still there.
+func (b *Inbox) IsOpen(number uint64) bool {
+	q := b.byNumber[number]
+	return q != nil && (q.hasHungUp == nil || !q.hasHungUp())
+}
+
+// Has reports whether any request for a change with that ID is open.
+func (b *Inbox) Has(id [16]byte) bool {
+	return slices.ContainsFunc(b.byID[id], func(q *Request) bool { return b.IsOpen(q.number) })
+}
+
+// reportEnded tells another replica that leads of the requests whose changes it must no longer take.
+func (b *Inbox) reportEnded(v View) {
+	if !v.Leads {
+		for some := range slices.Chunk(b.ended, wire.MaxEnded) {
+			b.config.Send(&wire.Ended{Requests: some})
+		}
+	}
+	b.ended = nil
 }
 
 func (b *Inbox) addChange(q *Request) {
@@ -135,6 +157,10 @@ func (b *Inbox) forward(changes []*Request) {
 		}
 		b.setTaken(q, b.config.Backlog.Find(q.change.ID) != nil)
 		if q.taken || !b.isDue(q) {
+			continue
+		}
+		if !b.IsOpen(q.number) {
+			b.end(q, errAbandoned)
 			continue
 		}
 		if size >= followers.PortionBytes || size > 0 && (q.raisesSerial != m.RaisesSerial || q.conflicts != m.Conflicts) {

@@ -100,6 +100,7 @@ type Inbox struct {
 	changes  []*Request              // oldest first; some may have ended
 	fresh    []*Request              // those of them that have not been looked at yet
 	queued   [][16]byte              // the IDs that the leader has just queued, of those that asked to be told
+	ended    []uint64                // the numbers of those that have ended untaken, of which the leader has yet to be told
 	byID     map[[16]byte][]*Request // all that have not ended
 	byNumber map[uint64]*Request     // the same, and the orders
 	orders   []*Request
@@ -144,6 +145,7 @@ type Request struct {
 
 	forms        []intake.Print // see [Change]
 	raisesSerial bool           // likewise
+	hasHungUp    func() bool    // likewise
 	conflicts    bool           // see [wire.Forward]
 
 	deadline time.Time     // when an outcome that is not final becomes the answer
@@ -224,6 +226,10 @@ func (b *Inbox) end(q *Request, err error) {
 	done := q.done
 	delete(b.byNumber, q.number)
 	if q.order == nil {
+		if !q.taken && q.sends > 0 {
+			b.ended = append(b.ended, q.number)
+			b.config.Due(b.now())
+		}
 		b.setTaken(q, true)
 		b.byID[q.change.ID] = slices.DeleteFunc(slices.Clone(b.byID[q.change.ID]), func(o *Request) bool { return o == q })
 		if len(b.byID[q.change.ID]) == 0 {
@@ -246,6 +252,7 @@ func (b *Inbox) Tend() {
 			q.sends = 0
 		}
 	}
+	b.reportEnded(v)
 	queued := b.queued
 	b.queued = nil
 	for _, id := range queued {

@@ -1,0 +1,108 @@
+package authority_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
+)
+
+// begin opens a request for a change, and returns what closes it.
+func (n *network) begin(r *replica, c snapshot.Change) (hangUp func()) {
+	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
+	r.Take(s, func(error) {})
+	n.Wake(r.peer)
+	return func() {
+		r.Abandon(s)
+		n.Wake(r.peer)
+	}
+}
+
+// denies asks for a change as the API does, and reports whether that would say 404.
+func (n *network) denies(r *replica, c snapshot.Change) bool {
+	askGate := func(done func(error)) { r.AskGate(c.ID, done) }
+	return n.call(r, r.CatchUp) == nil && n.call(r, askGate) == nil && r.Lacks(c.ID) == nil
+}
+
+// The gate needs 3 s for the batch. The audit demands that the later change to the same name stands.
+func TestAChangeWhoseSenderHasGoneUndoesNothing(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"the leader", "a standby", "a standby that dies", "a standby that restarts"} {
+		for _, after := range []time.Duration{0, 10 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second} {
+			t.Run(fmt.Sprint(where, " after ", after), func(t *testing.T) {
+				n := slowGateNetwork(t, 3, 3*time.Second)
+				leader, r := n.leader(), n.followers()[0]
+				if where == "the leader" {
+					r = leader
+				}
+				first := n.largeChange("a")
+				hangUp := n.begin(r, first)
+				n.Run(after)
+				switch where {
+				case "a standby that dies":
+					n.kill(r)
+				case "a standby that restarts":
+					n.kill(r)
+					n.start(r)
+				default:
+					hangUp()
+				}
+				n.must(n.confirm(leader, n.change("a0")))
+				n.Run(10 * time.Second)
+				if !n.denies(leader, first) {
+					t.Errorf("the first change is known, with the number %d", n.numberOf(first))
+				}
+			})
+		}
+	}
+}
+
+// The word that the request has ended is lost, so the leader may yet take the change.
+func TestAChangeAtTheGateIsDeniedNowhere(t *testing.T) {
+	n := slowGateNetwork(t, 3, 3*time.Second)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, ended := m.(*wire.Ended); return ended }
+	c := n.largeChange("a")
+	hangUp := n.begin(n.followers()[0], c)
+	n.Run(time.Second)
+	hangUp()
+	for _, r := range n.replicas {
+		if n.denies(r, c) {
+			t.Errorf("%s denies a change that is at the gate", r.peer)
+		}
+		if !n.denies(r, n.change("b")) {
+			t.Errorf("%s does not deny a change that nobody has sent", r.peer)
+		}
+	}
+	n.acked = append(n.acked, c)
+	n.awaitPublished(c, 10*time.Second)
+}
+
+// The examination ends between two requests.
+func TestARepeatGetsTheVerdictThatItsFirstCopyMissed(t *testing.T) {
+	n := slowGateNetwork(t, 3, 20*time.Second)
+	r, c := n.followers()[0], n.largeChange("a")
+	if err := n.confirm(r, c); !errors.Is(err, authority.ErrUnavailable) {
+		t.Fatal(err)
+	}
+	n.Run(20 * time.Second)
+	if !n.denies(r, c) {
+		t.Fatal("the change has outlived its request")
+	}
+	n.must(n.confirm(r, c))
+}
+
+func TestACorrectionUnderTheSameKeyDoesNotReviveTheMistake(t *testing.T) {
+	n := slowGateNetwork(t, 3, 2*time.Second)
+	r, mistake, correction := n.followers()[0], n.largeChange("a"), n.largeChange("a")
+	correction.ID = mistake.ID
+	hangUp := n.begin(r, mistake)
+	n.Run(time.Second)
+	hangUp()
+	n.insist(correction)
+}
