@@ -44,3 +44,7 @@ It ends [F82](bugs/F82-a-fail-over-at-the-edge.md), and nearly all of [F330](bug
 - On a link of 100 Mbit/s the asks to hold now left together with the announcement, and two packets were dropped. Those asks now wait for the pacer.
 - Seeded tests that failed afterwards showed three older faults. A leader that reached no witness outbid the sound one every 2 s, since its own empty drafts were the very statements that its rival published.
   A leader resigned in the middle of its renewal, when no hand-down is possible, or just before it would have served: 9 seeds of 100 had a late tick, and now none. And a leader took up to 4 s to see that its standbys' answers were being lost.
+
+## Taken out again
+
+A certificate that only replicas have is lost when their site fails, with no disk lost, and the brief promises otherwise. See [F5003](bugs/F5003-a-served-certificate-is-lost.md).

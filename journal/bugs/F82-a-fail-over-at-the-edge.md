@@ -13,3 +13,5 @@ does nothing for a later death, and has every new leader send four times the ask
 **With one consensus** the hand-down takes one short round trip, but the 400 ms of silence, the new round and the holders remain. Twelve seeds with 500 witnesses take 3.2 to 3.3 s.
 
 **Fix.** [A certificate is served before it is held](../serving-before-the-hold.md), which takes 800 ms off such a tick. With six seeds the worst takes 2,700 to 2,981 ms. A second fault in the same round is [F330](F330-lodging-in-the-worst-round.md).
+
+**Open again.** That fix lost certificates ([F5003](F5003-a-served-certificate-is-lost.md)), and has been taken out. `failover-at-the-edge` has three late ticks of nine, the worst of 3,404 ms, and is expected to fail.

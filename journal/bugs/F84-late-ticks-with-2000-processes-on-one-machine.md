@@ -28,5 +28,6 @@ spread over a dozen steps. And all witnesses apply a batch at once, which the le
 Where quick and slow statements alternate, each quick one resets what is usual, and the batch took up to 2.5 times as long (31 s for 12 s). It stands still through an outage, and so came 3 to 5 s later. Both tests fail without their rule.
 
 `a-batch-on-few-cores` now needs more witnesses on its core: with 150 the worst tick takes 2,931 ms, and with 180 five are late.
+The changes behind its batch wait 15 to 17 s. Since [F5003](F5003-a-served-certificate-is-lost.md) the run of 20 s ends before they are out, and one of 30 s publishes them all.
 
 **Still open.** With all 2,000 witnesses on one machine of 32 cores, a handover, a very large batch or hundreds of changes a second can make ticks late, keep changes waiting for many seconds, and leave witnesses out of full certificates. Use fewer witnesses on one machine, or more machines.

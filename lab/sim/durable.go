@@ -12,7 +12,7 @@ import (
 // disks fail at the worst moment, so it checks what would outlast them:
 //
 //   - No statement is stamped unless a threshold of witnesses have been sent its draft, or lie.
-//   - No certificate is served unless the one before is held. So only the newest can be lost.
+//   - No certificate is served unless it is held.
 //   - No orders name a head that is not held.
 //   - A witness that says that it holds a certificate has it on its disk.
 //   - A witness that starts has the changes of what it has signed.
@@ -121,8 +121,8 @@ func (c *custodian) look(n *node) {
 	if newest <= c.served {
 		return
 	}
-	if !c.cheated && !c.isHeld(c.served) {
-		c.fail(history.Durable, "%s served statement %d, and the certificate of %d is not held", n, newest, c.served)
+	if !c.cheated && !c.isHeld(newest) {
+		c.fail(history.Durable, "%s served statement %d, whose certificate is not held", n, newest)
 	}
 	c.served = newest
 }

@@ -67,9 +67,7 @@ var mutants = []mutant{
 			}`},
 	}},
 	{"a lone replica claims", LastReplica, "nothing was published", []edit{returns("protocol/authority/election/candidacy.go", "standsStill", "false")}},
-	{"a certificate waits until the one before is held", Stories, "is not held", []edit{{"protocol/authority/release.go", ` \|\| !r.headIsHeld\(\) \{`, " {"}}},
-	{"rule 15: orders name a head that is held", Stories, "wrote orders that name", []edit{returns("protocol/authority/release.go", "heldHead", "r.safeHead()")}},
-	{"rule 15: a lost certificate is made again", Stories, "nothing was published", []edit{returns("protocol/authority/paxos/rules.go", "MayCertifyAgain", "0")}},
+	{"rule 15: a certificate waits until it is held", Stories, "is not held", []edit{{"protocol/authority/release.go", `return l.Held\(\) && `, "return "}}},
 	{"a new leader gives no head before what it adopted", Stories, "as the newest", []edit{{"protocol/authority/leader.go", `, given: term.Adopted`, ""}}},
 	{"a holder syncs the certificate", Stories, "holds certificate", []edit{{"protocol/witness/certificates/take.go", ` && l.ledger.Sync\(\) == nil`, ""}}},
 	{"a vote pins its draft", Stories, "has lost its changes", []edit{unpinned}},
@@ -103,7 +101,7 @@ var shortcuts = []shortcut{
 		name: "shortcut: no hold", shows: "was served, and is on the disks of only",
 		edits: []edit{
 			{"protocol/authority/publish.go", `r.askToHold\(l, unsafe\)`, ""},
-			{"protocol/authority/release.go", `return r.head.Number <= h.heldBefore \|\| `, "return true || "},
+			{"protocol/authority/release.go", `return l.Held\(\) && `, "return "},
 		},
 	}},
 	{dir: "protocol/authority", test: "TestATagForAnOlderDraftCountsForNothing", mutant: mutant{

@@ -1,7 +1,6 @@
 package authority_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -63,17 +62,11 @@ func TestBugAStatementWhoseSignersAreAllSilentIsContradicted(t *testing.T) {
 
 // showOnlyALiar kills the leader as it asks for holders. Only one witness has heard it, and from
 // then on the replicas reach no other. The liar gives the certificate only to one that catches up.
-func (n *network) showOnlyALiar() (liar core.Peer, number uint64) { return n.showOnlyALiarWith(false) }
-
-// showOnlyALiarWith may leave the standbys told that the certificate before is held.
-func (n *network) showOnlyALiarWith(heldIsTold bool) (liar core.Peer, number uint64) {
+func (n *network) showOnlyALiar() (liar core.Peer, number uint64) {
 	n.loss = 0
 	n.untilPhase(900 * time.Millisecond)
 	leader, number := n.leader(), n.head()+1
 	n.drop = func(from, to core.Peer, m wire.Message) bool {
-		if b, ok := m.(*wire.Beat); ok && !heldIsTold {
-			b.Held = 0 // or a successor would serve the next certificate from the replicas' disks
-		}
 		p, published := m.(*wire.Published)
 		if published && p.Hold && liar == "" {
 			liar = to
@@ -101,31 +94,6 @@ func TestNoReplicaServesACertificateThatOnlyALiarHolds(t *testing.T) {
 		if n.Run(200 * time.Millisecond); n.head() >= number {
 			t.Fatal("it is served")
 		}
-	}
-}
-
-// A successor that knows its head to be held serves the liar's certificate, but only from most of the replicas' disks.
-func TestACertificateThatASuccessorServesEarlyOutlastsAPowerCut(t *testing.T) {
-	n := newNetwork(t, 3)
-	n.awaitVersion8()
-	liar, number := n.showOnlyALiarWith(true)
-	certificate, successor := n.witnesses[liar].Ledger().Certificate(), n.leader()
-	n.await(30*time.Second, "the liar's certificate", func() bool {
-		successor.Want(number)
-		successor.Receive(liar, &wire.Published{Certificate: certificate})
-		n.Wake(successor.peer)
-		return n.head() >= number
-	})
-	n.Kill(liar)
-	standby := n.followers()[0]
-	n.wipe(successor)
-	n.Kill(standby.peer)
-	standby.disk.Crash(nil)
-	n.start(standby)
-	n.drop = nil
-	n.await(15*time.Second, "the log to go on", func() bool { return standby.head() > number })
-	if got, err := standby.Ledger().CertificateAt(number); !bytes.Equal(got, certificate) {
-		t.Errorf("the certificate that was served is lost: %v", err)
 	}
 }
 

@@ -172,7 +172,7 @@ func TestASuccessorLodgesADraftWithLongRiders(t *testing.T) {
 	}
 }
 
-// F3560. The members have yet to hear that the last draft is published. Relays show them its statement again, with the new
+// F3560. All but the fewest holders have yet to hear that the last draft is published. Relays show them its statement again, with the new
 // draft's signature and nonce. A witness checks no signature of a draft that it has. The leader's own asks are lost.
 func TestATagForAnOlderDraftCountsForNothing(t *testing.T) {
 	n := newDelivering(t)
@@ -183,7 +183,10 @@ func TestATagForAnOlderDraftCountsForNothing(t *testing.T) {
 		}
 		return m
 	})
-	n.drop = func(_, to core.Peer, m wire.Message) bool { return givesCertificate(to, m) }
+	n.drop = func(_, to core.Peer, m wire.Message) bool {
+		i, _ := n.keys.Roster.Index(string(to))
+		return givesCertificate(to, m) && (!m.(*wire.Published).Hold || i > len(n.keys.Roster.Witnesses)/4)
+	}
 	n.publishes(1, time.Second)
 	next, tags := n.head()+1, 0
 	n.rewrite(func(from, _ core.Peer, m wire.Message) wire.Message {

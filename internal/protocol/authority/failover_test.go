@@ -194,10 +194,9 @@ func TestTicksMergeInAnOutage(t *testing.T) {
 			n := newNetwork(t, 3, func(n *network) { n.config.Interval = interval })
 			n.untilPhase(900 * time.Millisecond)
 			n.RunUntil(10*time.Second, func() bool { return n.leader().Status().Pending == 0 })
-			n.silenceWitnesses()
-			n.Run(100 * time.Millisecond) // for the pieces that are on their way
 			head := n.head()
-			n.Run(14900 * time.Millisecond)
+			n.silenceWitnesses()
+			n.Run(15 * time.Second)
 			n.insist(n.change("a"))
 			n.kill(n.leader())
 			term := n.leader().Status().Term

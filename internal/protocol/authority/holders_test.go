@@ -118,7 +118,7 @@ func TestTheNearestHoldACertificateOnlyIfTheyAreOverAQuarter(t *testing.T) {
 	t.Parallel()
 	for answering, served := range map[int]bool{100: false, 101: true} {
 		t.Run(fmt.Sprint(answering), func(t *testing.T) {
-			n := newNetwork(t, 1, func(n *network) { n.keys, n.loss = fakebls.NewNetwork(400, 280), 0 }) // so only holders count
+			n := newNetwork(t, 3, func(n *network) { n.keys, n.loss = fakebls.NewNetwork(400, 280), 0 })
 			near := func(p core.Peer) bool {
 				i, listed := n.keys.Roster.Index(string(p))
 				return !listed || i < 115

@@ -28,7 +28,6 @@ type leader struct {
 	followers *followers.Followers
 	issuer
 	stampPace
-	newest    newest
 	admission admission
 	orderBook *orderbook.Book
 	verdicts  verdicts
@@ -132,8 +131,6 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings, leftovers *w
 	}
 	if term.Ballot.Sub == 0 {
 		g.claimedAt = r.now
-	} else {
-		g.newest.heldBefore = r.standby.Beat.Held
 	}
 	g.orderBook = r.newOrderBook(g, f)
 	r.leading = g

@@ -207,7 +207,7 @@ func TestBugOnlyLiarsHoldAServedCertificate(t *testing.T) {
 	t.Parallel()
 	for _, lie := range []bool{false, true} {
 		t.Run(fmt.Sprint("they lie ", lie), func(t *testing.T) {
-			n := newNetwork(t, 1, knownTwenty, func(n *network) { n.loss = 0 }) // so only holders count
+			n := newNetwork(t, 3, knownTwenty, func(n *network) { n.loss = 0 })
 			n.untilPhase(900 * time.Millisecond)
 			leader, number := n.leader(), n.head()+1
 			var first []core.Peer

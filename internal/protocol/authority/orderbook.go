@@ -29,7 +29,7 @@ func (r *Replica) newOrderBook(g *leader, f *paxos.Findings) *orderbook.Book {
 		View: func() orderbook.View {
 			return orderbook.View{
 				Now: r.now, Term: g.term, Serial: g.serial, Replicas: r.replicas(), InOffice: r.head.Roster,
-				HandingOver: r.handingOver(), Held: r.heldHead(), Top: r.top().Number, Protocol: r.version.InUse(),
+				HandingOver: r.handingOver(), Held: r.safeHead(), Top: r.top().Number, Protocol: r.version.InUse(),
 			}
 		},
 		Due: r.due, Complain: r.complain, Revised: r.noteRevised, Rested: r.listRefusals,

@@ -19,7 +19,8 @@ func (r *Replica) newFollowers(g *leader) *followers.Followers {
 			return followers.View{Now: r.now, Others: r.others, Term: g.term, Plan: r.standby.Plan, Serial: g.serial}
 		},
 		Describe: func(m *wire.Beat) {
-			m.Head, m.Held = r.safeHead(), r.heldHead()
+			m.Head = r.safeHead()
+			m.Held = m.Head
 			m.Resigns = m.Resigns || r.election.IsDeaf()
 		},
 		Pulses: func() bool { return g.batch == nil && g.admission.gate.Examining() == nil },

@@ -140,10 +140,6 @@ func (r *Replica) publish() {
 	// A witness that has seen a later certificate will not sign an earlier number
 	// again, so none goes out without those before it that are not safe yet.
 	var unsafe [][]byte
-	if !r.headIsHeld() {
-		r.holdHead()
-		unsafe = append(unsafe, r.ledger.Certificate())
-	}
 	for _, l := range r.pending {
 		if l.certificate == nil && l.result != nil {
 			if signature, ready := r.signer.TrySign(r.head.Roster, []byte(l.tip.Checkpoint.Text())); ready {

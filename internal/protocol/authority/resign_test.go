@@ -83,6 +83,7 @@ func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
 			return queue[from] + nearest + 2*n.trip
 		}
 		turn, excusedUntil := 0, 7 // the first turns are the onset
+		var successor core.Peer    // has taken the lead in the last turn, and may renew it in this one
 		n.Path = func(from, to core.Peer, sent wire.Message) (wire.Message, time.Duration) {
 			m, delay := n.path(from, to, sent)
 			if _, ok := sent.(*wire.Beat); ok && m == nil && n.Now().Sub(jumped[to]) < timeout-jump {
@@ -110,8 +111,14 @@ func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
 				}
 			}
 			n.Run(1500 * time.Millisecond)
-			if term := n.replicas[0].Status().Term; term != before.Term && turn > excusedUntil {
-				t.Errorf("seed %d: in turn %d the term has gone from %d to %d", seed, turn, before.Term, term)
+			after := n.replicas[0].Status()
+			hasRenewed := successor != "" && after.Leader == successor && after.Term == before.Term+1
+			if after.Term != before.Term && turn > excusedUntil && !hasRenewed {
+				t.Errorf("seed %d: in turn %d the term has gone from %d to %d", seed, turn, before.Term, after.Term)
+			}
+			successor = ""
+			if after.Leader != before.Leader {
+				successor = after.Leader
 			}
 		}
 		clear(queue)

@@ -218,20 +218,13 @@ func (r *Replica) tellLeader(why standby.Occasion) {
 }
 
 // planIsWritten is [standby.Config.Written].
-func (r *Replica) planIsWritten() (tried, saved bool) {
-	// A replica that lags would let go of the plan's certificates with the next plan, unserved.
-	saved = r.head.Number >= r.standby.Plan.Head && r.top().Number >= r.standby.Plan.Top()
-	tried = true
-	look := func(d cosign.Digest) {
-		if it := r.blobs.Find(d); it != nil {
-			tried, saved = tried && it.Tried(), saved && it.Durable()
-		}
+func (r *Replica) planIsWritten() bool {
+	isUnwritten := func(d cosign.Digest) bool {
+		it := r.blobs.Find(d)
+		return it != nil && !it.Tried()
 	}
-	look(r.standby.Plan.Orders)
-	for _, l := range r.pending {
-		look(l.tip.Statement.Batch)
-	}
-	return tried, saved
+	lacksBatch := func(l *pendingStatement) bool { return isUnwritten(l.tip.Statement.Batch) }
+	return !isUnwritten(r.standby.Plan.Orders) && !slices.ContainsFunc(r.pending, lacksBatch)
 }
 
 // onSummons promises a claimant's ballot, and shows it the plan. A hand-down is only for a leader that this replica has given up too.

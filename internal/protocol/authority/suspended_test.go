@@ -90,7 +90,7 @@ func TestNoHeadIsGivenWhileALaterCertificateIsOut(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.untilPhase(500 * time.Millisecond)
 	n.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Held); return is }
-	n.Run(2 * time.Second) // the first certificate may be served on the replicas' disks alone
+	n.Run(time.Second)
 	for _, r := range n.replicas {
 		if err := n.call(r, r.ConfirmHead); err == nil {
 			t.Errorf("%s gives statement %d as the newest", r.peer, r.head())

@@ -34,13 +34,13 @@ func isDraftFromReplica(from core.Peer, m wire.Message) bool {
 	return from.IsReplica() && (is[*wire.Lodge](m) || is[*wire.RelayDraft](m))
 }
 
-// The successor's own asks and its asks for holders are lost, so it has only what the relays and its predecessor had.
+// The successor's own asks are lost, so it has only what the relays and its predecessor had.
 func TestASuccessorFinishesARoundFromTheRelays(t *testing.T) {
 	n := newDelivering(t)
 	next := n.head() + 1
 	n.killOn(is[*wire.Proposal], func(from core.Peer, m wire.Message) bool {
 		p, proposes := m.(*wire.Proposal)
-		return from.IsReplica() && (proposes && len(p.Group) == 0 || is[*wire.Published](m) && m.(*wire.Published).Hold)
+		return from.IsReplica() && proposes && len(p.Group) == 0
 	})
 	n.await(400*time.Millisecond, "the statement", func() bool { return n.head() == next })
 	if resumed := n.leader().View().Counters.Resumed; resumed != 1 {

@@ -141,7 +141,7 @@ func (r *Replica) tendUnheldCertificate() {
 }
 
 // certificateBefore lists that of the statement before a number, if the ledger has it and it is of the roster in office.
-// It may have been served from the replicas' disks, and so must be held before the next is served.
+// It too may have come from a liar that alone has it, and it is served with the later one.
 func (r *Replica) certificateBefore(number uint64) [][]byte {
 	data, err := r.ledger.CertificateAt(number - 1)
 	if err != nil {

@@ -176,8 +176,8 @@ func TestReplicasGoOnFromACertifiedRivalOfTheirDraft(t *testing.T) {
 	n.recovers()
 }
 
-// F3804: the first certificate is served from the replicas' disks. Only a liar gets it, and the second.
-// A replica that has been away then finds no leader, and takes the second from the liar.
+// F3804: only a liar gets the first certificate, and the second.
+// A replica that has been away then finds no leader, and takes one after the other from the liar.
 func TestAReplicaHasTheCertificateBeforeALiarsHeldToo(t *testing.T) {
 	n := newNetwork(t, 3)
 	n.awaitVersion8()
@@ -191,23 +191,28 @@ func TestAReplicaHasTheCertificateBeforeALiarsHeldToo(t *testing.T) {
 		if is[*wire.Claim](m) || is[*wire.Summons](m) {
 			return true
 		}
+		if p, ok := m.(*wire.Published); ok && second == nil && testnet.Must(cosign.PeekCheckpoint(p.Certificate)).Number > first {
+			second = p.Certificate
+		}
+		if p, ok := m.(*wire.Published); ok && bytes.Equal(p.Certificate, second) {
+			return from != away.peer
+		}
 		if to.IsReplica() || to == liar {
 			return false
 		}
-		switch m := m.(type) {
-		case *wire.Published:
-			return !from.IsReplica() || !bytes.Equal(m.Certificate, second)
-		case *wire.Entries, *wire.Certificates, *wire.Pending, *wire.Anchor:
+		switch m.(type) {
+		case *wire.Published, *wire.Entries, *wire.Certificates, *wire.Pending, *wire.Anchor:
 			return true
 		}
 		return false
 	}
-	n.await(2*time.Second, "the second certificate", func() bool { return n.witnesses[liar].Ledger().Head().Number > first })
+	n.await(2*time.Second, "the second certificate", func() bool { return second != nil })
 	n.kill(n.leader())
 	n.Run(time.Second)
-	second = n.witnesses[liar].Ledger().Certificate()
 	n.start(away)
 	n.await(10*time.Second, "the replica to catch up", func() bool { return away.head() >= first })
+	n.witnesses[liar].Receive(away.peer, &wire.Published{Certificate: second})
+	n.Wake(liar)
 	n.await(10*time.Second, "it to be served", func() bool {
 		away.Receive(liar, &wire.Published{Certificate: second})
 		n.Wake(away.peer)

@@ -153,7 +153,7 @@ type Beat struct {
 	Busy    time.Duration // how long the leader expects to be silent
 	Resigns bool
 	Pulses  bool   // a beat without a number comes between every two with one
-	Held    uint64 // the last statement whose certificate the leader knows to be held
+	Held    uint64 // the same as Head; a successor of 0.8.0 would otherwise have that held again
 }
 
 // PromisesPulse reports whether the next word of the leader should come within half a beat.
@@ -183,11 +183,12 @@ type Copied struct {
 	Promised Ballot
 	Echo     time.Duration // the Sent of the last [Beat]
 
-	// The serials of the newest plan that has come, that it has with all it names, and that is so on its disk.
-	Seen, Has, Saved uint64
-	Fed              uint64   // how far it has the feed
-	Stored           uint64   // 0, so that a leader of version 7 acknowledges no change on its word
-	Struck           []uint64 // what it knows to be revoked, and the plan's orders still have
+	// The serials of the newest plan that has come, and of the newest that it has with all it names.
+	Seen, Has uint64
+	Saved     uint64   // 0, so that a leader of 0.8.0 serves no certificate on its word
+	Fed       uint64   // how far it has the feed
+	Stored    uint64   // 0, so that a leader of version 7 acknowledges no change on its word
+	Struck    []uint64 // what it knows to be revoked, and the plan's orders still have
 }
 
 func (m *Copied) Code(c *Codec) {

@@ -76,7 +76,7 @@ func (m *Piece) Code(c *Codec) {
 type Published struct {
 	Relay       bool // the leader wants the receiver to carry it to its group
 	Certificate []byte
-	Hold        bool // the leader waits for [Held] before it serves a later certificate
+	Hold        bool // the leader waits for [Held] before it serves the certificate
 	// Earlier are the certificates just before it that the leader waits for as well.
 	Earlier [][]byte
 }
@@ -87,9 +87,6 @@ func (m *Published) Code(c *Codec) {
 	c.Bool(&m.Relay)
 	List(c, &m.Earlier, cosign.Window, func(earlier *[]byte) { c.Bytes(earlier, MaxCertificate) })
 }
-
-// FirstEarlyService is the first version whose replicas allow for a certificate that is served before it is [Held].
-const FirstEarlyService = 8
 
 // Held says that statement Number and a certificate of it are on the sender's disk.
 type Held struct{ Number uint64 }

@@ -3,7 +3,7 @@
 // No promise needs the journal while up to a quarter of the witnesses lie. So a replica whose disk refuses it goes on, and says so.
 //
 // The replica makes the records, and reads them back after [Open]. [Journal.Append] and [Journal.Rewrite] queue records,
-// and [Journal.Advance] writes them, one write at a time. [Journal.Tried] and [Journal.Saved] say how far that has come.
+// and [Journal.Advance] writes them, one write at a time. [Journal.Tried] says how far that has come.
 package journal
 
 import (
@@ -38,7 +38,7 @@ type Journal struct {
 	log *disk.Log // belongs to the write that is under way, if there is one
 
 	writing, next *write    // what is under way, and what has been queued since; or nil
-	tried, saved  wire.Rank // of the plan in the last write that has ended, and of the last that worked
+	tried         wire.Rank // of the plan in the last write that has ended
 	full          bool      // it is time to write it anew
 	failure       error     // of the last write. Nothing is appended until it has been written anew
 	failedAt      time.Time
@@ -120,7 +120,7 @@ func (j *Journal) Advance(now time.Time) {
 		if w.err != nil {
 			j.failedAt = now
 		} else {
-			j.saved, j.full = w.plan, j.log.Full() && (j.next == nil || !j.next.anew)
+			j.full = j.log.Full() && (j.next == nil || !j.next.anew)
 		}
 	}
 }
@@ -128,14 +128,10 @@ func (j *Journal) Advance(now time.Time) {
 func (j *Journal) check() {
 	core.Assert(j.next == nil || j.writing != nil, "records wait only for the write that is under way")
 	core.Assert(j.failure == nil || j.writing == nil || j.writing.anew, "nothing is appended after a write that has failed")
-	core.Assert(j.failure != nil || j.saved == j.tried, "a plan that has been tried is saved, unless the disk has refused it")
 }
 
 // Tried returns the rank of the plan in the last write that has ended.
 func (j *Journal) Tried() wire.Rank { return j.tried }
-
-// Saved returns the rank of the plan in the last write that has worked.
-func (j *Journal) Saved() wire.Rank { return j.saved }
 
 // Failure returns the error of the last write, or the damage that [Open] has found if none has ended.
 func (j *Journal) Failure() error { return j.failure }

@@ -266,7 +266,7 @@ func (c *Claim) Resolve(src Source, head *ledger.Tip, listed []core.Peer, now ti
 		c.askAgain(f.Edition.Recall)
 		return nil
 	}
-	if head.Number+c.MayCertifyAgain(now) < plan.Head || head.Number < f.Edition.Head || !c.findChain(src, f, head, counted, now) {
+	if head.Number < max(plan.Head, f.Edition.Head) || !c.findChain(src, f, head, counted, now) {
 		return nil
 	}
 	if c.IsHandDown() {

@@ -94,7 +94,6 @@ func (t *Term) HearCopied(from core.Peer, m *wire.Copied, sent time.Time) *Copy 
 	c.Life, c.HeardAt = m.Life, now
 	c.Seen = max(c.Seen, m.Seen)
 	c.Has = max(c.Has, m.Has)
-	c.Saved = max(c.Saved, m.Saved)
 	c.Fed = max(c.Fed, m.Fed)
 	if sent.After(c.Followed) {
 		c.Followed = sent

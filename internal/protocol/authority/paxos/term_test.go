@@ -54,13 +54,10 @@ func (g *led) draft() {
 	g.Lodge(wire.Draft{Statement: []byte{byte(g.number)}}, g.number, g.number)
 }
 
-// copied has processes say that they have the plan with that serial, on disk or not.
-func (g *led) copied(serial uint64, saved bool, by ...wire.Member) {
+// copied has processes say that they have the plan with that serial.
+func (g *led) copied(serial uint64, by ...wire.Member) {
 	for _, m := range by {
 		headReport := &wire.Copied{Life: m.Life, Has: serial}
-		if saved {
-			headReport.Saved = serial
-		}
 		g.HearCopied(core.Peer(m.Name), headReport, g.b.Now())
 	}
 }
@@ -100,14 +97,14 @@ func (g *led) mayStampUpTo(number uint64) {
 
 func TestNoDraftIsStampedUntilMostOfTheSetHaveItsPlan(t *testing.T) {
 	g := newBench(t, 20).lead(members...)
-	g.copied(0, true, members...)
+	g.copied(0, members...)
 	g.draft()
-	g.copied(1, true, members[0], wire.Member{Name: "@b", Life: 22}, wire.Member{Name: "@d", Life: 4})
+	g.copied(1, members[0], wire.Member{Name: "@b", Life: 22}, wire.Member{Name: "@d", Life: 4})
 	g.run(0)
 	g.keep(1, 20)
 	g.run(time.Second)
 	g.mayStampUpTo(0)
-	g.copied(1, false, members[2])
+	g.copied(1, members[2])
 	g.run(0)
 	g.mayStampUpTo(1)
 }
@@ -118,7 +115,7 @@ func TestAPlanIsCopiedOnceEveryMajorityMeetsThoseWhoHaveIt(t *testing.T) {
 	for size, needed := range map[int]int{1: 1, 2: 1, 3: 2, 4: 2, 5: 3} {
 		g := b.lead(all[:size]...)
 		for have := range size + 1 {
-			g.copied(1, true, all[:have]...)
+			g.copied(1, all[:have]...)
 			if most := g.MostOfSet(func(c *Copy) bool { return c.Has > 0 }); g.Copied(1) != (have >= needed) || most != (have > size/2) {
 				t.Errorf("%d of %d have it: copied %v, most %v", have, size, g.Copied(1), most)
 			}
@@ -130,7 +127,7 @@ func TestADraftIsStampedOnceItAndAllBeforeItAreLodged(t *testing.T) {
 	g := newBench(t, 20).lead(members...)
 	g.draft()
 	g.draft()
-	g.copied(2, true, members...)
+	g.copied(2, members...)
 	g.run(100 * time.Millisecond)
 	g.keep(2, 20)
 	g.keep(1, 13)
@@ -156,8 +153,8 @@ func TestADraftIsLodgedOnAThresholdWhateverTheReplicasHave(t *testing.T) {
 		t.Log(name)
 		g := b.lead(c.set...)
 		g.draft()
-		g.copied(1, false, c.inMemory...)
-		g.copied(1, true, c.onDisk...)
+		g.copied(1, c.inMemory...)
+		g.copied(1, c.onDisk...)
 		g.run(200 * time.Millisecond)
 		g.keep(1, 1399)
 		g.mayStampUpTo(0)
@@ -170,7 +167,7 @@ func TestACheckCountsOnlyItsPanel(t *testing.T) {
 	g := newBench(t, 2000).lead(members...)
 	g.b.Run(time.Second)
 	since := g.b.Now()
-	g.copied(0, true, members[:2]...)
+	g.copied(0, members[:2]...)
 	g.Check(since)
 	if g.run(0); len(g.asked[0]) != 400 {
 		t.Fatalf("%d were asked", len(g.asked[0]))
@@ -193,7 +190,7 @@ func TestACourierBringsOnlySignedAnswersThatItWasSentFor(t *testing.T) {
 	b := newBench(t, 20)
 	g := b.lead(members[0])
 	g.draft()
-	g.copied(1, true, members[0])
+	g.copied(1, members[0])
 	g.run(0)
 	g.keep(1, 13)
 	g.run(700 * time.Millisecond)
@@ -249,7 +246,7 @@ func TestACheckNeedsMostOfTheSetAndEitherAPanelOrEveryReplica(t *testing.T) {
 			t.Errorf("%s: that it is checked is %v", why, got)
 		}
 	}
-	follow := func(by ...wire.Member) func(time.Time) { return func(time.Time) { g.copied(0, false, by...) } }
+	follow := func(by ...wire.Member) func(time.Time) { return func(time.Time) { g.copied(0, by...) } }
 	ask := func(since time.Time) { g.Check(since); g.run(0) }
 	admit := func(count int) func(time.Time) { return func(time.Time) { g.keep(0, count) } }
 	restarted := []wire.Member{members[0], members[1], {Name: "@c", Life: 33}}

@@ -29,7 +29,7 @@ func (s *Standby) Report(now time.Time, why Occasion) (next time.Time) {
 	}
 	last := s.told
 	m, next := s.progress(now, s.Beat.Ballot, s.Beat.Feed, echo)
-	if why != IfNews || m.Ballot != last.Ballot || m.Has != last.Has || m.Saved != last.Saved || m.Fed != last.Fed {
+	if why != IfNews || m.Ballot != last.Ballot || m.Has != last.Has || m.Fed != last.Fed {
 		m.Struck = slices.DeleteFunc(slices.Clone(s.struck), func(nonce uint64) bool { return !s.Orders.Has(nonce) })
 		for range s.config.Peers.Copies(s.Leader) {
 			s.config.Env.Net.Send(&m, s.Leader)
@@ -58,24 +58,20 @@ func (s *Standby) progress(now time.Time, b, feed wire.Ballot, echo time.Duratio
 		m.Seen = serial(s.Coming.Rank, b)
 	}
 	if s.told.Ballot == b {
-		m.Has, m.Saved = s.told.Has, s.told.Saved
+		m.Has = s.told.Has
 	}
-	if m.Saved < own {
-		tried, saved := s.config.Written()
-		if tried {
+	if m.Has < own {
+		if s.config.Written() {
 			m.Has = max(m.Has, serial(s.config.Journal.Tried(), b))
-		}
-		if tried && saved {
-			m.Saved = max(m.Saved, serial(s.config.Journal.Saved(), b))
 		}
 		if m.Has < own && now.Sub(s.planAt) >= diskFor {
 			m.Has = own
 		} else if m.Has < own {
 			next = s.planAt.Add(diskFor)
 		}
-		if m.Has == own {
-			s.planAt = time.Time{}
-		}
+	}
+	if m.Has == own {
+		s.planAt = time.Time{}
 	}
 	s.told = m
 	return m, next

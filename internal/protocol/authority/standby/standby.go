@@ -40,8 +40,8 @@ type Config struct {
 	Fetcher *fetch.Fetcher
 	Backlog *intake.Backlog
 
-	// Written reports whether the writes of the files that the plan names have ended, and whether the plan may count as saved.
-	Written func() (tried, saved bool)
+	// Written reports whether the writes of the files that the plan names have ended.
+	Written func() bool
 }
 
 // A Standby is a deterministic part of a [core.Machine]. Others only read its exported fields.

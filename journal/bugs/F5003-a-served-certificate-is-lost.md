@@ -1,0 +1,22 @@
+# F5003: a served certificate was lost with the replicas' site
+
+**Who found it.** A model testing the brief's promises. The threat model had been narrowed to allow it.
+
+**How it showed.** Two replicas of three lost their power or their link just after serving a certificate. No witness could give the confirmed statement. The third replica had it signed again, and after a power cut nobody had the first certificate.
+
+**Cause.** A certificate was [served once most replicas had synced it](../serving-before-the-hold.md), while the request to hold it was still on its way to the witnesses.
+
+**Fix.** It is served, and its changes are confirmed, only once it is held, as in 0.7.1. All that early service needed has gone too: a leader's holding of its head, a claim's signing of a served statement again,
+the standbys' reports of their syncs, and the model of all that. The simulator demands again that every served certificate is held.
+
+**Cost.** Simulated, for 20 s, in ms:
+
+COSTS
+
+In the worst round ticks are late again: see [F82](F82-a-fail-over-at-the-edge.md) and [F330](F330-lodging-in-the-worst-round.md).
+
+**During an upgrade.** An upgraded standby reports no sync, so a leader of 0.8.0 serves early only while most replicas run 0.8.0. If those all fail just then, an upgraded replica that has heard of the statement waits for one of them.
+
+**Rejected.** Waiting for every replica's disk does not help, since one site can have them all, and no signer could give the certificate meanwhile.
+
+**Tests.** `TestNothingIsServedUntilWitnessesHoldItsCertificate`, `TestAServedCertificateOutlastsItsSite` and `TestServedCertificatesOutlastEveryReplicasDisk`.
