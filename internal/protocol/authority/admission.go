@@ -41,7 +41,7 @@ func (r *Replica) openAdmission(f *paxos.Findings, leftovers *wire.Taken) {
 	g, plan := r.leading, &f.Newest.Plan
 	d := &g.admission
 	*d = admission{gate: gate.New(r.env, r.config.FS, gateView{r}, r.config.Policy), average: plan.Average}
-	d.senders = senders.New(senders.Config{Self: r.env.Self, Peers: r.peers, IsOpen: r.inbox.IsOpen})
+	d.senders = senders.New(senders.Config{Self: r.env.Self, Peers: r.peers, IsOpen: r.inbox.IsOpen}, r.now)
 	d.refusals.inherit(f.Orders, r.blobs.Get, g.term.Adopted)
 	d.replay = r.newReplay(leftovers, f)
 	r.backlog.Begin(g.term.Ballot)
@@ -122,7 +122,7 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 		}
 		if err := r.obstacleTo(c); err != nil {
 			r.tell(by, m.Sent, err)
-		} else if r.judgesAnew(c, by, m.Sent) && !r.inbox.HasNoRoomFor(&c.Change) {
+		} else if r.judgesAnew(c, by, m.Sent) && !r.inbox.HasNoRoomFor(&c.Change) && !d.senders.IsLate(r.now, from, m.Sent, c.ID) {
 			c.Tell = func(err error) { r.tell(by, m.Sent, err) }
 			d.senders.HearCopy(r.now, from, &sent)
 			d.gate.Offer(c)
@@ -149,11 +149,12 @@ func (r *Replica) senderOf(c *intake.Change) senders.State {
 // tellWhetherAtGate answers [Replica.AskGate].
 func (r *Replica) tellWhetherAtGate(by asker, echo time.Duration, id [16]byte) {
 	d := &r.leading.admission
-	var outcome error
-	if d.gate.Has(id) && (!d.takesNew || d.senders.MayWaitFor(r.now, id)) {
-		outcome = errUnjudged
+	if r.inbox.Has(id) || d.gate.Has(id) && (!d.takesNew || d.senders.MayWaitFor(r.now, id)) {
+		r.tell(by, echo, errUnjudged)
+		return
 	}
-	r.tell(by, echo, outcome)
+	d.senders.Deny(r.now, id)
+	r.tell(by, echo, nil)
 }
 
 // hasTaken is rule 6: a leader drafts no change that its chain has, adopted drafts included.

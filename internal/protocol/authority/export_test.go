@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/halden/internal/protocol/authority/journal"
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -56,3 +57,6 @@ func (r *Replica) Fed(p core.Peer) uint64 { return r.leading.term.Copy(p).Fed }
 func (r *Replica) SaveQueue() {
 	r.journal.Append(r.standby.Plan.Rank, journal.Record(journal.TakenRecord, wire.Marshal(r.backlog.Portion(1, math.MaxInt))))
 }
+
+// Stamp returns the time that the replica gives in its messages.
+func (r *Replica) Stamp() time.Duration { return r.peers.Stamp() }

@@ -106,3 +106,43 @@ func TestACorrectionUnderTheSameKeyDoesNotReviveTheMistake(t *testing.T) {
 	hangUp()
 	n.insist(correction)
 }
+
+// F5301. The standby's copy, and its word that the request has ended, come only after a later change to the same name.
+func TestACopyThatIsHeldUpUndoesNothing(t *testing.T) {
+	t.Parallel()
+	for name, asks := range map[string]bool{"briefly, and the sender is told 404": true, "for long": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			leader, r := n.leader(), n.followers()[0]
+			var held []wire.Message
+			n.drop = func(_, _ core.Peer, m wire.Message) bool {
+				switch m.(type) {
+				case *wire.Forward, *wire.Ended:
+					held = append(held, m)
+					return true
+				}
+				return false
+			}
+			first := n.change("a")
+			hangUp := n.begin(r, first)
+			n.Run(20 * time.Millisecond)
+			hangUp()
+			if !asks {
+				n.Run(1200 * time.Millisecond)
+			} else if !n.denies(leader, first) {
+				t.Fatal("the leader knows of the change")
+			}
+			n.must(n.submit(leader, n.change("a")))
+			for _, m := range held {
+				leader.Receive(r.peer, m)
+				n.Wake(leader.peer)
+			}
+			n.drop = nil
+			n.publishes(3, 5*time.Second)
+			if n.numberOf(first) != 0 {
+				t.Fatal("the first change is published")
+			}
+			n.must(n.confirm(r, first))
+		})
+	}
+}

@@ -86,10 +86,12 @@ func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing
 		t.Run(fmt.Sprint("listed ", listed), func(t *testing.T) {
 			n := newNetwork(t, 3)
 			leader, victim, sender, c := n.leader(), n.followers()[0], core.Peer("@thief"), n.change("stolen")
+			forward := &wire.Forward{Changes: wire.Changes{n.forgeChange(c)}}
 			if listed {
 				sender, n.acked = n.followers()[1].peer, append(n.acked, c)
+				forward.Sent = n.followers()[1].Stamp()
 			}
-			leader.Receive(sender, &wire.Forward{Changes: wire.Changes{n.forgeChange(c)}})
+			leader.Receive(sender, forward)
 			if n.publishes(3, 5*time.Second); (n.numberOf(c) != 0) != listed {
 				t.Errorf("the change is in statement %d", n.numberOf(c))
 			}

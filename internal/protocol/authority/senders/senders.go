@@ -2,6 +2,7 @@
 //
 // A sender that has given up may have sent another change since, which the first must not undo. So a change is
 // queued only while a request for it is open. A replica repeats each open request, and says when one has ended.
+// A copy may be held up on its way, and that word with it. So no copy counts that is old, or was sent before its change was denied.
 package senders
 
 import (
@@ -19,8 +20,10 @@ import (
 const (
 	// openFor is longer than any pause between two copies of an open request.
 	openFor = inbox.Timeout + time.Second
-	// endedFor is how long a copy may still come after the word that its request has ended.
-	endedFor = 10 * time.Second
+	// freshFor, and a round trip, is how long a copy may be on its way.
+	freshFor = time.Second
+	// endedFor outlasts every copy that is fresh.
+	endedFor = 5 * time.Second
 	// repeatWithin is how long a sender may take to come back, and upload its change again.
 	repeatWithin = time.Minute
 )
@@ -53,7 +56,9 @@ type Config struct {
 type Senders struct {
 	config Config
 	byID   map[[16]byte][]lastCopy
-	ended  map[Request]time.Time // when the leader was told
+	ended  map[Request]time.Time  // when the leader was told
+	denied map[[16]byte]time.Time // when it last said that no such change waits
+	since  time.Time              // an earlier leader may have said so of any change until then
 }
 
 // A lastCopy is the newest of one request.
@@ -65,9 +70,27 @@ type lastCopy struct {
 }
 
 // New is for a replica that begins to lead.
-func New(c Config) *Senders {
-	return &Senders{config: c, byID: map[[16]byte][]lastCopy{}, ended: map[Request]time.Time{}}
+func New(c Config, now time.Time) *Senders {
+	return &Senders{config: c, byID: map[[16]byte][]lastCopy{}, ended: map[Request]time.Time{}, denied: map[[16]byte]time.Time{}, since: now}
 }
+
+// IsLate reports whether a copy of a change may be of a request that has long ended, or whose sender has been told that it has.
+// sent is by the steady clock of the replica from which it comes.
+func (s *Senders) IsLate(now time.Time, from core.Peer, sent time.Duration, id [16]byte) bool {
+	if from == s.config.Self {
+		return false
+	}
+	n, _ := s.config.Peers.Last(from)
+	sinceKeepalive := sent - n.Sent
+	if sinceKeepalive.Abs() > time.Hour { // they are of two processes
+		return true
+	}
+	earliest := n.AsOf.Add(sinceKeepalive)
+	return now.Sub(earliest) > freshFor+n.Trip || earliest.Before(s.since) || earliest.Before(s.denied[id])
+}
+
+// Deny notes that a sender is told that no change with that ID waits. A copy that is sent afterwards is taken as any other.
+func (s *Senders) Deny(now time.Time, id [16]byte) { s.denied[id] = now }
 
 // HearCopy notes a change that a replica has forwarded.
 func (s *Senders) HearCopy(now time.Time, from core.Peer, c *wire.Change) {
@@ -124,6 +147,7 @@ func (s *Senders) stateOf(now time.Time, last lastCopy) State {
 // Forget lets go of all that is old, and of the changes that have left the gate.
 func (s *Senders) Forget(now time.Time, isAtGate func(id [16]byte) bool) {
 	maps.DeleteFunc(s.ended, func(_ Request, toldAt time.Time) bool { return now.Sub(toldAt) > endedFor })
+	maps.DeleteFunc(s.denied, func(_ [16]byte, deniedAt time.Time) bool { return now.Sub(deniedAt) > endedFor })
 	for id, copies := range s.byID {
 		copies = slices.DeleteFunc(copies, func(last lastCopy) bool { return now.Sub(last.cameAt) > repeatWithin })
 		s.byID[id] = copies
