@@ -154,6 +154,12 @@ func (s Server) order(r *http.Request, start func(done func(error))) (any, error
 	} else if sent.IsZero() || r.Header.Get(undatedHeader) != "" {
 		return nil, errUndatedOrder
 	}
+	// A leader that is cut off may not know that the token is revoked, and its revocations and withdrawals hold all the same.
+	if giverOf(r).token != nil {
+		if err := s.catchUp(r.Context()); err != nil {
+			return nil, err
+		}
+	}
 	return struct{}{}, s.await(r.Context(), func(done func(error)) {
 		if err := cmp.Or(hungUp(r.Context()), s.stillMayOrder(r), s.Replica.AdmitsOrder(time.Since(sent))); err != nil {
 			done(err)

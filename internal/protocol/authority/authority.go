@@ -183,6 +183,7 @@ type Replica struct {
 	dnssec    dnssec                  // the zone's signatures
 	dated     dateSources             // see [Replica.knowsDate]
 	version   directory.Switch        // of the protocol
+	spoken    spoken                  // by the replicas
 	others    []core.Peer             // the other replicas, as of the last chores
 	budget    *budget.Budget          // what each peer may still ask
 	choresAt  time.Time               // when they are next due
@@ -239,6 +240,7 @@ func New(env core.Env, c Config) (*Replica, error) {
 	watched := &disk.Watched{FS: c.FS}
 	failure := watched.Watch()
 	r.full = full.Open(env, watched, r.ledger, c.Interval)
+	r.spoken = readSpoken(watched)
 	if failure() != nil {
 		return nil, failure()
 	}

@@ -45,6 +45,8 @@ type reading struct {
 	reader *escrow.Reader // nil if they do not open
 	orders *orders.Orders // nil until they have come
 	void   bool
+
+	unreadable error // the key has sealed them, and this release does not understand them
 }
 
 func (r *Replica) beginClaim() {
@@ -266,8 +268,11 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 	if w.reader == nil && !w.void {
 		r.complain("the witnesses hold orders that this replica's signer cannot open: bring back the ssh-agent that was used before, or start with --rebuild to go on without them, and then check the tokens and the replicas; if the key is stolen, declare that")
 	}
-	if w.reader != nil && w.orders == nil && !w.void {
+	if w.reader != nil && w.orders == nil && !w.void && w.unreadable == nil {
 		r.read(w, l, holders)
+	}
+	if w.unreadable != nil && !w.void {
+		r.complain("the witnesses hold orders that this release of halden cannot read: run the newer release that wrote them; if there is none, the key is stolen: declare that", "error", w.unreadable)
 	}
 	if w.orders == nil || w.void {
 		return nil, w.void
@@ -281,15 +286,18 @@ func (r source) Escrowed(l *wire.Label, holders []core.Peer) (_ *orders.Orders, 
 
 func (r source) read(w *reading, l *wire.Label, holders []core.Peer) {
 	entries, whole, err := w.reader.Read(r.env, r.fetcher, holders)
-	switch {
-	case !whole || err != nil:
-	case l.Ballot.IsOld() && r.config.Converter != nil:
-		w.orders, err = r.config.Converter.Read(entries, r.env.Clock.Wall(), max(r.head.Number, r.known)+r.statementsIn(bindsFor))
-	default:
-		w.orders, err = orders.FromEntries(entries)
-	}
-	w.void = err != nil
-	if w.void {
+	if err != nil {
+		w.void = true
 		r.env.Log.Error("the authority's key has sealed orders that make no sense, so somebody else has it: change it", "error", err)
+		return
 	}
+	if !whole {
+		return
+	}
+	if l.Ballot.IsOld() && r.config.Converter != nil {
+		w.orders, w.unreadable = r.config.Converter.Read(entries, r.env.Clock.Wall(), max(r.head.Number, r.known)+r.statementsIn(bindsFor))
+	} else {
+		w.orders, w.unreadable = orders.FromEntries(entries)
+	}
+	w.void = w.unreadable != nil && r.config.Rebuild
 }

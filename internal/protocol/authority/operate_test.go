@@ -77,8 +77,8 @@ func TestTheRosterAndTheAuthoritysKeyChangeWithoutAGap(t *testing.T) {
 	n.recovers()
 }
 
-// A replica of version 7 could not read the orders if they kept them.
-func TestAWithdrawnRosterLosesItsApprovalsBeforeVersion8(t *testing.T) {
+// F5009. Each process begins with the older version.
+func TestAWithdrawnRosterKeepsItsApprovalsInAnyVersion(t *testing.T) {
 	n := newNetwork(t, 1, withRealKeys)
 	r, next := n.replicas[0], n.successor(n.keys.Authority).Roster
 	propose := func(roster *cosign.Roster) error {
@@ -94,7 +94,7 @@ func TestAWithdrawnRosterLosesItsApprovalsBeforeVersion8(t *testing.T) {
 		t.Errorf("an approval of nothing: %v", err)
 	}
 	n.must(propose(next))
-	if h, _, _ := r.Handover(); len(h.Approved) != 0 || r.Status().Version != 7 {
+	if h, _, _ := r.Handover(); len(h.Approved) != 1 || r.Status().Version != 7 {
 		t.Errorf("approved by %v, in version %d", h.Approved, r.Status().Version)
 	}
 }

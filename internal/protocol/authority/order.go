@@ -105,7 +105,7 @@ func (r *Replica) carryOut(order orders.Order, revision uint64, d *owedVerdict) 
 	case changed && !approves && revision != next.Revision:
 		return errOvertaken
 	}
-	r.shelveApprovals(g.orderBook.Current, next)
+	g.orderBook.ShelveApprovals(next)
 	if renewed := g.orderBook.Affirm(next, order); !approves {
 		next.Revision = r.env.Rand.Uint64() // a repeat too keeps out the earlier orders that are still on their way
 		g.orderBook.Revise(next, true)
@@ -133,8 +133,8 @@ func (r *Replica) admitsOrder(order orders.Order, d *owedVerdict) (done bool, er
 		d.after, d.strikes = r.leading.verdictsAfter, true
 		return false, r.admitsProposal(e.From, cosign.Hash{})
 	case *orders.AddToken:
-		if e.MayOrder && r.version.InUse() < orders.FirstMayOrder {
-			return false, fmt.Errorf(`%w: an administrator's token needs version %d of the protocol: "halden status" says who must upgrade`, ErrConflict, orders.FirstMayOrder)
+		if e.MayOrder {
+			return false, r.admitsAdministrator()
 		}
 	case *orders.RevokeToken:
 		d.strikes = true

@@ -1,20 +1,15 @@
 package authority_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/orders"
-	"halden.example/halden/internal/protocol/wire"
 )
 
 func TestApprovalsAreKeptByTheRostersID(t *testing.T) {
 	n := newNetwork(t, 3, withRealKeys)
-	n.await(time.Minute, "the newest version", func() bool { return n.leader().Status().Version == wire.Version })
 	first := n.successor(n.keys.Authority)
 	amended := first.Edited(2, func(_ int, w *cosign.Witness) { w.Country = "SE" }).Roster
 	propose := func(roster *cosign.Roster, approved ...string) {
@@ -36,7 +31,6 @@ func TestApprovalsAreKeptByTheRostersID(t *testing.T) {
 	n.kill(old)
 	n.start(old)
 	n.recovers()
-	n.await(time.Minute, "the newest version", func() bool { return n.leader().Status().Version == wire.Version })
 	propose(amended, "w2")
 	propose(first.Roster, "w0", "w1")
 
@@ -47,16 +41,25 @@ func TestApprovalsAreKeptByTheRostersID(t *testing.T) {
 	n.await(time.Minute, "an empty shelf", func() bool { _, sums := n.leader().Shelved(); return len(sums) == 0 })
 }
 
-// A replica of version 7 could not read such orders.
-func TestNoAdministratorIsAddedBeforeVersion8(t *testing.T) {
-	n := newNetwork(t, 1)
-	r := n.replicas[0]
-	add := func(done func(error)) {
-		r.AddToken(orders.Token{Name: "carol", Hash: [32]byte{1}, MayOrder: true}, done)
+// F5010. The next leader learns of the withdrawal only as a nonce that is struck.
+func TestAWithdrawalAtALeaderThatIsCutOffKeepsTheApprovals(t *testing.T) {
+	n := newNetwork(t, 3, withRealKeys)
+	roster, old := n.successor(n.keys.Authority).Roster, n.leader()
+	propose := func(r *replica, roster *cosign.Roster) error {
+		return n.call(r, func(done func(error)) { r.ProposeRoster(roster, done) })
 	}
-	if err := n.call(r, add); !errors.Is(err, authority.ErrConflict) || r.Status().Version != 7 {
-		t.Errorf("in version %d: %v", r.Status().Version, err)
+	n.must(propose(old, roster))
+	n.must(n.approve(old, 0, 0, roster))
+	n.cut(old)
+	if propose(old, nil) == nil {
+		t.Fatal("the withdrawal has succeeded")
 	}
-	n.await(time.Minute, "the newest version", func() bool { return r.Status().Version == wire.Version })
-	n.must(n.call(r, add))
+	n.drop = nil
+	n.recovers()
+	r := n.leader()
+	n.await(10*time.Second, "the withdrawal", func() bool { h, _, err := r.Handover(); return h == nil && err == nil })
+	n.must(propose(r, roster))
+	if h, _, err := r.Handover(); err != nil || !slices.Equal(h.Approved, []string{"w0"}) {
+		t.Errorf("it should be approved by w0: %+v, %v", h, err)
+	}
 }

@@ -155,6 +155,15 @@ func (b *Book) Revise(next *orders.Orders, urgent bool) {
 	b.config.Revised(before)
 }
 
+// ShelveApprovals keeps in next those of the current proposal, if next has replaced or withdrawn that.
+func (b *Book) ShelveApprovals(next *orders.Orders) {
+	was, is := b.Current.Proposal, next.Proposal
+	hasEnded := was != nil && (is == nil || is.Roster != was.Roster)
+	if hasEnded && was.From == b.config.View().InOffice.ID() {
+		next.Shelve(b.config.Succession.Sum(b.Current).Summed)
+	}
+}
+
 // Describe fills in the orders' part of the leader's next plan, and returns the orders that it names.
 func (b *Book) Describe(p *wire.Plan) *orders.Orders {
 	p.Edition = b.edition

@@ -20,6 +20,7 @@ func (b *Book) Strike(nonces []uint64) {
 		if o := b.Current; o.Has(nonce) && !(o.Proposal != nil && o.Proposal.Nonce == nonce && b.config.View().HandingOver) {
 			o = o.Clone()
 			o.Strike(nonce)
+			b.ShelveApprovals(o)
 			o.Revision = b.config.Env.Rand.Uint64()
 			b.Revise(o, true)
 		}

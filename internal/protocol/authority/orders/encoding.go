@@ -26,11 +26,11 @@ const (
 	removedEntry
 	refusalFileEntry
 	summedEntry
-	shelvedEntry
+	shelvedEntry // only 0.8.0 writes it
 )
 
-// These are the first versions of the protocol whose replicas can read [Orders.Shelved] and [Token.MayOrder].
-const FirstShelf, FirstMayOrder = 8, 8
+// FirstMayOrder is the first version of the protocol whose replicas can read [Token.MayOrder].
+const FirstMayOrder = 8
 
 // detailEntry is a [detail], just before the last entry. Earlier releases stop at a kind that they do not know.
 // This one they read as a [rest], which the last entry then replaces.
@@ -64,11 +64,14 @@ func (o *Orders) Entries() (entries [][]byte) {
 	for _, a := range o.Approvals {
 		add(approvalEntry, &a)
 	}
+	// Every sum but the last is shelved. Earlier releases keep only the last.
+	for _, sum := range o.Shelved {
+		add(summedEntry, (*summed)(&sum))
+	}
 	if o.Summed.Approvals.Signers.Count() > 0 {
 		add(summedEntry, (*summed)(&o.Summed))
-	}
-	for _, sum := range o.Shelved {
-		add(shelvedEntry, (*summed)(&sum))
+	} else if len(o.Shelved) > 0 {
+		add(summedEntry, new(summed))
 	}
 	for _, r := range o.Refusals {
 		add(refusalEntry, &r)
@@ -101,6 +104,8 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 			o.Approvals = append(o.Approvals, Approve{})
 			m = &o.Approvals[len(o.Approvals)-1]
 		case entry[0] == summedEntry:
+			o.Shelve(o.Summed)
+			o.Summed = cosign.Handover{}
 			m = (*summed)(&o.Summed)
 		case entry[0] == shelvedEntry:
 			o.Shelved = append(o.Shelved, cosign.Handover{})
@@ -131,6 +136,9 @@ func FromEntries(entries [][]byte) (*Orders, error) {
 			d.setBelief(d.Taken)
 			d.Counted, d.Taken = false, 0
 		}
+	}
+	if o.Summed.Approvals.Signers.Count() == 0 {
+		o.Summed = cosign.Handover{}
 	}
 	names := o.Revoked
 	o.Revoked = nil
