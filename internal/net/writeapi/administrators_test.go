@@ -21,6 +21,7 @@ func TestAReplicaThatMayBeBehindBeginsNoAdministratorsOrder(t *testing.T) {
 	if err := s.await(t.Context(), func(done func(error)) { s.Replica.AddToken(carol, done) }); err != nil {
 		t.Fatal(err)
 	}
+	s.steps = newClockSteps()
 	ctx := context.WithValue(t.Context(), giverKey{}, bearer{label: carol.Name, token: &carol})
 	for _, catchUp := range []error{authority.ErrUnavailable, nil} {
 		s.catchUps = shared.New(catchUpEvery, func() error { return catchUp })

@@ -189,11 +189,13 @@ func (s Server) take(ctx context.Context, c *change, done func(verdict)) {
 		return
 	}
 	c.prepared.HasHungUp = func() bool { return isConnClosed(ctx) }
-	if !c.sent.IsZero() {
+	if c.by == hiddenPrimary { // its date is by the steady clock
 		c.prepared.Age = max(time.Since(c.sent), 1)
+	} else if !c.sent.IsZero() {
+		c.prepared.Age = max(s.steps.age(c.sent), 1)
 	}
 	if !c.firstSent.IsZero() {
-		c.prepared.FirstAge = time.Since(c.firstSent)
+		c.prepared.FirstAge = s.steps.age(c.firstSent)
 	}
 	s.Replica.Take(c.prepared, func(err error) {
 		number, _ := s.Replica.Receipt(c.id)

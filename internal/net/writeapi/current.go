@@ -161,7 +161,7 @@ func (s Server) order(r *http.Request, start func(done func(error))) (any, error
 		}
 	}
 	return struct{}{}, s.await(r.Context(), func(done func(error)) {
-		if err := cmp.Or(hungUp(r.Context()), s.stillMayOrder(r), s.Replica.AdmitsOrder(time.Since(sent))); err != nil {
+		if err := cmp.Or(hungUp(r.Context()), s.stillMayOrder(r), s.Replica.AdmitsOrder(s.steps.age(sent))); err != nil {
 			done(err)
 		} else {
 			start(done)

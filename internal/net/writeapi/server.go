@@ -34,6 +34,7 @@ type Server struct {
 	doors     *sync.Map // a *door for each bearer's label
 	catchUps  *shared.Question
 	replays   *replays
+	steps     *clockSteps
 	proposals *proposals
 	turn      chan struct{} // held by the one bundle that is calling Do
 }
@@ -42,7 +43,8 @@ type Server struct {
 func Register(mux *http.ServeMux, s Server, further ...Route) {
 	s.room, s.doors, s.catchUps, s.turn = new(sync.Map), new(sync.Map), s.newCatchUps(), make(chan struct{}, 1)
 	s.replays, s.proposals = new(replays), s.newProposals()
-	mux.HandleFunc(bundleRoute, s.postBundle)
+	s.steps = newClockSteps()
+	mux.Handle(bundleRoute, s.steps.watching(http.HandlerFunc(s.postBundle)))
 	for pattern, h := range map[string]handler{
 		"POST /changes":               s.withToken(s.unlessQueued(s.withRoom(s.postChange))),
 		"GET /changes/{key...}":       s.forBearers(s.getChange),
@@ -65,14 +67,14 @@ func Register(mux *http.ServeMux, s Server, further ...Route) {
 		"POST /tokens":                s.guarded(s.postToken),
 		"DELETE /tokens/{name}":       s.guarded(s.deleteToken),
 	} {
-		mux.Handle(pattern, h)
+		mux.Handle(pattern, s.steps.watching(h))
 	}
 	for _, route := range further {
 		h := handler(route.Handle)
 		if route.Guarded {
 			h = s.guarded(h)
 		}
-		mux.Handle(route.Pattern, h)
+		mux.Handle(route.Pattern, s.steps.watching(h))
 	}
 }
 

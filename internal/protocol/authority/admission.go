@@ -54,6 +54,23 @@ func (r *Replica) openAdmission(f *paxos.Findings, leftovers *wire.Taken) {
 	})
 }
 
+// dropChangesOfRevoked empties the queue if it has a change of a token that has just been revoked. The gate has judged
+// each change on the zone that the earlier ones leave, so the others go too. Their senders repeat them, as for a new leader.
+func (r *Replica) dropChangesOfRevoked(before *orders.Orders) {
+	g := r.leading
+	hasLostItsToken := func(c *intake.Change) bool { return c.Token != "" && r.orders().TokenByID(c.Token) == nil }
+	if len(r.orders().Tokens) >= len(before.Tokens) || !g.admission.takesNew || !slices.ContainsFunc(r.backlog.Waiting(), hasLostItsToken) {
+		return
+	}
+	r.env.Log.Warn("the queue is emptied, because it has changes of a revoked token: other senders must repeat theirs", "changes", r.backlog.Count)
+	r.backlog.DropWaiting()
+	g.admission.gate = gate.New(r.env, r.config.FS, gateView{r}, r.config.Policy)
+	g.segments = slices.DeleteFunc(g.segments, func(s segment) bool { return s.seats == nil })
+	g.batch = nil
+	g.batchData = nil
+	g.dirty = true
+}
+
 // isOpen reports whether the leader knows every change that its chain has. Otherwise it might take one for the second time.
 func (r *Replica) isOpen() bool {
 	g := r.leading

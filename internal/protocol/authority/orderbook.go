@@ -45,6 +45,7 @@ func (r *Replica) noteRevised(before *orders.Orders) {
 			r.leading.followers.NoteRemoved(r.now, p)
 		}
 	}
+	r.dropChangesOfRevoked(before)
 	r.noteOrders()
 	r.again()
 }

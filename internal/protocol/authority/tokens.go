@@ -67,7 +67,7 @@ func (r *Replica) AddToken(t orders.Token, done func(error)) {
 }
 
 // RevokeToken ends the token of that name. It is an order: once that is in effect,
-// the gate takes no change that was sent with the token, at whichever replica.
+// no change that was sent with the token is drafted, at whichever replica it came.
 func (r *Replica) RevokeToken(name string, done func(error)) {
 	r.order(&orders.RevokeToken{Name: name}, nil, done)
 }
