@@ -84,11 +84,11 @@ func (r *Replica) beginHandDown() {
 	r.claim = r.newClaiming(paxos.NewClaim(b, wire.Ballot{}, r.head.Roster, set, wire.Rank{}, r.now))
 }
 
-// resumeHandDown takes the dropped one up again, if a standby's answer to it has come in good time.
+// resumeHandDown takes the dropped one up again, if a standby's answer to it has come in good time, or the leader has gone after all.
 // That standby cannot go back to the leader, and would wait for its own turn.
 func (r *Replica) resumeHandDown(answered wire.Ballot) {
 	c := r.dropped
-	if c == nil || r.claim != nil || r.leading != nil || r.now.Sub(c.Began) > election.HandDownFor {
+	if c == nil || r.claim != nil || r.leading != nil || r.led() && r.now.Sub(c.Began) > election.HandDownFor {
 		return
 	}
 	if c.Ballot == answered && c.Ballot == r.election.Highest() && c.Ballot.Above(r.standby.Promised) {
