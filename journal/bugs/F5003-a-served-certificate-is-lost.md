@@ -11,7 +11,14 @@ the standbys' reports of their syncs, and the model of all that. The simulator d
 
 **Cost.** Simulated, for 20 s, in ms:
 
-COSTS
+| scenario | witnesses | before: median, worst | after |
+| --- | --: | --- | --- |
+| `steady` | 2,000 | 223, 234 | 271, 291 |
+| `liars` | 400 | 321, 640 | 385, 733 |
+| `quarter` | 400 | 291, 369 | 378, 466 |
+| `rough/all-at-the-edge` | 400 | 1,448, 1,747 | 2,184, 2,518 |
+
+In `steady` the leader's work for a statement rises from 62 to 81 ms, and from 849 to 1,204 KiB, since it asks the nearest witnesses too.
 
 In the worst round ticks are late again: see [F82](F82-a-fail-over-at-the-edge.md) and [F330](F330-lodging-in-the-worst-round.md).
 

@@ -191,8 +191,8 @@ func (p *Peers) Wake(others []core.Peer, own func() (wire.Keepalive, []core.Peer
 	m.Fitness.Quorum, m.Fitness.Loss = quorumBy(p, others, func(o *peer) time.Duration { return o.trips[len(o.trips)-1] }), p.Loss(others)
 	for _, name := range audience {
 		m.Echo = 0
-		if p.find(name) != nil {
-			m.Echo = p.find(name).Sent + now.Sub(p.find(name).HeardAt)
+		if o := p.find(name); o != nil && now.Sub(o.HeardAt) < maxTrip { // the echo says that it is heard
+			m.Echo = o.Sent + now.Sub(o.HeardAt)
 		}
 		for range p.Copies(name) {
 			p.env.Net.Send(new(m), name)

@@ -52,3 +52,26 @@ func TestOneLossDoesNotBringBackThoseOfAMendedLink(t *testing.T) {
 		t.Errorf("it still counts %d losses in 16", missed)
 	}
 }
+
+// F5302
+func TestAReplicaThatHearsNothingIsOutOfTouch(t *testing.T) {
+	w, group := testworld.New(1), map[core.Peer]follower{}
+	for _, pair := range [][]core.Peer{{"@b", "@deaf"}, {"@deaf", "@b"}} {
+		w.Start(pair[0], nil, func(env core.Env) core.Machine {
+			group[env.Self] = follower{New(env), pair[1:]}
+			return group[env.Self]
+		})
+	}
+	for _, isDeaf := range []bool{false, true, false} {
+		w.Path = func(_, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+			if isDeaf && to == "@deaf" {
+				return nil, 0
+			}
+			return m, 10 * time.Millisecond
+		}
+		w.Run(4 * time.Second)
+		if _, inTouch := group["@b"].Last("@deaf"); inTouch == isDeaf {
+			t.Errorf("it is deaf: %v, and in touch: %v", isDeaf, inTouch)
+		}
+	}
+}
