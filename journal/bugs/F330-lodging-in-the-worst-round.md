@@ -43,3 +43,4 @@ The worst is a death just before the certificate, which took 2,945 ms. `failover
 
 **Open again,** since certificates [wait for their holders](F5003-a-served-certificate-is-lost.md) as before. `a-replica-away-in-the-worst-round` has two late ticks of 15, the worst of 3,213 ms.
 `failover-after-an-early-turn` takes 3,447 ms, and `failover-late-after-an-early-turn` 3,192. All three are expected to fail.
+So is the case of `TestBugDetoursMakeTicksLate` in which packets are passed on: one tick of 12 takes 3.1 s.

@@ -60,3 +60,12 @@ func (r *Replica) SaveQueue() {
 
 // Stamp returns the time that the replica gives in its messages.
 func (r *Replica) Stamp() time.Duration { return r.peers.Stamp() }
+
+// RevokeKeepingQueue has a leader revoke a token as release 7 does, whose queue keeps the token's changes.
+func (r *Replica) RevokeKeepingQueue(name string) {
+	g, o := r.leading, r.orders().Clone()
+	o.Strike(o.Token(name).Nonce)
+	g.admission.takesNew = false
+	g.orderBook.Revise(o, true)
+	g.admission.takesNew = true
+}

@@ -110,6 +110,7 @@ func TestALeftoverAddWithoutATTLTakesThePresentOne(t *testing.T) {
 	n.must(n.offerWith(leader, &token, parseChange("ttl", "replace a7.test. 300 NS a.example.")))
 	add := openChange("add", "add a7.test. NS b.example.")
 	leader.Submit(add, func(error) {})
+	leader.RevokeKeepingQueue("a7")
 	n.must(n.revoke("a7"))
 	n.stopForUpgrade()
 	n.start(n.replicas...)
