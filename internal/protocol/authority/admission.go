@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/authority/election"
 	"halden.example/halden/internal/protocol/authority/gate"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
@@ -54,21 +55,23 @@ func (r *Replica) openAdmission(f *paxos.Findings, leftovers *wire.Taken) {
 	})
 }
 
-// dropChangesOfRevoked empties the queue if it has a change of a token that has just been revoked. The gate has judged
-// each change on the zone that the earlier ones leave, so the others go too. Their senders repeat them, as for a new leader.
-func (r *Replica) dropChangesOfRevoked(before *orders.Orders) {
-	g := r.leading
+// hasQueuedRevoked reports whether a change that is in no draft has lost its token. Leftovers were acknowledged, and stay.
+func (r *Replica) hasQueuedRevoked() bool {
 	hasLostItsToken := func(c *intake.Change) bool { return c.Token != "" && r.orders().TokenByID(c.Token) == nil }
-	if len(r.orders().Tokens) >= len(before.Tokens) || !g.admission.takesNew || !slices.ContainsFunc(r.backlog.Waiting(), hasLostItsToken) {
+	return r.leading.admission.takesNew && slices.ContainsFunc(r.backlog.Waiting(), hasLostItsToken)
+}
+
+// endQueue gives up the lead, since the queue ends with that. The gate has judged each change on the zone
+// that the earlier ones leave, so none can be taken out alone. The last plan tells any successor of the revocation.
+func (r *Replica) endQueue() {
+	const reason = "its queue has changes of a revoked token"
+	if heir := r.leading.followers.Heir(); heir != "" {
+		r.resign(election.Decision{Reason: reason, Heir: heir})
 		return
 	}
-	r.env.Log.Warn("the queue is emptied, because it has changes of a revoked token: other senders must repeat theirs", "changes", r.backlog.Count)
-	r.backlog.DropWaiting()
-	g.admission.gate = gate.New(r.env, r.config.FS, gateView{r}, r.config.Policy)
-	g.segments = slices.DeleteFunc(g.segments, func(s segment) bool { return s.seats == nil })
-	g.batch = nil
-	g.batchData = nil
-	g.dirty = true
+	r.sendPlan()
+	r.stepDown(reason)
+	r.again()
 }
 
 // isOpen reports whether the leader knows every change that its chain has. Otherwise it might take one for the second time.

@@ -471,6 +471,9 @@ func (r *Replica) step() {
 	r.succession.TendChecks()
 	r.due(r.receipts.Tend())
 	r.inbox.Tend() // first, so that a new leader's first statement has them
+	if r.leading != nil && r.leading.mustEndQueue {
+		r.endQueue()
+	}
 	if r.leading != nil {
 		r.lead()
 	}

@@ -22,6 +22,8 @@ type leader struct {
 	inherited uint64 // the last statement that an earlier leader drafted
 	given     uint64 // the last of which a certificate may have left the authority
 
+	mustEndQueue bool // see [Replica.endQueue]
+
 	serial uint64 // of its last plan; it goes on rising across terms
 	dirty  bool   // the next plan is due
 

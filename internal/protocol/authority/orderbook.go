@@ -45,7 +45,9 @@ func (r *Replica) noteRevised(before *orders.Orders) {
 			r.leading.followers.NoteRemoved(r.now, p)
 		}
 	}
-	r.dropChangesOfRevoked(before)
+	if len(r.orders().Tokens) < len(before.Tokens) && r.hasQueuedRevoked() {
+		r.leading.mustEndQueue = true
+	}
 	r.noteOrders()
 	r.again()
 }

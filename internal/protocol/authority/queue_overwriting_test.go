@@ -30,6 +30,7 @@ func newOverwriting(t *testing.T) overwriting {
 	clears.Edits = append(clears.Edits, n.change("a7").Edits...)
 	n.must(n.offerWith(leader, &token, clears))
 	n.must(n.offerWith(leader, nil, o.first))
+	leader.RevokeKeepingQueue("registrar")
 	n.must(n.revoke("registrar"))
 	return o
 }

@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,8 +14,14 @@ import (
 
 // F5008. A batch is queued, and cannot reach the witnesses. Another sender's change to one of its names waits behind it.
 func TestARevokedTokensQueuedChangeIsNotPublished(t *testing.T) {
-	n := newNetwork(t, 3)
-	leader, standby := n.leader(), n.followers()[0]
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) { newNetwork(t, replicas).revokeWithAQueuedBatch() })
+	}
+}
+
+func (n *network) revokeWithAQueuedBatch() {
+	t, leader, standby := n.t, n.leader(), n.replicas[len(n.replicas)-1]
 	token := orders.Token{Name: "stolen", Hash: [32]byte{1}}
 	n.must(n.call(leader, func(done func(error)) { leader.AddToken(token, done) }))
 	n.drop = func(from, _ core.Peer, m wire.Message) bool { return is[*wire.Have](m) && !from.IsReplica() }

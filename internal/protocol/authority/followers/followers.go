@@ -230,6 +230,9 @@ func (g *Followers) ExpectWork(work time.Duration) {
 	}
 }
 
+// Heir returns the standby that stands first if the leader goes, or "" if none is able.
+func (g *Followers) Heir() core.Peer { return g.heir }
+
 // Resign sends the leader's last beat.
 func (g *Followers) Resign(heir core.Peer) {
 	g.heir = heir

@@ -186,14 +186,6 @@ func (b *Backlog) Published(changes []Print) {
 	}
 }
 
-// DropWaiting forgets the changes that are in no draft. The standbys do so once the others are published: see [Backlog.Skip].
-func (b *Backlog) DropWaiting() {
-	for _, c := range b.Waiting() {
-		b.remove(c)
-	}
-	b.changes = slices.DeleteFunc(b.changes, isGone)
-}
-
 func isGone(c *Change) bool { return c.gone }
 
 // Skip takes the leader's word that nothing before a place waits any more.
