@@ -9,3 +9,5 @@ A resolver with a whole copy holds that version back, and serves the hijack unti
 
 **Fixed for a whole monitor,** as [F5056](F5056-a-held-back-repair-raised-no-alarm.md). **Still open** for a light monitor, `lookup` and `check`, which lack the zone.
 A resolver that holds a version back could refuse the names that differ in it, as it does under an unmet policy. That is untried, since a truncated zone would then cause an outage.
+
+**Test.** `TestBugALightMonitorCannotTellThatARepairIsHeldBack` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Still open.** If the servers give one of those two answers, the command says that the name cannot be compared, and exits with 1. Only a whole copy could decide it.
 
-**Tests.** `TestALieAboutANameUnderAWildcardIsFound`.
+**Tests.** `TestALieAboutANameUnderAWildcardIsFound`. `TestBugATrueAnswerUnderAWildcardCannotBeCompared` is expected to fail.

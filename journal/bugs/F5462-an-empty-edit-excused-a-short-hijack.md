@@ -10,4 +10,4 @@
 
 **Still open** for `halden check`, a run from cron, a list of over 1,000 names, and records that are only withheld. Those still go by the second answer. Nor can one machine see a lie that is told only to others.
 
-**Tests.** `TestAnEditExcusesNoDelegationThatTheLogNeverHad`.
+**Tests.** `TestAnEditExcusesNoDelegationThatTheLogNeverHad`. `TestBugAnEmptyEditExcusesAShortLieToASingleCheck` is expected to fail.

@@ -18,6 +18,7 @@ import (
 	"halden.example/halden/internal/dns/compare"
 	"halden.example/halden/internal/dns/dnsserver"
 	"halden.example/halden/internal/ops/alert"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
 )
@@ -148,6 +149,22 @@ func TestARepairThatResolversHoldBackIsAnAlarm(t *testing.T) {
 	}
 	o.log.Publish("remove shop. SOA")
 	o.expect(alert.Recovered, "sound again")
+}
+
+func TestBugALightMonitorCannotTellThatARepairIsHeldBack(t *testing.T) {
+	if knownbug.Open(t, "F4033", "all seems well") {
+		return
+	}
+	o := newOwner(t, "bank\n")
+	o.log.Publish("add . NS a.")
+	testnet.Must(0, o.watch(true).Run(t.Context()))
+	o.log.Publish("replace bank. NS ns.thief.")
+	o.log.Publish("replace bank. NS ns.example.", "add shop. SOA a. b. 1 1 1 1 1")
+	w := o.watch(true)
+	w.AsResolver = true
+	if w.Run(t.Context()) == nil {
+		t.Error("all seems well")
+	}
 }
 
 // F5059

@@ -1,0 +1,38 @@
+package compare
+
+import (
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halden.example/halden/internal/testkit/knownbug"
+	"halden.example/halden/internal/testkit/testzone"
+)
+
+func TestBugATrueAnswerUnderAWildcardCannotBeCompared(t *testing.T) {
+	if knownbug.Open(t, "F5460", "that a wildcard applies") {
+		return
+	}
+	logged := testzone.Edit(honest, "add *.test. A 192.0.2.7")
+	result, said := newWorld(t, logged, from(testzone.Edit(honest, "add any.test. A 192.0.2.7"))).check(t, "any.test")
+	if len(result.Agreeing) != 1 {
+		t.Error(said)
+	}
+}
+
+func TestBugAnEmptyEditExcusesAShortLieToASingleCheck(t *testing.T) {
+	if knownbug.Open(t, "F5462", "the lie passes") {
+		return
+	}
+	w := newWorld(t, honest, func(w *world, q dns.Question) *dns.Msg {
+		if w.queries.Load() < 2 {
+			return from(testzone.Edit(honest, "replace bank.test. NS ns.thief."))(w, q)
+		}
+		return from(honest)(w, q)
+	})
+	w.log.Publish("remove bank.test. TXT")
+	result, _ := w.check(t, "bank.test")
+	if len(result.Differing) == 0 {
+		t.Error("the lie passes")
+	}
+}
