@@ -114,7 +114,6 @@ func (n *node) rollBack(b backup, f *scenario.Fault) {
 	n.disk = b.disk
 	if f.Reboot || n.mirror == nil || len(testnet.Must(n.mirror.List())) == 0 {
 		n.mirror, n.past.memory, n.past.rolledBack = nil, b.memory, true
-		n.past.rolledBackAt = n.world.now
 	}
 	if f.How == corrupt {
 		n.corrupt()

@@ -58,18 +58,33 @@ func (l *link) launchAt(at time.Duration, bytes int, e event) {
 	n.sentBytes += bytes
 	n.written += int64(bytes)
 	n.router.Open(l.peer.id, at)
-	if left, ok := n.uplink.pass(at, bytes); ok && l.passes() && l.passesRouter(e.parcel, at) && !w.lost(n, l.peer) {
+	left, ok := n.uplink.pass(at, bytes)
+	if !ok || !l.passes() {
+		return
+	}
+	arrives, ok := l.travel(e.parcel, bytes, at, left)
+	if ok {
 		e.node, e.boot, e.link = l.peer, l.peer.boot, l
-		w.push(left+w.delay(n, l.peer)+w.jitter(w.scenario.Network.Jitter.D()), e)
+		w.push(arrives+w.jitter(w.scenario.Network.Jitter.D()), e)
 	}
 }
 
-// passesRouter lets a kind that can take a detour through, as if that cost nothing. A ping or a receipt has no parcel.
-func (l *link) passesRouter(p *parcel, at time.Duration) bool {
-	if l.peer.router.Admits(l.from.id, l.from.router, at) {
-		return true
+// travel returns when a packet that has left the sender's link is at the peer's, or false if it is lost.
+// If the peer's router keeps it out, a kind that can take a detour goes by way of a replica. A ping or a receipt has no parcel.
+func (l *link) travel(p *parcel, bytes int, sent, left time.Duration) (time.Duration, bool) {
+	from, w := l.from, l.from.world
+	if !l.peer.router.Admits(from.id, from.router, sent) {
+		if p == nil || p.message == nil || from.isReplica() || wire.KindOf(p.message).Detour == wire.Direct {
+			return 0, false
+		}
+		via := w.byName[w.replicas[w.rand.IntN(len(w.replicas))]]
+		if via.down() || via.paused() || !from.reaches(via) || !via.reaches(l.peer) || w.lost(from, via) {
+			return 0, false
+		}
+		via.sentBytes += bytes
+		from, left = via, left+w.delay(from, via)
 	}
-	return p != nil && p.message != nil && !l.from.isReplica() && wire.KindOf(p.message).Detour != wire.Direct
+	return left + w.delay(from, l.peer), !w.lost(from, l.peer)
 }
 
 // reaches reports whether n's packets get to peer.

@@ -20,9 +20,8 @@ import (
 // would need several misfortunes at once to expose a missing rule, because the
 // rules cover for each other.
 type observer struct {
-	forgot        map[uint64][]*node       // the witnesses that were excused at each number
-	boots         map[uint64]map[*node]int // of each replica, when each number was first signed
-	firstSignedAt map[uint64]time.Duration // by number
+	forgot map[uint64][]*node       // the witnesses that were excused at each number
+	boots  map[uint64]map[*node]int // of each replica, when each number was first signed
 
 	*world
 	stamped   map[stampKey]bool // by the authority, honestly or not
@@ -40,11 +39,10 @@ type stampKey struct {
 // past is what the observer knows of one witness.
 type past struct {
 	memory
-	signed       map[uint64]cosign.Hash // ever, on any disk
-	rolledBack   bool
-	rolledBackAt time.Duration // the last time
-	unreliable   bool          // it has lied, or had a wrong clock
-	damaged      bool          // its disk has failed, or has lost something that was synced
+	signed     map[uint64]cosign.Hash // ever, on any disk
+	rolledBack bool
+	unreliable bool // it has lied, or had a wrong clock
+	damaged    bool // its disk has failed, or has lost something that was synced
 
 	// Since it last started:
 	nonce    uint64
@@ -210,11 +208,9 @@ func (o *observer) released(n *node, r witness.AuditEntry) {
 func (o *observer) noteBoots(number uint64) {
 	if o.boots == nil {
 		o.boots = map[uint64]map[*node]int{}
-		o.firstSignedAt = map[uint64]time.Duration{}
 	}
 	if o.boots[number] == nil {
 		o.boots[number] = map[*node]int{}
-		o.firstSignedAt[number] = o.now
 		for _, r := range o.nodes[o.scenario.Witnesses:] {
 			o.boots[number][r] = r.boot
 		}
@@ -227,8 +223,7 @@ func (o *observer) noteBoots(number uint64) {
 // a storm's handful of witnesses this does happen; in a scenario it must not.
 //
 // The witnesses are also the authority's memory. If over a quarter have forgotten one statement, and every replica
-// has stopped since it was first signed, their signatures of it are not held against the authority. The same holds if so
-// many have been silently rolled back since then that a threshold may have lost its draft, though few had signed it.
+// has stopped since it was first signed, their signatures of it are not held against the authority.
 func (o *observer) excuse(n *node, number uint64) {
 	if o.storm != nil && !slices.Contains(o.excused, n) {
 		o.note("%s has forgotten a signature that its sample never saw, and counts as dishonest", n)
@@ -241,13 +236,7 @@ func (o *observer) excuse(n *node, number uint64) {
 		o.forgot[number] = append(o.forgot[number], n)
 	}
 	ranThroughout := slices.ContainsFunc(o.nodes, func(r *node) bool { return r.isReplica() && !r.down() && r.boot == o.boots[number][r] })
-	lostDrafts := 0
-	for _, n := range o.nodes[:o.scenario.Witnesses] {
-		if n.past.rolledBackAt > o.firstSignedAt[number] {
-			lostDrafts++
-		}
-	}
-	isForgotten := 4*len(o.forgot[number]) > o.scenario.Witnesses || lostDrafts >= 2*o.scenario.Threshold-o.scenario.Witnesses
+	isForgotten := 4*len(o.forgot[number]) > o.scenario.Witnesses
 	if o.storm != nil && isForgotten && !ranThroughout {
 		for _, n := range o.nodes[:o.scenario.Witnesses] {
 			if slices.Contains(o.forgot[number], n) || n.past.rolledBack && n.past.remembers[number] == (cosign.Hash{}) { // it need not have signed again
