@@ -87,3 +87,47 @@ func TestAlertsArriveInOrder(t *testing.T) {
 		})
 	}
 }
+
+// F5380: the receiver says that it is busy, but only ever to the first alert.
+func TestAnAlertThatIsAlwaysToldToWaitHoldsUpNoOther(t *testing.T) {
+	for want, refuses := range map[string]func(*saved) bool{
+		"[one two]": func(a *saved) bool { return len(a.json) > 10<<10 },
+		"[two]":     func(a *saved) bool { return a.Summary == "one" },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var taken []string
+			o := testnet.Must(Open(t.TempDir(), Channel{"post", func(_ context.Context, a *saved) error {
+				if refuses(a) {
+					return &statusError{status: http.StatusTooManyRequests, retryAfter: 5 * time.Second}
+				}
+				taken = append(taken, a.Summary)
+				return nil
+			}}))
+			testnet.Must(0, errors.Join(o.Add(New(Change, "1", "one\n"+strings.Repeat("x", 10<<10)), nil), o.Add(New(Change, "2", "two"), nil)))
+			go o.Run(t.Context(), func(error) {})
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			if fmt.Sprint(taken) != want {
+				t.Errorf("%v arrive in place of %s", taken, want)
+			}
+		})
+	}
+}
+
+// F5380: each run from cron begins with the same alert.
+func TestASingleRunGetsPastAnAlertThatIsToldToWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var taken []string
+		o := testnet.Must(Open(t.TempDir(), Channel{"post", func(_ context.Context, a *saved) error {
+			if len(a.json) > 10<<10 {
+				return &statusError{status: http.StatusTooManyRequests}
+			}
+			taken = append(taken, a.Summary)
+			return nil
+		}}))
+		testnet.Must(0, errors.Join(o.Add(New(Change, "1", "one\n"+strings.Repeat("x", 10<<10)), nil), o.Add(New(Change, "2", "two"), nil)))
+		if err := o.Flush(t.Context()); err != nil || fmt.Sprint(taken) != "[one two]" {
+			t.Error(taken, err)
+		}
+	})
+}

@@ -30,6 +30,13 @@ type saved struct {
 	file, proofFile string // the second may be ""
 }
 
+// inShort returns the [Alert.brief] of a saved alert, with the same files.
+func (a *saved) inShort() (short *saved, err error) {
+	short = &saved{Alert: *a.brief(), file: a.file, proofFile: a.proofFile}
+	short.json, err = json.Marshal(short.Alert)
+	return short, err
+}
+
 // The variables that may hold the monitor's URLs. Those are secrets, and anyone can see a program's arguments.
 const (
 	PostVariable      = "HALDEN_POST"
@@ -55,7 +62,11 @@ func Program(name string) (Channel, error) {
 		if err == nil || len(a.Plain) <= maxBrief {
 			return err
 		}
-		return run(ctx, path, &saved{Alert: *a.brief(), file: a.file, proofFile: a.proofFile})
+		short, err := a.inShort()
+		if err != nil {
+			return err
+		}
+		return run(ctx, path, short)
 	}}, nil
 }
 
@@ -107,11 +118,11 @@ func Post(address string) (Channel, error) {
 		if err == nil || !mayBeTooLarge(err, len(a.json)) {
 			return err
 		}
-		brief, err := json.Marshal(a.brief())
+		short, err := a.inShort()
 		if err != nil {
 			return err
 		}
-		return request(ctx, http.MethodPost, address, brief)
+		return request(ctx, http.MethodPost, address, short.json)
 	}}, CheckURL("--post", address)
 }
 
@@ -120,6 +131,8 @@ func mayBeTooLarge(err error, size int) bool {
 	const large = 64 << 10
 	refusal, refused := errors.AsType[*statusError](err)
 	switch {
+	case refused && refusal.status == http.StatusRequestEntityTooLarge:
+		return true
 	case refused && refusal.isBusy():
 		return false
 	case refused && refusal.status/100 == 4:

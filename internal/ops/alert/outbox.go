@@ -188,11 +188,11 @@ func (o *Outbox) tryInOrder(ctx context.Context, q *queue, d *delivery, complain
 }
 
 // Flush tries each waiting alert once, and fails if any is left. If the channel asks for a short
-// rest, it tries once more after that. It must not overlap with [Outbox.Run].
+// rest, it tries again after that, at last in short. It must not overlap with [Outbox.Run].
 func (o *Outbox) Flush(ctx context.Context) error {
 	o.eachQueue(func(q *queue) {
 		for _, d := range slices.Clone(q.waiting) {
-			for range 2 {
+			for range briefAfter + 1 {
 				if !q.awaitRest(ctx) {
 					return
 				}
@@ -237,6 +237,9 @@ func (o *Outbox) Waiting() (count int, why error) {
 
 func (o *Outbox) try(ctx context.Context, q *queue, d *delivery) error {
 	a, err := o.load(d.id)
+	if err == nil && d.isTriedInShort() && len(a.json) > maxBrief {
+		a, err = a.inShort()
+	}
 	if err == nil {
 		err = q.send(ctx, a)
 	}

@@ -24,7 +24,8 @@ type delivery struct {
 	problem    error         // with the last try, if there was one
 	pause      time.Duration // after it
 	due        time.Time
-	passedOver bool // a later alert has arrived, so the fault is with this one
+	toldToWait int  // how often
+	passedOver bool // later alerts no longer wait for it, since the fault seems to be with this one
 }
 
 const (
@@ -32,7 +33,13 @@ const (
 	firstPause, longestPause = time.Second, time.Minute
 	// longestRest bounds what a channel may ask for.
 	longestRest = 10 * time.Minute
+	// A channel that keeps telling one alert to wait may mean that alert, as with a quota of bytes. After
+	// briefAfter times every other try is of its short form, and after passAfter the later ones go first.
+	briefAfter, passAfter = 2, 4
 )
+
+// isTriedInShort is for the goroutine that delivers.
+func (d *delivery) isTriedInShort() bool { return d.toldToWait >= briefAfter && d.toldToWait%2 == 0 }
 
 func (q *queue) add(id string) {
 	q.mu.Lock()
@@ -109,6 +116,8 @@ func (q *queue) postpone(d *delivery, err error) error {
 			d.due = time.Now().Add(min(refusal.retryAfter, longestRest))
 		}
 		q.restUntil = d.due
+		d.toldToWait++
+		d.passedOver = d.passedOver || d.toldToWait >= passAfter
 	}
 	return d.problem
 }
