@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -45,5 +46,23 @@ func TestNothingIsProvedOfANameOutsideTheZone(t *testing.T) {
 	}
 	if asked.Load() > 2 {
 		t.Errorf("two servers were asked for the zone's name %d times", asked.Load())
+	}
+}
+
+func TestAnHonestLogWithoutAZoneProvesANameAbsent(t *testing.T) {
+	for _, count := range []int{0, 1, 7, 20, 100, 300} {
+		var edits []string
+		for i := range count {
+			edits = append(edits, fmt.Sprintf("add n%d. TXT x", i))
+		}
+		log := testlog.New(network)
+		log.Publish(edits...)
+		c := newClient(nil, log.Serve(t))
+		for range 2 { // the second time with a mark
+			if answer, err := c.Lookup(t.Context(), "\x04bank\x00"); err != nil || len(answer.Records) > 0 {
+				t.Errorf("beside %d names: %v, %v", count, answer, err)
+			}
+			log.Publish()
+		}
 	}
 }

@@ -60,12 +60,12 @@ func startKnotPrimary(t *testing.T, address, secret string, listen []string, fir
 }
 
 // awaitNotified waits until a replica has acknowledged Knot's NOTIFY. Knot waits 5 s for that, and
-// tries again only after minutes, so it is told to for each time that it has given up.
+// tries again only after minutes, so it is told to, twice at most.
 func awaitNotified(t *testing.T, knot *process, replica string, serial int) {
 	notify, repeats := "notify, outgoing, remote "+at(replica), 0
 	awaitText(t, fmt.Sprint(notify, ", serial ", serial), func() string {
 		log := knot.log()
-		if timeouts := strings.Count(log, notify+", failed (connection timeout)"); timeouts > repeats {
+		if timeouts := strings.Count(log, notify+", failed (connection timeout)"); timeouts > repeats && repeats < 2 {
 			repeats = timeouts
 			output("knotc", "-c", knot.cmd.Args[2], "zone-notify", ".")
 		}

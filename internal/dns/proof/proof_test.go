@@ -13,6 +13,7 @@ import (
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/internal/testkit/testzone"
 	"halden.example/halden/snapshot"
 )
 
@@ -132,4 +133,18 @@ func FuzzProof(f *testing.F) {
 		}
 		applyDifference(first.Roster.Bytes(), data)
 	})
+}
+
+func TestAProofShowsANameAbsent(t *testing.T) {
+	log := testlog.New(first)
+	log.PublishBatch(testzone.New(100).AsChange(snapshot.ChangeID("first")), nil)
+	m := Maker{Client: testnet.Must(client.New(client.Config{Roster: first.Roster, Servers: []string{log.Serve(t)}, MaxAge: time.Hour}))}
+	for label := range strings.FieldsSeq("absent a b c d e f g h i j k l m o p") { // some of whose proofs show no other name
+		name := testnet.Must(snapshot.ParseName(label + ".test."))
+		f := &File{Names: []snapshot.Name{name}}
+		testnet.Must(0, m.AddLookup(t.Context(), f, name))
+		if got, err := told(f.Bytes(), first.Roster); got != "1 [][]" {
+			t.Errorf("it shows %s, %v", got, err)
+		}
+	}
 }
