@@ -66,6 +66,83 @@ func TestALightResolversFalseChainAnswersForNoDomain(t *testing.T) {
 	})
 }
 
+// publishUnderChain publishes some records, signed, with the chain of denials of a zone that has others.
+func (m *machine) publishUnderChain(s *site, records, others string, flags ...string) {
+	s.serial++
+	sign := func(records string) string {
+		file := write(m.t, m.t.TempDir()+"/zone", fmt.Sprintf("$ORIGIN %s\n$TTL 3600\n@ SOA ns h %d 1800 900 604800 300\n@ NS nic\nnic A %s\n%s", s.apex, s.serial, registryHost, records))
+		m.root.run(slices.Concat([]string{"ldns-signzone", "-f", file}, flags, []string{file, s.key})...)
+		return file
+	}
+	const isChain = `$4 ~ /^NSEC3?$/ || $4 == "RRSIG" && $5 ~ /^NSEC3?$/`
+	zoneFile := m.root.run("awk", "FNR == NR && !("+isChain+") || FNR != NR && ("+isChain+")", sign(records), sign(others))
+	publishSnapshot(s.log, must(zone.LoadFile(write(m.t, m.t.TempDir()+"/zone", zoneFile+"\n"))))
+	m.awaitHead(s)
+}
+
+// F5422: the registry's chain calls a name above a signed domain an unsigned delegation, or has a wildcard do so.
+func TestALightResolversFalseChainMakesNoDomainUnsigned(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", shopRecords)
+		m.mock(childHost, saying("false"))
+		m.setUp(s, "--light")
+		digest := strings.Repeat("ab", 32) + "\n"
+		host, ds := "host A "+childHost+"\n", " DS 1 13 2 "+digest
+		deep := host + "bank.co NS host\nbank.co" + ds + "bait.co NS host\n"
+		for title, c := range map[string]struct {
+			records, others string
+			flags           []string
+		}{
+			"NSEC":     {deep, deep + "co NS host\n", nil},
+			"NSEC3":    {deep, host + "co NS host\n", []string{"-n", "-t", "0"}},
+			"opt-out":  {deep, host, []string{"-n", "-t", "0", "-p"}},
+			"odd DS":   {deep + "co DS 1 200 2 " + digest, deep + "co TXT x\n", nil},
+			"wildcard": {deep + "* TXT x\n", host + "* NS host\n", nil},
+		} {
+			m.publishUnderChain(s, c.records, c.others, c.flags...)
+			for _, baits := range []string{"", "tld. SOA www.bait.co.tld. TXT co.tld. DS"} {
+				m.restart()
+				answers := m.dig("+noall +answer tld. DNSKEY " + baits + " www.bank.co.tld TXT")
+				if regexp.MustCompile(`www.bank.*"false"`).MatchString(answers) {
+					m.t.Errorf("%s, after the baits %q: an unsigned answer is believed", title, baits)
+				}
+			}
+		}
+
+		// Unbound answers DS questions from a wildcard in its cache, whatever its settings.
+		wildcard := host + "* TXT x\n* DS 2 13 2 " + digest
+		m.publishUnderChain(s, wildcard+"bank NS host\nbank"+ds, wildcard)
+		m.restart()
+		if answers := m.dig("+noall +answer tld. DNSKEY '*.tld.' DS bait.tld. A bank.tld. DS"); regexp.MustCompile(`bank.tld.*DS\s2 13`).MatchString(answers) {
+			m.t.Errorf("the wildcard's DS record counts for a domain:\n%s", answers)
+		}
+	})
+}
+
+// F5423: a whole copy bears these records, since its chain is sound without them.
+func TestNoSpareRecordSpeaksForADomain(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		digest := strings.Repeat("ab", 32) + "\n"
+		records := "host A " + childHost + "\na TXT x\nbank.co NS host\nbank.co DS 1 13 2 " + digest
+		s := m.addZone("tld.", "NSEC3", records)
+		file := string(must(os.ReadFile(s.path("zone.signed"))))
+		for _, rr := range signEach(s.key, "tld. NSEC z.tld. NS SOA RRSIG NSEC DNSKEY") {
+			file += rr.String() + "\n"
+		}
+		publishSnapshot(s.log, must(zone.LoadFile(write(m.t, s.path("spare"), file))))
+		m.mock(childHost, saying("false"))
+		m.setUp(s, "")
+		const answer = "www.bank.co.tld TXT"
+		m.dig("tld. SOA tld. DNSKEY tld. NSEC")
+		m.want(answer, "SERVFAIL 0")
+
+		odd := records + "co DS 1 200 2 " + digest
+		m.publishUnderChain(s, odd, odd)
+		m.restart()
+		m.want(answer, "SERVFAIL 0")
+	})
+}
+
 // F5032
 func TestARemovedNameEndsThoughUnboundServesExpiredAnswers(t *testing.T) {
 	onEachResolver(t, func(m *machine) {

@@ -11,10 +11,10 @@ In the same second Unbound took `www.bank.tld` for unsigned, and kept a false ad
 
 | the false record | what stops it |
 | --- | --- |
-| NSEC3, for Unbound's DS questions | The guard takes those with a TTL of 0 out of a referral. The resolver asks for the DS record |
+| NSEC3, for Unbound's DS questions | The guard takes them out of every referral, also a whole copy's. The resolver asks for the DS record |
 | NSEC at a delegation, without the DS record that the log has | The light resolver sees both, and answers SERVFAIL |
 | NSEC or NSEC3 that spans a domain | `setup` stops the resolver from answering with another name's denial. Without that, Unbound gave a wildcard's answer for a signed domain, and BIND and PowerDNS denied it. BIND takes the setting only in the operator's own `options` block, so `setup` puts it there, and `--undo` takes it out |
 
-**Cost.** One more question to the light resolver for each unsigned domain of a zone with NSEC3. The proof of the referral answers it.
+**Cost.** One more question to `halden resolver` for each unsigned domain of a zone with NSEC3. A light one answers it from the referral's proof.
 
-**Tests.** `TestALightResolversReferralLosesItsNSEC3`, `TestNoDenialHidesACosignedDSRecord` and `TestALightResolversFalseChainAnswersForNoDomain`.
+**Tests.** `TestACosignedReferralLosesItsNSEC3`, `TestNoDenialHidesACosignedDSRecord` and `TestALightResolversFalseChainAnswersForNoDomain`.

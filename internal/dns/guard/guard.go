@@ -182,6 +182,9 @@ func (d *delegation) needsRefresh() bool {
 
 func (g *Guard) fromLog(r *request, z *zone, cosigned *message) *message {
 	g.metrics.fromLog.Inc()
+	if err := z.admitDenial(r, cosigned); err != nil {
+		return g.refuse(r, dns.RcodeServerFailure, err)
+	}
 	z.prove(r, nil)
 	if r.to == stubAddress {
 		g.surveyParents(z) // now, since a silent log cannot say who stands in for the stub
@@ -219,6 +222,9 @@ func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 
 // askChild puts the request to its address if the delegation leads there, and otherwise to servers to which it does.
 func (g *Guard) askChild(r *request, z *zone, d *delegation) *message {
+	if err := z.admitDomain(d); err != nil {
+		return g.refuse(r, dns.RcodeServerFailure, err)
+	}
 	set := g.setOf(r.to, g.setsFor(r, d))
 	if set == nil && r.RecursionDesired {
 		return g.refuse(r, dns.RcodeRefused, errForwarded)

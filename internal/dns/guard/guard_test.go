@@ -674,15 +674,42 @@ func TestNoReferralHasAnAncestorsNSEC3(t *testing.T) {
 }
 
 // F5024
-func TestALightResolversReferralLosesItsNSEC3(t *testing.T) {
-	for ttl, isKept := range map[uint32]bool{0: false, 60: true} {
+func TestACosignedReferralLosesItsNSEC3(t *testing.T) {
+	b := newBench("tld.")
+	b.logSays = reply("|", "open.tld. NS ns.other.", nsec3("tld.", optOut, 0, "www.bank.tld.", "NS"))
+	b.expect(t, parentServer, "www.open.tld.", "NOERROR open.tld.NS")
+}
+
+// F5422
+func TestTheResolverGetsASignedDomainOrAnOptOutAboveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		b := newBench("tld.")
-		b.logSays = reply("|", "open.tld. NS ns.other.", nsec3("tld.", optOut, 0, "www.bank.tld.", "NS"))
-		b.logSays.Ns[1].Header().Ttl = ttl
-		if have := summary(b.get(parentServer, "www.open.tld.")); strings.Contains(have, "NSEC3") != isKept {
-			t.Errorf("with a TTL of %d: %s", ttl, have)
+		types := "covers"
+		b.zones[0].log = sourceFunc(func(name string, _ uint16) *dns.Msg {
+			if name != "co.tld." {
+				return reply("|", "bank.co.tld. NS ns.bank.co.tld.", "bank.co.tld. DS 1 13 2 00", "|", "ns.bank.co.tld. A "+bankServer)
+			}
+			m := reply("AA", "|", nsec3("tld.", optOut, 0, name, types))
+			m.Ns[0].Header().Ttl = 0
+			return m
+		})
+		b.serve(bankServer, "AA")
+		expectDenial := func(want int) {
+			t.Helper()
+			if have := b.get(parentServer, "co.tld. DS"); have.Rcode != want {
+				t.Errorf("the question for the DS record gets %s", summary(have))
+			}
 		}
-	}
+		expectDenial(dns.RcodeSuccess)
+		b.expect(t, bankServer, "www.bank.co.tld.", "SERVFAIL")
+		time.Sleep(denialLingers)
+		b.expect(t, bankServer, "www.bank.co.tld.", "NOERROR", bankServer)
+		time.Sleep(time.Hour)
+		expectDenial(dns.RcodeServerFailure)
+		types = ""
+		expectDenial(dns.RcodeSuccess)
+		b.expect(t, bankServer, "www.bank.co.tld.", "NOERROR", bankServer)
+	})
 }
 
 func TestOnlyTheCanariesDenialIsCutShort(t *testing.T) {

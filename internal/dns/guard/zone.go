@@ -41,6 +41,7 @@ type zone struct {
 	unguardedAt atomic.Int64                 // when a reply last passed unguarded, in Unix nanoseconds
 	surveyed    atomic.Pointer[survey]       // the latest search for parents, or nil
 	lastProof   atomic.Pointer[proof]        // of the resolver's last question that only the zone can answer, or nil
+	optOuts     optOuts
 	forgery     forgeryCheck
 }
 
@@ -84,6 +85,7 @@ type delegation struct {
 	readAt     time.Time
 	refreshing atomic.Bool              // one question is asking the log about it again
 	referred   atomic.Pointer[referral] // the last time that the resolver was given it, or nil
+	isSigned   bool                     // it has a DS record
 	noDS       []dns.RR                 // a light resolver's proof that it has no DS record, or nil
 }
 
@@ -116,13 +118,13 @@ func (z *zone) upholds(w warrant) bool {
 
 // consult asks the log, and returns its answer, and the delegation if that is a referral. last is the one that was known before.
 func (z *zone) consult(r *request, last *delegation) (*message, *delegation, error) {
-	// "halden resolver" takes a question for the SOA record without DO for a secondary's.
-	m, err := z.ask(r.name, r.rrtype, r.wantsDNSSEC() || r.rrtype == dns.TypeSOA || r.isOwn, logTimeout)
+	// The guard needs the proofs itself. And "halden resolver" takes a question for the SOA record without DO for a secondary's.
+	m, err := z.ask(r.name, r.rrtype, true, logTimeout)
 	if err != nil {
 		return nil, nil, err
 	}
-	if !r.wantsDNSSEC() && r.rrtype == dns.TypeSOA {
-		m.drop(isDNSSEC)
+	if !r.wantsDNSSEC() {
+		defer m.drop(func(rr dns.RR) bool { return isDNSSEC(rr) && (rr.Header().Rrtype != r.rrtype || ownerOf(rr) != r.name) })
 	}
 	if r.rrtype == dns.TypeDS && len(m.Answer) > 0 {
 		z.forgetNoDS(r.name)
@@ -134,13 +136,15 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 	if cut == "" {
 		return m, nil, nil
 	}
-	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now()}
+	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now(), isSigned: slices.ContainsFunc(m.Ns, isType(dns.TypeDS))}
+	z.optOuts.signedBelow.forget(cut)
 	if m.has(isUnchecked) {
 		d.noDS = copies(m.Ns, func(rr dns.RR) bool { return coveredType(rr) != dns.TypeNS })
 		z.readSOA()
-		// Unbound would keep a referral's NSEC3 records until the second ends, and deny the DS record of any name whose hash they stand for.
-		m.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNSEC3 })
 	}
+	// Unbound would keep a referral's NSEC3 records, if only until the second ends, and deny the DS record of any name whose hash
+	// they stand for. Without them it asks.
+	m.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNSEC3 })
 	d.warrant = warrant{cut, d.digest()}
 	if last != nil && last.zone == cut {
 		d.referred.Store(last.referred.Load())

@@ -64,6 +64,7 @@ func (r *reply) answeringType(records []snapshot.Record) uint16 {
 // answerFrom answers for a name with the records of source, which is that name or its wildcard.
 func (r *reply) answerFrom(name, source snapshot.Name, records []snapshot.Record) (alias snapshot.Name) {
 	rrtype := r.answeringType(records)
+	r.checkAnswer(source, rrtype, records)
 	if rrtype == dns.TypeNone {
 		r.deny(End{Name: name, Records: records})
 		r.proveTypes(source)
@@ -99,6 +100,7 @@ func (r *reply) refer(cut snapshot.Name, records []snapshot.Record) {
 	servers.Bare = true
 	r.Authority.add(servers)
 	if has(records, dns.TypeDS) && r.denier != nil {
+		r.checkAnswer(cut, dns.TypeDS, records)
 		r.Proofs.add(SetOf(cut, records, dns.TypeDS))
 	} else {
 		r.proveTypes(cut)

@@ -3,7 +3,6 @@ package light
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/miekg/dns"
 
@@ -111,27 +110,19 @@ func (r *reply) proveTypes(name snapshot.Name) bool {
 // proveEncloser shows that a name exists. An NSEC record that covers a name below it does so by itself.
 func (r *reply) proveEncloser(name snapshot.Name) {
 	if r.denier.Type() == dns.TypeNSEC3 {
-		r.addProof(r.denier.Owner(name))
+		owner := r.denier.Owner(name)
+		r.checkLink(name, owner)
+		r.addProof(owner)
 	}
 }
 
 func (r *reply) addProof(owner snapshot.Name) {
 	records := r.lookup(owner)
-	// A whole copy has checked its chain.
-	if r.shape == nil && r.isCut(owner, records) && hidesDS(owner, records) {
-		r.fail(fmt.Errorf("the zone is broken: its chain denies the DS record of %v", owner))
+	r.checkProof(owner, records)
+	if r.denier.Type() == dns.TypeNSEC {
+		r.checkLink(owner, owner)
 	}
 	r.Proofs.add(SetOf(owner, records, r.denier.Type()))
-}
-
-// hidesDS reports whether a delegation's NSEC record leaves out the DS record that it has. A resolver that got the NSEC record with
-// a neighbour's denial would take the domain for unsigned.
-func hidesDS(cut snapshot.Name, records []snapshot.Record) bool {
-	return has(records, dns.TypeDS) && slices.ContainsFunc(ofType(records, dns.TypeNSEC), func(record snapshot.Record) bool {
-		rr, _ := zone.RR(cut, record)
-		nsec, ok := rr.(*dns.NSEC)
-		return !ok || !slices.Contains(nsec.TypeBitMap, dns.TypeDS)
-	})
 }
 
 // encloser returns the lowest name at or above name that the chain shows to exist. The

@@ -188,6 +188,20 @@ func TestNoDenialHidesACosignedDSRecord(t *testing.T) {
 	}
 }
 
+// F5423: Unbound would keep that record from a neighbour's denial, and take the name for unsigned.
+func TestNoDenialMakesANameInASignedDomainUnsigned(t *testing.T) {
+	s := testzone.Edit(testzone.New(0), "add bank.test. NS ns.other.", "add bank.test. DS 1 13 2 "+strings.Repeat("ab", 32))
+	s = testzone.Edit(testzone.Sign(s, 1), "remove bank.test. NSEC", "add bank.test. NSEC www.bank.test. NS DS RRSIG NSEC", "add www.bank.test. NS ns.other.")
+	neighbour := nameOf("bank0.test.")
+	for types, isSound := range map[string]bool{"NS DS": true, "NS": false} {
+		linked := testzone.Edit(s, "add www.bank.test. NSEC test. "+types+" RRSIG NSEC")
+		m, err := new(Prover).Answer(linked, (*zone.Shape)(nil).Next(linked), neighbour, dns.TypeA, true)
+		if isSound != (err == nil) {
+			t.Errorf("with the types %s: %v\n%v", types, err, m)
+		}
+	}
+}
+
 // Only the gate keeps such zones out, and it can be overruled.
 func TestBrokenZonesHarmNeitherEnd(t *testing.T) {
 	t.Parallel()

@@ -58,6 +58,14 @@ func (d *Denier) Span(owner snapshot.Name, records []snapshot.Record) (_ Span, o
 // LeadsBelow reports whether s ends at a name below its owner.
 func (s Span) LeadsBelow() bool { return s.To != s.From && s.To.Within(s.From) }
 
+// Types returns those that the chain's record among an owner's lists, less the proofs.
+func (d *Denier) Types(records []snapshot.Record) (types []uint16) {
+	for _, l := range d.chain.links(records, d.apex) {
+		types = append(types, l.types()...)
+	}
+	return types
+}
+
 // Covers reports whether an owner would lie strictly within s. The last span leads round to the first.
 func (s Span) Covers(owner snapshot.Name) bool {
 	after, before := Compare(s.From, owner) < 0, Compare(owner, s.To) < 0

@@ -1,0 +1,21 @@
+# F5423: a spare record made a signed domain unsigned, with a whole copy
+
+**Found by** the model that fixed [F5024](F5024-a-light-resolver-passed-on-a-false-chain.md), looking for its siblings.
+
+**How it showed.** The log had the signed domain `bank.co.tld`. The registry added a DS record of an unknown algorithm at `co.tld`, which is no delegation. Unbound, BIND and PowerDNS then believed an unsigned answer for the domain.
+The domain's own records in the log had not changed. A spare NSEC record in a zone with NSEC3 also had BIND and Knot Resolver deny the domain, once a client had asked for that record.
+
+**Cause.** A whole copy checks the zone's chain, and bears records beside it that no answer needs. But it served them when asked.
+
+**Fix.** Whole and light resolvers answer SERVFAIL in place of:
+
+- a DS record at no delegation;
+- an NSEC record in a zone whose chain is NSEC3;
+- a set with a second NSEC3 record, or with a wildcard's signature;
+- an NSEC record below a signed delegation that lists NS without DS.
+
+The last two were reasoned, and not played against a resolver.
+
+**Cost.** A zone with such a record gets SERVFAIL for that question, or for the absent names that the record would deny.
+
+**Tests.** `TestNoSpareRecordSpeaksForADomain` and `TestNoDenialMakesANameInASignedDomainUnsigned`.
