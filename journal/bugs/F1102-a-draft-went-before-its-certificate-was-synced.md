@@ -10,4 +10,5 @@
 
 **Test.** `TestADraftOutlastsACertificateThatIsNotSynced` failed before.
 
-**What is left.** A draft still gives way to one that is eight numbers later, even at a witness that lacks its certificate or cannot sync it. That matters only if a deposed leader publishes eight statements during one inquiry.
+**The rest.** A draft also gave way to one that was eight numbers later. It no longer does: a witness keeps no draft over 16 numbers past its head, and lets go of one only for a certificate that is synced.
+`TestTheDraftsThatMayHaveBeenStampedAreKept` holds it to that.

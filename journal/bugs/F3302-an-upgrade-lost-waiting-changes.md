@@ -15,3 +15,6 @@ No release had these bugs.
 **Two faults of those fixes.** A piece of the feed that came after a gap was saved out of order, so an earlier change undid a later one (F3308). And to drop one change closed the feed to a successor at once, with all that still waited before it.
 The leader now publishes those first. To leave the feed open was tried: a successor with a shorter copy cannot tell that a later change has passed the dropped one.
 What remains: the changes behind a dropped one end with that leader, as any queue does. A refusal in the orders could keep the feed open safely, and has not been tried.
+
+**Still open.** `TestBugALeftoverBehindADroppedOneEndsWithItsLeader` shows that. With a refusal, each drop must be safe at the witnesses before a later change is taken, and no new change is taken meanwhile.
+In a signed zone one drop makes all later changes fail, at some seconds each, so the refusals would have to be written together.

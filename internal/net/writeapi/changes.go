@@ -321,10 +321,20 @@ func (s Server) getChange(r *http.Request, by bearer) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.lookUp(r.Context(), q, query.Get("wait") == "1", s.newOutlook(r.Context()))
+	if query.Get("wait") != "1" {
+		return s.lookUp(r.Context(), q, false, s.newOutlook(r.Context()))
+	}
+	limited, cancel := context.WithTimeout(r.Context(), waitLimit)
+	defer cancel()
+	receipt, err := s.lookUp(r.Context(), q, true, s.newOutlook(limited))
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errNoLeader
+	}
+	return receipt, err
 }
 
 var (
+	errNoLeader   = fmt.Errorf("%w: no leader has answered in time", authority.ErrUnavailable)
 	errNoChange   = &Refusal{http.StatusNotFound, "no recent change has this key"}
 	errSupplanted = &Refusal{http.StatusNotFound, "a different change has this key now"}
 )

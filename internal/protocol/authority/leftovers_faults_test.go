@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -97,6 +98,27 @@ func TestALeftoverThatWasDroppedDoesNotComeBackUnderALaterLeader(t *testing.T) {
 			o.Run(10 * time.Second)
 			o.endsWithTheSecond(t)
 		})
+	}
+}
+
+// The first leftover is dropped, and the leader dies just as it has queued the second. Nobody repeats that.
+func TestBugALeftoverBehindADroppedOneEndsWithItsLeader(t *testing.T) {
+	if knownbug.Open(t, "F3304", "^the second leftover is not published$") {
+		return
+	}
+	o := newOverwriting(t)
+	o.must(o.offerWith(o.leader(), nil, o.second))
+	o.stopForUpgrade()
+	o.start(o.replicas...)
+	leader := o.leader()
+	o.drop = nil
+	if !o.RunUntil(30*time.Second, func() bool { return leader.Place(o.second.ID).Serial != 0 }) {
+		t.Fatal("the second leftover is never queued")
+	}
+	o.kill(leader)
+	o.Run(20 * time.Second)
+	if o.numberOf(o.second) == 0 {
+		t.Error("the second leftover is not published")
 	}
 }
 

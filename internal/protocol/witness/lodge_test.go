@@ -86,6 +86,10 @@ func TestTheDraftsThatMayHaveBeenStampedAreKept(t *testing.T) {
 	if highest != wire.MaxDrafts {
 		t.Errorf("it has the highest ballot at %d numbers", highest)
 	}
+	// F1102: none gives way to a later one.
+	if first := testnet.Must(cosign.ParseStatement(n.drafts(w)[0].Statement)).Number; first != n.genesis.Number+1 {
+		t.Errorf("its first draft is of statement %d", first)
+	}
 }
 
 func TestADraftsBatchIsNotSpare(t *testing.T) {

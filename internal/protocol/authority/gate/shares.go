@@ -141,6 +141,10 @@ func (g *Gate) dismiss(w *waiter) {
 // nextSlow takes the first change that waits for the background. Its token's others go to the back, so that tokens take turns.
 func (g *Gate) nextSlow() *waiter {
 	first, own := g.slow[0], []*waiter(nil)
+	if len(g.places) == 1 || g.log.Decided(first.Change) { // thousands may have been given up, and they take no turn
+		g.slow = g.slow[1:]
+		return first
+	}
 	g.slow = slices.DeleteFunc(g.slow[1:], func(w *waiter) bool {
 		if w.Token == first.Token {
 			own = append(own, w)

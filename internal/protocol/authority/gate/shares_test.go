@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/internal/testkit/testworld"
 	"halden.example/halden/internal/testkit/testzone"
@@ -105,5 +107,23 @@ func TestATokenForSomeNamesLeavesRoomInTheZone(t *testing.T) {
 	}
 	if !b.takes(0, "remove 150-0.d0.test.") || !b.takes(0, txt("again.d0", 100)) {
 		t.Error("a removal gives the token no room back")
+	}
+}
+
+// F5086. To move a token's changes to the back allocates their list, which at each turn made a full gate slower still.
+func TestATurnCostsNothingWithOneTokenOrForAChangeThatIsGivenUp(t *testing.T) {
+	for name, tokens := range map[string]int{"one token": 1, "given up": 2} {
+		b := benchWithTokens(testzone.New(10))
+		for i := range 1000 {
+			c := &intake.Change{Change: wire.Change{Token: fmt.Sprint(i % tokens)}}
+			b.places[c.Token]++
+			b.slow = append(b.slow, &waiter{Change: c})
+		}
+		if tokens > 1 {
+			b.refused = append(b.refused, wire.Attempt{})
+		}
+		if allocations := testing.AllocsPerRun(100, func() { b.nextSlow() }); allocations > 0 {
+			t.Errorf("%s: a turn takes %v allocations", name, allocations)
+		}
 	}
 }
