@@ -128,21 +128,29 @@ func (c *Checker) findApex(ctx context.Context, names []snapshot.Name) (snapshot
 		if err == nil {
 			return light.Apex(p.Partial)
 		}
-		if !c.isNamesOwn(ctx, err) {
-			break
+		general := c.beyondName(ctx, err)
+		if general != nil {
+			return "", general
 		}
 	}
 	return "", err
 }
 
-// isNamesOwn reports whether a failure to prove a name leaves the others to be compared, as when its proof is too large.
-func (c *Checker) isNamesOwn(ctx context.Context, failure error) bool {
-	_, forked := errors.AsType[*client.ForkError](failure)
-	if forked {
-		return false
+// beyondName returns nil if a failure to prove a name leaves the others to be compared, as when its proof is too large.
+func (c *Checker) beyondName(ctx context.Context, failure error) error {
+	if failure == nil || isFork(failure) {
+		return failure
 	}
 	_, err := c.Maker.Client.Head(ctx)
-	return err == nil
+	if err == nil || isFork(err) {
+		return err
+	}
+	return failure
+}
+
+func isFork(err error) bool {
+	_, forked := errors.AsType[*client.ForkError](err)
+	return forked
 }
 
 // askAll returns the suspects in the order of the names.
@@ -153,8 +161,9 @@ func (k *check) askAll(ctx context.Context, names []snapshot.Name) ([]*suspect, 
 	for i, name := range names {
 		group.Go(func() error {
 			p, err := k.prove(ctx, name)
-			if err != nil && !k.isNamesOwn(ctx, err) {
-				return fmt.Errorf("looking up %v in the log: %w", name, err)
+			general := k.beyondName(ctx, err)
+			if general != nil {
+				return fmt.Errorf("looking up %v in the log: %w", name, general)
 			}
 			s := &suspect{name: name, proof: p}
 			answered := false
@@ -212,7 +221,9 @@ func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem err
 		problem = cmp.Or(r.unreadable, problem)
 		for _, a := range r.answers {
 			a.found, err = a.differences(s.proof.Partial)
-			problem = cmp.Or(problem, err)
+			if err != nil && (problem == nil || errors.Is(problem, light.ErrWildcard)) {
+				problem = err
+			}
 			if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.proof.Partial)) {
 				s.answers = append(s.answers, a)
 			}
@@ -308,13 +319,21 @@ func (k *check) judge(ctx context.Context, suspects []*suspect) error {
 // restsOn returns the names whose edits could change the log's answers.
 func (s *suspect) restsOn() []snapshot.Name {
 	apex, _ := light.Apex(s.proof.Partial)
-	names := []snapshot.Name{s.name}
-	for name := s.name; len(name) > len(apex) && name != name.Parent(); name = name.Parent() {
-		names = append(names, name, zone.WildcardAt(name.Parent()))
+	var names []snapshot.Name
+	withThoseAbove := func(name snapshot.Name) {
+		names = append(names, name)
+		for ; len(name) > len(apex) && name != name.Parent(); name = name.Parent() {
+			names = append(names, name, zone.WildcardAt(name.Parent()))
+		}
 	}
+	withThoseAbove(s.name)
 	for _, a := range s.answers {
 		for _, d := range a.found {
-			names = append(names, d.owner)
+			if d.direct {
+				names = append(names, d.owner)
+			} else {
+				withThoseAbove(d.owner)
+			}
 		}
 	}
 	return names
@@ -359,6 +378,8 @@ func (k *check) report(ctx context.Context, s *suspect, stalled bool) {
 	later, noLater := k.prove(ctx, s.name)
 	if noLater == nil && later.Head.Number > s.proof.Head.Number {
 		err = errors.Join(err, k.Maker.AddRecords(ctx, &file, later.Head, later.Bytes))
+	} else if isFork(noLater) {
+		err = errors.Join(err, noLater)
 	}
 	if err != nil {
 		k.Problems = append(k.Problems, fmt.Errorf("the proof for %v is not whole: %w", s.name, err))

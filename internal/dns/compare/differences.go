@@ -102,7 +102,7 @@ type difference struct {
 func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ error) {
 	own, err := loggedReply(proof, r.question.owner, r.question.rrtype)
 	if errors.Is(err, light.ErrWildcard) {
-		return r.besideWildcard(proof), err
+		return r.besideWildcard(proof)
 	}
 	if err != nil {
 		return nil, err
@@ -134,29 +134,37 @@ func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ erro
 	return found, nil
 }
 
-// besideWildcard is for a name without records, to which the log cannot show whether a wildcard applies. The true
-// answer is then empty, or that of the nearest wildcard. It returns the served RRsets of the name that are neither.
-func (r *reply) besideWildcard(proof *snapshot.Partial) (found []difference) {
-	name := r.question.owner
-	own, _ := proof.Lookup(name)
-	if len(own) > 0 { // it is the target of an alias that is undecided
-		return r.ofOwner(proof, name, own)
+// besideWildcard is for a question that leads to a name without records, to which the log cannot show whether a wildcard applies.
+// That name's true answer is then empty, or that of the nearest wildcard. It returns the served RRsets that are false either way.
+// The error is [light.ErrWildcard] only if every one could be compared.
+func (r *reply) besideWildcard(proof *snapshot.Partial) (found []difference, problem error) {
+	apex, err := light.Apex(proof)
+	if err != nil {
+		return nil, err
 	}
-	return r.ofOwner(proof, name, nearestWildcard(proof, name))
-}
-
-// ofOwner holds the RRsets that the reply has for a name against some records.
-func (r *reply) ofOwner(proof *snapshot.Partial, name snapshot.Name, records []snapshot.Record) (found []difference) {
+	problem = light.ErrWildcard
 	for _, set := range slices.SortedFunc(maps.Keys(r.records), compareSets) {
-		d := difference{rrset: set, served: r.records[set], logged: ofType(records, set.rrtype)}
-		if set.rrtype == dns.TypeCNAME && followsFromDNAME(proof, name, d.served) {
+		all, shown := proof.Lookup(set.owner)
+		d := difference{rrset: set, served: r.records[set], direct: len(all) > 0}
+		switch {
+		case !set.owner.Within(apex) || set.rrtype == dns.TypeSOA || zone.IsSignersOwn(set.rrtype):
 			continue
+		case !d.direct && r.sections[set] == additionalSection:
+			continue
+		case set.rrtype == dns.TypeCNAME && followsFromDNAME(proof, set.owner, d.served):
+			continue
+		case !shown:
+			problem = fmt.Errorf("the answer leads through a wildcard to %v, which the log's proof does not show", set.owner)
+			continue
+		case !d.direct:
+			all = nearestWildcard(proof, set.owner)
 		}
-		if set.owner == name && !zone.IsSignersOwn(set.rrtype) && !sameSet(d.served, d.logged) {
+		d.logged = ofType(all, set.rrtype)
+		if !sameSet(d.served, d.logged) {
 			found = append(found, d)
 		}
 	}
-	return found
+	return found, problem
 }
 
 // nearestWildcard returns its records.

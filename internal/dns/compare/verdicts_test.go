@@ -181,3 +181,16 @@ func TestADNAMEMayLeadUnderAWildcard(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+// F5383
+func TestALieBehindAnAliasToAWildcardIsFound(t *testing.T) {
+	t.Parallel()
+	aliased := testzone.Edit(honest, "add shop.test. CNAME shop.host.test.")
+	logged := testzone.Edit(aliased, "add *.host.test. A 192.0.2.7")
+	for address, differing := range map[string]int{"192.0.2.7": 0, "203.0.113.66": 1} {
+		result, said := newWorld(t, logged, from(testzone.Edit(aliased, "add shop.host.test. A "+address))).check(t, "shop.test")
+		if len(result.Differing) != differing || len(result.Undecided) != 1-differing {
+			t.Error(said)
+		}
+	}
+}

@@ -143,8 +143,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		differences = append(differences, m.view.signedAsBefore(differences)...)
 	}
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
-	spoilt := signer.spoilt(differences, e.Time(), made)
-	touched := false
+	spoilt := signer.spoilt(differences, made)
 	for i, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
@@ -155,7 +154,6 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		if len(removed)+len(added) == 0 && !(signer.lostKey && len(spoilt[i]) > 0) {
 			continue
 		}
-		touched = true
 		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step, Text: describeSpoilt(spoilt[i])}
 		alarming := losesLastServer(d) || len(spoilt[i]) > 0
 		if expected := m.Expected[d.Name]; expected != nil && !expected.departs(&event, d.Name, d.New) && !alarming {
@@ -168,14 +166,14 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
 		m.reportChange(d.Name, event)
 	}
-	m.showZone(touched)
+	m.showZone()
 	return made
 }
 
 // showZone calls [Monitor.Reached].
-func (m *Monitor) showZone(touched bool) {
+func (m *Monitor) showZone() {
 	if m.Reached != nil && !m.Light {
-		m.Reached(m.at.Number, m.view.Snapshot, touched)
+		m.Reached(m.at.Number, m.view.Snapshot)
 	}
 }
 

@@ -20,7 +20,7 @@ func (m *Monitor) Follow(ctx context.Context, pause func()) error {
 		pause()
 		surveyed <- m.Client.Survey(ctx)
 	}()
-	m.keepUp(ctx, following)
+	m.noteFork(m.keepUp(ctx, following))
 	views := <-surveyed
 	if ctx.Err() != nil {
 		return errors.Join(ctx.Err(), m.saveIfMoved())
@@ -28,22 +28,24 @@ func (m *Monitor) Follow(ctx context.Context, pause func()) error {
 	return m.conclude(ctx, views)
 }
 
-// keepUp takes statements until following ends. It gives up at an error, which the pass will meet again.
-func (m *Monitor) keepUp(ctx, following context.Context) {
-	if m.start(ctx) != nil {
-		return
+// keepUp takes statements until following ends. It gives up at an error. The pass will meet that again, unless it is a fork.
+func (m *Monitor) keepUp(ctx, following context.Context) error {
+	err := m.start(ctx)
+	if err != nil {
+		return err
 	}
 	follower := m.follower()
 	for {
 		e, err := follower.Next(following)
-		if err != nil {
-			return
+		if err == nil {
+			err = m.take(ctx, e)
 		}
-		if m.take(ctx, e) != nil {
-			return
+		if err != nil {
+			return err
 		}
 		if m.Light && e.Number >= m.Client.Mark().Number && slices.Contains(slices.Collect(maps.Values(m.since)), unproved) {
-			m.learnSome(ctx) // until this succeeds, the edits of those names are reported as they are
+			_, err := m.learnSome(ctx) // until this succeeds, the edits of those names are reported as they are
+			m.noteFork(err)
 		}
 	}
 }

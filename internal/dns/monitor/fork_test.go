@@ -1,13 +1,16 @@
 package monitor
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"halden.example/halden/client"
 	"halden.example/halden/cosign"
@@ -115,4 +118,31 @@ func TestProofAgainstARetiredKeyHidesNoneAgainstTheNext(t *testing.T) {
 	config.Evidence = func() []*cosign.Evidence { return []*cosign.Evidence{old, next, next} }
 	events := testnet.Must(pass(t, nil, false, testlog.Serve(t, testlog.Handler(config))))
 	expect(t, events, "evidence 2 -0+0", "evidence 4 -0+0", "records 4 example.-0+1", "checked 4 -0+0")
+}
+
+// F5382: the server shows the rival only between two passes.
+func TestAForkIsReportedWhileFollowing(t *testing.T) {
+	ours, rival := forkedLogs()
+	rival.Grow(3)
+	var shown atomic.Pointer[testlog.Log]
+	shown.Store(ours)
+	m := monitorOf(testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		testlog.Handler(shown.Load().Config()).ServeHTTP(w, r)
+	})), nil, false, "\x07example\x00")
+	testnet.Must(0, m.Pass(t.Context()))
+	found, report := context.WithTimeout(t.Context(), time.Minute)
+	defer report()
+	m.Report = func(e Event) {
+		if e.Kind == Evidence {
+			report()
+		}
+	}
+	shown.Store(rival)
+	m.Follow(t.Context(), func() {
+		<-found.Done()
+		shown.Store(ours)
+	})
+	if found.Err() != context.Canceled {
+		t.Error("the fork is not reported")
+	}
 }

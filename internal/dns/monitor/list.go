@@ -158,7 +158,6 @@ func (m *Monitor) reportAdded(ctx context.Context) error {
 		}
 	}
 	m.reportRecords(ctx, m.added, time.Time{})
-	m.showZone(true)
 	m.added = nil
 	m.saveIfMoved() // if that fails, so does the end of the pass
 	return nil

@@ -87,9 +87,8 @@ type Monitor struct {
 	// Flush, which may be nil, fails unless all that was reported has been delivered. The monitor
 	// reads on meanwhile and repeats no report, but does not store its place.
 	Flush func() error
-	// Reached, which may be nil, is given each zone that a whole monitor reaches. touched says whether
-	// a watched name, or what it rests on, may differ from the zone before, even in an expected way.
-	Reached func(number uint64, zone *snapshot.Snapshot, touched bool)
+	// Reached, which may be nil, is given each zone that a whole monitor reaches.
+	Reached func(number uint64, zone *snapshot.Snapshot)
 
 	at          cosign.Checkpoint        // of the last statement that was reported on
 	view        *view                    // of its snapshot; nil before the first pass
@@ -139,9 +138,7 @@ func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
 		}
 		err = errors.Join(err, m.saveIfMoved())
 	}
-	if fork, ok := errors.AsType[*client.ForkError](err); ok {
-		m.reportFork(fork, "")
-	}
+	m.noteFork(err)
 	if err != nil {
 		return err
 	}
@@ -236,7 +233,7 @@ func (m *Monitor) reportEvidence(e *cosign.Evidence, server string) {
 	}
 	if !m.reported[c] {
 		m.reported[c] = true
-		m.Report(Event{Kind: Evidence, Number: e.Number, Server: server, Text: e.String(), File: string(e.Bytes())})
+		m.Report(evidenceEvent(e, server))
 	}
 }
 
@@ -244,7 +241,28 @@ func (m *Monitor) reportFork(fork *client.ForkError, server string) {
 	if fork.Evidence != nil {
 		m.reportEvidence(fork.Evidence, server)
 	} else {
-		m.Report(Event{Kind: Evidence, Number: fork.Number, Server: server, Text: fork.Error(), File: string(fork.Proof())})
+		m.Report(ForkEvent(fork, server))
+	}
+}
+
+// ForkEvent returns the report of a fork.
+func ForkEvent(fork *client.ForkError, server string) Event {
+	if e := fork.Evidence; e != nil {
+		return evidenceEvent(e, server)
+	}
+	return Event{Kind: Evidence, Number: fork.Number, Server: server, Text: fork.Error(), File: string(fork.Proof())}
+}
+
+func evidenceEvent(e *cosign.Evidence, server string) Event {
+	return Event{Kind: Evidence, Number: e.Number, Server: server, Text: e.String(), File: string(e.Bytes())}
+}
+
+// noteFork reports an error at once if it is a fork, since no server need show that again.
+func (m *Monitor) noteFork(err error) {
+	fork, forked := errors.AsType[*client.ForkError](err)
+	if forked {
+		m.reportFork(fork, "")
+		m.deliver() // if that fails, so does the end of the pass
 	}
 }
 
@@ -258,7 +276,7 @@ func (m *Monitor) start(ctx context.Context) error {
 		}
 		m.saveIfMoved()
 	}
-	m.reportAdded(ctx)
+	m.noteFork(m.reportAdded(ctx))
 	return nil
 }
 
@@ -275,7 +293,7 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 	switch {
 	case m.view != nil:
 		m.takeNames(ctx)
-		m.showZone(false)
+		m.showZone()
 		return nil
 	case m.Light:
 		return m.startLight(ctx)
@@ -290,7 +308,7 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 	m.at, m.view, m.moved = head.Checkpoint, m.viewOf(s), true
 	m.date(head)
 	m.reportRecords(ctx, m.Names, head.Time())
-	m.showZone(true)
+	m.showZone()
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"crypto/ed25519"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,9 +57,66 @@ func TestASignatureThatValidatorsRefuseIsALostOne(t *testing.T) {
 			got := ""
 			m.Report = func(e Event) { got += e.String() }
 			testnet.Must(0, m.Pass(t.Context()))
-			if strings.Contains(got, "changed") != c.lost || strings.Contains(got, "records have lost their valid signature") != c.lost {
+			if strings.Contains(got, "changed") != c.lost || strings.Contains(got, "records have no valid signature") != c.lost {
 				t.Errorf("%s, light is %v: %s", story, m.Light, got)
 			}
 		}
+	}
+}
+
+// signedDS returns the edits that give bank.test. its DS record and that one's signature, which is good until a time.
+func signedDS(until time.Time) (s *snapshot.Snapshot, edits []string) {
+	s = testzone.SignUntil(testzone.Edit(testzone.New(0), "add bank.test. NS ns.example.", "add bank.test. "+ds), uint32(until.Unix()))
+	for _, r := range s.Lookup("\x04bank\x04test\x00") {
+		if r.Type == dns.TypeDS || r.Covers() == dns.TypeDS {
+			edits = append(edits, "add "+zone.Text("\x04bank\x04test\x00", r))
+		}
+	}
+	return s, edits
+}
+
+// F5386
+func TestAnOptionalRecordMustComeWithAValidSignature(t *testing.T) {
+	expected := testnet.Must(readExpected(t, "bank.test. NS ns.example.\nbank.test. "+ds+" ; optional\n"))
+	_, edits := signedDS(time.Now().AddDate(0, 0, 30))
+	_, expired := signedDS(time.Now().AddDate(0, 0, -2))
+	first := testzone.SignUntil(testzone.Edit(testzone.New(0), "add bank.test. NS ns.example."), uint32(time.Now().AddDate(0, 0, 30).Unix()))
+	for story, edits := range map[string][]string{
+		"valid": edits, "none": edits[:1], "expired": expired, "false": {edits[0], strings.Replace(edits[1], " 3600 20", " 3601 20", 1)},
+	} {
+		log, got := testlog.New(network), ""
+		log.PublishBatch(zone.FirstChanges(first), nil)
+		m := monitorOf(log.Serve(t), nil, true, expected.Names()...)
+		m.Expected = expected
+		testnet.Must(0, m.Pass(t.Context()))
+		m.Report = func(e Event) { got += e.String() }
+		log.Publish(edits...)
+		testnet.Must(0, m.Pass(t.Context()))
+		if strings.Contains(got, "DS records have no valid signature") == (story == "valid") {
+			t.Errorf("%s: %s", story, got)
+		}
+	}
+}
+
+// F5384: the signature has begun by the time at which the monitor reads the statement, with a later one's certificate.
+func TestASignatureIsJudgedAtItsStatementsTime(t *testing.T) {
+	first, edits := signedDS(time.Now().AddDate(0, 0, 30))
+	record := testnet.Must(dns.NewRR(strings.TrimPrefix(edits[0], "add ")))
+	early := testnet.Must(dns.NewRR(strings.TrimPrefix(edits[1], "add "))).(*dns.RRSIG)
+	early.Inception = uint32(time.Now().Add(-15 * time.Minute).Unix())
+	testnet.Must(0, early.Sign(ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), []dns.RR{record}))
+
+	log, got := testlog.New(network), ""
+	log.Age = 30 * time.Minute
+	log.PublishBatch(zone.FirstChanges(first), nil)
+	m := monitorOf(log.Serve(t), nil, false, "\x04bank\x04test\x00")
+	testnet.Must(0, m.Pass(t.Context()))
+	log.Publish("replace " + early.String())
+	log.Age = 0
+	log.Grow(300)
+	m.Report = func(e Event) { got += e.String() }
+	testnet.Must(0, m.Pass(t.Context()))
+	if !strings.Contains(got, "DS records have no valid signature") {
+		t.Error(got)
 	}
 }

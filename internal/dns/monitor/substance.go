@@ -31,7 +31,7 @@ func describeSpoilt(spoilt []uint16) string {
 	for _, rrtype := range spoilt {
 		types = append(types, dns.Type(rrtype).String())
 	}
-	return "Its " + strings.Join(types, " and ") + " records have lost their valid signature."
+	return "Its " + strings.Join(types, " and ") + " records have no valid signature."
 }
 
 // losesKey reports whether a difference takes a key from an apex. That may spoil the signatures of names that have not changed.
@@ -83,12 +83,12 @@ type keyring struct {
 	keys zone.ApexKeys
 }
 
-// keysFor returns the keys of the highest name above a name that has an SOA record. Even a light monitor has those names.
-func (k *keyring) keysFor(name snapshot.Name) zone.ApexKeys {
+// keysFor returns the highest name above a name that has an SOA record, and its keys. Even a light monitor has those names.
+func (k *keyring) keysFor(name snapshot.Name) (apex snapshot.Name, _ zone.ApexKeys) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.apex != "" && name.Within(k.apex) {
-		return k.keys
+		return k.apex, k.keys
 	}
 	k.apex, k.keys = "", nil
 	for ; ; name = name.Parent() {
@@ -97,21 +97,37 @@ func (k *keyring) keysFor(name snapshot.Name) zone.ApexKeys {
 			k.apex, k.keys = name, zone.KeysAt(name, records)
 		}
 		if name == name.Parent() {
-			return k.keys
+			return k.apex, k.keys
 		}
 	}
 }
 
-// spoilt returns, for each difference, the types that have lost their last valid signature. The statement was made by
-// a time, and made gives the exact one, which may take a request. It uses all processors, since a new signing changes every name.
-func (s signer) spoilt(differences []snapshot.Difference, by time.Time, made func() time.Time) [][]uint16 {
+// mustSign reports whether validators demand a signature of an RRset: the zone is signed, and it is no part of a referral but the DS records.
+func (k *keyring) mustSign(name snapshot.Name, rrtype uint16) bool {
+	apex, keys := k.keysFor(name)
+	if len(keys) == 0 || zone.IsSignersOwn(rrtype) || !hasSignature(k.zone.Lookup(apex), dns.TypeDNSKEY) {
+		return false
+	}
+	for owner := name; owner != apex; owner = owner.Parent() {
+		records := k.zone.Lookup(owner)
+		isCut := has(records, dns.TypeNS) && (owner != name || rrtype != dns.TypeDS)
+		if isCut || owner != name && has(records, dns.TypeDNAME) {
+			return false
+		}
+	}
+	return true
+}
+
+// spoilt returns, for each difference, the types that it leaves without a valid signature. made gives the
+// statement's time, which may take a request. It uses all processors, since a new signing changes every name.
+func (s signer) spoilt(differences []snapshot.Difference, made func() time.Time) [][]uint16 {
 	spoilt := make([][]uint16, len(differences))
 	workers := min(runtime.GOMAXPROCS(0), len(differences))
 	var working sync.WaitGroup
 	for first := range workers {
 		working.Go(func() {
 			for i := first; i < len(differences); i += workers {
-				spoilt[i] = s.spoiltBy(differences[i], by, made)
+				spoilt[i] = s.spoiltBy(differences[i], made)
 			}
 		})
 	}
@@ -119,7 +135,7 @@ func (s signer) spoilt(differences []snapshot.Difference, by time.Time, made fun
 	return spoilt
 }
 
-func (s signer) spoiltBy(d snapshot.Difference, by time.Time, made func() time.Time) (spoilt []uint16) {
+func (s signer) spoiltBy(d snapshot.Difference, made func() time.Time) []uint16 {
 	var changed []uint16
 	for _, r := range slices.Concat(d.Removed(), d.Added()) {
 		changed = append(changed, r.Type, r.Covers())
@@ -130,25 +146,33 @@ func (s signer) spoiltBy(d snapshot.Difference, by time.Time, made func() time.T
 		}
 	}
 	slices.Sort(changed)
-	for _, rrtype := range slices.Compact(changed) {
-		if !has(d.New, rrtype) || !hasSignature(d.Old, rrtype) {
-			continue
-		}
-		if !hasSignature(d.New, rrtype) {
-			spoilt = append(spoilt, rrtype)
-			continue
-		}
-		before, after := s.before.keysFor(d.Name), s.after.keysFor(d.Name)
-		if after.Validate(d.Name, d.New, rrtype, by) || !before.HaveSigned(d.Name, d.Old, rrtype) {
-			continue
-		}
-		// One expired signature in place of another is no loss.
-		isRefused := before.Validate(d.Name, d.Old, rrtype, made()) && !after.Validate(d.Name, d.New, rrtype, made())
-		if isRefused || !after.HaveSigned(d.Name, d.New, rrtype) {
-			spoilt = append(spoilt, rrtype)
-		}
+	return slices.DeleteFunc(slices.Compact(changed), func(rrtype uint16) bool { return !s.spoils(d, rrtype, made) })
+}
+
+// spoils counts a signature that is only out of date if the zone's were in date. Otherwise an old zone is being replayed.
+func (s signer) spoils(d snapshot.Difference, rrtype uint16, made func() time.Time) bool {
+	isNew := !has(d.Old, rrtype)
+	switch {
+	case !has(d.New, rrtype):
+		return false
+	case isNew && !s.after.mustSign(d.Name, rrtype), !isNew && !hasSignature(d.Old, rrtype):
+		return false
+	case !hasSignature(d.New, rrtype):
+		return true
 	}
-	return spoilt
+	apex, after := s.after.keysFor(d.Name)
+	_, before := s.before.keysFor(d.Name)
+	switch {
+	case len(before)+len(after) == 0 || after.Validate(d.Name, d.New, rrtype, made()):
+		return false
+	case !isNew && !before.HaveSigned(d.Name, d.Old, rrtype):
+		return false
+	case !after.HaveSigned(d.Name, d.New, rrtype):
+		return true
+	case isNew:
+		return after.Validate(apex, s.after.zone.Lookup(apex), dns.TypeDNSKEY, made())
+	}
+	return before.Validate(d.Name, d.Old, rrtype, made())
 }
 
 func hasSignature(records []snapshot.Record, rrtype uint16) bool {

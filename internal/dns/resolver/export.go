@@ -19,3 +19,16 @@ func (j *Judge) Check(s *snapshot.Snapshot) error {
 	}
 	return err
 }
+
+// Recall takes s for the last sound version, since an earlier process has found it so. It checks no signature.
+func (j *Judge) Recall(s *snapshot.Snapshot) error {
+	v, err := newVersion(position{snapshot: s}, nil)
+	if err == nil {
+		err = v.recall()
+	}
+	if err == nil {
+		v.survey(nil)
+		j.good = v
+	}
+	return err
+}

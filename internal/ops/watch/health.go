@@ -72,7 +72,7 @@ func (w *Watch) notePass(ctx context.Context, err error) {
 	if err == nil && w.Outbox != nil {
 		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 		defer cancel()
-		w.maker.Prepare(ctx) // an alert would try again
+		w.noteFork(w.maker.Prepare(ctx)) // an alert would try again
 	}
 }
 

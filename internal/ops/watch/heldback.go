@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -13,19 +12,14 @@ import (
 	"halden.example/halden/snapshot"
 )
 
-// A resolver with a whole copy holds a broken version of the zone back, and serves the last sound one. So the repair of a
-// hijack counts only once a sound version has it. To judge a large signed zone takes long, so no alert waits for that.
-
-// A standing is what is known of the zone that resolvers serve. The file standingName has it.
-type standing string
+// A resolver with a whole copy holds a broken version of the zone back, and serves the last sound one, which may have a hijack.
+// A light resolver serves the broken one, in which a name may fail for a record that is not its own. So while the zone is
+// broken, the log does not show what an owner's names resolve to. To judge a large signed zone takes long, so no alert waits for that.
 
 const (
-	unknown standing = ""        // no version has been found sound
-	settled standing = "settled" // a sound version has the present records of the watched names
-	changed standing = "changed" // those have changed since the last version that was found sound
-
-	standingName = "monitor-standing"
-	judgeEvery   = 2 * time.Second
+	// soundName is the file that has the root of a version which was found sound.
+	soundName  = "monitor-sound"
+	judgeEvery = 2 * time.Second
 )
 
 type heldBack struct {
@@ -34,122 +28,113 @@ type heldBack struct {
 	// These are for one goroutine.
 	judge   resolver.Judge
 	judged  *snapshot.Snapshot
-	verdict error // on that
+	verdict error  // on that
+	sound   string // the root of the last sound version. It is "" if there has been none, as in a new log
 
-	mu        sync.Mutex
-	zone      *snapshot.Snapshot // the monitor's latest, or nil
-	number    uint64             // of its statement
-	touchedAt uint64             // the last statement in this run that has changed the watched names
-	standing  standing
-	stored    standing
+	mu     sync.Mutex
+	first  *snapshot.Snapshot // the zone with which the monitor has begun, until one is judged
+	zone   *snapshot.Snapshot // its latest, or nil
+	number uint64             // of that one's statement
 }
 
 func newHeldBack(store client.Store) *heldBack {
 	h := &heldBack{store: store}
 	if store != nil {
-		data, _ := store.Load(standingName)
-		h.stored = standing(data)
+		data, _ := store.Load(soundName)
+		h.sound = string(data)
 	}
-	h.standing = h.stored
 	return h
 }
 
 // reach is the monitor's Reached.
-func (h *heldBack) reach(number uint64, zone *snapshot.Snapshot, touched bool) {
+func (h *heldBack) reach(number uint64, zone *snapshot.Snapshot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.zone == nil {
+		h.first = zone
+	}
 	h.zone, h.number = zone, number
-	if !touched {
-		return
-	}
-	h.touchedAt = number
-	if h.standing == settled {
-		h.standing = changed
-	}
 }
 
-// save must come before the monitor's place moves past a change.
 func (h *heldBack) save() error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.store == nil || h.standing == h.stored {
+	if h.store == nil {
 		return nil
 	}
-	err := h.store.Save(standingName, []byte(h.standing))
-	if err == nil {
-		h.stored = h.standing
-	}
-	return err
+	return h.store.Save(soundName, []byte(h.sound))
 }
 
-// check judges the latest zone. It returns a problem if resolvers may serve other records for the watched names than that has.
-func (h *heldBack) check(ctx context.Context) (_ standing, problem error) {
+// check returns a problem if the latest zone is broken. It must not be called again once ctx has ended.
+func (h *heldBack) check(ctx context.Context) (problem error) {
 	h.mu.Lock()
-	zone, number, before := h.zone, h.number, h.standing
+	first, zone, number := h.first, h.zone, h.number
+	h.first = nil
 	h.mu.Unlock()
-	if zone == nil || zone.Len() == 0 && before == unknown {
-		return before, nil
+	if zone == nil || rootOf(zone) == h.sound || zone.Len() == 0 && h.sound == "" {
+		return nil
 	}
 	if h.judged == nil || h.judged.Root() != zone.Root() {
-		verdict := make(chan error, 1)
-		go func() { verdict <- h.judge.Check(zone) }()
+		known, verdict := first != nil && rootOf(first) == h.sound, make(chan error, 1)
+		go func() {
+			if known {
+				h.judge.Recall(first) // or else all of the zone is checked
+			}
+			verdict <- h.judge.Check(zone)
+		}()
 		select {
 		case <-ctx.Done():
-			return before, ctx.Err()
+			return ctx.Err()
 		case h.verdict = <-verdict:
 			h.judged = zone
 		}
 	}
-	if h.verdict != nil && before != settled {
-		return before, fmt.Errorf("resolvers hold the zone of statement %d back as broken, and may serve earlier records of your names, even a hijack that the log has undone: %w", number, h.verdict)
+	if h.verdict != nil {
+		return fmt.Errorf("resolvers hold the zone of statement %d back as broken. They may serve earlier records of your names, "+
+			"even a hijack that the log has undone, and light ones may fail for them: %w", number, h.verdict)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.verdict == nil && h.touchedAt <= number {
-		h.standing = settled
-	} else if h.verdict == nil {
-		h.standing = changed
-	}
-	return h.standing, nil
+	h.sound = rootOf(zone)
+	return nil
 }
 
-// judgeOnce is for a single run. That judges the zone only if a watched name has changed.
+func rootOf(zone *snapshot.Snapshot) string { return fmt.Sprint(zone.Root()) }
+
+// judgeOnce is for a single run. That judges only what differs from the zone of the last run, if that was sound.
 func (w *Watch) judgeOnce(ctx context.Context) error {
-	h := w.heldBack
-	if h.standing == settled {
-		return nil
+	h, before := w.heldBack, w.heldBack.sound
+	problem := h.check(ctx)
+	if h.sound != before {
+		return h.save()
 	}
-	standing, problem := h.check(ctx)
 	if problem == nil || ctx.Err() != nil {
-		return errors.Join(problem, h.save())
+		return problem
 	}
-	a := alert.New(alert.Failing, fmt.Sprintln("held back", today(), h.touchedAt), problem.Error())
+	a := alert.New(alert.Failing, fmt.Sprintln("broken since", h.sound, today()), problem.Error())
 	if w.Outbox != nil && !w.Outbox.Has(a.ID) {
 		w.raise(a, nil)
 	}
-	if standing == unknown {
+	if h.sound == "" {
 		w.Complain(problem)
 		return nil
 	}
 	return problem
 }
 
-// keepJudging raises an alert when resolvers begin to lag behind the watched names, and another when that ends.
+// keepJudging raises an alert when the zone breaks, and another when it is sound again.
 func (w *Watch) keepJudging(ctx context.Context) {
-	key, told := new(outage), false
+	h, key, told := w.heldBack, new(outage), false
+	saved := h.sound != ""
 	for wait := time.Duration(0); sleep(ctx, wait); {
 		began := time.Now()
-		standing, problem := w.heldBack.check(ctx)
+		problem := h.check(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		wait = max(min(w.Every, judgeEvery), time.Since(began))
-		w.mu.Lock()
-		w.outages[key] = problem
-		if standing == unknown { // it has seen no repair, and the log may never have had a sound zone
-			w.outages[key] = nil
+		if h.sound != "" {
+			saved = saved || h.save() == nil
+			w.mu.Lock()
+			w.outages[key] = problem
+			w.mu.Unlock()
 		}
-		w.mu.Unlock()
 		if problem != nil && !told {
 			w.Complain(problem)
 			w.announce(alert.Failing, problem.Error())

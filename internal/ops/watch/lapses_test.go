@@ -135,8 +135,11 @@ func TestARepairThatResolversHoldBackIsAnAlarm(t *testing.T) {
 	o.expect(alert.Failing, "second SOA record")
 	o.log.Publish("remove shop. SOA")
 	testnet.Must(0, watch().Run(t.Context()))
-	o.log.Publish("add shop. SOA a. b. 1 1 1 1 1") // resolvers keep the repair
-	testnet.Must(0, watch().Run(t.Context()))
+	o.log.Publish("add shop. SOA a. b. 1 1 1 1 1") // F5385: a name may fail for what is wrong with another
+	if watch().Run(t.Context()) == nil {
+		t.Error("the zone is broken, and all seems well")
+	}
+	o.expect(alert.Failing, "statement 6")
 
 	o, watch = begin()
 	w := watch()

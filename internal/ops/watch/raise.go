@@ -2,10 +2,12 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/dns/proof"
 	"halden.example/halden/internal/ops/alert"
@@ -55,9 +57,12 @@ func (w *Watch) gather(e monitor.Event) {
 func (w *Watch) raiseGathered() {
 	events := w.gathered
 	w.gathered = nil
-	if len(events) == 0 {
-		return
+	if len(events) > 0 {
+		w.raiseEvents(events)
 	}
+}
+
+func (w *Watch) raiseEvents(events []monitor.Event) {
 	evidence := events[0].File
 	events[0].File = ""
 	a := alert.New(kindOf(events[0]), identity(events), describe(events))
@@ -106,6 +111,7 @@ func (w *Watch) prove(events []monitor.Event) []byte {
 	var file proof.File
 	err := w.fill(ctx, &file, events)
 	if err != nil {
+		w.noteFork(err)
 		w.Complain(fmt.Errorf(`the alert's proof of %s is not whole, so save one with "halden history --save": %w`, events[0].Name, err))
 	}
 	if len(file.Records)+len(file.Edits) == 0 {
@@ -161,6 +167,17 @@ func (w *Watch) raise(a *alert.Alert, proof []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.status.Alerts[string(a.Kind)]++
+}
+
+// noteFork raises the evidence if an error of the watch's own requests is a fork. It is safe for concurrent use.
+func (w *Watch) noteFork(err error) {
+	fork, forked := errors.AsType[*client.ForkError](err)
+	if !forked {
+		return
+	}
+	e := monitor.ForkEvent(fork, "")
+	w.print(e)
+	w.raiseEvents([]monitor.Event{e})
 }
 
 // saveAlerts fails unless all alerts so far are on the disk.

@@ -83,6 +83,7 @@ func (w *Watch) keepComparing(ctx context.Context, c *comparison) {
 func (w *Watch) compare(ctx context.Context, c *comparison) error {
 	result, err := w.Checker.Check(ctx, w.turn(c))
 	if result == nil {
+		w.noteFork(err)
 		return err
 	}
 	for _, name := range slices.Concat(result.Agreeing, result.Undecided) {
@@ -103,6 +104,7 @@ func (w *Watch) compare(ctx context.Context, c *comparison) error {
 	w.forgetUnlisted(c)
 	err = errors.Join(err, c.save())
 	problems := errors.Join(result.Problems...)
+	w.noteFork(errors.Join(err, problems))
 	switch {
 	case err != nil || len(result.Uncompared) > 0:
 		return errors.Join(err, problems)

@@ -275,9 +275,5 @@ func (w *Watch) flushPrinted() error {
 
 // flush lets the monitor move its place only if all that it has reported is safe.
 func (w *Watch) flush() error {
-	err := errors.Join(w.saveAlerts(), w.flushPrinted())
-	if err == nil && w.heldBack != nil {
-		return w.heldBack.save()
-	}
-	return err
+	return errors.Join(w.saveAlerts(), w.flushPrinted())
 }
