@@ -131,7 +131,7 @@ func TestAnInterruptedSetupLeavesNothingRunning(t *testing.T) {
 	}, "unbound")
 }
 
-// N24: the DNS server does not run when setup begins, so it cannot show the parent's DS record.
+// F5500: the DNS server does not run when setup begins, so it cannot show the parent's DS record.
 func TestAFirstAnchorNeedsTheParentsWord(t *testing.T) {
 	onEachResolver(t, func(m *machine) {
 		s := m.addLog("tld.", "NSEC", shopRecords)

@@ -298,7 +298,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [An independent review](independent-review.md) | Seven rounds with a second checker that shares no code |
 | [A review of the second design](review-of-the-second-design.md) | No fault of safety, and eight that cost time |
 | [A review of previews and pacing](review-of-previews-and-pacing.md) â€  | No fault of safety, but a quarter of the witnesses could make rounds costly |
-| [Seen, but not yet shown by a test](seen-without-a-test.md) | Faults that are not among the known issues, for want of a test |
+| [Seen, but not shown by CI](seen-without-a-test.md) | The open bugs that have no test, or only one that is played by hand |
 
 ## Older words
 

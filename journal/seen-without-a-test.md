@@ -1,17 +1,84 @@
-# Seen, but not yet shown by a test
+# Seen, but not shown by CI
 
-[The last check](the-whole-check-with-cheaper-approvals.md) and [an earlier one](the-whole-check-of-one-consensus.md#what-is-new) have the first two.
+These bugs are open, and are among [the known issues](../README.md#known-issues), but CI runs no test that is expected to fail for them.
 
-- With 35 nodes under load on one core, the log stands still, and [changes](changes-that-waited-for-a-leader.md#played-again) wait for minutes.
-- Replicas that are starved of processor time pass the lead back and forth. At 1,000 changes a second, with stalls of 300 to 400 ms, one run published nothing for 14 s. [The shorter wait for a silent leader](a-successor-finishes-the-work.md) may begin that sooner. With 86 nodes on two cores, both builds collapsed: three runs had 6, 11 and 15 terms or renewals with it, and 10, 15 and 21 without.
-- With liars on slow paths, single ticks have taken 3.5 s.
+## Shown by hand
+
+`checker/findings/run --all NAME` plays each. [`by-hand`](../checker/findings/by-hand) says why CI does not.
+
+| | what goes wrong | its story |
+| --- | --- | --- |
+| [F5022](bugs/F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | `a-proposed-witness-never-learns-of-new-replicas` |
+| [F5088](bugs/F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | `tiny-changes-to-large-names-take-witnesses-past-512-mib` |
+| [F5089](bugs/F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | `a-full-btrfs-crashes-a-replica-in-a-transfer` |
+| [F5094](bugs/F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | `a-batch-in-a-large-busy-zone-stops-all-other-changes` |
+| [F5095](bugs/F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | `a-whole-zone-never-gets-into-a-busy-one` |
+| [F5096](bugs/F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | `a-refused-zone-stops-all-changes-for-ten-seconds` |
+
+## With no test
+
+| | what goes wrong |
+| --- | --- |
+| [F1042](bugs/F1042-two-valid-zones-are-still-refused.md) | what is left of: beside ZONEMD, spare records spoil denials; some rare signed zones were refused |
+| [F1274](bugs/F1274-a-short-digest-stops-the-zone.md) | what is left of: a registrant's record that BIND refuses stopped the zone |
+| [F2453](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) | what is left of: a leader that heard little kept the lead |
+| [F2848](bugs/F2848-a-folder-stolen-before-the-upgrade.md) | what is left of: a folder that was stolen before the upgrade gives orders after the loss of disks |
+| [F3013](bugs/F3013-a-full-disk-needed-room-to-make-room.md) | what is left of: a full disk needed room to make room |
+| [F3300](bugs/F3300-a-thief-outlasted-the-declaration.md) | what is left of: the first declared theft did not always end the theft |
+| [F3345](bugs/F3345-an-unguarded-ancestors-denials-rest-on-settings.md) | what is left of: an unguarded ancestor's denials are kept out only with the resolver's help |
+| [F3347](bugs/F3347-false-records-pass-until-the-guard-restarts.md) | what is left of: without its locks, false records pass the guard for about a second |
+| [F5001](bugs/F5001-a-change-outlives-its-request.md) | what is left of: a change outlived its request, and undid a later one |
+| [F5004](bugs/F5004-unreadable-orders-are-voided.md) | orders were lost between releases |
+| [F5007](bugs/F5007-a-clock-that-is-set-right.md) | what is left of: a clock that was set right made a late copy look new |
+| [F5028](bugs/F5028-ready-while-clients-got-forged-answers.md) | what is left of: ready while clients got forged answers |
+| [F5029](bugs/F5029-a-cancelled-closing-closed-the-log-at-a-resolver.md) | what is left of: a cancelled closing closed the log at a resolver |
+| [F5033](bugs/F5033-an-upgrade-dropped-a-resolvers-policy.md) | what is left of: an upgrade dropped a resolver's policy |
+| [F5039](bugs/F5039-one-question-caused-thousands.md) | what is left of: one question about a hostile domain stopped the resolver |
+| [F5040](bugs/F5040-the-guard-asked-as-a-client.md) | what is left of: the guard looked servers up as an ordinary client |
+| [F5041](bugs/F5041-a-zone-took-down-its-top-level-domain.md) | what is left of: guarding a zone took down the rest of its top-level domain |
+| [F5044](bugs/F5044-setup-succeeded-and-cut-off-a-forwarder.md) | what is left of: setup succeeded, and cut off a forwarder over TLS |
+| [F5053](bugs/F5053-an-interrupted-setup-left-a-service-running.md) | what is left of: an interrupted setup left a service running |
+| [F5079](bugs/F5079-accept-did-not-go-by-the-leaders-judgment.md) | what is left of: `halden primary accept` did not go by the leader's judgment |
+| [F5082](bugs/F5082-one-slow-transfer-delayed-every-stand-in.md) | what is left of: one slow transfer delayed every later stand-in |
+| [F5086](bugs/F5086-an-overloaded-gate-confirms-nothing.md) | what is left of: an overloaded gate confirmed nothing |
+| [F5093](bugs/F5093-a-failed-export-retired-the-witness.md) | what is left of: an export that failed on a full disk retired the witness |
+| [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls |
+| [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
+| [F5422](bugs/F5422-a-false-chain-made-a-signed-domain-unsigned.md) | what is left of: a false chain made a signed domain unsigned behind a light resolver |
+| [F5501](bugs/F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed |
+| [F5502](bugs/F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses |
+| [F5503](bugs/F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders |
+| [F5505](bugs/F5505-some-builds-may-not-sign-in-constant-time.md) | some builds of a witness may not sign in constant time |
+| [F5506](bugs/F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants |
+| [F5507](bugs/F5507-an-applicants-contact-travels-unencrypted.md) | an applicant's contact travels unencrypted |
+| [F5509](bugs/F5509-absent-names-beside-an-island-get-servfail.md) | absent names beside an undelegated zone get SERVFAIL |
+| [F5510](bugs/F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer |
+| [F5511](bugs/F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone |
+| [F5512](bugs/F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s |
+| [F5513](bugs/F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver |
+| [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false |
+| [F5517](bugs/F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out |
+| [F5518](bugs/F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones |
+| [F5520](bugs/F5520-a-second-version-under-one-serial-is-not-published.md) | a signer's second version under one serial is never published |
+| [F5522](bugs/F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions |
+| [F5523](bugs/F5523-strangers-can-take-a-replicas-processors.md) | strangers can take a replica's processors, and witnesses can aim answers at others |
+| [F5524](bugs/F5524-restoring-all-nodes-stops-the-log.md) | if all nodes are restored to ten statements before, the log stands still |
+| [F5525](bugs/F5525-thinning-gains-little-in-a-small-roster.md) | with four witnesses or fewer, thinning does not keep the disks from filling |
+| [F5526](bugs/F5526-changes-miss-statements-after-a-power-cut.md) | after a power cut of all replicas in a re-signing, changes miss five statements |
+| [F5527](bugs/F5527-a-witness-sits-out-on-some-file-systems.md) | on some file systems a witness sits out at every start |
+| [F5528](bugs/F5528-a-new-key-stops-a-policy-with-an-outside-witness.md) | a named witness's new key stops a client whose policy demands an outside witness |
+| [F5529](bugs/F5529-a-change-loses-its-place-with-each-leader.md) | when leaders change often, a change loses its place each time |
+| [F5530](bugs/F5530-one-token-can-crowd-out-another.md) | one token can crowd out another |
+| [F5531](bugs/F5531-a-follower-waits-for-a-restarted-witness.md) | a follower whose only server has just restarted waits for 10 s |
+| [F5532](bugs/F5532-starved-replicas-pass-the-lead-round.md) | replicas that are starved of processor time publish nothing for long |
+| [F5533](bugs/F5533-ticks-are-slow-after-a-handover-in-a-busy-zone.md) | ticks are slow after a handover at 1,000 changes a second |
+| [F5535](bugs/F5535-a-sound-witness-is-left-out-of-full-certificates.md) | under load, a sound witness is left out of many full certificates in a row |
+| [F5536](bugs/F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s |
+| [F5538](bugs/F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes |
+
+## Also seen
+
 - A very large first zone once [kept a log from beginning](bugs/F1844-a-leader-hashed-its-first-zone.md), and the fix has not been tried near the limit of 1,280 MiB. Begin without it, and send it with `halden submit --zone`.
-- If all nodes are restored to ten statements before, with their mirrors intact, the log [stands still](the-rest-of-the-guides.md#why-ten-statements-stop-the-log) until [the operators act](../docs/witness.md#in-an-outage).
-- A leader that loses four packets in five [keeps the lead for over 3 s](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) about once in 400 runs, and more often on full cores.
 - Five of 2,570 seeds of the simulator's storms with a last replica fail, in 0.7.1 too: 359, 935, 1178, 2610 and 2638. Four follow a silent rollback of all or nearly all witnesses ([F36](bugs/F36-an-old-disk-signs-twice.md)). Seed 2610 is the same limit, [L1](../docs/threat-model.md#what-is-not-promised), traced at 31948006.
   One witness of four is wiped, and the other three are rolled back to before the draft of statement 13. One replica is then rolled back, the other two die, and the operators end the three sit-outs. The last replica finds no draft of 13, and stamps 13 to 15 anew.
   Gossip still has the first stamp of 15, so the witnesses serve evidence against an honest authority. Promise 6 excepts that, but the checker's `false_blame` does not. The first stamps had one signature between them, and nothing that was served or confirmed is lost.
-- `halden check` exits with 1 for a name that a wildcard answers in an opt-out zone, since a proof cannot show that the wildcard applies. It finds any lie but a denial of the name.
-- Behind the shipped nginx, a link to an archive's page gets a 400 if a query is added to it, as some sites do to count clicks.
-- On crowded machines at 1,000 changes a second or more, a witness with no fault has been [left out of up to 23 full certificates in a row](the-target-on-separate-machines.md#the-machines), and [of 92](release-0-8-on-separate-machines.md#2000-witnesses) in an overload.
-- After a power cut of all replicas in a re-signing, small changes [missed five statements](release-0-8-on-separate-machines.md#the-run-that-failed-last-time), which made two ticks late.

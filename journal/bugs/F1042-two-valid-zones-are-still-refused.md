@@ -14,3 +14,5 @@ Spare NSEC3 records do the same until they are gone. `/readyz` then fails, and `
 
 **Tests.** `TestAnswersAreRightForZonesThatACopyWouldSpoil` has a spare record. `TestAHoldAndAReleaseStopNoZone` and `TestEveryVersionThatKnotSignsAndDigestsPasses` show that the zone goes on.
 `TestUnboundDropsAZoneThatLacksARecordOrItsDigest` shows why nothing can be left out, and `TestARegistrantsUnfitRecordCostsOnlyItsName` has the CNAME record.
+
+**Open, and not shown in CI.** A secondary can still give false denials beside a spare record. No fix is known while the zone has a ZONEMD record, and the tests play only the guarded resolver.

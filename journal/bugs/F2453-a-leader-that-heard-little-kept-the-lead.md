@@ -11,5 +11,5 @@ And with four keepalives lost in a row, the leader knew of nobody to give way to
 
 **Test.** `TestALeaderThatHearsLittleGivesWay`. Its slowest of 40 runs took 3.6 s, and now takes 2.2.
 
-**The tail.** A model that judged the checks played 400 seeds of that story at ec06fc22: the median was 1.4 s, the p99 2.5, and one took 3.3. With processes on full cores, one round of ten took 3.5 s, where 2b0540e1 had two of nine over 14.
+**Open, and not shown in CI.** A model that judged the checks played 400 seeds of that story at ec06fc22: the median was 1.4 s, the p99 2.5, and one took 3.3. With processes on full cores, one round of ten took 3.5 s, where 2b0540e1 had two of nine over 14.
 Probably the count of lost answers moves only when an answer gets through. That was read, and not traced.

@@ -7,3 +7,5 @@
 **Cause.** Only a replica's disk remembers that its peer has a newer credential. An empty one takes the old credential.
 
 **Ended** by [Old programs go](../old-programs-go.md), with no code. A credential of 2b0540e1 expires within a week, and that release can no longer be part of a network. The changelog has the step for a network that has left it less than a week ago. The script that showed it ran 2b0540e1 beside this release, and is deleted.
+
+**Open, and not shown in CI.** That week remains for a network that goes quickly from 0.7.0 through 0.7.1 to this release, and does not take that step.

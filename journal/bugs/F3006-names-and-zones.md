@@ -10,6 +10,8 @@
 
 At its first absent name, the client asks for a proof of the zone's SOA record, and remembers its owner. `Lookup` returns an `OutsideError` for a name that is not at or below that. `halden history`, the monitor and the status page use the same rule.
 
-**Cost.** One more request in a client's life. A log without an SOA record has no outside, and costs that request at each absent name. No proof shows that a log has no SOA record, so a client all of whose servers hide it says "absent" as before.
+**Cost.** One more request in a client's life. A log without an SOA record has no outside, and costs that request at each absent name.
+
+**Still open.** No proof shows that a log has no SOA record, so a client all of whose servers hide it says "absent" as before. `TestBugAServerThatHidesTheSOARecordProvesAnOutsideNameAbsent` shows that.
 
 **Tests.** `TestANameMeansWhatItDoesToABrowser`, `TestNothingIsProvedOfANameOutsideTheZone`, `TestANameOutsideTheZoneHasNoHistory` and `TestANameBesideTheZoneIsNotAllWell`.

@@ -11,6 +11,6 @@ A witness that cannot write the new incarnation holds it in memory, and signs on
 
 **Measured.** The log goes on 5 s after the restart, with over 50 MiB of 75 free. Before, it stood for as long as we waited, which was 660 s.
 
-**Left.** A full btrfs refuses to overwrite a file, and a start must do that to be sure of its signing record. `chattr +C` would allow it, but turns off the checksums by which btrfs chooses between two disks that differ.
+**Open, and not shown in CI.** A full btrfs refuses to overwrite a file, and a start must do that to be sure of its signing record. `chattr +C` would allow it, but turns off the checksums by which btrfs chooses between two disks that differ.
 
 **Tests.** `TestALogThatStandsStillIsPruned` cuts the power before every write. `TestALogThatStandsStillKeepsWhatIsRecent`, `TestAMirrorThatWasAwayFromAFullDiskVouchesForNothing` and `TestEveryStartFindsTheMirrorMissingUntilTheDiskHasNotedThat` have the rest.

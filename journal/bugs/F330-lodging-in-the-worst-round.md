@@ -41,6 +41,6 @@ of the former at cb358474, and 3,056, 2,983, 2,991 and 2,964 with seats. The for
 **Since [a silent leader is given up sooner](../a-successor-finishes-the-work.md),** none of 19 runs is late. They have 16 moments of death or turns of the paths, and three seeds.
 The worst is a death just before the certificate, which took 2,945 ms. `failover-late-after-an-early-turn` takes 2,239, and must now pass. The margin is thin, and no sum rules a late tick out.
 
-**Open again,** since certificates [wait for their holders](F5003-a-served-certificate-is-lost.md) as before. `a-replica-away-in-the-worst-round` has two late ticks of 15, the worst of 3,213 ms.
+**Still open.** It came back once certificates [waited for their holders](F5003-a-served-certificate-is-lost.md) again. `a-replica-away-in-the-worst-round` has two late ticks of 15, the worst of 3,213 ms.
 `failover-after-an-early-turn` takes 3,447 ms, and `failover-late-after-an-early-turn` 3,192. All three are expected to fail.
 So is the case of `TestBugDetoursMakeTicksLate` in which packets are passed on: one tick of 12 takes 3.1 s.

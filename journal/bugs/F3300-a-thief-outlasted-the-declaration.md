@@ -10,6 +10,6 @@
 | F3305 | The first replica to replace its key file after the handover no longer heard the others | They proved only the retired key, or the declaration, of which it no longer knew | After the handover they also give the usual proof with the new key |
 | F3307 | A thief with a backup of one replica's folder got a token after the declaration, and kept the key from changing | The others still believed that replica's old transport key. The thief passed their challenges on to the true replica | After a declaration, only the next key vouches for a replica |
 
-Witnesses know no next key until the guard comes, so such a thief may still pose as that replica to them. That was not played. The guide has the replica take a new address.
+**Open, and not shown in CI.** Witnesses know no next key until the guard comes, so such a thief may still pose as that replica to them. That was not played. The guide has the replica take a new address.
 
 **Tests.** `TestAThiefsPlanDoesNotOutlastADeclaration` and `TestAThiefsOrdersDoNotOutlastADeclaration`, and in `deploy`, `TestTheGuideToAStolenKeyWorksAsWritten`.

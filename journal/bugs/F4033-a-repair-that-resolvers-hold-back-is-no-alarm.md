@@ -7,7 +7,9 @@ A resolver with a whole copy holds that version back, and serves the hijack unti
 
 **Cause.** A whole resolver judges each version, and a monitor does not. Witnesses check only the form, and a dishonest registry can skip its own gate.
 
-**Fixed for a whole monitor,** as [F5056](F5056-a-held-back-repair-raised-no-alarm.md). **Still open** for a light monitor, `lookup` and `check`, which lack the zone.
+**Fixed for a whole monitor,** as [F5056](F5056-a-held-back-repair-raised-no-alarm.md).
+
+**Still open** for a light monitor, `lookup` and `check`, which lack the zone.
 A resolver that holds a version back could refuse the names that differ in it, as it does under an unmet policy. That is untried, since a truncated zone would then cause an outage.
 
 **Test.** `TestBugALightMonitorCannotTellThatARepairIsHeldBack` is expected to fail.

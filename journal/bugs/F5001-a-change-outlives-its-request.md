@@ -14,7 +14,7 @@ A long examination could now end between two requests every time. So its result 
 **Cost.** A 404 at a standby takes one more round trip to the leader. A change whose request has got 503 before it was queued is published only if it is sent again, as the specification always asked.
 A leader of 0.8.0 ignores both additions, so the bug lasts until the leader is upgraded.
 
-**What is left.** If the word of the end is lost and the replica is still heard, the gate may take the change for up to 5 s. Its key gets 503 meanwhile.
+**Open, and not shown in CI.** If the word of the end is lost and the replica is still heard, the gate may take the change for up to 5 s. Its key gets 503 meanwhile.
 
 **Rejected.** Taking a change only on a fresh copy after its examination needs no new message, but costs each change to a signed zone a round trip at the gate.
 

@@ -12,7 +12,7 @@
 **Cost.** A rollback to 0.8.0 or 0.7.1 forgets the approvals of withdrawn rosters, and nothing else. A thief of the key can stop the log with unreadable orders until the theft is declared, as with orders that do not open.
 A replica with an empty disk uses the older version for as long as another is away.
 
-**What is left.** Releases 0.7.1 and 0.8.0 still void what they cannot read. For 0.7.1 that is an administrator's token, and a shelf that 0.8.0 wrote last.
+**Open, and not shown in CI.** Releases 0.7.1 and 0.8.0 still void what they cannot read. For 0.7.1 that is an administrator's token, and a shelf that 0.8.0 wrote last.
 
 **Rejected.** Keeping the shelf among the names of revoked tokens would outlast a rollback, but old releases would list it as tokens, and keep it past a handover.
 

@@ -10,6 +10,6 @@
 
 **Cost.** After a step back, new requests count as older by that much, until the clock has passed its old reading by a minute. They get 503 if that puts them before an order, a refusal of the same change, or the last ten minutes.
 
-**What is left.** A copy that is held up for over 15 minutes, across a step back of about as much, still looks new. To allow for any length would stop a replica's writes for as long as its clock was wrong. A restart forgets the steps.
+**Open, and not shown in CI.** A copy that is held up for over 15 minutes, across a step back of about as much, still looks new. To allow for any length would stop a replica's writes for as long as its clock was wrong. A restart forgets the steps.
 
 **Test.** `TestADateFromBeforeAStepBackKeepsItsAge`.

@@ -16,4 +16,4 @@
 At first only the text was forged, at the other canaries' parent. Unbound with a light resolver, and Knot Resolver for the root, asked for another type first, and stopped at its true denial. So the name is now one of its own, and exists for every type while the guard asks.
 A denial that follows the truncation was at first taken for TCP that goes round the guard. Knot Resolver finds one in its cache on its way to TCP, so that gave false alarms.
 
-**Left open.** A try shows nothing if the resolver is silent, or denies the name from its cache, and the last verdict then stands. That is ready until a try has failed. The guard caps the life of that denial at 5 s, but a resolver's minimum TTL can overrule that. TCP that is dropped in silence, or that reaches the zone's own servers, looks the same.
+**Open, and not shown in CI.** A try shows nothing if the resolver is silent, or denies the name from its cache, and the last verdict then stands. That is ready until a try has failed. The guard caps the life of that denial at 5 s, but a resolver's minimum TTL can overrule that. TCP that is dropped in silence, or that reaches the zone's own servers, looks the same.

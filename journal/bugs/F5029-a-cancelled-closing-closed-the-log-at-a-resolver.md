@@ -3,7 +3,7 @@
 **Found by** a model testing the roster and the keys, at 0.8.0.
 
 **How it shows.** A closing is cancelled, and its date passes. A resolver then starts with an empty data folder. For a second or two it says `CLOSED`, and `halden-anchors` takes the zone out of the DNS server and the guard for good.
-A resolver that was cut off from the cancellation until the date did the same (N23), and so would one whose clock jumped past a pending date.
+A resolver that was cut off from the cancellation until the date did the same, and so would one whose clock jumped past a pending date.
 
 **Cause.** The resolver compared its own clock with the date in the newest roster that its client had. That is also each roster that the client passes on its way to the present one.
 
@@ -15,4 +15,4 @@ A resolver that was cut off from the cancellation until the date did the same (N
 
 **Not tried.** Waiting until every server has been asked for a later handover for some time. Whoever can cut a resolver off could then still end its protection.
 
-**Left of N23.** An authority can hold an approved closing roster back until its date, so that resolvers get no warning.
+**Open, and not shown in CI.** An authority can hold an approved closing roster back until its date, so that resolvers get no warning.

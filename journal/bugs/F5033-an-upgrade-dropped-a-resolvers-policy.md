@@ -14,4 +14,4 @@
 
 **Considered.** A flag of `setup`, or a note in the data folder that a policy was once given. Neither helps at the upgrade from 0.8.0, which kept no such note.
 
-**Left open.** Unpacking the tar file runs no script, so it still replaces an edited unit. It restarts nothing, and the changelog says to move the flag first.
+**Open, and not shown in CI.** Unpacking the tar file runs no script, so it still replaces an edited unit. It restarts nothing, and the changelog says to move the flag first.

@@ -9,6 +9,6 @@
 **Fix.** The guard reads addresses in the replies that pass it, so it seldom looks anything up. It traces a name in a guarded zone itself, which costs the resolver nothing, with 32 questions at most.
 Only names outside go to the resolver: 26 at once for a delegation and all zones below it, and then two a second. At most 128 such lookups wait at a time.
 
-**What is left.** The guard cannot tell which of the resolver's questions a lookup has caused. A domain that hides its servers' addresses from the guard, and answers slowly, could keep up those two lookups a second. This was reasoned, and not played.
+**Open, and not shown in CI.** The guard cannot tell which of the resolver's questions a lookup has caused. A domain that hides its servers' addresses from the guard, and answers slowly, could keep up those two lookups a second. This was reasoned, and not played.
 
 **Test.** `TestAMazeOfServersCostsLittle`.

@@ -8,6 +8,6 @@
 
 **Fix.** The guard reads the addresses in the resolver's own search, which passes it anyway. When it must ask, it sets CD.
 
-**What is left.** After a restart of the guard alone, the resolver has addresses that the guard has not seen. If a block list covers all of a domain's servers, and their names are in no guarded zone, that domain fails until the resolver looks one up again.
+**Open, and not shown in CI.** After a restart of the guard alone, the resolver has addresses that the guard has not seen. If a block list covers all of a domain's servers, and their names are in no guarded zone, that domain fails until the resolver looks one up again.
 
 **Tests.** `TestAnAddressIsLearnedFromTheReplyThatPasses` and `TestTheResolverIsAskedWithoutValidation`.

@@ -8,6 +8,6 @@
 
 **Fix.** `setup` asks for each zone above before and after, and [goes back](../setup-goes-back.md) if one fails. Its message names this cause, and `--island`, with which the zone's own trust anchor protects it.
 
-**What is left.** If a zone above drops its DS record after `setup`, its other names fail until `setup` is run with `--island`. The guard cannot tell that from an attack.
+**Open, and not shown in CI.** If a zone above drops its DS record after `setup`, its other names fail until `setup` is run with `--island`. The guard cannot tell that from an attack.
 
 **Test.** `TestAZoneBelowAnUnsignedParentNeedsIsland`.

@@ -12,4 +12,4 @@
 
 **Cost.** Those names fail for the 15 s in which `setup` tries them.
 
-**Left open.** A forwarder for only some other names is not noticed, nor is any if the resolver did not run before `setup`. `--observe` does not report port 853.
+**Open, and not shown in CI.** A forwarder for only some other names is not noticed, nor is any if the resolver did not run before `setup`. `--observe` does not report port 853.

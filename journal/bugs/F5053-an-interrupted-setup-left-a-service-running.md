@@ -12,4 +12,4 @@
 
 **Cost.** After Ctrl-C a large zone is no longer fetched in the background.
 
-**Left open.** If `setup` is killed outright at that step, the service stays until `setup` is run again. It changes no answer.
+**Open, and not shown in CI.** If `setup` is killed outright at that step, the service stays until `setup` is run again. It changes no answer.

@@ -12,6 +12,6 @@ A running monitor judges the newest zone every 2 s beside its reading, so no ale
 
 **Cost.** A running monitor checks all of the zone's signatures once at each start, and then those that change. On a busy machine the first check took 0.2 s for a million unsigned names, and 1.5 s for 100,000 signed ones, and kept under 1 MB.
 
-**Still open.** A light monitor, `lookup` and `check` lack the zone. They say only what the log has, and the guide says how to see that a hijack is over. Fetching the zone after each change would undo what a light monitor is for.
+**The rest** is still [F4033](F4033-a-repair-that-resolvers-hold-back-is-no-alarm.md). A light monitor, `lookup` and `check` lack the zone. They say only what the log has, and the guide says how to see that a hijack is over. Fetching the zone after each change would undo what a light monitor is for.
 
 **Tests.** `TestARepairThatResolversHoldBackIsAnAlarm`.

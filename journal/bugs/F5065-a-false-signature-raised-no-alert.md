@@ -10,7 +10,7 @@
 
 **Cost.** One check of a signature for each renewed RRset of a watched name, on all processors, before that statement's alerts.
 
-**Still open.** [A signature that is left to expire](F5463-a-signature-expires-unreported.md) raises no alert.
+**The rest** has its own page: [a signature that is left to expire](F5463-a-signature-expires-unreported.md) raises no alert.
 
 **What failed.** To report every new signature that has expired raised 500 alerts for a replay of an old root zone. One expired signature in place of another is now no loss.
 

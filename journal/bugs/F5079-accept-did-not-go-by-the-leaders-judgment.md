@@ -8,6 +8,8 @@
 
 **Fix.** A replica that follows the primary keeps the gate's last refusal, and tells the holder of the token at `GET /primary/held-back`. The dry run prints that refusal. A version reaches the gate only if its serial is the highest so far, so the refusal also shows that an unsigned version may get the next free serial. `accept` then makes the very change that the follower would have made.
 
-**Cost.** The command waits up to 3 s for a replica that is down. If no replica that it asks has yet been refused, or all are of 0.8.0, it judges for itself as before.
+**Cost.** The command waits up to 3 s for a replica that is down.
+
+**Open, and not shown in CI.** If no replica that it asks has yet been refused, or all are of 0.8.0, it judges for itself as before.
 
 **Tests.** `TestAHeldBackVersionIsAcceptedByItsSerial`.

@@ -10,6 +10,6 @@
 
 **Cost.** If a primary is always silent for long before an AXFR, a replica may stand in sooner than is needed, which costs the primary an AXFR.
 
-**Left.** A first load that is slow throughout counts until the next comparison. While the primary makes a version every minute, a replica that does not lead makes none.
+**Open, and not shown in CI.** A first load that is slow throughout counts until the next comparison. While the primary makes a version every minute, a replica that does not lead makes none.
 
 **Tests.** `TestOneSlowTransferDelaysNoLaterStandIn`.

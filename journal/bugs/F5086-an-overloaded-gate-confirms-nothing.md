@@ -11,6 +11,6 @@ And each turn moved the token's other changes to the back of the list, so a gate
 
 **Tried.** Leaving the requests that have timed out from the measure of the gate's pace changed nothing.
 
-**What is left.** With several tokens at the gate, a turn still takes time in proportion to the list.
+**Open, and not shown in CI.** With several tokens at the gate, a turn still takes time in proportion to the list.
 
 **Test.** `TestATurnCostsNothingWithOneTokenOrForAChangeThatIsGivenUp`.

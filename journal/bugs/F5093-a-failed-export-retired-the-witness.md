@@ -8,6 +8,6 @@
 
 **Fix.** The command first fills the file with zeros and syncs it, then marks the record, and then writes over the zeros. To write the true file first was not chosen: a crash would leave two records that may both sign.
 
-**What is left.** On a copy-on-write file system, the second write can still fail if the disk fills between the two.
+**Open, and not shown in CI.** On a copy-on-write file system, the second write can still fail if the disk fills between the two.
 
 **Test.** `TestAnExportWithoutRoomRetiresNothing`.

@@ -12,6 +12,6 @@ It ignores one that is older than a second and a round trip, or than its own ter
 
 **Cost.** A standby whose changes take over a second to reach the leader, while its keepalives do not, gets none queued. Its senders get 503, and turn to another replica.
 
-**What is left.** A sender who asks for no receipt, and sends a later change within a second of hanging up, can still be overtaken by a copy that is held up for less than that.
+**Open, and not shown in CI.** A sender who asks for no receipt, and sends a later change within a second of hanging up, can still be overtaken by a copy that is held up for less than that.
 
 **Test.** `TestACopyThatIsHeldUpUndoesNothing`.

@@ -12,6 +12,6 @@
 
 **Not chosen.** To watch the record at the name's own hash misses opt-out, where another's record covers the name.
 
-**Still open** for a light monitor, which cannot know that the zone is broken. That is [F4033](F4033-a-repair-that-resolvers-hold-back-is-no-alarm.md).
+**The rest.** A light monitor cannot know that the zone is broken. That is [F4033](F4033-a-repair-that-resolvers-hold-back-is-no-alarm.md).
 
 **Tests.** `TestARepairThatResolversHoldBackIsAnAlarm`, which also breaks the zone at another name.

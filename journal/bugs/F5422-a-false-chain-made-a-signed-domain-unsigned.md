@@ -17,6 +17,6 @@ With a wildcard DS record and a span over `bank.tld`, Unbound also gave the wild
 
 **Cost.** Behind a light resolver of an opt-out zone, a name's unsigned domains can fail for a day after the last signed domain below that name has gone. The first signed one can fail for five seconds. A wildcard delegation gets SERVFAIL.
 
-**What is left,** by reasoning. Unbound can still deny a domain's DS record to a client, from a false NSEC span, until the second ends. The domain then fails, and no forged answer is believed.
+**Open, and not shown in CI.** By reasoning, Unbound can still deny a domain's DS record to a client, from a false NSEC span, until the second ends. The domain then fails, and no forged answer is believed.
 
 **Tests.** `TestALightResolversFalseChainMakesNoDomainUnsigned` and `TestTheResolverGetsASignedDomainOrAnOptOutAboveIt`.

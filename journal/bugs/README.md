@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are open, wholly or in part, are also among the
-[known issues](../../README.md#known-issues), and have a test that is expected to fail. That includes the limits of [the threat model](../../docs/threat-model.md#what-is-not-promised).
+[known issues](../../README.md#known-issues), and have a test that is expected to fail unless [this list](../seen-without-a-test.md) has them. That includes the limits of [the threat model](../../docs/threat-model.md#what-is-not-promised).
 
 | | what went wrong | |
 | --- | --- | --- |
@@ -20,7 +20,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1023](F1023-a-new-leader-forgets.md) | a new leader forgets a key's age, and the DS records that were lost lately | fixed |
 | [F1040](F1040-valid-signed-zones-were-refused.md) | valid signed zones were refused | fixed |
 | [F1041](F1041-spare-denial-records.md) | spare NSEC and NSEC3 records stopped the zone, or made Unbound fail | fixed |
-| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | fixed |
+| [F1042](F1042-two-valid-zones-are-still-refused.md) | beside ZONEMD, spare records spoil denials; some rare signed zones were refused | **open** in part |
 | [F1043](F1043-dates-counted-unused-signatures.md) | a zone's dates counted signatures that no validator uses | fixed |
 | [F1060](F1060-valid-transfers-were-refused.md) | a valid transfer was refused, for its TSIG or for one record | fixed |
 | [F1061](F1061-a-frozen-zone-looked-healthy.md) | a zone that had lost its primary looked healthy | fixed |
@@ -73,7 +73,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F1271](F1271-an-old-order-hid-a-version.md) | a replica that lacked statements undid a change by hand | fixed |
 | [F1272](F1272-a-false-ixfr-outlasted-its-publisher.md) | a false IXFR stood once its publisher had restarted | fixed |
 | [F1273](F1273-a-false-ixfr-is-cosigned.md) | a false IXFR is cosigned until the next comparison | fixed |
-| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | fixed |
+| [F1274](F1274-a-short-digest-stops-the-zone.md) | a registrant's record that BIND refuses stopped the zone | **open** in part |
 | [F1290](F1290-a-copied-dev-folder-never-went-on.md) | a copied folder of `halden dev` never went on | fixed |
 | [F1291](F1291-a-date-in-seconds-got-503.md) | a date in seconds got 503 | fixed |
 | [F12](F12-a-change-taken-in-doubt.md) | a leader in doubt took a change, and then dropped it | fixed |
@@ -395,7 +395,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2450](F2450-a-copy-outlasts-its-key.md) | a late copy was published once its key was forgotten | fixed |
 | [F2451](F2451-a-removed-leader-removed-the-last-replica.md) | a leader that was removed let the last replica be removed | fixed |
 | [F2452](F2452-a-forced-copy-escaped-its-refusal.md) | a forced copy escaped its refusal once the zone was signed | fixed |
-| [F2453](F2453-a-leader-that-heard-little-kept-the-lead.md) | a leader that heard little kept the lead | fixed |
+| [F2453](F2453-a-leader-that-heard-little-kept-the-lead.md) | a leader that heard little kept the lead | **open** in part |
 | [F2454](F2454-starved-replicas-passed-the-lead-round.md) | starved replicas passed the lead round | fixed |
 | [F2455](F2455-a-stolen-folder-gives-orders.md) | a stolen data folder gave orders | fixed |
 | [F2456](F2456-a-leader-by-couriers-confirms-no-order.md) | a leader that needs couriers keeps out one that could confirm orders | fixed |
@@ -534,7 +534,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F2845](F2845-ten-minutes-filled-small-disks.md) | ten minutes of the log filled the witnesses' small disks | fixed |
 | [F2846](F2846-earlier-keys-need-seven-in-eight-to-begin-a-log.md) | keys of an earlier release need seven in eight of the witnesses to begin a log | fixed |
 | [F2847](F2847-imports-from-version-6-are-forgetful.md) | witnesses that version 5 or 6 exported keep a stopped log from going on | fixed |
-| [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | ended with old programs |
+| [F2848](F2848-a-folder-stolen-before-the-upgrade.md) | a folder that was stolen before the upgrade gives orders after the loss of disks | **open** in part |
 | [F2860](F2860-repeats-hold-up-a-far-standby.md) | repeats hold up the full certificates of a far standby | fixed |
 | [F28](F28-a-jump-drops-what-was-signed.md) | after a power cut and a jump, a witness dropped its only copy of what it had signed | fixed |
 | [F2900](F2900-a-restore-without-its-record-was-refused.md) | a restore that lacked its signing record could not be declared | fixed |
@@ -547,7 +547,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
 | [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
 | [F3001](F3001-a-key-from-above-answered-for-a-child.md) | a key from above answered for a child, and an Unbound kept another root | fixed |
-| [F3006, F3007](F3006-names-and-zones.md) | a name meant another domain, or was "proved absent" from another zone | fixed |
+| [F3006, F3007](F3006-names-and-zones.md) | a name meant another domain, or was "proved absent" from another zone | **open** in part |
 | [F3008](F3008-the-status-said-what-it-did-not-know.md) | a standby showed a margin while the log stood still | fixed |
 | [F3009, F3010](F3009-the-gate-passed-what-bind-fails.md) | the gate passed zones that BIND fails | fixed |
 | [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | fixed |
@@ -561,7 +561,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F310](F310-a-sole-old-disk-heard-nobody.md) | a sole old disk that learned of the others heard none of them | fixed |
 | [F31](F31-the-past-passes-as-fresh.md) | under a policy, the past passed as fresh | fixed |
 | [F32](F32-clocks-end-a-sit-out-early.md) | clocks within 5 s of the true time could end a sit-out early | fixed |
-| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | fixed |
+| [F330](F330-lodging-in-the-worst-round.md) | lodging makes the worst round late | **open** in part |
 | [F33](F33-false-roots-pass-for-votes.md) | stamps with false roots passed for votes | fixed |
 | [F34](F34-a-sample-of-the-retired-roster.md) | a sample of the retired roster counted for the new one | fixed |
 | [F35](F35-a-second-export.md) | a second export brought back an old record | fixed |
@@ -760,7 +760,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F820](F820-a-rebuild-took-the-next-keys-seal-off-the-escrow.md) | a rebuild took the next key's seal off the escrow, and confirmed orders were lost | fixed |
 | [F821](F821-a-thief-could-hide-behind-a-claim.md) | a thief who overtook the leader's claim held up a change of the key without a limit | fixed |
 | [F822](F822-a-thiefs-orders-withdrew-a-change-of-the-key.md) | a thief's orders withdrew the change of the key, as often as it liked | fixed |
-| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | fixed |
+| [F82](F82-a-fail-over-at-the-edge.md) | a fail-over on the worst paths makes a tick late | **open** in part |
 | [F830](F830-a-handover-counts-witnesses-that-would-not-sign.md) | a handover counted witnesses that would not sign, and stopped the log | fixed |
 | [F831](F831-nine-of-ten-creeps-to-ten.md) | a threshold of 9 of 10 still crept to 10 of 10 | fixed |
 | [F832](F832-replicas-that-can-elect-nobody-do-not-say-so.md) | replicas that could elect nobody did not say so, and one asked for a key that it had | fixed |
@@ -872,7 +872,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F98](F98-state-leaked-between-tests.md) | one test's clock leaked into the next | fixed |
 | [F99](F99-ci-could-pass-without-checking.md) | CI could pass without having checked | fixed |
 | [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
-| [F3013, F3014](F3013-a-full-disk-needed-room-to-make-room.md) | pruning waited for a new statement, and a start for free room | fixed |
+| [F3013, F3014](F3013-a-full-disk-needed-room-to-make-room.md) | pruning waited for a new statement, and a start for free room | **open** in part |
 | [F3015 to F3017](../whatever-path-works.md) | a node kept to a path that had failed, or answered from another address | fixed |
 | [F3018](../repairs-where-few-paths-exist.md) | witnesses that could not reach each other held changes back | fixed |
 | [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |
@@ -886,8 +886,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3320](F3320-a-policy-waits-for-a-full-certificate-in-an-outage.md) | a policy waits for a full certificate in an outage | fixed |
 | [F3321](F3321-a-root-server-can-lose-its-address.md) | a root zone's own server can lose its address | fixed |
 | [F3322](F3322-an-order-waits-for-an-erased-certificate.md) | an order waits for an erased certificate | **open** |
-| [F3300, F3301, F3303, F3305, F3307](F3300-a-thief-outlasted-the-declaration.md) | the first declared theft did not always end the theft | fixed |
-| [F3302, F3304](F3302-an-upgrade-lost-waiting-changes.md) | an upgrade lost changes that had a 202 | fixed |
+| [F3300, F3301, F3303, F3305, F3307](F3300-a-thief-outlasted-the-declaration.md) | the first declared theft did not always end the theft | **open** in part |
+| [F3302, F3304](F3302-an-upgrade-lost-waiting-changes.md) | an upgrade lost changes that had a 202 | **open** in part |
 | [F3560](F3560-a-relay-could-make-up-keepers.md) | a relay could make up the keepers of a draft | fixed |
 | [F3561](F3561-a-lagging-standby-counted-as-having-a-certificate.md) | a standby that lags counted as having a certificate | fixed |
 | [F3562](F3562-a-relay-could-keep-a-witness-out-of-full-certificates.md) | a relay could keep a witness out of full certificates | fixed |
@@ -910,7 +910,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F3873](F3873-a-monitor-without-its-passes-skipped-changes.md) | a monitor without its passes skipped changes | fixed |
 | [F3874](F3874-records-in-the-clear-passed-a-private-monitor.md) | records in the clear passed a private monitor | fixed |
 | [F3875](F3875-anyone-could-prove-a-private-name-absent.md) | anyone could prove a private name absent | fixed |
-| [F3876](F3876-unsigned-domains-fail-with-a-light-resolver.md) | unsigned domains fail while a light resolver is down | **open** |
+| [F3876](F3876-unsigned-domains-fail-with-a-light-resolver.md) | unsigned domains fail while a light resolver is down | fixed |
 | [F3802](F3802-near-liars-could-discredit-every-relay.md) | near liars could discredit every relay | fixed |
 | [F3803](F3803-the-tags-secret-outlasted-a-change-of-key.md) | the tags' secret outlasted a change of the authority's key | fixed |
 | [F3804](F3804-a-certificate-was-served-before-the-last-was-held.md) | a certificate was served before the last one was held | fixed |
@@ -934,3 +934,167 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F4050](F4050-a-history-claimed-a-key-that-it-could-not-read.md) | a history claimed a key that it could not read | fixed |
 | [F4051](F4051-a-history-hid-a-switch-between-known-keys.md) | a history hid a switch between two keys that it could read | fixed |
 | [F4052](F4052-a-monitor-that-refused-its-first-head-forgot-the-zone.md) | a monitor that refused its first head forgot the zone | fixed |
+| [F3345](F3345-an-unguarded-ancestors-denials-rest-on-settings.md) | an unguarded ancestor's denials are kept out only with the resolver's help | **open** in part |
+| [F3347](F3347-false-records-pass-until-the-guard-restarts.md) | without its locks, false records pass the guard for about a second | **open** in part |
+| [F3348](F3348-a-resolver-started-without-the-guard.md) | a resolver started without the guard | fixed |
+| [F5001](F5001-a-change-outlives-its-request.md) | a change outlived its request, and undid a later one | **open** in part |
+| [F5002](F5002-a-closed-request-is-read-later.md) | a request was read long after it was closed | fixed |
+| [F5003](F5003-a-served-certificate-is-lost.md) | a served certificate was lost with the replicas' site | fixed |
+| [F5004, F5005, F5009, F5010](F5004-unreadable-orders-are-voided.md) | orders were lost between releases | **open** |
+| [F5006](F5006-a-revoked-administrators-order.md) | a revoked administrator's order took effect | fixed |
+| [F5007](F5007-a-clock-that-is-set-right.md) | a clock that was set right made a late copy look new | **open** in part |
+| [F5008](F5008-a-revoked-tokens-queued-change.md) | a revoked token's queued change was still published | fixed |
+| [F5011](F5011-a-thinned-witness-lost-the-way-into-its-share.md) | a thinned witness that lost its state never served parts of its share again | fixed |
+| [F5012](F5012-a-wiped-witness-never-fetched-its-share.md) | a wiped witness never fetched its share | fixed |
+| [F5013](F5013-a-restore-was-declared-for-a-mount-point-with-a-seat.md) | a restore was declared for an empty mount point that had been given a seat | fixed |
+| [F5014](F5014-a-cancelled-closing-closed-the-log.md) | a cancelled closing closed the log | fixed |
+| [F5015](F5015-standing-consent-lowered-the-threshold.md) | standing consent lowered the threshold | fixed |
+| [F5016](F5016-a-change-during-a-closing-lowered-the-threshold.md) | a change during a closing lowered the threshold for good | fixed |
+| [F5017](F5017-admit-all-brought-a-dropped-witness-back.md) | `admit --all` brought a dropped witness back | fixed |
+| [F5018](F5018-a-witness-approved-after-an-objection.md) | a witness approved after its operator had objected | fixed |
+| [F5019](F5019-an-approved-closing-never-comes.md) | an approved closing never comes, if only 70% run or most use `[keep]` | **open** |
+| [F5020](F5020-one-applicant-made-admit-all-fail.md) | one applicant with new keys made `admit --all` fail | fixed |
+| [F5021](F5021-a-review-did-not-end-a-suspension.md) | a review did not end the suspension of consent | fixed |
+| [F5022](F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | **open** |
+| [F5023](F5023-a-domain-named-as-a-hash-planted-a-denial.md) | the root's key answered for a signed domain behind the guard | fixed |
+| [F5024](F5024-a-light-resolver-passed-on-a-false-chain.md) | the registry's key answered for a signed domain behind a light resolver | fixed |
+| [F5025](F5025-a-neighbours-key-denied-the-zone.md) | the root's wildcard answered for an unsigned guarded zone | fixed |
+| [F5026](F5026-marked-packets-went-round-the-guard.md) | packets that a firewall had marked went round the guard | fixed |
+| [F5027](F5027-a-former-server-kept-its-domain.md) | a server whose glue had left the log kept an unsigned domain | fixed |
+| [F5028](F5028-ready-while-clients-got-forged-answers.md) | ready while clients got forged answers | **open** in part |
+| [F5029](F5029-a-cancelled-closing-closed-the-log-at-a-resolver.md) | a cancelled closing closed the log at a resolver | **open** in part |
+| [F5030](F5030-a-local-account-said-that-the-log-is-closed.md) | a local account said that the log is closed | fixed |
+| [F5031](F5031-observing-a-second-zone-unguarded-the-first.md) | observing a second zone unguarded the first | fixed |
+| [F5032](F5032-serve-expired-kept-a-removed-domain.md) | a removed domain went on resolving with `serve-expired` | fixed |
+| [F5033](F5033-an-upgrade-dropped-a-resolvers-policy.md) | an upgrade dropped a resolver's policy | **open** in part |
+| [F5034](F5034-the-roots-key-answers-under-local-signing.md) | the root's key answers for a signed domain under local signing | **open** |
+| [F5035](F5035-a-firewalls-rule-passed-for-the-lock.md) | a firewall's own rule passed for the guard's lock | fixed |
+| [F5036](F5036-the-guard-could-not-start-under-its-unit.md) | the guard could not start under its unit | fixed |
+| [F5037](F5037-firewall-reloads-stopped-the-resolver.md) | a run of firewall reloads stopped the resolver | fixed |
+| [F5038](F5038-undo-failed-once-the-resolver-was-removed.md) | `--undo` failed once the resolver's package was removed | fixed |
+| [F5039](F5039-one-question-caused-thousands.md) | one question about a hostile domain stopped the resolver | **open** in part |
+| [F5040](F5040-the-guard-asked-as-a-client.md) | the guard looked servers up as an ordinary client | **open** in part |
+| [F5041](F5041-a-zone-took-down-its-top-level-domain.md) | guarding a zone took down the rest of its top-level domain | **open** in part |
+| [F5042](F5042-undo-left-bind-unable-to-start.md) | `--undo` left BIND unable to start | fixed |
+| [F5043](F5043-new-devices-got-no-ipv6.md) | the guard could not start where new devices get no IPv6 | fixed |
+| [F5044](F5044-setup-succeeded-and-cut-off-a-forwarder.md) | setup succeeded, and cut off a forwarder over TLS | **open** in part |
+| [F5045](F5045-no-route-passed-for-servfail.md) | Knot Resolver failed on a machine with an IPv6 address and no route | fixed |
+| [F5046](F5046-a-zone-failed-before-its-first-ds-record.md) | a zone failed between its first signing and its DS record | fixed |
+| [F5047](F5047-old-servers-were-cut-off.md) | the guard cut off old servers that stock resolvers accept | fixed |
+| [F5048](F5048-the-guard-ran-out-of-ports.md) | the guard ran out of ports over TCP | fixed |
+| [F5049](F5049-a-detour-took-badcookie-for-a-failure.md) | with BIND, a domain that moved to a server that wants cookies failed | fixed |
+| [F5050](F5050-a-source-from-a-prefix-failed.md) | an IPv6 source address from a prefix failed behind the guard | fixed |
+| [F5051](F5051-a-list-of-bogons-in-bind-took-the-zone-away.md) | a list of bogons in BIND took the zone away | fixed |
+| [F5052](F5052-a-removed-domain-gets-servfail.md) | a removed domain gets SERVFAIL behind a light resolver | **open** |
+| [F5053](F5053-an-interrupted-setup-left-a-service-running.md) | an interrupted setup left a service running | **open** in part |
+| [F5054](F5054-a-light-resolver-fails-on-a-full-xfs-after-a-copy.md) | a light resolver fails on a full XFS once its folder has been copied | **open** |
+| [F5055](F5055-optional-name-servers-hid-a-hijack.md) | optional name servers hid a hijack | fixed |
+| [F5056](F5056-a-held-back-repair-raised-no-alarm.md) | a repair that resolvers hold back raised no alarm | fixed |
+| [F5057](F5057-a-second-setup-dropped-names.md) | a second `setup monitor` silently dropped names | fixed |
+| [F5058](F5058-a-full-disk-made-a-monitor-skip.md) | a full disk made a monitor skip a hijack, or fall silent | fixed |
+| [F5059](F5059-aliases-held-up-a-monitor.md) | one customer's aliases held up a monitor | fixed |
+| [F5060](F5060-a-large-alert-never-arrived.md) | a large alert never arrived | fixed |
+| [F5061](F5061-verify-said-that-a-made-up-record-was-signed.md) | `verify` said that the registry had signed a made-up record | fixed |
+| [F5062](F5062-verify-took-a-retired-rosters-statement.md) | `verify --server` took a retired roster's statement | fixed |
+| [F5063](F5063-check-said-that-all-agree.md) | `check` said that all agree when it had not seen that | fixed |
+| [F5064](F5064-one-large-delegation-hid-a-hijack-of-another.md) | one large delegation hid a hijack of another name in the DNS | fixed |
+| [F5065](F5065-a-false-signature-raised-no-alert.md) | a false signature took a domain down without an alert | fixed |
+| [F5066](F5066-a-returning-hijack-raised-no-alert-from-cron.md) | from cron, a hijack that returned raised no alert | fixed |
+| [F5067](F5067-a-second-setup-left-a-broken-monitor.md) | a second `setup monitor` left a broken monitor | fixed |
+| [F5068](F5068-the-guide-fetched-the-first-roster.md) | the owner's guide fetched a pilot's first roster | fixed |
+| [F5069](F5069-an-alert-lacked-its-proof-under-a-policy.md) | under a policy, an alert lacked its proof | fixed |
+| [F5070](F5070-new-signings-emptied-a-feed.md) | new signings pushed a hijack out of an archive's feed | fixed |
+| [F5071](F5071-alerts-ignored-retry-after.md) | alerts ignored `Retry-After`, and arrived shuffled | fixed |
+| [F5072, F5075](F5072-a-chain-through-hidden-names-was-cut.md) | a chain that led through hidden names was cut | fixed |
+| [F5073](F5073-versions-passed-that-fail-stock-validators.md) | versions passed that fail stock validators | fixed |
+| [F5074](F5074-an-old-key-with-a-new-tag-signed-at-once.md) | an old key with a new tag could sign alone at once | fixed |
+| [F5076](F5076-an-algorithm-rollover-with-cds-records-was-refused.md) | an algorithm rollover with CDS records was refused | fixed |
+| [F5077](F5077-removing-large-names-stopped-all-versions.md) | removing large names stopped all versions | fixed |
+| [F5078](F5078-one-accepted-fault-held-up-every-later-version.md) | one accepted fault held up every later version | fixed |
+| [F5079, F5080](F5079-accept-did-not-go-by-the-leaders-judgment.md) | `halden primary accept` did not go by the leader's judgment | **open** in part |
+| [F5081](F5081-a-long-transfer-from-powerdns-always-failed.md) | a transfer from PowerDNS that took over five minutes always failed | fixed |
+| [F5082](F5082-one-slow-transfer-delayed-every-stand-in.md) | one slow transfer delayed every later stand-in | **open** in part |
+| [F5083](F5083-a-batch-that-moved-many-names-stalled-the-leader.md) | a batch that moved many names stalled the leader | fixed |
+| [F5084](F5084-a-version-without-room-stops-the-log.md) | a version for which no replica has room is published, and then the log stops | **open** |
+| [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | **open** |
+| [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | **open** in part |
+| [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |
+| [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | **open** |
+| [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | **open** |
+| [F5090](F5090-the-archive-of-a-closed-log-served-nothing.md) | the archive of a closed log served nothing after a restart | fixed |
+| [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | **open** |
+| [F5092](F5092-an-archive-with-a-damaged-state-begins-again.md) | an archive with a damaged state stores the log twice, or never serves again | **open** |
+| [F5093](F5093-a-failed-export-retired-the-witness.md) | an export that failed on a full disk retired the witness | **open** in part |
+| [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | **open** |
+| [F5095](F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | **open** |
+| [F5096](F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | **open** |
+| [F5097](F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls | **open** |
+| [F5098](F5098-a-pilot-whose-first-command-was-cut-short-never-began.md) | a pilot whose first command was cut short never began | fixed |
+| [F5099](F5099-new-keys-that-root-made-stopped-the-witness.md) | new keys that root had made stopped the witness | fixed |
+| [F5100](F5100-the-doctor-says-reached-of-another-witness.md) | the doctor says "reached" of another witness's address | **open** |
+| [F5101](F5101-the-farther-of-two-archives-gets-no-cosignature.md) | the farther of two archives gets no outside cosignature | **open** |
+| [F5300, F5301](F5300-a-closed-request-is-held-up.md) | a closed request was held up, and published after its 404 | **open** in part |
+| [F5302](F5302-a-deaf-standby-is-in-touch.md) | a standby that heard nothing counted as in touch | fixed |
+| [F5303](F5303-submit-kept-the-serial-beside-a-removal.md) | `submit` kept the serial beside the removal of an SOA record | fixed |
+| [F5304](F5304-a-question-takes-four-seconds.md) | a question with `?wait=1` took 4 s, not 3 | fixed |
+| [F5320](F5320-a-primary-with-room-for-one-transfer-was-not-followed.md) | a primary with room for one transfer was not followed past a large version | fixed |
+| [F5321](F5321-an-outage-hid-an-outside-witnesss-cosignature.md) | an outage hid an outside witness's last cosignature | fixed |
+| [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | **open** |
+| [F5323](F5323-a-paused-resolver-dropped-its-protection.md) | a paused resolver dropped its protection when it woke | fixed |
+| [F5324](F5324-a-follower-threw-proof-of-a-fork-away.md) | a follower that caught up threw proof of a fork away | fixed |
+| [F5340 to F5342](F5340-upgraded-replicas-spoke-what-0.8.0-cannot-read.md) | upgraded replicas sent what 0.8.0 cannot read | fixed |
+| [F5343](F5343-a-locally-signed-zone-failed-after-an-upgrade.md) | a locally signed zone failed after an upgrade | fixed |
+| [F5344](F5344-a-batch-in-columns-outlasted-its-version.md) | a batch was never published after witnesses had gone back to 0.8.0 | fixed |
+| [F5380](F5380-one-alert-that-was-told-to-wait-held-up-all.md) | one alert that was always told to wait held up all later ones | fixed |
+| [F5381](F5381-check-accused-a-server-whose-referral-was-full.md) | `check` accused a server whose referral was full | fixed |
+| [F5382](F5382-a-following-monitor-dropped-a-fork.md) | a following monitor found a fork, and dropped the proof | fixed |
+| [F5383](F5383-a-lie-behind-an-alias-to-a-wildcard.md) | a lie behind an alias to a wildcard left the monitor well | fixed |
+| [F5384](F5384-a-signature-was-judged-at-a-later-time.md) | a signature that had not yet begun was not reported | fixed |
+| [F5385](F5385-a-false-denial-took-a-domain-down.md) | a false NSEC3 signature took an unsigned domain down unreported | fixed |
+| [F5386](F5386-an-optional-record-came-with-a-false-signature.md) | an optional record came with a false signature, unreported | fixed |
+| [F5400](F5400-a-promised-hand-down-was-dropped.md) | every replica promised a hand-down that its claimant had dropped | fixed |
+| [F5420](F5420-knot-resolver-failed-beside-an-island.md) | Knot Resolver failed one question in twenty beside an island | fixed |
+| [F5421](F5421-a-test-misread-knot-resolvers-servfail.md) | a test took Knot Resolver's SERVFAIL for a false answer | fixed |
+| [F5422](F5422-a-false-chain-made-a-signed-domain-unsigned.md) | a false chain made a signed domain unsigned behind a light resolver | **open** in part |
+| [F5423](F5423-a-spare-record-spoke-for-a-domain.md) | a spare record made a signed domain unsigned, with a whole copy | fixed |
+| [F5460](F5460-no-lie-was-found-under-a-wildcard.md) | `check` found no lie about a name under a wildcard | **open** in part |
+| [F5461](F5461-half-a-list-passed-for-the-whole.md) | half a list of names passed for the whole | fixed |
+| [F5462](F5462-an-empty-edit-excused-a-short-hijack.md) | an edit without effect excused a short hijack in the DNS | **open** in part |
+| [F5463](F5463-a-signature-expires-unreported.md) | a signature expires unreported | **open** |
+| [F5464](F5464-a-light-monitor-does-not-know-older-names-below.md) | a light monitor does not know the names that were already below yours | **open** |
+| [F5500](F5500-the-first-anchor-was-whatever-the-log-had.md) | the first trust anchor was whatever the log had | fixed |
+| [F5501](F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed | **open** |
+| [F5502](F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses | **open** |
+| [F5503](F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders | **open** |
+| [F5504](F5504-an-add-without-a-ttl-is-refused-in-a-large-change.md) | an `add` without a TTL is refused in a large change | **open** |
+| [F5505](F5505-some-builds-may-not-sign-in-constant-time.md) | some builds of a witness may not sign in constant time | **open** |
+| [F5506](F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants | **open** |
+| [F5507](F5507-an-applicants-contact-travels-unencrypted.md) | an applicant's contact travels unencrypted | **open** |
+| [F5509](F5509-absent-names-beside-an-island-get-servfail.md) | absent names beside an undelegated zone get SERVFAIL | **open** |
+| [F5510](F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer | **open** |
+| [F5511](F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone | **open** |
+| [F5512](F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s | **open** |
+| [F5513](F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver | **open** |
+| [F5516](F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false | **open** |
+| [F5517](F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out | **open** |
+| [F5518](F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones | **open** |
+| [F5519](F5519-the-cache-refuses-a-link-with-a-query.md) | behind the shipped nginx, a link with a query gets 400 | **open** |
+| [F5520](F5520-a-second-version-under-one-serial-is-not-published.md) | a signer's second version under one serial is never published | **open** |
+| [F5521](F5521-the-warning-of-expiry-can-come-too-late-for-bind.md) | the warning of expiry can come too late for BIND | **open** |
+| [F5522](F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions | **open** |
+| [F5523](F5523-strangers-can-take-a-replicas-processors.md) | strangers can take a replica's processors, and witnesses can aim answers at others | **open** |
+| [F5524](F5524-restoring-all-nodes-stops-the-log.md) | if all nodes are restored to ten statements before, the log stands still | **open** |
+| [F5525](F5525-thinning-gains-little-in-a-small-roster.md) | with four witnesses or fewer, thinning does not keep the disks from filling | **open** |
+| [F5526](F5526-changes-miss-statements-after-a-power-cut.md) | after a power cut of all replicas in a re-signing, changes miss five statements | **open** |
+| [F5527](F5527-a-witness-sits-out-on-some-file-systems.md) | on some file systems a witness sits out at every start | **open** |
+| [F5528](F5528-a-new-key-stops-a-policy-with-an-outside-witness.md) | a named witness's new key stops a client whose policy demands an outside witness | **open** |
+| [F5529](F5529-a-change-loses-its-place-with-each-leader.md) | when leaders change often, a change loses its place each time | **open** |
+| [F5530](F5530-one-token-can-crowd-out-another.md) | one token can crowd out another | **open** |
+| [F5531](F5531-a-follower-waits-for-a-restarted-witness.md) | a follower whose only server has just restarted waits for 10 s | **open** |
+| [F5532](F5532-starved-replicas-pass-the-lead-round.md) | replicas that are starved of processor time publish nothing for long | **open** |
+| [F5533](F5533-ticks-are-slow-after-a-handover-in-a-busy-zone.md) | ticks are slow after a handover at 1,000 changes a second | **open** |
+| [F5534](F5534-a-rush-of-approvals-choked-the-replicas.md) | a rush of approvals choked the replicas | fixed |
+| [F5535](F5535-a-sound-witness-is-left-out-of-full-certificates.md) | under load, a sound witness is left out of many full certificates in a row | **open** |
+| [F5536](F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s | **open** |
+| [F5537](F5537-an-overload-made-ticks-late.md) | an overload made ticks late | fixed |
+| [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |

@@ -3,7 +3,6 @@ package knownbug
 import (
 	"io/fs"
 	"os"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,28 +19,42 @@ func matches(t *testing.T, file, pattern string) [][]string {
 	return regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1)
 }
 
-func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
+// A bug is open if a paragraph of its page begins in one of these ways.
+const (
+	shownInCI = `Still open|A limit`
+	notShown  = `Open, and not shown in CI`
+)
+
+func pagesThatSay(t *testing.T, beginning string) []string {
 	pages, _ := fs.Glob(root, "journal/bugs/F*.md")
-	pages = slices.DeleteFunc(pages, func(page string) bool { return len(matches(t, page, `(?m)^\*\*(Still open|A limit)`)) == 0 })
-	for file, pattern := range map[string]string{
-		"README.md":              `\[F\d+\]\(journal/bugs/([^)]+)\)`,
-		"journal/bugs/README.md": `(?m)^\| \[F\d+\]\(([^)]+)\).*\*\*open\*\*`,
+	return slices.DeleteFunc(pages, func(page string) bool { return len(matches(t, page, `(?m)^\*\*(`+beginning+`)`)) == 0 })
+}
+
+func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
+	open := pagesThatSay(t, shownInCI+"|"+notShown)
+	for _, list := range []struct {
+		file, pattern string
+		pages         []string
+	}{
+		{"README.md", `\[F\d+\]\(journal/bugs/([^)]+)\)`, open},
+		{"journal/bugs/README.md", `(?m)^\| \[F[^]]+\]\(([^)]+)\).*\*\*open\*\*`, open},
+		{"journal/seen-without-a-test.md", `(?m)^\| \[F[^]]+\]\(bugs/([^)]+)\)`, pagesThatSay(t, notShown)},
 	} {
-		missing := slices.Clone(pages)
-		for _, m := range matches(t, file, pattern) {
+		missing := slices.Clone(list.pages)
+		for _, m := range matches(t, list.file, list.pattern) {
 			if i := slices.Index(missing, "journal/bugs/"+m[1]); i >= 0 {
 				missing = slices.Delete(missing, i, i+1)
 			} else {
-				t.Errorf(`%s lists %s as open, but twice, or that page has no "Still open"`, file, m[1])
+				t.Errorf("%s lists %s as open, but twice, or that page does not say so", list.file, m[1])
 			}
 		}
 		for _, page := range missing {
-			t.Errorf("%s is still open, and %s does not list it so", page, file)
+			t.Errorf("%s is still open, and %s does not list it so", page, list.file)
 		}
 	}
 }
 
-// A bug is open, or a proved limit, if its page in the journal says so. It needs a test with a mark, or
+// Unless its page says that CI does not show it, an open bug or a proved limit needs a test with a mark, or
 // a case of checker/findings that is expected to fail and is not left to be played by hand.
 func TestCIShowsEveryOpenBug(t *testing.T) {
 	shown, byHand := map[string]bool{}, map[string]bool{}
@@ -51,7 +64,6 @@ func TestCIShowsEveryOpenBug(t *testing.T) {
 	for _, m := range matches(t, "checker/findings/expected-failures", `(?m)^([^#\s]+) +(F\d+)`) {
 		shown[m[2]] = shown[m[2]] || !byHand[m[1]]
 	}
-	var open []string
 	if err := fs.WalkDir(root, ".", func(file string, d fs.DirEntry, err error) error {
 		switch {
 		case file == ".git" && d.IsDir():
@@ -60,16 +72,16 @@ func TestCIShowsEveryOpenBug(t *testing.T) {
 			for _, m := range matches(t, file, `knownbug\.Open\(t, "(F\d+)",`) {
 				shown[m[1]] = true
 			}
-		case path.Dir(file) == "journal/bugs" && len(matches(t, file, `(?m)^\*\*(Still open|A limit)`)) > 0:
-			open = append(open, path.Base(file))
 		}
 		return err
 	}); err != nil {
 		t.Fatal(err)
 	}
-	for _, page := range open {
-		if id, _, _ := strings.Cut(page, "-"); !shown[id] {
-			t.Errorf("journal/bugs/%s is open, and CI runs no test of it that is expected to fail", page)
+	for _, page := range pagesThatSay(t, shownInCI) {
+		title := matches(t, page, `^# [^:]*`)[0][0]
+		ids := regexp.MustCompile(`F\d+`).FindAllString(title, -1)
+		if !slices.ContainsFunc(ids, func(id string) bool { return shown[id] }) {
+			t.Errorf("%s is open, and CI runs no test of it that is expected to fail", page)
 		}
 	}
 }

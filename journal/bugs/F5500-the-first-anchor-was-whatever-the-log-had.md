@@ -1,4 +1,4 @@
-# N24: the first trust anchor was whatever the log had
+# F5500: the first trust anchor was whatever the log had
 
 **Found by** a model reading the threat model's limits.
 

@@ -1,0 +1,11 @@
+# F5054: a light resolver fails on a full XFS once its folder has been copied
+
+**Found by** a model testing resolvers in the field. It is of [F3005](F3005-a-light-resolver-failed-on-a-full-btrfs.md)'s kind.
+
+**How it shows.** The data folder is copied with `cp -a` to the same XFS, and the disk then fills. Each question gets SERVFAIL.
+
+**Cause.** A light resolver stores its mark before it answers, if need be in room that it has set aside. The copy shares that room's blocks, so a write there needs a new block.
+
+**Still open.** No fix has been tried.
+
+**Test.** The story `a-light-resolver-fails-on-a-full-xfs-after-a-copy-of-its-folder`.

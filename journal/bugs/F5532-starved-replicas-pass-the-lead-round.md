@@ -1,0 +1,9 @@
+# F5532: replicas that are starved of processor time publish nothing for long
+
+**Found by** runs on overloaded machines, and by [the independent check](../the-check-of-fewer-mechanisms.md).
+
+**How it shows.** At 1,000 changes a second, with stalls of 300 to 400 ms, one run published nothing for 14 s. With 35 nodes under load on one core the log stands still, and [changes](../changes-that-waited-for-a-leader.md#played-again) wait for minutes. `flood-and-drain` had 14 to 136 late ticks of 150 on a loaded machine. Halts of 16 and 46 s there were not traced.
+
+**Cause.** The replicas take each other's stalls for silence, and pass the lead back and forth. [The shorter wait for a silent leader](../a-successor-finishes-the-work.md) may begin that sooner. With 86 nodes on two cores both builds collapsed: three runs had 6, 11 and 15 terms or renewals with it, and 10, 15 and 21 without.
+
+**Open, and not shown in CI.** No fix has been tried, and each case turns on the machine's load.
