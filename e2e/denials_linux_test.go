@@ -100,11 +100,11 @@ func TestALightResolversFalseChainMakesNoDomainUnsigned(t *testing.T) {
 			"wildcard": {deep + "* TXT x\n", host + "* NS host\n", nil},
 		} {
 			m.publishUnderChain(s, c.records, c.others, c.flags...)
-			for _, baits := range []string{"", "tld. SOA www.bait.co.tld. TXT co.tld. DS"} {
+			for _, baits := range []string{"", "tld. SOA co.tld. A www.bait.co.tld. TXT co.tld. DS"} {
 				m.restart()
-				answers := m.dig("+noall +answer tld. DNSKEY " + baits + " www.bank.co.tld TXT")
-				if regexp.MustCompile(`www.bank.*"false"`).MatchString(answers) {
-					m.t.Errorf("%s, after the baits %q: an unsigned answer is believed", title, baits)
+				answers := outcomeIn.FindAllStringSubmatch(m.dig("tld. DNSKEY "+baits+" www.bank.co.tld TXT"), -1)
+				if last := answers[len(answers)-1][1]; last != "SERVFAIL" {
+					m.t.Errorf("%s, after the baits %q: an unsigned answer becomes %s", title, baits, last)
 				}
 			}
 		}
