@@ -24,7 +24,7 @@ func TestTheBareNewsArrivesIfTheWholeIsRefused(t *testing.T) {
 	padding := strings.Repeat("<", 100<<10)
 	a := New(Change, "1", "bank. changed\n"+padding)
 	a.Events = []monitor.Event{{Added: []string{padding}}}
-	for _, status := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusBadGateway} {
+	for _, status := range []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusBadGateway, http.StatusTooManyRequests} {
 		arrived := make(chan Alert, 1)
 		url := testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			var got Alert
@@ -130,4 +130,27 @@ func TestASingleRunGetsPastAnAlertThatIsToldToWait(t *testing.T) {
 			t.Error(taken, err)
 		}
 	})
+}
+
+// F5387: the rest is longer than a run waits, and the first alert is refused even in short.
+func TestRunsFromCronGetPastAnAlertThatIsToldToWaitLong(t *testing.T) {
+	folder := t.TempDir()
+	var taken []string
+	channel := Channel{"post", func(_ context.Context, a *saved) error {
+		if a.Summary == "one" {
+			return &statusError{status: http.StatusTooManyRequests, retryAfter: 5 * time.Minute}
+		}
+		taken = append(taken, a.Summary)
+		return nil
+	}}
+	o := testnet.Must(Open(folder, channel))
+	first := New(Change, "1", "one")
+	testnet.Must(0, errors.Join(o.Add(first, nil), o.Add(New(Change, "2", "two"), nil)))
+	testnet.Must(0, os.Chtimes(filepath.Join(folder, "outbox", first.ID+".post"), time.Time{}, time.Now().Add(-time.Hour)))
+	for range 5 {
+		testnet.Must(Open(folder, channel)).Flush(t.Context())
+	}
+	if fmt.Sprint(taken) != "[two]" {
+		t.Error(taken)
+	}
 }

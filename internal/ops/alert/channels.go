@@ -133,9 +133,7 @@ func mayBeTooLarge(err error, size int) bool {
 	switch {
 	case refused && refusal.status == http.StatusRequestEntityTooLarge:
 		return true
-	case refused && refusal.isBusy():
-		return false
-	case refused && refusal.status/100 == 4:
+	case refused && refusal.status/100 == 4 && !refusal.isBusy():
 		return size > maxBrief
 	}
 	return size > large

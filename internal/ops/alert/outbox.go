@@ -17,8 +17,9 @@ import (
 	"halden.example/halden/internal/ops/config"
 )
 
-// An Outbox has two folders. "alerts" keeps each alert as ID.json, and its proof as ID.proof. "outbox" has an empty file
-// ID.CHANNEL until that channel has taken the alert. ID.json is written last, so an alert without it has not been raised.
+// An Outbox has two folders. "alerts" keeps each alert as ID.json, and its proof as ID.proof. "outbox" has a file ID.CHANNEL
+// until that channel has taken the alert. Its date gives the order, and its size how often the channel has told the alert to wait.
+// ID.json is written last, so an alert without it has not been raised.
 type Outbox struct {
 	alerts, marks string
 	queues        []*queue
@@ -46,7 +47,7 @@ func Open(folder string, channels ...Channel) (*Outbox, error) {
 		return nil, err
 	}
 	for _, mark := range marks {
-		err := o.takeUp(mark.Name())
+		err := o.takeUp(mark.Name(), int(mark.Size()))
 		if err != nil {
 			return nil, err
 		}
@@ -72,13 +73,13 @@ func (o *Outbox) readMarks() (marks []fs.FileInfo, err error) {
 }
 
 // takeUp queues the alert of a mark. If its channel has been given up, the present ones get it.
-func (o *Outbox) takeUp(mark string) error {
+func (o *Outbox) takeUp(mark string, toldToWait int) error {
 	id, channel, _ := strings.Cut(mark, ".")
 	i := slices.IndexFunc(o.queues, func(q *queue) bool { return q.Name == channel })
 	switch {
 	case errors.Is(o.find(id), fs.ErrNotExist):
 	case i >= 0:
-		o.queues[i].add(id)
+		o.queues[i].add(id, toldToWait)
 		return nil
 	case len(o.queues) == 0:
 		return nil
@@ -146,7 +147,7 @@ func (o *Outbox) mark(id string) error {
 
 func (o *Outbox) enqueue(id string) {
 	for _, q := range o.queues {
-		q.add(id)
+		q.add(id, 0)
 	}
 }
 
@@ -191,7 +192,7 @@ func (o *Outbox) tryInOrder(ctx context.Context, q *queue, d *delivery, complain
 // rest, it tries again after that, at last in short. It must not overlap with [Outbox.Run].
 func (o *Outbox) Flush(ctx context.Context) error {
 	o.eachQueue(func(q *queue) {
-		for _, d := range slices.Clone(q.waiting) {
+		for _, d := range q.inTurn() {
 			for range briefAfter + 1 {
 				if !q.awaitRest(ctx) {
 					return
@@ -243,12 +244,24 @@ func (o *Outbox) try(ctx context.Context, q *queue, d *delivery) error {
 	if err == nil {
 		err = q.send(ctx, a)
 	}
+	mark := filepath.Join(o.marks, d.id+"."+q.Name)
 	if err != nil {
-		return q.postpone(d, err)
+		problem := q.postpone(d, err)
+		noteWaits(mark, d.toldToWait)
+		return problem
 	}
-	os.Remove(filepath.Join(o.marks, d.id+"."+q.Name)) // if it stays, the next run delivers the alert again
+	os.Remove(mark) // if it stays, the next run delivers the alert again
 	q.remove(d)
 	return nil
+}
+
+// noteWaits keeps a count for the next run. If that fails, that run only takes longer to try the alert in short.
+func noteWaits(mark string, count int) {
+	info, err := os.Stat(mark)
+	if err == nil && info.Size() != int64(count) {
+		os.Truncate(mark, int64(count))
+		os.Chtimes(mark, time.Time{}, info.ModTime())
+	}
 }
 
 // load stands in for an alert whose file is damaged or has been removed, or the owner would never hear of it.

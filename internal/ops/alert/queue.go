@@ -41,11 +41,11 @@ const (
 // isTriedInShort is for the goroutine that delivers.
 func (d *delivery) isTriedInShort() bool { return d.toldToWait >= briefAfter && d.toldToWait%2 == 0 }
 
-func (q *queue) add(id string) {
+func (q *queue) add(id string, toldToWait int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.index(id) < 0 {
-		q.waiting = append(q.waiting, &delivery{id: id})
+		q.waiting = append(q.waiting, &delivery{id: id, toldToWait: toldToWait, passedOver: toldToWait >= passAfter})
 	}
 	select {
 	case q.added <- struct{}{}:
@@ -81,6 +81,15 @@ func (q *queue) before(d *delivery) []*delivery {
 	defer q.mu.Unlock()
 	older := slices.Clone(q.waiting[:q.index(d.id)])
 	return slices.DeleteFunc(older, func(d *delivery) bool { return d.passedOver })
+}
+
+// inTurn returns all deliveries, the oldest first. Those that are passed over come last, by how often they were told to wait.
+func (q *queue) inTurn() []*delivery {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	turns := slices.Clone(q.waiting)
+	slices.SortStableFunc(turns, func(a, b *delivery) int { return a.toldToWait/passAfter - b.toldToWait/passAfter })
+	return turns
 }
 
 // rest returns how much longer the channel wants to be left alone.
