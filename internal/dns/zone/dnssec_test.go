@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -104,5 +105,20 @@ func TestTwoKeysMaySignCDSRecordsBeforeTheyArePublished(t *testing.T) {
 		if err := Verify(signedLines(dns.ZONE, lines...), nil); (err == nil) != passes {
 			t.Errorf("%s: %v", rrtype, err)
 		}
+	}
+}
+
+// Resolvers verify by the same code, and such a zone may have been published long ago.
+func TestOnlyTheGateRefusesTwoSignaturesInUnknownAlgorithms(t *testing.T) {
+	chain := "test. 0 NSEC test. SOA RRSIG NSEC DNSKEY"
+	s := signedLines(dns.ZONE, chain, "!test. 0 RRSIG SOA 200 1 0 1 0 1 test. AAAA", "!test. 0 RRSIG SOA 201 1 0 1 0 2 test. AAAA")
+	err := Verify(s, nil)
+	if err != nil {
+		t.Errorf("it does not verify: %v", err)
+	}
+	d := snapshot.Difference{Name: testApex, Old: signedLines(dns.ZONE, chain).Lookup(testApex), New: s.Lookup(testApex)}
+	err = viewOf(s).checkNewSignatures(d, time.Unix(0, 0))
+	if !strings.Contains(fmt.Sprint(err), "among several") {
+		t.Errorf("the gate's verdict is %v", err)
 	}
 }
