@@ -182,15 +182,12 @@ func (z *view) showsSpanOver(from, owner snapshot.Name) bool {
 
 // mayOwnSpan reports whether a name is at a place where the chain can have a record. A signer may leave
 // NSEC records below a new delegation. Those are cosigned too, and deny names that have been added since.
-// But if the chain leads from the delegation to a name below it, as PowerDNS's does, those records are part of it.
+// But if the chain leads from the delegation to a name below it, as PowerDNS's does, those records are part of it,
+// and may be given out where they say nothing of the domain's own names.
 func (z *view) mayOwnSpan(name snapshot.Name) bool {
 	if z.denier.Type() == dns.TypeNSEC3 || !name.Within(z.apex) {
 		return name.Parent() == z.apex
 	}
 	at, records := z.descend(name)
-	if at == name {
-		return true
-	}
-	span, ok := z.denier.Span(at, records)
-	return ok && span.LeadsBelow()
+	return at == name || z.denier.MayLinkBelow(at, records, name, z.lookup(name))
 }

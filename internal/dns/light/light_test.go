@@ -193,11 +193,11 @@ func TestNoDenialMakesANameInASignedDomainUnsigned(t *testing.T) {
 	s := testzone.Edit(testzone.New(0), "add bank.test. NS ns.other.", "add bank.test. DS 1 13 2 "+strings.Repeat("ab", 32))
 	s = testzone.Edit(testzone.Sign(s, 1), "remove bank.test. NSEC", "add bank.test. NSEC www.bank.test. NS DS RRSIG NSEC", "add www.bank.test. NS ns.other.")
 	neighbour := nameOf("bank0.test.")
-	for types, isSound := range map[string]bool{"NS DS": true, "NS": false} {
+	for _, types := range []string{"NS DS", "NS"} {
 		linked := testzone.Edit(s, "add www.bank.test. NSEC test. "+types+" RRSIG NSEC")
 		m, err := new(Prover).Answer(linked, (*zone.Shape)(nil).Next(linked), neighbour, dns.TypeA, true)
-		if isSound != (err == nil) {
-			t.Errorf("with the types %s: %v\n%v", types, err, m)
+		if err == nil {
+			t.Errorf("with the types %s: %v", types, m)
 		}
 	}
 }
@@ -254,5 +254,31 @@ func TestALinkAtAHiddenNameDeniesIfTheChainLeadsThere(t *testing.T) {
 	m, err := Answer(new(Prover).shown(s, name), name, dns.TypeA, true)
 	if err != nil || m.Rcode != dns.RcodeNameError || !strings.Contains(m.String(), "shop.d1.test.") {
 		t.Error(m, err)
+	}
+}
+
+// F5360, F5370: a registry can skip its gate, and a light resolver has not checked the chain.
+func TestNoDenialCarriesALinkThatSpeaksForARegistrantsZone(t *testing.T) {
+	unsigned := testzone.Sign(testzone.Edit(testzone.New(0), "add bank.test. NS ns.other."), 1)
+	for _, c := range []struct {
+		owner, link, record string
+		isGiven             bool
+	}{
+		{"www.bank.test.", "test. NS", "NS ns.other.", true},
+		{"www.bank.test.", "test. NS DS", "NS ns.other.", true},
+		{"www.bank.test.", "test.", "NS ns.other.", false},
+		{"www.bank.test.", "test. NS SOA", "NS ns.other.", false},
+		{"www.bank.test.", "test. A", "A 192.0.2.1", false},
+		{"www.bank.test.", "a.b.bank.test. NS", "NS ns.other.", false},
+		{"a.www.bank.test.", "test. NS", "NS ns.other.", false},
+		{`\000.bank.test.`, "test. NS", "NS ns.other.", false},
+	} {
+		s := testzone.Edit(unsigned, "remove bank.test. NSEC", "add bank.test. NSEC "+c.owner+" NS RRSIG NSEC",
+			"add "+c.owner+" "+c.record, "add "+c.owner+" NSEC "+c.link+" RRSIG NSEC")
+		name := nameOf("bank0.test.")
+		m, err := Answer(new(Prover).shown(s, name), name, dns.TypeA, true)
+		if c.isGiven != (err == nil) {
+			t.Errorf("%v: %v\n%v", c, err, m)
+		}
 	}
 }

@@ -39,18 +39,6 @@ func (r *reply) checkProof(owner snapshot.Name, records []snapshot.Record) {
 	if len(ofType(records, r.denier.Type())) > 1 || slices.ContainsFunc(records, isExpanded) {
 		r.fail(fmt.Errorf("the zone is broken: %v has several records of its chain, or a wildcard's", owner))
 	}
-	if r.denier.Type() == dns.TypeNSEC && owner != r.apex && owner.Parent() != r.apex {
-		r.checkHidden(owner, records)
-	}
-}
-
-// checkHidden fails for an NSEC record below a signed delegation, if that makes an unsigned delegation of one of the domain's names.
-func (r *reply) checkHidden(owner snapshot.Name, records []snapshot.Record) {
-	cut, above := r.descend(owner)
-	types := r.denier.Types(records)
-	if cut != owner && has(above, dns.TypeDS) && slices.Contains(types, dns.TypeNS) && !slices.Contains(types, dns.TypeDS) {
-		r.fail(fmt.Errorf("the zone's chain calls %v unsigned, which is for %v to say", owner, cut))
-	}
 }
 
 // checkAnswer fails for a set that a resolver would apply to other names.

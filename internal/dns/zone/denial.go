@@ -25,8 +25,10 @@ func (v view) checkOwner(n node, links []link) error {
 		return nil
 	case len(links) > 1:
 		return fmt.Errorf("%v has %d %v records of one chain, and may have one", n.name, len(links), v.chain)
-	case v.chain == nsec: // n is hidden, so no answer depends on the types that it lists
+	case v.chain == nsec && n.nested && listsDelegation(typesKey(links[0].types()...)):
 		return nil
+	case v.chain == nsec:
+		return hiddenLinkError(nsec, n.name, v.hiderOf(n.name))
 	}
 	if _, ok := hashIn(n.name, v.apex); !ok {
 		return strayError(n.name)

@@ -5,11 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/miekg/dns"
-
-	"halden.example/halden/snapshot"
 )
 
 // The zone has the empty non-terminals down.test. and only.test., and the second leads only to an insecure delegation.
@@ -40,38 +37,6 @@ func TestNSEC3RecordsAndNamesMatchBothWays(t *testing.T) {
 		_, err := nothingVerified.stepTo(view{snapshot: s, apex: testApex, chain: unsalted}, true)
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%v: %v", c, err)
-		}
-	}
-}
-
-// F5072, F5075: PowerDNS keeps a delegation below another in its chain, and the names below a DNAME record too.
-func TestAChainMayLeadThroughHiddenNames(t *testing.T) {
-	for _, c := range []chain{nsec, unsalted} {
-		f := newForger(newRegistry(1, 0, false), c)
-		f.delegate(0, 4)
-		f.lines["alias.test. 60 DNAME example."] = true
-		f.lines["a.b.alias.test. 60 A 192.0.2.1"] = true
-		f.lines["shop.d0.test. 60 NS ns.example."] = true
-		passing := f.chained(f.zone(), false)
-		f.nested = 4
-		entering := f.chained(f.zone(), false)
-		delete(f.lines, "shop.d0.test. 60 NS ns.example.")
-		stale := withTypes(f.chained(f.zone(), false), entering, dns.TypeNSEC3)
-
-		s := f.signed(entering)
-		if must(Publishable(s, nil)) != s || must(Publishable(s, f.signed(passing))) != s {
-			t.Errorf("%v: a link is dropped", c)
-		}
-		v := judge(t, judge(t, nil, f.signed(passing), time.Unix(0, 0)), s, time.Unix(0, 0))
-		if v == nil {
-			t.Fatalf("%v: it is refused", c)
-		}
-		owner := c.owner("\x04shop\x02d0"+testApex, testApex)
-		if judge(t, v, must(Apply(s, []snapshot.Edit{{Op: snapshot.Remove, Name: owner, Type: dns.TypeRRSIG}})), time.Unix(0, 0)) != nil {
-			t.Errorf("%v: the link of a hidden name passes without a signature", c)
-		}
-		if c != nsec && judge(t, v, f.signed(stale), time.Unix(0, 0)) != nil {
-			t.Error("the link of a hidden name passes after that name has gone")
 		}
 	}
 }

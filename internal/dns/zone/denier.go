@@ -55,8 +55,8 @@ func (d *Denier) Span(owner snapshot.Name, records []snapshot.Record) (_ Span, o
 	return Span{owner, links[0].next, links[0].optOut}, true
 }
 
-// LeadsBelow reports whether s ends at a name below its owner.
-func (s Span) LeadsBelow() bool { return s.To != s.From && s.To.Within(s.From) }
+// leadsBelow reports whether s ends at a name below its owner.
+func (s Span) leadsBelow() bool { return s.To != s.From && s.To.Within(s.From) }
 
 // Types returns those that the chain's record among an owner's lists, less the proofs.
 func (d *Denier) Types(records []snapshot.Record) (types []uint16) {

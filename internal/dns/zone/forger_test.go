@@ -21,7 +21,7 @@ type forger struct {
 	chains    []chain // the first is in use
 	omit      uint32  // of four names that opt-out may leave out, how many it does
 	optOut    uint32  // of four spans that need no opt-out flag, how many have it
-	nested    uint32  // of four hidden names, how many are in the chains, as PowerDNS has some
+	nested    uint32  // of four nested delegations, how many are in the chains, as PowerDNS has them
 	published []int   // indexes of testKeys
 	signing   []int
 	apex      string // a further record, or ""
@@ -93,8 +93,8 @@ func adding(rr dns.RR) snapshot.Edit {
 	return snapshot.Edit{Op: snapshot.Add, Name: name, Records: []snapshot.Record{must(r, err)}}
 }
 
-// chained returns s with keys and chains, and no signatures.
-func (f *forger) chained(s *snapshot.Snapshot, sloppy bool) *snapshot.Snapshot {
+// chained returns s with keys and chains, and no signatures. The intruders are hidden names that get links too, which list the types of their records.
+func (f *forger) chained(s *snapshot.Snapshot, sloppy bool, intruders ...existing) *snapshot.Snapshot {
 	var edits []snapshot.Edit
 	for _, k := range f.published {
 		edits = append(edits, adding(dns.Copy(testKeys()[k].DNSKEY)))
@@ -107,15 +107,39 @@ func (f *forger) chained(s *snapshot.Snapshot, sloppy bool) *snapshot.Snapshot {
 	}
 	s = must(Apply(s, edits))
 	names := existingNames(nodesOf(s, testApex), testApex)
-	for _, e := range hiddenNamesOf(nodesOf(s, testApex), testApex) {
-		if lot(e.name) < f.nested && s.Lookup(e.name) != nil {
-			names = append(names, e)
+	for _, n := range nestedCutsOf(nodesOf(s, testApex)) {
+		if lot(n.name) < f.nested && !slices.ContainsFunc(intruders, func(e existing) bool { return e.name == n.name }) {
+			names = append(names, existing{node: n})
 		}
 	}
+	names = append(names, intruders...)
 	for _, c := range f.chains {
 		s = must(Apply(s, f.links(c, names, sloppy)))
 	}
 	return s
+}
+
+// intruder is a hidden name whose link lists those types, whatever records it has.
+func intruder(name snapshot.Name, types ...uint16) existing {
+	n := node{name: name, hidden: true}
+	for _, rrtype := range types {
+		n.records = append(n.records, snapshot.Record{Type: rrtype})
+	}
+	return existing{node: n}
+}
+
+// intruded is [forger.chained] with a link for one more hidden name, which may be a new delegation or have no records.
+func (f *forger) intruded(s *snapshot.Snapshot) *snapshot.Snapshot {
+	hiders := slices.DeleteFunc(nodesOf(s, testApex), func(n node) bool { return n.name == testApex || !n.hides() })
+	if len(hiders) == 0 {
+		return f.chained(s, false)
+	}
+	name := pick[snapshot.Name](f.Rand, "\x02ns", "\x02ns", "\x03www", "\x01\x00", "\x01*", "\x02ns\x02co") + pick(f.Rand, hiders...).name
+	if f.IntN(4) > 0 {
+		s = must(Apply(s, []snapshot.Edit{{Op: snapshot.Add, Name: name, Records: []snapshot.Record{{Type: dns.TypeNS, TTL: 60, Data: []byte(testApex)}}}}))
+	}
+	types := pick(f.Rand, nil, []uint16{dns.TypeA}, []uint16{dns.TypeNS}, []uint16{dns.TypeNS}, []uint16{dns.TypeNS, dns.TypeDS}, []uint16{dns.TypeNS, dns.TypeSOA})
+	return f.chained(s, false, intruder(name, types...))
 }
 
 // links makes a chain. If it is sloppy, one name is left out, or is out of order, or one span loses its flag.
@@ -133,7 +157,7 @@ func (f *forger) links(c chain, names []existing, sloppy bool) (edits []snapshot
 	var highest []snapshot.Name
 	for _, e := range names {
 		if owner := c.owner(e.name, testApex); !omitted[e.name] {
-			places = append(places, place{owner, e.types(), lot(owner) < f.optOut})
+			places = append(places, place{owner, node{records: e.records, cut: e.cut}.types(), lot(owner) < f.optOut})
 		} else if !omitted[e.name.Parent()] {
 			highest = append(highest, owner)
 		}

@@ -24,7 +24,7 @@ type Indexes struct {
 }
 
 // IndexesFormat must change with the keys of any index, and with the rules to which signatures are held.
-const IndexesFormat = "halden-indexes/v2"
+const IndexesFormat = "halden-indexes/v3"
 
 // Write writes what [ReadIndexes] reads.
 func (x Indexes) Write(to io.Writer) error {

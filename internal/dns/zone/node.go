@@ -18,6 +18,7 @@ type node struct {
 	cut     bool // it has NS records, and is not the apex
 	hidden  bool // it is below a cut or a DNAME record, as glue is, or outside the zone
 	linked  bool // it is hidden, but the chain of NSEC records takes it in: see [view.linksBelow]
+	nested  bool // it is hidden, but may have a link: see [isNested]
 }
 
 // A view is a well-formed signed zone, with what its apex says of all its names.
@@ -55,6 +56,7 @@ func (v view) node(name snapshot.Name, records []snapshot.Record) node {
 	if hider := v.hiderOf(name); hider != "" {
 		n.hidden = true
 		n.linked = has(records, dns.TypeNSEC) && v.linksBelow(hider, v.snapshot.Lookup(hider))
+		n.nested = n.cut && isNested(name, records, hider, v.snapshot.Lookup(hider))
 	}
 	return n
 }
@@ -78,7 +80,7 @@ func (v view) linksBelow(name snapshot.Name, records []snapshot.Record) bool {
 	if v.chain != nsec {
 		return false
 	}
-	return slices.ContainsFunc(nsec.links(records, v.apex), func(l link) bool { return Span{From: name, To: l.next}.LeadsBelow() })
+	return slices.ContainsFunc(nsec.links(records, v.apex), func(l link) bool { return Span{From: name, To: l.next}.leadsBelow() })
 }
 
 // isPassedBy reports whether n is hidden, and the chain of NSEC records leads past it. An NSEC record there is spare.

@@ -18,6 +18,17 @@ func strayError(owner snapshot.Name) error {
 	return fmt.Errorf("the NSEC3 record of %v belongs to no name of the zone", owner)
 }
 
+// strayError names the hidden name that has a hash, if the change bears on one.
+func (s *step) strayError(hash string) error {
+	names := map[string]snapshot.Name{hash: ""}
+	s.next.findNames(names, s.visited)
+	name := names[hash]
+	if name != "" && name.Within(s.next.apex) && s.next.hiderOf(name) != "" {
+		return hiddenLinkError(s.next.chain, name, s.next.hiderOf(name))
+	}
+	return strayError(s.next.ownerAt(hash))
+}
+
 // noteForLater notes what a name's change may do to other names, which shows only once all have been visited.
 func (s *step) noteForLater(t *terms, was, is node, links []link) {
 	if (was.answers() || is.answers()) && (s.old.chain != nsec || s.next.chain != nsec) {
@@ -60,7 +71,7 @@ func (s *step) addEmptyNonTerminals() {
 	}
 }
 
-// checkHashes checks that every NSEC3 record of v lists the types of a name, or is that of a hidden one, and that opt-out covers
+// checkHashes checks that every NSEC3 record of v lists the types of a name, or of a nested delegation, and that opt-out covers
 // every name that has none. It sets v.uncovered.
 func (s *step) checkHashes(v *Verified) error {
 	v.uncovered = map[string]snapshot.Name{}
@@ -71,9 +82,9 @@ func (s *step) checkHashes(v *Verified) error {
 		between := v.tables[plain] == nil && v.tables[optOuts].count(hash) == 0
 		var fault func() error // its words take a search
 		switch owner := v.ownerAt(hash); {
-		case doubt.count < 0 && v.tables[hiddenNames].count(hash) > 0: // no answer depends on the types that its link lists
+		case doubt.count < 0 && v.tables[nestedCuts].count(hash) > 0 && listsDelegation(types):
 		case doubt.count < 0 && !v.lacksLink(hash):
-			fault = func() error { return strayError(owner) }
+			fault = func() error { return s.strayError(hash) }
 		case !between && v.linksAt(v.lookup(owner)) != nil:
 			fault = func() error {
 				return fmt.Errorf("the NSEC3 record for %s lists other types than it has", s.describe(hash))
@@ -138,7 +149,7 @@ func (s *step) doubtful(v *Verified) iter.Seq2[string, int] {
 		for hash := range v.tables[needed].since(s.old.tables[needed]) {
 			hashes = append(hashes, hash)
 		}
-		for hash := range s.old.tables[hiddenNames].since(v.tables[hiddenNames]) {
+		for hash := range s.old.tables[nestedCuts].since(v.tables[nestedCuts]) {
 			hashes = append(hashes, hash)
 		}
 		for _, hash := range hashes {

@@ -179,8 +179,9 @@ func verifyChain(c chain, nodes []node, apex snapshot.Name) error {
 			return err
 		}
 	}
-	for _, e := range hiddenNamesOf(nodes, apex) {
-		if owner := c.owner(e.name, apex); len(r[owner]) == 1 {
+	for _, n := range nestedCutsOf(nodes) {
+		owner := c.owner(n.name, apex)
+		if len(r[owner]) == 1 && slices.Contains([]string{"[2]", "[2 43]"}, fmt.Sprint(r[owner][0].types())) { // NS, or NS and DS
 			delete(stray, owner)
 		}
 	}
@@ -221,16 +222,15 @@ func existingNames(nodes []node, apex snapshot.Name) (all []existing) {
 	return all
 }
 
-// hiddenNamesOf returns those that have records, and the empty non-terminals between them and what hides them.
-func hiddenNamesOf(nodes []node, apex snapshot.Name) (all []existing) {
-	seen := map[snapshot.Name]bool{}
-	for _, e := range existingNames(nodes, apex) {
-		seen[e.name] = true
+// nestedCutsOf returns the delegations directly below an unsigned one that is not hidden, and after its wildcard.
+func nestedCutsOf(nodes []node) (all []node) {
+	unsigned := map[snapshot.Name]bool{}
+	for _, n := range nodes {
+		unsigned[n.name] = n.cut && !n.hidden && !has(n.records, dns.TypeDS)
 	}
 	for _, n := range nodes {
-		for name := n.name; n.hidden && Exists(n.records) && name.Within(apex) && !seen[name]; name = name.Parent() {
-			seen[name] = true
-			all = append(all, existing{node: node{name: name, hidden: true}})
+		if n.cut && unsigned[n.name.Parent()] && string(n.name[1:1+n.name[0]]) > "*" {
+			all = append(all, n)
 		}
 	}
 	return all

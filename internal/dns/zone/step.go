@@ -75,9 +75,9 @@ func (s *step) visitShare(share []snapshot.Difference) (f finding) {
 	return f
 }
 
-// movesCut reports whether a name begins or ceases to hide the names below it, or to lead the chain through those that it hides.
+// movesCut reports whether a name begins or ceases to hide the names below it, to allow them links, or to lead the chain through them.
 func (s *step) movesCut(d snapshot.Difference) bool {
-	if hidesBelow(d.Old) != hidesBelow(d.New) {
+	if hidesBelow(d.Old) != hidesBelow(d.New) || isUnsignedCut(d.Old) != isUnsignedCut(d.New) {
 		return true
 	}
 	return hidesBelow(d.New) && s.relinks(d)

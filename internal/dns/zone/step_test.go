@@ -38,6 +38,10 @@ func judge(t *testing.T, old *Verified, s *snapshot.Snapshot, now time.Time) *Ve
 	} else if err != nil || !SealsOf(s).DNSSEC {
 		return got
 	}
+	harm := harmOfChain(s)
+	if harm != nil {
+		t.Fatalf("it passes, but %v", harm)
+	}
 	fresh := must(nothingVerified.Recall(s))
 	for i := range tables {
 		if !maps.Equal(maps.Collect(got.tables[i].from("")), maps.Collect(fresh.tables[i].from(""))) || !maps.Equal(got.uncovered, fresh.uncovered) {
@@ -88,6 +92,7 @@ func TestTheCheckOfADifferenceAgreesWithTheWholeCheck(t *testing.T) {
 					f.spoil(signed, lastSigned),
 					f.signed(f.spoil(chained, lastChained)),
 					f.signed(f.chained(plain, true)),
+					f.signed(f.intruded(plain)),
 					f.signed(withTypes(chained, lastChained, dns.TypeNSEC, dns.TypeNSEC3)),
 					f.signed(withTypes(lastChained, chained, dns.TypeNSEC, dns.TypeNSEC3)),
 					withApex(signed, otherKeys.signedByAll(otherKeys.chained(plain, false))),

@@ -26,12 +26,12 @@ const (
 	turns     // the owners whose links lead to no later name. One in a good zone
 
 	// The rest are empty unless the chain is of NSEC3 records.
-	unmatched   // hashes with types: the names that have them, less the links that list them. What is left is opted out
-	optOuts     // the hashes whose links have the opt-out flag
-	plain       // the empty key: the links without that flag
-	parents     // names, each with a [need]: the names below it, of that need, for which the zone answers
-	needed      // the hashes of the names without types that opt-out may not leave out
-	hiddenNames // the hashes of hidden names: the names with records at or below each. PowerDNS gives some of them links
+	unmatched  // hashes with types: the names that have them, less the links that list them. What is left is opted out
+	optOuts    // the hashes whose links have the opt-out flag
+	plain      // the empty key: the links without that flag
+	parents    // names, each with a [need]: the names below it, of that need, for which the zone answers
+	needed     // the hashes of the names without types that opt-out may not leave out
+	nestedCuts // the hashes of the hidden names that may have a link
 
 	// These last only for one step.
 	suspects  // the names that may have become empty non-terminals, ceased to be, or changed their need
@@ -111,11 +111,8 @@ func (t *terms) addNode(v view, n node, links []link, sign int) {
 			t.add(parents, nameKey(above)+string(needOf(types)), sign)
 		}
 	}
-	if v.chain != nsec && n.hidden && n.name.Within(v.apex) && Exists(n.records) {
-		hider := v.hiderOf(n.name)
-		for name := n.name; name != hider; name = name.Parent() {
-			t.add(hiddenNames, v.chain.hash(name), sign)
-		}
+	if v.chain != nsec && n.nested {
+		t.add(nestedCuts, v.chain.hash(n.name), sign)
 	}
 }
 
