@@ -49,7 +49,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5502](bugs/F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses |
 | [F5503](bugs/F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders |
 | [F5505](bugs/F5505-some-builds-may-not-sign-in-constant-time.md) | some builds of a witness may not sign in constant time |
-| [F5506](bugs/F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants |
 | [F5507](bugs/F5507-an-applicants-contact-travels-unencrypted.md) | an applicant's contact travels unencrypted |
 | [F5509](bugs/F5509-absent-names-beside-an-island-get-servfail.md) | absent names beside an undelegated zone get SERVFAIL |
 | [F5510](bugs/F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer |
@@ -59,7 +58,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false |
 | [F5517](bugs/F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out |
 | [F5518](bugs/F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones |
-| [F5520](bugs/F5520-a-second-version-under-one-serial-is-not-published.md) | a signer's second version under one serial is never published |
 | [F5522](bugs/F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions |
 | [F5523](bugs/F5523-strangers-can-take-a-replicas-processors.md) | strangers can take a replica's processors, and witnesses can aim answers at others |
 | [F5524](bugs/F5524-restoring-all-nodes-stops-the-log.md) | if all nodes are restored to ten statements before, the log stands still |

@@ -8,4 +8,4 @@
 
 **Open, and not shown in CI.** No fix has been tried. The gate could repeat the move without halting until the rest is small. Each move also looks up every moved name again.
 
-**Test.** The story `a-batch-in-a-large-busy-zone-stops-all-other-changes`, by hand, since it judges a time that turns on the machine. It passed in one later run, with a gap of 3 s, though that code has not changed.
+**Test.** The story `a-batch-in-a-large-busy-zone-stops-all-other-changes`, by hand, since it judges a time that turns on the machine. Two later runs passed, with gaps of 3 and 4 s, where 0.8.0 had one of 7 s on the same cores. The halt is still in the code.

@@ -2,8 +2,10 @@
 
 **Found by** a model reading the guides against the promises, in 0.8.0.
 
-**How it shows.** After 1,000 junk applications, a true newcomer cannot apply.
+**How it shows.** While 1,000 junk applications are kept fresh, a true newcomer cannot apply.
 
 **Cause.** Anyone may apply, and the replicas keep at most that many.
 
-**Open, and not shown in CI.** No fix has been tried, and there is no test.
+**Still open.** No fix has been tried.
+
+**Test.** `TestBugJunkKeepsANewcomerFromApplying`.

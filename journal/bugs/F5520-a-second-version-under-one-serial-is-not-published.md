@@ -6,4 +6,6 @@
 
 **Cause.** Replicas take only a version whose serial is above the highest that was taken.
 
-**Open, and not shown in CI.** No other way has been tried. The connector's tests treat this as intended.
+**Still open.** No other way has been tried.
+
+**Test.** `TestBugASecondVersionUnderOneSerialIsNeverPublished`.
