@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/testkit/testzone"
 )
 
 // These stories are of denials that a resolver would reuse for another name.
@@ -140,6 +141,21 @@ func TestNoSpareRecordSpeaksForADomain(t *testing.T) {
 		m.publishUnderChain(s, odd, odd)
 		m.restart()
 		m.want(answer, "SERVFAIL 0")
+	})
+}
+
+// F5425: the registry adds an SOA record above its zone.
+func TestNoOtherApexLetsTheRegistryAnswerForADomain(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s, _ := m.withBank()
+		m.setUp(s, "--light")
+		m.serveFiles(registryHost, "tld.", m.signed("tld.", s.key, "@ NS nic\nnic A "+registryHost+"\nwww.bank TXT false\n"))
+		sound := must(zone.LoadFile(s.path("zone.signed")))
+		publishSnapshot(s.log, testzone.Edit(sound, "add . SOA a.root. h.root. 7 1800 900 604800 3600"))
+		port := m.sh(". /etc/halden/resolver.env; LISTEN=${LISTEN:-:5300}; printf %s ${LISTEN#*:}")
+		awaitText(m.t, "ANSWER: 0", func() string { return m.dig("-p " + port + " +norec +dnssec tld. SOA") })
+		m.restart()
+		m.want("www.bank.tld TXT", "SERVFAIL 0")
 	})
 }
 

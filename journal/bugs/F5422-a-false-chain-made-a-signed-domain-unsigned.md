@@ -1,6 +1,6 @@
 # F5422: a false chain made a signed domain unsigned behind a light resolver
 
-**Found by** the model that fixed [F5024](F5024-a-light-resolver-passed-on-a-false-chain.md), looking for its siblings.
+**Found by** the model that fixed [F5024](F5024-a-light-resolver-passed-on-a-false-chain.md), looking for its siblings. A model testing the last hop with the registry's key found the same at the same time, as F5371 and F5372. Its scripts show the fix.
 
 **How it showed.** The log had the signed domain `bank.co.tld`. The registry's chain called `co.tld` an unsigned delegation, or opted it out. Unbound, BIND and PowerDNS then believed an unsigned answer from the path to the domain's server. That took no bait.
 With a wildcard DS record and a span over `bank.tld`, Unbound also gave the wildcard's record as that domain's, although `aggressive-nsec` was off.

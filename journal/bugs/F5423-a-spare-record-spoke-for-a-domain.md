@@ -14,7 +14,7 @@ The domain's own records in the log had not changed. A spare NSEC record in a zo
 - a set with a second NSEC3 record, or with a wildcard's signature;
 - an NSEC record below a signed delegation that lists NS without DS.
 
-The last two were reasoned, and not played against a resolver.
+The third was reasoned, and not played against a resolver. A model testing the last hop got a forged address from Unbound by the fourth, and by an NSEC3 record for a hidden name, as F5370. The guard takes that record out of the referral that carries it.
 
 **Cost.** A zone with such a record gets SERVFAIL for that question, or for the absent names that the record would deny.
 

@@ -680,6 +680,18 @@ func TestACosignedReferralLosesItsNSEC3(t *testing.T) {
 	b.expect(t, parentServer, "www.open.tld.", "NOERROR open.tld.NS")
 }
 
+// F5425: an SOA record above the zone makes a light resolver take the zone for a delegation.
+func TestTheLogCannotReferToTheZonesOwnServers(t *testing.T) {
+	for _, cut := range []string{"gov.tld.", "tld."} {
+		b := newBench("gov.tld.")
+		b.logSays = reply("|", cut+" NS nic.gov.tld.", "|", "nic.gov.tld. A "+parentServer)
+		b.serve(parentServer, "AA", "www.bank.gov.tld. A 192.0.2.66", sig("www.bank.gov.tld.", "A", "gov.tld."))
+		for range 2 {
+			b.expect(t, parentServer, "www.bank.gov.tld.", "SERVFAIL")
+		}
+	}
+}
+
 // F5422
 func TestTheResolverGetsASignedDomainOrAnOptOutAboveIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

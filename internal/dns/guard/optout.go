@@ -28,7 +28,7 @@ type optOuts struct {
 
 // admitDomain comes before a question to a delegation's servers.
 func (z *zone) admitDomain(d *delegation) error {
-	if !d.isSigned {
+	if d.isUnsigned {
 		return nil
 	}
 	var err error

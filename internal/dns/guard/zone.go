@@ -85,7 +85,7 @@ type delegation struct {
 	readAt     time.Time
 	refreshing atomic.Bool              // one question is asking the log about it again
 	referred   atomic.Pointer[referral] // the last time that the resolver was given it, or nil
-	isSigned   bool                     // it has a DS record
+	isUnsigned bool                     // its referral denies that it has a DS record
 	noDS       []dns.RR                 // a light resolver's proof that it has no DS record, or nil
 }
 
@@ -130,13 +130,16 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 		z.forgetNoDS(r.name)
 	}
 	cut := m.referral()
+	if cut != "" && !isBelow(cut, z.apex) {
+		return nil, nil, fmt.Errorf("the log delegates %v, and so does not hold the zone %v", cut, z.apex)
+	}
 	if last != nil && last.zone != cut {
 		z.cuts.forget(last.zone)
 	}
 	if cut == "" {
 		return m, nil, nil
 	}
-	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now(), isSigned: slices.ContainsFunc(m.Ns, isType(dns.TypeDS))}
+	d := &delegation{serverSet: serversIn(m, cut, z.apex), readAt: time.Now(), isUnsigned: m.has(isDenial)}
 	z.optOuts.signedBelow.forget(cut)
 	if m.has(isUnchecked) {
 		d.noDS = copies(m.Ns, func(rr dns.RR) bool { return coveredType(rr) != dns.TypeNS })

@@ -202,6 +202,21 @@ func TestNoDenialMakesANameInASignedDomainUnsigned(t *testing.T) {
 	}
 }
 
+// F5425: the resolver may still have the zone's keys from before.
+func TestNoChangeOfTheApexLetsASpareDSRecordOut(t *testing.T) {
+	s := testzone.Sign(testzone.Edit(testzone.New(0), "add bank.co.test. NS ns.other.", "add co.test. DS 1 200 2 "+strings.Repeat("ab", 32)), 1)
+	name := nameOf("co.test.")
+	for _, edits := range [][]string{
+		{"remove test. DNSKEY"},
+		{"remove test. SOA", "add co.test. SOA ns.example. admin.example. 1 1800 900 604800 60"},
+	} {
+		changed := testzone.Edit(s, edits...)
+		if m, err := Answer(new(Prover).shown(changed, name), name, dns.TypeDS, true); err == nil {
+			t.Errorf("after %v:\n%v", edits, m)
+		}
+	}
+}
+
 // Only the gate keeps such zones out, and it can be overruled.
 func TestBrokenZonesHarmNeitherEnd(t *testing.T) {
 	t.Parallel()

@@ -17,13 +17,16 @@ import (
 // checkLink fails unless the chain's record for a name agrees with that name on whether it is a delegation, and a signed one.
 // The record is among those of its owner, which for NSEC3 is another name.
 func (r *reply) checkLink(name, owner snapshot.Name) {
-	if r.shape != nil || name == r.apex {
+	if r.shape != nil {
 		return
 	}
 	records, types := r.lookup(name), r.denier.Types(r.lookup(owner))
-	switch isCut := slices.Contains(types, dns.TypeNS); {
-	case isCut && (!has(records, dns.TypeNS) || isWildcard(name)):
+	listsCut := slices.Contains(types, dns.TypeNS) && (name != r.apex || !slices.Contains(types, dns.TypeSOA))
+	switch {
+	case listsCut && (!r.isCut(name, records) || isWildcard(name)):
 		r.fail(fmt.Errorf("the zone is broken: its chain makes a delegation of %v", name))
+	case slices.Contains(types, dns.TypeDNAME) && !has(records, dns.TypeDNAME):
+		r.fail(fmt.Errorf("the zone is broken: its chain gives %v a DNAME record", name))
 	case r.isCut(name, records) && has(records, dns.TypeDS) && !slices.Contains(types, dns.TypeDS):
 		r.fail(fmt.Errorf("the zone is broken: its chain denies the DS record of %v", name))
 	}
@@ -44,10 +47,10 @@ func (r *reply) checkProof(owner snapshot.Name, records []snapshot.Record) {
 // checkAnswer fails for a set that a resolver would apply to other names.
 func (r *reply) checkAnswer(name snapshot.Name, rrtype uint16, records []snapshot.Record) {
 	switch {
-	case r.denier == nil:
-	case rrtype == dns.TypeDS && name != r.apex && (!r.isCut(name, records) || isWildcard(name)):
+	case !has(records, dns.TypeRRSIG): // the apex has no say, since the resolver may have its keys from before
+	case rrtype == dns.TypeDS && (!r.isCut(name, records) || isWildcard(name)):
 		r.fail(fmt.Errorf("the zone is broken: %v has a DS record, and is no delegation", name))
-	case rrtype == dns.TypeNSEC && r.denier.Type() != dns.TypeNSEC:
+	case rrtype == dns.TypeNSEC && (r.denier == nil || r.denier.Type() != dns.TypeNSEC):
 		r.fail(fmt.Errorf("the NSEC record of %v is no part of the zone's chain", name))
 	case rrtype == dns.TypeNSEC:
 		r.checkProof(name, records)
