@@ -70,7 +70,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
-| [Serving before the hold](serving-before-the-hold.md) | 47 ms off a quiet tick and 800 off the worst, with no new message |
+| [Serving before the hold](serving-before-the-hold.md) â€  | 47 ms off a quiet tick and 800 off the worst, with no new message |
 | [Drafts go by the relays](drafts-go-by-the-relays.md) | A third off the leader's work, and 180 ms off a change's wait |
 | [A successor finishes the work](a-successor-finishes-the-work.md) | A tick in which the leader dies takes 330 to 790 ms, where it took 780 to 1,140 |
 | [A reading of the quick fail-over](a-reading-of-the-quick-fail-over.md) | Two ways to two stamps and two lesser faults, which no storm had found. The model now has rule 16 |
@@ -212,6 +212,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [Which server to believe](which-server-to-believe.md) | After `halden serial`, a server is believed by its name or its records, and not by its serial |
 | [Who relies on a name](who-relies-on-a-name.md) | An index lets the gate count exactly the delegations that a change strands |
 | [A guard on the way out](a-guard-on-the-way-out.md) | A TUN device takes the resolver's packets. For a server that it does not know, the guard asks a right one, so it needs no state |
+| [Where the guard gets the addresses of servers](where-the-guard-gets-addresses.md) | It no longer asks the resolver as a client |
+| [Setup goes back](setup-goes-back.md) | A run leaves a working resolver, or changes nothing |
 | [Setting the guard up](setting-the-guard-up.md) | One command for four resolvers, in place of six files. The trust anchor follows only keys that it has signed, or that the parent lists |
 | [A forger's try](a-forgers-try.md) | The registry's key alone did not get past a running guard. Cached denials, fallbacks and a lost lock did, and one second in Knot Resolver still does |
 | [What Unbound may cache](what-unbound-may-cache.md) | It goes round a stub zone by what it has cached, so it is not told that |

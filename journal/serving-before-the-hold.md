@@ -1,5 +1,7 @@
 # Serving before the hold
 
+*Overtaken: a served certificate could be lost with the replicas' site, so [it is held first again](bugs/F5003-a-served-certificate-is-lost.md).*
+
 **The problem.** A certificate was served only once enough witnesses had it on disk. That hold took 47 ms of a quiet tick's 271 in the simulator, 120 ms with real processes, and 890 of the 2,970 ms of the worst case.
 To make it even that quick, the leader asked 740 witnesses, and each of them synced.
 
