@@ -143,7 +143,8 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		differences = append(differences, m.view.signedAsBefore(differences)...)
 	}
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
-	spoilt := signer.spoilt(differences, made)
+	when := sync.OnceValue(func() period { return periodOf(ctx, m.Client, e, m.stamped) })
+	spoilt := signer.spoilt(differences, when)
 	for i, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }
 		removed, first := restedOn(d.Removed(), watcher)
@@ -154,7 +155,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		if len(removed)+len(added) == 0 && !(signer.lostKey && len(spoilt[i]) > 0) {
 			continue
 		}
-		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step, Text: describeSpoilt(spoilt[i])}
+		event := Event{Kind: Change, Number: e.Number, Name: d.Name.String(), Step: step, Text: describeSpoilt(spoilt[i], when)}
 		alarming := losesLastServer(d) || len(spoilt[i]) > 0
 		if expected := m.Expected[d.Name]; expected != nil && !expected.departs(&event, d.Name, d.New) && !alarming {
 			continue
@@ -166,6 +167,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		event.Removed, event.Added = zone.Lines(d.Name, removed), zone.Lines(d.Name, added)
 		m.reportChange(d.Name, event)
 	}
+	m.noteStamp(e.Certificate)
 	m.showZone()
 	return made
 }

@@ -12,7 +12,7 @@ import (
 // Follow is pause and then [Monitor.Pass], and meanwhile reports on each statement as it comes. It does so
 // also while the servers are compared, so one that hangs delays no report. pause runs on another goroutine.
 func (m *Monitor) Follow(ctx context.Context, pause func()) error {
-	m.noteLostMark()
+	m.noteMark()
 	following, stop := context.WithCancel(ctx)
 	surveyed := make(chan []client.View, 1)
 	go func() {

@@ -91,6 +91,7 @@ type Monitor struct {
 	Reached func(number uint64, zone *snapshot.Snapshot)
 
 	at          cosign.Checkpoint        // of the last statement that was reported on
+	stamped     *cosign.Certificate      // see [Monitor.noteStamp]
 	view        *view                    // of its snapshot; nil before the first pass
 	since       map[snapshot.Name]uint64 // in a light monitor, for each name that it keeps, the statement of its proof, or unproved
 	loadedNames string                   // the file of names that came with the place, until takeNames has read it
@@ -116,11 +117,15 @@ const patience = 2 * time.Minute
 // Pass compares the servers, and reports what has happened up to the highest statement
 // that is known. An error means that the owner cannot be told that all is well.
 func (m *Monitor) Pass(ctx context.Context) error {
-	m.noteLostMark()
+	m.noteMark()
 	return m.conclude(ctx, m.Client.Survey(ctx))
 }
 
-func (m *Monitor) noteLostMark() { m.lostMark = m.lostMark || m.Client.Mark() == nil }
+// noteMark comes before the servers move the client's mark.
+func (m *Monitor) noteMark() {
+	m.lostMark = m.lostMark || m.Client.Mark() == nil
+	m.noteStamp(m.Client.Mark())
+}
 
 // conclude is the rest of a pass, once the servers have been compared.
 func (m *Monitor) conclude(ctx context.Context, views []client.View) error {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"crypto/ed25519"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
@@ -99,7 +101,12 @@ func TestAnOptionalRecordMustComeWithAValidSignature(t *testing.T) {
 }
 
 // F5384: the signature has begun by the time at which the monitor reads the statement, with a later one's certificate.
-func TestASignatureIsJudgedAtItsStatementsTime(t *testing.T) {
+func TestASignatureIsJudgedAtItsStatementsTime(t *testing.T) { playEarlySignature(t, false) }
+
+// F5388
+func TestAWithheldCertificateExcusesNoSignature(t *testing.T) { playEarlySignature(t, true) }
+
+func playEarlySignature(t *testing.T, withheld bool) {
 	first, edits := signedDS(time.Now().AddDate(0, 0, 30))
 	record := testnet.Must(dns.NewRR(strings.TrimPrefix(edits[0], "add ")))
 	early := testnet.Must(dns.NewRR(strings.TrimPrefix(edits[1], "add "))).(*dns.RRSIG)
@@ -109,11 +116,17 @@ func TestASignatureIsJudgedAtItsStatementsTime(t *testing.T) {
 	log, got := testlog.New(network), ""
 	log.Age = 30 * time.Minute
 	log.PublishBatch(zone.FirstChanges(first), nil)
-	m := monitorOf(log.Serve(t), nil, false, "\x04bank\x04test\x00")
-	testnet.Must(0, m.Pass(t.Context()))
+	server, store := http.NewServeMux(), client.Folder(t.TempDir())
+	server.Handle("/", testlog.Handler(log.Config()))
+	if withheld {
+		server.Handle("/certificate/", http.NotFoundHandler())
+	}
+	url := testlog.Serve(t, server)
+	testnet.Must(0, monitorOf(url, store, false, "\x04bank\x04test\x00").Pass(t.Context()))
 	log.Publish("replace " + early.String())
 	log.Age = 0
 	log.Grow(300)
+	m := monitorOf(url, store, false, "\x04bank\x04test\x00")
 	m.Report = func(e Event) { got += e.String() }
 	testnet.Must(0, m.Pass(t.Context()))
 	if !strings.Contains(got, "DS records have no valid signature") {

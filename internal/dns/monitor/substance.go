@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/miekg/dns"
 
@@ -23,7 +22,7 @@ func ofSubstance(records []snapshot.Record, spoilt []uint16) []snapshot.Record {
 	})
 }
 
-func describeSpoilt(spoilt []uint16) string {
+func describeSpoilt(spoilt []uint16, when func() period) string {
 	if len(spoilt) == 0 {
 		return ""
 	}
@@ -31,7 +30,11 @@ func describeSpoilt(spoilt []uint16) string {
 	for _, rrtype := range spoilt {
 		types = append(types, dns.Type(rrtype).String())
 	}
-	return "Its " + strings.Join(types, " and ") + " records have no valid signature."
+	text := "Its " + strings.Join(types, " and ") + " records have no valid signature"
+	if p := when(); !p.from.Equal(p.by) {
+		text += " if the statement is as early as " + p.from.UTC().Format(StampLayout) + ". No server gives its own certificate, which would date it"
+	}
+	return text + "."
 }
 
 // losesKey reports whether a difference takes a key from an apex. That may spoil the signatures of names that have not changed.
@@ -118,16 +121,16 @@ func (k *keyring) mustSign(name snapshot.Name, rrtype uint16) bool {
 	return true
 }
 
-// spoilt returns, for each difference, the types that it leaves without a valid signature. made gives the
-// statement's time, which may take a request. It uses all processors, since a new signing changes every name.
-func (s signer) spoilt(differences []snapshot.Difference, made func() time.Time) [][]uint16 {
+// spoilt returns, for each difference, the types that it leaves without a valid signature. when
+// may take a request. It uses all processors, since a new signing changes every name.
+func (s signer) spoilt(differences []snapshot.Difference, when func() period) [][]uint16 {
 	spoilt := make([][]uint16, len(differences))
 	workers := min(runtime.GOMAXPROCS(0), len(differences))
 	var working sync.WaitGroup
 	for first := range workers {
 		working.Go(func() {
 			for i := first; i < len(differences); i += workers {
-				spoilt[i] = s.spoiltBy(differences[i], made)
+				spoilt[i] = s.spoiltBy(differences[i], when)
 			}
 		})
 	}
@@ -135,7 +138,7 @@ func (s signer) spoilt(differences []snapshot.Difference, made func() time.Time)
 	return spoilt
 }
 
-func (s signer) spoiltBy(d snapshot.Difference, made func() time.Time) []uint16 {
+func (s signer) spoiltBy(d snapshot.Difference, when func() period) []uint16 {
 	var changed []uint16
 	for _, r := range slices.Concat(d.Removed(), d.Added()) {
 		changed = append(changed, r.Type, r.Covers())
@@ -146,11 +149,11 @@ func (s signer) spoiltBy(d snapshot.Difference, made func() time.Time) []uint16 
 		}
 	}
 	slices.Sort(changed)
-	return slices.DeleteFunc(slices.Compact(changed), func(rrtype uint16) bool { return !s.spoils(d, rrtype, made) })
+	return slices.DeleteFunc(slices.Compact(changed), func(rrtype uint16) bool { return !s.spoils(d, rrtype, when) })
 }
 
 // spoils counts a signature that is only out of date if the zone's were in date. Otherwise an old zone is being replayed.
-func (s signer) spoils(d snapshot.Difference, rrtype uint16, made func() time.Time) bool {
+func (s signer) spoils(d snapshot.Difference, rrtype uint16, when func() period) bool {
 	isNew := !has(d.Old, rrtype)
 	switch {
 	case !has(d.New, rrtype):
@@ -163,16 +166,20 @@ func (s signer) spoils(d snapshot.Difference, rrtype uint16, made func() time.Ti
 	apex, after := s.after.keysFor(d.Name)
 	_, before := s.before.keysFor(d.Name)
 	switch {
-	case len(before)+len(after) == 0 || after.Validate(d.Name, d.New, rrtype, made()):
+	case len(before)+len(after) == 0 || validThroughout(after, d, rrtype, when()):
 		return false
 	case !isNew && !before.HaveSigned(d.Name, d.Old, rrtype):
 		return false
 	case !after.HaveSigned(d.Name, d.New, rrtype):
 		return true
 	case isNew:
-		return after.Validate(apex, s.after.zone.Lookup(apex), dns.TypeDNSKEY, made())
+		return after.Validate(apex, s.after.zone.Lookup(apex), dns.TypeDNSKEY, when().by)
 	}
-	return before.Validate(d.Name, d.Old, rrtype, made())
+	return before.Validate(d.Name, d.Old, rrtype, when().by)
+}
+
+func validThroughout(keys zone.ApexKeys, d snapshot.Difference, rrtype uint16, p period) bool {
+	return keys.Validate(d.Name, d.New, rrtype, p.by) && (p.from.Equal(p.by) || keys.Validate(d.Name, d.New, rrtype, p.from))
 }
 
 func hasSignature(records []snapshot.Record, rrtype uint16) bool {
