@@ -692,35 +692,47 @@ func TestTheLogCannotReferToTheZonesOwnServers(t *testing.T) {
 	}
 }
 
-// F5422
+// F5422, F5373, F5375
 func TestTheResolverGetsASignedDomainOrAnOptOutAboveIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench("tld.")
-		types := "covers"
-		b.zones[0].log = sourceFunc(func(name string, _ uint16) *dns.Msg {
-			if name != "co.tld." {
-				return reply("|", "bank.co.tld. NS ns.bank.co.tld.", "bank.co.tld. DS 1 13 2 00", "|", "ns.bank.co.tld. A "+bankServer)
+		types, ds := "covers", []string{"bank.co.tld. DS 1 13 2 00"}
+		b.zones[0].log = sourceFunc(func(name string, rrtype uint16) *dns.Msg {
+			switch {
+			case name == "co.tld.":
+				m := reply("AA", "|", nsec3("tld.", optOut, 0, name, types))
+				m.Ns[0].Header().Ttl = 0
+				return m
+			case rrtype == dns.TypeDS:
+				return reply(ds...)
 			}
-			m := reply("AA", "|", nsec3("tld.", optOut, 0, name, types))
-			m.Ns[0].Header().Ttl = 0
-			return m
+			return reply("|", "bank.co.tld. NS ns.bank.co.tld.", "bank.co.tld. DS 1 13 2 00", "|", "ns.bank.co.tld. A "+bankServer)
 		})
 		b.serve(bankServer, "AA")
-		expectDenial := func(want int) {
+		expect := func(when, server, question string, want int) {
 			t.Helper()
-			if have := b.get(parentServer, "co.tld. DS"); have.Rcode != want {
-				t.Errorf("the question for the DS record gets %s", summary(have))
+			if have := b.get(server, question); have.Rcode != want {
+				t.Errorf("%s, %s gets %s", when, question, summary(have))
 			}
 		}
-		expectDenial(dns.RcodeSuccess)
-		b.expect(t, bankServer, "www.bank.co.tld.", "SERVFAIL")
-		time.Sleep(denialLingers)
-		b.expect(t, bankServer, "www.bank.co.tld.", "NOERROR", bankServer)
+		const denial, answer = "co.tld. DS", "www.bank.co.tld."
+		expect("at first", parentServer, denial, dns.RcodeSuccess)
 		time.Sleep(time.Hour)
-		expectDenial(dns.RcodeServerFailure)
+		expect("while the chain opts out", bankServer, answer, dns.RcodeServerFailure)
+
 		types = ""
-		expectDenial(dns.RcodeSuccess)
-		b.expect(t, bankServer, "www.bank.co.tld.", "NOERROR", bankServer)
+		expect("once the name has its link", bankServer, answer, dns.RcodeSuccess)
+		expect("once the name has its link", parentServer, denial, dns.RcodeSuccess)
+
+		types = "covers"
+		time.Sleep(time.Hour)
+		expect("after the domain's answer", parentServer, denial, dns.RcodeServerFailure)
+		ds = nil
+		expect("once the domain is unsigned", parentServer, denial, dns.RcodeSuccess)
+
+		types = ""
+		time.Sleep(30 * time.Second)
+		expect("while a resolver may go by the denial", bankServer, answer, dns.RcodeServerFailure)
 	})
 }
 
