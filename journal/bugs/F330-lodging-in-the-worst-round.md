@@ -44,3 +44,4 @@ The worst is a death just before the certificate, which took 2,945 ms. `failover
 **Still open.** It came back once certificates [waited for their holders](F5003-a-served-certificate-is-lost.md) again. `a-replica-away-in-the-worst-round` has two late ticks of 15, the worst of 3,213 ms.
 `failover-after-an-early-turn` takes 3,447 ms, and `failover-late-after-an-early-turn` 3,192. All three are expected to fail.
 So is the case of `TestBugDetoursMakeTicksLate` in which packets are passed on: one tick of 12 takes 3.1 s.
+So is `TestBugChunksOverfillThePacedLink` with 2,000 witnesses, whose first tick takes 3.0 to 3.15 s.

@@ -11,6 +11,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
@@ -101,6 +102,9 @@ func TestBugOneGreedyWitnessStopsEveryBatch(t *testing.T) {
 // Raft all wait 100 ms and are dropped. The rest is the worst case of internal/protocol/README.md.
 func TestBugChunksOverfillThePacedLink(t *testing.T) {
 	long(t)
+	if large(t) && knownbug.Open(t, "F330", `^the tick at \d+ s waited 3[0-4]\d\d ms; covered: true$`) {
+		return
+	}
 	t.Parallel()
 	for name, perSecond := range map[string]int{"control": 0, "one greedy witness": 400} {
 		t.Run(name, func(t *testing.T) {
@@ -127,7 +131,7 @@ func TestBugChunksOverfillThePacedLink(t *testing.T) {
 // requireOnTimeAfterTheTurn is for the worst round of 2,000 witnesses, whose paths turn slow just before the first tick.
 func requireOnTimeAfterTheTurn(t *testing.T, r *report.Report) {
 	t.Helper()
-	t.Logf("waits %+v", r.Publish)
+	fmt.Fprintf(t.Output(), "waits %+v\n", r.Publish)
 	for _, tick := range r.Ticks {
 		if !tick.Covered || tick.Wait > report.Of(scenario.Deadline) {
 			t.Errorf("the tick at %v s waited %v; covered: %v", tick.At, tick.Wait, tick.Covered)
