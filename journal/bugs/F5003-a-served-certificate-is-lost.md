@@ -6,7 +6,7 @@
 
 **Cause.** A certificate was [served once most replicas had synced it](../serving-before-the-hold.md), while the request to hold it was still on its way to the witnesses.
 
-**Fix.** It is served, and its changes are confirmed, only once it is held, as in 0.7.1. All that early service needed has gone too: a leader's holding of its head, a claim's signing of a served statement again,
+**Fix.** It is served, and its changes are confirmed, only once it is held, as in 0.7.1. What early service needed has gone too: a leader's holding of its head,
 the standbys' reports of their syncs, and the model of all that. The simulator demands again that every served certificate is held.
 
 **Cost.** Simulated, for 20 s, in ms:
@@ -22,7 +22,7 @@ In `steady` the leader's work for a statement rises from 62 to 81 ms, and from 8
 
 In the worst round ticks are late again: see [F82](F82-a-fail-over-at-the-edge.md) and [F330](F330-lodging-in-the-worst-round.md).
 
-**During an upgrade.** An upgraded standby reports no sync, so a leader of 0.8.0 serves early only while most replicas run 0.8.0. If those all fail just then, an upgraded replica that has heard of the statement waits for one of them.
+**During an upgrade.** An upgraded standby reports no sync, so a leader of 0.8.0 serves early only while most replicas run 0.8.0. If those all fail just then, an upgraded replica has the statement signed again, as 0.8.0 would ([F5390](F5390-two-faults-of-the-fixes.md)).
 
 **Rejected.** Waiting for every replica's disk does not help, since one site can have them all, and no signer could give the certificate meanwhile.
 

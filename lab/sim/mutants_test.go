@@ -68,7 +68,6 @@ var mutants = []mutant{
 	}},
 	{"a lone replica claims", LastReplica, "nothing was published", []edit{returns("protocol/authority/election/candidacy.go", "standsStill", "false")}},
 	{"rule 15: a certificate waits until it is held", Stories, "is not held", []edit{{"protocol/authority/release.go", `return l.Held\(\) && `, "return "}}},
-	{"a new leader gives no head before what it adopted", Stories, "as the newest", []edit{{"protocol/authority/leader.go", `, given: term.Adopted`, ""}}},
 	{"a holder syncs the certificate", Stories, "holds certificate", []edit{{"protocol/witness/certificates/take.go", ` && l.ledger.Sync\(\) == nil`, ""}}},
 	{"a vote pins its draft", Stories, "has lost its changes", []edit{unpinned}},
 	{"the leader checks a tag", Relayed, "witnesses have", []edit{{"protocol/wire/relaying.go", `return hmac.Equal\(t\[:\], other\[:\]\)`, "return true"}}},
@@ -97,6 +96,10 @@ type shortcut struct {
 }
 
 var shortcuts = []shortcut{
+	{dir: "protocol/authority", test: "TestASuccessorGivesNoHeadBeforeWhatItHasAdopted", mutant: mutant{
+		name: "shortcut: a new leader gives a head before what it adopted", shows: "as the newest",
+		edits: []edit{{"protocol/authority/leader.go", `, given: term.Adopted`, ""}},
+	}},
 	{dir: "protocol/authority", test: "TestServedCertificatesOutlastEveryReplicasDisk", mutant: mutant{
 		name: "shortcut: no hold", shows: "was served, and is on the disks of only",
 		edits: []edit{

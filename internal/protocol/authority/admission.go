@@ -142,10 +142,12 @@ func (r *Replica) onForward(from core.Peer, m *wire.Forward) {
 		}
 		if err := r.obstacleTo(c); err != nil {
 			r.tell(by, m.Sent, err)
-		} else if r.judgesAnew(c, by, m.Sent) && !r.inbox.HasNoRoomFor(&c.Change) && !d.senders.IsLate(r.now, from, m.Sent, c.ID) {
+		} else if r.judgesAnew(c, by, m.Sent) && !r.inbox.HasNoRoomFor(&c.Change) {
 			c.Tell = func(err error) { r.tell(by, m.Sent, err) }
-			d.senders.HearCopy(r.now, from, &sent)
-			d.gate.Offer(c)
+			counts := d.senders.HearCopy(r.now, from, m.Sent, &sent)
+			if counts {
+				d.gate.Offer(c)
+			}
 		}
 	}
 	r.again()
@@ -169,7 +171,8 @@ func (r *Replica) senderOf(c *intake.Change) senders.State {
 // tellWhetherAtGate answers [Replica.AskGate].
 func (r *Replica) tellWhetherAtGate(by asker, echo time.Duration, id [16]byte) {
 	d := &r.leading.admission
-	if r.inbox.Has(id) || d.gate.Has(id) && (!d.takesNew || d.senders.MayWaitFor(r.now, id)) {
+	isAtGate := d.gate.Has(id) && (!d.takesNew || d.senders.MayWaitFor(r.now, id))
+	if isAtGate || r.inbox.Has(id) || d.senders.AwaitsCopy(r.now, id) && !r.hasTaken(id) {
 		r.tell(by, echo, errUnjudged)
 		return
 	}

@@ -180,8 +180,9 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 		return nil
 	}
 	c.HearReplica(r.env.Self, r.standby.Standing(c.Ballot))
+	c.BesideEarlyService = r.spoken.version == servesEarly
 	f := c.Resolve(source{r, c}, r.head, r.config.Replicas, r.now)
-	if f == nil || r.headIsUnheldCertificate() || !r.coversKnown(f) || !r.hasFolders(f) || !r.chooseOrders(f) {
+	if f == nil || r.headIsUnheldCertificate() || !r.coversKnown(c, f) || !r.hasFolders(f) || !r.chooseOrders(f) {
 		return nil
 	}
 	leftovers, ready := r.fetchLeftovers(f)
@@ -209,8 +210,8 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 // coversKnown reports whether the findings lead to the newest statement that is known to be certified.
 // Within a window of that, the statements may be at hand only as reports: whoever showed it need not give the rest.
 // If they do not, the ledger must get there, even if that statement is pending: later orders may hide the plan that has it.
-func (r *Replica) coversKnown(f *paxos.Findings) bool {
-	if r.head.Number >= r.known {
+func (r *Replica) coversKnown(c *claiming, f *paxos.Findings) bool {
+	if r.head.Number >= r.known || min(r.head.Number+c.MayCertifyAgain(r.now), f.Lodged) >= r.known {
 		return true
 	}
 	i := r.known - r.head.Number - 1

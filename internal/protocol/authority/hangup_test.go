@@ -146,3 +146,19 @@ func TestACopyThatIsHeldUpUndoesNothing(t *testing.T) {
 		})
 	}
 }
+
+// F5391. Each question is answered before the standby's next copy has crossed its slow link.
+func TestAskingForAReceiptKeepsNoChangeOut(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, far := n.leader(), n.followers()[0]
+	far.delay = 75 * time.Millisecond
+	n.Run(2 * time.Second)
+	c := n.change("a")
+	n.denies(leader, c)
+	n.begin(far, c)
+	n.await(3*time.Second, "the change to be published", func() bool {
+		n.denies(leader, c)
+		return n.numberOf(c) != 0
+	})
+	n.acked = append(n.acked, c)
+}

@@ -127,3 +127,62 @@ func TestAServedCertificateOutlastsItsSite(t *testing.T) {
 		return last.head() > number && bytes.Equal(again, served)
 	})
 }
+
+// F5390. The two others run 0.8.0, and say that a statement is served. They fail before any witness has its certificate.
+func TestAnUpgradedReplicaHasACertificateThatDiedWithOlderOnesMadeAgain(t *testing.T) {
+	n := newNetwork(t, 3)
+	leader, other, last := n.leader(), n.followers()[0], n.followers()[1]
+	var number uint64
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.Keepalive:
+			if from != last.peer {
+				m.Release.Version = 8
+			}
+		case *wire.Beat:
+			_, isStamped := n.stamped[number]
+			if isStamped {
+				m.Head = number
+			}
+		case *wire.Plan:
+			return to == last.peer && len(m.Pending) > 0 && m.Pending[0].Certificate != nil && number != 0
+		}
+		return number != 0 && (givesCertificate(to, m) || to == last.peer && is[*wire.Entries](m))
+	}
+	n.untilPhase(700 * time.Millisecond)
+	number = n.head() + 1
+	n.Run(800 * time.Millisecond)
+	if last.head() >= number || last.Published() != number {
+		t.Fatalf("the last replica has %d, and knows of %d", last.head(), last.Published())
+	}
+	n.kill(leader, other)
+	n.drop = nil
+	n.await(15*time.Second, "the log to go on", func() bool { return last.head() > number })
+}
+
+// Witnesses serve a certificate as soon as they are given it. No standby has heard of this one.
+func TestASuccessorGivesNoHeadBeforeWhatItHasAdopted(t *testing.T) {
+	n := newNetwork(t, 3)
+	n.untilNewestVersion()
+	old, number := n.leader(), n.head()+1
+	n.drop = func(from, to core.Peer, m wire.Message) bool {
+		p, plans := m.(*wire.Plan)
+		return plans && len(p.Pending) > 0 && p.Pending[0].Certificate != nil || !from.IsReplica() && to.IsReplica() && to != old.peer
+	}
+	n.await(2*time.Second, "a witness to serve it", func() bool { return n.witnesses["w0"].Ledger().Head().Number == number })
+	n.silenceWitnesses()
+	n.kill(old)
+	for range 100 {
+		for _, r := range n.running() {
+			r.ConfirmHead(func(err error) {
+				if err == nil && r.head() < number {
+					t.Errorf("%s gave statement %d as the newest, after %d was served", r.peer, r.head(), number)
+				}
+			})
+			n.Wake(r.peer)
+		}
+		n.Run(20 * time.Millisecond)
+	}
+	n.drop = nil
+	n.recovers()
+}

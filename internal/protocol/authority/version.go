@@ -11,6 +11,9 @@ import (
 	"halden.example/halden/internal/store/disk"
 )
 
+// servesEarly is the version of 0.8.0, the one release that serves a certificate before it is held.
+const servesEarly = 8
+
 const spokenFile, spokenFormat = "spoken", "halden-spoken/v1"
 
 // spoken is the newest version that every listed replica was last known to speak. It is in a file,

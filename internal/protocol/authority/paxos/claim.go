@@ -32,6 +32,9 @@ type Source interface {
 
 // A Claim gathers the answers to one ballot. With a sub-ballot it is a hand-down, which asks no witness.
 type Claim struct {
+	// BesideEarlyService is the replica's word that another runs 0.8.0: see [Claim.MayCertifyAgain].
+	BesideEarlyService bool
+
 	Ballot, Renews wire.Ballot
 	Roster         *cosign.Roster
 	Began          time.Time
@@ -266,7 +269,7 @@ func (c *Claim) Resolve(src Source, head *ledger.Tip, listed []core.Peer, now ti
 		c.askAgain(f.Edition.Recall)
 		return nil
 	}
-	if head.Number < max(plan.Head, f.Edition.Head) || !c.findChain(src, f, head, counted, now) {
+	if head.Number+c.MayCertifyAgain(now) < plan.Head || head.Number < f.Edition.Head || !c.findChain(src, f, head, counted, now) {
 		return nil
 	}
 	if c.IsHandDown() {

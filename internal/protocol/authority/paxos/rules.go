@@ -25,6 +25,8 @@ const (
 	smallRoster = 100
 	// stragglersFor is five more questions, and the longest round trip of a witness that is able.
 	stragglersFor = 1500 * time.Millisecond
+	// certificateFor is how long a claim looks for the newest certificate that a replica of 0.8.0 has served.
+	certificateFor = 2 * stragglersFor
 )
 
 // Rule 3: a claim needs the answers of a threshold of witnesses, with no time-out. An answer counts only once the leader has all that it names.
@@ -118,6 +120,15 @@ func askedInTime(knew wire.Rank, found wire.Edition) bool { return !found.Recall
 
 // Rule 14: only a firm ballot confirms an order or tells a refusal. No lower one can lodge a draft after its claim, whichever release it runs.
 func isFirm(wide, heardMost bool) bool { return wide || heardMost }
+
+// MayCertifyAgain is rule 15's exception. It returns how many served statements the claim may take over without their certificates, if it
+// finds them stamped. Replicas of 0.8.0 serve the newest before it is held, so it may have been only on those that are gone.
+func (c *Claim) MayCertifyAgain(now time.Time) uint64 {
+	if !c.BesideEarlyService || c.IsHandDown() || now.Sub(c.Began) < certificateFor {
+		return 0
+	}
+	return 1
+}
 
 // IsMost reports whether some are over half of all.
 func IsMost(some, all int) bool { return 2*some > all }

@@ -24,6 +24,8 @@ const (
 	freshFor = time.Second
 	// endedFor outlasts every copy that is fresh.
 	endedFor = 5 * time.Second
+	// awaitedFor spans several copies of an open request.
+	awaitedFor = 2 * time.Second
 	// repeatWithin is how long a sender may take to come back, and upload its change again.
 	repeatWithin = time.Minute
 )
@@ -54,11 +56,12 @@ type Config struct {
 
 // Senders is a deterministic part of a leader.
 type Senders struct {
-	config Config
-	byID   map[[16]byte][]lastCopy
-	ended  map[Request]time.Time  // when the leader was told
-	denied map[[16]byte]time.Time // when it last said that no such change waits
-	since  time.Time              // an earlier leader may have said so of any change until then
+	config     Config
+	byID       map[[16]byte][]lastCopy
+	ended      map[Request]time.Time  // when the leader was told
+	denied     map[[16]byte]time.Time // when it last said that no such change waits
+	passedOver map[[16]byte]time.Time // when that last shut a copy out
+	since      time.Time              // an earlier leader may have said so of any change until then
 }
 
 // A lastCopy is the newest of one request.
@@ -71,34 +74,42 @@ type lastCopy struct {
 
 // New is for a replica that begins to lead.
 func New(c Config, now time.Time) *Senders {
-	return &Senders{config: c, byID: map[[16]byte][]lastCopy{}, ended: map[Request]time.Time{}, denied: map[[16]byte]time.Time{}, since: now}
+	return &Senders{
+		config: c, since: now, byID: map[[16]byte][]lastCopy{}, ended: map[Request]time.Time{},
+		denied: map[[16]byte]time.Time{}, passedOver: map[[16]byte]time.Time{},
+	}
 }
 
-// IsLate reports whether a copy of a change may be of a request that has long ended, or whose sender has been told that it has.
-// sent is by the steady clock of the replica from which it comes.
-func (s *Senders) IsLate(now time.Time, from core.Peer, sent time.Duration, id [16]byte) bool {
-	if from == s.config.Self {
-		return false
-	}
+// HearCopy notes a change that a replica has forwarded, and reports whether it counts. A copy does not if its request may have
+// long ended, or its sender have been told so. sent is by the steady clock of that replica.
+func (s *Senders) HearCopy(now time.Time, from core.Peer, sent time.Duration, c *wire.Change) bool {
 	n, _ := s.config.Peers.Last(from)
-	sinceKeepalive := sent - n.Sent
-	if sinceKeepalive.Abs() > time.Hour { // they are of two processes
-		return true
+	if from != s.config.Self {
+		sinceKeepalive := sent - n.Sent
+		isOfThatProcess := sinceKeepalive.Abs() < time.Hour
+		earliest := n.AsOf.Add(sinceKeepalive)
+		if !isOfThatProcess || now.Sub(earliest) > freshFor+n.Trip || earliest.Before(s.since) {
+			return false
+		}
+		if earliest.Before(s.denied[c.ID]) {
+			s.passedOver[c.ID] = now
+			return false
+		}
 	}
-	earliest := n.AsOf.Add(sinceKeepalive)
-	return now.Sub(earliest) > freshFor+n.Trip || earliest.Before(s.since) || earliest.Before(s.denied[id])
+	fresh := lastCopy{Request{from, c.Seq}, c.Attempt, n.Life, now}
+	others := slices.DeleteFunc(s.byID[c.ID], func(old lastCopy) bool { return old.Request == fresh.Request })
+	s.byID[c.ID] = append(others, fresh)
+	return true
+}
+
+// AwaitsCopy reports whether a denial has just shut a copy out. If its request is open, the next must not meet another denial.
+func (s *Senders) AwaitsCopy(now time.Time, id [16]byte) bool {
+	at, found := s.passedOver[id]
+	return found && now.Sub(at) < awaitedFor
 }
 
 // Deny notes that a sender is told that no change with that ID waits. A copy that is sent afterwards is taken as any other.
 func (s *Senders) Deny(now time.Time, id [16]byte) { s.denied[id] = now }
-
-// HearCopy notes a change that a replica has forwarded.
-func (s *Senders) HearCopy(now time.Time, from core.Peer, c *wire.Change) {
-	n, _ := s.config.Peers.Last(from)
-	fresh := lastCopy{Request{from, c.Seq}, c.Attempt, n.Life, now}
-	others := slices.DeleteFunc(s.byID[c.ID], func(old lastCopy) bool { return old.Request == fresh.Request })
-	s.byID[c.ID] = append(others, fresh)
-}
 
 // HearEnded takes a replica's word that requests have ended.
 func (s *Senders) HearEnded(now time.Time, from core.Peer, m *wire.Ended) {
@@ -148,6 +159,7 @@ func (s *Senders) stateOf(now time.Time, last lastCopy) State {
 func (s *Senders) Forget(now time.Time, isAtGate func(id [16]byte) bool) {
 	maps.DeleteFunc(s.ended, func(_ Request, toldAt time.Time) bool { return now.Sub(toldAt) > endedFor })
 	maps.DeleteFunc(s.denied, func(_ [16]byte, deniedAt time.Time) bool { return now.Sub(deniedAt) > endedFor })
+	maps.DeleteFunc(s.passedOver, func(_ [16]byte, at time.Time) bool { return now.Sub(at) > awaitedFor })
 	for id, copies := range s.byID {
 		copies = slices.DeleteFunc(copies, func(last lastCopy) bool { return now.Sub(last.cameAt) > repeatWithin })
 		s.byID[id] = copies
