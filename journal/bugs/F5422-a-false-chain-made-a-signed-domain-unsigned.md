@@ -15,7 +15,9 @@ With a wildcard DS record and a span over `bank.tld`, Unbound also gave the wild
 | A DS record at a wildcard | The same |
 | The name in between is opted out | The guard. It lets the resolver have that denial, or the answers of a signed domain below the name, and never both |
 
-**Cost.** Behind a light resolver of an opt-out zone, a name's unsigned domains can fail for a day after the last signed domain below that name has gone. The first signed one can fail for five seconds. A wildcard delegation gets SERVFAIL.
+The first form of the guard's rule went by time alone, and [failed both ways](F5373-the-rule-for-opt-outs-went-by-time.md).
+
+**Cost.** Behind a light resolver, the first signed domain below an opted-out name can fail for a minute. A wildcard delegation gets SERVFAIL.
 
 **Open, and not shown in CI.** By reasoning, Unbound can still deny a domain's DS record to a client, from a false NSEC span, until the second ends. The domain then fails, and no forged answer is believed.
 
