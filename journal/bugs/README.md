@@ -1045,7 +1045,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5340 to F5342](F5340-upgraded-replicas-spoke-what-0.8.0-cannot-read.md) | upgraded replicas sent what 0.8.0 cannot read | fixed |
 | [F5343](F5343-a-locally-signed-zone-failed-after-an-upgrade.md) | a locally signed zone failed after an upgrade | fixed |
 | [F5344](F5344-a-batch-in-columns-outlasted-its-version.md) | a batch was never published after witnesses had gone back to 0.8.0 | fixed |
-| [F5360, F5370](F5360-a-hidden-link-spoke-for-a-registrants-zone.md) | a link at a hidden name spoke for a registrant's zone | fixed |
+| [F5360, F5370, F5374](F5360-a-hidden-link-spoke-for-a-registrants-zone.md) | a link at a hidden name spoke for a registrant's zone | fixed |
 | [F5361](F5361-old-resolvers-hold-back-sound-zones.md) | resolvers of 0.8.0 hold back versions that the gate now passes | fixed |
 | [F5380](F5380-one-alert-that-was-told-to-wait-held-up-all.md) | one alert that was always told to wait held up all later ones | fixed |
 | [F5381](F5381-check-accused-a-server-whose-referral-was-full.md) | `check` accused a server whose referral was full | fixed |
@@ -1055,12 +1055,15 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5385](F5385-a-false-denial-took-a-domain-down.md) | a false NSEC3 signature took an unsigned domain down unreported | fixed |
 | [F5386](F5386-an-optional-record-came-with-a-false-signature.md) | an optional record came with a false signature, unreported | fixed |
 | [F5387](F5387-from-cron-a-long-wait-held-up-all-alerts.md) | from cron, an alert that was told to wait long held up all later ones | fixed |
+| [F5388](F5388-a-withheld-certificate-hid-an-early-signature.md) | a withheld certificate hid a signature that had not yet begun | fixed |
+| [F5390, F5391](F5390-two-faults-of-the-fixes.md) | two faults of the fixes for F5003 and F5301 | fixed |
 | [F5400](F5400-a-promised-hand-down-was-dropped.md) | every replica promised a hand-down that its claimant had dropped | fixed |
 | [F5420](F5420-knot-resolver-failed-beside-an-island.md) | Knot Resolver failed one question in twenty beside an island | fixed |
 | [F5421](F5421-a-test-misread-knot-resolvers-servfail.md) | a test took Knot Resolver's SERVFAIL for a false answer | fixed |
 | [F5422](F5422-a-false-chain-made-a-signed-domain-unsigned.md) | a false chain made a signed domain unsigned behind a light resolver | **open** in part |
 | [F5423](F5423-a-spare-record-spoke-for-a-domain.md) | a spare record made a signed domain unsigned, with a whole copy | fixed |
 | [F5424](F5424-a-false-chain-denies-a-deep-domain.md) | a false chain denies a deep domain behind a light resolver | **open** |
+| [F5425](F5425-another-apex-let-the-registry-answer.md) | an SOA record above the zone let the registry answer for every domain | fixed |
 | [F5460](F5460-no-lie-was-found-under-a-wildcard.md) | `check` found no lie about a name under a wildcard | **open** in part |
 | [F5461](F5461-half-a-list-passed-for-the-whole.md) | half a list of names passed for the whole | fixed |
 | [F5462](F5462-an-empty-edit-excused-a-short-hijack.md) | an edit without effect excused a short hijack in the DNS | **open** in part |
