@@ -22,7 +22,7 @@ In `steady` the leader's work for a statement rises from 62 to 81 ms, and from 8
 
 In the worst round ticks are late again: see [F82](F82-a-fail-over-at-the-edge.md) and [F330](F330-lodging-in-the-worst-round.md).
 
-**During an upgrade.** An upgraded standby reports no sync, so a leader of 0.8.0 serves early only while most replicas run 0.8.0. If those all fail just then, an upgraded replica has the statement signed again, as 0.8.0 would ([F5390](F5390-two-faults-of-the-fixes.md)).
+**During an upgrade.** An upgraded standby reports no sync, so a leader of 0.8.0 serves early only while most replicas run 0.8.0. If those all fail just then, an upgraded replica has the statement signed again, as 0.8.0 would ([F5390](F5390-faults-of-the-fixes.md)).
 
 **Rejected.** Waiting for every replica's disk does not help, since one site can have them all, and no signer could give the certificate meanwhile.
 

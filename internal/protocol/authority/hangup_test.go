@@ -162,3 +162,27 @@ func TestAskingForAReceiptKeepsNoChangeOut(t *testing.T) {
 	})
 	n.acked = append(n.acked, c)
 }
+
+// F5392. The gate keeps its verdict for a repeat, so the request must never count as open again.
+func TestACopyThatComesAfterTheWordOfItsEndRevivesNothing(t *testing.T) {
+	n := slowGateNetwork(t, 3, 2*time.Second)
+	leader, r := n.leader(), n.followers()[0]
+	var last wire.Message
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if is[*wire.Forward](m) {
+			last = m
+		}
+		return false
+	}
+	first := n.largeChange("a")
+	hangUp := n.begin(r, first)
+	n.Run(500 * time.Millisecond)
+	hangUp()
+	n.Run(300 * time.Millisecond)
+	leader.Receive(r.peer, last)
+	n.Wake(leader.peer)
+	n.Run(10 * time.Second)
+	if !n.denies(leader, first) {
+		t.Errorf("the change is known, with the number %d", n.numberOf(first))
+	}
+}

@@ -22,8 +22,8 @@ const (
 	openFor = inbox.Timeout + time.Second
 	// freshFor, and a round trip, is how long a copy may be on its way.
 	freshFor = time.Second
-	// endedFor outlasts every copy that is fresh.
-	endedFor = 5 * time.Second
+	// endedFor outlasts every copy that is fresh, and no copy that came before the word counts as open for longer.
+	endedFor = openFor
 	// awaitedFor spans several copies of an open request.
 	awaitedFor = 2 * time.Second
 	// repeatWithin is how long a sender may take to come back, and upload its change again.
@@ -67,9 +67,10 @@ type Senders struct {
 // A lastCopy is the newest of one request.
 type lastCopy struct {
 	Request
-	attempt wire.Attempt // tells the change from others with its ID
-	life    uint64       // of the replica's process
-	cameAt  time.Time
+	attempt  wire.Attempt // tells the change from others with its ID
+	life     uint64       // of the replica's process
+	cameAt   time.Time
+	isDenied bool // its change has been denied since, which nothing but a new copy undoes
 }
 
 // New is for a replica that begins to lead.
@@ -88,7 +89,8 @@ func (s *Senders) HearCopy(now time.Time, from core.Peer, sent time.Duration, c 
 		sinceKeepalive := sent - n.Sent
 		isOfThatProcess := sinceKeepalive.Abs() < time.Hour
 		earliest := n.AsOf.Add(sinceKeepalive)
-		if !isOfThatProcess || now.Sub(earliest) > freshFor+n.Trip || earliest.Before(s.since) {
+		_, hasEnded := s.ended[Request{from, c.Seq}]
+		if hasEnded || !isOfThatProcess || now.Sub(earliest) > freshFor+n.Trip || earliest.Before(s.since) {
 			return false
 		}
 		if earliest.Before(s.denied[c.ID]) {
@@ -96,7 +98,7 @@ func (s *Senders) HearCopy(now time.Time, from core.Peer, sent time.Duration, c 
 			return false
 		}
 	}
-	fresh := lastCopy{Request{from, c.Seq}, c.Attempt, n.Life, now}
+	fresh := lastCopy{Request{from, c.Seq}, c.Attempt, n.Life, now, false}
 	others := slices.DeleteFunc(s.byID[c.ID], func(old lastCopy) bool { return old.Request == fresh.Request })
 	s.byID[c.ID] = append(others, fresh)
 	return true
@@ -109,7 +111,12 @@ func (s *Senders) AwaitsCopy(now time.Time, id [16]byte) bool {
 }
 
 // Deny notes that a sender is told that no change with that ID waits. A copy that is sent afterwards is taken as any other.
-func (s *Senders) Deny(now time.Time, id [16]byte) { s.denied[id] = now }
+func (s *Senders) Deny(now time.Time, id [16]byte) {
+	s.denied[id] = now
+	for i := range s.byID[id] {
+		s.byID[id][i].isDenied = true
+	}
+}
 
 // HearEnded takes a replica's word that requests have ended.
 func (s *Senders) HearEnded(now time.Time, from core.Peer, m *wire.Ended) {
@@ -147,7 +154,7 @@ func (s *Senders) stateOf(now time.Time, last lastCopy) State {
 		return Open
 	case age > repeatWithin:
 		return Gone
-	case isOwn || hasEnded || age > openFor || n.Life != last.life:
+	case isOwn || hasEnded || last.isDenied || age > openFor || n.Life != last.life:
 		return Ended
 	case age > timing.Silence && !n.Fresh(now):
 		return Unheard
