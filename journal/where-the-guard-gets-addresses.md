@@ -16,4 +16,6 @@ Only the chosen option was built.
 **Which outside replies count.** The guard does not know for which zone the resolver has asked a server. But that zone holds the question's name, so the server may speak for that name and all below it. With QNAME minimisation that covers the usual glue.
 An address of the zone's own servers or an ancestor's is never taken from such a reply, since it would turn the registry's server into the domain's.
 
-**The price.** The addresses are not validated, and neither are the resolver's own. Whoever is on the path to a hoster's servers can misdirect an unsigned domain, as without the guard.
+**What it costs.** `BenchmarkUncachedRate` with Unbound, two runs each on a shared machine, before and after all of this release's changes to the guard: in the zone, 13,400 to 13,500 answers a second became 12,500 to 12,700. The guard's CPU for a name went from 104 to 113 µs to 126 to 133. Outside the zone nothing changed beyond the noise.
+
+**The price in safety.** The addresses are not validated, and neither are the resolver's own. Whoever is on the path to a hoster's servers can misdirect an unsigned domain, as without the guard.

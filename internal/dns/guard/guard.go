@@ -213,7 +213,9 @@ func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 	// If the guard has forgotten such a name, or a deeper zone on a parent, the resolver comes straight back from its referral.
 	last := d.referred.Load()
 	cameBack := last != nil && time.Since(last.at) < repeatWithin
-	if cameBack {
+	// BIND and PowerDNS do not come back. A trace costs the resolver nothing, so it need not wait for that.
+	isTraceable := func(s server) bool { return len(s.glue) == 0 && g.zoneOf(s.name) != nil }
+	if cameBack || r.to != stubAddress && slices.ContainsFunc(d.servers, isTraceable) {
 		await(g.lookUpServers(r, sets, typeOf(r.to)), cacheWait, isChilds)
 	}
 	isRepeat := cameBack && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP

@@ -399,6 +399,16 @@ func TestAReplyThatGivesAParentANameIsOnlyAReasonToAsk(t *testing.T) {
 	}
 }
 
+// F5377: the resolver has the server's address from before the guard's start, and would take a referral for lameness.
+func TestAParentThatServesAChildUnderAnotherDomainsNameIsTraced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench("tld.")
+		b.serve(bankServer, "AA", "dns.bank.tld. A "+parentServer)
+		b.serve(parentServer, "AA", "a.guest.tld. A 192.0.2.1")
+		b.expect(t, parentServer, "a.guest.tld.", "NOERROR a.guest.tld.A", bankServer, parentServer)
+	})
+}
+
 // A parent that serves a zone deeper in a child is asked again, if the guard has forgotten that and refers.
 func TestARepeatedQuestionToAParentIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

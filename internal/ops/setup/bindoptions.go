@@ -31,6 +31,23 @@ func withoutComments(text []byte) []byte {
 	})
 }
 
+// optionsBlock returns what stands between that block's braces. A setting elsewhere holds only for its view.
+func optionsBlock(settings []byte) []byte {
+	block, depth := settings[bindOptions.FindIndex(settings)[1]:], 1
+	for i, c := range block {
+		switch c {
+		case '{':
+			depth++
+		case '}':
+			depth--
+		}
+		if depth == 0 {
+			return block[:i]
+		}
+	}
+	return block
+}
+
 // readBINDFiles adds a file to those that are read, and all that it includes. One that cannot be read is left to BIND's own check.
 func (m Machine) readBINDFiles(path string, read fileSet) {
 	text, err := os.ReadFile(m.path(path))
@@ -64,10 +81,9 @@ func (m Machine) setBINDOptions(s DNSServer, zones []zonePlan, files fileSet) er
 		read[path] = text
 		settings := withoutComments(text)
 		if bindOptions.Match(settings) {
-			optionsFile = path
+			optionsFile, isSet = path, bindSynthesis.Match(optionsBlock(settings))
 		}
 		for _, setting := range bindSynthesis.FindAllSubmatch(settings, -1) {
-			isSet = true
 			if isNeeded && !slices.Contains([]string{"no", "false", "0"}, string(setting[1])) {
 				return fmt.Errorf("a light resolver needs \"synth-from-dnssec no\": change that setting in %s", path)
 			}

@@ -22,6 +22,7 @@ func TestBINDGetsItsOptionOnlyForALightZone(t *testing.T) {
 		{"options { synth-from-dnssec no; };", "", true},
 		{"options { synth-from-dnssec yes; };", "", false},
 		{"options { synth-from-dnssec yes; };", "change that setting in " + path, true},
+		{"options { a { }; }; view v { synth-from-dnssec no; };", "options {" + bindAsks + " a { }; }; view v { synth-from-dnssec no; };", true},
 		{"", "add that to " + bind.config, true},
 	} {
 		m := Machine{Root: t.TempDir()}
