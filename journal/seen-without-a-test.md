@@ -14,6 +14,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5094](bugs/F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | `a-batch-in-a-large-busy-zone-stops-all-other-changes` |
 | [F5095](bugs/F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | `a-whole-zone-never-gets-into-a-busy-one` |
 | [F5096](bugs/F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | `a-refused-zone-stops-all-changes-for-ten-seconds` |
+| [F5305](bugs/F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | `a-longer-interval-lets-a-dated-repeat-be-published-twice` |
 
 ## With no test
 
@@ -44,6 +45,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5093](bugs/F5093-a-failed-export-retired-the-witness.md) | what is left of: an export that failed on a full disk retired the witness |
 | [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls |
 | [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
+| [F5377](bugs/F5377-a-domain-on-the-registrys-server-failed.md) | what is left of: after the guard's restart, a domain on the registry's server failed |
 | [F5422](bugs/F5422-a-false-chain-made-a-signed-domain-unsigned.md) | what is left of: a false chain made a signed domain unsigned behind a light resolver |
 | [F5501](bugs/F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed |
 | [F5502](bugs/F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses |

@@ -8,7 +8,7 @@
 
 **Fix.** With NSEC, the link at the cut decides. If it leads to a name below the cut, the NSEC records there are links like any other: they stay, must be signed, and must close the ring. If it leads past them, they are spare, as before. With NSEC3, a link may have the hash of a hidden name, for which there is a new index. A light resolver denies by such links too. At first any hidden name could have a link, which was unsafe: [F5360](F5360-a-hidden-link-spoke-for-a-registrants-zone.md) has the rule that holds now.
 
-**Left.** F5075 is open for a delegation below a signed domain, for one that is two labels down, and for names below a DNAME record. If PowerDNS links those, each version is refused until their records are removed. No chain is cut.
+**Still open.** F5075 remains for a delegation below a signed domain, for one that is two labels down, and for names below a DNAME record. If PowerDNS links those, each version is refused until their records are removed. No chain is cut. `TestBugADelegationBelowASignedDomainStopsTheZone` shows the first.
 
 **Tried and dropped.** To call a record a link only if a walk from the cut reaches it needs a walk for each hidden name, and a cut may hide thousands. Under the rule that was chosen, a signer that leads its chain below a cut and also leaves an old record there is refused, and loses no record.
 

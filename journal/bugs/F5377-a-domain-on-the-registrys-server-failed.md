@@ -8,6 +8,6 @@
 
 **Fix.** When a parent is asked about a delegation with such a server, the guard traces the name at once, and waits 50 ms for the result.
 
-**What is left,** by reasoning. If the trace takes longer, that first question still fails. For a server's name outside the guarded zones, the guard still waits for a second question within 5 s.
+**Open, and not shown in CI.** By reasoning: if the trace takes longer, that first question still fails. For a server's name outside the guarded zones, the guard still waits for a second question within 5 s.
 
 **Test.** `TestAParentThatServesAChildUnderAnotherDomainsNameIsTraced`.

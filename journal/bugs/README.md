@@ -1005,7 +1005,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5069](F5069-an-alert-lacked-its-proof-under-a-policy.md) | under a policy, an alert lacked its proof | fixed |
 | [F5070](F5070-new-signings-emptied-a-feed.md) | new signings pushed a hijack out of an archive's feed | fixed |
 | [F5071](F5071-alerts-ignored-retry-after.md) | alerts ignored `Retry-After`, and arrived shuffled | fixed |
-| [F5072, F5075](F5072-a-chain-through-hidden-names-was-cut.md) | a chain that led through hidden names was cut | fixed |
+| [F5072, F5075](F5072-a-chain-through-hidden-names-was-cut.md) | a chain that led through hidden names was cut | **open** in part |
 | [F5073](F5073-versions-passed-that-fail-stock-validators.md) | versions passed that fail stock validators | fixed |
 | [F5074](F5074-an-old-key-with-a-new-tag-signed-at-once.md) | an old key with a new tag could sign alone at once | fixed |
 | [F5076](F5076-an-algorithm-rollover-with-cds-records-was-refused.md) | an algorithm rollover with CDS records was refused | fixed |
@@ -1037,6 +1037,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5302](F5302-a-deaf-standby-is-in-touch.md) | a standby that heard nothing counted as in touch | fixed |
 | [F5303](F5303-submit-kept-the-serial-beside-a-removal.md) | `submit` kept the serial beside the removal of an SOA record | fixed |
 | [F5304](F5304-a-question-takes-four-seconds.md) | a question with `?wait=1` took 4 s, not 3 | fixed |
+| [F5305](F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | **open** |
 | [F5320](F5320-a-primary-with-room-for-one-transfer-was-not-followed.md) | a primary with room for one transfer was not followed past a large version | fixed |
 | [F5321](F5321-an-outage-hid-an-outside-witnesss-cosignature.md) | an outage hid an outside witness's last cosignature | fixed |
 | [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | **open** |
@@ -1046,7 +1047,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5343](F5343-a-locally-signed-zone-failed-after-an-upgrade.md) | a locally signed zone failed after an upgrade | fixed |
 | [F5344](F5344-a-batch-in-columns-outlasted-its-version.md) | a batch was never published after witnesses had gone back to 0.8.0 | fixed |
 | [F5360, F5370, F5374](F5360-a-hidden-link-spoke-for-a-registrants-zone.md) | a link at a hidden name spoke for a registrant's zone | fixed |
-| [F5361](F5361-old-resolvers-hold-back-sound-zones.md) | resolvers of 0.8.0 hold back versions that the gate now passes | fixed |
+| [F5361](F5361-old-resolvers-hold-back-sound-zones.md) | resolvers of 0.8.0 hold back versions that the gate now passes | **open** |
+| [F5373, F5375](F5373-the-rule-for-opt-outs-went-by-time.md) | the guard's rule for opt-outs went by time alone | fixed |
+| [F5376](F5376-one-views-setting-passed-for-binds.md) | one view's setting passed for BIND's | fixed |
+| [F5377](F5377-a-domain-on-the-registrys-server-failed.md) | after the guard's restart, a domain on the registry's server failed | **open** in part |
 | [F5380](F5380-one-alert-that-was-told-to-wait-held-up-all.md) | one alert that was always told to wait held up all later ones | fixed |
 | [F5381](F5381-check-accused-a-server-whose-referral-was-full.md) | `check` accused a server whose referral was full | fixed |
 | [F5382](F5382-a-following-monitor-dropped-a-fork.md) | a following monitor found a fork, and dropped the proof | fixed |
@@ -1056,7 +1060,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5386](F5386-an-optional-record-came-with-a-false-signature.md) | an optional record came with a false signature, unreported | fixed |
 | [F5387](F5387-from-cron-a-long-wait-held-up-all-alerts.md) | from cron, an alert that was told to wait long held up all later ones | fixed |
 | [F5388](F5388-a-withheld-certificate-hid-an-early-signature.md) | a withheld certificate hid a signature that had not yet begun | fixed |
-| [F5390, F5391](F5390-two-faults-of-the-fixes.md) | two faults of the fixes for F5003 and F5301 | fixed |
+| [F5390 to F5392](F5390-faults-of-the-fixes.md) | faults of the fixes for F5003 and F5301 | fixed |
 | [F5400](F5400-a-promised-hand-down-was-dropped.md) | every replica promised a hand-down that its claimant had dropped | fixed |
 | [F5420](F5420-knot-resolver-failed-beside-an-island.md) | Knot Resolver failed one question in twenty beside an island | fixed |
 | [F5421](F5421-a-test-misread-knot-resolvers-servfail.md) | a test took Knot Resolver's SERVFAIL for a false answer | fixed |

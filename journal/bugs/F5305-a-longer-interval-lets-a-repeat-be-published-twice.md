@@ -1,0 +1,11 @@
+# F5305: after the interval is made longer, an old repeat is published a second time
+
+**Found by** a model testing the core.
+
+**How it shows.** A log has had over 65,536 changes since one was published. The replicas are restarted with an interval of 2 s in place of 200 ms. That change is repeated over ten minutes after its first copy, with a true `Halden-First-Sent`. It is published again, and undoes any later change to its names. It should get its first receipt, or 503.
+
+**Cause.** `remembersKeys` and the leader's dating of a first copy count past statements by the present interval. The index of receipts goes by the certificates' times, and has already let the key go.
+
+**Open, and not shown in CI.** No fix has been tried. Both could go by the time of the oldest certificate whose keys are kept.
+
+**Test.** The story `a-longer-interval-lets-a-dated-repeat-be-published-twice`, by hand, since it takes eleven minutes.
