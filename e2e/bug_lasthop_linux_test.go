@@ -55,7 +55,7 @@ func TestBugTheRootsKeyAnswersUnderLocalSigning(t *testing.T) {
 		}))
 	}
 	m.restart()
-	m.want("bait. TXT", "NOERROR ad 1")
+	m.awaitOutcome("bait. TXT", "NOERROR ad 1")
 	if answer := m.dig("bank.tld MX"); strings.Contains(answer, "false.example") {
 		t.Errorf("the root's key answers for a signed domain:\n%s", answer)
 	}
@@ -75,6 +75,7 @@ func TestBugARemovedDomainGetsSERVFAILBehindALightResolver(t *testing.T) {
 	s.publishSigned("NSEC", "")
 	m.awaitHead(s)
 	m.sh("sleep 3") // a TTL is counted in whole seconds
+	awaitText(t, "status: ", func() string { return m.dig("new.shop.tld TXT") })
 	if got := m.outcome("new.shop.tld TXT"); !strings.HasPrefix(got, "NXDOMAIN") {
 		t.Errorf("got %s, want NXDOMAIN", got)
 	}

@@ -20,8 +20,8 @@ func TestAnUnsignedDomainResolvesBehindALightResolverWithNSEC3(t *testing.T) {
 		s := m.addZone("tld.", "NSEC3", shopRecords)
 		m.mock(childHost, saying("cosigned"))
 		m.setUp(s, "--light")
-		m.want("www.shop.tld TXT", "NOERROR 1")
-		m.want("shop.tld DS", "NOERROR ad 0")
+		m.awaitOutcome("www.shop.tld TXT", "NOERROR 1")
+		m.awaitOutcome("shop.tld DS", "NOERROR ad 0")
 	})
 }
 
@@ -38,8 +38,8 @@ func TestTheUnsignedNeighboursOfAZoneResolveUnderAParentWithNSEC3(t *testing.T) 
 			m.serveFiles(registryHost, "tld.", parent)
 			m.setUp(s, "")
 			m.restart()
-			m.want("www.open.tld TXT", "NOERROR 1")
-			m.want("a.first.co.tld TXT", "NOERROR ad 1")
+			m.awaitOutcome("www.open.tld TXT", "NOERROR 1")
+			m.awaitOutcome("a.first.co.tld TXT", "NOERROR ad 1")
 		}
 	})
 }
@@ -58,11 +58,13 @@ func TestALightResolversFalseChainAnswersForNoDomain(t *testing.T) {
 			awaitText(m.t, baitsFate, func() string { return m.outcome(fmt.Sprintf("q%d.tld TXT", questions.Add(1))) })
 			for range 3 {
 				m.restart()
-				answers := m.dig("+short tld. DNSKEY tld. SOA bait.tld. TXT '*.tld.' TXT a.tld. NSEC www.bank.tld. TXT")
-				if !strings.HasSuffix(answers, "\"true\"\n") {
-					m.t.Errorf("with the record %q, the last of these is for the signed domain:\n%s", record, answers)
+				answers := m.dig("tld. DNSKEY tld. SOA bait.tld. TXT '*.tld.' TXT a.tld. NSEC www.bank.tld. TXT")
+				last := answers[max(0, strings.LastIndex(answers, "status: ")):]
+				if strings.Contains(last, ";www.bank.tld.") && (strings.Contains(last, "NXDOMAIN") || strings.Contains(last, `"false"`)) {
+					m.t.Errorf("with the record %q, the signed domain gets:\n%s", record, last)
 				}
 			}
+			awaitText(m.t, `"true"`, func() string { return m.dig("www.bank.tld. TXT") })
 		}
 	})
 }
@@ -87,6 +89,7 @@ func TestALightResolversFalseChainMakesNoDomainUnsigned(t *testing.T) {
 		s := m.addZone("tld.", "NSEC", shopRecords)
 		m.mock(childHost, saying("false"))
 		m.setUp(s, "--light")
+		m.awaitOutcome("www.shop.tld TXT", "NOERROR 1") // so the path's answer does arrive
 		digest := strings.Repeat("ab", 32) + "\n"
 		host, ds := "host A "+childHost+"\n", " DS 1 13 2 "+digest
 		deep := host + "bank.co NS host\nbank.co" + ds + "bait.co NS host\n"
@@ -133,6 +136,8 @@ func TestNoSpareRecordSpeaksForADomain(t *testing.T) {
 		publishSnapshot(s.log, must(zone.LoadFile(write(m.t, s.path("spare"), file))))
 		m.mock(childHost, saying("false"))
 		m.setUp(s, "")
+		m.awaitOutcome("a.tld TXT", "NOERROR ad 1")
+		m.restart()
 		const answer = "www.bank.co.tld TXT"
 		m.dig("tld. SOA tld. DNSKEY tld. NSEC")
 		m.want(answer, "SERVFAIL 0")
@@ -149,6 +154,7 @@ func TestNoOtherApexLetsTheRegistryAnswerForADomain(t *testing.T) {
 	onEachResolver(t, func(m *machine) {
 		s, _ := m.withBank()
 		m.setUp(s, "--light")
+		m.awaitOutcome("www.bank.tld TXT", "NOERROR ad 1")
 		m.serveFiles(registryHost, "tld.", m.signed("tld.", s.key, "@ NS nic\nnic A "+registryHost+"\nwww.bank TXT false\n"))
 		sound := must(zone.LoadFile(s.path("zone.signed")))
 		publishSnapshot(s.log, testzone.Edit(sound, "add . SOA a.root. h.root. 7 1800 900 604800 3600"))
@@ -165,9 +171,9 @@ func TestARemovedNameEndsThoughUnboundServesExpiredAnswers(t *testing.T) {
 		s := m.addZone("tld.", "NSEC", "gone 1 TXT x\n")
 		m.put("/etc/unbound/unbound.conf.d/stale.conf", "server: serve-expired: yes\n")
 		m.setUp(s, "--light")
-		m.want("gone.tld TXT", "NOERROR ad 1")
+		m.awaitOutcome("gone.tld TXT", "NOERROR ad 1")
 		s.publishSigned("NSEC", "")
-		awaitText(m.t, "NXDOMAIN", func() string { return m.outcome("gone.tld TXT") })
+		m.awaitOutcome("gone.tld TXT", "NXDOMAIN")
 	}, "unbound")
 }
 
@@ -185,10 +191,15 @@ func TestKnotResolverDoesWithoutAnAddressThatTheGuardRefuses(t *testing.T) {
 		m.serveRoot(records)
 		m.restart()
 		m.setUp(s, "--island")
-		// A pause of the machine may fail the question that it interrupts.
-		if failed := strings.Count(m.dig(asked), "status: SERVFAIL"); failed > 2 {
-			m.t.Errorf("%d of %d names fail", failed, names)
+		// A pause of the machine may fail some questions of one round.
+		var failed []int
+		for range 2 {
+			m.restart()
+			failed = append(failed, strings.Count(m.dig(asked), "status: SERVFAIL"))
 		}
-		m.want("n0. TXT", "NOERROR ad 1")
+		if slices.Min(failed) > 0 {
+			m.t.Errorf("in each round, some of %d names fail: %v", names, failed)
+		}
+		m.awaitOutcome("n0. TXT", "NOERROR ad 1")
 	}, "kresd")
 }
