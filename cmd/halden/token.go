@@ -165,7 +165,7 @@ func tokenRevoke() *cobra.Command {
 				return cmp.Or(unsure, fmt.Errorf(`there is no token called %s, and none was revoked lately: spell it as "halden token list" does`, args[0]))
 			}
 		}
-		cmd.PrintErrf("%s is revoked. Changes that are waiting already may still be published.\n", args[0])
+		cmd.PrintErrf("%s is revoked. Its changes in a statement that is being signed may still be published.\n", args[0])
 		return errors.Join(err, kept)
 	})
 }

@@ -10,4 +10,4 @@
 
 **Tests.** `TestBugAChangeThatTheGateTakesLongOverIsPublished`, `TestBugAChangeThatQueuesAtTheGateIsPublished`, `TestBugALargeChangeOutlastsAPartition`, `TestBugALargeChangeOutlastsOneLostDiskAndAPause`, `TestBugAPartitionDuringALargeChangeDoesNotStopAllLaterChanges`. They still hold the authority to a change from the moment that it is in the log, which is sooner than the old acknowledgement. The scripts are `large-change-lost-after-a-partition` and `signing-a-large-zone-loses-the-change` in `checker/findings`.
 
-**Attack.** With `keepComing` and the guard on deletion taken out, 3 of 300 write storms (`TestEveryAnswerHoldsThroughAStorm`) found a waiting change that was never published. With them one in thousands still did: after a pause, a blob was deleted in the step in which the gate proposed its entry. That now names it too, and `TestAChangeAtTheGateOutlastsAPause` fails without.
+**Attack.** With `keepComing` and the guard on deletion taken out, 3 of 300 write storms (`TestEveryAnswerHoldsThroughAStorm`) found a waiting change that was never published. With them one in thousands still did: after a pause, a blob was deleted in the step in which the gate proposed its entry. That now names it too. Since [F5001](F5001-a-change-outlives-its-request.md) such a request has timed out, and its sender repeats it: `TestAChangeAtTheGateOutlastsAPause`.

@@ -59,7 +59,8 @@ func TestASignatureThatValidatorsRefuseIsALostOne(t *testing.T) {
 			got := ""
 			m.Report = func(e Event) { got += e.String() }
 			testnet.Must(0, m.Pass(t.Context()))
-			if strings.Contains(got, "changed") != c.lost || strings.Contains(got, "records have no valid signature") != c.lost {
+			if strings.Contains(got, "changed") != c.lost || strings.Contains(got, "records have no valid signature") != c.lost ||
+				strings.Contains(got, "Its DS ") != c.lost {
 				t.Errorf("%s, light is %v: %s", story, m.Light, got)
 			}
 		}

@@ -61,6 +61,11 @@ func (r *Replica) SaveQueue() {
 // Stamp returns the time that the replica gives in its messages.
 func (r *Replica) Stamp() time.Duration { return r.peers.Stamp() }
 
+// NoteKeepalive makes a process's clock known to the replica, whether or not that process is listed.
+func (r *Replica) NoteKeepalive(from core.Peer, sent time.Duration) {
+	r.peers.Receive(from, &wire.Keepalive{Sent: sent, Echo: r.peers.Stamp()})
+}
+
 // RevokeKeepingQueue has a leader revoke a token as release 7 does, whose queue keeps the token's changes.
 func (r *Replica) RevokeKeepingQueue(name string) {
 	g, o := r.leading, r.orders().Clone()

@@ -64,7 +64,7 @@ func keepBusyWithSeed(t *testing.T, seed uint64) {
 // The waits are of up to 300 ms here. The lead may pass for two reasons only, in that turn or the next. A follower's
 // round trip to a majority has been so short of late that the leader is meant to resign for it: the leader's is 1.5 times
 // as long and 150 ms more, or 40 ms more for three turns. A slow one is forgotten at 50 ms a second. Or a follower loses a
-// beat just as its wait jumps, so that it hears none for 400 ms, as if the leader were dead.
+// beat just as its wait jumps, so that it hears none for 400 ms, as if the leader were dead. A successor may renew its term once, in the next turn.
 func TestReplicasThatHaveBeenBusyForAWhileKeepTheirLeader(t *testing.T) {
 	prereq.Long(t)
 	t.Parallel()

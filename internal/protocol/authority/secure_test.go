@@ -90,6 +90,9 @@ func TestAReplicaThatIsNotListedCanNeitherChangeTheZoneNorTakeTheLead(t *testing
 			if listed {
 				sender, n.acked = n.followers()[1].peer, append(n.acked, c)
 				forward.Sent = n.followers()[1].Stamp()
+			} else { // so that its change is not dropped as late
+				forward.Sent = time.Minute
+				leader.NoteKeepalive(sender, forward.Sent)
 			}
 			leader.Receive(sender, forward)
 			if n.publishes(3, 5*time.Second); (n.numberOf(c) != 0) != listed {

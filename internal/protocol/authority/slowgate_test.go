@@ -73,7 +73,7 @@ func TestBugAChangeThatQueuesAtTheGateIsPublished(t *testing.T) {
 	}
 }
 
-// The gate's verdict is there when the replica wakes, and the change is taken in the step that clears away old blobs.
+// The gate's verdict is there when the replica wakes, but the request has timed out. The sender's repeat is published.
 func TestAChangeAtTheGateOutlastsAPause(t *testing.T) {
 	n := slowGateNetwork(t, 1, 2*time.Second)
 	r, c := n.replicas[0], n.largeChange("a")
