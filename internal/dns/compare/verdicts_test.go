@@ -124,10 +124,11 @@ func TestAnEditExcusesNoDelegationThatTheLogNeverHad(t *testing.T) {
 		var served atomic.Pointer[snapshot.Snapshot]
 		served.Store(logged)
 		w := newWorld(t, logged, func(w *world, q dns.Question) *dns.Msg {
-			if q.Qtype == dns.TypeDS {
+			if q.Qtype == dns.TypeDS { // the round's last question, so a repeated one gets the lie too
+				served.Store(testzone.Edit(honest, "add shop.test. NS ns.new."))
 				return from(honest)(w, q)
 			}
-			return from(served.Swap(testzone.Edit(honest, "add shop.test. NS ns.new.")))(w, q)
+			return from(served.Load())(w, q)
 		})
 		w.log.Age = 5 * time.Minute
 		before := w.log.Publish().Snapshot.Root()

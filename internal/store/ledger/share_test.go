@@ -318,6 +318,9 @@ func TestAWitnessWithoutRoomForFourZonesFetchesItsShare(t *testing.T) {
 			t.Fatalf("statement %d, of which it is a holder: %v, gives %v", n, s.owed().Holds(n), err)
 		}
 	}
+	for n := uint64(head + 1); n <= s.Head().Number; n++ {
+		check(t, s.serves(n))
+	}
 }
 
 // Something else has taken the last byte, and the log has stopped. The power fails before each write.
