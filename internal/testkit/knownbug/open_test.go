@@ -36,7 +36,7 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 		file, pattern string
 		pages         []string
 	}{
-		{"README.md", `\[F\d+\]\(journal/bugs/([^)]+)\)`, open},
+		{"README.md", `\[F[^]]+\]\(journal/bugs/([^)]+)\)`, open},
 		{"journal/bugs/README.md", `(?m)^\| \[F[^]]+\]\(([^)]+)\).*\*\*open\*\*`, open},
 		{"journal/seen-without-a-test.md", `(?m)^\| \[F[^]]+\]\(bugs/([^)]+)\)`, pagesThatSay(t, notShown)},
 	} {
