@@ -56,15 +56,19 @@ func TestALightResolversFalseChainAnswersForNoDomain(t *testing.T) {
 			m.root.run("sh", "-c", `grep -E '^(ns\.)?bank\.' "$0" | grep -v NSEC >>"$1"`, m.signed("tld.", s.key, others+strings.Join(bank, "")), file)
 			publishSnapshot(s.log, must(zone.LoadFile(file)))
 			awaitText(m.t, baitsFate, func() string { return m.outcome(fmt.Sprintf("q%d.tld TXT", questions.Add(1))) })
-			for range 3 {
+			for answered, unanswered := 0, 0; answered < 3; {
 				m.restart()
 				answers := m.dig("tld. DNSKEY tld. SOA bait.tld. TXT '*.tld.' TXT a.tld. NSEC www.bank.tld. TXT")
 				last := answers[max(0, strings.LastIndex(answers, "status: ")):]
-				if strings.Contains(last, ";www.bank.tld.") && (strings.Contains(last, "NXDOMAIN") || strings.Contains(last, `"false"`)) {
+				isUnanswered := !strings.Contains(last, ";www.bank.tld.") || strings.HasPrefix(last, "status: SERVFAIL")
+				if isUnanswered && unanswered < 2 { // a stall may outlast the resolver's patience
+					unanswered++
+					continue
+				}
+				if answered++; isUnanswered || !strings.Contains(last, `"true"`) {
 					m.t.Errorf("with the record %q, the signed domain gets:\n%s", record, last)
 				}
 			}
-			awaitText(m.t, `"true"`, func() string { return m.dig("www.bank.tld. TXT") })
 		}
 	})
 }
