@@ -44,6 +44,7 @@ func TestBINDGetsADifferenceAfterARestart(t *testing.T) {
 	}
 	log.Publish(edits...)
 	h, serial := newHop(t, log, log.Serve(t), "bind", "."), 1
+	awaitText(t, "serving", h.ready) // or the restart may cut BIND's first transfer short
 	h.useMirror()
 	awaitText(t, "serving", h.ready)
 	// next returns how many records BIND is sent for one more serial.

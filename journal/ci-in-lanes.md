@@ -98,3 +98,6 @@ The mock NSDs keep their mapped file of counters in memory, since a question cou
 A pause of the host itself can still fail a run. So [`.ci/stalls`](../.ci/stalls) notes each second how long tasks have waited for the disk, for memory and for processors, and a failed step is printed with its five worst seconds.
 
 A wrapper around `synctest.Test` in every package was proposed against the race detector's crash. It was not taken: `.ci/race` already covers every package, with no call for a new test to remember.
+
+`TestBINDGetsADifferenceAfterARestart` failed once, with "BIND refused a difference". Its set-up restarted the resolver without waiting for BIND's first transfer, and BIND logs a transfer that is cut short in the same words.
+With 20,000 names and a random delay before that restart, 12 runs of 100 failed so. The test now waits for the first transfer, and none of 100 did.
