@@ -8,13 +8,28 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
 )
 
-// Ping returns the round trip to whichever node is at address. It asks from a new
+// NodeAt returns the name that the node at address gives itself. It asks from a new
 // socket, so it does not get through a firewall that only lets answers in.
-func Ping(ctx context.Context, address string) (time.Duration, error) {
-	_, trip, err := find(ctx, address)
-	return trip, err
+func NodeAt(ctx context.Context, address string) (core.Peer, error) {
+	addr, err := find(ctx, address)
+	if err != nil {
+		return "", err
+	}
+	// Every release names itself in refusing a packet of an unknown version, as far as that packet is long.
+	foreign := make([]byte, refusalNameAt+wire.MaxName)
+	foreign[0] = noVersionByte
+	refusal, err := exchange(ctx, addr, foreign, func(answer []byte) bool {
+		return len(answer) > refusalNameAt && answer[0] == refusalByte
+	})
+	if err != nil {
+		return "", err
+	}
+	return core.Peer(refusal[refusalNameAt:]), nil
 }
 
 // A Width says which sizes of packet a path carries, there and back.
@@ -29,7 +44,7 @@ const (
 
 // Measure returns the width of the path to whichever node is at address.
 func Measure(ctx context.Context, address string) (Width, error) {
-	addr, _, err := find(ctx, address)
+	addr, err := find(ctx, address)
 	if err != nil {
 		return 0, err
 	}
@@ -37,52 +52,63 @@ func Measure(ctx context.Context, address string) (Width, error) {
 	if addr.Addr().Is4() {
 		ethernet = 1500 - 20 - 8
 	}
-	if _, err := probe(ctx, addr, ethernet); err == nil {
+	if probe(ctx, addr, ethernet) == nil {
 		return Wide, nil
 	}
-	if _, err := probe(ctx, addr, packetSize); err == nil {
+	if probe(ctx, addr, packetSize) == nil {
 		return Narrow, nil
 	}
 	return TooNarrow, ctx.Err()
 }
 
 // find returns the first of a node's addresses at which it answers.
-func find(ctx context.Context, address string) (addr netip.AddrPort, trip time.Duration, err error) {
+func find(ctx context.Context, address string) (addr netip.AddrPort, err error) {
 	all, err := routable(ctx, address, nil)
 	for _, addr = range all {
-		if trip, err = probe(ctx, addr, probeSize); err == nil {
+		err = probe(ctx, addr, probeSize)
+		if err == nil {
 			break
 		}
 	}
-	return addr, trip, err
+	return addr, err
 }
 
-// probe returns the round trip of a packet of that size. One that is larger than the
+// probe returns nil if a packet of that size is echoed.
+func probe(ctx context.Context, addr netip.AddrPort, size int) error {
+	sent := make([]byte, size)
+	rand.Read(sent)
+	sent[0] = probeByte
+	_, err := exchange(ctx, addr, sent, func(answer []byte) bool {
+		return len(answer) == size && answer[0] == echoByte && bytes.Equal(answer[1:], sent[1:])
+	})
+	return err
+}
+
+// exchange sends a packet until an answer fits. One that is larger than the
 // transport's own may not be cut into fragments.
-func probe(ctx context.Context, addr netip.AddrPort, size int) (time.Duration, error) {
+func exchange(ctx context.Context, addr netip.AddrPort, sent []byte, fits func(answer []byte) bool) ([]byte, error) {
 	const tries, timeout = 4, 500 * time.Millisecond
 	c, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer c.Close()
-	if size > packetSize {
+	if len(sent) > packetSize {
 		forbidFragments(c)
 	}
-	sent, got, first := make([]byte, size), make([]byte, size+1), time.Now()
-	rand.Read(sent)
-	sent[0] = probeByte
+	got := make([]byte, len(sent)+1)
 	for range tries {
 		if err := ctx.Err(); err != nil {
-			return 0, err
+			return nil, err
 		}
 		c.SetDeadline(time.Now().Add(timeout))
 		c.Write(sent) // a failure is a lost packet
-		if n, _ := c.Read(got); n == size && got[0] == echoByte && bytes.Equal(got[1:n], sent[1:]) {
-			return time.Since(first), nil
+		n, _ := c.Read(got)
+		if fits(got[:n]) {
+			return got[:n], nil
 		}
 	}
-	return 0, errors.New("no answer")
+	return nil, errors.New("no answer")
 }
 
 // Families reports with which versions of IP a node that listens at that address can

@@ -21,7 +21,9 @@ const (
 	askPageByte = 0x06 // pages.go
 	pageByte    = 0x07 //
 
-	probeSize = 1 + 16
+	probeSize     = 1 + 16
+	refusalNameAt = 2
+	noVersionByte = 0xff // no release seals packets with it
 )
 
 // receive runs on a socket's only reader, so it must not wait or keep packet.
@@ -34,8 +36,8 @@ func (t *Transport) receive(in *socket, packet []byte, from route) {
 	case kind == probeByte && len(packet) >= probeSize:
 		packet[0] = echoByte
 		in.reply(packet, from)
-	case kind == refusalByte && len(packet) >= 2:
-		t.receiveRefusal(packet[1], packet[2:], from.remote)
+	case kind == refusalByte && len(packet) >= refusalNameAt:
+		t.receiveRefusal(packet[1], packet[refusalNameAt:], from.remote)
 	case kind == askByte && len(packet) == askSize:
 		if packet[refusedAt] == 1 {
 			t.refusals.Add(1)

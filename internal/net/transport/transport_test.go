@@ -141,10 +141,20 @@ func TestProbe(t *testing.T) {
 func TestPingCostsAnEchoOfItsOwnSize(t *testing.T) {
 	t.Parallel()
 	n := witness(t, 0)
-	if _, err := Ping(t.Context(), n.Address()); err != nil {
+	if _, err := find(t.Context(), n.Address()); err != nil {
 		t.Fatal(err)
 	}
 	eventually(t, "the two are equal", func() bool { s := n.Stats(); return s.BytesSent == s.BytesReceived })
+}
+
+func TestANodeTellsItsName(t *testing.T) {
+	t.Parallel()
+	for _, n := range []*testNode{witness(t, 0), replica(t)} {
+		eventually(t, "it has", func() bool {
+			name, _ := NodeAt(t.Context(), n.Address())
+			return name == n.self
+		})
+	}
 }
 
 func TestAddressFamilies(t *testing.T) {

@@ -14,6 +14,8 @@ type Reach struct {
 	Replica  string `json:"replica"` // the address of the one that looked
 	Address  string `json:"address"` // that it announced; empty if it has not been heard from
 	Answered bool   `json:"answered"`
+	// Answerer is the name of the node at that address, which may be another. Replicas up to 0.8.0 do not ask for it.
+	Answerer string `json:"answerer,omitempty"`
 
 	// By the replica's clock, the request came at Began and was answered at Ended.
 	Began time.Time `json:"began"`
@@ -44,8 +46,9 @@ func (s Server) getReach(turns *pacer) handler {
 			return nil, err
 		}
 		if reach.Address != "" {
-			_, err := transport.Ping(r.Context(), reach.Address)
-			reach.Answered = err == nil
+			answerer, _ := transport.NodeAt(r.Context(), reach.Address) // silence is an outcome
+			reach.Answerer = string(answerer)
+			reach.Answered = reach.Answerer == name
 		}
 		reach.Ended = time.Now()
 		return reach, nil

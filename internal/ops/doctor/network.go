@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halden.example/halden/internal/net/transport"
+	"halden.example/halden/internal/protocol/core"
 )
 
 func (e *exam) checkReplicas(ctx context.Context) Finding {
@@ -19,7 +20,7 @@ func (e *exam) checkReplicas(ctx context.Context) Finding {
 	errs := make([]error, len(addresses))
 	var pings sync.WaitGroup
 	for i, address := range addresses {
-		pings.Go(func() { _, errs[i] = transport.Ping(ctx, address) })
+		pings.Go(func() { errs[i] = findReplica(ctx, address) })
 	}
 	pings.Wait()
 	var silent []string
@@ -41,6 +42,15 @@ func (e *exam) checkReplicas(ctx context.Context) Finding {
 		return f.fix("a witness must reach every replica: ask the authority for names with addresses of both IPv4 and IPv6")
 	}
 	return f.fix("check authorities in the configuration, and that the firewall lets UDP out; or else they are down")
+}
+
+// findReplica returns nil if the node at an address is the replica that is named after it.
+func findReplica(ctx context.Context, address string) error {
+	name, err := transport.NodeAt(ctx, address)
+	if err == nil && name != core.Replica(address) {
+		return fmt.Errorf("the node there calls itself %q", name)
+	}
+	return err
 }
 
 // checkFamilies names a node that has only one version of IP.
@@ -106,6 +116,10 @@ func (e *exam) checkOutside(ctx context.Context) Finding {
 			fix("check that the witness has the keys of the roster in office, and look for warnings in its log")
 	case e.reach.Address != address:
 		return found(Bad, "the witness announces %s, not %s", e.reach.Address, address).fix("restart it, and make sure that no other machine runs these keys")
+	case e.reach.Answerer != "" && e.reach.Answerer != e.name():
+		return found(Bad, "another node, %q, answers at %s", e.reach.Answerer, address).fix("set advertise to this machine's own address, and restart the witness")
+	case e.reach.Answerer == "" && e.reach.Answered:
+		return found(Skipped, "some node answers at %s, but the replica's release cannot tell which", address).fix("check that this is the witness's own address")
 	case !e.reach.Answered && misdirected(address, e.config.Listen):
 		return found(Bad, "the replica gets no answer at %s", address).fix("that is this machine, where the witness listens at %s: correct advertise", e.config.Listen)
 	case !e.reach.Answered:
