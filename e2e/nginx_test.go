@@ -98,6 +98,32 @@ func TestNginxPassesOnlyTheReadAPI(t *testing.T) {
 	awaitText(t, "/head", func() string { return strings.Join(arrived(), " ") })
 }
 
+// F5519
+func TestTheCacheDropsTheQueryOfALinkToAPage(t *testing.T) {
+	need(t, "nginx")
+	t.Parallel()
+	var asked atomic.Int32
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.Add(1)
+		w.Header().Set("Cache-Control", "max-age=3600")
+		io.WriteString(w, r.RequestURI)
+	}))
+	t.Cleanup(origin.Close)
+	cache := startNginx(t, slices.Repeat([]string{origin.URL}, 3))
+	const page = "/name/a%2Fb%3F.tld"
+	for _, query := range []string{"?utm_source=news", "?other", ""} {
+		response := must(http.Get(cache + page + query))
+		body := must(io.ReadAll(response.Body))
+		response.Body.Close()
+		if string(body) != page {
+			t.Errorf("with %q: %s, %s", query, response.Status, body)
+		}
+	}
+	if asked.Load() != 1 {
+		t.Errorf("%d requests went around the cache", asked.Load())
+	}
+}
+
 // It fails if 5,000 followers cost the origin over 5 requests a statement, or in an outage
 // over 5 a second. They must keep up with the log for that, so it takes a few quiet cores.
 // Run it with -benchtime 1x.

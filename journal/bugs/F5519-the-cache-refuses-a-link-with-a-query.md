@@ -6,6 +6,7 @@
 
 **Cause.** The configuration refuses every query, since one could be a way around the cache.
 
-**Still open.** No fix has been tried. For the page, nginx could drop the query.
+**Fix.** For the page and its feeds, nginx drops the query, both from the request and from the cache's key. So a query is still no way around the cache.
+The path is cut from the request as it was sent, since `$uri` would undo the escapes in a name.
 
-**Test.** `TestBugTheCacheRefusesALinkWithAQuery`.
+**Test.** `TestTheCacheDropsTheQueryOfALinkToAPage`.
