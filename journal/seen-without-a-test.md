@@ -57,7 +57,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5511](bugs/F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone |
 | [F5512](bugs/F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s |
 | [F5513](bugs/F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver |
-| [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false |
+| [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | what is left of: an archive's page can vouch for what is false |
 | [F5517](bugs/F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out |
 | [F5518](bugs/F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones |
 | [F5522](bugs/F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions |

@@ -18,7 +18,7 @@ The bundled library changes only with its version, and `.ci/javascript` checks t
 Most of the sketch's 2.7 s went into a square root and a subgroup check for each key. The root is the same for every visitor, and takes three multiplications to check. So the archive sends it, for 192 kB more.
 Sending only the sum of the keys would be smaller still, but nothing could check it.
 
-The subgroup checks and the proofs of possession come after the first view. That is a real weakening for half a minute, and the page says so meanwhile. It matters only for a roster that nobody has checked: `halden roster show` checks the one whose id people compare, and witnesses check each successor before they sign its handover.
+The subgroup checks and the proofs of possession come after the first view. For that half minute the page calls nothing verified ([F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md)). It matters only for a roster that nobody has checked: `halden roster show` checks the one whose id people compare, and witnesses check each successor before they sign its handover.
 
 `go test ./internal/node/archivepage -run AVisit -v -witnesses 2000` showed the first page after 970, 679 and 660 ms. A search, and a history with a second roster, had ended after 1,690, 1,299 and 1,399 ms. That is on loopback, with a server's processor. No phone was timed.
 

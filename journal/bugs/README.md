@@ -1031,7 +1031,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5097](F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls | **open** |
 | [F5098](F5098-a-pilot-whose-first-command-was-cut-short-never-began.md) | a pilot whose first command was cut short never began | fixed |
 | [F5099](F5099-new-keys-that-root-made-stopped-the-witness.md) | new keys that root had made stopped the witness | fixed |
-| [F5100](F5100-the-doctor-says-reached-of-another-witness.md) | the doctor says "reached" of another witness's address | **open** |
+| [F5100](F5100-the-doctor-says-reached-of-another-witness.md) | the doctor says "reached" of another witness's address | fixed |
 | [F5101](F5101-the-farther-of-two-archives-gets-no-cosignature.md) | the farther of two archives gets no outside cosignature | **open** |
 | [F5300, F5301](F5300-a-closed-request-is-held-up.md) | a closed request was held up, and published after its 404 | **open** in part |
 | [F5302](F5302-a-deaf-standby-is-in-touch.md) | a standby that heard nothing counted as in touch | fixed |
@@ -1086,10 +1086,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5511](F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone | **open** |
 | [F5512](F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s | **open** |
 | [F5513](F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver | **open** |
-| [F5516](F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false | **open** |
+| [F5516](F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false | **open** in part |
 | [F5517](F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out | **open** |
 | [F5518](F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones | **open** |
-| [F5519](F5519-the-cache-refuses-a-link-with-a-query.md) | behind the shipped nginx, a link with a query gets 400 | **open** |
+| [F5519](F5519-the-cache-refuses-a-link-with-a-query.md) | behind the shipped nginx, a link with a query gets 400 | fixed |
 | [F5520](F5520-a-second-version-under-one-serial-is-not-published.md) | a signer's second version under one serial is never published | **open** |
 | [F5521](F5521-the-warning-of-expiry-can-come-too-late-for-bind.md) | the warning of expiry can come too late for BIND | **open** |
 | [F5522](F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions | **open** |

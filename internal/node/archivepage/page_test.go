@@ -292,6 +292,64 @@ func TestABrowserRefusesARosterWithAFalseProofOfPossession(t *testing.T) {
 	browser.Open(t, testlog.Serve(t, s)).Sees(".alarm", "witness 2 of the roster does not hold its key")
 }
 
+// F5516: a roster with a rogue key could hand the log over to any other.
+func TestABrowserChecksTheKeysOfTheRosterThatItBeganWith(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	s := newSite(t)
+	r := s.first.Roster
+	listings := r.Listings()
+	listings[1].Proof = listings[0].Proof
+	file := cosign.FormatRoster(r.Origin, r.Generation, r.Authority, r.Threshold, listings)
+	rogue := *s.first
+	rogue.Roster = must(cosign.PeekRoster(file))
+	s.lie.Store(new(func(path string, body []byte) []byte {
+		switch path {
+		case "/roster/1":
+			return file
+		case "/reader/rosters":
+			return bytes.ReplaceAll(body, []byte(r.ID().String()), []byte(rogue.Roster.ID().String()))
+		case "/handover/2":
+			x := must(cosign.ParseExcerpt(body))
+			handover := must(cosign.ParseStatement(x.Entries[0].Statement))
+			handover.Roster = rogue.Roster.ID()
+			handover.Handover.Approvals = rogue.Sign(cosign.ApprovalMessage(rogue.Roster.ID(), s.second.Roster.ID()), 0, r.Threshold)
+			x.Entries[0].Statement = handover.Bytes()
+			log := x.Before.Append(cosign.LeafHash(x.Entries[0].Statement))
+			x.Certificate = rogue.Certify(cosign.Checkpoint{Origin: r.Origin, Number: log.Size(), Root: log.Root()}, 1).Bytes()
+			return x.Bytes()
+		}
+		return body
+	}))
+	b := browser.Open(t, testlog.Serve(t, s))
+	b.Sees("#view", "Statement 37, signed by")
+	b.Search("#roster-form", rogue.Roster.ID().String())
+	b.Sees(".alarm", "witness 2 of the roster does not hold its key")
+}
+
+// F5516
+func TestABrowserCallsNothingVerifiedBeforeItHasCheckedTheKeys(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	s := newSite(t)
+	s.lie.Store(new(func(path string, body []byte) []byte {
+		if path == "/reader/possession.js" {
+			return nil // so the check never ends
+		}
+		return body
+	}))
+	server := testlog.Serve(t, s)
+	const tick = "getComputedStyle(document.querySelector('.verified'), '::before').content"
+	b := browser.Open(t, server)
+	b.Sees(".verified", "Statement 37, signed by", "Not verified yet")
+	b.Await(tick, "none")
+
+	s.lie.Store(nil)
+	b.Do(chromedp.Navigate(server))
+	b.Await(tick, "✓")
+	b.Await("document.querySelector('.doubt').checkVisibility()", "false")
+}
+
 func TestAFeedHasTheChangesOfSubstanceAsText(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -29,7 +29,10 @@ export const counted = (number) => number.toLocaleString("en");
 export const timeText = (time) => `${time.toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 /** @param {import("./roster.js").Certificate} certificate */
-export const signedBy = ({ number, signers, roster }) => `Statement ${counted(number)}, signed by ${counted(signers)} of ${counted(roster.keys.length)} witnesses`;
+export function signedBy({ number, signers, roster }) {
+  const claim = `Statement ${counted(number)}, signed by ${counted(signers)} of ${counted(roster.keys.length)} witnesses`;
+  return element("p", "verified", claim, element("span", "doubt", ". Not verified yet: the witnesses' keys are still being checked"));
+}
 
 /**
  * @param {import("./edits.js").Line[]} lines

@@ -6,7 +6,7 @@ import { linesOf } from "./edits.js";
 import { Log, proofOf } from "./log.js";
 import { DNAME, NS, SOA, ancestors, inPath, nameText, parseName } from "./records.js";
 import { Timeline } from "./timeline.js";
-import { adopt, give, trustedID } from "./trust.js";
+import { adopt, checkKeys, give, trustedID } from "./trust.js";
 
 /** @typedef {import("./log.js").Answer} Answer */
 
@@ -56,7 +56,7 @@ function present(answer) {
   const stale = Date.now() - head.time.getTime() > staleAfter;
   return element("section", "card",
     element("h2", "", `Records at ${timeText(head.time)}`),
-    element("p", "verified", signedBy(head)),
+    signedBy(head),
     ...(stale ? [element("p", "notice", "This is not recent, so later changes may be hidden. The log has stopped, the archive lags, or your clock is wrong.")] : []),
     ...(records.length > 0 ? listOf(linesOf("", records)) : [element("p", "none", "It is proved to have no records of its own.")]),
     element("p", "actions", proof, link("Feed of changes", `/feed/${inPath(name)}`)));
@@ -80,14 +80,17 @@ async function showStart(view) {
   view.append(element("h1", "", "What has the registry published for your domain?"),
     element("p", "lead", "Every version of this zone is signed by independent witnesses. Look up a name to see its records and each change to them. Your browser checks the signatures itself."));
   const { head } = await lookUp(parseName("."));
-  view.append(element("section", "card", element("h2", "", `The log at ${timeText(head.time)}`), element("p", "verified", signedBy(head))));
+  view.append(element("section", "card", element("h2", "", `The log at ${timeText(head.time)}`), signedBy(head)));
 }
 
 /** @param {Uint8Array} name */
 async function lookUp(name) {
   const asked = log;
   const answer = await asked.lookup(name);
-  if (asked === log) adopt(answer.head.roster, (error) => fail(byID("view"), error));
+  if (asked === log) {
+    adopt(answer.head.roster);
+    await checkKeys(asked, (error) => fail(byID("view"), error));
+  }
   return answer;
 }
 

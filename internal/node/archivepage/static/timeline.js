@@ -92,7 +92,7 @@ export class Timeline {
   /** @type {(row: Row, lines: import("./edits.js").Line[] | undefined) => Promise<HTMLElement>} */
   async item(row, lines) {
     row.certificate ??= await this.log.date(row.entry);
-    const head = [element("h3", "", timeText(row.certificate.time)), element("p", "verified", signedBy(row.certificate))];
+    const head = [element("h3", "", timeText(row.certificate.time)), signedBy(row.certificate)];
     if (lines) return element("li", "", ...head, ...listOf(lines));
     const load = this.button(`Fetch all ${counted(Math.ceil(payloadSize(row.entry.statement) / 1e6))} MB, and check them`, () => this.readEdits(row).then(() => this.show()));
     return element("li", "", ...head, element("p", "", "The archive lists this name among a large statement's changes."), load);
