@@ -107,9 +107,11 @@ func (w *Watch) judgeOnce(ctx context.Context) error {
 	if problem == nil || ctx.Err() != nil {
 		return problem
 	}
-	a := alert.New(alert.Failing, fmt.Sprintln("broken since", h.sound, today()), problem.Error())
-	if w.Outbox != nil && !w.Outbox.Has(a.ID) {
-		w.raise(a, nil)
+	if w.Outbox != nil {
+		a, due := w.Outbox.OfState(alert.Failing, fmt.Sprintln("broken since", h.sound), problem.Error())
+		if due {
+			w.raise(a, nil)
+		}
 	}
 	if h.sound == "" {
 		w.Complain(problem)

@@ -100,8 +100,7 @@ func TestEachRunKnowsWhichNamesDifferedInTheDNS(t *testing.T) {
 		w, before := o.watch(true), len(o.alerts)
 		w.Checker = &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}}
 		testnet.Must(0, w.Run(t.Context()))
-		firstOfTheDay := time.Since(time.Now().Truncate(24*time.Hour)) < 5*time.Minute // which reminds the owner
-		if got := len(o.alerts) - before; got < run.alerts || got > run.alerts && !firstOfTheDay {
+		if got := len(o.alerts) - before; got != run.alerts {
 			t.Fatalf("%d alerts in place of %d, with %s", got, run.alerts, run.server)
 		}
 	}

@@ -65,10 +65,10 @@ func (w *Watch) raiseGathered() {
 func (w *Watch) raiseEvents(events []monitor.Event) {
 	evidence := events[0].File
 	events[0].File = ""
-	a := alert.New(kindOf(events[0]), identity(events), describe(events))
+	a, due := w.alertOf(events)
 	a.Events = events
 	switch {
-	case w.Outbox.Has(a.ID):
+	case !due:
 	case a.Kind == alert.Change || a.Kind == alert.Unexpected:
 		w.raise(a, w.prove(events))
 	default:
@@ -76,20 +76,24 @@ func (w *Watch) raiseEvents(events []monitor.Event) {
 	}
 }
 
-// identity is the same whenever the events are reported again. A change happens once. Anything else
+// alertOf also reports whether the alert is yet to be raised. A change happens once. Anything else
 // is a state, which every new run finds again, and of which the owner is reminded at most once a day.
+func (w *Watch) alertOf(events []monitor.Event) (a *alert.Alert, due bool) {
+	if events[0].Kind != monitor.Change {
+		return w.Outbox.OfState(kindOf(events[0]), identity(events), describe(events))
+	}
+	a = alert.New(alert.Change, fmt.Sprint(identity(events), events[0].Number), describe(events))
+	return a, !w.Outbox.Has(a.ID)
+}
+
+// identity is the same whenever the events are reported again.
 func identity(events []monitor.Event) string {
 	var id strings.Builder
 	for _, e := range events {
 		fmt.Fprintln(&id, e.Name, e.Removed, e.Added, e.Edits, e.Unexpected, e.Missing, e.Text)
 	}
-	if events[0].Kind == monitor.Change {
-		return fmt.Sprint(id.String(), events[0].Number)
-	}
-	return id.String() + today()
+	return id.String()
 }
-
-func today() string { return time.Now().UTC().Format(time.DateOnly) }
 
 func describe(events []monitor.Event) string {
 	var texts []string

@@ -153,9 +153,9 @@ func (w *Watch) reportServed(e monitor.Event, d difference) {
 	file := e.File
 	e.File = ""
 	w.print(e)
-	a := alert.New(alert.Served, fmt.Sprintln(e.Name, d.How, d.Began, today()), e.String())
+	a, due := w.Outbox.OfState(alert.Served, fmt.Sprintln(e.Name, d.How, d.Began), e.String())
 	a.Events = []monitor.Event{e}
-	if !w.Outbox.Has(a.ID) {
+	if due {
 		w.raise(a, []byte(file))
 	}
 }
