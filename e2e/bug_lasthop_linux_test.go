@@ -93,5 +93,7 @@ func TestBugAFalseChainDeniesADeepDomainBehindALightResolver(t *testing.T) {
 	m.setUp(s, "--light")
 	host := "host A " + childHost + "\n"
 	m.publishUnderChain(s, host+"shop.co NS host\n", host)
-	m.want("www.shop.co.tld TXT", "NOERROR 1")
+	if got := m.verdict("www.shop.co.tld TXT"); got != "NOERROR 1" {
+		t.Errorf("got %s, want NOERROR 1", got)
+	}
 }

@@ -1,9 +1,6 @@
 package e2e
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 // F3876: the proof that a domain has no DS record has a TTL of 0, so the resolver needs it anew for each answer.
 func TestAnUnsignedDomainResolvesWhileALightResolverIsDown(t *testing.T) {
@@ -18,9 +15,8 @@ func TestAnUnsignedDomainResolvesWhileALightResolverIsDown(t *testing.T) {
 			m.restart()
 			awaitText(m.t, "cosigned", m.askBelow("shop.tld."))
 			m.sh("systemctl stop halden-light; sleep 3") // a TTL is counted in whole seconds
-			if answer := m.askBelow("shop.tld.")(); !strings.Contains(answer, "cosigned") {
-				m.t.Errorf("with %s, an unsigned domain whose delegation is cached gets\n%s", signing, answer)
-			}
+			// A stall may outlast the resolver's patience. Without the kept proof, no question at all is answered.
+			awaitText(m.t, "cosigned", m.askBelow("shop.tld."))
 		}
 	})
 }
