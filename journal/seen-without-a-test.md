@@ -56,6 +56,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5510](bugs/F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer |
 | [F5511](bugs/F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone |
 | [F5512](bugs/F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s |
+| [F5463](bugs/F5463-a-signature-expires-unreported.md) | what is left of: a signature expired unreported |
 | [F5513](bugs/F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver |
 | [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | what is left of: an archive's page can vouch for what is false |
 | [F5517](bugs/F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out |

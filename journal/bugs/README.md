@@ -1071,7 +1071,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5460](F5460-no-lie-was-found-under-a-wildcard.md) | `check` found no lie about a name under a wildcard | **open** in part |
 | [F5461](F5461-half-a-list-passed-for-the-whole.md) | half a list of names passed for the whole | fixed |
 | [F5462](F5462-an-empty-edit-excused-a-short-hijack.md) | an edit without effect excused a short hijack in the DNS | **open** in part |
-| [F5463](F5463-a-signature-expires-unreported.md) | a signature expires unreported | **open** |
+| [F5463](F5463-a-signature-expires-unreported.md) | a signature expired unreported | **open** in part |
 | [F5464](F5464-a-light-monitor-does-not-know-older-names-below.md) | a light monitor does not know the names that were already below yours | **open** |
 | [F5500](F5500-the-first-anchor-was-whatever-the-log-had.md) | the first trust anchor was whatever the log had | fixed |
 | [F5501](F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed | **open** |
@@ -1109,3 +1109,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5536](F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s | **open** |
 | [F5537](F5537-an-overload-made-ticks-late.md) | an overload made ticks late | fixed |
 | [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |
+| [F5860](F5860-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |

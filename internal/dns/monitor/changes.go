@@ -130,7 +130,17 @@ func (m *Monitor) delegationAbove(name snapshot.Name) (cut string) {
 // statement or after it. It returns the statement's date, which is fetched once if it is needed.
 func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snapshot) (made func() time.Time) {
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
+	when := sync.OnceValue(func() period { return periodOf(ctx, m.Client, e, m.stamped) })
+	if m.first.Number == 0 {
+		m.first = e.Checkpoint
+	}
+	m.reportEndedLapses(ctx, e, differences, when)
 	old, next := m.around(differences, s)
+	for _, d := range differences {
+		if next.calendar.has(d.Name) || next.apexes[d.Name] != "" || next.touchedBy(d) {
+			next.calendar.enter(d.Name, d.New)
+		}
+	}
 	step := &Step{Entry: e}
 	if !m.Light {
 		step.Before, step.After = m.view.Snapshot, s
@@ -143,7 +153,6 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 		differences = append(differences, m.view.signedAsBefore(differences)...)
 	}
 	slices.SortFunc(differences, func(a, b snapshot.Difference) int { return zone.Compare(a.Name, b.Name) })
-	when := sync.OnceValue(func() period { return periodOf(ctx, m.Client, e, m.stamped) })
 	spoilt := signer.spoilt(differences, when)
 	for i, d := range differences {
 		watcher := func(r snapshot.Record) snapshot.Name { return cmp.Or(old.onChange(d, r), next.onChange(d, r)) }

@@ -36,6 +36,8 @@ type dependencies struct {
 	spent    map[snapshot.Name]int // nil in a whole monitor
 	cutShort map[snapshot.Name]bool
 
+	calendar calendar // of the signed names among them
+
 	// These are set only while some are added.
 	snapshot source
 	seen     map[snapshot.Name]map[question]bool // see [dependencies.seenFor]
@@ -107,8 +109,8 @@ const maxDepth, maxLabels = 48, 4000
 // dependenciesOf returns what some of the watched names rest on in s.
 func (m *Monitor) dependenciesOf(s source, watched []snapshot.Name) *dependencies {
 	b := &dependencies{
-		expected: m.Expected,
-		rrsets:   map[rrset]snapshot.Name{}, trees: make(map[snapshot.Name]snapshot.Name, len(watched)),
+		expected: m.Expected, calendar: newCalendar(),
+		rrsets: map[rrset]snapshot.Name{}, trees: make(map[snapshot.Name]snapshot.Name, len(watched)),
 		apexes: map[snapshot.Name]snapshot.Name{}, hiders: map[snapshot.Name]snapshot.Name{},
 	}
 	if m.Light {
@@ -264,6 +266,9 @@ func (b *dependencies) afford(q question, depth int, watched snapshot.Name) bool
 // visit adds what a question rests on directly, and queues those that it leads to.
 func (b *dependencies) visit(q question, watched snapshot.Name) {
 	take := func(owner snapshot.Name, types ...uint16) {
+		if !b.calendar.has(owner) {
+			b.calendar.enter(owner, b.snapshot.Lookup(owner))
+		}
 		if above(b.trees, owner) != "" {
 			return
 		}

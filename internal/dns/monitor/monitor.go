@@ -27,7 +27,7 @@ type Kind string
 const (
 	Records    Kind = "records"    // those of a watched name, and those that it rests on, when watching starts
 	Change     Kind = "change"     // to a watched name, one below it, or a record that they rest on
-	Unexpected Kind = "unexpected" // records that were not as [Monitor.Expected] has them, when that was given
+	Unexpected Kind = "unexpected" // records that were not as [Monitor.Expected] has them, when that was given, or whose signatures have expired
 	Served     Kind = "dns"        // records that the zone's DNS servers give otherwise than the log, from package compare
 	Uncovered  Kind = "uncovered"  // names that are no longer watched, or not in full
 	Evidence   Kind = "evidence"   // that the authority cheated
@@ -92,6 +92,9 @@ type Monitor struct {
 
 	at          cosign.Checkpoint        // of the last statement that was reported on
 	stamped     *cosign.Certificate      // see [Monitor.noteStamp]
+	first       cosign.Checkpoint        // at which this run has begun
+	firstStamp  *cosign.Certificate      // of that; nil until it is needed
+	lapses      map[snapshot.Name]string // the last that was reported of each name: see expiry.go
 	view        *view                    // of its snapshot; nil before the first pass
 	since       map[snapshot.Name]uint64 // in a light monitor, for each name that it keeps, the statement of its proof, or unproved
 	loadedNames string                   // the file of names that came with the place, until takeNames has read it
@@ -140,6 +143,7 @@ func (m *Monitor) conclude(ctx context.Context, views []client.View) error {
 		if err == nil {
 			m.reportDepartures()
 			m.reportCutShort()
+			m.reportLapses(ctx)
 		}
 		err = errors.Join(err, m.saveIfMoved())
 	}
@@ -311,7 +315,9 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 		return err
 	}
 	m.at, m.view, m.moved = head.Checkpoint, m.viewOf(s), true
+	m.first = head.Checkpoint
 	m.date(head)
+	m.noteStamp(head.Certificate)
 	m.reportRecords(ctx, m.Names, head.Time())
 	m.showZone()
 	return nil
@@ -359,6 +365,14 @@ func (m *Monitor) take(ctx context.Context, e *client.Entry) error {
 			m.deliver() // if that fails, so does the end of the pass
 		}
 	}()
+	err := m.takeChanges(ctx, e)
+	if err == nil {
+		m.reportLapses(ctx)
+	}
+	return err
+}
+
+func (m *Monitor) takeChanges(ctx context.Context, e *client.Entry) error {
 	if m.Light {
 		return m.takeEdits(ctx, e)
 	}

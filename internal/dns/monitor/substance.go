@@ -84,6 +84,8 @@ type keyring struct {
 	mu   sync.Mutex
 	apex snapshot.Name
 	keys zone.ApexKeys
+
+	isOld *bool // nil until [Monitor.isOldZone] has found out
 }
 
 // keysFor returns the highest name above a name that has an SOA record, and its keys. Even a light monitor has those names.

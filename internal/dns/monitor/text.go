@@ -19,6 +19,9 @@ func (e Event) String() string {
 	case Checked:
 		return fmt.Sprintf("checked up to statement %d", e.Number)
 	case Unexpected:
+		if e.Text != "" {
+			return fmt.Sprintf("%s does not validate in statement %d%s\n%s", e.Name, e.Number, e.resting(), e.Text)
+		}
 		return fmt.Sprintf("%s is not as expected in statement %d%s", e.Name, e.Number, departures)
 	case Served:
 		return fmt.Sprintf("%s is served otherwise than statement %d has it, by %s%s%s\n%s", e.Name, e.Number, e.Server,
@@ -29,14 +32,18 @@ func (e Event) String() string {
 		return e.watching() + Indented("  ", e.Added)
 	}
 	head := fmt.Sprintf("%s changed in statement %d, by %s", e.Name, e.Number, e.Time.Format(StampLayout))
-	if e.For != "" {
-		head += fmt.Sprintf(", and %s rests on it", e.For)
-	}
-	text := head + Indented("- ", e.Removed) + Indented("+ ", e.Added) + Indented("  ", e.Edits) + departures
+	text := head + e.resting() + Indented("- ", e.Removed) + Indented("+ ", e.Added) + Indented("  ", e.Edits) + departures
 	if e.Text != "" {
 		text += "\n" + e.Text
 	}
 	return text
+}
+
+func (e Event) resting() string {
+	if e.For == "" {
+		return ""
+	}
+	return fmt.Sprintf(", and %s rests on it", e.For)
 }
 
 func (e Event) watching() string {

@@ -107,6 +107,25 @@ func ExpiryOf(records []snapshot.Record) (first time.Time) {
 	return time.Unix(seconds, 0).UTC()
 }
 
+// DatesAt reports whether all signatures among some records are in date at a time, and returns when one next begins or has ended, or the zero time.
+func DatesAt(records []snapshot.Record, at time.Time) (allCurrent bool, next time.Time) {
+	now := uint32(at.Unix())
+	allCurrent = true
+	for _, r := range records {
+		if r.Type != dns.TypeRRSIG || isMalformed(r) {
+			continue
+		}
+		s := rrsig(r.Data)
+		allCurrent = allCurrent && !Newer(s.inception(), now) && !Newer(now, s.expiry())
+		for _, t := range []uint32{s.inception(), s.expiry() + 1} {
+			if Newer(t, now) {
+				next = Sooner(next, time.Unix(at.Unix()+int64(t-now), 0))
+			}
+		}
+	}
+	return allCurrent, next
+}
+
 // ExpiresSoon is how long before its expiry a signature is worth a warning. It is the
 // TTL of a delegation in the root zone, for which a cache may keep one.
 const ExpiresSoon = 48 * time.Hour
