@@ -12,9 +12,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5088](bugs/F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | `tiny-changes-to-large-names-take-witnesses-past-512-mib` |
 | [F5089](bugs/F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | `a-full-btrfs-crashes-a-replica-in-a-transfer` |
 | [F5094](bugs/F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | `a-batch-in-a-large-busy-zone-stops-all-other-changes` |
-| [F5095](bugs/F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | `a-whole-zone-never-gets-into-a-busy-one` |
-| [F5096](bugs/F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | `a-refused-zone-stops-all-changes-for-ten-seconds` |
-| [F5305](bugs/F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | `a-longer-interval-lets-a-dated-repeat-be-published-twice` |
 
 ## With no test
 

@@ -6,6 +6,8 @@
 
 **Cause.** Each try reads the whole snapshot again. The leader gives a turn only to a sender that is back within about 10 s, whatever the zone's size.
 
-**Open, and not shown in CI.** No fix has been tried. The command could keep its snapshot, and apply the entries since.
+**Fix.** The command reads the zone once, and for each later try applies the statements since. It reads the zone again only if no replica gives those.
 
-**Test.** The story `a-whole-zone-never-gets-into-a-busy-one`, by hand, since it takes over two minutes.
+**Cost.** None is known. An earlier release's `halden submit` still reads the whole zone each time.
+
+**Tests.** `TestAZoneIsReadWholeOnceAndThenFollowed`. The story `a-whole-zone-never-gets-into-a-busy-one` first showed it.

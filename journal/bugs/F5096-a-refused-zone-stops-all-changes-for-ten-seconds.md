@@ -6,6 +6,8 @@
 
 **Cause.** Only a difference that is taken ends its sender's turn. One that is refused leaves the turn to run out.
 
-**Open, and not shown in CI.** No fix has been tried. Any verdict but "out of date" could end the turn.
+**Fix.** A refusal for what the difference holds ends the turn too. "Out of date" and "this key is used" do not, since their sender comes back.
 
-**Test.** The story `a-refused-zone-stops-all-changes-for-ten-seconds`, by hand, since the zone must happen to be overtaken.
+**Cost.** None. A sender that gives up between two tries still leaves its turn to run out, since the leader cannot know that.
+
+**Tests.** `TestAWholeZoneThatIsRefusedEndsItsTurn`. The story `a-refused-zone-stops-all-changes-for-ten-seconds` first showed it.

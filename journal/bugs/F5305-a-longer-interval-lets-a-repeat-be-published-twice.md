@@ -6,6 +6,8 @@
 
 **Cause.** `remembersKeys` and the leader's dating of a first copy count past statements by the present interval. The index of receipts goes by the certificates' times, and has already let the key go.
 
-**Open, and not shown in CI.** No fix has been tried. Both could go by the time of the oldest certificate whose keys are kept.
+**Fix.** Only a first copy of under 500 s is taken on the index's promise alone, which goes by the certificates' times. For an older one the replica reads the certificate of a statement that the index surely has, and dates the copy by that statement.
 
-**Test.** The story `a-longer-interval-lets-a-dated-repeat-be-published-twice`, by hand, since it takes eleven minutes.
+**Cost.** With an interval of over 1 s, a replica that has begun on an empty disk says 503 to a repeat of over 500 s that is older than its ledger, unless it knows the key.
+
+**Tests.** `TestALongerIntervalLetsNoOldRepeatBePublishedAgain`. The story `a-longer-interval-lets-a-dated-repeat-be-published-twice` first showed it.

@@ -1026,8 +1026,8 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5092](F5092-an-archive-with-a-damaged-state-begins-again.md) | an archive with a damaged state stores the log twice, or never serves again | **open** |
 | [F5093](F5093-a-failed-export-retired-the-witness.md) | an export that failed on a full disk retired the witness | **open** in part |
 | [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | **open** |
-| [F5095](F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | **open** |
-| [F5096](F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | **open** |
+| [F5095](F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | fixed |
+| [F5096](F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | fixed |
 | [F5097](F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls | **open** |
 | [F5098](F5098-a-pilot-whose-first-command-was-cut-short-never-began.md) | a pilot whose first command was cut short never began | fixed |
 | [F5099](F5099-new-keys-that-root-made-stopped-the-witness.md) | new keys that root had made stopped the witness | fixed |
@@ -1037,7 +1037,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5302](F5302-a-deaf-standby-is-in-touch.md) | a standby that heard nothing counted as in touch | fixed |
 | [F5303](F5303-submit-kept-the-serial-beside-a-removal.md) | `submit` kept the serial beside the removal of an SOA record | fixed |
 | [F5304](F5304-a-question-takes-four-seconds.md) | a question with `?wait=1` took 4 s, not 3 | fixed |
-| [F5305](F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | **open** |
+| [F5305](F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | fixed |
 | [F5320](F5320-a-primary-with-room-for-one-transfer-was-not-followed.md) | a primary with room for one transfer was not followed past a large version | fixed |
 | [F5321](F5321-an-outage-hid-an-outside-witnesss-cosignature.md) | an outage hid an outside witness's last cosignature | fixed |
 | [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | **open** |

@@ -219,9 +219,7 @@ func (r gateView) Take(c *intake.Change, average wire.Average) bool {
 		return false
 	}
 	d.average = average
-	if r.isWholeZone(&c.Change) {
-		d.turn.served(r.head.Number)
-	}
+	r.noteJudged(c)
 	r.backlog.Take(c)
 	r.noteTaken(c)
 	r.again()

@@ -115,6 +115,9 @@ func (r gateView) Refuse(c *intake.Change, reason error) {
 	} else if reason != inbox.ErrKeyUsed {
 		reason = fmt.Errorf("%w: %s", ErrInvalid, reason)
 	}
+	if errors.Is(reason, ErrInvalid) && reason != ErrStaleBase {
+		r.noteJudged(c)
+	}
 	r.forgetRefusals()
 	r.inbox.CountChange(r.now) // it has cost the gate as much as one that was taken
 	if c.Token != "" && m.byToken[c.Token] >= max(keptRefusals-mainRefusals-len(m.all), 1) {

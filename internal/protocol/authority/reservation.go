@@ -9,7 +9,7 @@ import (
 )
 
 // A whole zone comes as a difference from the published one, and is refused if any change has come between. In a busy zone one always has.
-// So a sender that is overtaken twice gets a reservation: other changes wait until its next difference is taken. None of this bears on safety.
+// So a sender that is overtaken twice gets a reservation: other changes wait until its next difference is judged. None of this bears on safety.
 const (
 	// A sender has reservationLasts to hear of its refusal, read the zone and send again, and reservationPerByte more for a large difference.
 	reservationLasts, reservationPerByte = 10 * time.Second, time.Microsecond
@@ -19,7 +19,7 @@ const (
 
 // A reservation is a leader's state for that. Its times are counted in statements, and the zero value holds nothing up.
 type reservation struct {
-	// Of the last difference that was overtaken, unless one has been taken since.
+	// Of the last difference that was overtaken, unless one has been judged since.
 	base      cosign.Hash
 	fed       uint64 // how many changes the leader had taken
 	expiresAt uint64 // its sender has given up, if no other has come by then
@@ -39,13 +39,20 @@ func (t *reservation) overtaken(base cosign.Hash, fed, head, back uint64) {
 	t.expiresAt = back
 }
 
-// served notes that a difference is taken.
+// served notes that a difference is taken, or refused for what it holds.
 func (t *reservation) served(head uint64) { t.expiresAt, t.ends = 0, min(t.ends, head) }
 
 // noteOvertaken is for a difference from another zone, whose refusal is told once a statement is published.
 func (r *Replica) noteOvertaken(c *intake.Change, final uint64) {
 	if d := &r.leading.admission; r.isWholeZone(&c.Change) {
 		d.turn.overtaken(c.Base, r.backlog.Fed, r.head.Number, final+r.statementsIn(reservationLasts+time.Duration(c.Size())*reservationPerByte))
+	}
+}
+
+// noteJudged is for a change that is taken, or refused for what it holds. If it is a whole zone, its sender will not be back.
+func (r *Replica) noteJudged(c *intake.Change) {
+	if r.isWholeZone(&c.Change) {
+		r.leading.admission.turn.served(r.head.Number)
 	}
 }
 

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -57,8 +58,12 @@ func (b *bustle) goOn(d time.Duration) {
 }
 
 // sendZone sends a large difference from the zone that r has published. The token may be nil.
-func (b *bustle) sendZone(r *replica, token *orders.Token) (err error) {
-	c, answered := b.largeChange("zone"), false
+func (b *bustle) sendZone(r *replica, token *orders.Token) error {
+	return b.sendDifference(r, token, b.largeChange("zone"))
+}
+
+func (b *bustle) sendDifference(r *replica, token *orders.Token, c snapshot.Change) (err error) {
+	answered := false
 	s := testnet.Must(authority.NewSubmission(core.Work{}, c, false))
 	if s.MadeFrom(r.Ledger().Head().Snapshot.Root()); token != nil {
 		s.SentWith(token)
@@ -87,6 +92,28 @@ func TestAWholeZoneGetsIntoABusyOne(t *testing.T) {
 			}
 		}
 	}
+	if longest := b.end(); longest > 5*time.Second {
+		t.Errorf("another change took %v", longest)
+	}
+}
+
+// F5096
+func TestAWholeZoneThatIsRefusedEndsItsTurn(t *testing.T) {
+	b := &bustle{network: newNetwork(t, 3)}
+	r := b.leader()
+	b.goOn(1500 * time.Millisecond)
+	for refusals := 0; ; refusals++ {
+		unfit := parseChange(fmt.Sprint("unfit", refusals), "add alias.test. 60 CNAME a.example.\nadd alias.test. 60 TXT beside")
+		err := b.sendDifference(r, nil, unfit)
+		if err != authority.ErrStaleBase && refusals >= 2 && errors.Is(err, authority.ErrInvalid) {
+			break
+		}
+		if err != authority.ErrStaleBase || refusals == 3 {
+			t.Fatalf("after %d refusals: %v", refusals, err)
+		}
+		b.goOn(200 * time.Millisecond)
+	}
+	b.goOn(15 * time.Second)
 	if longest := b.end(); longest > 5*time.Second {
 		t.Errorf("another change took %v", longest)
 	}

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/inbox"
 	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/authority/orders"
+	"halden.example/halden/internal/protocol/authority/receipts"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/snapshot"
@@ -148,12 +149,12 @@ func (r *Replica) Abandon(s *Submission) {
 
 // remembersKeys reports whether the authority would recognise a change that was published up to so long ago.
 func (r *Replica) remembersKeys(age time.Duration) bool {
-	surely := r.receipts.Kept() * 5 / 6 // the rest allow for clocks, and for the time until the change is judged
-	if r.head.Number <= surely || age < time.Duration(surely)*r.config.Interval {
+	surely := r.receipts.SurelyKept()
+	if r.head.Number <= surely || age < receipts.SurelyKeptFor {
 		return true
 	}
-	// The log may have stood still meanwhile.
-	oldest, known := r.ageOf(r.head.Number - surely)
+	// Only a certificate tells how far back those reach: the log may have stood still, or had another interval.
+	oldest, known := r.ageOf(max(r.head.Number-surely, r.ledger.Floor()))
 	return known && oldest > age
 }
 

@@ -49,8 +49,12 @@ func (b *Inbox) date(c *wire.Change, age, firstAge time.Duration) bool {
 		head, _ = b.HeadAt(b.now().Add(-receipts.KeptFor))
 		c.AsOf = min(v.SafeHead, max(head, published.Forgettable()))
 	}
+	since := published.SurelyKept() // for an older copy, the replica has found that so many statements reach back to it
+	if firstAge < receipts.SurelyKeptFor {
+		since = min(since, uint64(firstAge/b.config.Interval)+1)
+	}
 	if firstAge > 0 {
-		c.First -= min(c.First, uint64(firstAge/b.config.Interval)+1, published.Kept()*5/6)
+		c.First -= min(c.First, since)
 	}
 	return true
 }

@@ -17,6 +17,9 @@ func (x *Index) Kept() uint64 {
 	return max(KeptStatements, uint64(KeptFor/x.config.Interval))
 }
 
+// SurelyKept is the part of [Index.Kept] on which a repeat may count, as [SurelyKeptFor] is of the time.
+func (x *Index) SurelyKept() uint64 { return x.Kept() * 5 / 6 }
+
 // Forgettable returns the last statement whose keys may be forgotten. The interval may have been shorter before a restart, so no
 // count of statements shows that one is [KeptFor] old. That takes its certificate, which is sent for if the ledger lacks it.
 func (x *Index) Forgettable() uint64 {

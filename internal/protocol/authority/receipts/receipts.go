@@ -22,7 +22,9 @@ const (
 	// hold. Nodes keep that much, so a replica with an empty disk can read them back.
 	KeptStatements = 600
 	KeptFor        = 10 * time.Minute
-	// After that it is remembered until keptChanges later ones are published. Of those, a replica that starts reads back the last hour's.
+	// A repeat may count on SurelyKeptFor. The rest allows for clocks, and for the time until the change is judged.
+	SurelyKeptFor = KeptFor * 5 / 6
+	// Beyond KeptFor a key is remembered until keptChanges later ones are published. Of those, a replica that starts reads back the last hour's.
 	keptChanges = 1 << 16
 
 	// Nodes may have pruned the rest all the same. A replica concludes that once nothing has come for PrunedAfter
