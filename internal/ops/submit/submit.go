@@ -18,77 +18,11 @@ import (
 
 	"github.com/miekg/dns"
 
-	"halden.example/halden/client"
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/net/writeapi"
 	"halden.example/halden/snapshot"
 )
-
-// Published returns a function that fetches the newest snapshot, and the number
-// of its statement.
-func Published(ctx context.Context, c *writeapi.Client) (func(context.Context) (*snapshot.Snapshot, uint64, error), error) {
-	data, err := c.Read(ctx, "/roster")
-	if err != nil {
-		return nil, fmt.Errorf("reading the roster: %w", err)
-	}
-	roster, err := cosign.ParseRoster(data)
-	if err != nil {
-		return nil, err
-	}
-	reader, err := client.New(client.Config{Roster: roster, Servers: c.Servers, HTTP: c.HTTP})
-	return func(ctx context.Context) (*snapshot.Snapshot, uint64, error) {
-		var least uint64
-		if c.Token != "" { // a dry run may have none
-			var err error
-			if least, err = c.Newest(ctx); err != nil {
-				return nil, 0, fmt.Errorf("reading the published zone: %w", err)
-			}
-		}
-		catchUp(ctx, reader)
-		s, head, err := awaitSnapshot(ctx, reader, least)
-		if err != nil {
-			return nil, 0, fmt.Errorf("reading the published zone: %w", err)
-		}
-		return s, head.Number, nil
-	}, err
-}
-
-// awaitSnapshot returns that of statement least, or of a later one. It asks until ctx ends, since the reader gives up within seconds, and replicas
-// say 503 for as long as they are not current. A log that has stopped or forked is not waited for.
-func awaitSnapshot(ctx context.Context, reader *client.Client, least uint64) (*snapshot.Snapshot, *client.Entry, error) {
-	for last := error(nil); ; {
-		s, head, err := reader.Snapshot(ctx)
-		if err == nil && head.Number < least {
-			err = fmt.Errorf("a replica is at statement %d, and %d is published", head.Number, least)
-		}
-		if _, forked := errors.AsType[*client.ForkError](err); err == nil || forked || errors.Is(err, client.ErrStale) {
-			return s, head, err
-		} else if ctx.Err() != nil && last != nil { // this try was cut short, and may have learnt nothing
-			return nil, nil, errors.Join(ctx.Err(), last)
-		}
-		last = err
-		select {
-		case <-ctx.Done():
-			return nil, nil, err
-		case <-time.After(200 * time.Millisecond):
-		}
-	}
-}
-
-// catchUp raises the reader's mark past all that was published before now. A replica
-// may lag, and even the leader serves a statement a moment after the first witnesses.
-// If the log stands still, the head that there is will do.
-func catchUp(ctx context.Context, reader *client.Client) {
-	survey, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	reader.Survey(survey)
-	if mark := reader.Mark(); mark != nil {
-		next, cancel := context.WithTimeout(ctx, 3*time.Second)
-		defer cancel()
-		reader.Follow(mark.Checkpoint).Next(next)
-	}
-}
 
 // readOnceBegun waits for a new log's first statement, before which a replica answers 404.
 func readOnceBegun(ctx context.Context, c *writeapi.Client, path string) ([]byte, error) {

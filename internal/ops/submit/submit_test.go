@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,5 +106,46 @@ func TestRemovingAnSOARecordSetsNoSerial(t *testing.T) {
 		if err != nil || SetsSerial(edits) != want {
 			t.Errorf("%s: it does not give %v: %v", verb, want, err)
 		}
+	}
+}
+
+// F5095. A sender of whole zones reads the published one again each time that another change has come first.
+func TestAZoneIsReadWholeOnceAndThenFollowed(t *testing.T) {
+	for name, c := range map[string]struct {
+		isPruned bool
+		wholes   int32
+	}{"the statements are served": {false, 1}, "they are pruned": {true, 2}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // for the requests that lost a race
+				l := testlog.New(testnet.New(4, 3))
+				l.Publish("add . SOA a. b. 1 1 1 1 1")
+				replica := testlog.Handler(l.Config())
+				var wholes atomic.Int32
+				counted := direct(func(w http.ResponseWriter, r *http.Request) {
+					if strings.HasPrefix(r.URL.Path, "/snapshot/") {
+						wholes.Add(1)
+					}
+					if c.isPruned && r.URL.Path == "/entry/2" {
+						http.Error(w, "pruned", http.StatusGone)
+						return
+					}
+					replica.ServeHTTP(w, r)
+				})
+				read := testnet.Must(Published(t.Context(), &writeapi.Client{Servers: []string{"http://a"}, HTTP: &http.Client{Transport: counted}}))
+				if _, number, err := read(t.Context()); err != nil || number != 1 {
+					t.Fatalf("statement %d, %v", number, err)
+				}
+				l.Publish("add a. NS ns.example.")
+				head := l.Publish("add b. NS ns.example.")
+				got, number, err := read(t.Context())
+				if err != nil || number != head.Number || got.Root() != head.Snapshot.Root() {
+					t.Fatalf("statement %d, %v", number, err)
+				}
+				if wholes.Load() != c.wholes {
+					t.Errorf("the whole zone was read %d times", wholes.Load())
+				}
+			})
+		})
 	}
 }
