@@ -1019,7 +1019,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | **open** |
 | [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | **open** in part |
 | [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |
-| [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | **open** |
+| [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | fixed |
 | [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | **open** |
 | [F5090](F5090-the-archive-of-a-closed-log-served-nothing.md) | the archive of a closed log served nothing after a restart | fixed |
 | [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | **open** |

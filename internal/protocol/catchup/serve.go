@@ -30,13 +30,6 @@ const (
 	shardedSize = 176 << 10
 	// A replica for which many wait cuts it at crowdedSize. Those who have missed larger statements are about to jump.
 	crowdedSize = 48 << 10
-
-	// A snapshot that peers are fetching is kept, though the log moves on. For pinnedSurely
-	// statements, in which a million names come at 2 MB a second, no other peer has a say in
-	// that. Of older ones, which share less memory with the head, maxPins are kept.
-	pinnedSurely = 64
-	maxPins      = 8
-	pinnedFor    = 10 * time.Second
 )
 
 // A server answers questions from the ledger, within a budget.
@@ -46,7 +39,7 @@ type server struct {
 	pacer  *pacer.Pacer   // or nil
 	status *Status        // the Catchup's
 	budget *budget.Share  // bytes of answers
-	pins   []pin          // at most maxPins
+	pins   []pin          // by number: see pins.go
 
 	waiting  map[core.Peer][]waiting // oldest first; never empty
 	turns    []core.Peer             // those in waiting, whoever is next first
@@ -54,12 +47,6 @@ type server struct {
 	linkFull bool                    // the pacer has had no room since the last turns began, so nobody may pass those who wait
 
 	unserved func(uint64) (cosign.Frontier, *ledger.Tip, []byte) // see [Config]
-}
-
-type pin struct {
-	number   uint64             // of a statement
-	snapshot *snapshot.Snapshot // its snapshot, kept because a peer is fetching it
-	until    time.Time          // when it is let go, unless it is asked for again
 }
 
 func newServer(env core.Env, l *ledger.Ledger, p *pacer.Pacer, status *Status) server {
@@ -305,28 +292,8 @@ func (v *server) part(now time.Time, m *wire.AskPart) (message, int) {
 	return answer, len(data)
 }
 
-// pin returns a recent snapshot, or nil, and keeps it for a while.
-func (v *server) pin(now time.Time, n uint64) *snapshot.Snapshot {
-	if i := slices.IndexFunc(v.pins, func(p pin) bool { return p.number == n }); i >= 0 {
-		v.pins[i].until = now.Add(pinnedFor)
-		return v.pins[i].snapshot
-	}
-	snap := v.ledger.SnapshotAt(n)
-	if snap != nil {
-		v.pins = append(v.pins, pin{n, snap, now.Add(pinnedFor)})
-	}
-	return snap
-}
-
 func (v *server) wake(now time.Time) time.Time {
-	old := 0
-	v.pins = slices.DeleteFunc(v.pins, func(p pin) bool {
-		if !now.Before(p.until) || p.number+pinnedSurely >= v.ledger.Head().Number {
-			return !now.Before(p.until)
-		}
-		old++
-		return old > maxPins
-	})
+	v.unpin(now)
 	next := v.takeTurns(now)
 	for _, p := range v.pins {
 		next = core.Earliest(next, p.until)

@@ -52,7 +52,7 @@ type Config struct {
 	// and so the most that opening has to apply. The default is 600. A snapshot
 	// of over 8 MiB is saved less often, in proportion, unless it is over Large.
 	SaveEvery int
-	// Recent is the number of snapshots kept in memory. The default is 32.
+	// Recent is the most snapshots that are kept in memory: see versions.go. The default is 32.
 	Recent int
 	// Rand chooses when to save, so that nodes do not all pause together.
 	Rand   *rand.Rand
@@ -113,8 +113,9 @@ type Ledger struct {
 	time        int64  // in that
 	segments    segments
 	growth      growth
-	recent      []version
+	recent      []Version
 	replaced    int64 // see [Ledger.Replaced]
+	copied      int64 // see [Version], for the head
 	eras        []era
 	holes       [2]spans // by Lack; may include what is no longer missing
 	changed     chan struct{}
@@ -141,15 +142,6 @@ type Ledger struct {
 	presync     *disk.Job      // see [Ledger.Presync]; for the writing goroutine
 	plan        savePlan       // under mu
 }
-
-type version struct {
-	number   uint64
-	snapshot *snapshot.Snapshot
-	replaced int64 // [Ledger.Replaced], when it became the head
-}
-
-// Of a large snapshot, more than leastRecent versions are kept only while they take about twice [Config.Large] of memory.
-const leastRecent = 4
 
 // Open opens or starts the ledger in a folder. roster is the one that the node
 // trusts; the ledger follows handovers from there. If it is not the first
@@ -258,7 +250,8 @@ func (l *Ledger) Publish(tips []*Tip, c *cosign.Certificate) error {
 
 // setHead needs l.mu.
 func (l *Ledger) setHead(t *Tip, certificate []byte) {
-	l.replaced += min(copiedByAnEdit*int64(t.payloadSize()), int64(l.head.Snapshot.Size()))
+	estimate := min(copiedByAnEdit*int64(t.payloadSize()), int64(l.head.Snapshot.Size()))
+	l.replaced += estimate
 	if t.Snapshot == nil {
 		return // it was skimmed, and a later tip follows
 	}
@@ -266,14 +259,11 @@ func (l *Ledger) setHead(t *Tip, certificate []byte) {
 		light := *t
 		light.Batch, light.Changes, t = nil, nil, &light
 	}
+	copied := int64(l.head.Snapshot.Beside(t.Snapshot, l.mostLoose()))
+	l.copied += copied
+	l.replaced += max(copied-estimate, 0)
 	l.head, l.certificate = t, certificate
-	if len(l.recent) == l.config.Recent {
-		l.recent = slices.Delete(l.recent, 0, 1)
-	}
-	l.recent = append(l.recent, version{t.Number, t.Snapshot, l.replaced})
-	for l.keeper.Large(t.Snapshot) && len(l.recent) > leastRecent && l.replaced-l.recent[0].replaced > 2*int64(cmp.Or(l.config.Large, pages.Large)) {
-		l.recent = slices.Delete(l.recent, 0, 1)
-	}
+	l.keepVersion()
 }
 
 // Collect gives back the room on the disk of the snapshots that have been let go, and of history that is beyond the limits.

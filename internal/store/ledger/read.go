@@ -8,7 +8,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"halden.example/halden/cosign"
-	"halden.example/halden/snapshot"
 )
 
 var (
@@ -152,29 +151,6 @@ func (l *Ledger) CertificateAt(n uint64) ([]byte, error) {
 		return certificate, nil
 	}
 	return l.read(kindCertificate, n)
-}
-
-// SnapshotAt returns the snapshot after statement n, or nil unless n is recent.
-func (l *Ledger) SnapshotAt(n uint64) *snapshot.Snapshot {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, v := range l.recent {
-		if v.number == n {
-			return v.snapshot
-		}
-	}
-	return nil
-}
-
-// An edit copies the run that holds its name, which is about so many times its own size.
-const copiedByAnEdit = 32
-
-// Replaced estimates how many bytes of snapshots later ones have replaced, since the ledger was opened.
-// Whoever holds on to old snapshots keeps those in memory.
-func (l *Ledger) Replaced() int64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.replaced
 }
 
 // RootAt returns the root of the log at size n.

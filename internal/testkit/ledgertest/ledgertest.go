@@ -55,6 +55,24 @@ func (g *Log) Busy(statements, changes int) {
 	}
 }
 
+// RewriteLargeNames publishes a zone of about so many bytes in names of 60 KB, and then
+// statements that each have a short edit of every one of those.
+func (g *Log) RewriteLargeNames(size, statements int) {
+	const nameSize = 60_000
+	editAll := func(record snapshot.Record) {
+		var change snapshot.Change
+		for i := range size / nameSize {
+			name := testnet.Must(snapshot.ParseName(fmt.Sprintf("large%d.", i)))
+			change.Edits = append(change.Edits, snapshot.Edit{Op: snapshot.Replace, Name: name, Type: record.Type, Records: []snapshot.Record{record}})
+		}
+		g.Change(snapshot.AppendChange(nil, change))
+	}
+	editAll(snapshot.Record{Type: 65280, TTL: 60, Data: make([]byte, nameSize)})
+	for i := range statements {
+		editAll(snapshot.Record{Type: 65281, TTL: 60, Data: []byte{byte(i)}})
+	}
+}
+
 // Change publishes a statement with those changes.
 func (g *Log) Change(changes []byte) { g.publish(nil, changes, nil) }
 
