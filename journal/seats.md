@@ -33,7 +33,7 @@ A record's name is its incarnation, and its request is its notice. The log carri
 [`rules.go`](../model/seats/rules.go) has the rules under these numbers.
 
 1. A record that is empty, damaged or a copy sits out, and takes a new name. So does one that is restarted while it sits out.
-2. It asks for the seat once its sample has answered, and it has seen the log go on. So a mistaken start cannot unseat a folder that the log needs.
+2. It asks for the seat once its sample has answered, and it has seen the log go on. So a mistaken start cannot unseat a folder that the log needs. Until then, one that began empty leaves the mirror as it found it.
 3. If certified statement K has its request, it signs once its head is K + 7. No other record can have signed K + 8 without passing K.
 4. A record sits out once a statement or a peer shows it another's request, unless that is an earlier one, or its key has not signed it. So nobody need check a request before signing, and neither a forgery nor a replay can unseat anyone.
 5. Whoever signs a statement keeps its requests, and shows each to any folder of that key that starts. A record believes that only once two thirds of its sample show it its own, and otherwise tells its peers itself.

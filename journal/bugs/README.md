@@ -1022,7 +1022,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | fixed |
 | [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | **open** |
 | [F5090](F5090-the-archive-of-a-closed-log-served-nothing.md) | the archive of a closed log served nothing after a restart | fixed |
-| [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | **open** |
+| [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | fixed |
 | [F5092](F5092-an-archive-with-a-damaged-state-begins-again.md) | an archive with a damaged state stores the log twice, or never serves again | **open** |
 | [F5093](F5093-a-failed-export-retired-the-witness.md) | an export that failed on a full disk retired the witness | **open** in part |
 | [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | **open** |

@@ -195,8 +195,11 @@ func (f *folder) copy() copied {
 
 // reflect brings the mirror up to date. The product does so before anything leaves the witness.
 func (r *run) reflect(f *folder) {
-	if r.hasMirror && f.runs {
+	f.blank = f.blank && f.sitsOut && f.name.nonce == 0
+	if r.hasMirror && f.runs && r.isMirrored(f) {
+		wasWhole := r.mirror.whole || !r.mirror.exists
 		r.mirror = f.copy()
+		r.mirror.whole = f.whole || f.blank && wasWhole // a mistaken start is no excuse
 		r.mirror.head = 0
 	}
 }

@@ -41,6 +41,7 @@ var mutants = []mutant{
 	{"an-import-waits-for-a-seat", "exports", deadEnd, func(w *world) { w.afterImport = afterCopy }},
 	{"a-mended-copy-signs-at-once", "mirror", signsTwice, signAtOnce},
 	{"an-import-signs-at-once", "exports", signsTwice, signAtOnce},
+	{"a-mistaken-start-tells-the-mirror", "mirror-and-lost-disk", deadEnd, func(w *world) { w.isMirrored = func(*folder) bool { return true } }},
 	{"an-earlier-mirror-vouches", "mirror-and-lost-disk", signsTwice, func(w *world) { w.vouches = func(name, name) bool { return true } }},
 	{"an-heir-does-not-ask-again", "exports", signsTwice, func(w *world) { w.asksAgain = func() bool { return false } }},
 

@@ -7,6 +7,7 @@ type rules struct {
 	afterCopy    func(r record) record
 	afterRestart func(r record) bool
 	mayAsk       func(s *state, f *folder) bool
+	isMirrored   func(f *folder) bool
 	bar          func(w *world, seat uint8) uint8
 	isPastBar    func(f *folder, number uint8) bool
 	displaces    func(shown, own name) bool
@@ -24,7 +25,7 @@ type rules struct {
 }
 
 var design = rules{
-	afterLoss, afterCopy, afterRestart, mayAsk, bar, isPastBar, displaces, isKept,
+	afterLoss, afterCopy, afterRestart, mayAsk, isMirrored, bar, isPastBar, displaces, isKept,
 	inherit, inherit, vouches, asksAgain, maySign, mayKeep, maySeat, mayHandOver, clockEnds, maySign,
 }
 
@@ -46,6 +47,9 @@ func afterRestart(r record) (needsName bool) { return r.sitsOut }
 // Rule 2: a record asks for the seat once its peers have answered. One that sits out first sees the log
 // go on, so that a mistaken start cannot unseat a folder that the log needs.
 func mayAsk(s *state, f *folder) bool { return f.sampled && (!f.sitsOut || s.top > f.startedAt) }
+
+// Until then, one that began empty leaves the mirror as it found it.
+func isMirrored(f *folder) bool { return !f.blank }
 
 // Rule 3: if certified statement K has its request, the record signs from K + window on. No other can have
 // signed that far without reading K.

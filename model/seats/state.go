@@ -54,6 +54,7 @@ type folder struct {
 	record
 	head     uint8 // of its ledger
 	exported bool
+	blank    bool // it began empty, sits out, and has told nobody its name
 
 	runs      bool
 	sampled   bool  // its peers have answered since it started

@@ -186,7 +186,9 @@ func (s *stepper) accidents() {
 	used, next := &s.used, s.made
 	s.try(used.losses < s.losses, move{"the witness starts from folder %d, which is empty", next, 0}, func() {
 		used.losses++
-		s.open(s.newFolder(copied{record: s.afterLoss(s.world)}), false)
+		f := s.newFolder(copied{record: s.afterLoss(s.world)})
+		f.blank = s.hasMirror
+		s.open(f, false)
 	})
 	s.try(used.restores < s.restores && s.backup.exists, move{"the backup is restored as folder %d", next, 0}, func() {
 		used.restores++

@@ -108,6 +108,9 @@ func OpenStore(env core.Env, folder disk.Mirrored, f *fetch.Fetcher) (_ *Store, 
 // Clear replaces a damaged escrow by none. It is for a witness that is not running.
 func (k *Store) Clear() error { return k.log.Rewrite() }
 
+// JoinMirror is [disk.Mirrored.Join]. It must come before the store receives anything.
+func (k *Store) JoinMirror(folder disk.Mirrored) error { return folder.Join(k.log, LogSize) }
+
 // Close closes the files, unless a write is still using them.
 func (k *Store) Close() error {
 	if k.saving != nil && !k.saving.job.Done() {

@@ -40,12 +40,13 @@ func (w *Witness) openMirror(acceptorIsOld bool) error {
 	own := err == nil && kept.Name == r.Name
 
 	// The acceptor comes first: once the record is saved, nothing shows that there was a restore.
-	folder := disk.Mirrored{FS: w.config.FS, Mirror: w.config.Mirror}
+	folder := disk.Mirrored{FS: w.config.FS, Mirror: w.config.Mirror, Apart: r.blank}
 	covered, failure := acceptor.Mend(folder, own, r.Excused == untilItSigns)
 	w.acceptor, err = acceptor.Open(w.env, folder, w.health.complain)
 	if err != nil {
 		return err
 	}
+	r.joinMirror = w.acceptor.JoinMirror
 	spared := own && whole && (r.restored || r.isImage()) && kept.reach() >= r.reach() && seats.Vouches(r.mirrored, r.owner.Incarnation)
 	if spared {
 		r.spare(vouchedUnless(kept, w.env.Clock.Wall().Sub(kept.lastStamped(w.certificates.CertifiedAt()))))
@@ -63,7 +64,11 @@ func (w *Witness) openMirror(acceptorIsOld bool) error {
 		w.env.Log.Warn("the data folder is older than the mirror of its signing record, and has been told what it lacked", "signed_up_to", r.reach())
 		r.unsaved = true
 		r.owner.renew() // the folder whose place it has taken may come back after a boot
-	} else if err := log.Rewrite(r.entries()...); err != nil {
+	}
+	if ahead || r.blank {
+		return nil // its next save to the mirror is a whole one
+	}
+	if err := log.Rewrite(r.entries()...); err != nil {
 		r.unsaved = true
 		w.health.noteWrite(mirrorError(err))
 	}

@@ -82,7 +82,8 @@ func TestARestoreWithinABootEndsNoSitOut(t *testing.T) {
 		n, w := mirrored(t)
 		backup := w.disk.Clone()
 		n.leftOut = 1
-		if n.restart(w, new(disk.Memory)); bounded {
+		n.check(DeclareRestore(w.disk))
+		if n.restart(w, w.disk); bounded {
 			n.Run(sitOutMargin)
 			n.advance(n.genesis, 1, n.nodes...)
 		}

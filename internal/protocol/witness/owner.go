@@ -64,7 +64,7 @@ func writeOwner(fsys disk.FS, o *owner) error {
 
 // saveOwner returns nil only if the record's owner is on disk, and its incarnation in the mirror.
 func (r *record) saveOwner() error {
-	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.mirrored == r.owner.Incarnation {
+	if err := r.saveOwnerOnDisk(); err != nil || r.mirrorFolder == nil || r.blank || r.mirrored == r.owner.Incarnation {
 		return err
 	}
 	r.mirrored = wire.Incarnation{Nonce: 1} // a write that fails may have happened

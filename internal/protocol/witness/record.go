@@ -101,6 +101,8 @@ type record struct {
 
 	mirrorFolder disk.FS          // or nil
 	mirrored     wire.Incarnation // the one that it names
+	blank        bool             // it writes nothing to the mirror yet: see blank.go
+	joinMirror   func() error     // the acceptor's; nil without a mirror
 
 	votes   []*vote          // in the order in which they were cast
 	voted   map[uint64]*vote // the same, by number
@@ -304,7 +306,8 @@ func (r *record) cast(votes []*vote) error {
 // save replaces the record on disk with the one in memory.
 // The write renews the mark, so a doubt must be on disk before it. An owner without a mark would pass for a restore.
 func (r *record) save() (err error) {
-	if r.inDoubt() {
+	err = r.endBlank()
+	if err == nil && r.inDoubt() {
 		err = r.saveOwner()
 	}
 	if err == nil {
@@ -320,7 +323,7 @@ func (r *record) save() (err error) {
 // write puts entries in the log, and then in its mirror.
 func (r *record) write(how func(*disk.Log, ...[]byte) error, entries [][]byte) error {
 	err := how(r.log, entries...)
-	if err == nil && r.mirror != nil {
+	if err == nil && r.mirror != nil && !r.blank {
 		err = mirrorError(how(r.mirror, entries...))
 	}
 	r.unsaved = err != nil

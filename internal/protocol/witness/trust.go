@@ -19,7 +19,8 @@ const sitsOut = "sitting out until the log has passed all that this key may have
 // openTrusted opens the record and the promise. By its end the witness sits out, or is forgetful, if it must.
 func (w *Witness) openTrusted() (err error) {
 	w.record, err = openRecord(w.config.FS)
-	if errors.Is(err, errNoRecord) {
+	hasNoRecord := errors.Is(err, errNoRecord)
+	if hasNoRecord {
 		w.env.Log.Warn(sitsOut, "because", err)
 	} else if err != nil {
 		return err
@@ -46,6 +47,7 @@ func (w *Witness) openTrusted() (err error) {
 	}
 	acceptorIsOld = acceptorIsOld && !r.isImage() // then the doubt goes for the acceptor too
 	if w.config.Mirror != nil {
+		r.blank = r.wasLeftBlank(hasNoRecord && r.savedOwner == nil)
 		err = w.openMirror(acceptorIsOld)
 	} else {
 		w.acceptor, err = acceptor.Open(w.env, disk.Mirrored{FS: w.config.FS}, w.health.complain)
@@ -63,6 +65,7 @@ func (w *Witness) openTrusted() (err error) {
 	if r.unsaved {
 		w.health.noteWrite(r.save())
 	}
+	w.health.complain(r.noteBlank())
 	w.health.complain(w.takeOwnership(keys))
 	return nil
 }

@@ -12,6 +12,8 @@ type Mirrored struct {
 	Mirror FS // or nil
 	// Abridge, if not nil, is for the mirror: see [Log.Abridge].
 	Abridge func(record []byte) []byte
+	// Apart says that the mirror is only read, and that a log writes to it only after [Mirrored.Join].
+	Apart bool
 }
 
 // mirrorReserve is the room in a mirror that is kept for records which cannot be abridged, or have been.
@@ -68,7 +70,8 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 			return covered, err
 		}
 	}
-	if mirror.Abridge(m.Abridge); !same(all, mirrored) || !covered {
+	mirror.Abridge(m.Abridge)
+	if !m.Apart && (!same(all, mirrored) || !covered) {
 		_ = mirror.Rewrite(all...) // so does the next write, and nothing rests on that until it has
 	}
 	return covered, nil
@@ -78,7 +81,7 @@ func (m Mirrored) Mend(name string, size int, merge Merge) (covered bool, err er
 // It reads only the first, so [Mirrored.Mend] must come before. The first write must be a [Log.Rewrite].
 func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
 	log, records, _, damage := OpenMarked(m.FS, name, size)
-	if log == nil || m.Mirror == nil {
+	if log == nil || m.Mirror == nil || m.Apart {
 		return log, records, damage
 	}
 	var err error
@@ -88,4 +91,21 @@ func (m Mirrored) OpenLog(name string, size int) (*Log, [][]byte, error) {
 	}
 	log.mirror.Abridge(m.Abridge)
 	return log, records, damage
+}
+
+// Join gives the mirror all of a log that was opened apart from it, and then each write.
+func (m Mirrored) Join(log *Log, size int) error {
+	own, records, err := OpenLog(m.FS, log.name, size)
+	if own == nil {
+		return err
+	}
+	own.Close()
+	if log.mirror == nil {
+		log.mirror, _, err = OpenLog(m.Mirror, log.name, size)
+	}
+	if log.mirror == nil {
+		return err
+	}
+	log.mirror.Abridge(m.Abridge)
+	return log.mirror.Rewrite(records...)
 }

@@ -127,6 +127,24 @@ func (a *Acceptor) Close() error {
 	return errors.Join(errs...)
 }
 
+// JoinMirror is for an acceptor that has started apart from its mirror, and so is forgetful. The mirror learns that first.
+func (a *Acceptor) JoinMirror() error {
+	if !a.folder.Apart {
+		return nil
+	}
+	if err := a.promise.save(a.promise.promiseRecord); err != nil {
+		return err
+	}
+	if err := a.folder.Join(a.promise.log, promiseSize); err != nil {
+		return err
+	}
+	abridging := a.folder
+	abridging.Abridge = abridgeDraft
+	err := errors.Join(abridging.Join(a.drafts.log, draftsSize), a.orders.JoinMirror(a.folder))
+	a.folder.Apart = err != nil
+	return err
+}
+
 // SetRoster is for a roster that has taken office.
 func (a *Acceptor) SetRoster(roster *cosign.Roster) {
 	a.roster = roster

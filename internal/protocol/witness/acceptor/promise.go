@@ -216,6 +216,10 @@ func (a *Acceptor) Vet(hasHeard bool) {
 
 // undertake reports whether next is on disk. warrant is of what has brought it about.
 func (a *Acceptor) undertake(next ballot.Promise, warrant wire.Warrant) bool {
+	if err := a.JoinMirror(); err != nil {
+		a.complain(err)
+		return false
+	}
 	p := a.promise.promiseRecord
 	// Without the handover's certificate, it could show no claimant why it refuses the last roster's ballots.
 	if next.Promised.Generation > max(p.Promised.Generation, 1) && a.config.Ledger.Sync() != nil {
