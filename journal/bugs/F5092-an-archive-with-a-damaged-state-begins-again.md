@@ -6,6 +6,11 @@
 
 **Cause.** A ledger does not scan more than 64 MiB of history, since a witness does better to jump to the head. An archive cannot jump.
 
-**Still open.** No fix has been tried. An archive without a usable state could replay its own history, whatever its size.
+**Fix.** An archive without a usable state reads all of its history, whatever the size (`ledger/rebuild.go`). It lists the records in the index, one file at a time, and then replays them from the first statement.
+It goes on past a damaged record, since one that was mended long ago leaves its bytes where they were. It changes no record, so after a crash it just begins again.
 
-**Tests.** The stories `an-archive-with-a-damaged-state-stores-the-log-twice` and `an-archive-with-a-damaged-state-never-serves-again`.
+**Considered.** Lifting the limit on the scan of a start. That holds the place of every record in memory, and cuts history off at the first damage.
+
+**Cost.** The archive serves nothing until it has read everything. Replicas and witnesses still jump, since the log may be waiting for them.
+
+**Tests.** `TestALedgerThatCannotJumpRebuildsItsState`, `TestARebuildGoesOnPastDamage` and `TestAnArchiveWithADamagedStateNeedsNoServer`. The stories `an-archive-with-a-damaged-state-stores-the-log-twice` and `an-archive-with-a-damaged-state-never-serves-again` showed it.

@@ -6,6 +6,9 @@
 
 **Cause.** The near archive has always moved the witness on, so the far one's first request gets 409. By its second, the witness is at the next statement, and the archive gives up.
 
-**Still open.** No fix has been tried. The archive could guess the witness's size, and should log the failure.
+**Fix.** An archive that came second with the last statement expects that again, and tells the witness that it has the new one already. So its first request succeeds. If the guess is wrong, the 409 gives the true size, as before.
+An archive that gets no cosignature because it is overtaken now says so in its log.
 
-**Test.** The story `the-farther-of-two-archives-gets-no-cosignature`.
+**Cost.** One more request each time that the order of two archives changes.
+
+**Test.** `TestAFarArchiveGetsCosignaturesBesideANearOne`. The story `the-farther-of-two-archives-gets-no-cosignature` showed it.

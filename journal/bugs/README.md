@@ -1023,7 +1023,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | **open** |
 | [F5090](F5090-the-archive-of-a-closed-log-served-nothing.md) | the archive of a closed log served nothing after a restart | fixed |
 | [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | fixed |
-| [F5092](F5092-an-archive-with-a-damaged-state-begins-again.md) | an archive with a damaged state stores the log twice, or never serves again | **open** |
+| [F5092](F5092-an-archive-with-a-damaged-state-begins-again.md) | an archive with a damaged state stores the log twice, or never serves again | fixed |
 | [F5093](F5093-a-failed-export-retired-the-witness.md) | an export that failed on a full disk retired the witness | **open** in part |
 | [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | **open** |
 | [F5095](F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | fixed |
@@ -1032,7 +1032,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5098](F5098-a-pilot-whose-first-command-was-cut-short-never-began.md) | a pilot whose first command was cut short never began | fixed |
 | [F5099](F5099-new-keys-that-root-made-stopped-the-witness.md) | new keys that root had made stopped the witness | fixed |
 | [F5100](F5100-the-doctor-says-reached-of-another-witness.md) | the doctor says "reached" of another witness's address | fixed |
-| [F5101](F5101-the-farther-of-two-archives-gets-no-cosignature.md) | the farther of two archives gets no outside cosignature | **open** |
+| [F5101](F5101-the-farther-of-two-archives-gets-no-cosignature.md) | the farther of two archives gets no outside cosignature | fixed |
 | [F5300, F5301](F5300-a-closed-request-is-held-up.md) | a closed request was held up, and published after its 404 | **open** in part |
 | [F5302](F5302-a-deaf-standby-is-in-touch.md) | a standby that heard nothing counted as in touch | fixed |
 | [F5303](F5303-submit-kept-the-serial-beside-a-removal.md) | `submit` kept the serial beside the removal of an SOA record | fixed |

@@ -99,7 +99,7 @@ func Open(config Config) (_ *Archive, err error) {
 	if err := a.loadEvidence(); err != nil {
 		return nil, err
 	}
-	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log, Large: inMemory, Damaged: pages.Exit(a.log)}); err != nil {
+	if a.ledger, err = ledger.Open(a.folder, config.Roster, ledger.Config{Log: a.log, Rebuilds: true, Large: inMemory, Damaged: pages.Exit(a.log)}); err != nil {
 		return nil, err
 	}
 	a.full = &fullCertificates{Store: full.NewStore(), fuller: full.NewStore(), ledger: a.ledger}

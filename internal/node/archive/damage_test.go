@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
 )
 
 // F2038
@@ -93,5 +95,31 @@ func TestADamagedMarkIsFetchedAgain(t *testing.T) {
 		a := run(t, data, l.Serve(t))
 		a.await("/readyz", whole(head))
 		a.stop()
+	}
+}
+
+// F5092
+func TestAnArchiveWithADamagedStateNeedsNoServer(t *testing.T) {
+	prereq.Long(t)
+	t.Parallel()
+	l, data := newLog(), t.TempDir()
+	for i := range 5 { // more than a ledger would scan
+		var change snapshot.Change
+		for j := range 240 {
+			name := must(snapshot.ParseName(fmt.Sprint("name", j, ".")))
+			record := snapshot.Record{Type: 65280, Data: bytes.Repeat([]byte{byte(i)}, 60000)}
+			change.Edits = append(change.Edits, snapshot.Edit{Op: snapshot.Replace, Name: name, Records: []snapshot.Record{record}})
+		}
+		l.PublishBatch(snapshot.AppendChange(nil, change), nil)
+	}
+	first := run(t, data, l.Serve(t))
+	first.await("/readyz", whole(6))
+	first.stop()
+	must(0, os.WriteFile(filepath.Join(data, "ledger.state"), []byte("damaged"), 0o600))
+
+	a := must(Open(Config{Roster: network.Roster, Servers: []string{"http://127.0.0.1:1"}, Data: data}))
+	defer a.Close()
+	if got := a.ledger.Head().Checkpoint; got != l.Ledger.Head().Checkpoint {
+		t.Errorf("its head is %d", got.Number)
 	}
 }

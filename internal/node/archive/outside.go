@@ -47,6 +47,8 @@ func CheckOutside(urls []string) error {
 type outsideWitness struct {
 	url  string
 	size uint64 // of the log, as the witness has it; only for its own goroutine
+	// preceded says that another archive got to the witness first with the last statement. Likewise.
+	preceded bool
 
 	mu      sync.Mutex
 	lines   map[uint64][]byte // by statement, for the last hour
@@ -73,7 +75,11 @@ func (a *Archive) keepOffering(ctx context.Context, w *outsideWitness) {
 			w.note(head.Number, lines, err == nil && time.Since(began) < outsideWait)
 			if err == nil {
 				offered = head.Number
-			} else if ctx.Err() == nil {
+			}
+			if err == nil && lines == nil {
+				err = errors.New("another archive has given it a later statement first: this one lags, or is too far from the witness")
+			}
+			if err != nil && ctx.Err() == nil {
 				complaints.Do(func() { a.log.Warn("a C2SP witness does not cosign", "witness", w.url, "reason", err) })
 			}
 		}
@@ -91,19 +97,26 @@ func (a *Archive) offer(ctx context.Context, w *outsideWitness, number uint64, c
 	if err != nil {
 		return nil, err
 	}
+	// The other will most likely be first again. To learn that from a 409 takes a round trip, and then it may be a statement further.
+	if w.preceded {
+		w.size = number
+	}
 	for range 3 {
 		status, answer, err := a.addCheckpoint(ctx, w, number, certificate)
 		switch {
 		case err != nil:
 			return nil, err
 		case status == http.StatusOK:
+			w.preceded = w.size == number
 			w.size = number
 			return wellFormed(roster, certificate, answer)
 		case status == http.StatusConflict:
 			size, _ := strconv.ParseUint(strings.TrimSpace(string(answer)), 10, 62)
 			if size > number+cosign.Window {
 				return nil, fmt.Errorf("it has cosigned a log of %d statements, and this archive has %d", size, number)
-			} else if size > number {
+			}
+			w.preceded = size >= number
+			if size > number {
 				return nil, nil
 			}
 			w.size = size

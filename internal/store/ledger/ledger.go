@@ -72,6 +72,8 @@ type Config struct {
 	// statement, or 2 GB a year, and a few nodes are enough. Every replica turns it on. See
 	// journal/bugs/F125-away-longer-than-anybody-keeps.md.
 	Trail bool
+	// Rebuilds is for a node that cannot jump. Without a usable state, it replays all of its history (rebuild.go).
+	Rebuilds bool
 	// Large is the size above which the snapshot is on disk, and not in memory. The default is [pages.Large], but
 	// none if Work has a Meter: simulated nodes share their snapshots, and each has a disk of its own.
 	Large int

@@ -14,7 +14,7 @@ import (
 )
 
 // maxRescan is the most history that is read to make up for a lost state. With
-// more, it is quicker to start from nothing and jump; the old records stay.
+// more, it is quicker to start from nothing and jump; the old records stay. But see rebuild.go.
 const maxRescan = 64 << 20
 
 // applyBytes of changes, at most, are joined to be applied as one list. An edit takes more
@@ -109,7 +109,7 @@ func (l *Ledger) startOver(why error, first era, segments []int) (place, error) 
 	if err != nil {
 		return 0, err
 	}
-	if segments[0] == 0 && newest.weight+size <= limit {
+	if segments[0] == 0 && newest.weight+size <= limit && !l.config.Rebuilds {
 		if thinned, err := l.isThinned(); !thinned {
 			return 0, err
 		}
@@ -118,7 +118,10 @@ func (l *Ledger) startOver(why error, first era, segments []int) (place, error) 
 	l.segments.oldest, l.segments.oldestWeight, l.store.weight = segments[0], oldest.weight, newest.weight+size
 	l.eras, l.startedOver = []era{eraOf(l.pinned)}, true
 	l.plan.require()
-	return placeOf(last, size), nil
+	if l.config.Rebuilds {
+		err = l.reindex(segments)
+	}
+	return placeOf(last, size), err
 }
 
 func (l *Ledger) genesis() *Tip {
@@ -215,7 +218,7 @@ func (l *Ledger) replay() error {
 		changes, size, covered = nil, 0, 0
 		return err
 	}
-	for n := head.Number + 1; l.store.unindexed(kindStatement, n); n++ {
+	for n := head.Number + 1; l.mayReplay(kindStatement, n); n++ {
 		s, e, err := l.storedEntry(n)
 		if err != nil || s.History != frontier.Root() || !l.hasRoster(nextRoster(s)) {
 			break
@@ -227,7 +230,7 @@ func (l *Ledger) replay() error {
 		if s.Batch.Size > 0 && l.isArchived(n) {
 			l.store.weight += int64(s.Batch.Size)
 		}
-		if _, err := l.store.get(kindCertificate, n); err != nil || !l.store.unindexed(kindCertificate, n) {
+		if _, err := l.store.get(kindCertificate, n); err != nil || !l.mayReplay(kindCertificate, n) {
 			l.holes[Certificates].add(n, n)
 			continue
 		}
