@@ -9,7 +9,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | | what goes wrong | its story |
 | --- | --- | --- |
 | [F5022](bugs/F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | `a-proposed-witness-never-learns-of-new-replicas` |
-| [F5089](bugs/F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | `a-full-btrfs-crashes-a-replica-in-a-transfer` |
 | [F5094](bugs/F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | `a-batch-in-a-large-busy-zone-stops-all-other-changes` |
 
 ## With no test
@@ -38,7 +37,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5079](bugs/F5079-accept-did-not-go-by-the-leaders-judgment.md) | what is left of: `halden primary accept` did not go by the leader's judgment |
 | [F5082](bugs/F5082-one-slow-transfer-delayed-every-stand-in.md) | what is left of: one slow transfer delayed every later stand-in |
 | [F5086](bugs/F5086-an-overloaded-gate-confirms-nothing.md) | what is left of: an overloaded gate confirmed nothing |
-| [F5093](bugs/F5093-a-failed-export-retired-the-witness.md) | what is left of: an export that failed on a full disk retired the witness |
 | [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls |
 | [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
 | [F5377](bugs/F5377-a-domain-on-the-registrys-server-failed.md) | what is left of: after the guard's restart, a domain on the registry's server failed |

@@ -71,19 +71,34 @@ imports it sits out, as after a restore.`,
 			if err != nil {
 				return err
 			}
-			record, err := witness.ExportWithRoom(folder, func(size int) error {
-				_, err := f.Write(make([]byte, size))
-				return errors.Join(err, f.Sync())
-			})
-			if err == nil {
-				_, err = f.WriteAt(record, 0)
-			}
-			if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+			defer f.Close()
+			err = witness.ExportTo(folder, exportFile{f})
+			if err != nil {
 				os.Remove(args[0])
-				return err
 			}
-			return config.SyncFolder(filepath.Dir(args[0]))
+			return err
 		})
+}
+
+// An exportFile is a [witness.ExportFile].
+type exportFile struct{ *os.File }
+
+func (f exportFile) TakeRoom(size int) error {
+	disk.WriteInPlace(f.File)
+	return errors.Join(f.Fill(make([]byte, size)), config.SyncFolder(filepath.Dir(f.Name())))
+}
+
+func (f exportFile) Fill(export []byte) error {
+	_, err := f.WriteAt(export, 0)
+	return errors.Join(err, f.Sync())
+}
+
+func (f exportFile) Destroy() error {
+	if err := os.Remove(f.Name()); err != nil {
+		return err
+	}
+	f.Close() // which frees its room
+	return config.SyncFolder(filepath.Dir(f.Name()))
 }
 
 // escrowSuffix names the file beside the record in which a witness of version 6 exports its escrow.

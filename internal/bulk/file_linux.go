@@ -40,6 +40,9 @@ type mapping struct {
 	mu    sync.Mutex
 	used  int  // the bytes that its user can reach, or 0 once [Keep] has had it
 	ended bool // the pages are Go's again, and file is closed
+
+	writing  sync.RWMutex // shared by the writes to file; taken before mu
+	detached bool         // see [mapping.detach]; set under both locks
 }
 
 // inFile returns nil if it cannot.
@@ -99,8 +102,37 @@ func writeFile(dst, src []byte) bool {
 	if m == nil {
 		return false
 	}
+	if m.write(src, offset) {
+		return true
+	}
+	m.detach(unsafe.Add(unsafe.Pointer(unsafe.SliceData(dst)), -offset))
+	return false
+}
+
+func (m *mapping) write(src []byte, offset int64) bool {
+	m.writing.RLock()
+	defer m.writing.RUnlock()
+	if m.detached {
+		return false
+	}
 	n, err := unix.Pwrite(m.file, src, offset)
 	return err == nil && n == len(src)
+}
+
+// detach is for a file that has refused a write, as a full btrfs does for a page that it has written out before. To write through
+// the mapping would end the process. So the pages that are written from now on become plain memory, and the rest stay in the file.
+func (m *mapping) detach(start unsafe.Pointer) {
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.detached {
+		return
+	}
+	m.detached = true
+	if err := m.cover(start, m.file, unix.MAP_PRIVATE|unix.MAP_NORESERVE); err != 0 {
+		panic(fmt.Errorf("out of memory: %w", err))
+	}
 }
 
 // shorten gives up the memory from len(data) on, to which nothing may refer.
@@ -143,14 +175,14 @@ func Keep(data []byte, path string) bool {
 func (m *mapping) claim(size int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.used != size || size == 0 {
+	if m.used != size || size == 0 || m.detached {
 		return false
 	}
 	m.used = 0
 	return true
 }
 
-// create takes all the file's blocks at once, so no write to the memory finds the disk full.
+// create takes all the file's blocks at once, so no first write to the memory finds the disk full.
 // All such files get at most half of the room, since the node has yet to store what they hold.
 func (m *mapping) create(dir string) bool {
 	var disk unix.Statfs_t
@@ -199,7 +231,7 @@ func (m *mapping) flush(offset int) bool {
 	m.writeOut(offset)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.ended {
+	if !m.ended && !m.detached { // or it would drop what has been written since
 		unix.Syscall(unix.SYS_MADVISE, m.at+uintptr(offset), uintptr(min(flushBytes, m.size-offset)), unix.MADV_DONTNEED)
 	}
 	return !m.ended

@@ -19,20 +19,25 @@ import (
 
 // onASmallDisk runs the test again in a process that has a disk of its own, with room for three of an arena's files.
 func onASmallDisk(t *testing.T, test func(dir string)) {
+	onOwnDisk(t, "-rm", `mount -t tmpfs -o size=96m none "$disk"`, test)
+}
+
+// onOwnDisk is [onASmallDisk] for the flags of unshare, and a command that mounts a disk.
+func onOwnDisk(t *testing.T, flags, mount string, test func(dir string)) {
 	const variable = "HALDEN_TEST_SMALL_DISK"
 	if dir := os.Getenv(variable); dir != "" {
 		Use(dir)
 		test(dir)
 		return
 	}
-	const mount = `mount -t tmpfs -o size=96m none "$` + variable + `"; exec "$@"`
+	script := `disk=$` + variable + "; " + mount + `; exec "$@"`
 	run := func(argv ...string) ([]byte, error) {
-		cmd := exec.Command("unshare", append([]string{"-rm", "sh", "-ec", mount, "sh"}, argv...)...)
+		cmd := exec.Command("unshare", append([]string{flags, "sh", "-ec", script, "sh"}, argv...)...)
 		cmd.Env = append(os.Environ(), variable+"="+t.TempDir())
 		return cmd.CombinedOutput()
 	}
 	if out, err := run("true"); err != nil {
-		prereq.Missing(t, "this machine gives no mount namespaces: %v: %s", err, out)
+		prereq.Missing(t, "this machine mounts no such disk in a namespace: %v: %s", err, out)
 	}
 	if out, err := run(os.Args[0], "-test.run=^"+t.Name()+"$"); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -83,5 +88,33 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 			t.Errorf("%d of %d blocks have come back: %v", disk.Bavail, disk.Blocks, err)
 		}
 		keep("with room again", true)
+	})
+}
+
+// F5089: btrfs needs a new block for a page that is written a second time.
+func TestAFullBtrfsLosesNothing(t *testing.T) {
+	prereq.Long(t)
+	const mount = `PATH=$PATH:/usr/sbin; truncate -s 200M "$disk/image"; mkfs.btrfs -q "$disk/image"; mount -o loop "$disk/image" "$disk"`
+	onOwnDisk(t, "-m", mount, func(dir string) {
+		data, want := allocate(fileBytes), bytes.Repeat([]byte{1}, fileBytes)
+		m, _ := mappingOf(data)
+		if m == nil {
+			t.Fatal("it is not in a file")
+		}
+		Copy(data, want)
+		exec.Command("sh", "-c", `for n in 1 2 3; do sync -f "$0"; dd if=/dev/zero of="$0/$n" bs=$((n == 1 ? 1048576 : 4096)); done`, dir).Run()
+
+		second := want[100 : fileBytes-5000]
+		copy(second, bytes.Repeat([]byte{2}, fileBytes))
+		Copy(data[100:], second)
+		for offset := 0; offset < fileBytes; offset += flushBytes {
+			m.flush(offset)
+		}
+		if !bytes.Equal(data, want) {
+			t.Error("some bytes are lost")
+		}
+		if Keep(data, filepath.Join(dir, "kept")) {
+			t.Error("the file passes for all that was written")
+		}
 	})
 }

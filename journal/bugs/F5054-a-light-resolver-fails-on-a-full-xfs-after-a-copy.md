@@ -6,6 +6,10 @@
 
 **Cause.** A light resolver stores its mark before it answers, if need be in room that it has set aside. The copy shares that room's blocks, so a write there needs a new block.
 
-**Still open.** No fix has been tried.
+**Fix.** The resolver also holds ballast: a file without a name, which no copy can share. If the room refuses a write, it frees that, and at once writes all of the room again, which gives it blocks of its own.
 
-**Test.** The story `a-light-resolver-fails-on-a-full-xfs-after-a-copy-of-its-folder`.
+**Considered.** Writing the room again every so often. A copy may be the very thing that fills the disk.
+
+**Cost.** 2 MiB of the disk, and four times the roster's size. A disk that lacks twice that gets no ballast.
+
+**Test.** `TestALightResolverAnswersOnAFullXFSThatHasACopyOfItsFolder`. The story `a-light-resolver-fails-on-a-full-xfs-after-a-copy-of-its-folder` showed it.

@@ -6,6 +6,10 @@
 
 **Cause.** Package `bulk` trusts that a write to room which it has allocated cannot fail. btrfs copies a page that is written again. When the write fails, `bulk` writes through the mapping instead.
 
-**Open, and not shown in CI.** No fix has been tried. After a failed write it could move to plain memory, or its file could be marked not to be copied.
+**Fix.** Once the file has refused a write, `bulk` maps it privately in the same place. What is there stays in the file, and each page that is written from then on becomes plain memory. Such a file is never kept as a batch.
 
-**Test.** The story `a-full-btrfs-crashes-a-replica-in-a-transfer`, by hand, since it turns on when btrfs writes a page out.
+**Considered.** `chattr +C`. It helps only on btrfs, and not after a snapshot, and a batch that is kept would lack the file system's checksums.
+
+**Cost.** The rest of that one version takes memory, as all of it does on a disk that was full from the start.
+
+**Test.** `TestAFullBtrfsLosesNothing`. The story `a-full-btrfs-crashes-a-replica-in-a-transfer` showed it.

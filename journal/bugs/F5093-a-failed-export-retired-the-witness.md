@@ -8,6 +8,7 @@
 
 **Fix.** The command first fills the file with zeros and syncs it, then marks the record, and then writes over the zeros. To write the true file first was not chosen: a crash would leave two records that may both sign.
 
-**Open, and not shown in CI.** On a copy-on-write file system, the second write can still fail if the disk fills between the two.
+On a copy-on-write file system the second write could still fail, and one that compresses sets no room aside for zeros. So on btrfs the file is now written in place (`chattr +C`).
+And wherever the second write fails, the command deletes the file, syncs its folder, and then takes the mark back. If the file cannot be deleted, the mark stays, since someone could still import it.
 
-**Test.** `TestAnExportWithoutRoomRetiresNothing`.
+**Tests.** `TestAnExportWithoutRoomRetiresNothing`, `TestAnExportThatCannotBeWrittenRetiresNothing` and `TestAnExportThatMayStillBeReadRetiresTheFolder`.

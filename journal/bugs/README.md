@@ -987,7 +987,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5051](F5051-a-list-of-bogons-in-bind-took-the-zone-away.md) | a list of bogons in BIND took the zone away | fixed |
 | [F5052](F5052-a-removed-domain-gets-servfail.md) | a removed domain gets SERVFAIL behind a light resolver | **open** |
 | [F5053](F5053-an-interrupted-setup-left-a-service-running.md) | an interrupted setup left a service running | **open** in part |
-| [F5054](F5054-a-light-resolver-fails-on-a-full-xfs-after-a-copy.md) | a light resolver fails on a full XFS once its folder has been copied | **open** |
+| [F5054](F5054-a-light-resolver-fails-on-a-full-xfs-after-a-copy.md) | a light resolver fails on a full XFS once its folder has been copied | fixed |
 | [F5055](F5055-optional-name-servers-hid-a-hijack.md) | optional name servers hid a hijack | fixed |
 | [F5056](F5056-a-held-back-repair-raised-no-alarm.md) | a repair that resolvers hold back raised no alarm | fixed |
 | [F5057](F5057-a-second-setup-dropped-names.md) | a second `setup monitor` silently dropped names | fixed |
@@ -1020,11 +1020,11 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | **open** in part |
 | [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |
 | [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | fixed |
-| [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | **open** |
+| [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | fixed |
 | [F5090](F5090-the-archive-of-a-closed-log-served-nothing.md) | the archive of a closed log served nothing after a restart | fixed |
 | [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | fixed |
 | [F5092](F5092-an-archive-with-a-damaged-state-begins-again.md) | an archive with a damaged state stores the log twice, or never serves again | fixed |
-| [F5093](F5093-a-failed-export-retired-the-witness.md) | an export that failed on a full disk retired the witness | **open** in part |
+| [F5093](F5093-a-failed-export-retired-the-witness.md) | an export that failed on a full disk retired the witness | fixed |
 | [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | **open** |
 | [F5095](F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | fixed |
 | [F5096](F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | fixed |

@@ -15,11 +15,14 @@ import (
 
 // A light resolver stores its mark before each answer from a new statement, so that no restart can take it back.
 // A full disk must not stop that. So what the folder refuses goes to room that was taken beforehand, and is written in place.
+// A copy of the folder may share that room's blocks, as on XFS. So more is held as ballast, which then makes way for new ones.
 
 const (
 	overflowLog = "overflow"
 	// overflowSize is for the mark and a handover's statement. A roster of twice the pinned one's size comes on top.
 	overflowSize = 128 << 10
+	// ballastSlack is for what the file system needs besides the room's own blocks.
+	ballastSlack = 2 << 20
 )
 
 // An overflow is a [client.Store] for one process.
@@ -34,6 +37,8 @@ type overflow struct {
 	held  map[string][]byte // what the room has. It is newer than the folder's
 	used  bool              // this process has tried to put something there
 	empty bool              // the room is known to be there, and empty
+
+	ballast *disk.Ballast // nil while the disk cannot spare it
 }
 
 // openOverflow takes a room that is damaged for empty. The folder is then as good as an old one.
@@ -58,6 +63,7 @@ func openOverflow(fsys *disk.Folder, config Config) (*overflow, error) {
 			return nil, err
 		}
 	}
+	o.takeBallast()
 	return o, nil
 }
 
@@ -65,6 +71,32 @@ func openOverflow(fsys *disk.Folder, config Config) (*overflow, error) {
 func (o *overflow) hasSpace() bool {
 	free, err := o.fsys.Free()
 	return err != nil || free >= 3*int64(o.size)
+}
+
+// takeBallast leaves the disk as much again.
+func (o *overflow) takeBallast() {
+	if o.ballast != nil {
+		return
+	}
+	size := 2*o.size + ballastSlack
+	free, err := o.fsys.Free()
+	if err == nil && free >= 2*int64(size) {
+		o.ballast, _ = o.fsys.TakeBallast(size) // the next save tries again
+	}
+}
+
+// rewrite spends the ballast if the room refuses the records.
+func (o *overflow) rewrite(records [][]byte) error {
+	err := o.room.Rewrite(records...)
+	if err == nil || o.ballast == nil {
+		return err
+	}
+	o.ballast.Release()
+	o.ballast = nil
+	if err := o.room.Unshare(); err != nil {
+		return err
+	}
+	return o.room.Rewrite(records...)
 }
 
 // remake replaces an empty room. One from a backup, or from an earlier release, is not marked to be written in place.
@@ -106,6 +138,7 @@ func (o *overflow) close() {
 		defer o.mu.Unlock()
 		o.room.Close()
 		o.room = nil
+		o.ballast.Release()
 	}
 }
 
@@ -127,6 +160,7 @@ func (o *overflow) Save(name string, data []byte) error {
 	refusal := o.drain()
 	if len(o.held) == 0 {
 		if refusal = o.folder.Save(name, data); refusal == nil {
+			o.takeBallast()
 			return nil
 		}
 	}
@@ -136,7 +170,7 @@ func (o *overflow) Save(name string, data []byte) error {
 	for name, data := range held {
 		records = append(records, append([]byte(name+"\n"), data...))
 	}
-	if err := o.room.Rewrite(records...); err != nil {
+	if err := o.rewrite(records); err != nil {
 		return errors.Join(refusal, err)
 	}
 	if len(o.held) == 0 {

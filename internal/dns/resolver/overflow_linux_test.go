@@ -121,6 +121,30 @@ func TestALightResolverAnswersOnAFullBtrfs(t *testing.T) {
 	}
 }
 
+// F5054. Another program takes whatever comes free between two statements.
+func TestALightResolverAnswersOnAFullXFSThatHasACopyOfItsFolder(t *testing.T) {
+	prereq.Long(t)
+	dir := onOwnDisk(t, "-m", `PATH=$PATH:/usr/sbin; truncate -s 320M "$disk/image"; mkfs.xfs -q "$disk/image"; mount -o loop "$disk/image" "$disk"`)
+	if dir == "" {
+		return
+	}
+	log := newLog()
+	config := configFor(t, log, log.Serve(t))
+	config.Data = filepath.Join(dir, "data")
+	l := runLight(t, config)
+	l.want(t, "a.", "x")
+	must(exec.Command("sh", "-ec", `cd "$0"; cp --reflink=always data/overflow.* .; fallocate -l 200M large`, dir).Output())
+	for _, name := range []string{"b.", "c.", "d.", "e.", "f."} {
+		must(exec.Command("sh", "-c", `for size in 1M 4k 4k; do dd if=/dev/zero of="$0/filler" bs=$size oflag=append conv=notrunc; sync -f "$0"; done`, dir).Output())
+		log.Publish("add " + name + " TXT new")
+		l.want(t, name, "new")
+	}
+	l.stop()
+	if !l.base.overflow.used {
+		t.Error("the disk was not full")
+	}
+}
+
 func TestALightResolverSetsNoRoomAsideThatItsMarkNeeds(t *testing.T) {
 	dir := smallDisk(t)
 	if dir == "" {

@@ -217,38 +217,64 @@ func (e *export) Code(c *wire.Codec) {
 // Export can be repeated, but nothing here shows whether the first file was lost or
 // was used. So the second is a backup, and whoever imports it sits out.
 func Export(fsys disk.FS) ([]byte, error) {
-	return ExportWithRoom(fsys, func(int) error { return nil })
+	var file inMemory
+	err := ExportTo(fsys, &file)
+	return file, err
 }
 
-// ExportWithRoom is [Export], but changes nothing unless takeRoom succeeds for the size of the file.
-func ExportWithRoom(fsys disk.FS, takeRoom func(size int) error) ([]byte, error) {
+// An ExportFile takes an export. It gets the bytes only once the record is marked, or a crash could leave two that may sign.
+type ExportFile interface {
+	// TakeRoom comes before the mark, and Fill after it.
+	TakeRoom(size int) error
+	Fill(export []byte) error
+	// Destroy returns nil only if nothing that was given to Fill can ever be read.
+	Destroy() error
+}
+
+type inMemory []byte
+
+func (m *inMemory) TakeRoom(int) error       { return nil }
+func (m *inMemory) Fill(export []byte) error { *m = export; return nil }
+func (m *inMemory) Destroy() error           { return nil }
+
+// ExportTo is [Export]. If the file fails, that is destroyed, and the folder is not retired.
+func ExportTo(fsys disk.FS, to ExportFile) error {
 	r, err := openRecord(fsys)
 	if r != nil {
 		defer r.log.Close()
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	contents, err := readAcceptor(fsys, &r.owner)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	before := r.recordHeader
 	r.SittingOut, r.Exported = r.SittingOut || r.Exported, false
 	ofPeers, err := notices.Read(fsys)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	heir := r.owner
 	heir.renew() // which also has every field of the owner written, before the notices
 	file := disk.Seal(exportFormat, wire.Marshal(&export{r.entries(), *cmp.Or(contents, acceptor.Lost()), heir, ofPeers}))
-	if err := takeRoom(len(file)); err != nil {
-		return nil, err
+	if err := to.TakeRoom(len(file)); err != nil {
+		return err
 	}
 	r.Exported = true
-	if err := r.save(); err != nil {
-		return nil, err
+	err = r.save()
+	if err == nil {
+		err = to.Fill(file)
 	}
-	return file, nil
+	if err == nil {
+		return nil
+	}
+	if undestroyed := to.Destroy(); undestroyed != nil {
+		return errors.Join(err, undestroyed)
+	}
+	r.recordHeader = before
+	return errors.Join(err, r.save())
 }
 
 // readAcceptor returns nil if any of it is damaged or may be old.

@@ -31,8 +31,8 @@ func (f *folderFile) Prefetch(offset, size int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
 }
 
-// writeInPlace is "chattr +C", which btrfs obeys. Other file systems refuse it, and most have no need of it.
-func (f *folderFile) writeInPlace() {
+// WriteInPlace is "chattr +C", which btrfs obeys for an empty file. Other file systems refuse it, and most have no need of it.
+func WriteInPlace(f *os.File) {
 	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL
 	if flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
 		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite))

@@ -12,3 +12,6 @@ func syncData(f *os.File) error { return f.Sync() }
 func (f *folderFile) Discard(offset, size int64) error { return errors.ErrUnsupported }
 
 func (f *folderFile) Prefetch(offset, size int64) {}
+
+// WriteInPlace does nothing on this system.
+func WriteInPlace(*os.File) {}

@@ -21,6 +21,8 @@ type folderFile struct {
 	direct *os.File // nil unless that works
 }
 
+func (f *folderFile) writeInPlace() { WriteInPlace(f.File) }
+
 func (f *folderFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -116,5 +116,5 @@ func (l *Ledger) storedPayload(s *cosign.Statement) ([]byte, error) {
 	if l.config.Work.Digest(payload) != s.Batch {
 		return nil, disk.ErrCorrupt
 	}
-	return l.config.Work.Share(append(payload, stored...)), nil
+	return l.config.Work.Share(bulk.Append(payload, stored)), nil
 }
