@@ -11,6 +11,8 @@ A witness that cannot write the new incarnation holds it in memory, and signs on
 
 **Measured.** The log goes on 5 s after the restart, with over 50 MiB of 75 free. Before, it stood for as long as we waited, which was 660 s.
 
-**Open, and not shown in CI.** A full btrfs refuses to overwrite a file, and a start must do that to be sure of its signing record. `chattr +C` would allow it, but turns off the checksums by which btrfs chooses between two disks that differ.
+**On btrfs.** A start writes the last records of each log again, since after a failed sync they may be only in memory. A full btrfs refuses that, so the witness did not start.
+It now syncs the files instead, has the system drop their pages, counts that none is left, and reads them again. If the disk has the same bytes, they are durable. If not, the start fails as before, and the next one reads what the disk has.
+`chattr +C` was not chosen: it turns off the checksums by which btrfs chooses between two disks that differ. `TestALogOpensOnADiskThatRefusesToOverwrite` and `TestAFullDiskShowsNoRecordThatIsOnlyInMemory` show this. ZFS has not been tried.
 
 **Tests.** `TestALogThatStandsStillIsPruned` cuts the power before every write. `TestALogThatStandsStillKeepsWhatIsRecent`, `TestAMirrorThatWasAwayFromAFullDiskVouchesForNothing` and `TestEveryStartFindsTheMirrorMissingUntilTheDiskHasNotedThat` have the rest.

@@ -872,7 +872,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F98](F98-state-leaked-between-tests.md) | one test's clock leaked into the next | fixed |
 | [F99](F99-ci-could-pass-without-checking.md) | CI could pass without having checked | fixed |
 | [F9](F9-replacing-disks-loses-large-changes.md) | replacing disks one at a time lost waiting large changes | fixed |
-| [F3013, F3014](F3013-a-full-disk-needed-room-to-make-room.md) | pruning waited for a new statement, and a start for free room | **open** in part |
+| [F3013, F3014](F3013-a-full-disk-needed-room-to-make-room.md) | pruning waited for a new statement, and a start for free room | fixed |
 | [F3015 to F3017](../whatever-path-works.md) | a node kept to a path that had failed, or answered from another address | fixed |
 | [F3018](../repairs-where-few-paths-exist.md) | witnesses that could not reach each other held changes back | fixed |
 | [F3003, F3004](../answering-an-isp.md) | junk names, or one TCP connection, held up all questions to a light resolver | fixed |

@@ -20,6 +20,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 )
 
@@ -89,6 +90,8 @@ type File interface {
 	Discard(offset, size int64) error
 	// Prefetch says that those bytes will soon be read. It does not wait for them, and may do nothing.
 	Prefetch(offset, size int64)
+	// Uncache comes after a Sync. It returns nil only if the next read will show what the disk itself holds.
+	Uncache() error
 	// Sync makes the file's contents and size durable, but not its name.
 	Sync() error
 	// WriteSectors writes one or more whole sectors, and makes those durable. It is
@@ -110,6 +113,9 @@ var (
 	// ErrVersion means that another release of the program wrote the file.
 	ErrVersion = errors.New("run the release of halden that wrote it, or a newer one")
 )
+
+// IsFull reports whether a write has failed for want of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // RefusedAtStart adds the remedy to the error, if any, of a write without which a folder cannot be opened.
 func RefusedAtStart(err error) error {

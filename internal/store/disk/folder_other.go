@@ -15,3 +15,5 @@ func (f *folderFile) Prefetch(offset, size int64) {}
 
 // WriteInPlace does nothing on this system.
 func WriteInPlace(*os.File) {}
+
+func (f *folderFile) Uncache() error { return errors.ErrUnsupported }

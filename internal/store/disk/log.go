@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -74,6 +75,7 @@ func (l *Log) fileName(i int) string { return logFile(l.name, i) }
 
 func (l *Log) recover() ([][]byte, error) {
 	var found [2]epoch
+	var contents [2][]byte
 	written := false // some sector has an epoch
 	for i := range l.files {
 		f, err := l.fsys.Open(l.fileName(i))
@@ -87,6 +89,7 @@ func (l *Log) recover() ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		contents[i] = data
 		if found[i] = readEpoch(data); found[i].number != 0 && int(found[i].number%2) != i {
 			return nil, fmt.Errorf("its files have been mixed up: %w", ErrCorrupt)
 		}
@@ -111,10 +114,25 @@ func (l *Log) recover() ([][]byte, error) {
 		return newest.records, fmt.Errorf("one of its files is missing: %w", ErrCorrupt)
 	}
 	l.epoch, l.base, l.end = newest.number, newest.base, newest.end
-	if err := l.secure(newest.lastFrame, other.end > 0); err != nil {
+	err := l.secure(newest.lastFrame, other.end > 0)
+	if err != nil && !(IsFull(err) && l.isOnDisk(contents)) {
 		return nil, RefusedAtStart(err)
 	}
 	return newest.records, nil
+}
+
+// isOnDisk stands in for [Log.secure] on a full disk that copies on write. It reports whether the disk itself holds what was read.
+func (l *Log) isOnDisk(contents [2][]byte) bool {
+	for i, f := range l.files {
+		if f.Sync() != nil || f.Uncache() != nil {
+			return false
+		}
+		stored, err := readAll(f)
+		if err != nil || !bytes.Equal(stored, contents[i]) {
+			return false
+		}
+	}
+	return true
 }
 
 // secure makes durable what was just read. If the process was killed between a write and its sync, the

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -260,5 +261,50 @@ func TestMemoryDropsOnlyWhatAFailedSyncDidNotWrite(t *testing.T) {
 	m.DropPages()
 	if got := must(ReadFile(m, "f")); !bytes.Equal(got, slices.Concat(sector, make([]byte, sectorSize), sector)) {
 		t.Errorf("it holds %x", got)
+	}
+}
+
+// copyingWhenFull is like a full btrfs, which refuses to overwrite.
+type copyingWhenFull struct{ *Memory }
+
+type unwritableFile struct{ File }
+
+func (d copyingWhenFull) Open(name string) (File, error) {
+	f, err := d.Memory.Open(name)
+	return unwritableFile{f}, err
+}
+
+func (unwritableFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
+func (unwritableFile) WriteSectors([]byte, int64) error   { return syscall.ENOSPC }
+
+// F3013
+func TestALogOpensOnADiskThatRefusesToOverwrite(t *testing.T) {
+	m, want := filledLog(t)
+	_, got, err := OpenLog(copyingWhenFull{m}, "log", testLogSize)
+	if err != nil || !sameRecords(got, want) {
+		t.Fatalf("it has %d records and error %v", len(got), err)
+	}
+}
+
+// The process is killed after a failed sync, before it can strike the record out.
+func TestAFullDiskShowsNoRecordThatIsOnlyInMemory(t *testing.T) {
+	m, want := filledLog(t)
+	log, _, err := OpenLog(m, "log", testLogSize)
+	check(t, err)
+	failed := false
+	m.OnWrite(func(op Op) Fault {
+		failed = failed || op.Kind == "sync"
+		return map[bool]Fault{true: Lost}[failed]
+	})
+	if log.Append([]byte("unsynced")) == nil {
+		t.Fatal("the sync has worked")
+	}
+	m.OnWrite(nil)
+	if _, got, err := OpenLog(copyingWhenFull{m}, "log", testLogSize); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("it has %d records and error %v", len(got), err)
+	}
+	_, got, err := OpenLog(copyingWhenFull{m}, "log", testLogSize)
+	if err != nil || !sameRecords(got, want) {
+		t.Fatalf("the next start has %d records and error %v", len(got), err)
 	}
 }

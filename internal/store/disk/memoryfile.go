@@ -135,6 +135,13 @@ func (f *memoryFile) Discard(offset, size int64) error {
 	})
 }
 
+func (f *memoryFile) Uncache() error {
+	f.m.mu.Lock()
+	defer f.m.mu.Unlock()
+	f.n.dropPages()
+	return nil
+}
+
 func (f *memoryFile) Prefetch(offset, size int64) {}
 
 func (f *memoryFile) Sync() error {

@@ -32,7 +32,7 @@ func (l *Ledger) cut(g segments, limits Limits) bool {
 	if g.secondAt > g.oldest {
 		high = min(high, g.second.head)
 	}
-	full := len(l.store.unwritten) > 0 && isFull(l.store.refused)
+	full := len(l.store.unwritten) > 0 && disk.IsFull(l.store.refused)
 	still := l.standsStill()
 	if low > high || l.head.Number < c.retryAt || !full && !still && c.sound == low {
 		return false

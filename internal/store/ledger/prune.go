@@ -11,6 +11,7 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/internal/store/share"
 )
 
@@ -119,7 +120,7 @@ func (l *Ledger) isCramped() bool {
 		return false
 	}
 	free, err := l.config.Free()
-	return err == nil && free < l.size(l.segments, l.store.floor) || len(l.store.unwritten) > 0 && isFull(l.store.refused)
+	return err == nil && free < l.size(l.segments, l.store.floor) || len(l.store.unwritten) > 0 && disk.IsFull(l.store.refused)
 }
 
 func (m Limits) exceeded(bytes, ageMS int64) bool {

@@ -72,7 +72,7 @@ func (l *Ledger) saveIfDue() {
 	}
 	due := p.wait == 0 && (p.due || pressing || p.jumps > p.savedJumps || p.periods > size/saveBytes || l.store.weight-p.weight > limit)
 	l.mu.Unlock()
-	stuck := len(l.store.unwritten) > 0 && !(isFull(l.store.refused) && l.store.floor > 0)
+	stuck := len(l.store.unwritten) > 0 && !(disk.IsFull(l.store.refused) && l.store.floor > 0)
 	if !due || stuck || !l.saving.TryLock() {
 		return
 	}
@@ -198,7 +198,7 @@ func (l *Ledger) save(s *state) error {
 	if s.floor > 0 && err == nil {
 		undeleted = l.sweep(s)
 	}
-	if s.floor > 0 && (isFull(err) || err == nil && s.thin) {
+	if s.floor > 0 && (disk.IsFull(err) || err == nil && s.thin) {
 		undeleted = errors.Join(undeleted, l.makeRoom(s, synced))
 	}
 	if undeleted != nil {

@@ -166,7 +166,7 @@ func (l *Ledger) room() (free int64, thins bool) {
 	if d == nil || d.fraction() == 1 || l.config.Free == nil {
 		return 0, false
 	}
-	if len(l.store.unwritten) > 0 && isFull(l.store.refused) { // as under a quota, which Free does not show
+	if len(l.store.unwritten) > 0 && disk.IsFull(l.store.refused) { // as under a quota, which Free does not show
 		return 0, true
 	}
 	free, err := l.config.Free()

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"halden.example/halden/internal/store/disk"
 )
@@ -68,8 +67,6 @@ func (l *Ledger) noteUnread(before *bool, what string, outcome, read error) {
 	}
 	*before = unread
 }
-
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // makeRoom is [Ledger.sweep] for a state that the disk may have had no room for. A crash would bring back
 // the state before, to which the pruned segments are then holes until it prunes them again. So the history
@@ -136,7 +133,7 @@ func (l *Ledger) freeSegment(segment int, floor uint64, tail place, needed func(
 		return err
 	}
 	untrailed := trail.write(l.fsys)
-	if untrailed != nil && !isFull(untrailed) {
+	if untrailed != nil && !disk.IsFull(untrailed) {
 		return untrailed
 	}
 	for _, n := range payloads {
