@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +28,7 @@ type Follower struct {
 	// Unlike a deadline, it cuts off no answer that is still coming.
 	Patience time.Duration
 	// Timeout, if not zero, is how long [Follower.Next] waits for a statement, and then for its payload.
-	// A payload that is still coming gets a second more for each megabyte.
+	// A payload that is still coming gets a second more for each megabyte, or any time while no server refuses it.
 	Timeout time.Duration
 
 	client   *Client
@@ -146,6 +147,20 @@ func (f *Follower) limit(ctx context.Context, size int) (context.Context, contex
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, f.Timeout+atAMegabyteASecond(size))
+}
+
+// limitOnceRefused is like [Follower.limit], but its time counts only after a call of noteRefusal. A server that has pruned
+// a payload may offer a quicker way to the head than one that trickles it. Without such a one, the slow link may be the client's own.
+func (f *Follower) limitOnceRefused(ctx context.Context, size int) (_ context.Context, noteRefusal, cancel func()) {
+	limited, release := f.limit(ctx, size)
+	ctx, end := context.WithCancelCause(ctx)
+	noteRefusal = sync.OnceFunc(func() {
+		context.AfterFunc(limited, func() { end(limited.Err()) })
+	})
+	return ctx, noteRefusal, func() {
+		end(nil)
+		release()
+	}
 }
 
 func (f *Follower) fetch(ctx context.Context) error {
@@ -290,7 +305,7 @@ func (f *Follower) persist(p plan) plan {
 func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, behind bool, early *earlyRequest) ([]byte, error) {
 	c, size := f.client, statement.PayloadSize()
 	p := f.persist(c.bulk(size, 0)) // a payload waits for no full certificate
-	ctx, cancel := f.limit(ctx, size)
+	ctx, noteRefusal, cancel := f.limitOnceRefused(ctx, size)
 	defer cancel()
 	if f.Timeout > 0 { // servers that refuse, or send nothing, get no time for the size
 		p.giveUp = cmp.Or(p.giveUp, time.Now().Add(f.Timeout))
@@ -311,6 +326,8 @@ func (f *Follower) payload(ctx context.Context, statement *cosign.Statement, beh
 		payload, err := contend(downloads, s, func(s server) ([]byte, error) { return s.get(path, size) })
 		if err == nil {
 			_, _, err = statement.SplitPayload(payload)
+		} else if isRefusal(err) {
+			noteRefusal()
 		}
 		return payload, err
 	})

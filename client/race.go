@@ -280,7 +280,7 @@ func (r *racing[T]) judge(ctx context.Context) (none T, _ error) {
 		case <-silent:
 			r.start()
 		case <-ctx.Done():
-			return none, errors.Join(ctx.Err(), r.failures())
+			return none, errors.Join(context.Cause(ctx), r.failures())
 		case wanted <- struct{}{}:
 			defer func() { <-r.plan.places }()
 			wanted, p.places = nil, nil

@@ -69,8 +69,9 @@ func NewTransport() *http.Transport {
 }
 
 var (
-	errNotYet = errors.New("nothing new has been published there")
-	errLate   = errors.New("another server answered first")
+	errNotYet  = errors.New("nothing new has been published there")
+	errLate    = errors.New("another server answered first")
+	errArchive = errors.New("its archive")
 )
 
 // open returns a body that fails after limit bytes.
@@ -129,7 +130,7 @@ func (s server) openAt(base, path string, limit, redirects int) (io.ReadCloser, 
 	if archive := archiveIn(response, path); archive != "" && redirects > 0 {
 		body, err := s.openAt(archive, path, limit, redirects-1)
 		if err != nil {
-			return nil, fmt.Errorf("its archive %s: %w", archive, err)
+			return nil, fmt.Errorf("%w %s: %w", errArchive, archive, err)
 		}
 		return body, nil
 	}
@@ -149,6 +150,12 @@ type statusError struct {
 
 func (e *statusError) Error() string {
 	return fmt.Sprintf("GET %s: status %d: %q", e.path, e.code, e.reason)
+}
+
+// isRefusal reports whether a server has answered, but not with what was asked for.
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[*statusError](err)
+	return refused || errors.Is(err, errArchive) || errors.Is(err, errNotYet)
 }
 
 func hasStatus(err error, code int) bool {

@@ -6,6 +6,9 @@
 
 **Cause.** The deadline is 30 s and a second for each megabyte, whatever has come. So it is enough only from about 8 Mbit/s on.
 
-**Still open.** No fix has been tried. Tries that stall are already ended, so the deadline could move with the bytes that come. But [it was chosen](F3890-a-resolver-gave-up-a-long-download.md) so that a server which trickles cannot hold a resolver for hours.
+**Fix.** The deadline counts only once some server has refused the payload. That is the case [for which it was chosen](F3890-a-resolver-gave-up-a-long-download.md): one server trickles an old payload, and another has pruned it but offers a sound head.
+If none refuses, either another server wins the download, or all are as slow, and then the whole zone would come no faster. A download that stalls is ended as before.
 
-**Test.** The story `a-resolver-on-a-thin-link-gives-up-a-large-change`.
+**Cost.** A resolver whose only reachable server trickles waits for it, where it used to ask that same server for the whole zone. If one of its servers has pruned the change, a thin link still gives it up.
+
+**Test.** `TestATimeoutAllowsForAPayloadOnlyWhileItComes`. The story `a-resolver-on-a-thin-link-gives-up-a-large-change` showed it.
