@@ -23,7 +23,7 @@ By default every witness kept everything, and all hold the same bytes. So disks 
   It can also work out its share before it is listed. The price is uneven shares: the largest of 2,000 is about twice the average.
 - **Stripes are complete subtrees,** of 128 to 65,536 statements. A holder then needs only the hashes at the ends of the other stripes, to serve its own or to prove the head from one. Those stay as the handovers do.
   They begin short because a busy zone fills a disk within a few dozen long ones.
-- **Names can be chosen.** Liars can try names until they are all the holders of a class. A salt that they cannot foresee would have to change with the roster, and move every share. We left that: the replicas keep everything too.
+- **Names can be chosen.** Liars can try names until they are all the holders of a class. A salt that they cannot foresee would have to change with the roster, and move every share. So each also keeps the classes that follow from its name alone ([F5502](bugs/F5502-thinned-history-can-lose-its-last-copy.md)).
 
 ## How it is kept
 

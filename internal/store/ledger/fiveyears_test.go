@@ -108,7 +108,7 @@ func TestFiveYearsOnDisksOf40GB(t *testing.T) {
 				}
 				table := share.NewTable(roster)
 				for _, w := range all {
-					w.previous, w.present = w.present, table.Of(w.name)
+					w.previous, w.present = w.present, table.KeptBy(w.name)
 				}
 				g.handover = g.head
 			}

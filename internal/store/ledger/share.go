@@ -74,7 +74,7 @@ func (l *Ledger) followRoster() {
 		return
 	}
 	next := &duty{roster: roster}
-	next.present = sync.OnceValue(func() *share.Share { return share.NewTable(roster).Of(l.config.Witness) })
+	next.present = sync.OnceValue(func() *share.Share { return share.NewTable(roster).KeptBy(l.config.Witness) })
 	next.previous = sync.OnceValue(func() *share.Share { return l.shareUnder(roster.Generation - 1) })
 	next.handover, _ = l.Handover(roster.Generation) // 0 for the first roster
 	l.store.duty.Store(next)
@@ -89,7 +89,7 @@ func (l *Ledger) shareUnder(generation uint64) *share.Share {
 	if err != nil {
 		return new(share.Share)
 	}
-	return share.NewTable(roster).Of(l.config.Witness)
+	return share.NewTable(roster).KeptBy(l.config.Witness)
 }
 
 // listOwed lists as holes the stripes below the floor that the witness owes, and did not under an old duty.

@@ -134,7 +134,7 @@ func (s *sharer) serves(n uint64) error {
 	return nil
 }
 
-func (s *sharer) owed() *share.Share { return share.NewTable(s.Head().Roster).Of(s.name) }
+func (s *sharer) owed() *share.Share { return share.NewTable(s.Head().Roster).KeptBy(s.name) }
 
 // requireShare looks at every so many statements.
 func (s *sharer) requireShare(step uint64) {

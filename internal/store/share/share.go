@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -28,8 +29,11 @@ const (
 	stripesToLogBits   = 7
 )
 
+// oneIn is the part of a large roster that keeps each statement.
+const oneIn = 20
+
 // Copies returns how many witnesses of a roster keep each statement: one in twenty, and at least three.
-func Copies(witnesses int) int { return min(witnesses, max(3, (witnesses+19)/20)) }
+func Copies(witnesses int) int { return min(witnesses, max(3, (witnesses+oneIn-1)/oneIn)) }
 
 // A Stripe is the statements from First to Last. It is a complete subtree of the log. So the
 // hashes of the statements that end stripes are all that its holder needs of the others, to serve it.
@@ -91,6 +95,16 @@ func (t *Table) Of(witness string) *Share {
 	share, seed := new(Share), seedOf(witness)
 	for class, last := range t {
 		share[class] = score(seed, class) <= last
+	}
+	return share
+}
+
+// KeptBy returns what a witness keeps: its share, and every class for which its score is in the lowest twentieth. That part
+// follows from its own name alone. So nobody can take it away by choosing names, or by being listed and keeping nothing.
+func (t *Table) KeptBy(witness string) *Share {
+	share, seed := t.Of(witness), seedOf(witness)
+	for class := range share {
+		share[class] = share[class] || score(seed, class) <= math.MaxUint64/oneIn
 	}
 	return share
 }

@@ -53,6 +53,44 @@ func TestANewcomerDisplacesOneHolderAtMostAndKnowsItsShareBeforehand(t *testing.
 	}
 }
 
+// F5502
+func TestLiarsCannotChooseNamesThatLeaveAClassToThemAlone(t *testing.T) {
+	const witnesses, class = 400, 0
+	r := roster(0, witnesses)
+	honest := witnesses - share.Copies(witnesses)
+	best := bestOf(roster(0, honest), class)
+	for i, tried := honest, 0; i < witnesses; tried++ {
+		name := fmt.Sprint("liar", tried)
+		if best.Of(name)[class] { // it outranks every honest name
+			r.Witnesses[i].Name = name
+			i++
+		}
+	}
+	table, ranked, kept := share.NewTable(r), 0, 0
+	for _, w := range r.Witnesses[:honest] {
+		if table.Of(w.Name)[class] {
+			ranked++
+		}
+		if table.KeptBy(w.Name)[class] {
+			kept++
+		}
+	}
+	if ranked != 0 || kept < share.Copies(witnesses)/2 {
+		t.Errorf("%d honest witnesses rank among the holders, and %d keep the class", ranked, kept)
+	}
+}
+
+// bestOf returns the table of the one witness that ranks first for a class.
+func bestOf(r *cosign.Roster, class int) (best *share.Table) {
+	for i := range r.Witnesses {
+		own := share.NewTable(&cosign.Roster{Witnesses: r.Witnesses[i : i+1]})
+		if best == nil || own[class] < best[class] {
+			best = own
+		}
+	}
+	return best
+}
+
 func TestStripesAreCompleteSubtreesWithoutGaps(t *testing.T) {
 	var last uint64
 	for s := range share.Stripes(1, 1<<28) {
