@@ -1040,7 +1040,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5305](F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | fixed |
 | [F5320](F5320-a-primary-with-room-for-one-transfer-was-not-followed.md) | a primary with room for one transfer was not followed past a large version | fixed |
 | [F5321](F5321-an-outage-hid-an-outside-witnesss-cosignature.md) | an outage hid an outside witness's last cosignature | fixed |
-| [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | **open** |
+| [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | fixed |
 | [F5323](F5323-a-paused-resolver-dropped-its-protection.md) | a paused resolver dropped its protection when it woke | fixed |
 | [F5324](F5324-a-follower-threw-proof-of-a-fork-away.md) | a follower that caught up threw proof of a fork away | fixed |
 | [F5340 to F5342](F5340-upgraded-replicas-spoke-what-0.8.0-cannot-read.md) | upgraded replicas sent what 0.8.0 cannot read | fixed |
@@ -1075,11 +1075,11 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5464](F5464-a-light-monitor-does-not-know-older-names-below.md) | a light monitor does not know the names that were already below yours | **open** |
 | [F5500](F5500-the-first-anchor-was-whatever-the-log-had.md) | the first trust anchor was whatever the log had | fixed |
 | [F5501](F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed | **open** |
-| [F5502](F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses | **open** |
+| [F5502](F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses | **open** in part |
 | [F5503](F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders | **open** |
 | [F5504](F5504-an-add-without-a-ttl-is-refused-in-a-large-change.md) | an `add` without a TTL is refused in a large change | **open** |
 | [F5505](F5505-some-builds-may-not-sign-in-constant-time.md) | some builds of a witness may not sign in constant time | **open** |
-| [F5506](F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants | **open** |
+| [F5506](F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants | **open** in part |
 | [F5507](F5507-an-applicants-contact-travels-unencrypted.md) | an applicant's contact travels unencrypted | **open** |
 | [F5509](F5509-absent-names-beside-an-island-get-servfail.md) | absent names beside an undelegated zone get SERVFAIL | **open** |
 | [F5510](F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer | **open** |
