@@ -191,10 +191,12 @@ const powerDNSValidates = `
 dnssec=validate
 # An NSEC3 record can stand for any name below its zone, and no guard can read its hash.
 aggressive-nsec-cache-size=0
+# The denial of one name must not answer for those below it, such as the guard's own.
+nothing-below-nxdomain=no
 `
 
 const powerDNSDeep = `
-# Otherwise the root's denial of one name would deny its whole top-level domain.
+# Otherwise the root's denial of one name would deny its whole top-level domain, or the guard's own names.
 root-nx-trust=no
 `
 
@@ -202,7 +204,7 @@ func (r Resolver) powerDNS() (text string) {
 	if len(r.Zones) > 0 {
 		text += powerDNSValidates
 	}
-	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Deep }) {
+	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Deep || z.Name == "." }) {
 		text += powerDNSDeep
 	}
 	return text

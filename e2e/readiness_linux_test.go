@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -183,7 +184,17 @@ func TestNoCachedDenialUnderOptOutHidesANewDSRecord(t *testing.T) {
 	}, "unbound")
 }
 
-// F5028: each of these resolvers gives a client that asks for no DNSSEC whatever it is told.
+// stopValidating has the DNS server give a client that asks for no DNSSEC whatever it is told.
+func (m *machine) stopValidating() {
+	m.sh(map[string]string{
+		"unbound": "echo server: val-permissive-mode: yes >/etc/unbound/unbound.conf.d/zzz.conf",
+		"bind":    "sed -i 's/dnssec-validation yes/dnssec-validation no/' /etc/bind/named.conf.options",
+		"kresd":   `echo "trust_anchors.remove('.') trust_anchors.remove('tld.')" >>/etc/knot-resolver/kresd.conf`,
+		"pdns":    "echo dnssec=process >/etc/powerdns/recursor.d/zzz.conf",
+	}[m.kind])
+}
+
+// F5028
 func TestNotReadyWhileTheResolverTakesABrokenSignature(t *testing.T) {
 	t.Parallel()
 	for _, apex := range []string{".", "tld."} {
@@ -191,12 +202,7 @@ func TestNotReadyWhileTheResolverTakesABrokenSignature(t *testing.T) {
 			onEachResolver(t, func(m *machine) {
 				s := m.addZone(apex, "NSEC", shopRecords)
 				m.setUp(s, "")
-				m.sh(map[string]string{
-					"unbound": "echo server: val-permissive-mode: yes >/etc/unbound/unbound.conf.d/zzz.conf",
-					"bind":    "sed -i 's/dnssec-validation yes/dnssec-validation no/' /etc/bind/named.conf.options",
-					"kresd":   `echo "trust_anchors.remove('.') trust_anchors.remove('tld.')" >>/etc/knot-resolver/kresd.conf`,
-					"pdns":    "echo dnssec=process >/etc/powerdns/recursor.d/zzz.conf",
-				}[m.kind])
+				m.stopValidating()
 				m.restartBoth()
 				awaitText(m.t, "a broken signature", m.readyz(s, 0))
 			})
@@ -216,4 +222,59 @@ func TestNotReadyWhileNoQuestionOverTCPPassesTheGuard(t *testing.T) {
 		m.restart()
 		awaitText(m.t, "serving", m.readyz(s, 0))
 	}, "unbound")
+}
+
+// keepLong gives the DNS server a minimum TTL of an hour, or the highest that it takes.
+func (m *machine) keepLong() {
+	if m.kind == "bind" {
+		m.addBINDOptions("min-cache-ttl 90; min-ncache-ttl 90;")
+		return
+	}
+	m.sh(map[string]string{
+		"unbound": "echo server: cache-min-ttl: 3600 >/etc/unbound/unbound.conf.d/zzy.conf",
+		"kresd":   "echo 'cache.min_ttl(3600)' >>/etc/knot-resolver/kresd.conf",
+		"pdns":    "echo minimum-ttl-override=3600 >/etc/powerdns/recursor.d/zzy.conf",
+	}[m.kind])
+}
+
+// F5513: a guard that has just started knows of no question, like one that has had none for a while.
+func TestAResolverWithAMinimumTTLIsReady(t *testing.T) {
+	t.Parallel()
+	for _, apex := range []string{".", "tld."} {
+		t.Run(apex, func(t *testing.T) {
+			onEachResolver(t, func(m *machine) {
+				s := m.addZone(apex, "NSEC", shopRecords)
+				m.setUp(s, "")
+				m.keepLong()
+				m.restartBoth()
+				awaitText(m.t, "guarding", m.askGuard)
+				m.awaitOutcome(s.below("halden_guard")+" A", "NXDOMAIN")
+				m.sh("systemctl restart halden-guard")
+				awaitText(m.t, "guarding", m.askGuard)
+			})
+		})
+	}
+}
+
+// F5028: a client has asked for names next to the guard's before it, and the resolver keeps their denial.
+func TestNotReadyWhileAResolverWithAMinimumTTLTakesABrokenSignature(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", shopRecords)
+		m.setUp(s, "")
+		m.keepLong()
+		m.stopValidating()
+		m.restartBoth()
+		m.awaitOutcome("halden_guard_forged.tld TXT", "NXDOMAIN")
+		m.sh("systemctl restart halden-guard")
+		eventually(m.t, func() error {
+			said := m.askGuard()
+			if strings.HasPrefix(said, "guarding") {
+				m.t.Fatal("the resolver does not validate, and the guard is ready")
+			}
+			if !strings.Contains(said, "passed on a record with a broken signature") {
+				return errors.New(said)
+			}
+			return nil
+		})
+	}, "unbound", "pdns")
 }

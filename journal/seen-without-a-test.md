@@ -25,7 +25,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5001](bugs/F5001-a-change-outlives-its-request.md) | what is left of: a change outlived its request, and undid a later one |
 | [F5004](bugs/F5004-unreadable-orders-are-voided.md) | orders were lost between releases |
 | [F5007](bugs/F5007-a-clock-that-is-set-right.md) | what is left of: a clock that was set right made a late copy look new |
-| [F5028](bugs/F5028-ready-while-clients-got-forged-answers.md) | what is left of: ready while clients got forged answers |
 | [F5029](bugs/F5029-a-cancelled-closing-closed-the-log-at-a-resolver.md) | what is left of: a cancelled closing closed the log at a resolver |
 | [F5033](bugs/F5033-an-upgrade-dropped-a-resolvers-policy.md) | what is left of: an upgrade dropped a resolver's policy |
 | [F5039](bugs/F5039-one-question-caused-thousands.md) | what is left of: one question about a hostile domain stopped the resolver |
@@ -50,7 +49,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5511](bugs/F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone |
 | [F5512](bugs/F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s |
 | [F5463](bugs/F5463-a-signature-expires-unreported.md) | what is left of: a signature expired unreported |
-| [F5513](bugs/F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver |
 | [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | what is left of: an archive's page can vouch for what is false |
 | [F5517](bugs/F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out |
 | [F5518](bugs/F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones |

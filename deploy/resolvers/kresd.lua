@@ -64,6 +64,18 @@ end
 package.loaded["kres_modules.halden_address"] = { layer = { consume = do_without_address } }
 modules.load("halden_address < iterate")
 
+-- The guard's own questions show that the zone's pass it. No denial in the cache may answer those, however long it is kept.
+local function ask_anew(state, request)
+	local query = request:current()
+	if query ~= nil and query:name():find("halden_guard", 1, true) then
+		query.flags.NO_CACHE = true
+	end
+	return state
+end
+
+package.loaded["kres_modules.halden_canary"] = { layer = { begin = ask_anew } }
+modules.load("halden_canary < iterate")
+
 local function is_unjudged(entry)
 	return not entry.yielded and (ffi.C.kr_rank_test(entry.rank, ffi.C.KR_RANK_INITIAL) or ffi.C.kr_rank_test(entry.rank, ffi.C.KR_RANK_TRY))
 end

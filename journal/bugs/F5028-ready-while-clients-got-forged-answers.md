@@ -16,4 +16,8 @@
 At first only the text was forged, at the other canaries' parent. Unbound with a light resolver, and Knot Resolver for the root, asked for another type first, and stopped at its true denial. So the name is now one of its own, and exists for every type while the guard asks.
 A denial that follows the truncation was at first taken for TCP that goes round the guard. Knot Resolver finds one in its cache on its way to TCP, so that gave false alarms.
 
-**Open, and not shown in CI.** A try shows nothing if the resolver is silent, or denies the name from its cache, and the last verdict then stands. That is ready until a try has failed. The guard caps the life of that denial at 5 s, but a resolver's minimum TTL can overrule that. TCP that is dropped in silence, or that reaches the zone's own servers, looks the same.
+**Second fix.** At first a try showed nothing if the resolver was silent, or denied the name from its cache, and the guard was ready until a try had failed. With a minimum TTL, one client's question for that name blinded the check.
+Now only a refusal makes the guard ready, and three tries in over 15 s that show nothing end that. Each try has a new name. If the resolver denies one from its cache, the guard gives that denial a TTL of 0, so that clients cannot keep renewing it.
+The tests are `TestOnlyARefusedForgeryShowsThatTheResolverValidates`, `TestADenialThatHasAnsweredATryIsNotKeptAgain` and `TestNotReadyWhileAResolverWithAMinimumTTLTakesABrokenSignature`.
+
+**Its cost.** With BIND, `/readyz` fails for up to 5 s after a restart of the guard, as it could before. A resolver that always takes over 1.5 s to refuse the record is not ready.

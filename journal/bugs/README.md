@@ -961,7 +961,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5025](F5025-a-neighbours-key-denied-the-zone.md) | the root's wildcard answered for an unsigned guarded zone | fixed |
 | [F5026](F5026-marked-packets-went-round-the-guard.md) | packets that a firewall had marked went round the guard | fixed |
 | [F5027](F5027-a-former-server-kept-its-domain.md) | a server whose glue had left the log kept an unsigned domain | fixed |
-| [F5028](F5028-ready-while-clients-got-forged-answers.md) | ready while clients got forged answers | **open** in part |
+| [F5028](F5028-ready-while-clients-got-forged-answers.md) | ready while clients got forged answers | fixed |
 | [F5029](F5029-a-cancelled-closing-closed-the-log-at-a-resolver.md) | a cancelled closing closed the log at a resolver | **open** in part |
 | [F5030](F5030-a-local-account-said-that-the-log-is-closed.md) | a local account said that the log is closed | fixed |
 | [F5031](F5031-observing-a-second-zone-unguarded-the-first.md) | observing a second zone unguarded the first | fixed |
@@ -1085,7 +1085,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5510](F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer | **open** |
 | [F5511](F5511-junk-names-starve-a-light-resolver.md) | junk names starve a light resolver of a large zone | **open** |
 | [F5512](F5512-a-hung-server-fails-a-light-resolver-in-an-outage.md) | while the log stands still, one hung server fails a light resolver for 10 s | **open** |
-| [F5513](F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver | **open** |
+| [F5513](F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver | fixed |
 | [F5516](F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false | **open** in part |
 | [F5517](F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out | **open** |
 | [F5518](F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones | **open** |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +19,9 @@ import (
 // The guard leaves signatures to the resolver, and AD shows only that it takes true ones. So the guard asks it for a text, as a client
 // that wants no DNSSEC, and then gives it that text with a broken signature, over TCP. The client must get SERVFAIL.
 const (
-	// forgedLabel is no host name. It sorts next to canaryLabel, so that one NSEC record denies both.
+	// forgedLabel begins the label of each try, which is no host name. It sorts next to canaryLabel, so that one NSEC record denies all.
 	forgedLabel = canaryLabel + "_forged"
-	// maxMisses allows for a connection that fails by chance.
+	// maxMisses allows for tries that show nothing by chance.
 	maxMisses = 3
 	// forgeEvery is how long a refusal counts. The resolver may log each one.
 	forgeEvery     = 10 * time.Second
@@ -31,33 +32,37 @@ const (
 var (
 	errCredulous = errors.New("the DNS resolver does not validate for every client, and has passed on a record with a broken signature: " +
 		"turn DNSSEC validation on, and see that no other file of its configuration turns it off")
-	errNoTCP = errors.New("the DNS resolver's questions over TCP do not pass the guard: check the firewall, and that the resolver may use TCP")
+	errNoTCP    = errors.New("the DNS resolver's questions over TCP do not pass the guard: check the firewall, and that the resolver may use TCP")
+	errUnproven = errors.New("the DNS resolver has not shown that it validates: it is silent about a name with a broken signature, or denies that name without asking")
 )
 
 // A forgeryCheck is a zone's record of what the resolver does with a broken signature.
 type forgeryCheck struct {
-	offer atomic.Pointer[forgery] // nil unless the guard is asking
+	offer     atomic.Pointer[forgery] // nil unless the guard is asking
+	wasDenied atomic.Bool             // the resolver has answered the last try from a denial in its cache
 
 	mu        sync.Mutex // held while it asks
-	refusedAt time.Time
-	misses    int   // tries in a row in which the resolver failed without having come back by TCP
-	verdict   error // of the last try that showed anything
+	refusedAt time.Time  // zero if the resolver has yet to refuse a forgery
+	misses    int        // tries in a row that have shown nothing
+	missedAt  time.Time  // the first of those
+	failure   error      // what has been found since the last refusal, or nil
 }
 
 // A forgery is one try.
 type forgery struct {
-	key              *dns.DNSKEY // that its signature names
-	truncated, given atomic.Bool // to the resolver
+	name             snapshot.Name // a new one, so that no cache has it
+	key              *dns.DNSKEY   // that its signature names
+	truncated, given atomic.Bool   // to the resolver
 }
 
-func (z *zone) forgedName() snapshot.Name {
-	return snapshot.Name(rune(len(forgedLabel))) + forgedLabel + z.apex
+func (z *zone) child(label string) snapshot.Name {
+	return snapshot.Name(rune(len(label))) + snapshot.Name(label) + z.apex
 }
 
 // forge returns the forged reply, if the request is the one that the guard has caused. Otherwise it returns nil.
 func (z *zone) forge(r *request) *message {
 	f := z.forgery.offer.Load()
-	if f == nil || r.name != z.forgedName() {
+	if f == nil || r.name != f.name {
 		return nil
 	}
 	if !r.overTCP {
@@ -85,7 +90,7 @@ func (z *zone) forge(r *request) *message {
 	return r.adopt(m)
 }
 
-// checkValidation returns nil unless the resolver was last seen to take a broken signature in the zone, or to fail over TCP.
+// checkValidation returns nil if the resolver has lately refused a broken signature in the zone.
 func (g *Guard) checkValidation(z *zone) error {
 	keys := z.currentKeys()
 	isRoot := z.apex == z.apex.Parent()
@@ -99,30 +104,44 @@ func (g *Guard) checkValidation(z *zone) error {
 	if time.Since(c.refusedAt) < forgeEvery {
 		return nil
 	}
-	f := &forgery{key: keys.keys[0]}
+	f := &forgery{name: z.child(forgedLabel + "_" + strings.ToLower(rand.Text()[:10])), key: keys.keys[0]}
 	c.offer.Store(f)
-	reply, err := g.client.ask(z.forgedName(), dns.TypeTXT, false, forgeryTimeout)
+	reply, err := g.client.ask(f.name, dns.TypeTXT, false, forgeryTimeout)
 	c.offer.Store(nil)
-	if f.given.Load() {
-		c.misses = 0
-	}
-	// Silence shows nothing, and nor does an answer from the resolver's cache. That keeps a denial of the name for canaryTTL.
+	c.wasDenied.Store(err == nil && reply.Rcode == dns.RcodeNameError)
 	switch {
-	case err != nil:
-	case slices.ContainsFunc(reply.Answer, isForged) && isRoot:
-		c.verdict = fmt.Errorf("%w; for the root of a trial, give --island", errCredulous)
-	case slices.ContainsFunc(reply.Answer, isForged):
-		c.verdict = errCredulous
-	case f.given.Load() && reply.Rcode == dns.RcodeServerFailure:
-		c.verdict = nil
-		c.refusedAt = time.Now()
-	case f.truncated.Load() && reply.Rcode == dns.RcodeServerFailure:
-		c.misses++
-		if c.misses >= maxMisses {
-			c.verdict = errNoTCP
+	case err == nil && slices.ContainsFunc(reply.Answer, isForged):
+		c.misses = 0
+		c.failure = errCredulous
+		if isRoot {
+			c.failure = fmt.Errorf("%w; for the root of a trial, give --island", errCredulous)
 		}
+	case err == nil && f.given.Load() && reply.Rcode == dns.RcodeServerFailure:
+		c.misses = 0
+		c.failure = nil
+		c.refusedAt = time.Now()
+	default:
+		c.noteMiss(f)
 	}
-	return c.verdict
+	if c.failure == nil && c.refusedAt.IsZero() {
+		return errUnproven
+	}
+	return c.failure
+}
+
+// noteMiss takes a try that has shown nothing. A sound resolver may answer from its cache for canaryTTL, which proofLasts covers.
+func (c *forgeryCheck) noteMiss(f *forgery) {
+	if c.misses == 0 {
+		c.missedAt = time.Now()
+	}
+	c.misses++
+	switch {
+	case c.misses < maxMisses:
+	case f.truncated.Load() && !f.given.Load() && !c.wasDenied.Load():
+		c.failure = errNoTCP
+	case c.failure == nil && time.Since(c.missedAt) > proofLasts:
+		c.failure = errUnproven
+	}
 }
 
 func isForged(rr dns.RR) bool {

@@ -41,20 +41,22 @@ func (z *zone) prove(r *request, failure error) {
 	}
 }
 
-func (z *zone) canaryParent() snapshot.Name {
-	return snapshot.Name(rune(len(canaryLabel))) + canaryLabel + z.apex
-}
+func (z *zone) canaryParent() snapshot.Name { return z.child(canaryLabel) }
 
 // keepCanaryUncached shortens the lives of the records in a cosigned answer that deny the canaries.
 func (z *zone) keepCanaryUncached(r *request, m *message) {
-	parent, forged := z.canaryParent(), z.forgedName()
-	if r.name.Within(parent) || r.name.Within(forged) {
-		m.capTTLs(canaryTTL, anyRecord)
+	parent, forged := z.canaryParent(), z.child(forgedLabel)
+	ttl := uint32(canaryTTL)
+	if z.forgery.wasDenied.Load() { // clients' questions could otherwise renew the denial for ever
+		ttl = 0
+	}
+	if r.name.Within(parent) {
+		m.capTTLs(ttl, anyRecord)
 		return
 	}
 	for _, rr := range m.Ns {
 		if isDenial(rr) && (denies(rr, parent) || denies(rr, forged)) {
-			m.capTTLs(canaryTTL, func(other dns.RR) bool {
+			m.capTTLs(ttl, func(other dns.RR) bool {
 				return other.Header().Name == rr.Header().Name && coveredType(other) == rr.Header().Rrtype
 			})
 		}
