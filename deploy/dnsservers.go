@@ -16,6 +16,7 @@ type Resolver struct {
 // A Zone is one that the DNS server takes from Halden. Names are as in a zone file, with any quote escaped.
 type Zone struct {
 	Name       string
+	Light      bool     // nobody on this machine has checked its chain of denials
 	Uncached   bool     // some denials of its names come with a TTL of 0, and must keep that
 	Deep       bool     // another zone may lie between it and the root, and sign NSEC3 records that stand for its names
 	Anchors    []Anchor // may be empty
@@ -118,6 +119,10 @@ const unboundUnexpired = `    # A denial that has a TTL of 0 replaces nothing in
     serve-expired: no
 `
 
+const unboundWholeNames = `    # A false denial of co.tld. would end the search for bank.co.tld., and a light resolver cannot tell that it is false.
+    qname-minimisation: no
+`
+
 func (r Resolver) unboundLast() string {
 	if len(r.Zones) == 0 {
 		return ""
@@ -128,6 +133,9 @@ func (r Resolver) unboundLast() string {
 	}
 	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Uncached || z.Deep }) {
 		text += unboundUnexpired
+	}
+	if slices.ContainsFunc(r.Zones, func(z Zone) bool { return z.Light }) {
+		text += unboundWholeNames
 	}
 	return text
 }

@@ -80,20 +80,3 @@ func TestBugARemovedDomainGetsSERVFAILBehindALightResolver(t *testing.T) {
 		t.Errorf("got %s, want NXDOMAIN", got)
 	}
 }
-
-// The registry's chain leaves out the name above a delegation, and Unbound stops there.
-func TestBugAFalseChainDeniesADeepDomainBehindALightResolver(t *testing.T) {
-	needMachines(t)
-	if knownbug.Open(t, "F5424", "got NXDOMAIN ad 0, want NOERROR 1") {
-		return
-	}
-	m := newMachine(t, "unbound")
-	s := m.addZone("tld.", "NSEC", shopRecords)
-	m.mock(childHost, saying("cosigned"))
-	m.setUp(s, "--light")
-	host := "host A " + childHost + "\n"
-	m.publishUnderChain(s, host+"shop.co NS host\n", host)
-	if got := m.verdict("www.shop.co.tld TXT"); got != "NOERROR 1" {
-		t.Errorf("got %s, want NOERROR 1", got)
-	}
-}

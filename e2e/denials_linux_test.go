@@ -127,6 +127,32 @@ func TestALightResolversFalseChainMakesNoDomainUnsigned(t *testing.T) {
 	})
 }
 
+// F5424: the registry's chain leaves out the name above a delegation.
+func TestAFalseChainDeniesNoDeepDomainBehindALightResolver(t *testing.T) {
+	onEachResolver(t, func(m *machine) {
+		s := m.addZone("tld.", "NSEC", shopRecords)
+		m.mock(childHost, saying("cosigned"))
+		m.setUp(s, "--light")
+		host := "host A " + childHost + "\n"
+		deep := host + "shop.co NS host\n"
+		for _, flags := range [][]string{nil, {"-n", "-t", "0"}} {
+			m.publishUnderChain(s, deep, deep, flags...)
+			m.restart()
+			m.awaitOutcome("www.shop.co.tld TXT", "NOERROR 1")
+
+			m.publishUnderChain(s, deep, host, flags...)
+			for _, baits := range []string{"", "co.tld. A co.tld. NS co.tld. DS"} {
+				m.restart()
+				answers := m.dig("tld. DNSKEY " + baits + " www.shop.co.tld TXT")
+				last := answers[max(0, strings.LastIndex(answers, "status: ")):]
+				if strings.HasPrefix(last, "status: NXDOMAIN") && strings.Contains(last, ";www.shop.co.tld.") {
+					m.t.Errorf("with %v, after the baits %q, the domain is denied", flags, baits)
+				}
+			}
+		}
+	})
+}
+
 // F5423: a whole copy bears these records, since its chain is sound without them.
 func TestNoSpareRecordSpeaksForADomain(t *testing.T) {
 	onEachResolver(t, func(m *machine) {

@@ -246,19 +246,6 @@ func (m *machine) outcome(question string) string {
 	return answer
 }
 
-// verdict returns the first outcome that is an answer or a denial. A stall may outlast the resolver's patience.
-func (m *machine) verdict(question string) (got string) {
-	m.t.Helper()
-	eventually(m.t, func() error {
-		got = m.outcome(question)
-		if !strings.HasPrefix(got, "NOERROR") && !strings.HasPrefix(got, "NXDOMAIN") {
-			return fmt.Errorf("%s: got %s", question, got)
-		}
-		return nil
-	})
-	return got
-}
-
 func (m *machine) want(question, want string) {
 	m.t.Helper()
 	if got := m.outcome(question); got != want {

@@ -149,7 +149,7 @@ func (p *plan) serverFiles() fileSet {
 		if z.Closed {
 			continue
 		}
-		zone := deploy.Zone{Name: z.Name, Uncached: z.Light || z.Island, Deep: dns.CountLabel(z.Name) > 1, Anchors: z.Anchors}
+		zone := deploy.Zone{Name: z.Name, Light: z.Light, Uncached: z.Light || z.Island, Deep: dns.CountLabel(z.Name) > 1, Anchors: z.Anchors}
 		if z.SignLocally {
 			zone.SignerPort = z.port()
 		} else if z.Name != "." && !z.FallBack {
