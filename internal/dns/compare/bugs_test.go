@@ -30,7 +30,7 @@ func TestBugAnEmptyEditExcusesAShortLieToASingleCheck(t *testing.T) {
 		}
 		return from(honest)(w, q)
 	})
-	w.log.Publish("remove bank.test. TXT")
+	w.log.Publish("replace bank.test. NS ns.bank.test.", "add bank.test. NS ns.example.")
 	result, _ := w.check(t, "bank.test")
 	if len(result.Differing) == 0 {
 		t.Error("the lie passes")

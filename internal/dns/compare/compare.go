@@ -4,7 +4,8 @@
 // Either side may lead by up to [Checker.Lag]. So a served RRset is right if the log has it at any time within that of the
 // answer. The later versions come from following the log. The earlier ones cannot be had, since servers prove only the head:
 // so a name that was edited around then is asked for again, once the log has been followed for that long.
-// A Checker that is used again keeps its proofs, and so needs no second question for a false delegation.
+// A false delegation needs no second question if no edit was of its type, or if the earlier versions are
+// known after all: from a monitor, or from the proofs that a Checker keeps when it is used again.
 //
 // Begin at [Checker.Check].
 package compare
@@ -38,6 +39,8 @@ type Checker struct {
 	Maker   *proof.Maker     // with the client
 	Servers []netip.AddrPort // if empty, every address of the zone's own servers
 	Lag     time.Duration
+	// Past, which may be nil, returns a name's records in a recent statement if it knows them. It is a monitor's.
+	Past func(name snapshot.Name, number uint64) (_ []snapshot.Record, known bool)
 
 	earlier earlierProofs
 
@@ -263,7 +266,7 @@ func questionsAbout(name snapshot.Name, p *snapshot.Partial) (questions []rrset,
 
 // judge reports the suspects whose differences neither side's lead explains.
 func (k *check) judge(ctx context.Context, suspects []*suspect) error {
-	t := &timeline{client: k.Maker.Client, tracks: map[snapshot.Name]*track{}, from: time.Now()}
+	t := &timeline{client: k.Maker.Client, past: k.Past, tracks: map[snapshot.Name]*track{}, from: time.Now()}
 	head := suspects[0].proof.Head
 	for _, s := range suspects {
 		for _, name := range slices.AppendSeq(s.restsOn(), s.proof.Names()) {
@@ -299,7 +302,7 @@ func (k *check) judge(ctx context.Context, suspects []*suspect) error {
 	}
 	var again []snapshot.Name
 	for _, s := range suspects {
-		edited := func(name snapshot.Name) bool { return t.tracks[name] != nil && t.tracks[name].edited }
+		edited := func(name snapshot.Name) bool { return t.tracks[name] != nil && len(t.tracks[name].edited) > 0 }
 		if slices.ContainsFunc(s.restsOn(), edited) && !slices.ContainsFunc(s.answers, t.refutes) {
 			again = append(again, s.name)
 		} else {

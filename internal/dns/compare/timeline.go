@@ -16,6 +16,7 @@ import (
 // A timeline has what the log did to some names around the time at which they were asked for.
 type timeline struct {
 	client   *client.Client
+	past     func(snapshot.Name, uint64) ([]snapshot.Record, bool) // may be nil
 	tracks   map[snapshot.Name]*track
 	follower *client.Follower
 	from     time.Time // earlier edits do not count
@@ -27,7 +28,7 @@ type track struct {
 	since    uint64    // the statement that has its first version
 	asOf     time.Time // its stamp
 	versions []version // all from then on
-	edited   bool      // in more than the signer's own records, at any time that has been read
+	edited   []uint16  // the types that edits have named since the timeline's from, but for the signer's own. 0 is all
 }
 
 type version struct {
@@ -62,7 +63,24 @@ func (t *timeline) begin(ctx context.Context, head *client.Entry) error {
 		stamp = e.Time()
 	}
 	t.follower = t.client.FollowFrom(first)
+	t.recall(first, stamp)
 	return nil
+}
+
+// recall has the tracks begin at a statement, as far as t.past knows it.
+func (t *timeline) recall(number uint64, stamp time.Time) {
+	if t.past == nil || !stamp.Before(t.from) {
+		return
+	}
+	for name, known := range t.tracks {
+		if known.since <= number {
+			continue
+		}
+		records, ok := t.past(name, number)
+		if ok {
+			t.tracks[name] = &track{since: number, asOf: stamp, versions: []version{{records: records}}}
+		}
+	}
 }
 
 // readPast reads until the log has passed a time, or enough says that no more is needed.
@@ -96,7 +114,11 @@ func (t *timeline) take(ctx context.Context, e *client.Entry) error {
 	}
 	for name, edits := range byName {
 		track := t.tracks[name]
-		track.edited = track.edited || !made.Before(t.from) && slices.ContainsFunc(edits, isOfSubstance)
+		for _, edit := range edits {
+			if !made.Before(t.from) && isOfSubstance(edit) {
+				track.edited = append(track.edited, edit.Type)
+			}
+		}
 		if e.Number <= track.since {
 			continue
 		}
@@ -129,6 +151,11 @@ func (t *timeline) refutes(a *answer) bool {
 	return slices.ContainsFunc(a.found, func(d difference) bool {
 		track := t.tracks[d.owner]
 		delegates := d.rrtype == dns.TypeNS || d.rrtype == dns.TypeDS || a.sections[d.rrset] == additionalSection
-		return delegates && d.direct && len(d.served) > 0 && track != nil && track.asOf.Before(t.from)
+		return delegates && d.direct && len(d.served) > 0 && track != nil && track.isWhole(d.rrtype, t.from)
 	})
+}
+
+// isWhole reports whether the track has every version of an RRset since a time, from which its edits were noted.
+func (k *track) isWhole(rrtype uint16, from time.Time) bool {
+	return k.asOf.Before(from) || !slices.Contains(k.edited, rrtype) && !slices.Contains(k.edited, 0)
 }

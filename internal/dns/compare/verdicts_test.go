@@ -195,3 +195,23 @@ func TestALieBehindAnAliasToAWildcardIsFound(t *testing.T) {
 		}
 	}
 }
+
+// F5462
+func TestAnEditOfAnotherTypeExcusesNoDelegation(t *testing.T) {
+	t.Parallel()
+	var hasLied atomic.Bool
+	w := newWorld(t, honest, func(w *world, q dns.Question) *dns.Msg {
+		if q.Qtype == dns.TypeDS { // the round's last question
+			hasLied.Store(true)
+		}
+		if hasLied.Load() {
+			return from(honest)(w, q)
+		}
+		return from(testzone.Edit(honest, "replace bank.test. NS ns.thief."))(w, q)
+	})
+	w.log.Publish("remove bank.test. TXT")
+	result, said := w.check(t, "bank.test")
+	if len(result.Differing) != 1 {
+		t.Error("the lie passes:", said)
+	}
+}

@@ -147,6 +147,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 	}
 	signer := newSigner(m.view.Snapshot, s, differences)
 	m.at, m.view, m.moved = e.Checkpoint, &view{s, next}, true
+	m.remember(differences)
 	made = sync.OnceValue(func() time.Time { return m.Client.Date(ctx, e).UTC() })
 	differences = slices.DeleteFunc(differences, func(d snapshot.Difference) bool { return !old.touchedBy(d) && !next.touchedBy(d) })
 	if signer.lostKey {

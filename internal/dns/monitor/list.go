@@ -64,6 +64,7 @@ func (m *Monitor) SetList(l *List) error {
 
 func (m *Monitor) useList(l *List) {
 	m.Names, m.Expected, m.watched, m.listed = l.names, l.expected, l.watched, l.file
+	m.forgetRecent()
 }
 
 // noteLeftOut takes the names that were watched, and that the present list leaves out.

@@ -64,7 +64,7 @@ type Step struct {
 	Before, After *snapshot.Snapshot
 }
 
-// A Monitor is for one goroutine.
+// A Monitor is for one goroutine, but for [Monitor.RecordsAt].
 type Monitor struct {
 	Client *client.Client
 	Names  []snapshot.Name
@@ -112,6 +112,7 @@ type Monitor struct {
 	watched     map[snapshot.Name]snapshot.Name // each of Names, to itself; nil until it is first needed
 	listed      string                          // Names as the place has them; "" until that is first needed
 	added       []snapshot.Name                 // those that a list has added to the view, until their records have been reported
+	recent      recent
 }
 
 // patience is how long a pass keeps asking for a statement that is known to be published.
@@ -302,6 +303,7 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 	switch {
 	case m.view != nil:
 		m.takeNames(ctx)
+		m.remember(nil)
 		m.showZone()
 		return nil
 	case m.Light:
@@ -318,6 +320,7 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 	m.first = head.Checkpoint
 	m.date(head)
 	m.noteStamp(head.Certificate)
+	m.remember(nil)
 	m.reportRecords(ctx, m.Names, head.Time())
 	m.showZone()
 	return nil

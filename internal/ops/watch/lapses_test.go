@@ -17,9 +17,11 @@ import (
 	"halden.example/halden/client"
 	"halden.example/halden/internal/dns/compare"
 	"halden.example/halden/internal/dns/dnsserver"
+	"halden.example/halden/internal/dns/monitor"
 	"halden.example/halden/internal/ops/alert"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/internal/testkit/testlog"
 	"halden.example/halden/internal/testkit/testnet"
 )
 
@@ -202,4 +204,54 @@ func TestAMonitorStartsWithItsStoredNamesIfItsListIsCutShort(t *testing.T) {
 	o.expect(alert.Failing, "ends in mid-line")
 	o.log.Publish("replace shop. NS ns.thief.")
 	o.expect(alert.Change, "shop. changed")
+}
+
+// F5462: the run from cron asks just after an edit, and only its first answer differs from the log.
+func TestAnEditExcusesNoLieToARunFromCron(t *testing.T) {
+	t.Parallel()
+	for _, light := range []bool{false, true} {
+		for first, isLie := range map[string]bool{"ns.thief.": true, "ns.example.": false} {
+			t.Run(fmt.Sprint(first, " light=", light), func(t *testing.T) {
+				t.Parallel()
+				o := newOwner(t, "bank\n")
+				o.log = testlog.New(network)
+				o.log.Age = 10 * time.Minute
+				o.log.Publish("add . SOA a. b. 1 1 1 1 1", "add bank. NS ns.example.")
+				o.servers = []string{o.log.Serve(t)}
+				testnet.Must(0, o.watch(light).Run(t.Context()))
+				o.log.Grow(20)
+				o.log.Age = 0
+				o.log.Publish("replace bank. NS ns.new.")
+
+				var served atomic.Value
+				served.Store(first)
+				var running sync.WaitGroup
+				t.Cleanup(running.Wait)
+				running.Go(func() { // the log stands still until the first round has ended
+					for sleep(t.Context(), 50*time.Millisecond) {
+						if served.Load() != first {
+							o.log.Publish()
+						}
+					}
+				})
+				lag := map[bool]time.Duration{true: 100 * time.Millisecond, false: time.Minute}[isLie] // a lie is reported only after it
+				port := testnet.Must(dnsserver.Listen("127.0.0.1:0"))
+				go port.Serve(t.Context(), dns.HandlerFunc(func(out dns.ResponseWriter, query *dns.Msg) {
+					reply := new(dns.Msg).SetReply(query)
+					if query.Question[0].Qtype == dns.TypeDS { // the round's last question
+						served.Store("ns.new.")
+					} else {
+						reply.Ns = []dns.RR{testnet.Must(dns.NewRR(fmt.Sprint("bank. NS ", served.Load())))}
+					}
+					out.WriteMsg(reply)
+				}), nil)
+				w := o.watch(light)
+				w.Checker = &compare.Checker{Maker: &w.maker, Servers: []netip.AddrPort{port.Addr().AddrPort()}, Lag: lag}
+				testnet.Must(0, w.Run(t.Context()))
+				if w.Seen(monitor.Served) != isLie {
+					t.Errorf("a difference is reported: %v", !isLie)
+				}
+			})
+		}
+	}
 }

@@ -83,6 +83,9 @@ func (w *Watch) Run(ctx context.Context) error {
 	}
 	w.Monitor.Report, w.Monitor.Flush = w.report, w.flush
 	w.passed = time.Now()
+	if w.Checker != nil {
+		w.Checker.Past = w.Monitor.RecordsAt
+	}
 	if w.AsResolver {
 		w.heldBack = newHeldBack(w.Monitor.Store)
 		w.Monitor.Reached = w.heldBack.reach
