@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -237,7 +238,12 @@ func (m *machine) keepLong() {
 	}[m.kind])
 }
 
-// F5513: a guard that has just started knows of no question, like one that has had none for a while.
+func (m *machine) questionsToLog() int {
+	count := m.sh("curl -sS " + guard.DefaultHTTP + `/metrics | awk '/^halden_guard_questions_total{to="log"}/ { printf $2 }'`)
+	return must(strconv.Atoi(count))
+}
+
+// F5513: the guard stays ready only while its questions come back to it.
 func TestAResolverWithAMinimumTTLIsReady(t *testing.T) {
 	t.Parallel()
 	for _, apex := range []string{".", "tld."} {
@@ -249,14 +255,20 @@ func TestAResolverWithAMinimumTTLIsReady(t *testing.T) {
 				m.restartBoth()
 				awaitText(m.t, "guarding", m.askGuard)
 				m.awaitOutcome(s.below("halden_guard")+" A", "NXDOMAIN")
-				m.sh("systemctl restart halden-guard")
-				awaitText(m.t, "guarding", m.askGuard)
+				before := m.questionsToLog()
+				eventually(m.t, func() error {
+					said := m.askGuard()
+					if !strings.HasPrefix(said, "guarding") || m.questionsToLog() < before+3 {
+						return fmt.Errorf("the resolver answers the guard from its cache: %s", said)
+					}
+					return nil
+				})
 			})
 		})
 	}
 }
 
-// F5028: a client has asked for names next to the guard's before it, and the resolver keeps their denial.
+// F5028: a client asks for the name with which the guard's begin, and the resolver keeps its denial.
 func TestNotReadyWhileAResolverWithAMinimumTTLTakesABrokenSignature(t *testing.T) {
 	onEachResolver(t, func(m *machine) {
 		s := m.addZone("tld.", "NSEC", shopRecords)
@@ -265,7 +277,6 @@ func TestNotReadyWhileAResolverWithAMinimumTTLTakesABrokenSignature(t *testing.T
 		m.stopValidating()
 		m.restartBoth()
 		m.awaitOutcome("halden_guard_forged.tld TXT", "NXDOMAIN")
-		m.sh("systemctl restart halden-guard")
 		eventually(m.t, func() error {
 			said := m.askGuard()
 			if strings.HasPrefix(said, "guarding") {

@@ -11,6 +11,8 @@ The false chain is in the log, and a whole copy holds it back.
 
 **Cost.** Privacy, with Unbound. It cannot stop minimising for one zone, so the servers above any domain see the whole name of the question that fetches its delegation. So do the log's servers. A whole copy keeps minimisation, and [the format that F2517 needs](F2517-a-light-resolver-cannot-say-nxdomain.md) would give it back to a light resolver.
 
+**What failed.** At first unsigned domains then failed while the light resolver was down, as in [F3876](F3876-unsigned-domains-fail-with-a-light-resolver.md). Unbound repeats a question whose referral has no proof. The guard took that for a parent that serves the child, and fetched the answer itself, so Unbound never got the delegation. A repeat to the stub now gets the referral again.
+
 **Not chosen.** The guard could fail the first question for an absent name, since resolvers then go on to the whole name. But it cannot tell a minimised question from a client's, so a client could use that failure up first.
 
 **Test.** `TestAFalseChainDeniesNoDeepDomainBehindALightResolver`, with all four resolvers.

@@ -218,7 +218,8 @@ func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 	if cameBack || r.to != stubAddress && slices.ContainsFunc(d.servers, isTraceable) {
 		await(g.lookUpServers(r, sets, typeOf(r.to)), cacheWait, isChilds)
 	}
-	isRepeat := cameBack && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP
+	// The stub serves no child. Unbound asks it twice if a referral has no proof in it.
+	isRepeat := cameBack && r.to != stubAddress && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP
 	return !isChilds() && !isRepeat
 }
 
