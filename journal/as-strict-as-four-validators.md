@@ -25,4 +25,4 @@ All four take ten good signatures, one signature by an unknown key, and untimely
 
 **A wrong guess.** We took an expired signature beside a current one for harmless, and the tables of dates were built on that.
 
-**What is left.** The warning of expiry goes by an RRset's last signature. If a signer gives one RRset two current signatures and then stops, BIND may fail when the first expires, and the warning is late by the difference. The test's zones are all in Ed25519, so it says nothing of the limits on RSA keys.
+**What is left.** The test's zones are all in Ed25519, so it says nothing of the limits on RSA keys.

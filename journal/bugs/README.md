@@ -1091,7 +1091,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5518](F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones | **open** |
 | [F5519](F5519-the-cache-refuses-a-link-with-a-query.md) | behind the shipped nginx, a link with a query gets 400 | fixed |
 | [F5520](F5520-a-second-version-under-one-serial-is-not-published.md) | a signer's second version under one serial is never published | **open** |
-| [F5521](F5521-the-warning-of-expiry-can-come-too-late-for-bind.md) | the warning of expiry can come too late for BIND | **open** |
+| [F5521](F5521-the-warning-of-expiry-can-come-too-late-for-bind.md) | the warning of expiry came too late for BIND | fixed |
 | [F5522](F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions | **open** |
 | [F5523](F5523-strangers-can-take-a-replicas-processors.md) | strangers can take a replica's processors, and witnesses can aim answers at others | **open** |
 | [F5524](F5524-restoring-all-nodes-stops-the-log.md) | if all nodes are restored to ten statements before, the log stands still | **open** |

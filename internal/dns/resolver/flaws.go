@@ -74,7 +74,7 @@ func (v *version) hasLapsed(now time.Time) bool {
 	records := v.snapshot.Lookup(v.apex)
 	first := zone.ExpiryOf(records)
 	if v.verified != nil { // a light resolver has only the apex
-		first = v.verified.Expiry()
+		first = v.verified.Lapse()
 	}
 	ofKeys := slices.DeleteFunc(slices.Clone(records), func(r snapshot.Record) bool { return r.Covers() != dns.TypeDNSKEY })
 	return first.Before(now) && now.Before(zone.ExpiryOf(ofKeys).Add(keysLinger))

@@ -24,7 +24,7 @@ func (v view) periods(n node, rrtype uint16) (periods []period) {
 		keys = v.anchors()
 	}
 	for _, s := range slices.SortedStableFunc(signaturesOf(n.records, rrtype), byInception) {
-		if int64(s.expiry()) >= from && slices.ContainsFunc(keys, func(k key) bool { return k.id == s.keyID() && !k.revoked() }) {
+		if int64(s.expiry()) >= from && s.isByOneOf(keys) {
 			periods, from = append(periods, period{s.inception(), uint32(from), s.expiry()}), int64(s.expiry())+1
 		}
 	}
@@ -44,12 +44,36 @@ func timeIn(key string, i int) time.Time {
 	return time.Unix(int64(be.Uint32([]byte(key[4*i:]))), 0).UTC()
 }
 
-// Expiry returns when the first RRset that needs a signature loses its last, or the zero time if the zone is not signed.
-func (v *Verified) Expiry() time.Time {
-	if v.tables[expiries] == nil {
+// lastsUntil returns when the strictest validator first refuses an RRset that has some periods. BIND gives up at an expired
+// signature even if another is current, unless they are of the zone's keys.
+func (v view) lastsUntil(n node, rrtype uint16, periods []period) uint32 {
+	until := periods[len(periods)-1].until
+	if rrtype == dns.TypeDNSKEY {
+		return until
+	}
+	for s := range signaturesOf(n.records, rrtype) {
+		if s.isByOneOf(v.keys) {
+			until = min(until, s.expiry())
+		}
+	}
+	return until
+}
+
+func (s rrsig) isByOneOf(keys []key) bool {
+	return slices.ContainsFunc(keys, func(k key) bool { return k.id == s.keyID() && !k.revoked() })
+}
+
+// Expiry returns when a validator first refuses an RRset for its signatures' dates, or the zero time if the zone is not signed.
+func (v *Verified) Expiry() time.Time { return Sooner(v.Lapse(), v.earliestIn(earlyEnds)) }
+
+// Lapse is [Verified.Expiry] for the most lenient validator: when the first RRset loses its last signature.
+func (v *Verified) Lapse() time.Time { return v.earliestIn(expiries) }
+
+func (v *Verified) earliestIn(times table) time.Time {
+	if v.tables[times] == nil {
 		return time.Time{}
 	}
-	return timeIn(v.tables[expiries].first, 0)
+	return timeIn(v.tables[times].first, 0)
 }
 
 // Inception returns when the last RRset gets its first valid signature, of those that have
@@ -74,14 +98,14 @@ func Expiry(s *snapshot.Snapshot) (first time.Time) {
 		n := v.node(name, records)
 		for _, rrtype := range n.signed() {
 			if periods := v.periods(n, rrtype); periods != nil {
-				first = Sooner(first, time.Unix(int64(periods[len(periods)-1].until), 0).UTC())
+				first = Sooner(first, time.Unix(int64(v.lastsUntil(n, rrtype, periods)), 0).UTC())
 			}
 		}
 	}
 	return first
 }
 
-// ExpiryOf is [Expiry] for some records of one name. They do not show which key is the key-signing key, so each signer of the keys counts.
+// ExpiryOf is [Verified.Lapse] for some records of one name. They do not show which key is the key-signing key, so each signer of the keys counts.
 func ExpiryOf(records []snapshot.Record) (first time.Time) {
 	type need struct {
 		rrtype uint16
@@ -105,6 +129,17 @@ func ExpiryOf(records []snapshot.Record) (first time.Time) {
 		return first
 	}
 	return time.Unix(seconds, 0).UTC()
+}
+
+// FirstExpiryOf is [Expiry] for some records of one name. They do not show the zone's keys, so every signature counts.
+func FirstExpiryOf(records []snapshot.Record) time.Time {
+	first := ExpiryOf(records)
+	for _, r := range records {
+		if r.Type == dns.TypeRRSIG && !isMalformed(r) && r.Covers() != dns.TypeDNSKEY {
+			first = Sooner(first, time.Unix(int64(rrsig(r.Data).expiry()), 0).UTC())
+		}
+	}
+	return first
 }
 
 // DatesAt reports whether all signatures among some records are in date at a time, and returns when one next begins or has ended, or the zero time.

@@ -24,7 +24,7 @@ type Indexes struct {
 }
 
 // IndexesFormat must change with the keys of any index, and with the rules to which signatures are held.
-const IndexesFormat = "halden-indexes/v3"
+const IndexesFormat = "halden-indexes/v4"
 
 // Write writes what [ReadIndexes] reads.
 func (x Indexes) Write(to io.Writer) error {

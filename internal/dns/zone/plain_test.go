@@ -38,8 +38,8 @@ func plainVerify(s *snapshot.Snapshot) error {
 	return nil
 }
 
-// plainDates returns what [Verified.Expiry] and [Verified.Inception] should.
-func plainDates(s *snapshot.Snapshot, now time.Time) (expiry, inception time.Time) {
+// plainDates returns what [Verified.Expiry], [Verified.Lapse] and [Verified.Inception] should.
+func plainDates(s *snapshot.Snapshot, now time.Time) (expiry, lapse, inception time.Time) {
 	apex := FindApex(s)
 	keys := keysOf(s, apex)
 	for _, n := range nodesOf(s, apex) {
@@ -55,6 +55,9 @@ func plainDates(s *snapshot.Snapshot, now time.Time) (expiry, inception time.Tim
 					continue
 				}
 				end := time.Unix(int64(r.Expiration), 0)
+				if rrtype != dns.TypeDNSKEY {
+					expiry = Sooner(expiry, end)
+				}
 				if end.After(ends) {
 					ends = end
 				}
@@ -62,12 +65,12 @@ func plainDates(s *snapshot.Snapshot, now time.Time) (expiry, inception time.Tim
 					begins = Sooner(begins, time.Unix(int64(r.Inception), 0))
 				}
 			}
-			if expiry = Sooner(expiry, ends); begins.After(now) && begins.After(inception) {
+			if lapse = Sooner(lapse, ends); begins.After(now) && begins.After(inception) {
 				inception = begins
 			}
 		}
 	}
-	return expiry, inception
+	return Sooner(expiry, lapse), lapse, inception
 }
 
 // optional reports whether opt-out may leave n out, for all that its own records say.

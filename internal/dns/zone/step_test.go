@@ -48,7 +48,10 @@ func judge(t *testing.T, old *Verified, s *snapshot.Snapshot, now time.Time) *Ve
 			t.Fatalf("table %d depends on the zones before", i)
 		}
 	}
-	expiry, inception := plainDates(s, now)
+	expiry, lapse, inception := plainDates(s, now)
+	if !got.Lapse().Equal(lapse) {
+		t.Fatalf("the last signature of an RRset ends at %v, and not at %v", lapse, got.Lapse())
+	}
 	if !got.Expiry().Equal(expiry) || !Expiry(s).Equal(expiry) || !got.Inception(now).Equal(inception) {
 		t.Fatalf("the dates are %v, %v and %v, and should be %v and %v", got.Expiry(), Expiry(s), got.Inception(now), expiry, inception)
 	}

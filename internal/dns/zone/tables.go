@@ -19,6 +19,7 @@ const (
 	spareOwners              // the names that have [node.spares]
 	signers                  // key IDs: the signatures that name each
 	expiries                 // times: the RRsets that lose their last signature then
+	earlyEnds                // times: the RRsets that lose an earlier one then, which only some validators mind
 	inceptions               // periods: the RRsets that have each
 
 	// If every owner is led to once, the links make rings. Each ring turns back, so with one turn there is one ring, in order.
@@ -95,10 +96,17 @@ func (t *terms) addNode(v view, n node, links []link, sign int) {
 	}
 	for _, rrtype := range n.signed() {
 		periods := v.periods(n, rrtype)
-		for i, p := range periods {
-			if t.add(inceptions, timesKey(p.inception, p.from, p.until), sign); i == len(periods)-1 {
-				t.add(expiries, timesKey(p.until), sign)
-			}
+		for _, p := range periods {
+			t.add(inceptions, timesKey(p.inception, p.from, p.until), sign)
+		}
+		if len(periods) == 0 {
+			continue
+		}
+		last := periods[len(periods)-1].until
+		t.add(expiries, timesKey(last), sign)
+		first := v.lastsUntil(n, rrtype, periods)
+		if first != last {
+			t.add(earlyEnds, timesKey(first), sign)
 		}
 	}
 	for _, l := range links {

@@ -309,7 +309,7 @@ func firstNames(edits []snapshot.Edit) string {
 func expiryOf(edits []snapshot.Edit) (first time.Time) {
 	for _, e := range edits {
 		if e.Op != snapshot.Remove {
-			first = zone.Sooner(first, zone.ExpiryOf(e.Records))
+			first = zone.Sooner(first, zone.FirstExpiryOf(e.Records))
 		}
 	}
 	return first

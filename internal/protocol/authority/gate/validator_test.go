@@ -97,6 +97,20 @@ func TestOnlyAKeySigningKeysSignatureDatesTheKeys(t *testing.T) {
 	}
 }
 
+// F5521: each RRset has one signature that ends in an hour and one that lasts a month. BIND may fail once the first has expired.
+func TestTheExpiryGoesByAnRRsetsFirstSignature(t *testing.T) {
+	twice := apexWith(3600, "Ka", "K", "a:ending a")
+	verified := testnet.Must((*zone.Verified)(nil).Next(twice))
+	for _, got := range []time.Time{verified.Expiry(), zone.Expiry(twice), zone.FirstExpiryOf(twice.Lookup("\x04test\x00"))} {
+		if lasts := got.Sub(start); lasts != time.Hour {
+			t.Errorf("the zone is said to last for %v, and not for an hour", lasts)
+		}
+	}
+	if lasts := verified.Lapse().Sub(start); lasts != 30*24*time.Hour {
+		t.Errorf("other validators are said to take it for %v", lasts)
+	}
+}
+
 func TestAKeySigningKeyRollsNoFasterThanAnother(t *testing.T) {
 	first := apexWith(3600, "Ka", "K a", "a")
 	play(t, first,
