@@ -383,16 +383,20 @@ func TestTheRootCannotDenyALocallySignedZone(t *testing.T) {
 
 // signEach returns the records, each with its signature by the key that ldns-keygen wrote there.
 func signEach(key string, lines ...string) (records []dns.RR) {
+	for _, rr := range recordsOf(lines...) {
+		records = append(records, rr, signSet(key, rr))
+	}
+	return records
+}
+
+func signSet(key string, set ...dns.RR) *dns.RRSIG {
 	public := recordsOf(string(must(os.ReadFile(key + ".key"))))[0].(*dns.DNSKEY)
 	private := must(public.NewPrivateKey(string(must(os.ReadFile(key + ".private"))))).(crypto.Signer)
 	now := uint32(time.Now().Unix())
-	for _, rr := range recordsOf(lines...) {
-		sig := &dns.RRSIG{Algorithm: public.Algorithm, KeyTag: public.KeyTag(), SignerName: public.Hdr.Name, Inception: now - 3600, Expiration: now + 3600}
-		sig.Hdr.Ttl = rr.Header().Ttl
-		must(0, sig.Sign(private, []dns.RR{rr}))
-		records = append(records, rr, sig)
-	}
-	return records
+	sig := &dns.RRSIG{Algorithm: public.Algorithm, KeyTag: public.KeyTag(), SignerName: public.Hdr.Name, Inception: now - 3600, Expiration: now + 3600}
+	sig.Hdr.Ttl = set[0].Header().Ttl
+	must(0, sig.Sign(private, set))
+	return sig
 }
 
 // The parent's denial of the bait has an NSEC3 record for the hash of the target, which is deep in the zone.

@@ -51,7 +51,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5463](bugs/F5463-a-signature-expires-unreported.md) | what is left of: a signature expired unreported |
 | [F5516](bugs/F5516-an-archives-page-can-vouch-for-what-is-false.md) | what is left of: an archive's page can vouch for what is false |
 | [F5517](bugs/F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out |
-| [F5518](bugs/F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones |
+| [F5518](bugs/F5518-one-unfit-ds-record-fails-its-domain.md) | what is left of: one unfit DS record fails its domain, even beside sound ones |
 | [F5522](bugs/F5522-a-missed-step-of-a-rollover-stops-later-versions.md) | a missed step of a key rollover stops all later versions |
 | [F5523](bugs/F5523-strangers-can-take-a-replicas-processors.md) | strangers can take a replica's processors, and witnesses can aim answers at others |
 | [F5524](bugs/F5524-restoring-all-nodes-stops-the-log.md) | if all nodes are restored to ten statements before, the log stands still |

@@ -6,4 +6,11 @@
 
 **Cause.** No witness would sign that record, so it is [set aside](../setting-a-record-aside.md) under a private type. The signature no longer fits the DS records that are left.
 
-**Open, and not shown in CI.** No other way has been tried. `TestARegistrantsUnfitRecordCostsOnlyItsName` treats this as intended.
+**Fix.** `halden resolver` gives the record its own type back in an answer to a question for the DS records, so the signature fits. Unbound, Knot Resolver and PowerDNS then go by the sound record.
+The referral has no DS records, so the resolver asks. BIND cannot read the unfit record, and tries again without EDNS. A referral would then succeed, and by our reading of BIND that could make it take the zone's server for one without EDNS. Ten cold starts did not show that, but it would fail the whole zone.
+
+**Cost.** One more question for such a domain. A signer's own record of type 65323 at a signed delegation would fail it, if its data looks like an unfit DS record.
+
+**Open, and not shown in CI.** BIND still fails for the domain, and so does a validator that takes the zone by transfer. Either would need a signature of the sound records alone, which only the signer can make.
+
+**Test.** `TestADomainResolvesBesideAnUnfitDSRecord`.

@@ -1088,7 +1088,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5513](F5513-the-guards-readyz-fails-for-a-sound-idle-resolver.md) | the guard's `/readyz` fails for a sound, idle resolver | fixed |
 | [F5516](F5516-an-archives-page-can-vouch-for-what-is-false.md) | an archive's page can vouch for what is false | **open** in part |
 | [F5517](F5517-alerts-wait-while-dependencies-are-worked-out.md) | with a million names, alerts wait while dependencies are worked out | **open** |
-| [F5518](F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones | **open** |
+| [F5518](F5518-one-unfit-ds-record-fails-its-domain.md) | one unfit DS record fails its domain, even beside sound ones | **open** in part |
 | [F5519](F5519-the-cache-refuses-a-link-with-a-query.md) | behind the shipped nginx, a link with a query gets 400 | fixed |
 | [F5520](F5520-a-second-version-under-one-serial-is-not-published.md) | a signer's second version under one serial is never published | **open** |
 | [F5521](F5521-the-warning-of-expiry-can-come-too-late-for-bind.md) | the warning of expiry came too late for BIND | fixed |

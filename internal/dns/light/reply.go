@@ -28,6 +28,21 @@ func SetOf(owner snapshot.Name, records []snapshot.Record, rrtype uint16) RRset 
 // Data returns the records of the set, without signatures.
 func (s RRset) Data() []snapshot.Record { return ofType(s.Records, s.Type) }
 
+// unfitDS returns the DS records of the set that have been set aside. Its signatures cover those too.
+func (s RRset) unfitDS() (records []snapshot.Record) {
+	const beforeDigest = 4
+	if s.Type != dns.TypeDS {
+		return nil
+	}
+	for _, r := range s.Records {
+		own, isAside := zone.SetAside(s.Owner, r, s.Owner)
+		if isAside && own.Type == dns.TypeDS && len(own.Data) > beforeDigest {
+			records = append(records, own)
+		}
+	}
+	return records
+}
+
 // A Section is one of a DNS message. It has each RRset once.
 type Section []RRset
 
@@ -65,7 +80,12 @@ type End struct {
 func (r *Reply) each(dnssec bool, add func(dnsserver.Section, snapshot.Name, snapshot.Record)) {
 	write := func(to dnsserver.Section, sets Section, signatures bool) {
 		for _, set := range sets {
-			for _, record := range set.Data() {
+			unfit := set.unfitDS()
+			// BIND cannot read such a record. In a referral, that could make it take the zone's server for one without EDNS.
+			if len(unfit) > 0 && to != dnsserver.Answer {
+				continue
+			}
+			for _, record := range append(slices.Clip(set.Data()), unfit...) {
 				record.TTL = min(record.TTL, set.MaxTTL)
 				add(to, set.Owner, record)
 			}
