@@ -19,7 +19,7 @@ import (
 // F5055
 func TestAnOptionalNameServerIsWatchedWhileItIsAway(t *testing.T) {
 	expected := testnet.Must(readExpected(t, "bank. NS ns.old. ; optional\nbank. NS ns.new. ; optional\n"))
-	play(t, Monitor{Expected: expected},
+	play(t, &Monitor{Expected: expected},
 		step{"add bank. NS ns.old.; add ns.old. A 192.0.2.1", ""},
 		step{"replace bank. NS ns.new.", ""},
 		step{"replace ns.old. A 203.0.113.66", "change -1+1, 0 unexpected, 0 missing"},

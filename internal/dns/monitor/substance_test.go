@@ -22,9 +22,9 @@ func readExpected(t *testing.T, text string) (Expected, error) {
 }
 
 // play publishes the edits of each step, and compares what a monitor of bank. then reports, whole and light.
-func play(t *testing.T, m Monitor, steps ...struct{ edits, want string }) {
-	for _, m.Light = range []bool{false, true} {
-		log, m := testlog.New(network), m
+func play(t *testing.T, options *Monitor, steps ...struct{ edits, want string }) {
+	for _, light := range []bool{false, true} {
+		log, m := testlog.New(network), &Monitor{Expected: options.Expected, Signatures: options.Signatures, Light: light}
 		m.Client = testnet.Must(client.New(client.Config{Roster: network.Roster, Servers: []string{log.Serve(t)}, MaxAge: time.Hour}))
 		m.Names = []snapshot.Name{"\x04bank\x00"}
 		var got []string
@@ -53,16 +53,16 @@ func signature(of string, day int) string {
 
 func TestTheSignersRoutineWorkIsLeftOut(t *testing.T) {
 	first := step{"add bank. NS ns.example.; add bank. " + ds + "; add bank. " + signature("DS", 1) + "; add bank. NSEC c. NS DS RRSIG NSEC", ""}
-	play(t, Monitor{}, first,
+	play(t, &Monitor{}, first,
 		step{"replace bank. " + signature("DS", 2) + "; replace bank. NSEC banker. NS DS RRSIG NSEC; replace www.bank. " + signature("A", 2), ""},
 		step{"replace bank. 999999 NS ns.example.; replace bank. " + signature("DS", 3), "change -1+1, 0 unexpected, 0 missing"},
 		step{"remove bank. RRSIG", "change -1+0, 0 unexpected, 0 missing"})
-	play(t, Monitor{Signatures: true}, first, step{"replace bank. " + signature("DS", 2), "change -1+1, 0 unexpected, 0 missing"})
+	play(t, &Monitor{Signatures: true}, first, step{"replace bank. " + signature("DS", 2), "change -1+1, 0 unexpected, 0 missing"})
 }
 
 func TestOnlyDeparturesFromTheExpectedRecordsAreReported(t *testing.T) {
 	expected := testnet.Must(readExpected(t, "bank. NS NS.old. ; optional\nbank. 60 IN NS ns.new. ; optional\nbank. "+ds+"\n"))
-	play(t, Monitor{Expected: expected},
+	play(t, &Monitor{Expected: expected},
 		step{"add bank. NS ns.old.", "unexpected -0+0, 0 unexpected, 1 missing"},
 		step{"add other. NS ns.old.", ""},
 		step{"add bank. " + ds, ""},
