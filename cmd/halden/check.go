@@ -99,6 +99,7 @@ func (c *checkCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	checker.MayFetchZone = true
 	if names, err = c.withSample(cmd, reader, names); err != nil {
 		return withEvidence(err)
 	}

@@ -7,3 +7,5 @@
 **Fix.** The guard notices within a second, and its restart repairs the locks and flushes the resolver. `TestTheLocks` shows that. Before, the false records stayed.
 
 **Open, and not shown in CI.** Clients can get false records during that second. No test hits that moment.
+
+To hear of the removal from the kernel would shorten that time, but not end it, since the resolver's packets leave at once. A third lock could be removed like the other two. Neither was built.

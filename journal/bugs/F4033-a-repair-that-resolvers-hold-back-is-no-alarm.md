@@ -9,7 +9,7 @@ A resolver with a whole copy holds that version back, and serves the hijack unti
 
 **Fixed for a whole monitor,** as [F5056](F5056-a-held-back-repair-raised-no-alarm.md).
 
-**Still open** for a light monitor, `lookup` and `check`, which lack the zone.
+**Still open** for a light monitor, `lookup` and `check`, which lack the zone. Reading the edits is not enough: the removal of one record at any other name may break that name's signature, or may be harmless, and only that name's other records show which. To look up each edited name would be to keep a whole copy.
 A resolver that holds a version back could refuse the names that differ in it, as it does under an unmet policy. That is untried, since a truncated zone would then cause an outage.
 
 **Test.** `TestBugALightMonitorCannotTellThatARepairIsHeldBack` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** The true answer is either empty or that of the nearest wildcard. Any other is now a difference.
 
-**Still open.** If the servers give one of those two answers, the command says that the name cannot be compared, and exits with 1. Only a whole copy could decide it.
+**Second fix.** If the servers give one of those two answers, `halden check` fetches the whole zone, which decides it. The command exits with 0 if the answer is that zone's. Otherwise it says which records differ, and exits with 1, since it has no proof to save.
 
-**Tests.** `TestALieAboutANameUnderAWildcardIsFound`. `TestBugATrueAnswerUnderAWildcardCannotBeCompared` is expected to fail.
+**Cost.** The whole zone, as for `--sample`, and only for such a name. A monitor asks every minute, so it does not fetch it, and takes either answer.
+
+**Tests.** `TestALieAboutANameUnderAWildcardIsFound` and `TestTheWholeZoneDecidesWhetherAWildcardApplies`.

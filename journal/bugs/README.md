@@ -1068,7 +1068,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5423](F5423-a-spare-record-spoke-for-a-domain.md) | a spare record made a signed domain unsigned, with a whole copy | fixed |
 | [F5424](F5424-a-false-chain-denies-a-deep-domain.md) | a false chain denied a deep domain behind a light resolver | fixed |
 | [F5425](F5425-another-apex-let-the-registry-answer.md) | an SOA record above the zone let the registry answer for every domain | fixed |
-| [F5460](F5460-no-lie-was-found-under-a-wildcard.md) | `check` found no lie about a name under a wildcard | **open** in part |
+| [F5460](F5460-no-lie-was-found-under-a-wildcard.md) | `check` found no lie about a name under a wildcard | fixed |
 | [F5461](F5461-half-a-list-passed-for-the-whole.md) | half a list of names passed for the whole | fixed |
 | [F5462](F5462-an-empty-edit-excused-a-short-hijack.md) | an edit without effect excused a short hijack in the DNS | **open** in part |
 | [F5463](F5463-a-signature-expires-unreported.md) | a signature expired unreported | **open** in part |

@@ -9,17 +9,6 @@ import (
 	"halden.example/halden/internal/testkit/testzone"
 )
 
-func TestBugATrueAnswerUnderAWildcardCannotBeCompared(t *testing.T) {
-	if knownbug.Open(t, "F5460", "that a wildcard applies") {
-		return
-	}
-	logged := testzone.Edit(honest, "add *.test. A 192.0.2.7")
-	result, said := newWorld(t, logged, from(testzone.Edit(honest, "add any.test. A 192.0.2.7"))).check(t, "any.test")
-	if len(result.Agreeing) != 1 {
-		t.Error(said)
-	}
-}
-
 func TestBugAnEmptyEditExcusesAShortLieToASingleCheck(t *testing.T) {
 	if knownbug.Open(t, "F5462", "the lie passes") {
 		return

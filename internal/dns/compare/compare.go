@@ -41,6 +41,8 @@ type Checker struct {
 	Lag     time.Duration
 	// Past, which may be nil, returns a name's records in a recent statement if it knows them. It is a monitor's.
 	Past func(name snapshot.Name, number uint64) (_ []snapshot.Record, known bool)
+	// MayFetchZone lets it fetch the whole zone, if nothing less shows whether a wildcard applies to a name.
+	MayFetchZone bool
 
 	earlier earlierProofs
 
@@ -76,6 +78,7 @@ type check struct {
 
 	mu     sync.Mutex
 	proofs map[snapshot.Name]*client.Proof
+	open   []*suspect // that wait for the whole zone
 	Result
 }
 
@@ -85,6 +88,7 @@ type suspect struct {
 	proof     *client.Proof
 	answers   []*answer // those that differ
 	undecided bool      // some answer could not be compared
+	open      []*answer // those that are right if a wildcard applies, or right if it does not
 }
 
 // Check takes up to three times c.Lag longer if anything differs. It fails if the log cannot be read.
@@ -107,6 +111,9 @@ func (c *Checker) Check(ctx context.Context, names []snapshot.Name) (*Result, er
 	suspects, err := k.askAll(ctx, names)
 	if err == nil && len(suspects) > 0 {
 		err = k.judge(ctx, suspects)
+	}
+	if err == nil && len(k.open) > 0 {
+		err = k.decideByWholeZone(ctx)
 	}
 	c.earlier.keep(k.proofs, c.Lag)
 	k.Result.Servers = len(k.servers)
@@ -190,6 +197,8 @@ func (k *check) note(s *suspect, answered bool, problem error) {
 	defer k.mu.Unlock()
 	k.proofs[s.name] = s.proof
 	switch {
+	case k.MayFetchZone && answered && len(s.answers) == 0 && errors.Is(problem, light.ErrWildcard):
+		k.open = append(k.open, s)
 	case problem != nil:
 		s.undecided = true
 		problem = fmt.Errorf("%v cannot be compared: %w", s.name, problem)
@@ -226,6 +235,9 @@ func (k *check) ask(ctx context.Context, s *suspect) (answered bool, problem err
 			a.found, err = a.differences(s.proof.Partial)
 			if err != nil && (problem == nil || errors.Is(problem, light.ErrWildcard)) {
 				problem = err
+			}
+			if errors.Is(err, light.ErrWildcard) {
+				s.open = append(s.open, a)
 			}
 			if len(a.found) > 0 && !(a.authoritative && k.hostsChild(ctx, a.server, a.question, s.proof.Partial)) {
 				s.answers = append(s.answers, a)

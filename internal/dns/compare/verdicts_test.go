@@ -215,3 +215,26 @@ func TestAnEditOfAnotherTypeExcusesNoDelegation(t *testing.T) {
 		t.Error("the lie passes:", said)
 	}
 }
+
+// F5460: the wildcard applies to any.test., and not to empty.test., which has a name below it.
+func TestTheWholeZoneDecidesWhetherAWildcardApplies(t *testing.T) {
+	t.Parallel()
+	wild := testzone.Edit(honest, "add *.test. A 192.0.2.7")
+	logged := testzone.Edit(wild, "add deep.empty.test. TXT x")
+	for story, c := range map[string]struct {
+		served   *snapshot.Snapshot
+		agreeing string
+	}{
+		"the truth":            {logged, "[any.test. empty.test.]"},
+		"no wildcard":          {honest, "[empty.test.]"},
+		"a wildcard too often": {wild, "[any.test.]"},
+	} {
+		w := newWorld(t, logged, from(c.served))
+		w.MayFetchZone = true
+		result, said := w.check(t, "any.test", "empty.test")
+		slices.Sort(result.Agreeing)
+		if fmt.Sprint(result.Agreeing) != c.agreeing || len(result.Problems) != 2-len(result.Agreeing) {
+			t.Errorf("%s: %v agree: %s", story, result.Agreeing, said)
+		}
+	}
+}
