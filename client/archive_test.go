@@ -39,6 +39,29 @@ func TestAPrunedServerSendsReadersToItsArchive(t *testing.T) {
 	}
 }
 
+// F5501
+func TestAWitnessThatHasThinnedSendsReadersToAReplica(t *testing.T) {
+	all, thinned := testlog.New(network), testlog.New(network)
+	thinned.Ledger = must(ledger.Open(new(disk.Memory), network.Roster, ledger.Config{SaveEvery: 10, Limits: ledger.Limits{Bytes: 20_000}}))
+	all.Grow(300)
+	thinned.Grow(300)
+	replica, config := all.Serve(t), thinned.Config()
+	var hasNews atomic.Bool
+	config.Sure = hasNews.Load
+	config.Replica = func() string { return replica }
+	url := testlog.Serve(t, testlog.Handler(config))
+
+	for _, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+		hasNews.Store(want == http.StatusOK)
+		answer := must(http.Get(url + "/statement/1"))
+		answer.Body.Close()
+		if answer.StatusCode != want {
+			t.Fatalf("it has news of the log: %t; it says %s", hasNews.Load(), answer.Status)
+		}
+	}
+	expect(t, newClient(nil, url).FollowFrom(1), all, 1, 300)
+}
+
 func TestARedirectLeadsOnlyToTheSameHistory(t *testing.T) {
 	var visits atomic.Int64
 	victim := testlog.Serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { visits.Add(1) }))

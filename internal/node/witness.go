@@ -129,7 +129,7 @@ func runWitness(ctx context.Context, stop context.CancelCauseFunc, c *config.Wit
 	readapi.Register(mux, readapi.Config{
 		Ledger: w.Ledger(), Serving: w.Serving, Sure: w.Sure, Interval: w.Interval, Stranded: w.Stranded, Evidence: w.Evidence, MayHaveSigned: w.MayHaveSigned,
 		Want:    func(number uint64) { n.driver.post(func() { w.Want(number) }) },
-		Durable: true, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive,
+		Durable: true, Wall: n.env.Clock.Wall, Limits: readapi.WitnessLimits, Archive: c.Keep.Archive, Replica: operator.Replica,
 	})
 	n.readers = newGuestLimiter(readapi.WitnessLimits)
 	err = n.run(ctx, mux, meter(n.listener, 8000))

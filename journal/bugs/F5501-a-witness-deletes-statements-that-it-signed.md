@@ -6,4 +6,14 @@
 
 **Cause.** By default it [thins its history to a share](../a-share-of-the-history.md), so that a full disk does not stop it signing.
 
-**Open, and not shown in CI.** No other way has been tried. The ledger's tests treat the thinning as intended.
+**Fix, in part.** The witness redirects such a reader to one of the authority's URLs, which it knows from its application. Replicas keep everything, or redirect to an archive in turn, and readers verify whatever they get. So a reader that knows only one signer gets every statement.
+It does so only while it has news of the log, and its last application was taken. Otherwise the replicas may be gone, and a 503 lets a cache try the witnesses that hold the share.
+
+**Considered.** Keeping everything: no disk does that for ever, and all would fill in the same week. Redirecting to a holder of the share: witnesses know only each other's UDP addresses.
+Fetching the statement from a holder for the reader: what a ledger stores stays for years, so strangers could fill the disk, and a path that stores nothing would be a new one through `catchup`.
+
+**Cost.** Replicas get the readers of old history, within their limits on readers.
+
+**Tests.** `TestAWitnessThatHasThinnedSendsReadersToAReplica` and `TestReadersAreSentOnlyToAnAuthorityThatAnswers`. With real processes, a thinned witness led `curl` to each statement that it lacked.
+
+**Open, and not shown in CI.** In an outage, or at a witness that was listed by hand and has never applied, the reader gets 503 and must ask another.

@@ -1074,7 +1074,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5463](F5463-a-signature-expires-unreported.md) | a signature expired unreported | **open** in part |
 | [F5464](F5464-a-light-monitor-does-not-know-older-names-below.md) | a light monitor does not know the names that were already below yours | **open** |
 | [F5500](F5500-the-first-anchor-was-whatever-the-log-had.md) | the first trust anchor was whatever the log had | fixed |
-| [F5501](F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed | **open** |
+| [F5501](F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed | **open** in part |
 | [F5502](F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses | **open** in part |
 | [F5503](F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders | **open** |
 | [F5504](F5504-an-add-without-a-ttl-is-refused-in-a-large-change.md) | an `add` without a TTL is refused in a large change | **open** |

@@ -73,6 +73,8 @@ type Config struct {
 	Limits Limits
 	// Archive is the URL to which readers of what the ledger has pruned are sent.
 	Archive string
+	// Replica, which may be nil, returns a URL for those readers if there is no Archive, or "" if it knows of none that is likely to answer.
+	Replica func() string
 }
 
 type api struct {
@@ -242,6 +244,17 @@ func (a *api) holdsStranded(r *request) bool {
 	return reached("n", held) || reached("last", held) || reached("new", held) || reached("g", generation)
 }
 
+// holderFor returns the URL to which a reader is sent after an error, or "".
+func (a *api) holderFor(err error) string {
+	switch {
+	case !errors.Is(err, ledger.ErrPruned):
+		return ""
+	case a.Archive == "" && a.Replica != nil && a.hasNews(): // in an outage, the reader's other witnesses are the better hope
+		return a.Replica()
+	}
+	return a.Archive
+}
+
 // tooEarlyHeader asks for 425 in place of the 503 by which a sound witness says that it lacks a number.
 // A cache can then pass those readers on, and still hold back the ones whom a node in trouble refuses.
 const tooEarlyHeader = "Halden-Too-Early"
@@ -259,10 +272,10 @@ func (a *api) handle(e endpoint) http.HandlerFunc {
 		if err == errBusy {
 			header.Set("Connection", "close") // the spare connections must stay free
 		}
-		if errors.Is(err, ledger.ErrPruned) && a.Archive != "" {
+		if holder := a.holderFor(err); holder != "" {
 			// It is not for keeping, since the operator may name another archive.
 			header.Set("Cache-Control", never)
-			http.Redirect(w, hr, strings.TrimSuffix(a.Archive, "/")+hr.URL.EscapedPath(), http.StatusTemporaryRedirect)
+			http.Redirect(w, hr, strings.TrimSuffix(holder, "/")+hr.URL.EscapedPath(), http.StatusTemporaryRedirect)
 			return
 		} else if err == errNotHere && hr.Header.Get(tooEarlyHeader) != "" {
 			refuse(w, failure{http.StatusTooEarly, errNotHere.text})

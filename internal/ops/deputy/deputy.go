@@ -40,7 +40,8 @@ type Config struct {
 // A Deputy is that of one witness.
 type Deputy struct {
 	Config
-	report atomic.Pointer[Report]
+	report  atomic.Pointer[Report]
+	servers atomic.Pointer[[]string] // the authority's, if one of them took the last application; or nil
 
 	proposal proposal
 	renewal  renewal

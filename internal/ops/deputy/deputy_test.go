@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halden.example/halden/cosign"
+	"halden.example/halden/internal/ops/application"
 	"halden.example/halden/internal/ops/config"
 	"halden.example/halden/internal/ops/consent"
 	"halden.example/halden/internal/ops/succession"
@@ -136,4 +137,20 @@ func TestNothingIsApprovedOnEvidenceOrWithoutThisWitness(t *testing.T) {
 	s.pass(100, Wanted, 0)
 	s.proposed = []byte("no roster")
 	s.pass(100, "", 0)
+}
+
+// F5501
+func TestReadersAreSentOnlyToAnAuthorityThatAnswers(t *testing.T) {
+	s := newScene(t)
+	servers := testnet.Must(consent.Read(s.Settings)).Servers
+	form := application.Form{Servers: servers, Operator: application.Operator{Contact: "c", Organisation: "o", Hoster: "h"}}
+	testnet.Must(0, form.Write(s.Settings))
+	for _, refusing := range []bool{false, true, false} {
+		s.refusing.Store(refusing)
+		s.renewal.nextAt = time.Time{}
+		s.takeTurn(t.Context(), time.Second)
+		if got := s.Replica(); (got == servers[0]) == refusing {
+			t.Errorf("the authority refuses: %t; readers are sent to %q", refusing, got)
+		}
+	}
 }

@@ -28,6 +28,7 @@ func (d *Deputy) renew(ctx context.Context, status witness.Status) string {
 		return err.Error()
 	}
 	if len(form.Servers) == 0 {
+		d.servers.Store(nil)
 		return ""
 	}
 	last, trouble := &d.renewal, troubleOf(status)
@@ -52,8 +53,22 @@ func (d *Deputy) renew(ctx context.Context, status witness.Status) string {
 	if failure != "" || trouble != "" || listed != newest {
 		every = application.RenewWaiting
 	}
+	if failure == "" {
+		d.servers.Store(&form.Servers)
+	} else {
+		d.servers.Store(nil)
+	}
 	*last = renewal{form, trouble, listed, time.Now().Add(every - rand.N(every/4)), failure}
 	return failure
+}
+
+// Replica returns any one of the URLs at which the witness applies, or "" if its last application failed. It is safe for concurrent use.
+func (d *Deputy) Replica() string {
+	servers := d.servers.Load()
+	if servers == nil {
+		return ""
+	}
+	return (*servers)[rand.N(len(*servers))]
 }
 
 // troubleOf says what a witness knows to be wrong with it, in words that stay the same while that lasts.
