@@ -6,4 +6,5 @@
 
 **Cause.** Only the replicas' disks, or orders with the next key's seal, tell the owner's orders from the thief's.
 
-**Open, and not shown in CI.** No fix has been tried, and there is no test.
+**Open, and not shown in CI.** No fix has been tried, and there is no test. Orders are encrypted under the key's signature of a fixed text. If the signer that gave it is gone, no program can read them, so `--rebuild` can only go on without them or not at all.
+What could be mended is that one flag says two things: an operator who gives it to move the replicas also consents to that loss, and is not told.

@@ -6,4 +6,4 @@
 
 **Cause.** The application goes over HTTP, and a pilot's replica serves without TLS.
 
-**Open, and not shown in CI.** No fix has been tried, and there is no test.
+**Open, and not shown in CI.** No fix has been tried, and there is no test. An applicant knows only the authority's key, which may be in an ssh-agent that cannot decrypt. So it would take a new key that the replicas publish and share, or TLS, which the registry can [turn on today](../../docs/keys.md#serve-with-tls).
