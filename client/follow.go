@@ -152,8 +152,8 @@ func (f *Follower) limit(ctx context.Context, size int) (context.Context, contex
 // limitOnceRefused is like [Follower.limit], but its time counts only after a call of noteRefusal. A server that has pruned
 // a payload may offer a quicker way to the head than one that trickles it. Without such a one, the slow link may be the client's own.
 func (f *Follower) limitOnceRefused(ctx context.Context, size int) (_ context.Context, noteRefusal, cancel func()) {
-	limited, release := f.limit(ctx, size)
 	ctx, end := context.WithCancelCause(ctx)
+	limited, release := f.limit(ctx, size)
 	noteRefusal = sync.OnceFunc(func() {
 		context.AfterFunc(limited, func() { end(limited.Err()) })
 	})

@@ -241,6 +241,14 @@ func (r *racing[T]) run(index int, once bool) {
 	}
 }
 
+// endOf is ctx.Err, but knows a deadline that was passed on as a cause: see [Follower.limitOnceRefused].
+func endOf(ctx context.Context) error {
+	if context.Cause(ctx) == context.DeadlineExceeded {
+		return context.DeadlineExceeded
+	}
+	return ctx.Err()
+}
+
 func (r *racing[T]) tryAt(index int) (T, error) {
 	ctx, heard, cancel := untilStalled(r.requests, r.plan.patience)
 	defer cancel()
@@ -280,7 +288,7 @@ func (r *racing[T]) judge(ctx context.Context) (none T, _ error) {
 		case <-silent:
 			r.start()
 		case <-ctx.Done():
-			return none, errors.Join(context.Cause(ctx), r.failures())
+			return none, errors.Join(endOf(ctx), r.failures())
 		case wanted <- struct{}{}:
 			defer func() { <-r.plan.places }()
 			wanted, p.places = nil, nil
