@@ -21,8 +21,9 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 
 // follow applies a plan to s.
 func (s *Snapshot) follow(c script, steps []step, b bundling) *applier {
-	a := newApplier(s, c, b.count(steps))
-	a.moving = sweeping(s, b.count(steps))
+	names := b.names(steps)
+	a := newApplier(s, c, names)
+	a.moving = sweeping(s, names)
 	var root *node
 	if b > 0 || len(steps) > shardAbove {
 		root = a.applyInShards(s.root, steps, b)
@@ -37,12 +38,12 @@ func (s *Snapshot) follow(c script, steps []step, b bundling) *applier {
 // when a whole zone is applied to little or nothing.
 const manySteps = 128
 
-// sweeping reports whether so many steps will replace a large part of the runs of a large snapshot.
+// sweeping reports whether edits of so many names will replace a large part of the runs of a large snapshot.
 // Go's collector moves nothing, so the few that are left would each keep a page of the old
 // snapshot in memory. It is cheaper to copy them too, which takes no hashing.
-func sweeping(s *Snapshot, steps int) bool {
+func sweeping(s *Snapshot, names int) bool {
 	const large = 16 << 20
-	return !s.paged && s.size > large && steps > s.size/runSize/2
+	return !s.paged && s.size > large && names > s.size/runSize/2
 }
 
 // An applier is the state of one Apply.
@@ -69,11 +70,12 @@ type scratch struct {
 	buffers    [2][]byte // of the reviser
 }
 
-func newApplier(s *Snapshot, c script, steps int) *applier {
+// newApplier is for edits of so many names.
+func newApplier(s *Snapshot, c script, names int) *applier {
 	a := &applier{Snapshot: *s, script: c, runSize: runSize}
-	if a.loose = s.Loose(); s.fine && steps <= fineEdits {
+	if a.loose = s.Loose(); s.fine && names <= fineEdits {
 		a.runSize = fineRunSize
-	} else if steps <= fewEdits {
+	} else if names <= max(fewEdits, min(s.names/2, busyEdits)) {
 		a.runSize = editedRunSize
 	}
 	return a
@@ -195,7 +197,7 @@ func (a *applier) merge(n *node, steps []step) []entry {
 			a.count(olds[0].data, -1)
 			olds = olds[1:]
 		}
-		for v.begin(records); len(steps) > 0 && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
+		for v.begin(records); len(steps) > 0 && steps[0].start == k.start && a.script.keyed(steps[0]).has(name); steps = steps[1:] {
 			v.edit(a.script.edits(steps[0]), len(name))
 		}
 		if v.overflowed && a.overflowed == "" {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 )
@@ -34,5 +35,22 @@ func TestBesideCountsWhatAnEditCopies(t *testing.T) {
 	}
 	if got := s.Beside(Empty(), size); got != size {
 		t.Errorf("the count goes on to %d", got)
+	}
+}
+
+// A busy second has thousands of edits, most of them of the same few names.
+func TestABusySecondCopiesLittleBesideItsNames(t *testing.T) {
+	edits := func(count, names int, data byte) (all []Edit) {
+		for i := range count {
+			all = append(all, Edit{Op: Replace, Name: nameOf(i % names), Records: []Record{{65280, 60, bytes.Repeat([]byte{data}, 200)}}})
+		}
+		return all
+	}
+	const hot = 1000
+	first := must(Empty().Apply(encode(edits(90_000, 90_000, 1)...)))
+	second := must(first.Apply(encode(edits(9000, hot, 2)...)))
+	third := must(second.Apply(encode(edits(9000, hot, 3)...)))
+	if copied := second.Beside(third, 1<<30); copied > hot*1500 {
+		t.Errorf("edits of %d names copy %d bytes", hot, copied)
 	}
 }

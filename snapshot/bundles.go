@@ -45,6 +45,20 @@ func (b bundling) count(steps []step) int {
 	return len(steps) * bundleNames
 }
 
+// names returns about how many names some sorted steps have. In a busy zone many steps are of the same few.
+func (b bundling) names(steps []step) int {
+	if b > 0 {
+		return b.count(steps)
+	}
+	count := 0
+	for i, s := range steps {
+		if i == 0 || s.start != steps[i-1].start {
+			count++
+		}
+	}
+	return count
+}
+
 // areOne reports whether sorted steps cannot be split.
 func (b bundling) areOne(steps []step) bool {
 	first, last := steps[0], steps[len(steps)-1]

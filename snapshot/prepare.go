@@ -47,7 +47,7 @@ func (p *Prepared) Reapplied() int { return p.reapplied }
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
 	s = s.Rebased()
-	a := newApplier(p.result, p.script, p.bundling.count(p.steps))
+	a := newApplier(p.result, p.script, p.bundling.names(p.steps))
 	a.fine = s.fine
 	// To rebase the result would walk all that has changed since the last save. There is no need if both its sources have been rebased on that.
 	if a.pager != s.pager || a.base != s.base {

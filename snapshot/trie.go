@@ -12,9 +12,11 @@ const (
 	runSize = 2 << 10
 	// Each edit copies and hashes its whole run, and the same names tend to change again.
 	// So a few edits leave smaller runs behind, and only runs that small are joined.
-	// A second of 300 changes makes 500 to 1,000 steps, which should count as few.
+	// Edits are few if they touch up to fewEdits names. So are those of a busy second, which
+	// touch up to busyEdits, unless that is over half of the zone.
 	editedRunSize = 640
 	fewEdits      = 2048
+	busyEdits     = shardAbove
 	// Those are smaller still in a [Snapshot.Fine].
 	fineRunSize, fineEdits = 128, 8
 )

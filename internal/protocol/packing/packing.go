@@ -33,7 +33,8 @@ var (
 	encoders = sync.Pool{New: func() any {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(maxOutline), zstd.WithEncoderLevel(zstd.SpeedFastest)))
 	}}
-	decoder = sync.OnceValue(func() *zstd.Decoder {
+	outlineRooms = sync.Pool{New: func() any { return new([MaxSize]byte) }}
+	decoder      = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(maxOutline)))
 	})
 )
@@ -81,7 +82,9 @@ func Unpack(packed []byte, size int) []byte {
 	if !ok || size > MaxSize {
 		return nil
 	}
-	outline, err := decoder().DecodeAll(frame, nil)
+	room := outlineRooms.Get().(*[MaxSize]byte)
+	defer outlineRooms.Put(room)
+	outline, err := decoder().DecodeAll(frame, room[:0])
 	if err != nil {
 		return nil
 	}

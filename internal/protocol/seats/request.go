@@ -56,10 +56,16 @@ func Append(changes []byte, requests []Request, salt uint64) []byte {
 	return changes
 }
 
+// hasMarker looks first for the marker's end. A search stops at each copy of its first byte, and names have many an s but no slash.
+func hasMarker(changes []byte) bool {
+	fromSlash := marker[len("seats"):]
+	return bytes.Contains(changes, []byte(fromSlash)) && bytes.Contains(changes, []byte(marker))
+}
+
 // In returns the requests that count in a statement's changes: the first of each witness, among the first [MaxRequests].
 // A block that is cut short has none.
 func In(changes []byte) (requests []Request) {
-	if !bytes.Contains(changes, []byte(marker)) {
+	if !hasMarker(changes) {
 		return nil
 	}
 	ids, _ := snapshot.ChangeIDs(changes) // malformed changes have none
@@ -80,7 +86,7 @@ func In(changes []byte) (requests []Request) {
 
 // Without returns a list of changes, less those that carry requests. A malformed list comes back as it is.
 func Without(changes []byte) []byte {
-	if !bytes.Contains(changes, []byte(marker)) {
+	if !hasMarker(changes) {
 		return changes
 	}
 	list, err := snapshot.SplitChanges(changes)

@@ -119,19 +119,31 @@ func encode(d cosign.Digest, segment []byte, block int, pack func(dst, src []byt
 // decode returns the block of which symbols are k different ones, or nil if the authority
 // has signed something that does not unpack to the block's length.
 func (s shape) decode(symbols []*wire.Symbol) []byte {
+	room := decodingRooms.Get().(*[BlockSize]byte)
+	defer decodingRooms.Put(room)
+	// The first k shards lie side by side there. The coder fills those that are empty.
 	shards := make([][]byte, s.n)
+	for i := range s.k {
+		shards[i] = room[i*s.size:][:0:s.size]
+	}
 	for _, m := range symbols {
-		shards[m.Index] = m.Data
+		if m.Index < s.k {
+			shards[m.Index] = append(shards[m.Index], m.Data...)
+		} else {
+			shards[m.Index] = m.Data
+		}
 	}
 	if err := s.coder().ReconstructData(shards); err != nil {
 		panic(err) // each symbol has passed wellFormed
 	}
-	data := slices.Concat(shards[:s.k]...)[:s.coded()]
+	data := room[:s.coded()]
 	if s.packed == 0 {
-		return data
+		return slices.Clone(data)
 	}
 	return unpack(data, s.to-s.from)
 }
+
+var decodingRooms = sync.Pool{New: func() any { return new([BlockSize]byte) }}
 
 // wellFormed reports whether m has the place and the size of a symbol of its segment.
 func wellFormed(m *wire.Symbol) bool {
