@@ -95,7 +95,7 @@ type Gate struct {
 	shares  shares                      // of the tokens
 	stated  stated                      // see [Gate.indexOfStatement]
 	places  map[string]int              // how many of offered each token has
-	waiting []*waiter                   // not looked at yet, in order of arrival
+	waiting lanes                       // not looked at yet
 	slow    []*waiter                   // to be examined in the background, in turn
 	offered map[[16]byte]*intake.Change // those, and the one in the background, by ID
 
@@ -121,7 +121,8 @@ func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
 func (g *Gate) Offer(c *intake.Change) {
 	if g.offered[c.ID] == nil && !g.log.Decided(c) && g.hasRoomFor(c.Token) {
 		g.places[c.Token]++
-		g.waiting, g.offered[c.ID] = append(g.waiting, &waiter{Change: c}), c
+		g.offered[c.ID] = c
+		g.waiting.add(&waiter{Change: c})
 	}
 }
 
@@ -178,8 +179,8 @@ func (g *Gate) Wake() (again bool) {
 	}
 	g.tendIndex()
 	budget := quickBytes
-	for ; len(g.waiting) > 0 && budget > 0 && !g.halting; g.waiting = g.waiting[1:] {
-		budget -= g.tryQuickly(g.waiting[0])
+	for !g.waiting.isEmpty() && budget > 0 && !g.halting {
+		budget -= g.tryQuickly(g.waiting.next())
 	}
 	for len(g.slow) > 0 && g.job == nil && g.borrowVerified(g.slow[0]) {
 		g.trySlowly(g.nextSlow())

@@ -1,6 +1,10 @@
 package inbox
 
-import "time"
+import (
+	"time"
+
+	"halden.example/halden/internal/protocol/authority/intake"
+)
 
 // A slow processor, or a signed zone, lets the gate pass far fewer changes than [maxRate]. A change that waited for it
 // for longer than its request would cost as much as any other, and confirm nothing. So a replica takes no more
@@ -13,21 +17,29 @@ const (
 
 // A gatePace is how fast the leader takes the changes of one replica's inbox.
 type gatePace struct {
-	ledSince time.Time         // when the present leader began to take them
-	takenAt  time.Time         // when it last took one
-	reached  map[string]uint64 // by token, the newest request that it has taken
-	passed   int               // how many older ones it has not taken: their refusals may take seconds to become final
-	changes  int               // it has taken so many, with [paceSlack],
-	within   time.Duration     // in this time; 0 if it is not known to be behind
+	ledSince time.Time       // when the present leader began to take them
+	takenAt  time.Time       // when it last took one
+	reached  map[lane]uint64 // the newest request that it has taken
+	passed   int             // how many older ones it has not taken: their refusals may take seconds to become final
+	changes  int             // it has taken so many, with [paceSlack],
+	within   time.Duration   // in this time; 0 if it is not known to be behind
 }
+
+// The gate reaches the changes of one lane in their order.
+type lane struct {
+	token   string
+	isShort bool
+}
+
+func laneOf(q *Request) lane { return lane{q.change.Token, intake.IsShort(&q.change)} }
 
 // noteTaken is for the first request of a change.
 func (p *gatePace) noteTaken(q *Request, now time.Time) {
 	if p.reached == nil {
-		p.reached = map[string]uint64{}
+		p.reached = map[lane]uint64{}
 	}
 	p.takenAt = now
-	p.reached[q.change.Token] = max(p.reached[q.change.Token], q.number)
+	p.reached[laneOf(q)] = max(p.reached[laneOf(q)], q.number)
 }
 
 // measure goes by the oldest small change that the gate has yet to reach, since it is done with all that were ahead of that.
@@ -39,7 +51,7 @@ func (p *gatePace) measure(requests []*Request) {
 	for _, q := range requests {
 		switch {
 		case q.taken || q.data != nil:
-		case q.number < p.reached[q.change.Token]:
+		case q.number < p.reached[laneOf(q)]:
 			p.passed++
 		case p.changes == 0:
 			p.changes = q.ahead + paceSlack
