@@ -180,7 +180,7 @@ func (r *Replica) changesToCut(tick int64, cuts int) (intake.Queue, []*intake.Ch
 	share := min(r.config.Interval, time.Second).Seconds()
 	g.lookedAt = r.now
 	g.allowance.begin(tick, share)
-	g.allowance.noteDelay(max(r.stalledFor(), g.overdue(r.now)))
+	g.allowance.noteDelay(max(r.roundSoFar(), g.overdue(r.now)))
 
 	// Witnesses forget a segment, and during an outage they would not even get it.
 	if len(g.segments) > 0 && g.segments[0].Age(r.now) > stream.Retention-timing.Restamp {
@@ -192,6 +192,16 @@ func (r *Replica) changesToCut(tick int64, cuts int) (intake.Queue, []*intake.Ch
 	}
 	queue := r.queue().Without(changesOf(g.segments))
 	return queue, queue.Small(room, int(wire.MaxChanges*0.9*share/float64(cuts)))
+}
+
+// roundSoFar is [Replica.stalledFor] for the allowance. A round ends with its certificate: with
+// the hold, even a quick one takes about [quickRound]. So the hold counts only once it has made a [slowRound].
+func (r *Replica) roundSoFar() time.Duration {
+	waited := r.stalledFor()
+	if waited < slowRound && len(r.pending) > 0 && r.pending[0].certificate != nil {
+		return 0
+	}
+	return waited
 }
 
 // sendSegment returns the segment that it has sent.

@@ -21,7 +21,7 @@ import (
 type issuer struct {
 	ahead
 	tick  int64  // of the last draft
-	seen  uint64 // the changes that had been taken by then
+	seen  uint64 // the changes that had been taken by the last draft in which they could ride
 	begun bool   // the first zone is on its way
 
 	ownHandover uint64 // the last that it has drafted and lodged under one ballot, and seen published: see [Replica.mayWaive]
@@ -138,7 +138,10 @@ func (r *Replica) issue(tick int64) {
 	}
 	r.counters.Issued++
 	r.shareVerdict(tip)
-	g.tick, g.seen = tick, r.backlog.Fed
+	g.tick = tick
+	if !mustBeEmpty {
+		g.seen = r.backlog.Fed
+	}
 	g.named(p)
 }
 

@@ -1,0 +1,71 @@
+package authority_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/halden/internal/protocol/core"
+	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/internal/testkit/prereq"
+	"halden.example/halden/internal/testkit/testnet"
+)
+
+// offerLong sends the leader changes of about 12 KB, and minds no answer.
+func (n *network) offerLong(round, count int) {
+	leader, text := n.leader(), strings.Repeat(fmt.Sprintf(" \"%0240d\"", round), 50)
+	for i := range count {
+		c := parseChange(fmt.Sprint("long-", round, "-", i), fmt.Sprintf("replace long%d.test. 60 TXT%s\n", i, text))
+		leader.offer(c, func(err error) {
+			if err == nil {
+				n.acked = append(n.acked, c)
+			}
+		})
+	}
+	n.Wake(leader.peer)
+}
+
+// Each certificate is made within 200 ms of its tick, and served 400 ms later.
+func TestTheHoldDoesNotKeepTheStreamAtItsSureRate(t *testing.T) {
+	prereq.Long(t)
+	n := newNetwork(t, 3)
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		if _, isHeld := m.(*wire.Held); isHeld {
+			return m, 360 * time.Millisecond
+		}
+		return n.path(from, to, m)
+	}
+	for round := range 80 {
+		n.offerLong(round, 13)
+		n.Run(100 * time.Millisecond)
+	}
+	last := n.leader().Ledger().Head().Statement
+	if last.Changes.Size < 1300<<10 {
+		t.Errorf("1.5 MB are offered a second, and after 8 s a statement has %d bytes", last.Changes.Size)
+	}
+	n.Path = n.path
+}
+
+// While a replica may run an older release, the statement after a handover is empty. The stream is slow then, since it begins anew for the new roster.
+func TestAShortChangeStillRidesAfterTheEmptyStatementOfAHandover(t *testing.T) {
+	prereq.Long(t)
+	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.keys = testnet.New(8, 6) })
+	next := n.proposeWithoutTheFirst()
+	for i := range 6 {
+		n.sendApproval(i, next)
+	}
+	n.await(10*time.Second, "the handover", n.hasHandedOver)
+	handover := n.head()
+	n.delayConfirmations(3 * time.Second)
+	short := parseChange("short", "replace short.test. 60 TXT a\n")
+	n.leader().offer(short, func(error) {})
+	n.acked = append(n.acked, short)
+	n.Wake(n.leader().peer)
+	n.untilPhase(100 * time.Millisecond)
+	n.offerLong(0, 10)
+	if number := n.awaitPublished(short, 10*time.Second); number != handover+2 {
+		t.Errorf("the handover is statement %d, and the change is in %d", handover, number)
+	}
+	n.Path = n.path
+}
