@@ -88,8 +88,9 @@ type Client struct {
 
 	noLaterHead, noFullerCertificate excuses
 
-	unjoined atomic.Pointer[cosign.Certificate] // see [Client.settleUnjoined]
-	apex     atomic.Pointer[snapshot.Name]      // the name of the log's zone, once it is proved
+	unjoined    atomic.Pointer[cosign.Certificate] // see [Client.settleUnjoined]
+	apex        atomic.Pointer[snapshot.Name]      // the name of the log's zone, once it is proved
+	withoutZone atomic.Pointer[snapshot.Hash]      // the last snapshot that was found to have no SOA record
 
 	// writing is held by the one goroutine that has, or waits for, the store's lock. It is
 	// taken before mu, so a process that is paused with that lock keeps no call past its deadline.
@@ -197,7 +198,8 @@ func (c *Client) Head(ctx context.Context) (*Entry, error) {
 }
 
 // Lookup returns the records of exactly this name in the snapshot of a fresh head.
-// For a name that is not in the log's zone, it returns an [*OutsideError].
+// For a name that is not in the log's zone, it returns an [*OutsideError]. If no server shows the zone's
+// SOA record, an absent name takes the whole snapshot, and fails if that has over 16 MiB.
 func (c *Client) Lookup(ctx context.Context, name snapshot.Name) (*Answer, error) {
 	answer, err := c.lookup(ctx, name)
 	if err == nil && len(answer.Records) == 0 {

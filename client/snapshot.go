@@ -11,6 +11,11 @@ import (
 // Snapshot returns the whole snapshot of a fresh head. To keep it up to date,
 // follow after that head's checkpoint, and [Entry.Apply] each entry.
 func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, error) {
+	return c.snapshotWithin(ctx, math.MaxInt)
+}
+
+// snapshotWithin fails for a snapshot that takes more than so many bytes.
+func (c *Client) snapshotWithin(ctx context.Context, limit int) (*snapshot.Snapshot, *Entry, error) {
 	type result struct {
 		snapshot *snapshot.Snapshot
 		head     *Entry
@@ -30,7 +35,7 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 			if err := s.acceptHead(r.head, from); err != nil {
 				return r, err
 			}
-			r.snapshot, err = counted.snapshotOf(r.head)
+			r.snapshot, err = counted.snapshotOf(r.head, limit)
 			return r, err
 		})
 	})
@@ -38,8 +43,8 @@ func (c *Client) Snapshot(ctx context.Context) (*snapshot.Snapshot, *Entry, erro
 }
 
 // snapshotOf checks a snapshot as it comes, so a server can make the client hold no more than the true one.
-func (s server) snapshotOf(e *Entry) (*snapshot.Snapshot, error) {
-	body, err := s.open(fmt.Sprint("/snapshot/", e.Number, "/proven"), math.MaxInt)
+func (s server) snapshotOf(e *Entry, limit int) (*snapshot.Snapshot, error) {
+	body, err := s.open(fmt.Sprint("/snapshot/", e.Number, "/proven"), limit)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,9 @@ func (c *Client) CheckInZone(ctx context.Context, name snapshot.Name) error {
 
 func (c *Client) checkInZone(ctx context.Context, name snapshot.Name, head *Entry) error {
 	apex, err := c.proveApex(ctx)
+	if errors.Is(err, errNoZone) && head != nil {
+		apex, err = c.searchApex(ctx, head)
+	}
 	switch {
 	case errors.Is(err, errNoZone):
 		return nil
@@ -61,4 +64,31 @@ func (c *Client) proveApex(ctx context.Context) (snapshot.Name, error) {
 		}
 		return "", final{errNoZone}
 	})
+}
+
+// maxWithoutZone bounds the snapshot that is read to see that it has no SOA record.
+const maxWithoutZone = 16 << 20
+
+// searchApex is for when no server shows an SOA record. They may all hide it, and only the whole snapshot proves that there is none.
+func (c *Client) searchApex(ctx context.Context, head *Entry) (snapshot.Name, error) {
+	root, last := head.Statement.Snapshot, c.withoutZone.Load()
+	if root == snapshot.Empty().Root() || last != nil && *last == root {
+		return "", errNoZone
+	}
+	whole, _, err := c.snapshotWithin(ctx, maxWithoutZone)
+	if err != nil {
+		return "", fmt.Errorf("no server shows an SOA record, or a snapshot of up to %d MiB without one: %w", maxWithoutZone>>20, err)
+	}
+	var apex snapshot.Name
+	for name, records := range whole.All() {
+		if (&Answer{Records: records}).Has(dns.TypeSOA) && (apex == "" || len(name) < len(apex)) {
+			apex = name
+		}
+	}
+	if apex == "" {
+		c.withoutZone.Store(new(whole.Root()))
+		return "", errNoZone
+	}
+	c.apex.Store(&apex)
+	return apex, nil
 }

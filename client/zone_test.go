@@ -66,3 +66,28 @@ func TestAnHonestLogWithoutAZoneProvesANameAbsent(t *testing.T) {
 		}
 	}
 }
+
+// F3006: the only server answers the question for the zone's name from before there was a zone. It may withhold the snapshot too.
+func TestAServerThatHidesTheSOARecordProvesNoOutsideNameAbsent(t *testing.T) {
+	log, before := testlog.New(network), testlog.New(network)
+	before.Publish()
+	log.Publish()
+	log.Publish("add co.tld. SOA a. b. 1 1 1 1 1")
+	for _, withholds := range []bool{false, true} {
+		server := testlog.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case strings.HasPrefix(r.URL.Path, "/answer/"):
+				testlog.Handler(before.Config()).ServeHTTP(w, r)
+			case strings.HasPrefix(r.URL.Path, "/snapshot/") && withholds:
+				w.Write([]byte("nothing"))
+			default:
+				testlog.Handler(log.Config()).ServeHTTP(w, r)
+			}
+		}))
+		_, err := newClient(nil, server).Lookup(t.Context(), must(snapshot.ParseName("bank.example.")))
+		_, isOutside := errors.AsType[*client.OutsideError](err)
+		if err == nil || isOutside == withholds {
+			t.Errorf("withholds is %v: %v", withholds, err)
+		}
+	}
+}

@@ -12,6 +12,7 @@ At its first absent name, the client asks for a proof of the zone's SOA record, 
 
 **Cost.** One more request in a client's life. A log without an SOA record has no outside, and costs that request at each absent name.
 
-**Still open.** No proof shows that a log has no SOA record, so a client all of whose servers hide it says "absent" as before. `TestBugAServerThatHidesTheSOARecordProvesAnOutsideNameAbsent` shows that.
+**Second fix.** No proof shows that a log has no SOA record, so a client all of whose servers hid it still said "absent". If no server shows one, `Lookup` now reads the whole snapshot, up to 16 MiB, and fails if it cannot.
+That costs nothing in a log with an SOA record and one honest server. A log without one pays a download for an absent name after each change, and above 16 MiB it proves no name absent. `TestAServerThatHidesTheSOARecordProvesNoOutsideNameAbsent` shows it.
 
 **Tests.** `TestANameMeansWhatItDoesToABrowser`, `TestNothingIsProvedOfANameOutsideTheZone`, `TestANameOutsideTheZoneHasNoHistory` and `TestANameBesideTheZoneIsNotAllWell`.

@@ -547,7 +547,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F293](F293-removing-the-leader-of-two-stopped-the-log.md) | removing the leader of two stopped the log, if a newcomer did not run yet | fixed |
 | [F29](F29-pruning-above-the-floor.md) | after a kill in mid-jump, pruning deleted a certificate above the floor | fixed |
 | [F3001](F3001-a-key-from-above-answered-for-a-child.md) | a key from above answered for a child, and an Unbound kept another root | fixed |
-| [F3006, F3007](F3006-names-and-zones.md) | a name meant another domain, or was "proved absent" from another zone | **open** in part |
+| [F3006, F3007](F3006-names-and-zones.md) | a name meant another domain, or was "proved absent" from another zone | fixed |
 | [F3008](F3008-the-status-said-what-it-did-not-know.md) | a standby showed a margin while the log stood still | fixed |
 | [F3009, F3010](F3009-the-gate-passed-what-bind-fails.md) | the gate passed zones that BIND fails | fixed |
 | [F300](F300-an-old-disk-elects-a-replaced-replica.md) | a replica of two that was replaced, and runs on, is elected by an old disk | fixed |
