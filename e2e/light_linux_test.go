@@ -14,6 +14,8 @@ func TestAnUnsignedDomainResolvesWhileALightResolverIsDown(t *testing.T) {
 			m.awaitHead(s)
 			m.restart()
 			awaitText(m.t, "cosigned", m.askBelow("shop.tld."))
+			m.sh("sleep 1.5") // if a stall has kept the guard from reading the SOA record, it tries again with the next referral
+			awaitText(m.t, "cosigned", m.askBelow("shop.tld."))
 			m.sh("systemctl stop halden-light; sleep 3") // a TTL is counted in whole seconds
 			// A stall may outlast the resolver's patience. Without the kept proof, no question at all is answered.
 			awaitText(m.t, "cosigned", m.askBelow("shop.tld."))

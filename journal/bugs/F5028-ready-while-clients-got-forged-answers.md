@@ -20,4 +20,5 @@ A denial that follows the truncation was at first taken for TCP that goes round 
 Now only a refusal makes the guard ready, and three tries in over 15 s that show nothing end that. Each try has a new name. If the resolver denies one from its cache, the guard gives that denial a TTL of 0, so that clients cannot keep renewing it.
 The tests are `TestOnlyARefusedForgeryShowsThatTheResolverValidates`, `TestADenialThatHasAnsweredATryIsNotKeptAgain` and `TestNotReadyWhileAResolverWithAMinimumTTLTakesABrokenSignature`.
 
-**Its cost.** With BIND, `/readyz` fails for up to 5 s after a restart of the guard, as it could before. A resolver that always takes over 1.5 s to refuse the record is not ready.
+**Its cost.** With BIND, `/readyz` fails for up to 5 s after a restart of the guard, as it could before. A resolver that always takes over 1.5 s to refuse the record is not ready. Until `setup` has renewed its rules, a Knot Resolver is not ready at times while its clients keep asking for absent names next to the guard's.
+With the shipped settings, none of the four was ever not ready in 45 s of such questions, with five kinds of zone.

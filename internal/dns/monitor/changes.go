@@ -132,7 +132,7 @@ func (m *Monitor) advance(ctx context.Context, e *client.Entry, s *snapshot.Snap
 	differences := slices.Collect(snapshot.Differences(m.view.Snapshot, s))
 	when := sync.OnceValue(func() period { return periodOf(ctx, m.Client, e, m.stamped) })
 	if m.first.Number == 0 {
-		m.first = e.Checkpoint
+		m.noteFirst(e.Checkpoint)
 	}
 	m.reportEndedLapses(ctx, e, differences, when)
 	old, next := m.around(differences, s)

@@ -10,6 +10,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halden.example/halden/client"
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/snapshot"
 )
@@ -178,6 +179,14 @@ func (m *Monitor) isOldZone(ctx context.Context, name snapshot.Name, keys *keyri
 		keys.isOld = new(!apexKeys.Validate(apex, records, dns.TypeDNSKEY, at) && zone.ExpiryOf(ofKeys).Before(m.dateOfFirst(ctx)))
 	}
 	return *keys.isOld
+}
+
+// noteFirst takes the statement at which this run begins, with its stamp if that is at hand.
+func (m *Monitor) noteFirst(at cosign.Checkpoint) {
+	m.first = at
+	if m.stamped != nil && m.stamped.Checkpoint == at {
+		m.firstStamp = m.stamped
+	}
 }
 
 // dateOfFirst returns the stamp of this run's first statement, or the zero time if no server gives it.

@@ -75,7 +75,7 @@ func (m *Monitor) startLight(ctx context.Context) (err error) {
 	}
 	m.date(head)
 	m.noteStamp(head.Certificate)
-	m.first = head.Checkpoint
+	m.noteFirst(head.Checkpoint)
 	m.at, m.since = head.Checkpoint, map[snapshot.Name]uint64{}
 	m.view = m.viewOf(snapshot.Empty())
 	report := m.Report

@@ -317,9 +317,9 @@ func (m *Monitor) findPlace(ctx context.Context) error {
 		return err
 	}
 	m.at, m.view, m.moved = head.Checkpoint, m.viewOf(s), true
-	m.first = head.Checkpoint
 	m.date(head)
 	m.noteStamp(head.Certificate)
+	m.noteFirst(head.Checkpoint)
 	m.remember(nil)
 	m.reportRecords(ctx, m.Names, head.Time())
 	m.showZone()

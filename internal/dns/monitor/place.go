@@ -139,7 +139,7 @@ func (m *Monitor) load() error {
 		return damagedPlace(err)
 	}
 	m.at, m.view, m.loadedNames = at, m.viewOf(s), names
-	m.first = at
+	m.noteFirst(at)
 	return nil
 }
 
