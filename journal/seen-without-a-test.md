@@ -34,7 +34,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5053](bugs/F5053-an-interrupted-setup-left-a-service-running.md) | what is left of: an interrupted setup left a service running |
 | [F5079](bugs/F5079-accept-did-not-go-by-the-leaders-judgment.md) | what is left of: `halden primary accept` did not go by the leader's judgment |
 | [F5082](bugs/F5082-one-slow-transfer-delayed-every-stand-in.md) | what is left of: one slow transfer delayed every later stand-in |
-| [F5086](bugs/F5086-an-overloaded-gate-confirms-nothing.md) | what is left of: an overloaded gate confirmed nothing |
 | [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls |
 | [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
 | [F5377](bugs/F5377-a-domain-on-the-registrys-server-failed.md) | what is left of: after the guard's restart, a domain on the registry's server failed |
@@ -60,7 +59,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5527](bugs/F5527-a-witness-sits-out-on-some-file-systems.md) | on some file systems a witness sits out at every start |
 | [F5528](bugs/F5528-a-new-key-stops-a-policy-with-an-outside-witness.md) | a named witness's new key stops a client whose policy demands an outside witness |
 | [F5529](bugs/F5529-a-change-loses-its-place-with-each-leader.md) | when leaders change often, a change loses its place each time |
-| [F5530](bugs/F5530-one-token-can-crowd-out-another.md) | one token can crowd out another |
 | [F5531](bugs/F5531-a-follower-waits-for-a-restarted-witness.md) | a follower whose only server has just restarted waits for 10 s |
 | [F5532](bugs/F5532-starved-replicas-pass-the-lead-round.md) | replicas that are starved of processor time publish nothing for long |
 | [F5533](bugs/F5533-ticks-are-slow-after-a-handover-in-a-busy-zone.md) | ticks are slow after a handover at 1,000 changes a second |

@@ -12,7 +12,7 @@ func (s *Snapshot) Apply(lists ...[]byte) (*Snapshot, error) {
 	if len(steps) == 0 {
 		return s, nil
 	}
-	a := s.Rebased().follow(script, steps, b)
+	a := s.forChange().follow(script, steps, b)
 	if a.blind {
 		return nil, errHidden
 	}

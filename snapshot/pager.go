@@ -98,13 +98,10 @@ func (p *Pager) Adopt(s *Snapshot) *Snapshot {
 // Rebased returns a snapshot with the same records, which holds in memory only its differences from
 // the one that was saved last. Its cost follows those.
 func (s *Snapshot) Rebased() *Snapshot {
-	if !s.Large() {
+	if s.IsRebased() {
 		return s
 	}
 	to := s.pager.saved.Load()
-	if to == nil || to.serial == s.base {
-		return s
-	}
 	if last := to.last.Load(); last != nil && last.Root() == s.Root() {
 		return last
 	}
@@ -113,6 +110,23 @@ func (s *Snapshot) Rebased() *Snapshot {
 		to.last.Store(next)
 	}
 	return next
+}
+
+// IsRebased reports whether [Snapshot.Rebased] has nothing to do.
+func (s *Snapshot) IsRebased() bool {
+	if !s.Large() {
+		return true
+	}
+	to := s.pager.saved.Load()
+	return to == nil || to.serial == s.base
+}
+
+// forChange returns s as a change begins with it.
+func (s *Snapshot) forChange() *Snapshot {
+	if s.fine {
+		return s
+	}
+	return s.Rebased()
 }
 
 // rebase returns n with the subtrees of onto in place of those that are equal, and counts what is left in memory.

@@ -24,7 +24,7 @@ func (s *Snapshot) prepareIn(choose func(int, scanner) bundling, changes []byte)
 	if err != nil {
 		return nil, err
 	}
-	s = s.Rebased()
+	s = s.forChange()
 	a := s.follow(script, steps, b)
 	return &Prepared{script, steps, b, s, a.finish(), 0, a.overflowed}, nil
 }
@@ -46,7 +46,7 @@ func (p *Prepared) Reapplied() int { return p.reapplied }
 // On returns what s.Prepare would, at a cost that follows the differences between
 // s and the snapshot on which p was prepared.
 func (p *Prepared) On(s *Snapshot) *Prepared {
-	s = s.Rebased()
+	s = s.forChange()
 	a := newApplier(p.result, p.script, p.bundling.names(p.steps))
 	a.fine = s.fine
 	// To rebase the result would walk all that has changed since the last save. There is no need if both its sources have been rebased on that.

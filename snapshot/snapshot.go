@@ -43,6 +43,7 @@ type Snapshot struct {
 
 // Fine returns s for a series of very small changes. Those leave the names that they touch in shorter runs, which
 // saves a fifth of the next one's time, and takes more memory. So it is for a trie that is soon let go.
+// No change waits for it to be rebased: its owner calls [Snapshot.Rebased] when there is time.
 func (s *Snapshot) Fine() *Snapshot {
 	fine := *s
 	fine.fine = true

@@ -11,6 +11,9 @@ And each turn moved the token's other changes to the back of the list, so a gate
 
 **Tried.** Leaving the requests that have timed out from the measure of the gate's pace changed nothing.
 
-**Open, and not shown in CI.** With several tokens at the gate, a turn still takes time in proportion to the list.
+**With several tokens** there were three more causes. A turn took time in proportion to the list. Tokens of which none had most of what waited were all exempt from the gate's pace.
+And a change that waited for the background counted as judged once a later one had passed it. [Each token now has its own queue and pace](../each-token-has-its-own-pace.md), and at most 128 of its changes are passed.
 
-**Test.** `TestATurnCostsNothingWithOneTokenOrForAChangeThatIsGivenUp`.
+**Cost.** A token that has 128 changes waiting for the background has its quick changes wait behind them, unless they all wait for a batch.
+
+**Tests.** `TestATurnCostsNothingWithOneTokenOrForAChangeThatIsGivenUp`, `TestSeveralTokensAtTenTimesTheGatesPaceShareFourFifthsOfThat` and `TestATokensQuickChangesDoNotPassThousandsOfItsSlowOnes`.

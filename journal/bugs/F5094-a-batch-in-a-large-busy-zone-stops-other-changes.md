@@ -4,8 +4,14 @@
 
 **How it shows.** A million delegations take 2,000 small changes a second, and a batch moves 600,000 other names. No change gets a receipt for 12 to 18 s. Ticks are on time.
 
-**Cause.** The gate moves its verdict on the batch past the changes that have overtaken it, and halts for the second such move. That move has all that came during the first, and each costs several lookups.
+**Cause.** The gate moves its verdict on the batch past the changes that have overtaken it, and halted for the second such move. That move had all that came during the first. Each move also looked up every moved name and every new delegation again: 8 s for 600,000.
 
-**Open, and not shown in CI.** No fix has been tried. The gate could repeat the move without halting until the rest is small. Each move also looks up every moved name again.
+**Fix.** The move is repeated while others pass, until at most 500 have, or they no longer get fewer. Moved names are grouped by their new servers, and one with a server outside the zone is not listed at all. A new cut with nothing below it is not looked at again, unless a passing change puts something there.
+The longest gap between receipts in the story went from 6 s to under 2 s, and the batch from 27 s to 15, on a busy machine.
 
-**Test.** The story `a-batch-in-a-large-busy-zone-stops-all-other-changes`, by hand, since it judges a time that turns on the machine. Two later runs passed, with gaps of 3 and 4 s, where 0.8.0 had one of 7 s on the same cores. The halt is still in the code.
+**On the protocol's thread.** Whenever the ledger saved the zone, the gate walked all of a waiting batch to let go of what was saved: 0.6 s. That is now done in the background, while changes wait. The simulator charges for it, and for each move's lookups.
+
+**Open, and not shown in CI.** The last move still looks up each name that the batch removes, and each different set of new servers within the zone. So a batch that removes 100,000 names, or gives as many their own servers, halts the gate for a second or two.
+A change that passes and clashes with the batch, by its size or its TTL, has all of it examined again while the others wait.
+
+**Tests.** `TestChangesWaitForABatchOnlyOnceFewHavePassedItOrNoFewer`, `TestMovingABatchPastAChangeLooksUpNoneOfItsNames` and `TestTheReplicaDoesNotWaitWhileABatchIsRebased`. The story `a-batch-in-a-large-busy-zone-stops-all-other-changes` first showed it.

@@ -1017,7 +1017,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5083](F5083-a-batch-that-moved-many-names-stalled-the-leader.md) | a batch that moved many names stalled the leader | fixed |
 | [F5084](F5084-a-version-without-room-stops-the-log.md) | a version for which no replica has room is published, and then the log stops | **open** |
 | [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | **open** |
-| [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | **open** in part |
+| [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | fixed |
 | [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |
 | [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | fixed |
 | [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | fixed |
@@ -1100,7 +1100,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5527](F5527-a-witness-sits-out-on-some-file-systems.md) | on some file systems a witness sits out at every start | **open** |
 | [F5528](F5528-a-new-key-stops-a-policy-with-an-outside-witness.md) | a named witness's new key stops a client whose policy demands an outside witness | **open** |
 | [F5529](F5529-a-change-loses-its-place-with-each-leader.md) | when leaders change often, a change loses its place each time | **open** |
-| [F5530](F5530-one-token-can-crowd-out-another.md) | one token can crowd out another | **open** |
+| [F5530](F5530-one-token-can-crowd-out-another.md) | one token can crowd out another | fixed |
 | [F5531](F5531-a-follower-waits-for-a-restarted-witness.md) | a follower whose only server has just restarted waits for 10 s | **open** |
 | [F5532](F5532-starved-replicas-pass-the-lead-round.md) | replicas that are starved of processor time publish nothing for long | **open** |
 | [F5533](F5533-ticks-are-slow-after-a-handover-in-a-busy-zone.md) | ticks are slow after a handover at 1,000 changes a second | **open** |

@@ -16,13 +16,14 @@ import (
 // checkHidden refuses new cuts that hide as many delegations as may not be removed, alone or with those that are hidden already.
 // The zone itself says how many those are, so a cut that is removed gives its share back.
 func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inquiry) error {
-	if lost.cuts == nil || old.Delegations() == 0 {
+	if len(lost.cuts) == 0 || old.Delegations() == 0 {
 		return nil
 	}
 	index, err := q.of(next)
 	if err != nil {
 		return err
 	}
+	lost.cuts = slices.DeleteFunc(lost.cuts, func(cut snapshot.Name) bool { return isEmpty(index.Below(cut)) })
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	cuts, newly := slices.Compact(slices.Sorted(slices.Values(lost.cuts))), 0
 	isCut := func(n snapshot.Name) bool { return hides(n, next.Lookup(n), apex) }
@@ -60,6 +61,23 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inqui
 	return nil
 }
 
+func isEmpty(names iter.Seq[snapshot.Name]) bool {
+	for range names {
+		return false
+	}
+	return true
+}
+
+// recallCuts lists again the new cuts above a name that another change has delegated, since they hide something now.
+func (l *losses) recallCuts(name, apex snapshot.Name, old, next *snapshot.Snapshot) {
+	for len(name) > max(len(apex), 1) {
+		name = name.Parent()
+		if hides(name, next.Lookup(name), apex) && !hides(name, old.Lookup(name), apex) {
+			l.cuts = append(l.cuts, name)
+		}
+	}
+}
+
 // checkServed refuses to take the last address from the servers of many delegations, wherever in the zone those servers are.
 // It goes from each name that leads to fewer addresses than it did, to the delegations that rely on that name.
 func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquiry) error {
@@ -85,7 +103,7 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 		return false
 	}
 	count, seen := 0, map[snapshot.Name]bool{}
-	for names := slices.Concat(lost.bare, lost.moved, lost.gone); len(names) > 0; names = names[1:] {
+	for names := slices.Concat(lost.bare, lost.moved.withoutGlue(next), lost.gone); len(names) > 0; names = names[1:] {
 		name := names[0]
 		if seen[name] {
 			continue
@@ -138,7 +156,7 @@ func (q *inquiry) passedBy(old, next *snapshot.Snapshot, lost losses) {
 	if names == nil {
 		return
 	}
-	names = slices.Concat(names, lost.moved, lost.gone) // the index does not know the old servers of those
+	names = slices.Concat(names, lost.moved.withoutGlue(q.index.Zone()), lost.gone) // the index does not know the old servers of those
 	if count, areFew := countReliant(q.index, names, old, next, q.index.Zone()); areFew {
 		q.mostStranded = new(*q.mostStranded + count)
 	} else {
@@ -247,12 +265,12 @@ func (f finder) finds(server snapshot.Name, detours int) bool {
 // mayStrand reports whether a server may have lost its address, or the delegation that gave it one.
 // A delegation that has moved is as good as lost if old led to its servers, and s leads to none of those that it has in next.
 func (l losses) mayStrand(old, s, next *snapshot.Snapshot) bool {
-	if l.bare != nil || l.removed > 0 || l.moved == nil {
+	if l.bare != nil || l.removed > 0 || l.moved.count == 0 {
 		return l.bare != nil || l.removed > 0
 	}
 	apex := zone.FindApex(old)
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{s, apex, map[lookup]bool{}}
-	return slices.ContainsFunc(l.moved, func(name snapshot.Name) bool {
+	return slices.ContainsFunc(l.moved.withoutGlue(s), func(name snapshot.Name) bool {
 		return !after.findsOne(next.Lookup(name), maxDetours-1) && before.findsOne(old.Lookup(name), maxDetours-1)
 	})
 }

@@ -159,7 +159,7 @@ func (x *examination) checkRules(work core.Work, s state, quick bool) (err error
 	if err != nil || x.policy.Off {
 		return err
 	}
-	if err := cmp.Or(x.checkTogether(next, x.data), r.forKnot()); err != nil {
+	if err := cmp.Or(x.checkTogether(work, next, x.data), r.forKnot()); err != nil {
 		return err
 	}
 	if x.isSealed(x.base, next) {
@@ -234,6 +234,9 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 	if !x.holdsFor(old) {
 		return errStale
 	}
+	if len(x.data) > quickBytes {
+		work.Charge(core.Checking, len(x.data)) // the search for the edits of their names
+	}
 	moved := work.Rebase(x.tried, old)
 	next := moved.Result()
 	apex := zone.FindApex(old)
@@ -247,6 +250,9 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 	for d := range snapshot.Differences(x.base, old) {
 		was := snapshot.Difference{Name: d.Name, Old: d.Old, New: x.tried.Result().Lookup(d.Name)}
 		x.lost.recount(was, snapshot.Difference{Name: d.Name, Old: d.New, New: next.Lookup(d.Name)}, apex)
+		if has(d.New, dns.TypeNS) && !has(d.Old, dns.TypeNS) {
+			x.lost.recallCuts(d.Name, apex, old, next)
+		}
 		names[d.Name] = true
 	}
 	x.inquiry.quick, x.inquiry.read = len(x.data) <= quickBytes, 0
@@ -259,7 +265,7 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 		return nil
 	}
 	x.lost.tied = true
-	err := x.checkTogether(next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)}))
+	err := x.checkTogether(work, next, snapshot.AppendChange(nil, snapshot.Change{Edits: snapshot.EditsAt(x.data, names)}))
 	if err == errSlow {
 		return errStale
 	}
@@ -267,7 +273,10 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 }
 
 // checkTogether has the rules of the policy that need no look at each name that differs.
-func (x *examination) checkTogether(next *snapshot.Snapshot, edits []byte) error {
+func (x *examination) checkTogether(work core.Work, next *snapshot.Snapshot, edits []byte) error {
+	if x.lost.areMany() {
+		work.Charge(core.Rehashing, x.lost.lookups()*levelsPerLookup)
+	}
 	return cmp.Or(
 		forcible(zone.CheckRemovals(x.base, next, edits)),
 		x.policy.checkRemovals(x.base, next, x.lost.removed, 0), // a zone file that was cut short should be called that

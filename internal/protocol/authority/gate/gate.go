@@ -75,6 +75,8 @@ const (
 	quickBytes = 256 << 10
 	// perChange is the work of the shortest change, in such bytes.
 	perChange = 1 << 10
+	// fewPassed is past how many changes a batch is moved while all others wait. That is about 100 ms of work in a large zone.
+	fewPassed = 500
 	// reopenAfter bounds how long the gate has a trie of its own. That comes to share less
 	// and less memory with the statements' trie.
 	reopenAfter = time.Minute
@@ -95,14 +97,19 @@ type Gate struct {
 	shares  shares                      // of the tokens
 	stated  stated                      // see [Gate.indexOfStatement]
 	places  map[string]int              // how many of offered each token has
-	waiting lanes                       // not looked at yet
-	slow    []*waiter                   // to be examined in the background, in turn
+	waiting turns                       // not looked at yet
+	slow    turns                       // to be examined in the background
 	offered map[[16]byte]*intake.Change // those, and the one in the background, by ID
+	based   map[[16]byte]*intake.Change // those of them that name a base
 
 	job     *disk.Job // nil unless there is work in the background, or its result waits for copies
 	finish  func()    // takes over its result
 	current *waiter   // the change that it examines, if it does
 	halting bool      // no change may pass that work
+	passed  int       // how many have
+
+	rebasing *rebasing // nil unless the snapshot is being rebased in the background; nothing is decided meanwhile
+	rebaseAt time.Time // that does not begin again before this
 }
 
 type waiter struct {
@@ -114,15 +121,22 @@ type waiter struct {
 
 // New returns the gate of a leader. fs runs its work in the background.
 func New(env core.Env, fs disk.FS, log Log, policy Policy) *Gate {
-	return &Gate{env: env, fs: fs, log: log, policy: policy, offered: map[[16]byte]*intake.Change{}, places: map[string]int{}}
+	return &Gate{
+		env: env, fs: fs, log: log, policy: policy, waiting: turns{letsShortPass: true},
+		offered: map[[16]byte]*intake.Change{}, based: map[[16]byte]*intake.Change{}, places: map[string]int{},
+	}
 }
 
 // Offer asks for a change to be taken or refused. That may come to nothing, so the sender repeats it.
 func (g *Gate) Offer(c *intake.Change) {
-	if g.offered[c.ID] == nil && !g.log.Decided(c) && g.hasRoomFor(c.Token) {
-		g.places[c.Token]++
-		g.offered[c.ID] = c
-		g.waiting.add(&waiter{Change: c})
+	if g.offered[c.ID] != nil || g.log.Decided(c) || !g.hasRoomFor(c.Token) {
+		return
+	}
+	g.places[c.Token]++
+	g.waiting.add(&waiter{Change: c})
+	g.offered[c.ID] = c
+	if c.Base != (snapshot.Hash{}) {
+		g.based[c.ID] = c
 	}
 }
 
@@ -153,17 +167,19 @@ func (g *Gate) Examining() *intake.Change {
 
 // Wake decides what it can, and reports whether it should be called again at once.
 func (g *Gate) Wake() (again bool) {
+	g.collectRebased()
+	slowMoves := g.current != nil && !g.current.IsBatch() // so its queue does not stand still for long
 	if g.hasResult() {
 		finish := g.finish
-		// or it would hold the pages of a trial
 		g.job = nil
 		g.halting = false
 		g.current = nil
-		g.finish = nil
+		g.finish = nil // or it would hold the pages of a trial
 		finish()
 	}
-	if g.snapshot != nil {
-		g.snapshot = g.snapshot.Rebased() // likewise, once the ledger has saved its own
+	g.rebase()
+	if g.rebasing != nil {
+		return g.rebasing.job.Done()
 	}
 	if g.snapshot != nil && g.job == nil && g.env.Clock.Now().Sub(g.opened) > reopenAfter {
 		g.opened = g.env.Clock.Now()
@@ -178,22 +194,21 @@ func (g *Gate) Wake() (again bool) {
 		return g.hasResult()
 	}
 	g.tendIndex()
-	budget := quickBytes
-	for !g.waiting.isEmpty() && budget > 0 && !g.halting {
-		budget -= g.tryQuickly(g.waiting.next())
-	}
-	for len(g.slow) > 0 && g.job == nil && g.borrowVerified(g.slow[0]) {
+	isOutOfTime := g.tryWaiting(slowMoves)
+	for !g.slow.isEmpty() && g.job == nil && g.borrowVerified(g.slow.first()) {
 		g.trySlowly(g.nextSlow())
 	}
-	return budget <= 0 || g.hasResult()
+	return isOutOfTime || g.hasResult() || g.job == nil && !g.waiting.isEmpty()
 }
 
 // hasResult reports whether the work in the background has ended, and can be taken over.
-func (g *Gate) hasResult() bool { return g.job != nil && g.job.Done() && !g.awaitsCopies() }
+func (g *Gate) hasResult() bool {
+	return g.job != nil && g.job.Done() && g.rebasing == nil && !g.awaitsCopies()
+}
 
 // awaitsCopies reports whether a batch's verdict should wait for its copies. It holds up no other change for that.
 func (g *Gate) awaitsCopies() bool {
-	return g.current != nil && !g.halting && len(g.slow) == 0 && g.log.Copying(g.current.Change) == BeingCopied
+	return g.current != nil && !g.halting && g.slow.isEmpty() && g.log.Copying(g.current.Change) == BeingCopied
 }
 
 func (g *Gate) pendingBytes() (size int) {
@@ -267,7 +282,7 @@ func (g *Gate) tryQuickly(w *waiter) int {
 		x = g.examine(g.env.Work, policy, data, true)
 	}
 	if x.err == errSlow || x.aloof && (!g.isGood() || g.hasWholeZone()) {
-		g.slow = append(g.slow, w)
+		g.slow.add(w)
 	} else {
 		w.allowed = x.err == ErrStaleBase || allows(w.token, data, w.Force) // the first can be large, and is only refused
 		g.conclude(w, x)
@@ -282,7 +297,7 @@ func (g *Gate) isWholeZone(c *intake.Change) bool {
 
 // hasWholeZone reports whether a difference from a whole zone has no verdict yet. It would be refused if it were passed.
 func (g *Gate) hasWholeZone() bool {
-	for _, c := range g.offered {
+	for _, c := range g.based {
 		if g.isWholeZone(c) {
 			return true
 		}
@@ -313,24 +328,28 @@ func (g *Gate) trySlowly(w *waiter) {
 			g.env.Work.Charge(core.Checking, len(data))
 		}
 	})
-	g.halting, g.current = w.stale, w
+	g.halting = w.stale
+	g.current = w
+	g.passed = 0
 	g.finish = func() {
 		w.Survey = cmp.Or(w.Survey, survey)
-		g.catchUp(w, x, false)
+		g.catchUp(w, x, 0)
 	}
 }
 
-// catchUp moves a large change past those that have passed it, in the background. The second time they are few, and none may pass.
-func (g *Gate) catchUp(w *waiter, x *examination, halting bool) {
+// catchUp moves a large change past those that have passed it, in the background. More pass it meanwhile, so that is repeated
+// until they are few, or no longer get fewer. Then none may pass. last is for how many it was last moved, or 0.
+func (g *Gate) catchUp(w *waiter, x *examination, last int) {
 	isSmall := w.Size() <= quickBytes && !x.lost.areMany()
 	if isSmall || !x.lags(g.snapshot) || !g.isBase(w.Change) {
 		g.conclude(w, x)
 		return
 	}
-	s := g.snapshot
+	s, passed := g.snapshot, g.passed
 	g.job = g.fs.Background(func() { x.err = x.moveTo(g.env.Work, s) })
-	g.finish = func() { g.catchUp(w, x, true) }
-	g.halting = halting
+	g.finish = func() { g.catchUp(w, x, passed) }
+	g.halting = last > 0 && (passed <= fewPassed || passed > last*3/4)
+	g.passed = 0
 	g.current = w
 }
 
@@ -346,7 +365,8 @@ func (g *Gate) conclude(w *waiter, x *examination) {
 	}
 	allowed := w.Token == "" || w.allowed && w.token != nil
 	if err == errStale && allowed || w.token != g.log.Token(w.Token) {
-		w.stale, g.slow = true, slices.Insert(g.slow, 0, w)
+		w.stale = true
+		g.slow.putFirst(w)
 		return
 	}
 	g.dismiss(w)
@@ -423,6 +443,7 @@ func (g *Gate) take(w *waiter, x *examination, next state) {
 		g.log.Watch().Pass(g.good)
 	}
 	g.state = next
+	g.passed++
 }
 
 // ErrStaleBase refuses a difference from another zone. To apply it would give a mixture that nobody made.

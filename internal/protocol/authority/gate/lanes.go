@@ -8,30 +8,50 @@ import "halden.example/halden/internal/protocol/authority/intake"
 // crowd is the number of longer changes that a short one may pass. Fewer are examined in one [Gate.Wake].
 const crowd = quickBytes / perChange
 
-// lanes holds the changes that have not been looked at. Each lane is in order of arrival, and the two take turns.
+// lanes holds one token's changes. Each lane is in order of arrival, and the two take turns.
 type lanes struct {
 	main, passing []*waiter
 	long          int  // of the changes in main, those that are not short
 	isMainsTurn   bool // the last was from passing
 }
 
-func (l *lanes) isEmpty() bool { return len(l.main)+len(l.passing) == 0 }
+func (l *lanes) count() int { return len(l.main) + len(l.passing) }
 
-func (l *lanes) add(w *waiter) {
+func (l *lanes) add(w *waiter, mayPass bool) {
 	switch {
 	case !intake.IsShort(&w.Change.Change):
 		l.long++
 		l.main = append(l.main, w)
-	case l.long >= crowd || len(l.passing) > 0:
+	case mayPass && (l.long >= crowd || len(l.passing) > 0):
 		l.passing = append(l.passing, w)
 	default:
 		l.main = append(l.main, w)
 	}
 }
 
-// next removes the change whose turn it is. There must be one.
+// putLastFirst makes the change that was last added to the main lane the next.
+func (l *lanes) putLastFirst() {
+	w := l.main[len(l.main)-1]
+	copy(l.main[1:], l.main)
+	l.main[0] = w
+	l.isMainsTurn = true
+}
+
+func (l *lanes) isPassingsTurn() bool {
+	return len(l.passing) > 0 && (!l.isMainsTurn || len(l.main) == 0)
+}
+
+// first returns the change whose turn it is. There must be one.
+func (l *lanes) first() *waiter {
+	if l.isPassingsTurn() {
+		return l.passing[0]
+	}
+	return l.main[0]
+}
+
+// next removes that change.
 func (l *lanes) next() *waiter {
-	isPassing := len(l.passing) > 0 && (!l.isMainsTurn || len(l.main) == 0)
+	isPassing := l.isPassingsTurn()
 	l.isMainsTurn = isPassing
 	if isPassing {
 		w := l.passing[0]

@@ -19,9 +19,9 @@ type losses struct {
 	undotted  int // a record comes back with the zone's name appended to the name in its data
 
 	bare  []snapshot.Name // they lose all their addresses
-	moved []snapshot.Name // they stay delegated, and lose a name server
+	moved moves           // they stay delegated, lose a name server, and have none outside the zone
 	gone  []snapshot.Name // they are no longer delegated
-	cuts  []snapshot.Name // they begin to hide the names below them
+	cuts  []snapshot.Name // they begin to hide the names below them; [Policy.checkHidden] drops those that hide no delegation
 
 	tied bool  // see [restsOnOthers]
 	own  share // see [Policy.shareOf]
@@ -29,8 +29,14 @@ type losses struct {
 
 // areMany reports whether the replica could not wait for a rule that looks up each of the names that l lists.
 func (l *losses) areMany() bool {
-	return len(l.bare)+len(l.moved)+len(l.gone)+len(l.cuts) > quickNames/4
+	return len(l.bare)+l.moved.count+len(l.gone)+len(l.cuts) > quickNames/4
 }
+
+// lookups returns how many names the rules look up at the least.
+func (l *losses) lookups() int { return len(l.bare) + len(l.moved.all) + len(l.gone) + len(l.cuts) }
+
+// levelsPerLookup prices one of those in the unit of [core.Rehashing].
+const levelsPerLookup = 4
 
 func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	l.countDelegation(d, apex)
@@ -38,7 +44,7 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 		l.cuts = append(l.cuts, d.Name)
 	}
 	if d.Name != apex && has(d.New, dns.TypeNS) && has(d.Removed(), dns.TypeNS) {
-		l.moved = append(l.moved, d.Name)
+		l.moved.note(d, apex)
 	}
 	if d.Name != apex && has(d.Old, dns.TypeNS) && !has(d.New, dns.TypeNS) {
 		l.gone = append(l.gone, d.Name)
@@ -71,7 +77,18 @@ func (l *losses) recount(was, is snapshot.Difference, apex snapshot.Name) {
 }
 
 func (l *losses) add(more losses) {
-	*l = losses{l.removed + more.removed, l.unsecured + more.unsecured, l.secured + more.secured, l.undotted + more.undotted, append(l.bare, more.bare...), append(l.moved, more.moved...), append(l.gone, more.gone...), append(l.cuts, more.cuts...), l.tied || more.tied, l.own.plus(more.own, 1)}
+	l.removed += more.removed
+	l.unsecured += more.unsecured
+	l.secured += more.secured
+	l.undotted += more.undotted
+	l.bare = append(l.bare, more.bare...)
+	l.gone = append(l.gone, more.gone...)
+	l.cuts = append(l.cuts, more.cuts...)
+	for _, m := range more.moved.all {
+		l.moved.add(m)
+	}
+	l.tied = l.tied || more.tied
+	l.own = l.own.plus(more.own, 1)
 }
 
 // lostADot reports whether a name gains what a zone file makes of one of its records without the final dot.

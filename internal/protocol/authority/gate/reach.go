@@ -41,7 +41,7 @@ func (g *Gate) reachOf(c *intake.Change, x *examination, next *snapshot.Snapshot
 		return intake.AllNames
 	case x.policy.Off:
 		return intake.OwnNames
-	case x.lost.moved != nil && x.lost.areMany(): // it would take too long to make sure
+	case x.lost.moved.count > 0 && x.lost.areMany(): // it would take too long to make sure
 	case x.lost.mayStrand(g.snapshot, published, next) && !g.needsNoGlueOf(c, x):
 	case x.passesWithout(g.slack, g.snapshot, next), g.slack != intake.Slack{} && x.passesWithout(g.countSlack(), g.snapshot, next):
 		return intake.NamesAbove

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -132,25 +131,43 @@ func (g *Gate) hasRoomFor(token string) bool {
 // dismiss forgets a change that has waited.
 func (g *Gate) dismiss(w *waiter) {
 	delete(g.offered, w.ID)
+	delete(g.based, w.ID)
 	g.places[w.Token]--
 	if g.places[w.Token] == 0 {
 		delete(g.places, w.Token)
 	}
 }
 
-// nextSlow takes the first change that waits for the background. Its token's others go to the back, so that tokens take turns.
+// nextSlow takes the next change that waits for the background.
 func (g *Gate) nextSlow() *waiter {
-	first, own := g.slow[0], []*waiter(nil)
-	if len(g.places) == 1 || g.log.Decided(first.Change) { // thousands may have been given up, and they take no turn
-		g.slow = g.slow[1:]
-		return first
+	w := g.slow.take()
+	if !g.log.Decided(w.Change) { // thousands may have been given up, and they take no turn
+		g.slow.endTurn(w.Token)
 	}
-	g.slow = slices.DeleteFunc(g.slow[1:], func(w *waiter) bool {
-		if w.Token == first.Token {
-			own = append(own, w)
+	return w
+}
+
+// maxSlow is how many of a token's changes may wait for the background while its later ones pass them.
+// The replicas take a change that is passed for one that is judged, and would not see that the gate is behind.
+const maxSlow = 128
+
+// tryWaiting looks at the changes that have come, and reports whether it has used up its time.
+// With holdsBack, it leaves those of a token that has [maxSlow].
+func (g *Gate) tryWaiting(holdsBack bool) (isOutOfTime bool) {
+	budget, held := quickBytes, 0
+	for held < g.waiting.tokens() && budget > 0 && !g.halting {
+		token := g.waiting.first().Token
+		if holdsBack && g.slow.countOf(token) >= maxSlow {
+			held++
+			g.waiting.endTurn(token)
+			continue
 		}
-		return w.Token == first.Token
-	})
-	g.slow = append(g.slow, own...)
-	return first
+		held = 0
+		work := g.tryQuickly(g.waiting.take())
+		if work > 0 {
+			g.waiting.endTurn(token)
+		}
+		budget -= work
+	}
+	return budget <= 0
 }

@@ -117,7 +117,7 @@ func TestATurnCostsNothingWithOneTokenOrForAChangeThatIsGivenUp(t *testing.T) {
 		for i := range 1000 {
 			c := &intake.Change{Change: wire.Change{Token: fmt.Sprint(i % tokens)}}
 			b.places[c.Token]++
-			b.slow = append(b.slow, &waiter{Change: c})
+			b.slow.add(&waiter{Change: c})
 		}
 		if tokens > 1 {
 			b.refused = append(b.refused, wire.Attempt{})

@@ -61,11 +61,11 @@ func (b *Inbox) IsBusy(c *wire.Change) bool {
 	if c.Stored.Size > 0 && b.hasItsBatches(c.Token, load) {
 		return true
 	}
+	if size <= intake.Large && !b.config.IsWholeZone(c) && b.isGateTooSlowFor(c.Token) {
+		return true
+	}
 	if b.isFavoured(c) {
 		return b.backlogFull(c, load)
-	}
-	if size <= intake.Large && b.pace.isTooSlowFor(b.untaken.Count) {
-		return true
 	}
 	room := int(b.rate.TokensAt(b.now())) - b.untaken.Count
 	if b.config.Stream.isShort(size) || size > intake.Large {

@@ -100,7 +100,7 @@ func (b *Inbox) addChange(q *Request) {
 		b.enter(q)
 		q.change.Seq = q.number
 		q.cameAt = b.now()
-		q.ahead = b.pace.unreached(b.untaken.Count)
+		_, q.ahead = b.paceOf(q.change.Token)
 		b.changes = append(b.changes, q)
 		b.fresh = append(b.fresh, q)
 		b.byID[id] = append(b.byID[id], q)

@@ -154,7 +154,7 @@ type Request struct {
 	sends    int           // to this leader
 	taken    bool          // the leader's feed has a change with its ID
 	cameAt   time.Time     // for a change
-	ahead    int           // how many changes waited for the gate then
+	ahead    int           // how many of its token's changes waited for the gate then
 	verdict  *wire.Verdict // the leader's last, or nil
 	outcome  error         // what that verdict says
 }
@@ -265,7 +265,7 @@ func (b *Inbox) Tend() {
 	if !b.now().Before(b.SweepAt) {
 		b.fresh, b.changes = nil, slices.DeleteFunc(b.changes, func(q *Request) bool { return q.done == nil })
 		b.forward(slices.Clone(b.changes))
-		b.pace.measure(b.changes)
+		b.pace.measure(b.changes, len(b.byToken))
 		b.SweepAt = b.now().Add(sweepEvery)
 		if b.untaken.Count == 0 {
 			b.SweepAt = b.now().Add(timing.Chores)

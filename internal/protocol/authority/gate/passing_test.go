@@ -1,0 +1,83 @@
+package gate
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"halden.example/halden/internal/testkit/testzone"
+)
+
+// passBy offers so many small changes, and ends the work in the background. It reports whether they had their verdicts before that.
+func (b *bench) passBy(count int) (havePassed bool) {
+	before := len(b.verdicts)
+	for i := range count {
+		key := fmt.Sprint("s", before+i)
+		b.offer(key, parse("add "+key+".test. TXT x"))
+	}
+	havePassed = len(b.verdicts) == before+count
+	b.finishOne()
+	return havePassed
+}
+
+// F5094. The gate halted for the second move, however many changes had passed the first.
+func TestChangesWaitForABatchOnlyOnceFewHavePassedItOrNoFewer(t *testing.T) {
+	for _, passing := range [][]int{{2000, 1200, 700, fewPassed}, {1000, 700, 600}} {
+		b := newBench(testzone.New(10))
+		b.offer("large", parse(numbered(10, blob("b%d", 65280, 60000))...))
+		for turn, count := range passing {
+			if !b.passBy(count) {
+				t.Fatalf("of %v, turn %d has waited", passing, turn)
+			}
+		}
+		if b.passBy(1) || !slices.Contains(b.verdicts, "large") {
+			t.Errorf("after %v, the batch has no verdict", passing)
+		}
+	}
+}
+
+// F5094. Allocations count the work of a move, whatever the machine's speed.
+func TestMovingABatchPastAChangeLooksUpNoneOfItsNames(t *testing.T) {
+	const names = 5000
+	for about, edits := range map[string][]string{
+		"servers elsewhere":   numbered(names, "replace d%d.test. 60 NS ns.another.example."),
+		"servers in the zone": numbered(names, "replace d%d.test. 60 NS ns.hoster.test."),
+		"and one removal":     append(numbered(names-1, "replace d%d.test. 60 NS ns.hoster.test."), fmt.Sprintf("remove d%d.test.", names-1)),
+		"new delegations":     numbered(names, "add new%d.test. 60 NS ns.another.example."),
+	} {
+		b := newBench(testzone.Edit(testzone.New(names), "add ns.hoster.test. 60 A 192.0.2.1"))
+		b.offer("batch", parse(append(edits, numbered(5, blob("b%d", 65280, 60000))...)...))
+		b.offer("small", parse("add s.test. TXT x"))
+		b.finishOne()
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		b.finishOne()
+		runtime.ReadMemStats(&after)
+		if count := after.Mallocs - before.Mallocs; count > names/2 {
+			t.Errorf("%s: the move made %d allocations for %d names", about, count, names)
+		}
+		b.want(t, "small", "batch")
+	}
+}
+
+// A new cut with nothing below it is not looked at again, unless a change that passes it puts something there.
+func TestDelegationsThatPassANewCutAboveThemCountAgainstIt(t *testing.T) {
+	for _, size := range []int{2, 10} {
+		b := newBench(testzone.New(20))
+		b.offer("cut", parse(append(numbered(size, blob("b%d", 65280, 30000)), "add co.test. NS ns.example.")...))
+		b.offer("below", parse(numbered(2*freeRemovals, "add n%d.co.test. NS ns.example.")...))
+		b.finishAll()
+		b.want(t, "below", "no cut")
+	}
+}
+
+// Nor are names that move to a server with glue, unless a change that passes them takes that glue.
+func TestGlueThatGoesWhileABatchMovesToItCountsAgainstIt(t *testing.T) {
+	b := newBench(testzone.Edit(testzone.New(20), "add ns.hoster.test. 60 A 192.0.2.1", "add old.test. 60 A 192.0.2.2"))
+	edits := append(numbered(15, "replace d%d.test. 60 NS ns.hoster.test."), "remove old.test.")
+	b.offer("move", parse(append(edits, numbered(10, blob("b%d", 65280, 30000))...)...))
+	b.offer("glue", parse("remove ns.hoster.test."))
+	b.finishAll()
+	b.want(t, "glue", "no move")
+}
