@@ -9,7 +9,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | | what goes wrong | its story |
 | --- | --- | --- |
 | [F5022](bugs/F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | `a-proposed-witness-never-learns-of-new-replicas` |
-| [F5094](bugs/F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | `a-batch-in-a-large-busy-zone-stops-all-other-changes` |
 
 ## With no test
 

@@ -11,7 +11,7 @@ The longest gap between receipts in the story went from 6 s to under 2 s, and th
 
 **On the protocol's thread.** Whenever the ledger saved the zone, the gate walked all of a waiting batch to let go of what was saved: 0.6 s. That is now done in the background, while changes wait. The simulator charges for it, and for each move's lookups.
 
-**Open, and not shown in CI.** The last move still looks up each name that the batch removes, and each different set of new servers within the zone. So a batch that removes 100,000 names, or gives as many their own servers, halts the gate for a second or two.
+**Still open.** `TestBugMovingABatchLooksUpEachNameThatItRemoves` shows that the last move still looks up each name that the batch removes, and each different set of new servers within the zone. So a batch that removes 100,000 names, or gives as many their own servers, halts the gate for a second or two.
 A change that passes and clashes with the batch, by its size or its TTL, has all of it examined again while the others wait.
 
 **Tests.** `TestChangesWaitForABatchOnlyOnceFewHavePassedItOrNoFewer`, `TestMovingABatchPastAChangeLooksUpNoneOfItsNames` and `TestTheReplicaDoesNotWaitWhileABatchIsRebased`. The story `a-batch-in-a-large-busy-zone-stops-all-other-changes` first showed it.

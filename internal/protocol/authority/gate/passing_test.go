@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testzone"
 )
 
@@ -46,19 +47,34 @@ func TestMovingABatchPastAChangeLooksUpNoneOfItsNames(t *testing.T) {
 		"and one removal":     append(numbered(names-1, "replace d%d.test. 60 NS ns.hoster.test."), fmt.Sprintf("remove d%d.test.", names-1)),
 		"new delegations":     numbered(names, "add new%d.test. 60 NS ns.another.example."),
 	} {
-		b := newBench(testzone.Edit(testzone.New(names), "add ns.hoster.test. 60 A 192.0.2.1"))
-		b.offer("batch", parse(append(edits, numbered(5, blob("b%d", 65280, 60000))...)...))
-		b.offer("small", parse("add s.test. TXT x"))
-		b.finishOne()
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		b.finishOne()
-		runtime.ReadMemStats(&after)
-		if count := after.Mallocs - before.Mallocs; count > names/2 {
+		if count := allocationsOfAMove(t, names, edits); count > names/2 {
 			t.Errorf("%s: the move made %d allocations for %d names", about, count, names)
 		}
-		b.want(t, "small", "batch")
 	}
+}
+
+func TestBugMovingABatchLooksUpEachNameThatItRemoves(t *testing.T) {
+	if knownbug.Open(t, "F5094", "^the move made [0-9]+ allocations") {
+		return
+	}
+	const names = 2000
+	if count := allocationsOfAMove(t, 12*names, numbered(names, "remove d%d.test.")); count > names/2 {
+		t.Errorf("the move made %d allocations for %d names", count, names)
+	}
+}
+
+// allocationsOfAMove has one change pass a batch, in a zone of so many delegations.
+func allocationsOfAMove(t *testing.T, delegations int, edits []string) uint64 {
+	b := newBench(testzone.Edit(testzone.New(delegations), "add ns.hoster.test. 60 A 192.0.2.1"))
+	b.offer("batch", parse(append(edits, numbered(5, blob("b%d", 65280, 60000))...)...))
+	b.offer("small", parse("add s.test. TXT x"))
+	b.finishOne()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	b.finishOne()
+	runtime.ReadMemStats(&after)
+	b.want(t, "small", "batch")
+	return after.Mallocs - before.Mallocs
 }
 
 // A new cut with nothing below it is not looked at again, unless a change that passes it puts something there.
