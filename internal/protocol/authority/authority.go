@@ -382,9 +382,9 @@ func (r *Replica) fromReplica(from core.Peer, m wire.Message) {
 	case *wire.Store:
 		r.onStore(from, m.Digest)
 	case *wire.Stored:
-		r.blobs.OnReport(from, m.Digest, true)
+		r.blobs.OnStored(from, m)
 	case *wire.NotStored:
-		r.blobs.OnReport(from, m.Digest, false)
+		r.blobs.OnNotStored(from, m.Digest)
 	}
 }
 

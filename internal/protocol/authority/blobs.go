@@ -157,7 +157,7 @@ func (r gateView) Copying(c *intake.Change) gate.Copying {
 		return gate.BeingCopied
 	}
 	switch it := r.blobs.Find(c.Stored); {
-	case it == nil || !isZoneSized(&c.Change) || r.blobs.MostHold(it):
+	case it == nil || !isZoneSized(&c.Change) || r.blobs.IsPublishable(it):
 		return gate.Copied
 	case r.mayJudgeEarly(&c.Change, it):
 		return gate.BeingCopied

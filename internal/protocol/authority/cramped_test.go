@@ -71,6 +71,36 @@ func TestAChangeThatIsTooLargeForEveryDiskStopsNothingElse(t *testing.T) {
 	n.insist(large)
 }
 
+// F5084. A ledger that has no room for that file cannot write the change either, so its statement would be the last.
+func TestAChangeIsTakenOnlyIfAReplicaHasSavedIt(t *testing.T) {
+	t.Parallel()
+	for cramped := range 3 {
+		t.Run(fmt.Sprint("room on ", 2-cramped, " disks"), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			leader, large := n.leader(), n.largeChange("a")
+			all := append([]*replica{leader}, n.followers()...)
+			for _, r := range all[:cramped+1] {
+				r.refuse("write", "stored-")
+			}
+			err := n.submit(leader, large)
+			if cramped < 2 {
+				n.insist(large)
+			} else if err == nil || !strings.Contains(err.Error(), "make room") {
+				t.Errorf("a change that fits on no disk gets: %v", err)
+			}
+			n.publishes(5, 10*time.Second)
+			if isPublished := n.numberOf(large) != 0; isPublished != (cramped < 2) {
+				t.Errorf("it is published: %v", isPublished)
+			}
+			n.must(n.confirm(n.leader(), n.change("small")))
+			for _, r := range all {
+				r.disk.OnWrite(nil)
+			}
+			n.insist(large)
+		})
+	}
+}
+
 func TestALeaderThatCannotSaveFullCertificatesSaysSoAndHandsOver(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"create", "rename"} {

@@ -15,8 +15,9 @@ const earlyPerByte = time.Microsecond
 
 // report is a replica's last word on a blob. To have it in memory is enough for a plan.
 type report struct {
-	at  time.Time // zero if it has said nothing lately
-	has bool
+	at    time.Time // zero if it has said nothing lately
+	has   bool
+	saved bool // on its disk
 }
 
 // OnStore fetches d for a replica that has asked, unless its bytes are at hand. [Store.Tend] answers once it is on disk.
@@ -34,10 +35,18 @@ func (s *Store) OnStore(from core.Peer, d cosign.Digest, atHand []byte, sources 
 	}
 }
 
-// OnReport notes that another replica has the blob d, or lacks it.
-func (s *Store) OnReport(from core.Peer, d cosign.Digest, has bool) {
+// OnStored notes that another replica has a blob.
+func (s *Store) OnStored(from core.Peer, m *wire.Stored) {
+	s.note(from, m.Digest, report{has: true, saved: !m.Unsaved})
+}
+
+// OnNotStored notes that another replica lacks the blob d.
+func (s *Store) OnNotStored(from core.Peer, d cosign.Digest) { s.note(from, d, report{}) }
+
+func (s *Store) note(from core.Peer, d cosign.Digest, r report) {
 	if it := s.Find(d); it != nil {
-		it.others[from] = report{at: s.config.Env.Clock.Now(), has: has}
+		r.at = s.config.Env.Clock.Now()
+		it.others[from] = r
 	}
 }
 
@@ -64,15 +73,30 @@ func (s *Store) MostHold(it *Blob) bool {
 	return paxos.IsMost(len(slices.DeleteFunc(replicas, func(p core.Peer) bool { return !s.Holds(p, it) })), all)
 }
 
+// IsPublishable reports whether most replicas hold a batch, and one in touch has it on its disk. A ledger keeps that very file.
+// A leader publishes nothing after a statement that it has not written, so without one the log would stop.
+func (s *Store) IsPublishable(it *Blob) bool { return s.MostHold(it) && s.isSaved(it) }
+
+// FitsNowhere reports whether every replica in touch has tried to save a blob, and none has.
+func (s *Store) FitsNowhere(it *Blob) bool {
+	hasNotTried := func(p core.Peer) bool { return !s.Holds(p, it) }
+	return it.Tried() && !s.isSaved(it) && !slices.ContainsFunc(s.config.Neighbours(), hasNotTried)
+}
+
+func (s *Store) isSaved(it *Blob) bool {
+	hasSaved := func(p core.Peer) bool { return s.Holds(p, it) && it.others[p].saved }
+	return it.durable || slices.ContainsFunc(s.config.Neighbours(), hasSaved)
+}
+
 // Denies reports whether another replica has lately said that it lacks a blob.
 func (s *Store) Denies(p core.Peer, it *Blob) bool {
 	c := it.others[p]
 	return !c.has && s.config.Now().Sub(c.at) <= 2*remindEvery
 }
 
-// MayGoEarly reports whether the copies of a blob are not yet overdue, and nobody has called [Store.PutOff].
+// MayGoEarly reports whether the copies of a blob may yet be saved in time, and nobody has called [Store.PutOff].
 func (s *Store) MayGoEarly(it *Blob) bool {
-	return !it.putOff && s.config.Now().Sub(it.since) < time.Duration(it.digest.Size)*earlyPerByte
+	return !it.putOff && !s.FitsNowhere(it) && s.config.Now().Sub(it.since) < time.Duration(it.digest.Size)*earlyPerByte
 }
 
 // PutOff notes that the gate has examined the blob d in vain, since too few replicas had it.

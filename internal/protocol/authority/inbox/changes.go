@@ -160,6 +160,10 @@ func (b *Inbox) forward(changes []*Request) {
 			continue
 		}
 		b.setTaken(q, b.config.Backlog.Find(q.change.ID) != nil)
+		if !q.taken && b.fitsNowhere(q) {
+			b.end(q, errNoRoom)
+			continue
+		}
 		if q.taken || !b.isDue(q) {
 			continue
 		}
@@ -178,6 +182,14 @@ func (b *Inbox) forward(changes []*Request) {
 	if len(m.Changes) > 0 {
 		b.config.Send(m)
 	}
+}
+
+func (b *Inbox) fitsNowhere(q *Request) bool {
+	if q.data == nil {
+		return false
+	}
+	it := b.config.Blobs.Find(q.change.Stored)
+	return it != nil && b.config.Blobs.FitsNowhere(it)
 }
 
 // Receipt returns the print of the change with an ID, if the log or the backlog has one. number is that of its statement, once that may be shown.

@@ -42,6 +42,7 @@ var (
 	ErrKeyUsed = fmt.Errorf("%w: this idempotency key was used for a different change", orders.ErrConflict)
 
 	errTooOld    = fmt.Errorf("%w: this replica cannot tell what has happened since the request was sent: send it again", ErrUnavailable)
+	errNoRoom    = fmt.Errorf("%w: no replica can write the change to its disk: make room there, and send it again", ErrUnavailable)
 	errAbandoned = fmt.Errorf("%w: the sender has hung up", ErrUnavailable)
 )
 
@@ -293,7 +294,8 @@ func (b *Inbox) isDue(q *Request) bool {
 		}
 		it := b.config.Blobs.Put(q.change.Stored, q.data)
 		b.config.Blobs.Spread(it)
-		if !b.config.Blobs.Holds(v.Leader, it) || !b.config.Blobs.MostHold(it) && !b.config.MayJudgeEarly(&q.change, it) {
+		isCopied := b.config.Blobs.IsPublishable(it) || q.order != nil && b.config.Blobs.MostHold(it)
+		if !b.config.Blobs.Holds(v.Leader, it) || !isCopied && !b.config.MayJudgeEarly(&q.change, it) {
 			return false
 		}
 	}
