@@ -19,6 +19,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F2453](bugs/F2453-a-leader-that-heard-little-kept-the-lead.md) | what is left of: a leader that heard little kept the lead |
 | [F2848](bugs/F2848-a-folder-stolen-before-the-upgrade.md) | what is left of: a folder that was stolen before the upgrade gives orders after the loss of disks |
 | [F3300](bugs/F3300-a-thief-outlasted-the-declaration.md) | what is left of: the first declared theft did not always end the theft |
+| [F3302, F3304](bugs/F3302-an-upgrade-lost-waiting-changes.md) | what is left of: an upgrade lost changes that had a 202 |
 | [F3345](bugs/F3345-an-unguarded-ancestors-denials-rest-on-settings.md) | what is left of: an unguarded ancestor's denials are kept out only with the resolver's help |
 | [F3347](bugs/F3347-false-records-pass-until-the-guard-restarts.md) | what is left of: without its locks, false records pass the guard for about a second |
 | [F5001](bugs/F5001-a-change-outlives-its-request.md) | what is left of: a change outlived its request, and undid a later one |

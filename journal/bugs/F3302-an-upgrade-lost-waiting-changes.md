@@ -14,7 +14,14 @@ No release had these bugs.
 
 **Two faults of those fixes.** A piece of the feed that came after a gap was saved out of order, so an earlier change undid a later one (F3308). And to drop one change closed the feed to a successor at once, with all that still waited before it.
 The leader now publishes those first. To leave the feed open was tried: a successor with a shorter copy cannot tell that a later change has passed the dropped one.
-What remains: the changes behind a dropped one end with that leader, as any queue does. A refusal in the orders could keep the feed open safely, and has not been tried.
 
-**Still open.** `TestBugALeftoverBehindADroppedOneEndsWithItsLeader` shows that. With a refusal, each drop must be safe at the witnesses before a later change is taken, and no new change is taken meanwhile.
-In a signed zone one drop makes all later changes fail, at some seconds each, so the refusals would have to be written together.
+**The rest of F3304.** The changes behind a dropped one ended with that leader, as any queue does. Now the leader keeps the old feed open, and publishes nothing, until it has judged all the rest and the standbys have them in its own feed.
+It then names that feed, and the replicas save it in place of the old one. A successor replays one or the other, and in neither can a dropped change follow a later one. No message has changed.
+
+**Cost.** After a drop, the rest are published together, once all are judged.
+
+**Open, and not shown in CI.** In a zone at its size limit, a change behind a dropped one may need the room that earlier ones make. The leader then publishes those first, and that change and all later ones end with it.
+
+**Rejected.** A refusal in the orders would have to be safe at the witnesses before each later change, which takes seconds each in a signed zone.
+
+**Test.** `TestALeftoverBehindADroppedOneOutlastsItsLeader`.

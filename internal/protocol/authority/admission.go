@@ -230,6 +230,9 @@ func (r gateView) PutOff(c *intake.Change, reason error) {
 	if reason == gate.ErrNotAllowed {
 		c.Tell(fmt.Errorf("%w: %w", ErrUnavailable, reason))
 	}
+	if reason == gate.ErrNoRoomYet {
+		r.leading.admission.replay.needsRoom = true
+	}
 	if reason == gate.ErrNotCopied && r.senderOf(c) == senders.Open {
 		r.blobs.PutOff(c.Stored)
 	}

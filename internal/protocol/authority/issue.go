@@ -163,6 +163,9 @@ func (r *Replica) firstDraftAt() time.Time {
 // queue returns the changes that the leader's next statements may take.
 func (r *Replica) queue() intake.Queue {
 	q := intake.Queue{Changes: r.backlog.Waiting(), Load: r.blobs.Get}
+	if r.leading.admission.replay.holdsQueue() {
+		q.Changes = nil
+	}
 	// The gate has verified the zone after each change, and no other that their order could give.
 	q.InOrder = !r.config.Policy.Off && (zone.SealsOf(r.top().Snapshot).Any() || q.Signs())
 	return q

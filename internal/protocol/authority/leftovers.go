@@ -22,16 +22,21 @@ const (
 	leftoverPatience = 12 * time.Second
 	// leftoverBatchWait is how long a leader looks for the bytes of a large one, before it believes that no replica has them.
 	leftoverBatchWait = 3 * time.Second
+	// leftoverFeedWait is how long it waits for a standby to have those that it has queued behind a dropped one.
+	leftoverFeedWait = 3 * time.Second
 )
 
 // A replay is a leader's progress with the leftovers. The zero value has none.
 type replay struct {
-	feed     wire.Ballot  // in which they were taken
-	open     bool         // none has been dropped, so a successor may replay the same feed
-	promised bool         // they are of version 5, whose acknowledgement was final
-	changes  wire.Changes // those still to be submitted
-	offerAt  time.Time    // when the first is next offered to the gate; zero until it has been offered
-	giveUpAt time.Time    // when the first is dropped; zero until the gate has put it off
+	feed      wire.Ballot  // in which they were taken
+	open      bool         // a successor may replay the same feed, since none has passed one that is dropped
+	dropped   bool         // one has been
+	needsRoom bool         // the first waits for the queue to be published
+	promised  bool         // they are of version 5, whose acknowledgement was final
+	changes   wire.Changes // those still to be submitted
+	offerAt   time.Time    // when the first is next offered to the gate; zero until it has been offered
+	giveUpAt  time.Time    // when the first is dropped; zero until the gate has put it off
+	closeBy   time.Time    // when open ends at the latest; zero until all behind a dropped one are queued
 }
 
 // fetchLeftovers returns the longest copy that a claim has found, or nil if there is none. The claim must wait until it is ready.
@@ -83,6 +88,9 @@ func (r *Replica) replayLeftovers() bool {
 	d := &r.leading.admission
 	for range 256 { // about 10 ms
 		isDrained := r.backlog.Oldest() > r.backlog.Fed
+		if d.replay.holdsQueue() && (len(d.replay.changes) == 0 || d.replay.needsRoom) {
+			r.closeOldFeed()
+		}
 		if len(d.replay.changes) == 0 {
 			return isDrained
 		}
@@ -100,7 +108,7 @@ func (r *Replica) replayLeftovers() bool {
 				return false
 			}
 			unfit = "no replica in touch has all of it"
-		case c.Promised && d.replay.open: // once one is dropped, the rest may be wrong without it
+		case c.Promised && d.replay.open && !d.replay.dropped: // once one is dropped, the rest may be wrong without it
 			r.backlog.Take(c)
 			r.noteTaken(c)
 		case r.now.Before(d.replay.offerAt):
@@ -110,8 +118,8 @@ func (r *Replica) replayLeftovers() bool {
 		default:
 			r.offerLeftover(c)
 		}
-		if unfit != "" && d.replay.open && !isDrained {
-			return false // a drop closes the feed to successors, so all before it are published first
+		if unfit != "" && d.replay.open && !d.replay.dropped && !isDrained {
+			return false // the queue is held after a drop, so all before it are published first
 		}
 		if unfit != "" {
 			r.dropLeftover(unfit)
@@ -119,6 +127,25 @@ func (r *Replica) replayLeftovers() bool {
 	}
 	r.again()
 	return false
+}
+
+// closeOldFeed puts the leader's own feed in its place, once the standbys in touch have that.
+func (r *Replica) closeOldFeed() {
+	g := r.leading
+	p := &g.admission.replay
+	if p.closeBy.IsZero() {
+		p.closeBy = r.now.Add(leftoverFeedWait)
+		g.dirty = true // what a plan follows is sent until it has come
+	}
+	lags := func(peer core.Peer) bool {
+		c := g.term.Copy(peer)
+		return c == nil || c.Fed < r.backlog.Fed
+	}
+	if r.now.Before(p.closeBy) && slices.ContainsFunc(r.neighbours(), lags) {
+		return
+	}
+	p.open = false
+	g.dirty = true
 }
 
 func (r *Replica) offerLeftover(c *intake.Change) {
@@ -134,13 +161,17 @@ func (r *Replica) offerLeftover(c *intake.Change) {
 func (r *Replica) dropLeftover(because string) {
 	p := &r.leading.admission.replay
 	r.env.Log.Error("a change that waited at the upgrade is dropped, because "+because+": submit it again", "id", hex.EncodeToString(p.changes[0].ID[:]))
-	p.open = false
+	p.dropped = true
 	p.next()
-	r.leading.dirty = true
 }
+
+// holdsQueue reports whether no statement may take a change yet. A dropped leftover might pass after a later one, and undo it.
+// So a successor replays either the old feed, of which nothing behind the drop is published, or this leader's, which has all the rest.
+func (p *replay) holdsQueue() bool { return p.open && p.dropped }
 
 func (p *replay) next() {
 	p.changes = p.changes[1:]
+	p.needsRoom = false
 	p.offerAt = time.Time{}
 	p.giveUpAt = time.Time{}
 }

@@ -11,7 +11,6 @@ import (
 	"halden.example/halden/internal/protocol/authority"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/snapshot"
 )
@@ -101,24 +100,39 @@ func TestALeftoverThatWasDroppedDoesNotComeBackUnderALaterLeader(t *testing.T) {
 	}
 }
 
-// The first leftover is dropped, and the leader dies just as it has queued the second. Nobody repeats that.
-func TestBugALeftoverBehindADroppedOneEndsWithItsLeader(t *testing.T) {
-	if knownbug.Open(t, "F3304", "^the second leftover is not published$") {
-		return
-	}
-	o := newOverwriting(t)
-	o.must(o.offerWith(o.leader(), nil, o.second))
-	o.stopForUpgrade()
-	o.start(o.replicas...)
-	leader := o.leader()
-	o.drop = nil
-	if !o.RunUntil(30*time.Second, func() bool { return leader.Place(o.second.ID).Serial != 0 }) {
-		t.Fatal("the second leftover is never queued")
-	}
-	o.kill(leader)
-	o.Run(20 * time.Second)
-	if o.numberOf(o.second) == 0 {
-		t.Error("the second leftover is not published")
+// F3304. The first leftover is dropped, and the leader dies once it has queued the others. The last is a batch, which
+// no witness gets before then. Nobody repeats them.
+func TestALeftoverBehindADroppedOneOutlastsItsLeader(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 20 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second} {
+		for _, all := range []bool{false, true} {
+			t.Run(fmt.Sprint("after ", delay, ", all replicas: ", all), func(t *testing.T) {
+				o := newOverwriting(t)
+				batch := o.largeChange("z")
+				o.must(o.offerWith(o.leader(), nil, o.second))
+				o.must(o.offerWith(o.leader(), nil, batch))
+				o.acked = append(o.acked, o.second, batch)
+				o.stopForUpgrade()
+				o.start(o.replicas...)
+				leader := o.leader()
+				if !o.RunUntil(30*time.Second, func() bool { return leader.Place(o.second.ID).Serial != 0 }) {
+					t.Fatal("the second leftover is never queued")
+				}
+				o.drop = func(_, _ core.Peer, m wire.Message) bool { _, is := m.(*wire.Have); return is }
+				o.Run(delay)
+				o.kill(leader)
+				if all {
+					o.kill(o.running()...)
+					o.start(o.replicas...)
+				}
+				o.drop = nil
+				o.Run(20 * time.Second)
+				first, second, last := o.numberOf(o.first), o.numberOf(o.second), o.numberOf(batch)
+				if first != 0 || second == 0 || last == 0 {
+					t.Errorf("the leftovers are in the statements %d, %d and %d", first, second, last)
+				}
+			})
+		}
 	}
 }
 

@@ -390,9 +390,10 @@ var (
 	ErrNotAllowed = errors.New("its token no longer allows it")
 	// ErrNotCopied means that a batch has passed, and too few replicas have it.
 	ErrNotCopied = errors.New("too few replicas have a copy of it")
+	// ErrNoRoomYet means that the zone is too large for it until earlier changes are published.
+	ErrNoRoomYet = errors.New("it needs the room that earlier changes will make")
 
-	errNoRoomYet = errors.New("it needs the room that earlier changes will make")
-	errPutBack   = errors.New("a serial is being put back, and too few witnesses keep the highest so far")
+	errPutBack = errors.New("a serial is being put back, and too few witnesses keep the highest so far")
 )
 
 // reasonToWait returns why a change that has passed, and makes next, cannot be taken now, if there is a reason.
@@ -402,7 +403,7 @@ func (g *Gate) reasonToWait(w *waiter, x *examination, next *snapshot.Snapshot) 
 	}
 	switch {
 	case !g.fitsInAnyOrder(next, x.policy.limit):
-		return errNoRoomYet
+		return ErrNoRoomYet
 	case !g.log.MayFollow(g.snapshot, next):
 		return errPutBack
 	case g.log.Copying(w.Change) != Copied:

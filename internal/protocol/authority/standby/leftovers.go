@@ -40,6 +40,27 @@ func (s *Standby) GatherLeftovers() {
 	s.config.Journal.Append(s.Plan.Rank, journal.Record(journal.TakenRecord, wire.Marshal(more)))
 }
 
+// moveLeftovers follows a leader that has dropped one, and has queued the rest in its own feed. They keep their new places.
+func (s *Standby) moveLeftovers() {
+	old, plan := s.Leftovers, s.Plan
+	isMoved := plan.Settled == 0 && plan.Since == plan.Feed && s.config.Backlog.Feed == plan.Feed
+	if old == nil || old.Feed == plan.Feed || !isMoved {
+		return
+	}
+	isLeftover := map[[16]byte]bool{}
+	for _, c := range old.Changes {
+		isLeftover[c.ID] = true
+	}
+	moved := s.config.Backlog.Portion(1, math.MaxInt)
+	moved.Changes = slices.DeleteFunc(moved.Changes, func(c wire.Change) bool { return c.Seq > moved.Last || !isLeftover[c.ID] })
+	if len(moved.Changes) == 0 {
+		return
+	}
+	moved.Last = moved.Changes[len(moved.Changes)-1].Seq // a claim takes the copy that goes furthest
+	s.Leftovers = moved
+	s.config.Journal.Append(plan.Rank, journal.Record(journal.TakenRecord, wire.Marshal(moved)))
+}
+
 // forgetLeftovers drops the replica's own once no leader will ask for them.
 func (s *Standby) forgetLeftovers() {
 	own, plan := s.Leftovers, s.Plan

@@ -104,6 +104,7 @@ func (s *Standby) Take(now time.Time, o *orders.Orders) {
 	if s.Plan.Safe {
 		s.struck = slices.DeleteFunc(s.struck, func(nonce uint64) bool { return !o.Has(nonce) })
 	}
+	s.moveLeftovers()
 	s.forgetLeftovers()
 }
 
