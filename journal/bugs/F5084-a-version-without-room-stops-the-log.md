@@ -6,6 +6,14 @@
 
 **Cause.** A copy of a batch that was only tried counts as held, so the gate takes the batch. The ledger cannot write it, and the leader publishes nothing after a statement that it has not written.
 
-**Still open.** No fix has been tried. The leader could take a batch only once a replica that can lead has saved it, with room for its pages.
+**Fix.** A batch is taken only once a replica in touch has saved it. A ledger keeps that very file, so it needs no more room for it. If every replica has tried in vain, the sender gets 503 at once, and is told to make room.
 
-**Test.** The story `a-version-without-room-stops-the-log`.
+Playing the story for longer showed three more ways to the same halt:
+
+- The pages of the primary's version, which a replica holds for as long as it is offered, took all the room. Work that spills now leaves 32 MiB, and keeps the rest in memory.
+- A batch that only just fitted left no room for later statements. Its file is now written only if it leaves as much again, up to 32 MiB.
+- A version that fitted nowhere was overtaken by small changes, and so got a turn for which those waited 88 s. Only a version that a replica has saved gets a turn.
+
+**Cost.** A large change needs up to 32 MiB more room than it did. One that no replica can save waits, even if the ledgers had room for it.
+
+**Tests.** `TestAChangeIsTakenOnlyIfAReplicaHasSavedIt`, `TestABlobIsSavedOnlyIfItLeavesRoom`, `TestWorkThatDoesNotFitLeavesRoomForTheLog` and `TestAWholeZoneThatNoReplicaHasSavedHoldsNoOthersUp`. The story `a-version-without-room-stops-the-log` first showed it.

@@ -1015,7 +1015,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5081](F5081-a-long-transfer-from-powerdns-always-failed.md) | a transfer from PowerDNS that took over five minutes always failed | fixed |
 | [F5082](F5082-one-slow-transfer-delayed-every-stand-in.md) | one slow transfer delayed every later stand-in | **open** in part |
 | [F5083](F5083-a-batch-that-moved-many-names-stalled-the-leader.md) | a batch that moved many names stalled the leader | fixed |
-| [F5084](F5084-a-version-without-room-stops-the-log.md) | a version for which no replica has room is published, and then the log stops | **open** |
+| [F5084](F5084-a-version-without-room-stops-the-log.md) | a version for which no replica has room is published, and then the log stops | fixed |
 | [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | **open** |
 | [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | fixed |
 | [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |

@@ -44,8 +44,11 @@ func (t *reservation) served(head uint64) { t.expiresAt, t.ends = 0, min(t.ends,
 
 // noteOvertaken is for a difference from another zone, whose refusal is told once a statement is published.
 func (r *Replica) noteOvertaken(c *intake.Change, final uint64) {
-	if d := &r.leading.admission; r.isWholeZone(&c.Change) {
-		d.turn.overtaken(c.Base, r.backlog.Fed, r.head.Number, final+r.statementsIn(reservationLasts+time.Duration(c.Size())*reservationPerByte))
+	it := r.blobs.Find(c.Stored)
+	mayNotFit := it != nil && !r.blobs.IsSaved(it) // others would then wait for it in vain
+	if r.isWholeZone(&c.Change) && !mayNotFit {
+		back := final + r.statementsIn(reservationLasts+time.Duration(c.Size())*reservationPerByte)
+		r.leading.admission.turn.overtaken(c.Base, r.backlog.Fed, r.head.Number, back)
 	}
 }
 

@@ -119,6 +119,35 @@ func TestAWholeZoneThatIsRefusedEndsItsTurn(t *testing.T) {
 	}
 }
 
+// F5084. A zone of over 32 MiB is judged before its copies are known, and so can be overtaken although it fits nowhere.
+func TestAWholeZoneThatNoReplicaHasSavedHoldsNoOthersUp(t *testing.T) {
+	long(t)
+	b := &bustle{network: newNetwork(t, 3)}
+	r := b.leader()
+	for _, each := range b.replicas {
+		each.refuse("write", "stored-")
+	}
+	filler := []snapshot.Record{{Type: 65280, Data: make([]byte, 60_000)}}
+	b.goOn(1500 * time.Millisecond)
+	for try := range 3 {
+		c := snapshot.Change{ID: snapshot.ChangeID(fmt.Sprint("zone", try))}
+		for i := range 600 {
+			c.Edits = append(c.Edits, snapshot.Edit{Op: snapshot.Replace, Name: snapshot.Name(fmt.Sprintf("\x03%03d\x04test\x00", i)), Records: filler})
+		}
+		if err := b.sendDifference(r, nil, c); err == nil {
+			t.Fatal("it is published")
+		}
+		b.goOn(3 * time.Second)
+	}
+	b.goOn(10 * time.Second)
+	if longest := b.end(); longest > 3*time.Second {
+		t.Errorf("another change took %v", longest)
+	}
+	for _, each := range b.replicas {
+		each.disk.OnWrite(nil)
+	}
+}
+
 func TestOnlyASenderOfWholeZonesWhoComesBackHoldsOthersUp(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

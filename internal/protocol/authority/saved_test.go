@@ -9,9 +9,11 @@ import (
 
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/authority"
+	"halden.example/halden/internal/protocol/authority/blobs"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/snapshot"
 )
 
 func (n *network) refuseNewFiles() {
@@ -68,7 +70,6 @@ func TestTheLogGoesOnWithoutADraftedBatchThatNoReplicaHasSaved(t *testing.T) {
 		for _, keepers := range []int{0, 7} {
 			t.Run(fmt.Sprint(replicas, " replicas, and ", keepers, " witnesses keep the draft"), func(t *testing.T) {
 				n := newNetwork(t, replicas)
-				n.refuseNewFiles()
 				c, drafted := n.largeChange("a"), false
 				n.drop = func(from, _ core.Peer, m wire.Message) bool {
 					l, lodges := m.(*wire.Lodge)
@@ -77,6 +78,11 @@ func TestTheLogGoesOnWithoutADraftedBatchThatNoReplicaHasSaved(t *testing.T) {
 				}
 				n.leader().Submit(c, func(error) {})
 				n.await(10*time.Second, "the draft", func() bool { return drafted })
+				n.refuseNewFiles()
+				for _, r := range n.replicas { // no batch is drafted before one has saved it, but files can be lost
+					n.must(r.disk.Remove(blobs.FileName(cosign.DigestOf(snapshot.AppendChange(nil, c)))))
+					n.must(r.disk.Sync())
+				}
 				n.Run(500 * time.Millisecond)
 				n.restartWithRoom()
 				if keepers == 0 {

@@ -243,6 +243,8 @@ func shareFiles(names []string) (shared []string) {
 // A shareFS finds a segment or a volume under either of its names.
 type shareFS struct{ disk.FS }
 
+func (s shareFS) Unwrap() disk.FS { return s.FS }
+
 func (s shareFS) Open(name string) (disk.File, error) {
 	f, err := s.FS.Open(name)
 	if errors.Is(err, fs.ErrNotExist) && (strings.HasPrefix(name, segmentPrefix) || strings.HasPrefix(name, volumePrefix)) {

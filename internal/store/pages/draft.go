@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"halden.example/halden/internal/store/disk"
 	"halden.example/halden/snapshot"
 )
 
@@ -158,6 +159,11 @@ func (d *draft) nextFile() error {
 func (d *draft) flush(last bool) error {
 	if len(d.buffer) == 0 {
 		return nil
+	}
+	if !d.isSave() { // a version that does not fit could otherwise hold all the room for as long as it is offered
+		if err := disk.MustLeave(d.s.fsys, len(d.buffer), d.s.config.Large); err != nil {
+			return err
+		}
 	}
 	from := d.end
 	if _, err := d.file.WriteAt(d.buffer, from); err != nil {

@@ -98,3 +98,21 @@ func TestALapWithoutRoomHoldsUpNoSave(t *testing.T) {
 		t.Errorf("with room again, a zone of %d bytes takes %d", whole, used(d.Memory))
 	}
 }
+
+// A measuredDisk also says how much room it has.
+type measuredDisk struct{ *fullDisk }
+
+func (d measuredDisk) Free() (int64, error) { return int64(d.room - used(d.Memory)), nil }
+
+// F5084. The replica holds a primary's version for as long as it is offered, and its pages took all the room that the log needed.
+func TestWorkThatDoesNotFitLeavesRoomForTheLog(t *testing.T) {
+	const names = 600
+	r, d := rand.New(rand.NewPCG(8, 3)), measuredDisk{&fullDisk{new(disk.Memory), 1 << 30}}
+	_, p := saved(t, &disk.Watched{FS: d}, names)
+	d.room = used(d.Memory) + 3*large
+	p = p.apply(changes(r, 3*names, names, 0))
+	if free, _ := d.Free(); free < large || free == 3*large {
+		t.Errorf("of %d bytes, %d are left", 3*large, free)
+	}
+	p.compare(t)
+}

@@ -75,15 +75,16 @@ func (s *Store) MostHold(it *Blob) bool {
 
 // IsPublishable reports whether most replicas hold a batch, and one in touch has it on its disk. A ledger keeps that very file.
 // A leader publishes nothing after a statement that it has not written, so without one the log would stop.
-func (s *Store) IsPublishable(it *Blob) bool { return s.MostHold(it) && s.isSaved(it) }
+func (s *Store) IsPublishable(it *Blob) bool { return s.MostHold(it) && s.IsSaved(it) }
 
 // FitsNowhere reports whether every replica in touch has tried to save a blob, and none has.
 func (s *Store) FitsNowhere(it *Blob) bool {
 	hasNotTried := func(p core.Peer) bool { return !s.Holds(p, it) }
-	return it.Tried() && !s.isSaved(it) && !slices.ContainsFunc(s.config.Neighbours(), hasNotTried)
+	return it.Tried() && !s.IsSaved(it) && !slices.ContainsFunc(s.config.Neighbours(), hasNotTried)
 }
 
-func (s *Store) isSaved(it *Blob) bool {
+// IsSaved reports whether this replica, or one in touch, has a blob on its disk.
+func (s *Store) IsSaved(it *Blob) bool {
 	hasSaved := func(p core.Peer) bool { return s.Holds(p, it) && it.others[p].saved }
 	return it.durable || slices.ContainsFunc(s.config.Neighbours(), hasSaved)
 }

@@ -262,7 +262,10 @@ func (s *Store) write(it *Blob, on *ledger.Tip) {
 	s.config.Env.Work.Expect(core.Long)
 	w.job = s.config.FS.Background(func() {
 		defer core.MustStillBe(d, data)
-		w.err = disk.WriteFile(s.config.FS, file, data)
+		w.err = disk.MustLeave(s.config.FS, len(data), min(len(data), pages.Large)) // for its pages, and for the statements after it
+		if w.err == nil {
+			w.err = disk.WriteFile(s.config.FS, file, data)
+		}
 		if on.Snapshot.Large() || len(data) > pages.Large {
 			return
 		} else if w.err == nil {
