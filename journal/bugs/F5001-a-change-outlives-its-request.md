@@ -14,8 +14,10 @@ A long examination could now end between two requests every time. So its result 
 **Cost.** A 404 at a standby takes one more round trip to the leader. A change whose request has got 503 before it was queued is published only if it is sent again, as the specification always asked.
 A leader of 0.8.0 ignores both additions, so the bug lasts until the leader is upgraded.
 
-**Open, and not shown in CI.** If the word of the end is lost and the replica is still heard, the gate may take the change for up to 5 s. Its key gets 503 meanwhile.
+The word of the end was sent once, so one lost packet left the change open for 5 s. It is now sent nine times in six seconds.
+
+**Open, and not shown in CI.** The gate may take the change until one of those arrives. Its key gets 503 meanwhile. [No fix can close that window](F5300-a-closed-request-is-held-up.md).
 
 **Rejected.** Taking a change only on a fresh copy after its examination needs no new message, but costs each change to a signed zone a round trip at the gate.
 
-**Tests.** `TestAChangeWhoseSenderHasGoneUndoesNothing`, `TestAChangeAtTheGateIsDeniedNowhere`, `TestARepeatGetsTheVerdictThatItsFirstCopyMissed` and `TestACorrectionUnderTheSameKeyDoesNotReviveTheMistake`.
+**Tests.** `TestAChangeWhoseSenderHasGoneUndoesNothing`, `TestAChangeUndoesNothingThoughTheWordOfItsEndIsLostForASecond`, `TestAChangeAtTheGateIsDeniedNowhere`, `TestARepeatGetsTheVerdictThatItsFirstCopyMissed` and `TestACorrectionUnderTheSameKeyDoesNotReviveTheMistake`.

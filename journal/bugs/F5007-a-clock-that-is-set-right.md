@@ -12,4 +12,8 @@
 
 **Open, and not shown in CI.** A copy that is held up for over 15 minutes, across a step back of about as much, still looks new. To allow for any length would stop a replica's writes for as long as its clock was wrong. A restart forgets the steps.
 
+**No fix is possible with the dates that requests have.** After a step back the clock gives out the same dates again. A copy that was dated before the step, and held for as long as the step, arrives at the same moment and with the same bytes as a new request.
+The replica can only take both or refuse both, and to refuse both stops its writes for the length of the step, which may be years. The 15 minutes are that choice. To save the steps would not cover a restart, since a clock is mostly set while the replica is not running.
+A request would have to name the reading of the clock that its date comes from, which the specification asks of no sender.
+
 **Test.** `TestADateFromBeforeAStepBackKeepsItsAge`.

@@ -14,4 +14,10 @@ It ignores one that is older than a second and a round trip, or than its own ter
 
 **Open, and not shown in CI.** A sender who asks for no receipt, and sends a later change within a second of hanging up, can still be overtaken by a copy that is held up for less than that.
 
+**No fix can close that window.** A hang-up is itself a packet, and can be late or lost. Take two runs with the same two requests, and the same packets at the replicas until the first change is taken.
+In one the sender has hung up, and the second change is its correction. In the other it still waits, and the second change is from another program with the same token. The replicas must take the first change in the second run, and cannot tell it from the first.
+Only the sender knows, and it says so by asking for the key: a 404 shuts every earlier copy out.
+
+To order a token's changes by their `Halden-Sent` was considered. Two programs with one token would then get 503 for nearly every change to a busy name, and their repeats would undo the later change all the same.
+
 **Test.** `TestACopyThatIsHeldUpUndoesNothing`.

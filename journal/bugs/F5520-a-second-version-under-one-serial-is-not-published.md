@@ -6,6 +6,11 @@
 
 **Cause.** Replicas take only a version whose serial is above the highest that was taken.
 
-**Still open.** No other way has been tried.
+**Still open, and no fix is possible for a signed zone.** DNS servers fetch a zone only when its serial rises, so those that have the first version would keep it, and answer otherwise than the log. To raise the serial takes the signer's key, since the SOA record is signed.
 
-**Test.** `TestBugASecondVersionUnderOneSerialIsNeverPublished`.
+An unsigned version could be given the next free serial. But the serial is the only order that a primary gives its versions. A second version looks exactly like a first one that has come back, from a backup or from the other of two servers, and to publish that would undo a confirmed takedown.
+That is why the guide promises that it is not published. The operator knows which is the newer, and can say so with one command.
+
+The replicas notice within two minutes. Their status then says to raise the serial, or to run `halden serial`.
+
+**Tests.** `TestBugASecondVersionUnderOneSerialIsNeverPublished` shows it, and `TestASecondVersionUnderOneSerialIsReported` the alarm.

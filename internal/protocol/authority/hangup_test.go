@@ -63,6 +63,25 @@ func TestAChangeWhoseSenderHasGoneUndoesNothing(t *testing.T) {
 	}
 }
 
+// F5001. The standby is heard all the while, so only that word stops the change.
+func TestAChangeUndoesNothingThoughTheWordOfItsEndIsLostForASecond(t *testing.T) {
+	n := slowGateNetwork(t, 3, 3*time.Second)
+	first := n.largeChange("a")
+	hangUp := n.begin(n.followers()[0], first)
+	n.Run(500 * time.Millisecond)
+	lostUntil := n.Now().Add(time.Second)
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		_, ended := m.(*wire.Ended)
+		return ended && n.Now().Before(lostUntil)
+	}
+	hangUp()
+	n.must(n.confirm(n.leader(), n.change("a0")))
+	n.Run(10 * time.Second)
+	if number := n.numberOf(first); number != 0 {
+		t.Errorf("the first change is in statement %d", number)
+	}
+}
+
 // The word that the request has ended is lost, so the leader may yet take the change.
 func TestAChangeAtTheGateIsDeniedNowhere(t *testing.T) {
 	n := slowGateNetwork(t, 3, 3*time.Second)

@@ -77,16 +77,6 @@ func (b *Inbox) Has(id [16]byte) bool {
 	return slices.ContainsFunc(b.byID[id], func(q *Request) bool { return b.IsOpen(q.number) })
 }
 
-// reportEnded tells another replica that leads of the requests whose changes it must no longer take.
-func (b *Inbox) reportEnded(v View) {
-	if !v.Leads {
-		for some := range slices.Chunk(b.ended, wire.MaxEnded) {
-			b.config.Send(&wire.Ended{Requests: some})
-		}
-	}
-	b.ended = nil
-}
-
 func (b *Inbox) addChange(q *Request) {
 	id := q.change.ID
 	switch final, err := b.outcomeOf(q); {

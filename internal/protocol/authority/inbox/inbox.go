@@ -4,6 +4,7 @@
 //
 //	inbox.go     the requests, and when each is sent
 //	changes.go   a change ends with its receipt, or with a refusal
+//	ended.go     the leader is told of a change whose request has ended
 //	orders.go    an order ends once the replica is as far as the leader's verdict
 //	busy.go      when a sender is told to wait, for the stream's sake or by gatepace.go for the gate's
 //
@@ -101,7 +102,7 @@ type Inbox struct {
 	changes  []*Request              // oldest first; some may have ended
 	fresh    []*Request              // those of them that have not been looked at yet
 	queued   [][16]byte              // the IDs that the leader has just queued, of those that asked to be told
-	ended    []uint64                // the numbers of those that have ended untaken, of which the leader has yet to be told
+	ended    endings                 // of those that the leader has not taken
 	byID     map[[16]byte][]*Request // all that have not ended
 	byNumber map[uint64]*Request     // the same, and the orders
 	orders   []*Request
@@ -228,8 +229,7 @@ func (b *Inbox) end(q *Request, err error) {
 	delete(b.byNumber, q.number)
 	if q.order == nil {
 		if !q.taken && q.sends > 0 {
-			b.ended = append(b.ended, q.number)
-			b.config.Due(b.now())
+			b.noteEnded(q, err)
 		}
 		b.setTaken(q, true)
 		b.byID[q.change.ID] = slices.DeleteFunc(slices.Clone(b.byID[q.change.ID]), func(o *Request) bool { return o == q })
