@@ -337,10 +337,11 @@ func (g *Gate) trySlowly(w *waiter) {
 	}
 }
 
-// catchUp moves a large change past those that have passed it, in the background. More pass it meanwhile, so that is repeated
+// catchUp moves a change past those that have passed it: in the background, if it is large or they are many.
+// More pass it meanwhile, so that is repeated
 // until they are few, or no longer get fewer. Then none may pass. last is for how many it was last moved, or 0.
 func (g *Gate) catchUp(w *waiter, x *examination, last int) {
-	isSmall := w.Size() <= quickBytes && !x.lost.areMany()
+	isSmall := w.Size() <= quickBytes && !x.lost.areMany() && g.passed <= fewPassed
 	if isSmall || !x.lags(g.snapshot) || !g.isBase(w.Change) {
 		g.conclude(w, x)
 		return

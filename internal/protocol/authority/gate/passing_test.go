@@ -97,3 +97,29 @@ func TestGlueThatGoesWhileABatchMovesToItCountsAgainstIt(t *testing.T) {
 	b.finishAll()
 	b.want(t, "glue", "no move")
 }
+
+// A small change can take long too, if it has a hoster's customers read.
+func TestASmallChangeThatManyHavePassedIsMovedInTheBackground(t *testing.T) {
+	b := newBench(testzone.Edit(testzone.New(10), blob("large", 65280, 50000)))
+	b.offer("slow", parse("add large.test. A 192.0.2.1"))
+	b.passBy(2 * fewPassed)
+	if slices.Contains(b.verdicts, "slow") {
+		t.Fatal("the replica has waited for the move")
+	}
+	b.finishOne()
+	if !slices.Contains(b.verdicts, "slow") {
+		t.Error("it has no verdict")
+	}
+}
+
+// A new leader's watch is still reading the batch that its predecessor has published.
+func TestTheReplicaDoesNotReadABatchToLearnThatItsZoneVerifies(t *testing.T) {
+	const names = 2 * quickNames
+	first := signedZone(testzone.New(names), testzone.Expiry)
+	b := watchedBench(first)
+	b.published = testzone.Edit(first, numbered(names, "replace d%d.test. 60 NS ns.other.")...)
+	b.offer("servers", parse("replace d2.test. 60 NS ns.third."))
+	b.want(t)
+	b.finishAll()
+	b.want(t, "servers")
+}

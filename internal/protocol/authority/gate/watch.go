@@ -165,9 +165,10 @@ func (w *Watch) Pass(root snapshot.Hash) {
 func (w *Watch) HasPassed(root snapshot.Hash) bool { return slices.Contains(w.passed, root) }
 
 // isGood reports whether the gate's zone is known to verify. In one that was broken by force, every change is examined in full.
+// So it is while the watch is a whole batch behind, which the replica could not wait to read.
 func (g *Gate) isGood() bool {
 	read := g.log.Watch().last.zone
-	return g.good == g.snapshot.Root() || read != nil && zone.AltersNothingSigned(read, g.snapshot)
+	return g.good == g.snapshot.Root() || read != nil && isNear(read, g.snapshot) && zone.AltersNothingSigned(read, g.snapshot)
 }
 
 // borrowVerified gives a gate that has no verified zone that of the watch. It reports

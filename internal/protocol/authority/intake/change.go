@@ -26,9 +26,10 @@ type Change struct {
 	// Survey is nil until it is needed, unless the gate has made it.
 	Survey *Survey
 
-	number uint64 // of the draft that has it, or 0
-	gone   bool   // it is in no backlog any more
-	signs  *bool  // see [Queue.Signs]; nil until it is needed
+	number  uint64   // of the draft that has it, or 0
+	gone    bool     // it is in no backlog any more
+	signs   *bool    // see [Queue.Signs]; nil until it is needed
+	outline *outline // likewise
 }
 
 // A Reach is a set of names. A change overtakes none that edits one within its reach.

@@ -37,8 +37,13 @@ func FingerprintOf(data []byte) wire.Fingerprint {
 // PrintOf returns the print of an encoded change.
 func PrintOf(data []byte) Print { return Print{FingerprintOf(data), outlineOf(data)} }
 
-// Print returns that of c.
-func (c *Change) Print() Print { return Print{c.Fingerprint, outlineOf(c.Data)} }
+// Print returns that of c, which has been taken. Its sender's replica asks for it twice a second.
+func (c *Change) Print() Print {
+	if c.outline == nil {
+		c.outline = new(outlineOf(c.Data))
+	}
+	return Print{c.Fingerprint, *c.outline}
+}
 
 func outlineOf(data []byte) outline {
 	if len(data) > Large {
