@@ -83,14 +83,27 @@ func bytesOf(segments []segment) (bytes int) {
 func (r *Replica) sender() *stream.Sender {
 	g, roster := r.leading, r.head.Roster
 	if g.sender == nil || g.sender.Roster().ID() != roster.ID() {
-		g.segments = nil
+		old := g.sender
 		g.sender = stream.NewSender(r.env, stream.SenderConfig{
 			Roster: roster, Pacer: r.pacer,
 			Alive: r.isAlive, Standbys: r.nearStandbys,
 			Sign: func(message []byte) []byte { return r.sign(roster, message) },
 		})
+		g.inheritSegments(old)
 	}
 	return g.sender
+}
+
+// inheritSegments keeps those that have left for the roster before a handover, if they are of use to the new one. The rest are cut again.
+func (g *leader) inheritSegments(old *stream.Sender) {
+	if old == nil || !g.sender.Inherit(old) {
+		g.segments = nil
+		return
+	}
+	unsent := slices.IndexFunc(g.segments, func(s segment) bool { return !s.HasLeft() || s.seats != nil })
+	if unsent >= 0 {
+		g.segments = g.segments[:unsent]
+	}
 }
 
 // isAlive reports whether the witness at that index has been heard from lately.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/prereq"
@@ -66,6 +67,45 @@ func TestAShortChangeStillRidesAfterTheEmptyStatementOfAHandover(t *testing.T) {
 	n.offerLong(0, 10)
 	if number := n.awaitPublished(short, 10*time.Second); number != handover+2 {
 		t.Errorf("the handover is statement %d, and the change is in %d", handover, number)
+	}
+	n.Path = n.path
+}
+
+// The changes are sent to the witnesses while the handover is being signed.
+func TestSegmentsOutlastAHandoverWithoutNewcomers(t *testing.T) {
+	prereq.Long(t)
+	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.keys = testnet.New(8, 6) })
+	n.awaitVersion8()
+	next := n.proposeWithoutTheFirst()
+	isStamped, isServed, dealtAgain := false, false, 0
+	n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			isStamped = isStamped || testnet.Must(cosign.ParseStatement(m.Statement)).Handover != nil
+		case *wire.Held:
+			if isStamped {
+				return m, 400 * time.Millisecond
+			}
+		case *wire.Symbol:
+			if isServed && m.Pass {
+				dealtAgain++
+			}
+		}
+		return n.path(from, to, m)
+	}
+	for i := range 6 {
+		n.sendApproval(i, next)
+	}
+	leader := n.leader()
+	n.await(10*time.Second, "the handover's stamp", func() bool { return isStamped })
+	n.offerLong(0, 10)
+	n.await(10*time.Second, "the handover", func() bool { return leader.Ledger().Head().Statement.Handover != nil })
+	isServed = true
+	handover := leader.head()
+	n.await(10*time.Second, "the next statement", func() bool { return leader.head() > handover })
+	size := leader.Ledger().Head().Statement.Changes.Size
+	if size < 100<<10 || dealtAgain > 0 {
+		t.Errorf("the next statement has %d bytes of changes, and %d symbols were dealt again", size, dealtAgain)
 	}
 	n.Path = n.path
 }

@@ -33,6 +33,7 @@
 //	dealers.go   having the standbys deal most of it; and their side, a [Dealer]
 //	ahead.go     coding its next blocks meanwhile
 //	recode.go    coding an old block again, which every witness has lost
+//	inherit.go   keeping what was sent before a handover
 //	offer.go     a batch's window, and when a statement may name it
 //
 // The witness's side, a [Receiver]:
