@@ -35,7 +35,11 @@ func (z *view) answer(name snapshot.Name, rrtype uint16) *reply {
 
 // resolve adds what the zone says of one name, and returns the name for which that is an alias, or "".
 func (r *reply) resolve(name snapshot.Name) snapshot.Name {
-	switch at, records := r.descend(name); {
+	at, records := r.descend(name)
+	if zone.HasAsideDS(records) {
+		r.atApex = r.lookup(r.apex)
+	}
+	switch {
 	case r.isCut(at, records) && (at != name || r.rrtype != dns.TypeDS):
 		r.refer(at, records)
 		return ""

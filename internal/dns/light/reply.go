@@ -28,21 +28,6 @@ func SetOf(owner snapshot.Name, records []snapshot.Record, rrtype uint16) RRset 
 // Data returns the records of the set, without signatures.
 func (s RRset) Data() []snapshot.Record { return ofType(s.Records, s.Type) }
 
-// unfitDS returns the DS records of the set that have been set aside. Its signatures cover those too.
-func (s RRset) unfitDS() (records []snapshot.Record) {
-	const beforeDigest = 4
-	if s.Type != dns.TypeDS {
-		return nil
-	}
-	for _, r := range s.Records {
-		own, isAside := zone.SetAside(s.Owner, r, s.Owner)
-		if isAside && own.Type == dns.TypeDS && len(own.Data) > beforeDigest {
-			records = append(records, own)
-		}
-	}
-	return records
-}
-
 // A Section is one of a DNS message. It has each RRset once.
 type Section []RRset
 
@@ -67,6 +52,18 @@ type Reply struct {
 	Proofs Section
 	// End is what those must prove. It is zero if the reply ends in records that answer.
 	End End
+
+	atApex []snapshot.Record // nil unless a DS record of the reply's may have been set aside
+}
+
+// unfitDS returns the DS records of a set that have been set aside. Its signatures cover those too.
+func (r *Reply) unfitDS(set RRset) []snapshot.Record {
+	const beforeDigest = 4
+	if r.atApex == nil || set.Type != dns.TypeDS {
+		return nil
+	}
+	unfit := zone.KeysAt(r.Apex, r.atApex).UnfitDS(r.Apex, set.Owner, set.Records)
+	return slices.DeleteFunc(unfit, func(record snapshot.Record) bool { return len(record.Data) <= beforeDigest })
 }
 
 // An End is the name at which a reply ends: in a delegation, or in a denial.
@@ -80,7 +77,7 @@ type End struct {
 func (r *Reply) each(dnssec bool, add func(dnsserver.Section, snapshot.Name, snapshot.Record)) {
 	write := func(to dnsserver.Section, sets Section, signatures bool) {
 		for _, set := range sets {
-			unfit := set.unfitDS()
+			unfit := r.unfitDS(set)
 			// BIND cannot read such a record. In a referral, that could make it take the zone's server for one without EDNS.
 			if len(unfit) > 0 && to != dnsserver.Answer {
 				continue

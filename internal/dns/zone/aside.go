@@ -107,3 +107,12 @@ func (v view) asSigned(name snapshot.Name, records []snapshot.Record) []snapshot
 		return verdicts[rrtype]
 	})
 }
+
+// HasAsideDS reports whether a name has a record of the type under which DS records are set aside.
+func HasAsideDS(records []snapshot.Record) bool { return has(records, dns.TypeDS+asideBy) }
+
+// UnfitDS returns the DS records that have been set aside at a name. It returns none if a signature is true without them.
+func (keys ApexKeys) UnfitDS(apex, name snapshot.Name, records []snapshot.Record) []snapshot.Record {
+	v := view{apex: apex, keys: keys}
+	return slices.DeleteFunc(slices.Clone(v.asSigned(name, records)), func(r snapshot.Record) bool { return r.Type != dns.TypeDS || r.Check() == nil })
+}
