@@ -1109,4 +1109,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5536](F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s | **open** |
 | [F5537](F5537-an-overload-made-ticks-late.md) | an overload made ticks late | fixed |
 | [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |
-| [F5860](F5860-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |
+| [F5650](F5650-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |

@@ -8,7 +8,7 @@ import (
 	"halden.example/halden/internal/testkit/testnet"
 )
 
-// F5860: each look is a new run, as from cron.
+// F5650: each look is a new run, as from cron.
 func TestMidnightBringsNoSecondAlertOfAState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder := t.TempDir()

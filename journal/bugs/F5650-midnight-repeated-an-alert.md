@@ -1,4 +1,4 @@
-# F5860: midnight repeated an alert
+# F5650: midnight repeated an alert
 
 **Found by** a model reading new tests for what could fail by chance.
 
