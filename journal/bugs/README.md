@@ -1110,3 +1110,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5537](F5537-an-overload-made-ticks-late.md) | an overload made ticks late | fixed |
 | [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |
 | [F5650](F5650-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |
+| [F5700](F5700-a-private-record-took-a-domain-down.md) | a private record took a domain down, and no monitor said so | fixed |

@@ -36,7 +36,7 @@ func (z *view) answer(name snapshot.Name, rrtype uint16) *reply {
 // resolve adds what the zone says of one name, and returns the name for which that is an alias, or "".
 func (r *reply) resolve(name snapshot.Name) snapshot.Name {
 	at, records := r.descend(name)
-	if zone.HasAsideDS(records) {
+	if has(records, zone.TypeAsideDS) {
 		r.atApex = r.lookup(r.apex)
 	}
 	switch {

@@ -12,7 +12,7 @@ import (
 	"halden.example/halden/internal/testkit/testzone"
 )
 
-// F5518: the record looks like one that was set aside, but the signature is of the sound one alone.
+// F5700: the record looks like one that was set aside, but the signature is of the sound one alone.
 func TestAPrivateRecordSpoilsNoSignedDSRecords(t *testing.T) {
 	signed := testzone.Sign(testzone.Edit(testzone.New(0), "add bank.test. NS ns.example.", "add bank.test. DS 1 13 2 "+strings.Repeat("11", 32)), 1)
 	s := testzone.Edit(signed, `add bank.test. TYPE65323 \# 5 00010d02ff`)

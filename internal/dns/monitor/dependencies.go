@@ -16,7 +16,7 @@ import (
 // in the zone. For a name, that is:
 //
 //   - its records, or only its addresses and its CNAME if it is a name server;
-//   - the NS, DS and DNAME records at it and above it, but of the apex only a DNAME;
+//   - the NS, DS and DNAME records at it and above it, with DS records that are set aside, but of the apex only a DNAME;
 //   - which of those names have an SOA record, since the highest is the apex;
 //   - the wildcards above it, if it has no records and is not delegated, and whether
 //     each name on the way up to such a wildcard exists, since that would hide it;
@@ -307,7 +307,7 @@ func (b *dependencies) visit(q question, watched snapshot.Name) {
 	delegated, rewritten := false, false
 	for i, owner := range slices.Backward(path) {
 		if i < len(path)-1 {
-			take(owner, dns.TypeNS, dns.TypeDS)
+			take(owner, dns.TypeNS, dns.TypeDS, zone.TypeAsideDS)
 			delegated = b.askServers(owner) || delegated
 		}
 		if i == 0 {

@@ -134,3 +134,19 @@ func playEarlySignature(t *testing.T, withheld bool) {
 		t.Error(got)
 	}
 }
+
+// F5700: resolvers may be given that record as a DS record.
+func TestADSRecordThatIsSetAsideIsWatched(t *testing.T) {
+	for _, light := range []bool{false, true} {
+		log, got := testlog.New(network), ""
+		log.Publish("add . SOA a. b. 1 1 1 1 1", "add bank. NS ns.host.", "add host. NS ns.example.", "add host. "+ds)
+		m := monitorOf(log.Serve(t), nil, light, "\x04bank\x00")
+		testnet.Must(0, m.Pass(t.Context()))
+		m.Report = func(e Event) { got += e.String() }
+		log.Publish(`add host. TYPE65323 \# 5 00010d02ff`)
+		testnet.Must(0, m.Pass(t.Context()))
+		if !strings.Contains(got, "host. changed") {
+			t.Errorf("light is %v: %s", light, got)
+		}
+	}
+}

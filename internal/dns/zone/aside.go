@@ -108,8 +108,8 @@ func (v view) asSigned(name snapshot.Name, records []snapshot.Record) []snapshot
 	})
 }
 
-// HasAsideDS reports whether a name has a record of the type under which DS records are set aside.
-func HasAsideDS(records []snapshot.Record) bool { return has(records, dns.TypeDS+asideBy) }
+// TypeAsideDS is the type under which DS records are set aside.
+const TypeAsideDS = dns.TypeDS + asideBy
 
 // UnfitDS returns the DS records that have been set aside at a name. It returns none if a signature is true without them.
 func (keys ApexKeys) UnfitDS(apex, name snapshot.Name, records []snapshot.Record) []snapshot.Record {
