@@ -405,7 +405,7 @@ func TestALogClosesOnlyWithConsentByHand(t *testing.T) {
 
 	t.Log("they approve a date, and then take it back")
 	command := closeAt(30*24*time.Hour, "--replace")
-	id = strings.TrimSpace(n.halden(command...))
+	id = n.untilProposed(func() []string { return command })
 	n.await(id, command...)
 	n.refused("add --close-the-log", "roster", "approve", id, n.as("w0"), n.server())
 	agree := func(id string, names ...string) {

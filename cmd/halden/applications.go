@@ -193,17 +193,11 @@ Contacts come from the witnesses' applications.`,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a list in JSON")
 	return viewing(cmd, func(_ context.Context, _ *writeapi.Client, v registrar.View, _ []string) error {
-		all, listed := v.Patients(), len(v.InOffice.Witnesses)
+		all := v.Patients()
 		if at := v.InOffice.ClosesAt(); !at.IsZero() {
 			cmd.PrintErrf("The log closes at %s.\n", at.Format(time.RFC3339))
-			listed--
 		}
-		healthy := listed
-		for _, p := range all {
-			if !p.Proposed {
-				healthy--
-			}
-		}
+		healthy, listed := v.Healthy()
 		cmd.PrintErrf("%d of %d witnesses are healthy, and the log needs %d.\n", healthy, listed, v.InOffice.Threshold)
 		return writeRows(cmd.OutOrStdout(), *asJSON, all, "name\tcountry\twhy\torganisation\thoster\tcontact", func(p registrar.Patient) []string {
 			why := p.Why

@@ -61,6 +61,10 @@ unless the closing is only proposed: --cancel then withdraws it.`,
 		if err != nil {
 			return err
 		}
+		err = v.CheckClosing(next)
+		if err != nil {
+			return err
+		}
 		return proposeNext(cmd, replicas, v, next, *replace)
 	}))
 }

@@ -6,6 +6,8 @@
 
 **Cause.** A closing is a line in the roster that never signs. It raises the threshold from five to six, and `roster close` counts listed witnesses, not running ones. The heirs of the history count that line as a witness that keeps everything.
 
-**Still open.** No fix has been tried. `roster close` could refuse unless one more than the threshold are healthy, and the heirs could leave the closing line out.
+**Fix.** The closing line no longer counts among those who must fetch the history. `roster close` refuses unless one more than the threshold are healthy, and says to bring the others back or to drop them.
 
-**Tests.** The stories `a-closing-that-70-percent-approve-never-comes` and `a-closing-never-comes-if-most-witnesses-keep-less`.
+**Cost.** A closing cannot be proposed while witnesses are briefly away. If one goes after the proposal, the handover waits for it as any other does, and `halden status` says so.
+
+**Tests.** `TestAHandoverDoesNotWaitForTheClosingLineToFetchTheHistory` and `TestAClosingIsRefusedUnlessItCouldTakeOffice`. Both stories are right.

@@ -6,6 +6,8 @@
 
 **Cause.** The replicas introduce themselves to newcomers only while fewer than a threshold of the next roster are ready, and otherwise seek only the witnesses in office.
 
-**Open, and not shown in CI.** No fix has been tried. The replicas could seek the unheard of the proposed roster too, and a listed witness that hears no replica should say so.
+**Fix.** A replica also asks to be introduced while it has not heard some newcomer.
 
-**Test.** The story `a-proposed-witness-never-learns-of-new-replicas`, by hand, since it takes nearly three minutes.
+**Cost.** While a proposed newcomer is down, one packet between replicas every 10 s, and one to each other newcomer.
+
+**Test.** `TestANewcomerIsIntroducedToAReplicaThatItDoesNotKnow`. The story is right.

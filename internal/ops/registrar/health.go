@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -71,4 +72,30 @@ func (v View) Patients() []Patient {
 		all = append(all, p)
 	}
 	return all
+}
+
+// Healthy returns how many of the witnesses in office the leader expects to sign, and how many there are.
+func (v View) Healthy() (healthy, listed int) {
+	for _, w := range v.InOffice.Witnesses {
+		if !succession.IsClosing(w.Name) {
+			listed++
+		}
+	}
+	healthy = listed
+	for _, p := range v.Patients() {
+		if !p.Proposed {
+			healthy--
+		}
+	}
+	return healthy, listed
+}
+
+// CheckClosing returns an error if a closing roster could not take office, since it needs one more signature than the present one.
+func (v View) CheckClosing(next *cosign.Roster) error {
+	healthy, listed := v.Healthy()
+	if next.Threshold <= v.InOffice.Threshold || healthy >= next.Threshold {
+		return nil
+	}
+	return fmt.Errorf(`a closing roster needs %d signatures, and only %d of the %d witnesses are healthy: see "halden roster health", and first bring the others back, or drop them with "halden roster admit --remove"`,
+		next.Threshold, healthy, listed)
 }

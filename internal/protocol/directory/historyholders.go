@@ -24,8 +24,8 @@ func (c *Client) SetHistory(wholeTo uint64, keepsAll, thinned bool) {
 // takes office. A quarter may lie. So over a quarter must have it, or else all that may keep it: those not yet heard too.
 // Where witnesses have thinned, it is enough that their shares are whole.
 func (s *Server) HistoryHolders(roster *cosign.Roster, upTo uint64) (have, needed int) {
-	for i := range roster.Witnesses {
-		switch e := s.byPeer[core.Witness(roster, i)]; {
+	for _, p := range witnessesOf(roster) {
+		switch e := s.byPeer[p]; {
 		case e == nil || e.heard.IsZero():
 			needed++
 		case e.keepsAll:
@@ -45,12 +45,21 @@ func (s *Server) HistoryHolders(roster *cosign.Roster, upTo uint64) (have, neede
 	return have, needed
 }
 
+// witnessesOf lists a roster without the line that closes the log, behind which no witness runs.
+func witnessesOf(roster *cosign.Roster) (all []core.Peer) {
+	for _, w := range roster.Witnesses {
+		if cosign.ClosingTime(w.Name).IsZero() {
+			all = append(all, core.Peer(w.Name))
+		}
+	}
+	return all
+}
+
 // sharesAreWhole reports whether some witness of next has thinned, and each class of statements is with over half of those that should have it.
 // They go by the roster in office, which is the only one that they know. A class that only retiring witnesses keep is with nobody.
 func (s *Server) sharesAreWhole(next *cosign.Roster, upTo uint64) bool {
 	var entries []*Entry
-	for i := range next.Witnesses {
-		peer := core.Witness(next, i)
+	for _, peer := range witnessesOf(next) {
 		entries = append(entries, cmp.Or(s.byPeer[peer], &Entry{Peer: peer}))
 	}
 	if !slices.ContainsFunc(entries, func(e *Entry) bool { return e.shareTo > 0 }) {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"testing"
 
 	"halden.example/halden/cosign"
@@ -32,6 +33,19 @@ func TestWhenAHandoverWaitsForWitnessesToFetchTheHistory(t *testing.T) {
 		if have, needed := s.HistoryHolders(n.Roster, 9950); have < needed != waits {
 			t.Errorf("of %s, %d have it, and %d must", roster, have, needed)
 		}
+	}
+}
+
+// F5019: it counted as a witness that keeps everything, and has yet to be heard.
+func TestAHandoverDoesNotWaitForTheClosingLineToFetchTheHistory(t *testing.T) {
+	n := newNetwork(8, "somewhere")
+	s := n.servers[0]
+	for i, e := range s.entries {
+		s.Receive(e.Peer, &wire.Hello{Contact: e.Contact, Boot: e.boot + 1, KeepsAll: i < 2, WholeTo: 10000})
+	}
+	next := &cosign.Roster{Witnesses: append(slices.Clone(n.Roster.Witnesses), cosign.Witness{Name: cosign.ClosingName(n.Now())})}
+	if have, needed := s.HistoryHolders(next, 9950); have < needed {
+		t.Errorf("%d have it, and %d must", have, needed)
 	}
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"halden.example/halden/internal/protocol/core"
@@ -28,10 +29,18 @@ func (s *Server) seekNewcomers() {
 		s.seekAt = now.Add(introduceEvery)
 	case !now.Before(s.seekAt):
 		s.seekAt = now.Add(introduceEvery)
-		if len(s.replicas) > 0 && s.Ready(s.next) < s.next.Threshold {
+		if len(s.replicas) > 0 && (s.Ready(s.next) < s.next.Threshold || s.lacksNewcomer(now)) {
 			s.env.Net.Send(new(wire.Rally), s.replicas...)
 		}
 	}
+}
+
+// lacksNewcomer reports whether one has not been heard. Once the replicas that it knows are gone, nobody could reach it.
+func (s *Server) lacksNewcomer(now time.Time) bool {
+	return slices.ContainsFunc(witnessesOf(s.next), func(p core.Peer) bool {
+		e := s.byPeer[p]
+		return e.Index < 0 && !e.heardLately(now)
+	})
 }
 
 func (s *Server) introduce(replica core.Peer) {

@@ -8,6 +8,7 @@ import (
 	"halden.example/halden/cosign"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/wire"
+	"halden.example/halden/lab/fakebls"
 )
 
 // startUnaware starts a witness whose configuration lacks the second replica.
@@ -41,6 +42,26 @@ func TestWitnessesThatDoNotKnowAReplicaAreIntroduced(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// F5022: a threshold of the proposed roster are ready without it.
+func TestANewcomerIsIntroducedToAReplicaThatItDoesNotKnow(t *testing.T) {
+	n := newNetwork(8, "somewhere")
+	next := fakebls.NewNetwork(9, 5)
+	for _, s := range n.servers {
+		s.SetRoster(n.Roster, next.Roster)
+	}
+	n.Start("w8", nil, func(env core.Env) core.Machine {
+		return machine{NewClient(env, Config{Roster: n.Roster, Replicas: replicas[:1], Address: "w8:1", TransportKey: next.TransportKeys[8]})}
+	})
+	n.Run(5 * time.Second)
+	if ready := n.servers[1].Ready(next.Roster); ready < next.Roster.Threshold {
+		t.Fatalf("only %d are ready", ready)
+	}
+	n.Run(2 * introduceEvery)
+	if n.servers[1].AddressOf("w8") == "" {
+		t.Error("the second replica has not heard it")
 	}
 }
 
