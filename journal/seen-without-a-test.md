@@ -8,7 +8,6 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 
 | | what goes wrong | its story |
 | --- | --- | --- |
-| [F5022](bugs/F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | `a-proposed-witness-never-learns-of-new-replicas` |
 
 ## With no test
 

@@ -16,7 +16,7 @@ They left that page because only someone who changes a constant needs them.
 | the lodging's `panelSize` | 400, of whom 264 must keep a draft | 4.75 standard deviations over the 220 who may lie or be missed by a claim, and 36 under the 300 who are able |
 | the lodging's `askEvery` | 60 ms | three asks within 120 ms reach 99 in 100 on the worst paths |
 | `usualHeadStart`, `timing.SlowPaths` | 200, 550 ms | what `lead` leaves after a segment's `Detour`, and over an ordinary lodging; over a healthy round with its holders, and known by the last cut |
-| the holders | 80 of a panel of 200, or any 501 | liars are 80 of the panel less than once in a million. The 542 nearest are asked too if they are 25 ms nearer, and only while the statement is under 550 ms old, so the sum has only the panel |
+| the holders | 80 of a panel of 200, or any 501 | liars are 80 of the panel less than once in a million. The nearest are asked too if 511 are 25 ms nearer, until 542 of them are likely to answer. On slow paths only the panel is, and twice at once |
 | the edge | the 160 before the 1,400th nearest, and 40 after | they are asked directly, since a healthy round ends with them |
 | `couriersAfter` | 400 ms | if no new keeper or piece has come for so long, witnesses that have answered ask those who are silent. While answers come, that would only add to an overload |
 | `fullAfter` | 1 s | over the round trip of any able witness |

@@ -13,3 +13,5 @@ And with four keepalives lost in a row, the leader knew of nobody to give way to
 
 **Open, and not shown in CI.** A model that judged the checks played 400 seeds of that story at ec06fc22: the median was 1.4 s, the p99 2.5, and one took 3.3. With processes on full cores, one round of ten took 3.5 s, where 2b0540e1 had two of nine over 14.
 Probably the count of lost answers moves only when an answer gets through. That was read, and not traced.
+
+Another 400 seeds after 0.9.0 had none over 2.7 s: the worst was 1.5 s in a busy zone, and 2.7 with a standby down. Nothing was changed for it, and real processes were not played again.

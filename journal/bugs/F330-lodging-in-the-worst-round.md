@@ -41,7 +41,9 @@ of the former at cb358474, and 3,056, 2,983, 2,991 and 2,964 with seats. The for
 **Since [a silent leader is given up sooner](../a-successor-finishes-the-work.md),** none of 19 runs is late. They have 16 moments of death or turns of the paths, and three seeds.
 The worst is a death just before the certificate, which took 2,945 ms. `failover-late-after-an-early-turn` takes 2,239, and must now pass. The margin is thin, and no sum rules a late tick out.
 
-**Still open.** It came back once certificates [waited for their holders](F5003-a-served-certificate-is-lost.md) again. `a-replica-away-in-the-worst-round` has two late ticks of 15, the worst of 3,213 ms.
-`failover-after-an-early-turn` takes 3,447 ms, and `failover-late-after-an-early-turn` 3,192. All three are expected to fail.
-So is the case of `TestBugDetoursMakeTicksLate` in which packets are passed on: one tick of 12 takes 3.1 s.
-So is `TestBugChunksOverfillThePacedLink` with 2,000 witnesses, whose first tick takes 3.0 to 3.15 s.
+It came back once certificates [waited for their holders](F5003-a-served-certificate-is-lost.md) again, with ticks of 3,192 to 3,447 ms.
+
+**Since [the leader and its successor expect slow paths sooner](../the-hold-the-successor-and-the-handover.md#a-successor-on-slow-paths),** `failover-after-an-early-turn` takes 2,557 ms and `failover-late-after-an-early-turn` 2,813. `TestBugDetoursMakeTicksLate` is on time too.
+The first passes only because its lodging now ends before the leader dies. If it does not, the successor lodges again, and the tick takes 3.4 s.
+
+**Still open.** `a-replica-away-in-the-worst-round` has a late tick of up to 3.3 s, and is expected to fail. So is `TestBugChunksOverfillThePacedLink` with 2,000 witnesses, whose first tick takes 3.0 to 3.15 s.

@@ -4,6 +4,13 @@
 
 **How it shows.** In [one run](../the-target-on-separate-machines.md), 8 ticks of 90 were late around a change of the roster, and took up to 4.9 s. In [the two latest](../release-0-8-on-separate-machines.md#the-target) none was late, but three ticks took up to 2.1 and 2.6 s. So their p99 missed its aim of 1 s.
 
-**Cause.** Not known. Changes miss one or two statements. The simulator shows nothing of it.
+**Cause.** A roster that drops a witness shifts the stream's groups, so every witness looks up some 70 addresses. The leader answered a third of those, claimed, wrote the orders and began its tree anew, all at once. Its thread was full, and only the tick's own asks yielded.
+The simulator had shown nothing, since its handover replaces the last witness. With the middle one dropped and nodes twice as slow, four ticks took 1.3 to 1.5 s.
 
-**Open, and not shown in CI.** It needs separate machines.
+**Fix.** [The leader keeps its tree, and other work yields while it is behind](../the-hold-the-successor-and-the-handover.md#the-handover). The worst of those ticks now takes 609 ms.
+
+**Cost.** While the leader is behind, a lookup takes a second try, and an order up to three times as long.
+
+**Test.** `TestALeaderKeepsItsTreeAcrossAHandover`.
+
+**Open, and not shown in CI,** until runs on separate machines have shown the same. A leader with half of its time stolen has not been played there since.

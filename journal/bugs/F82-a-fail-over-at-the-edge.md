@@ -14,4 +14,5 @@ does nothing for a later death, and has every new leader send four times the ask
 
 **Fix.** [A certificate is served before it is held](../serving-before-the-hold.md), which takes 800 ms off such a tick. With six seeds the worst takes 2,700 to 2,981 ms. A second fault in the same round is [F330](F330-lodging-in-the-worst-round.md).
 
-**Still open.** That fix lost certificates ([F5003](F5003-a-served-certificate-is-lost.md)), and has been taken out. `failover-at-the-edge` has three late ticks of nine, the worst of 3,404 ms, and is expected to fail.
+**Still open.** That fix lost certificates ([F5003](F5003-a-served-certificate-is-lost.md)), and has been taken out. `failover-at-the-edge` then had three late ticks of nine, the worst of 3,404 ms.
+Since [a successor knows that the paths are slow](../the-hold-the-successor-and-the-handover.md#a-successor-on-slow-paths) it has one, of 3,039, and is still expected to fail.

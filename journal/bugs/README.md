@@ -952,10 +952,10 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5016](F5016-a-change-during-a-closing-lowered-the-threshold.md) | a change during a closing lowered the threshold for good | fixed |
 | [F5017](F5017-admit-all-brought-a-dropped-witness-back.md) | `admit --all` brought a dropped witness back | fixed |
 | [F5018](F5018-a-witness-approved-after-an-objection.md) | a witness approved after its operator had objected | fixed |
-| [F5019](F5019-an-approved-closing-never-comes.md) | an approved closing never comes, if only 70% run or most use `[keep]` | **open** |
+| [F5019](F5019-an-approved-closing-never-comes.md) | an approved closing never comes, if only 70% run or most use `[keep]` | fixed |
 | [F5020](F5020-one-applicant-made-admit-all-fail.md) | one applicant with new keys made `admit --all` fail | fixed |
 | [F5021](F5021-a-review-did-not-end-a-suspension.md) | a review did not end the suspension of consent | fixed |
-| [F5022](F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | **open** |
+| [F5022](F5022-a-proposed-witness-never-learns-of-new-replicas.md) | a proposed witness never learns of new replicas | fixed |
 | [F5023](F5023-a-domain-named-as-a-hash-planted-a-denial.md) | the root's key answered for a signed domain behind the guard | fixed |
 | [F5024](F5024-a-light-resolver-passed-on-a-false-chain.md) | the registry's key answered for a signed domain behind a light resolver | fixed |
 | [F5025](F5025-a-neighbours-key-denied-the-zone.md) | the root's wildcard answered for an unsigned guarded zone | fixed |
@@ -1016,7 +1016,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5082](F5082-one-slow-transfer-delayed-every-stand-in.md) | one slow transfer delayed every later stand-in | **open** in part |
 | [F5083](F5083-a-batch-that-moved-many-names-stalled-the-leader.md) | a batch that moved many names stalled the leader | fixed |
 | [F5084](F5084-a-version-without-room-stops-the-log.md) | a version for which no replica has room is published, and then the log stops | fixed |
-| [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | **open** |
+| [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | fixed |
 | [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | fixed |
 | [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |
 | [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | fixed |

@@ -12,7 +12,6 @@ import (
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/protocol/witness/payload"
 	"halden.example/halden/internal/store/disk"
-	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testnet"
 	"halden.example/halden/lab/fakebls"
 	"halden.example/halden/lab/report"
@@ -27,9 +26,6 @@ func TestBugDetoursMakeTicksLate(t *testing.T) {
 	t.Parallel()
 	for name, passedOn := range map[string]bool{"control, dropped": false, "passed on": true} {
 		t.Run(name, func(t *testing.T) {
-			if passedOn && knownbug.Open(t, "F330", `^12 of 12 ticks were covered, and [1-3] were late, the worst at 3[0-4]\d\d ms$`) {
-				return
-			}
 			t.Parallel()
 			s := testnet.Must(scenario.Parse([]byte(`{"name": "detours", "seed": 1, "witnesses": 2000, "threshold": 1400, "authorities": 3,
 				"duration_s": 12, "interval_ms": 1000,

@@ -6,7 +6,7 @@
 //	standby.go    it follows the leader's plans, which package standby keeps, and journal.go reads back at the start
 //	candidacy.go  it stands when package election says so, to which fitness.go says how well it could lead
 //	claiming.go   it finds out what earlier leaders have done, and package canvass asks for it; unheld.go is for certificates that only a witness has shown
-//	leader.go     it leads until package election says otherwise, and package followers keeps the standbys in step
+//	leader.go     it leads until package election says otherwise, to which headway.go says what is overdue, and package followers keeps the standbys in step
 //
 // A change waits in an open request, in the present leader's queue, or in a draft. The queue ends with its leader, and the only yes is a receipt:
 //
@@ -14,7 +14,7 @@
 //	admission.go  the leader's gate takes it while package senders finds its request open, or refusals.go remembers why not; reservation.go gets a whole zone in
 //	date.go       the gate waits while the date is in doubt
 //	ahead.go      it is sent to the witnesses, at the pace of allowance.go, unless riders.go finds room beside its statement
-//	issue.go      it is drafted and lodged; early.go makes time for that before the tick
+//	issue.go      it is drafted and lodged; early.go makes time for that before the tick, and answertime.go notes how long it takes
 //	publish.go    the statement is stamped and signed, package holders has its certificate stored, and release.go says when that is served
 //	chain.go      every replica puts that in its ledger, and package receipts remembers the change's key
 //
@@ -154,6 +154,7 @@ type Replica struct {
 	wasLed      bool // as of the last step
 	parsed      parsedOrders
 	underway    *underway.Work
+	answerTime  answerTime
 	journal     *journal.Journal
 	sleepsUntil time.Time // what [Replica.Wake] last returned
 	election    *election.Elector
@@ -509,6 +510,7 @@ func (r *Replica) chores() {
 	if r.leading != nil {
 		r.leading.admission.senders.Forget(r.now, r.leading.admission.gate.Has)
 		r.tendOffers()
+		r.watchOffer()
 		r.tendPause()
 	}
 	r.peers.Alert, r.peers.Begun = r.election.IsStuck(), !r.standby.Plan.Ballot.IsOld()

@@ -37,7 +37,7 @@ func (r *Replica) electionView() election.View {
 	if g := r.leading; g != nil {
 		v.Lead = election.Lead{
 			Term: g.term, Answers: &g.followers.Answers, Refused: g.refused, HasStalled: g.followers.HasStalled(r.now), BusyUntil: g.followers.BusyUntil,
-			HandingOver: r.handingOver(), SafeOrders: g.orderBook.IsSafe(), OrdersWaited: g.orderBook.Waited(r.now),
+			PlanSentAt: g.followers.AwaitedAt, HandingOver: r.handingOver(), SafeOrders: g.orderBook.IsSafe(), OrdersWaited: g.orderBook.Waited(r.now),
 		}
 	}
 	return v
@@ -65,7 +65,7 @@ func (r *Replica) considerResigning() {
 		Drafted: len(r.pending) > 0, Stamped: len(r.pending) > 0 && !r.pending[0].restampAt.IsZero(),
 	}
 	if g := r.leading; g != nil {
-		own.PlanSentAt = g.followers.AwaitedAt
+		own.IsOverdue = r.workIsOverdue()
 		own.SignedAt = g.signed
 		own.LacksHolders = r.lacksHolders()
 	}

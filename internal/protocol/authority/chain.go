@@ -38,6 +38,8 @@ type pendingStatement struct {
 	prints []intake.Print // of its changes; nil until they are known, and empty if it has none
 	tip    *ledger.Tip    // the log and the snapshot after it
 	since  time.Time      // when it joined the chain, or its tick if that is later
+	// unlodgedAt is when a standby learned of it, until it learns that it is lodged; or zero.
+	unlodgedAt time.Time
 	attempt
 }
 
@@ -149,6 +151,9 @@ func (r *Replica) addPending(p wire.Planned) bool {
 		return false
 	}
 	l := &pendingStatement{Planned: p, Number: tip.Number, tip: tip, since: r.now.Add(r.untilTick(p.Tick))}
+	if l.Number > r.standby.Plan.Lodged {
+		l.unlodgedAt = r.now
+	}
 	if changes, ok := r.backlog.At(slices.Concat(p.Batch, p.Inline)); ok && len(changes) > 0 && r.standby.Plan.Feed == r.backlog.Feed {
 		r.noteDrafted(l, changes)
 	}

@@ -133,7 +133,7 @@ func (r *Replica) askWitnesses(c *claiming) {
 	if r.leading != nil && r.stalledFor() < timing.Overdue && c.Roster == r.leading.term.Roster {
 		priority = pacer.Change // the ticks go on, and come first
 	}
-	c.AskWitnesses(r.now, priority, r.head.Number, r.standby.Plan.Edition.Rank)
+	c.AskWitnesses(r.now, priority, r.answerTime.leastGap(), r.head.Number, r.standby.Plan.Edition.Rank)
 	if c.CouriersAreDue(r.now) && r.election.StandsStill() { // none go while another replica publishes
 		c.SendCouriers(r.now)
 	}
@@ -200,11 +200,21 @@ func (r *Replica) resolve(c *claiming) *paxos.Findings {
 			silent, trip = true, max(trip, n.Trip*time.Duration(rank(g != nil))) // a renewal holds up no tick
 		}
 	}
-	if waited := r.now.Sub(c.doneAt); silent && (waited < canvass.ReplicasFor+trip || f.Edition.Ballot.IsOld()) ||
-		g != nil && g.term.Lodging() && g.term.Waited() < timing.Overdue && !r.election.LacksSet() && waited < calmFor {
+	waited := r.now.Sub(c.doneAt)
+	if silent && (waited < canvass.ReplicasFor+trip || f.Edition.Ballot.IsOld()) || g != nil && r.awaitsLodging(waited) {
 		return nil
 	}
 	return f
+}
+
+// awaitsLodging reports whether a renewal that has been done for so long still waits for the old ballot's lodging.
+// On slow paths one is always under way, so the best moment is when one has ended and the next has just begun.
+func (r *Replica) awaitsLodging(waited time.Duration) bool {
+	t, slow := r.leading.term, min(r.answerTime.ifSlow(), longestLodging)
+	if !t.Lodging() || t.Waited() < slow/8 || r.election.LacksSet() {
+		return false
+	}
+	return t.Waited() < timing.Overdue+slow && waited < calmFor+slow
 }
 
 // coversKnown reports whether the findings lead to the newest statement that is known to be certified.

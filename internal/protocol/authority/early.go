@@ -20,6 +20,9 @@ const (
 	lookAgain = 10 * time.Millisecond
 	// spareHeadStart is for a lodging that is slower than the last, or that a successor must repeat.
 	spareHeadStart = 80 * time.Millisecond
+	// resentWithin is for how long after a fail-over clients send again what they gave the dead leader. They do so after a
+	// quarter of a second. So a statement that is made sooner than that before its tick would lack changes that were in time.
+	resentWithin = 500 * time.Millisecond
 )
 
 // issueEarly makes the statement of the next tick, which is so far off, if it is time for that.
@@ -36,6 +39,9 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 		spare := spareHeadStart * min(r.config.Interval, time.Second) / time.Second // or between quick ticks no change would be in time
 		headStart = min(takes+max(spare, lookAgain), lead-lookAgain)                // after the last cut
 	}
+	if !slow && r.top().Number == g.inherited && r.now.Sub(g.opensAt) < resentWithin {
+		headStart = min(headStart, usualHeadStart)
+	}
 	headStart = min(headStart, r.config.Interval/2)
 	switch {
 	case left > headStart:
@@ -43,6 +49,9 @@ func (r *Replica) issueEarly(tick int64, left time.Duration) {
 	case r.awaitsSegment(slow):
 		r.due(r.now.Add(lookAgain))
 	default:
+		if r.pathsAreSlow() {
+			g.term.ExpectSlow()
+		}
 		r.issue(tick)
 	}
 }

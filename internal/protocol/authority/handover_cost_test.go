@@ -138,3 +138,29 @@ func TestALeaderThatClaimsAgainBeforeItsHandoverIsLodgedPutsNoChangeAfterIt(t *t
 func (n *network) awaitVersion8() {
 	n.await(20*time.Second, "version 8", func() bool { return n.leader().Status().Version >= 8 })
 }
+
+// F5533: it asked everyone itself for two statements, beside its claim and its orders.
+func TestALeaderKeepsItsTreeAcrossAHandover(t *testing.T) {
+	long(t)
+	n := newNetwork(t, 3, withRealKeys, func(n *network) { n.keys = testnet.New(110, 77) })
+	n.await(20*time.Second, "a delivery", func() bool { return n.leader().View().Counters.Deliveries > 1 })
+	next := n.proposeWithoutTheFirst()
+	for i := range 77 {
+		n.sendApproval(i, next)
+	}
+	n.await(20*time.Second, "the handover", n.hasHandedOver)
+	asks := 0
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Lodge, *wire.Proposal:
+			if from.IsReplica() {
+				asks++
+			}
+		}
+		return false
+	}
+	n.publishes(2, 3*time.Second)
+	if asks > 110 {
+		t.Errorf("the leader has asked %d times itself for two statements", asks)
+	}
+}

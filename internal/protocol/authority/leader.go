@@ -30,10 +30,11 @@ type leader struct {
 	followers *followers.Followers
 	issuer
 	stampPace
-	admission admission
-	orderBook *orderbook.Book
-	verdicts  verdicts
-	sender    *stream.Sender // see [Replica.sender]
+	offerWatch offerWatch
+	admission  admission
+	orderBook  *orderbook.Book
+	verdicts   verdicts
+	sender     *stream.Sender // see [Replica.sender]
 }
 
 // takeOver begins the term that a claim has won.
@@ -53,7 +54,7 @@ func (r *Replica) takeOver(c *claiming, f *paxos.Findings) {
 	if own := r.afterTheft(f.Orders); own != f.Orders {
 		f.Orders, f.OwnOrders = own, false
 	}
-	var lastTook time.Duration
+	lastTook := r.answerTime.ifSlow()
 	if g != nil {
 		lastTook = g.term.Takes()
 	}
@@ -111,6 +112,7 @@ func (r *Replica) beginLeading(term *paxos.Term, f *paxos.Findings, leftovers *w
 			l.Certificate = nil
 			r.counters.Adopted++
 		}
+		l.unlodgedAt = time.Time{}
 		l.Batch = nil
 		l.Inline = nil
 		l.attempt = (attempt{certificate: l.certificate})
@@ -188,6 +190,7 @@ func (r *Replica) lead() {
 	g.term.Relays = r.relays()
 	r.underway.TendSecret(g.term, r.replicas())
 	r.tendAdmission()
+	g.orderBook.Writer.LeastGap = r.answerTime.leastGap()
 	g.orderBook.Tend()
 	r.keepTime()
 	g.followers.SendFeed(g.dirty)
@@ -216,6 +219,7 @@ func (r *Replica) noteLodged(number uint64, took time.Duration) {
 	if l := r.pendingAt(number); l != nil {
 		l.lodgingTook = took
 	}
+	r.answerTime = answerTime(took)
 	r.leading.dirty = r.leading.dirty || len(r.others) > 0
 }
 

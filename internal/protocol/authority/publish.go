@@ -92,9 +92,12 @@ func (r *Replica) collect() {
 			}
 			l.restampAt, l.stamping = r.now.Add(timing.Restamp-wall.Sub(l.stamping).Abs()), time.Time{}
 			id := wire.RoundOf(&proposal.Stamp)
-			if resumed != nil && resumed.Round == id {
+			switch {
+			case resumed != nil && r.answerTime.ifSlow() > 0:
+				r.root.CollectAfter(proposal, r.answerTime.ifSlow()) // the relays are as far away as anyone
+			case resumed != nil && resumed.Round == id:
 				r.root.Resume(proposal, &resumed.Tree)
-			} else {
+			default:
 				r.root.CollectAfter(proposal, waited)
 			}
 			r.tellUnderway(&wire.Underway{Round: id})

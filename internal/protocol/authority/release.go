@@ -25,11 +25,17 @@ func (r *Replica) mayServe(l *pendingStatement) bool {
 
 // nextToAsk returns the witnesses whom it is time to ask to hold a certificate, if any.
 func (r *Replica) nextToAsk(h *holders.Holding) []core.Peer {
-	// A statement that is slow already has no room for more than the panel.
-	panelOnly := r.stalledFor() >= timing.SlowPaths
-	ask, next := holders.Asker{Now: r.now, Roster: r.head.Roster, Rand: r.env.Rand, Pacer: r.pacer, Root: r.root, PanelOnly: panelOnly}.Next(h)
+	asker := holders.Asker{Now: r.now, Roster: r.head.Roster, Rand: r.env.Rand, Pacer: r.pacer, Root: r.root, LeastGap: r.answerTime.leastGap()}
+	asker.Slow = r.stalledFor() >= timing.SlowPaths && !r.isLateByFailOver()
+	ask, next := asker.Next(h)
 	r.due(next)
 	return ask
+}
+
+// isLateByFailOver reports whether the next statement is a successor's first, on paths that are quick.
+func (r *Replica) isLateByFailOver() bool {
+	g := r.leading
+	return g != nil && r.head.Number <= g.inherited && g.term.Takes() < timing.SlowPaths
 }
 
 // askToHold sends l's certificate, behind the earlier ones that are not held either.

@@ -206,6 +206,7 @@ func (r *Replica) switchToPlan(p *wire.Plan) {
 	}
 	r.backlog.Skip(p.Oldest)
 	r.matchChain()
+	r.timeLodgings()
 }
 
 // tellLeader says how far the replica follows.

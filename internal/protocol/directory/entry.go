@@ -93,6 +93,9 @@ func (e *Entry) Reachable(now time.Time) bool {
 	return e.Missed < 2 && (e.heardLately(now) || e.Contact.Address != "" && now.Sub(e.answered) < forgottenAfter)
 }
 
+// MayRun reports whether the witness is reachable, or has lately said hello although it answers no round.
+func (e *Entry) MayRun(now time.Time) bool { return e.Reachable(now) || e.heardLately(now) }
+
 // Expected reports whether the witness is likely to sign the next statement.
 func (e *Entry) Expected(now time.Time) bool { return e.able && e.Reachable(now) }
 

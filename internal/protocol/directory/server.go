@@ -132,6 +132,17 @@ func (s *Server) Reachable() (n int) {
 	return n
 }
 
+// Willing counts the witnesses whose recent hellos say that they could sign, whether or not they have answered this replica's rounds.
+func (s *Server) Willing() (n int) {
+	now := s.env.Clock.Now()
+	for _, e := range s.entries {
+		if e.able && e.heardLately(now) {
+			n++
+		}
+	}
+	return n
+}
+
 // Greeted reports whether a threshold of witnesses have lately said hello to this replica, and hear it too.
 func (s *Server) Greeted() bool {
 	now, n := s.env.Clock.Now(), 0
@@ -170,6 +181,9 @@ func (s *Server) Receive(from core.Peer, m wire.Message) bool {
 			s.onKeyless(e, m)
 		}
 	case *wire.Where:
+		if s.leading && s.pacer.IsBehind() && len(s.replicas) > 0 {
+			break // the witness asks the next replica, which has no tick to keep
+		}
 		if reply := s.contacts(m, func(e *Entry) *wire.Contact { return &e.Contact }); len(reply.Contacts) > 0 {
 			s.pacer.Send(reply, from)
 		}

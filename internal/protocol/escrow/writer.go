@@ -19,6 +19,8 @@ const (
 	askEvery, refreshEvery = 400 * time.Millisecond, time.Minute
 	// askPerSecond spreads the witnesses' fetching and syncing, so that no tick waits for it.
 	askPerSecond = 1500
+	// whileBehind divides that while the leader is behind with its reading. A flood can bring that about, so the asks go on.
+	whileBehind = 3
 	// A proposed roster is too large to send to all. It is kept by a panel, and is safe with half
 	// of that. A quarter of liars are half of the panel less than once in a million.
 	panelSize = 96
@@ -39,6 +41,8 @@ type Writer struct {
 	Config
 	// Version is that of the protocol in use. Its owner keeps it up to date.
 	Version int
+	// LeastGap is the least time between two asks of one witness. Its owner raises it while the witnesses are slow.
+	LeastGap time.Duration
 
 	roster *cosign.Roster // in office
 
@@ -254,6 +258,9 @@ func (d *Writer) Send(awaited bool) (more bool) {
 	}
 	now := d.env.Clock.Now()
 	room := 1 + int(min(now.Sub(d.askedAt), 100*time.Millisecond)*askPerSecond/time.Second)
+	if d.Pacer.IsBehind() {
+		room = 1 + room/whileBehind
+	}
 	d.askedAt = now
 	ready := d.Pacer.Ready(pacer.Change)
 	for range d.witnesses {
@@ -284,11 +291,11 @@ func (d *Writer) isDue(w *witness, now time.Time, awaited bool) bool {
 		w.boot = e.Boot()
 		w.asks = 0
 	}
-	wait := askEvery
+	wait := max(askEvery, d.LeastGap)
 	if w.serial >= d.label.Serial && (w.hasFile || !w.inPanel) && w.readmits == 0 && !w.restarted {
 		wait = refreshEvery // its loss may have gone unnoticed
 	} else if !awaited {
-		wait = min(askEvery<<min(w.asks, 10), refreshEvery)
+		wait = min(wait<<min(w.asks, 10), refreshEvery)
 	}
 	if now.Sub(w.askedAt) < wait {
 		return false

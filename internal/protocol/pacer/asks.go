@@ -27,6 +27,9 @@ func (p *Pacer) NoteBurst(messages int) {
 	}
 }
 
+// IsBehind reports whether messages wait to be read.
+func (p *Pacer) IsBehind() bool { return p.behind }
+
 // AskAt is [Pacer.ReadyAt] for a message that will be answered. ready says that the time has come.
 func (p *Pacer) AskAt(priority Priority) (at time.Time, ready bool) {
 	at = p.ReadyAt(priority)

@@ -118,6 +118,12 @@ func (s *Sender) Progress(d cosign.Digest) (arrived float64, kept int) {
 	return 0, 0
 }
 
+// IsOnItsWay reports whether the witnesses answer the offer of d, and most say that they lack some of it.
+func (s *Sender) IsOnItsWay(d cosign.Digest) bool {
+	o := s.offer(d)
+	return o != nil && len(o.answers) > 0 && o.arrived < blocksIn(d.Size) && o.enoughAt.IsZero()
+}
+
 // needless reports whether most witnesses have the batch although it has not all been
 // sent: from an earlier leader, or from their operators. The others then fetch it from them.
 func (o *offer) needless() bool {

@@ -81,6 +81,27 @@ func (r *Root) Quickest(k int) (indices []int, trip time.Duration) {
 	return indices, sweepFrom
 }
 
+// Within returns the indices of those that may answer within a round trip, nearest first, until k of them are likely to.
+// The rest have lied, sit out or have missed rounds.
+func (r *Root) Within(trip time.Duration, k int) (indices []int) {
+	now := r.env.Clock.Now()
+	for _, g := range r.groups {
+		for _, w := range g.members {
+			if k == 0 {
+				return indices
+			}
+			if w.plannedTrip > trip || !w.MayRun(now) {
+				continue
+			}
+			indices = append(indices, w.Index)
+			if w.Expected(now) && !w.distrust.holds(now) {
+				k--
+			}
+		}
+	}
+	return indices
+}
+
 func peersOf(witnesses []*witness) []core.Peer {
 	peers := make([]core.Peer, len(witnesses))
 	for i, w := range witnesses {

@@ -28,6 +28,7 @@
 //	delivery.go drafts, which take the same way before their round
 //	keys.go     what keeps a relay from making up answers to those
 //	successor.go going on where a leader has died
+//	handover.go and where the roster has changed
 //
 // The witness's side is [Member], in member.go, relay.go and drafts.go. Both sides use sum.go,
 // and both are deterministic parts of a core.Machine. testdata/ shows them at work.

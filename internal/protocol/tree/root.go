@@ -73,18 +73,22 @@ func NewRoot(env core.Env, d *directory.Server, p *pacer.Pacer) *Root {
 	return r
 }
 
-// FollowRoster starts afresh if the directory has a new roster that signs.
+// FollowRoster goes over to the directory's roster, if a new one signs: see handover.go.
 func (r *Root) FollowRoster() {
 	roster := r.directory.Roster()
 	if r.roster != nil && roster.ID() == r.roster.ID() {
 		return
 	}
-	r.roster, r.witnesses = roster, nil
-	for _, e := range r.directory.Entries() {
-		r.witnesses = append(r.witnesses, &witness{Entry: e, Index: e.Index})
-	}
+	r.roster = roster
+	groups := r.regroup(r.renumber())
 	rounds := slices.DeleteFunc(r.rounds, func(o *round) bool { return !o.done() })
-	r.Lead(r.groups != nil)
+	if groups == nil {
+		r.Lead(r.groups != nil)
+	} else {
+		r.groups = groups
+		r.finished = nil
+		r.staff(r.env.Clock.Now())
+	}
 	r.rounds = rounds
 }
 

@@ -82,7 +82,8 @@ func (c *Canvass) Summon(now time.Time) {
 }
 
 // AskWitnesses asks those whose turn has come. They leave out the statements up to published, and the orders of that rank.
-func (c *Canvass) AskWitnesses(now time.Time, priority pacer.Priority, published uint64, orders wire.Rank) {
+// No witness is asked twice within leastGap.
+func (c *Canvass) AskWitnesses(now time.Time, priority pacer.Priority, leastGap time.Duration, published uint64, orders wire.Rank) {
 	q := &c.question
 	if c.IsHandDown() {
 		panic("canvass: a hand-down asks no witness")
@@ -98,13 +99,16 @@ func (c *Canvass) AskWitnesses(now time.Time, priority pacer.Priority, published
 	}
 	q.Published = published
 	q.Orders = orders
-	c.askAt = now.Add(askClaimEvery)
+	gap := max(askClaimEvery, leastGap)
+	c.askAt = now.Add(gap)
 	m := new(*q)
 	for i, at := range c.askedAt {
-		switch due := at.Add(askClaimEvery); {
+		switch due := at.Add(gap); {
 		case c.Answered.Has(i):
 		case due.After(now):
 			c.askAt = core.Earliest(c.askAt, due)
+		case !at.IsZero() && c.config.Pacer.IsBehind() && now.Sub(due) < gap: // its answer may be waiting to be read
+			c.askAt = core.Earliest(c.askAt, now.Add(SummonEvery))
 		case !c.config.Pacer.Ready(priority):
 			c.askAt = c.config.Pacer.ReadyAt(priority)
 			c.config.Due(c.askAt)

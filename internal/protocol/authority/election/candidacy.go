@@ -227,7 +227,7 @@ func (m moment) considerRenewal() (d Decision, next time.Time) {
 		if m.hasMajority() && m.setIsOutdated() || m.setIsSilent(deafAfter+shunFor*time.Duration(min(len(m.inTouch()), 1))) && (m.goesOnWithHalf() || m.standsStill(stillFor*3/4)) {
 			d.Step = Claim
 		}
-	case t.Ballot.Sub > 0 && m.quorumTrip() >= timing.SlowPaths && len(m.inTouch()) == 1 && m.config.Directory.Greeted(): // in a set of two, nothing waits for the slow one
+	case m.waitsForOneStandby() && m.config.Directory.Greeted(): // in a set of two, nothing waits for that one
 		d.Step = Claim
 	case t.Ballot.Sub > 0 && !m.hasMajority() && t.Checked(nil).IsZero(): // the others may have a leader, until the witnesses admit this one
 	case m.Head.Number < t.Adopted || m.HandingOver || m.StalledFor > timing.Restamp: // a claim that is stuck would rule out a hand-down
@@ -236,6 +236,15 @@ func (m moment) considerRenewal() (d Decision, next time.Time) {
 		d.Step = Claim
 	}
 	return d, core.Never
+}
+
+// waitsForOneStandby reports whether the only other replica in touch is slow to copy a leader's plans, or does not get them at all.
+func (m moment) waitsForOneStandby() bool {
+	t := m.Term
+	if len(m.inTouch()) != 1 {
+		return false
+	}
+	return t.Ballot.Sub > 0 && m.quorumTrip() >= timing.SlowPaths || len(t.Set) > 2 && m.Now.Sub(t.Began) > longestCopy && m.planIsOverdue()
 }
 
 // LacksSet reports whether most of a leader's set have been silent for as long as standbys wait for a leader.

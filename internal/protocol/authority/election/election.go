@@ -3,6 +3,7 @@
 //
 //	candidacy.go  when a replica stands, and when a leader claims anew: [Elector.Decide]
 //	resign.go     when another replica would lead better: [Elector.Compare]
+//	headway.go    and when a leader's work stands still, whatever the reason
 //	silence.go    a standby suspects a leader that misses its pulses
 //	lossy.go      and shuns one that loses many beats
 //	poll.go       what a sample of the witnesses says of this replica and of the log
@@ -66,6 +67,7 @@ type Lead struct {
 	Refused      bool          // replicas have refused the term's ballot, and no leader has come of that
 	HasStalled   bool          // it has missed its own beats, so the silence of its set shows nothing
 	BusyUntil    time.Time     // it computes until then, and has said so
+	PlanSentAt   time.Time     // since when a plan has not been copied
 	HandingOver  bool          // its chain hands the log over to another roster
 	SafeOrders   bool          // the witnesses keep its newest orders
 	OrdersWaited time.Duration // for how long they have lacked those
@@ -103,6 +105,7 @@ type Elector struct {
 
 	candidacy   candidacy
 	resignation resignation
+	headway     headway
 	pulse       pulseWatch
 	beats       beatWatch
 	churn       churn

@@ -55,9 +55,9 @@ type Condition struct {
 	Stamped bool // the first that is has a stamp
 
 	// These are a leader's.
-	PlanSentAt   time.Time // since when a plan has not been copied
 	SignedAt     time.Time // when a statement last reached the threshold
 	LacksHolders bool      // too few witnesses say that they hold its next certificate
+	IsOverdue    bool      // a statement, a batch or a write of the orders has long made no headway
 }
 
 // A criterion is one respect in which a leader is compared with a replica that is able. Its function only looks.
@@ -95,6 +95,7 @@ var criteria = []criterion{
 	{"it does not hear enough of the witnesses", greeting},
 	{RefusesWrites, room},
 	{SlowSigner, signing},
+	{noHeadway, publishing},
 	{"its links lose too many packets", losing},
 	{"its disk or its network is slow", lagging},
 	{"another replica is much nearer to the witnesses", reaching},
@@ -112,7 +113,12 @@ func listing(c comparison) advantage {
 
 // A link may let beats through, and no plan.
 func copying(c comparison) advantage {
-	return advantage{better: c.leads() && c.Now.Sub(c.own.PlanSentAt) > longestCopy+4*c.quorumTrip() && paxos.IsMost(c.able, len(c.Replicas))}
+	return advantage{better: c.leads() && c.planIsOverdue() && paxos.IsMost(c.able, len(c.Replicas))}
+}
+
+// planIsOverdue reports whether a leader's plan should long have been copied.
+func (m moment) planIsOverdue() bool {
+	return m.Now.Sub(m.PlanSentAt) > longestCopy+4*m.quorumTrip()
 }
 
 // In an outage no replica does better. It takes longer if liars who answer only the other could explain it.
@@ -200,11 +206,12 @@ type resignation struct {
 func (e *Elector) Compare(own Condition) Decision {
 	m, g := e.look(), &e.resignation
 	able := m.successors()
+	m.tendHeadway(own)
 	g.cutOff = g.cutOff && !m.leads() && m.Poll.Answers() < m.Poll.enough
 	switch {
 	case len(able) == 0 && m.leads():
 		clear(g.onsets)
-		return m.check(m.lastResort(own))
+		return m.check(cmp.Or(m.lastResort(own), m.tryUnable(own)))
 	case len(able) == 0, !m.leads() && (m.Claim == nil || m.Now.Sub(m.Claim.Began) < pollEvery):
 		clear(g.onsets)
 		return Decision{}
@@ -293,6 +300,9 @@ func (e *Elector) NoteResigned(now time.Time, d Decision) {
 	if d.Reason == plansAreLost {
 		g.unableUntil = e.candidacy.asideUntil
 	}
+	if d.Reason == noHeadway {
+		e.headway.noteGivingWay(now, e.look().Head.Number)
+	}
 	g.cutOff = g.cutOff || d.cutOff
 }
 
@@ -304,6 +314,8 @@ func (e *Elector) Inability() string {
 	switch m := e.look(); {
 	case e.LosesPlans(m.Now):
 		return "its plans have not reached the other replicas"
+	case m.Now.Before(e.headway.blamedUntil):
+		return "its statements, batches or orders did not reach the witnesses when it last led"
 	case e.resignation.cutOff:
 		return cutOff
 	case m.clockIsWrong():

@@ -32,6 +32,8 @@ const (
 	// The nearest are asked if they are nearer by worthAsking, which is what it takes to ask them and to hear them.
 	// One more is asked for every spareHolder that are needed, since packets are lost and some are slow.
 	worthAsking, spareHolder = 25 * time.Millisecond, 12
+	// With under one more for every leastSpare, a loss of 1% each way would leave too few.
+	leastSpare = 50
 )
 
 // A Holding is the progress in having one certificate held. The zero value has asked nobody.
@@ -62,8 +64,9 @@ type Asker struct {
 	Rand   *rand.Rand
 	Pacer  *pacer.Pacer
 	Root   *tree.Root // knows who is near
-	// PanelOnly says that it is not worth asking the nearest as well.
-	PanelOnly bool
+	// Slow says that the witnesses or the paths to them are. Only the panel is then asked, and twice at once, since a second round trip would make the tick late.
+	Slow     bool
+	LeastGap time.Duration // between two asks
 }
 
 // Next returns those whom it is time to ask, if any, and counts them as asked. It is to be called again by next.
@@ -78,9 +81,20 @@ func (a Asker) Next(h *Holding) (ask []core.Peer, next time.Time) {
 		a.drawPanel(h)
 	}
 	ask = a.likelyHolders(h)
-	h.askAgain = a.Now.Add(holdTimeout << min(h.asked, 1))
+	h.askAgain = a.Now.Add(max(a.gapAfter(h), a.LeastGap))
 	h.asked++
 	return ask, h.askAgain
+}
+
+// gapAfter returns the time from the present ask to the next.
+func (a Asker) gapAfter(h *Holding) time.Duration {
+	switch {
+	case a.Slow && h.asked == 0:
+		return 0
+	case a.Slow && h.asked == 1:
+		return 3 * holdTimeout
+	}
+	return holdTimeout << min(h.asked, 1)
 }
 
 func (a Asker) drawPanel(h *Holding) {
@@ -116,14 +130,15 @@ func (a Asker) likelyHolders(h *Holding) (ask []core.Peer) {
 	return ask
 }
 
-// nearestHolders returns those who would be over a quarter sooner than the panel is enough, if there are such.
-// A link that is busy has no room for more than the panel.
+// nearestHolders returns those who could be over a quarter sooner than the panel is enough, if there are such.
+// The count allows for every liar, so one that has been caught is as good as any.
 func (a Asker) nearestHolders(h *Holding) []int {
-	if a.PanelOnly || !a.Pacer.Ready(pacer.Batch) {
+	if a.Slow {
 		return nil
 	}
-	near, trip := a.Root.Quickest(h.anyMore + h.anyMore/spareHolder)
-	if _, byPanel := a.Root.Quickest(len(a.Roster.Witnesses) * h.needed / panelSize); trip+worthAsking > byPanel {
+	_, byPanel := a.Root.Quickest(len(a.Roster.Witnesses) * h.needed / panelSize)
+	near := a.Root.Within(byPanel-worthAsking, h.anyMore+h.anyMore/spareHolder)
+	if len(near) < h.anyMore+h.anyMore/leastSpare {
 		return nil
 	}
 	return near

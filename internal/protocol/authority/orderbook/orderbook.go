@@ -71,6 +71,8 @@ type Book struct {
 	// MayLead has the replicas of every version since the last that is safe, since a rival may find any of those. It is nil until one is known to be safe.
 	MayLead []core.Peer
 	Writer  *escrow.Writer // of the present term; the replica hands it the witnesses' answers
+	// OrderedAt is when a version last became safe that was written without a rest, as an operator's orders are.
+	OrderedAt time.Time
 
 	config Config
 	urgent uint64   // the last version that is written without a rest
@@ -367,6 +369,9 @@ func (b *Book) noteKept(v View) {
 		return
 	}
 	b.kept = b.edition.Serial
+	if b.written.urgent > b.safe {
+		b.OrderedAt = v.Now
+	}
 	b.safe = b.written.version
 	b.config.BecameSafe()
 	b.MayLead = peers.Union(b.written.orders.Replicas, b.Current.Replicas) // the list changes at most once between two writes
@@ -379,6 +384,16 @@ func (b *Book) noteKept(v View) {
 			b.Writer.Readmit(w.peer, w.nonce)
 		}
 	}
+}
+
+// Forgetful returns how many witnesses wait to be readmitted.
+func (b *Book) Forgetful() (count int) {
+	for _, w := range b.forgetful {
+		if w.serial == 0 || w.serial > b.kept {
+			count++
+		}
+	}
+	return count
 }
 
 // HearForgetful takes a witness's request to be readmitted.

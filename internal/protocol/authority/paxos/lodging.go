@@ -94,6 +94,9 @@ func (t *Term) Waive(number uint64) {
 	t.Lodged++
 }
 
+// ExpectSlow says that the paths have turned slow since the last lodging, as a round has shown.
+func (t *Term) ExpectSlow() { t.lastTook = max(t.lastTook, slowLodging) }
+
 // Lodging reports whether any draft is not lodged yet.
 func (t *Term) Lodging() bool { return len(t.lodgings) > 0 }
 
@@ -350,7 +353,8 @@ func (t *Term) isFlowing(o *lodging) bool {
 	have := o.keepers.Count()
 	gained := have - o.counted
 	o.counted = have
-	if o.number <= t.eagerTo {
+	mayBeLiars := t.lastTook >= slowLodging && have <= len(t.Roster.Witnesses)/4 // they would put off the ask that makes up for losses
+	if o.number <= t.eagerTo || mayBeLiars && o.asked == 1 {
 		return false
 	}
 	flowing := gained > 0 && gained*flowsWithin >= needed-have
