@@ -1111,3 +1111,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |
 | [F5650](F5650-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |
 | [F5700](F5700-a-private-record-took-a-domain-down.md) | a private record took a domain down, and no monitor said so | fixed |
+| [F5701](F5701-unbound-without-a-stub-lost-a-delegation.md) | without a stub, Unbound did not get an unsigned domain's delegation | fixed |

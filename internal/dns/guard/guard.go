@@ -143,6 +143,30 @@ type referral struct {
 	name   snapshot.Name
 	rrtype uint16
 	at     time.Time
+	from   []netip.Addr // the addresses that have given it and those just before it, the last first
+}
+
+// maxReferrers covers two questions to each address of 13 servers.
+const maxReferrers = 52
+
+// noteReferral takes the request that the resolver is given the delegation for.
+func (d *delegation) noteReferral(r *request) {
+	from := []netip.Addr{r.to}
+	last := d.referred.Load()
+	if last != nil && time.Since(last.at) < repeatWithin {
+		from = append(from, last.from[:min(len(last.from), maxReferrers-1)]...)
+	}
+	d.referred.Store(&referral{r.name, r.rrtype, time.Now(), from})
+}
+
+// timesFrom counts how often an address has lately given the referral.
+func (f *referral) timesFrom(address netip.Addr) (times int) {
+	for _, from := range f.from {
+		if from == address {
+			times++
+		}
+	}
+	return times
 }
 
 func (g *Guard) answerInZone(r *request, z *zone) *message {
@@ -170,7 +194,7 @@ func (g *Guard) answerInZone(r *request, z *zone) *message {
 	case latest != nil && (!g.expectsReferral(r, z, latest) || r.RecursionDesired):
 		return g.askChild(r, z, latest)
 	case latest != nil:
-		latest.referred.Store(&referral{r.name, r.rrtype, time.Now()})
+		latest.noteReferral(r)
 	}
 	return g.fromLog(r, z, cosigned)
 }
@@ -218,8 +242,11 @@ func (g *Guard) expectsReferral(r *request, z *zone, d *delegation) bool {
 	if cameBack || r.to != stubAddress && slices.ContainsFunc(d.servers, isTraceable) {
 		await(g.lookUpServers(r, sets, typeOf(r.to)), cacheWait, isChilds)
 	}
-	// The stub serves no child. Unbound asks it twice if a referral has no proof in it.
-	isRepeat := cameBack && r.to != stubAddress && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP
+	isRepeat := cameBack && last.name == r.name && last.rrtype == r.rrtype && r.name != d.zone && !r.overTCP
+	// The stub serves no child. And Unbound takes a referral without a proof only once it has tried each of the parent's addresses.
+	if isRepeat && (r.to == stubAddress || d.lacksProof && last.timesFrom(r.to) < 2) {
+		isRepeat = false
+	}
 	return !isChilds() && !isRepeat
 }
 

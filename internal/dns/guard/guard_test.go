@@ -683,6 +683,26 @@ func TestNoReferralHasAnAncestorsNSEC3(t *testing.T) {
 	}
 }
 
+// F5701
+func TestAReferralWithoutAProofIsGivenTwiceAtEachAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const second = "198.51.100.9"
+		b := newBench("tld.")
+		b.zones[0].noteParent(netip.MustParseAddr(second))
+		b.zones[0].log = sourceFunc(func(string, uint16) *dns.Msg {
+			m := reply("|", "open.tld. NS ns.open.tld.", nsec3("tld.", optOut, 0, "open.tld.", "NS"), "|", "ns.open.tld. A "+bankServer)
+			m.Ns[1].Header().Ttl = 0 // as a light resolver gives it
+			return m
+		})
+		b.serve(bankServer, "AA", "www.open.tld. A 192.0.2.1")
+		for i, address := range []string{parentServer, second, parentServer, parentServer} {
+			if isAnswer := len(b.get(address, "www.open.tld.").Answer) > 0; isAnswer != (i == 3) {
+				t.Errorf("question %d is answered in the child's place: %v", i, isAnswer)
+			}
+		}
+	})
+}
+
 // F5024
 func TestACosignedReferralLosesItsNSEC3(t *testing.T) {
 	b := newBench("tld.")

@@ -86,6 +86,7 @@ type delegation struct {
 	refreshing atomic.Bool              // one question is asking the log about it again
 	referred   atomic.Pointer[referral] // the last time that the resolver was given it, or nil
 	isUnsigned bool                     // its referral denies that it has a DS record
+	lacksProof bool                     // a light resolver's referral has lost its NSEC3 records
 	noDS       []dns.RR                 // a light resolver's proof that it has no DS record, or nil
 }
 
@@ -148,6 +149,7 @@ func (z *zone) consult(r *request, last *delegation) (*message, *delegation, err
 	// Unbound would keep a referral's NSEC3 records, if only until the second ends, and deny the DS record of any name whose hash
 	// they stand for. Without them it asks.
 	m.drop(func(rr dns.RR) bool { return coveredType(rr) == dns.TypeNSEC3 })
+	d.lacksProof = d.noDS != nil && !m.has(isDenial)
 	d.warrant = warrant{cut, d.digest()}
 	if last != nil && last.zone == cut {
 		d.referred.Store(last.referred.Load())
