@@ -149,3 +149,38 @@ func TestTheNearestHoldACertificateOnlyIfTheyAreOverAQuarter(t *testing.T) {
 		})
 	}
 }
+
+// Of 210 witnesses, any 53 holders will do, and 60 are near. Twelve of those send wrong pieces.
+func TestCaughtLiarsAmongTheNearestDoNotSendTheHoldAcrossAnOcean(t *testing.T) {
+	long(t)
+	const far = 60 * time.Millisecond
+	n := newNetwork(t, 3, func(n *network) {
+		n.keys = fakebls.NewNetwork(210, 147)
+		n.loss = 0
+		n.meddle = func() {
+			n.Path = func(from, to core.Peer, m wire.Message) (wire.Message, time.Duration) {
+				if piece, isPiece := m.(*wire.Piece); isPiece && n.seated(from, 0, 12) {
+					m = &wire.Piece{Round: piece.Round}
+				}
+				m, delay := n.path(from, to, m)
+				if n.seated(from, 60, 210) || n.seated(to, 60, 210) {
+					delay += far
+				}
+				return m, delay
+			}
+		}
+	})
+	n.publishes(3, 5*time.Second)
+	n.untilPhase(900 * time.Millisecond)
+	var askedAt time.Time
+	n.drop = func(_, _ core.Peer, m wire.Message) bool {
+		if p, isCertificate := m.(*wire.Published); isCertificate && p.Hold && askedAt.IsZero() {
+			askedAt = n.Now()
+		}
+		return false
+	}
+	n.publishes(1, 2*time.Second)
+	if took := n.Now().Sub(askedAt); took > 80*time.Millisecond+far {
+		t.Errorf("the hold took %v", took)
+	}
+}

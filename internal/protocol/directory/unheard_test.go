@@ -115,3 +115,25 @@ func TestOnlyAMembersListOfThisRosterIsActedOnAndOnlyOnce(t *testing.T) {
 		t.Errorf("%d rallies for 4 witnesses", rallies)
 	}
 }
+
+// F5533: after a handover, thousands of lookups filled the leader's thread.
+func TestALeaderThatIsBehindLeavesLookupsToTheStandbys(t *testing.T) {
+	n := newNetwork(4, "somewhere")
+	answers := map[core.Peer]int{}
+	n.seen = func(from core.Peer, m wire.Message) {
+		if _, isAnswer := m.(*wire.Addresses); isAnswer {
+			answers[from]++
+		}
+	}
+	for _, s := range n.servers {
+		s.pacer.NoteBurst(core.MaxBurst)
+	}
+	for range 2 { // a witness takes the replicas in turn
+		n.clients[1].Locate("w0")
+		n.Wake("w1")
+		n.Run(3 * time.Second)
+	}
+	if answers[replicas[0]] != 0 || answers[replicas[1]] != 2 {
+		t.Errorf("the answers came from %v", answers)
+	}
+}
