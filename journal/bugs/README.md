@@ -1112,3 +1112,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5650](F5650-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |
 | [F5700](F5700-a-private-record-took-a-domain-down.md) | a private record took a domain down, and no monitor said so | fixed |
 | [F5701](F5701-unbound-without-a-stub-lost-a-delegation.md) | without a stub, Unbound did not get an unsigned domain's delegation | fixed |
+| [F5702](F5702-an-expiry-beside-an-unfit-ds-record.md) | an expiry beside an unfit DS record was not reported | fixed |

@@ -123,7 +123,7 @@ func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ erro
 		if d.logged == nil && logged[set] != nil {
 			d.logged, d.direct = logged[set], false
 		}
-		if !sameSet(d.served, d.logged) {
+		if !sameSet(d.served, d.logged) && !d.isOnlyUnfit(proof, own.Apex) {
 			found = append(found, d)
 		}
 	}
@@ -132,6 +132,16 @@ func (r *reply) differences(proof *snapshot.Partial) (found []difference, _ erro
 		found = append(found, difference{rrset: cut, logged: logged[cut], direct: true, usurped: true})
 	}
 	return found, nil
+}
+
+// isOnlyUnfit reports whether the server has just the log's DS records, with those that the log has set aside.
+func (d difference) isOnlyUnfit(proof *snapshot.Partial, apex snapshot.Name) bool {
+	if d.rrtype != dns.TypeDS {
+		return false
+	}
+	atApex, _ := proof.Lookup(apex)
+	records, _ := proof.Lookup(d.owner)
+	return sameSet(d.served, slices.Concat(d.logged, zone.KeysAt(apex, atApex).UnfitDS(d.owner, records)))
 }
 
 // besideWildcard is for a question that leads to a name without records, to which the log cannot show whether a wildcard applies.

@@ -238,3 +238,18 @@ func TestTheWholeZoneDecidesWhetherAWildcardApplies(t *testing.T) {
 		}
 	}
 }
+
+// F5702: the signature is false without the record that is set aside, so a server may give that out.
+func TestADSRecordThatIsSetAsideIsNoDifference(t *testing.T) {
+	t.Parallel()
+	signed := testzone.Sign(testzone.Edit(honest, "remove ns.bank.test.", "replace bank.test. NS ns.example."), 1)
+	aside := func(digest string) *snapshot.Snapshot {
+		return testzone.Edit(signed, "replace bank.test. DS 2 13 2 "+strings.Repeat("22", 32), `add bank.test. TYPE65323 \# 5 00010d02`+digest)
+	}
+	for served, differing := range map[string]int{"ff": 0, "ee": 1} {
+		result, said := newWorld(t, aside("ff"), from(aside(served))).check(t, "bank.test")
+		if len(result.Differing) != differing {
+			t.Errorf("with the digest %s: %s", served, said)
+		}
+	}
+}

@@ -62,7 +62,7 @@ func (r *Reply) unfitDS(set RRset) []snapshot.Record {
 	if r.atApex == nil || set.Type != dns.TypeDS {
 		return nil
 	}
-	unfit := zone.KeysAt(r.Apex, r.atApex).UnfitDS(r.Apex, set.Owner, set.Records)
+	unfit := zone.KeysAt(r.Apex, r.atApex).UnfitDS(set.Owner, set.Records)
 	return slices.DeleteFunc(unfit, func(record snapshot.Record) bool { return len(record.Data) <= beforeDigest })
 }
 

@@ -129,3 +129,30 @@ func TestAnOldZoneThatIsReplayedHasNoLapses(t *testing.T) {
 	}
 	testnet.Must(0, m.Pass(t.Context()))
 }
+
+// F5702: the signature covers a DS record that has been set aside, too.
+func TestAnExpiryBesideAnUnfitDSRecordIsReported(t *testing.T) {
+	first, edits := signedDS(time.Now().AddDate(0, 0, 30))
+	sound := testnet.Must(dns.NewRR(strings.TrimPrefix(edits[0], "add "))).(*dns.DS)
+	unfit := *sound
+	unfit.Digest = "ff"
+	signature := testnet.Must(dns.NewRR(strings.TrimPrefix(edits[1], "add "))).(*dns.RRSIG)
+	signature.Expiration = uint32(time.Now().Add(-20 * time.Minute).Unix())
+	testnet.Must(0, signature.Sign(ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), []dns.RR{sound, &unfit}))
+	first = testzone.Edit(first, strings.Replace(edits[1], "add", "remove", 1), "add "+signature.String(), `add bank.test. TYPE65323 \# 5 00010d02ff`)
+
+	log := testlog.New(network)
+	log.Age = 40 * time.Minute
+	log.PublishBatch(zone.FirstChanges(first), nil)
+	m := monitorOf(log.Serve(t), nil, true, "\x04bank\x04test\x00")
+	for _, hasExpired := range []bool{false, true} {
+		got := ""
+		m.Report = func(e Event) { got += e.String() }
+		testnet.Must(0, m.Pass(t.Context()))
+		if strings.Contains(got, "DS records have no valid signature") != hasExpired {
+			t.Errorf("it has expired is %v: %s", hasExpired, got)
+		}
+		log.Age = 0
+		log.Publish()
+	}
+}

@@ -22,7 +22,7 @@ func (keys ApexKeys) HaveSigned(name snapshot.Name, records []snapshot.Record, r
 	if slices.ContainsFunc(records, isMalformed) {
 		return false
 	}
-	good, _ := countSignatures(name, records, rrtype, keys, nil)
+	good, _ := countSignatures(name, keys.asSigned(name, records), rrtype, keys, nil)
 	return good > 0
 }
 
@@ -32,10 +32,15 @@ func (keys ApexKeys) Validate(name snapshot.Name, records []snapshot.Record, rrt
 		return false
 	}
 	now := uint32(at.Unix())
-	current := slices.DeleteFunc(slices.Clone(records), func(r snapshot.Record) bool {
+	current := slices.DeleteFunc(slices.Clone(keys.asSigned(name, records)), func(r snapshot.Record) bool {
 		return r.Type == dns.TypeRRSIG && (Newer(rrsig(r.Data).inception(), now) || Newer(now, rrsig(r.Data).expiry()))
 	})
 	return verifyRRset(name, current, rrtype, keys, nil) == nil
+}
+
+// asSigned gives the DS records that have been set aside at a name their own type back.
+func (keys ApexKeys) asSigned(name snapshot.Name, records []snapshot.Record) []snapshot.Record {
+	return view{apex: name, keys: keys}.asSigned(name, records)
 }
 
 func isMalformed(r snapshot.Record) bool { return r.Check() != nil }

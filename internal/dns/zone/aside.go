@@ -112,7 +112,6 @@ func (v view) asSigned(name snapshot.Name, records []snapshot.Record) []snapshot
 const TypeAsideDS = dns.TypeDS + asideBy
 
 // UnfitDS returns the DS records that have been set aside at a name. It returns none if a signature is true without them.
-func (keys ApexKeys) UnfitDS(apex, name snapshot.Name, records []snapshot.Record) []snapshot.Record {
-	v := view{apex: apex, keys: keys}
-	return slices.DeleteFunc(slices.Clone(v.asSigned(name, records)), func(r snapshot.Record) bool { return r.Type != dns.TypeDS || r.Check() == nil })
+func (keys ApexKeys) UnfitDS(name snapshot.Name, records []snapshot.Record) []snapshot.Record {
+	return slices.DeleteFunc(slices.Clone(keys.asSigned(name, records)), func(r snapshot.Record) bool { return r.Type != dns.TypeDS || r.Check() == nil })
 }
