@@ -33,7 +33,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5053](bugs/F5053-an-interrupted-setup-left-a-service-running.md) | what is left of: an interrupted setup left a service running |
 | [F5079](bugs/F5079-accept-did-not-go-by-the-leaders-judgment.md) | what is left of: `halden primary accept` did not go by the leader's judgment |
 | [F5082](bugs/F5082-one-slow-transfer-delayed-every-stand-in.md) | what is left of: one slow transfer delayed every later stand-in |
-| [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls |
+| [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | what is left of: when its witnesses are starved, the leader does twelve times its work, and the log stalls |
 | [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
 | [F5377](bugs/F5377-a-domain-on-the-registrys-server-failed.md) | what is left of: after the guard's restart, a domain on the registry's server failed |
 | [F5422](bugs/F5422-a-false-chain-made-a-signed-domain-unsigned.md) | what is left of: a false chain made a signed domain unsigned behind a light resolver |
@@ -61,7 +61,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5531](bugs/F5531-a-follower-waits-for-a-restarted-witness.md) | a follower whose only server has just restarted waits for 10 s |
 | [F5532](bugs/F5532-starved-replicas-pass-the-lead-round.md) | replicas that are starved of processor time publish nothing for long |
 | [F5533](bugs/F5533-ticks-are-slow-after-a-handover-in-a-busy-zone.md) | ticks are slow after a handover at 1,000 changes a second |
-| [F5535](bugs/F5535-a-sound-witness-is-left-out-of-full-certificates.md) | under load, a sound witness is left out of many full certificates in a row |
+| [F5535](bugs/F5535-a-sound-witness-is-left-out-of-full-certificates.md) | what is left of: under load, a sound witness is left out of many full certificates in a row |
 | [F5536](bugs/F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s |
 | [F5538](bugs/F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes |
 

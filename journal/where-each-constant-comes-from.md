@@ -17,8 +17,12 @@ They left that page because only someone who changes a constant needs them.
 | the lodging's `askEvery` | 60 ms | three asks within 120 ms reach 99 in 100 on the worst paths |
 | `usualHeadStart`, `timing.SlowPaths` | 200, 550 ms | what `lead` leaves after a segment's `Detour`, and over an ordinary lodging; over a healthy round with its holders, and known by the last cut |
 | the holders | 80 of a panel of 200, or any 501 | liars are 80 of the panel less than once in a million. The nearest are asked too if 511 are 25 ms nearer, until 542 of them are likely to answer. On slow paths only the panel is, and twice at once |
-| the edge | the 160 before the 1,400th nearest, and 40 after | they are asked directly, since a healthy round ends with them |
+| the edge | the 160 before the 1,400th nearest, 40 after, and any within `relayAdds`, 30 ms, of the last; a third at most | they are asked directly, since a healthy round ends with them. [The measurements](a-wider-edge.md) |
 | `couriersAfter` | 400 ms | if no new keeper or piece has come for so long, witnesses that have answered ask those who are silent. While answers come, that would only add to an overload |
+| `healthyLag`, `ableLag` | 400 ms, 1.2 s | 330 ms across the world, jitter and a slow sync; with twice 300 more, and 200 for a leader that is busy with an audit. A draft gets twice that, since it waits for its changes |
+| `lateCounts`, `lateCountsAtMost` | 3 s, 10 s | the time after a fault until a witness counts as able; a lodging and a round in which each answer takes a stamp's whole freshness |
+| `starvedGap` | 2.7 s | a new stamp |
+| `tryEvery` | 3 rounds | a witness that has missed rounds is asked that often, which bounds the full certificates that it then misses |
 | `fullAfter` | 1 s | over the round trip of any able witness |
 | `roundLasts` | 5 s | the freshness of a stamp |
 | group size | √n, at least 6 | the leader's work and a relay's grow alike |

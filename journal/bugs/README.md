@@ -1028,7 +1028,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md) | in a large busy zone, a batch stops all other changes | **open** |
 | [F5095](F5095-a-whole-zone-never-gets-into-a-busy-one.md) | a whole zone never gets into a busy one, if reading it takes over 10 s | fixed |
 | [F5096](F5096-a-refused-zone-stops-all-changes-for-ten-seconds.md) | a refused zone stops all changes for 10 s | fixed |
-| [F5097](F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls | **open** |
+| [F5097](F5097-starved-witnesses-overload-the-leader.md) | when its witnesses are starved, the leader does twelve times its work, and the log stalls | **open** in part |
 | [F5098](F5098-a-pilot-whose-first-command-was-cut-short-never-began.md) | a pilot whose first command was cut short never began | fixed |
 | [F5099](F5099-new-keys-that-root-made-stopped-the-witness.md) | new keys that root had made stopped the witness | fixed |
 | [F5100](F5100-the-doctor-says-reached-of-another-witness.md) | the doctor says "reached" of another witness's address | fixed |
@@ -1105,7 +1105,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5532](F5532-starved-replicas-pass-the-lead-round.md) | replicas that are starved of processor time publish nothing for long | **open** |
 | [F5533](F5533-ticks-are-slow-after-a-handover-in-a-busy-zone.md) | ticks are slow after a handover at 1,000 changes a second | **open** |
 | [F5534](F5534-a-rush-of-approvals-choked-the-replicas.md) | a rush of approvals choked the replicas | fixed |
-| [F5535](F5535-a-sound-witness-is-left-out-of-full-certificates.md) | under load, a sound witness is left out of many full certificates in a row | **open** |
+| [F5535](F5535-a-sound-witness-is-left-out-of-full-certificates.md) | under load, a sound witness is left out of many full certificates in a row | **open** in part |
 | [F5536](F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s | **open** |
 | [F5537](F5537-an-overload-made-ticks-late.md) | an overload made ticks late | fixed |
 | [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |

@@ -68,6 +68,7 @@ func (r *Replica) considerResigning() {
 		own.IsOverdue = r.workIsOverdue()
 		own.SignedAt = g.signed
 		own.LacksHolders = r.lacksHolders()
+		own.Starved = r.pacer.Starved()
 	}
 	r.takeStep(r.election.Compare(own))
 }

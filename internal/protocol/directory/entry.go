@@ -11,6 +11,8 @@ import (
 const (
 	// forgottenAfter allows for one lost hello, and for the spread of the next.
 	forgottenAfter = 2 * helloEvery * 5 / 4
+	// tryEvery is the most full certificates that a witness misses once it answers again.
+	tryEvery = 3
 	// unknownTrip stands in until a witness has measured its own: about the furthest on Earth.
 	unknownTrip = 300 * time.Millisecond
 )
@@ -69,7 +71,7 @@ func (e *Entry) hear(h *wire.Hello, now time.Time) {
 	e.shareTo = h.ShareTo
 	e.keepsAll = h.KeepsAll
 	if h.Able {
-		e.Missed = min(e.Missed, 1) // it is worth one more ask
+		e.ShowedLife()
 	}
 	if h.RoundTrip > 0 {
 		e.RoundTrip = h.RoundTrip
@@ -87,10 +89,21 @@ func (e *Entry) Answered(now time.Time) {
 	e.able = true
 }
 
+// ShowedLife notes that the witness is worth one more ask: it says that it can sign, or has sent a piece, however late.
+func (e *Entry) ShowedLife() { e.Missed = min(e.Missed, 1) }
+
 // Reachable reports whether the witness has lately said hello or signed, and has answered
 // one of the last two rounds. To miss one takes only a lost packet.
-func (e *Entry) Reachable(now time.Time) bool {
-	return e.Missed < 2 && (e.heardLately(now) || e.Contact.Address != "" && now.Sub(e.answered) < forgottenAfter)
+func (e *Entry) Reachable(now time.Time) bool { return e.Missed < 2 && e.seenLately(now) }
+
+func (e *Entry) seenLately(now time.Time) bool {
+	return e.heardLately(now) || e.Contact.Address != "" && now.Sub(e.answered) < forgottenAfter
+}
+
+// WorthATry reports whether the next round should ask a witness that has missed the last ones. It may only have been
+// slow or unlucky, and its next hello can be 25 s away. So it gets every round at first, and then one in [tryEvery].
+func (e *Entry) WorthATry(now time.Time) bool {
+	return e.able && e.seenLately(now) && (e.Missed <= tryEvery || (e.Missed+e.Index)%tryEvery == 0)
 }
 
 // MayRun reports whether the witness is reachable, or has lately said hello although it answers no round.

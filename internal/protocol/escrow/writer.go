@@ -297,7 +297,7 @@ func (d *Writer) isDue(w *witness, now time.Time, awaited bool) bool {
 	} else if !awaited {
 		wait = min(wait<<min(w.asks, 10), refreshEvery)
 	}
-	if now.Sub(w.askedAt) < wait {
+	if now.Sub(w.askedAt) < max(wait, d.Pacer.RepeatGap()) {
 		return false
 	}
 	// One that has not said hello yet may still be within reach. One of neither roster is not.

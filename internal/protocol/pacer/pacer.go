@@ -8,6 +8,8 @@
 // Nobody configures the link's speed. The pacer assumes [leastRate], and learns of more
 // from probes to the other replicas: a probe queues behind what was sent before it, so
 // its echo proves that all of that has left. No witness has a say in this, unless all agree: see [Pacer.Assume].
+//
+// It also keeps a replica from asking faster than it reads (asks.go), or than the witnesses answer (lag.go).
 package pacer
 
 import (
@@ -59,6 +61,7 @@ type Pacer struct {
 	echoes []position // recent, oldest first: when each came, and the position that it proved
 
 	reading
+	lags
 }
 
 // A position is how far the sending had got at one moment.
@@ -119,6 +122,7 @@ func (p *Pacer) Send(m wire.Message, to ...core.Peer) {
 	if now := p.drain(); p.gone == p.sent && now.Sub(p.probed.at) > 10*time.Second {
 		p.probe()
 	}
+	p.noteAsk(m, to)
 	p.env.Net.Send(m, to...)
 	p.sent += int64(wire.CostOf(m)) * int64(len(to))
 	if p.sent-p.probed.bytes >= probeEvery {

@@ -24,7 +24,7 @@ func (r *Root) Announce(number uint64, certificate []byte) {
 	var relays []core.Peer
 	for _, g := range r.groups {
 		if len(g.posts) > 0 {
-			p := g.posts[number%uint64(len(g.posts))].relay.Peer
+			p := g.announcer(number).Peer
 			relays = append(relays, p, p) // twice, since this one packet stands for the whole group
 		}
 	}
@@ -37,12 +37,20 @@ func (r *Root) Announce(number uint64, certificate []byte) {
 		waiting[p] = true
 	}
 	a.certificate = certificate
-	for _, w := range r.witnesses {
-		if !w.reported && w.Reachable(now) && !waiting[w.Peer] {
-			a.to = append(a.to, w.Peer)
+	for _, g := range r.groups {
+		// Starved relays report nobody in time, and still pass a certificate on.
+		carried := r.pacer.Starved() && len(g.posts) > 0 && g.announcer(number).Expected(now)
+		for _, w := range g.members {
+			reached := w.reported || carried && !w.bypassed
+			if !reached && w.Reachable(now) && !waiting[w.Peer] {
+				a.to = append(a.to, w.Peer)
+			}
 		}
 	}
 }
+
+// announcer returns the relay whose turn it is. The group must have one.
+func (g *group) announcer(number uint64) *witness { return g.posts[number%uint64(len(g.posts))].relay }
 
 // announce sends as much of the announcement as the link has room for, and returns when to go on.
 func (r *Root) announce() time.Time {

@@ -17,6 +17,7 @@
 // keeps the promise of three seconds: ../README.md has the sum. The first step covers a
 // new leader, a new plan, dead relays and lying ones, with no code for any of them.
 // After a round in which many asks were lost, the next takes the second early, and three times.
+// While the witnesses are starved, a round has only the third, and its asks wait: see [pacer.Pacer.RepeatGap].
 //
 // The leader's side is [Root]. Begin with ladder.go:
 //

@@ -19,6 +19,7 @@ const relayGrace = 1500 * time.Millisecond
 // inspection was not clean, nobody is left to the relays. A round of an older plan earns no trust.
 func (r *Root) judge(o *round, now time.Time) {
 	o.judged = true
+	slow := r.pacer.Slow()
 	for _, t := range o.tallies {
 		answered := 0
 		for _, w := range t.members {
@@ -26,6 +27,7 @@ func (r *Root) judge(o *round, now time.Time) {
 				answered++
 			}
 			w.reported = o.inspection.clean && t.reported(w.Index)
+			w.bypassed = !w.reported && (o.inspection.clean || w.bypassed)
 			switch onTime := o.inspection.clean && o.inspection.signers.Has(w.Index) && t.reportedOnTime(w.Index); {
 			case !onTime && o.relayed.Has(w.Index):
 				w.probation = trustAfter
@@ -40,6 +42,8 @@ func (r *Root) judge(o *round, now time.Time) {
 			case answered == 0:
 			case 2*c.report.size() >= answered:
 				c.failingSince, c.proven = time.Time{}, true
+			case slow: // a successor would do no better, and would have to meet its group
+				c.failingSince, c.proven = time.Time{}, false
 			case c.failingSince.IsZero():
 				c.failingSince, c.proven = now, false
 			case now.Sub(c.failingSince) >= relayGrace:

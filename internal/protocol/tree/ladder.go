@@ -17,6 +17,9 @@ const (
 	// disk, a pairing, [reportAfter], and the jitter of four hops.
 	overhead = 80 * time.Millisecond
 
+	// relayAdds is what the way by a relay usually takes beyond the direct one: a detour, [reportAfter] and a pairing.
+	relayAdds = 30 * time.Millisecond
+
 	// sweepFrom is when the leader stops waiting for relays. It is over the longest
 	// healthy round, and leaves time for two asks and the holders on the worst able paths.
 	sweepFrom = 600 * time.Millisecond
@@ -51,7 +54,7 @@ const (
 func (o *round) calls(s step, w *witness, now time.Time) bool {
 	switch s {
 	case atOnce:
-		return w.Reachable(now) && !o.relayed.Has(w.Index)
+		return (w.Reachable(now) || o.triesAbsent && w.WorthATry(now)) && !o.relayed.Has(w.Index)
 	case whenDue, hurry:
 		return w.Reachable(now)
 	case sweep:
@@ -60,15 +63,19 @@ func (o *round) calls(s step, w *witness, now time.Time) bool {
 	return false
 }
 
-// edge returns the tenth of a large roster with whose pieces a healthy round ends. To ask them at once
-// saves two hops and a relay's wait, or 11 ms. To ask all the others as well would save 7 more.
+// edge returns those of a large roster with whose pieces a healthy round ends. To ask them at once saves two hops and a relay's wait.
+// They are a tenth, or up to a third if so many are about equally far: the round would wait for any that a relay brings.
 func (r *Root) edge() []int {
 	n, threshold := len(r.witnesses), r.roster.Threshold
 	if threshold <= longInspection || n > mostAtOnce {
 		return nil
 	}
-	near, _ := r.Quickest(threshold + n/50)
-	return near[min(len(near), threshold-4*n/50):]
+	near, trip := r.Quickest(threshold + n/50)
+	first := min(len(near), threshold-4*n/50)
+	for first > 0 && len(near)-first < n/3 && r.witnesses[near[first-1]].plannedTrip+relayAdds > trip {
+		first--
+	}
+	return near[first:]
 }
 
 // askRelays is the start of a round. Each relay is told its group with the proposal, so
@@ -82,6 +89,24 @@ func (r *Root) askRelays(o *round) {
 			relays = append(relays, c.relay.Peer)
 		}
 		r.pacer.Send(&p, relays...)
+	}
+}
+
+// leaveRelaysOut is for starved witnesses. By a relay, a piece would wait in three queues, and each member would be sent three proposals.
+// The changes are left out too: a witness reads the draft before the proposal, and fetches them if it has lost that.
+func (o *round) leaveRelaysOut(gap time.Duration) {
+	bare := *o.proposal
+	bare.Changes = nil
+	o.proposal = &bare
+	o.starved = true
+	o.judged = true
+	o.hurried = false
+	o.sweepAt = o.began.Add(gap)
+	o.couriersAt = o.sweepAt
+	o.reportedAt = time.Time{}
+	for _, t := range o.tallies {
+		t.carriers = nil
+		t.step = sweep
 	}
 }
 
@@ -112,15 +137,18 @@ func (r *Root) climb(o *round, now time.Time) time.Time {
 // ask takes t's next step: it sends the proposal straight to the missing members that the step is for.
 func (r *Root) ask(o *round, t *tally, now time.Time) {
 	step, age := o.stepOf(t, now), now.Sub(o.began)
-	if len(o.witnesses) > mostAtOnce && o.asked >= mostAtOnce && now.Before(o.sweepAt) {
+	if len(o.witnesses) > mostAtOnce && o.asked >= mostAtOnce && now.Before(o.sweepAt) && !o.starved {
 		t.step, t.askAt = max(step, whenDue), o.sweepAt
 		return
 	}
 	var to []core.Peer
+	gap := r.pacer.RepeatGap()
 	for _, w := range t.members {
-		if o.calls(step, w, now) && !o.has(t, w.Index) {
+		asks := &o.asks[w.Index]
+		if o.calls(step, w, now) && !o.has(t, w.Index) && now.Sub(asks.last) >= gap {
 			to = append(to, w.Peer)
-			o.asks[w.Index].sent++
+			asks.sent++
+			asks.last = now
 		}
 	}
 	r.pacer.Ask(o.proposal, to...)

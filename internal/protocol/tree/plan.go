@@ -63,6 +63,9 @@ func (r *Root) groupSize() int {
 // tend keeps the groups and their relays in step with the world.
 func (r *Root) tend(now time.Time) {
 	r.tendAt = now.Add(tendEvery)
+	if r.pacer.Starved() {
+		return // each new relay would have to meet its group
+	}
 	moved := 0
 	for _, w := range r.witnesses {
 		if (w.Trip() - w.plannedTrip).Abs() > directory.MovedBy {

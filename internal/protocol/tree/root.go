@@ -53,6 +53,8 @@ type witness struct {
 	probation int
 	// reported says that a relay had its piece in the last round that was judged, however late.
 	reported bool
+	// bypassed says that none had, in the last round in which the relays did their work, nor since.
+	bypassed bool
 	// plannedTrip is its round trip when the groups were made.
 	plannedTrip time.Duration
 
@@ -80,6 +82,7 @@ func (r *Root) FollowRoster() {
 		return
 	}
 	r.roster = roster
+	r.pacer.SetWitnesses(len(roster.Witnesses))
 	groups := r.regroup(r.renumber())
 	rounds := slices.DeleteFunc(r.rounds, func(o *round) bool { return !o.done() })
 	if groups == nil {
@@ -125,7 +128,11 @@ func (r *Root) begin(p *wire.Proposal, groups []*group) *round {
 	o := r.newRound(p, groups)
 	r.rounds = append(r.rounds, o)
 	r.counters.Rounds++
-	r.askRelays(o)
+	if r.pacer.Starved() {
+		o.leaveRelaysOut(r.pacer.RepeatGap())
+	} else {
+		r.askRelays(o)
+	}
 	return o
 }
 
@@ -133,7 +140,7 @@ func (r *Root) begin(p *wire.Proposal, groups []*group) *round {
 // time that the relays get, the leader asks everyone itself from the start. A roster of over [mostAtOnce] is too large for that.
 func (r *Root) CollectAfter(p *wire.Proposal, waited time.Duration) {
 	r.Collect(p)
-	if o := r.find(wire.RoundOf(&p.Stamp)); o != nil && waited >= sweepFrom && len(o.witnesses) <= mostAtOnce {
+	if o := r.find(wire.RoundOf(&p.Stamp)); o != nil && waited >= sweepFrom && len(o.witnesses) <= mostAtOnce && !o.starved {
 		o.sweepAt = o.began
 	}
 }
@@ -153,8 +160,12 @@ func take[T any](queue *[]T) []T {
 
 // Receive reports whether it has dealt with a message.
 func (r *Root) Receive(from core.Peer, m wire.Message) bool {
+	r.pacer.Hear(from, m)
 	switch m := m.(type) {
 	case *wire.Piece:
+		if i, listed := r.roster.Index(string(from)); listed {
+			r.witnesses[i].ShowedLife()
+		}
 		if o, w := r.findSender(m.Round, from); w != nil {
 			r.onPiece(o, w, m)
 		}

@@ -48,13 +48,18 @@ type round struct {
 
 	result *cosign.Aggregate // the first that reached the threshold, or nil
 
-	hurried    bool // see [hurryEvery]
-	superseded bool // its statement has a newer stamp
-	judged     bool // see [Root.judge]
+	hurried     bool // see [hurryEvery]
+	starved     bool // see [round.leaveRelaysOut]
+	triesAbsent bool // false after a slow round: it has no time to spare, and its third step asks them anyway
+	superseded  bool // its statement has a newer stamp
+	judged      bool // see [Root.judge]
 }
 
 // An askCount counts the direct asks of one witness, and the pieces that it sent back.
-type askCount struct{ sent, answered int }
+type askCount struct {
+	sent, answered int
+	last           time.Time // when it was last asked
+}
 
 // A tally is one group's share of a round.
 type tally struct {
@@ -93,7 +98,7 @@ func (r *Root) newRound(p *wire.Proposal, groups []*group) *round {
 		roster: r.roster, witnesses: r.witnesses,
 		tallyOf: make([]*tally, n), pieces: make([]*part, n), asks: make([]askCount, n), relayed: cosign.NewSet(n),
 		checkAt: r.roster.Threshold, hurried: r.lossy && n <= mostAtOnce,
-		couriersAt: now.Add(sweepFrom), couriers: map[int]*courier{},
+		triesAbsent: !r.pacer.Slow(), couriersAt: now.Add(sweepFrom), couriers: map[int]*courier{},
 	}
 	if o.checkAt > longInspection {
 		o.checkAt /= 2
@@ -267,7 +272,7 @@ func (r *Root) advance(o *round) time.Time {
 func (r *Root) total(o *round, now time.Time, closing bool) *sum {
 	// A round that is done is verified again at sweepFrom. The reports that have come since
 	// have kept members from being asked, and are about to be judged.
-	sweeping := !now.Before(o.sweepAt)
+	sweeping := closing || !now.Before(o.sweepAt)
 	if o.inspection == nil && (o.done() && sweeping || !o.done() && o.count >= o.checkAt) {
 		var parts []*part
 		for _, t := range o.tallies {

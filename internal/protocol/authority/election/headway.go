@@ -35,11 +35,11 @@ type headway struct {
 	aloneSince  time.Time // since when its work has been overdue, and only replicas that are unable could try; or zero
 }
 
-// In an outage no replica does better. A standby polls only while it knows of a statement that is overdue.
+// In an outage no replica does better, nor with starved witnesses. A standby polls only while it knows of a statement that is overdue.
 func publishing(c comparison) advantage {
 	enough := c.Poll.enough
 	hearsWitnesses := c.other.Answers > 0 && c.other.Answers >= enough || c.other.Answers == 0 && c.Poll.Answers() >= enough
-	return advantage{better: c.leads() && c.own.IsOverdue && c.other.Greeted && hearsWitnesses, after: triesFor<<c.headway.doublings + c.doubt()}
+	return advantage{better: c.leads() && c.own.IsOverdue && !c.own.Starved && c.other.Greeted && hearsWitnesses, after: triesFor<<c.headway.doublings + c.doubt()}
 }
 
 // tryUnable is for a leader that has no able successor. The others may only be blamed for a fault that has passed.

@@ -25,6 +25,8 @@ const (
 	tooManyLost = 5
 	// tooRemote, beyond twice another replica's round trip to the witnesses, is more than any two continents differ by.
 	tooRemote = 250 * time.Millisecond
+	// Starved witnesses answer one replica's poll in time and miss another's, by luck. That does not last for starvedFor.
+	starvedFor = 10 * time.Second
 	// standAsideFor is long enough for the others to find a leader among themselves.
 	standAsideFor = 5 * time.Second
 )
@@ -56,6 +58,7 @@ type Condition struct {
 
 	// These are a leader's.
 	SignedAt     time.Time // when a statement last reached the threshold
+	Starved      bool      // most witnesses answer, but later than able ones do
 	LacksHolders bool      // too few witnesses say that they hold its next certificate
 	IsOverdue    bool      // a statement, a batch or a write of the orders has long made no headway
 }
@@ -128,6 +131,10 @@ func answering(c comparison) advantage {
 	e := advantage{better: heldUp && own < enough && c.other.Answers >= max(enough, own+2), after: 3 * time.Second}
 	if own < enough/2 {
 		e.after = pollEvery + 2*timing.Chores
+	}
+	if c.own.Starved {
+		e.after = starvedFor
+		return e
 	}
 	if !e.better && heldUp && !c.Poll.overAQuarter(own) && c.Poll.overAQuarter(c.other.Answers) && c.other.Answers >= own+2 {
 		return advantage{better: true, after: 3 * time.Second} // the other can go on by couriers

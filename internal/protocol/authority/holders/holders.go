@@ -81,7 +81,7 @@ func (a Asker) Next(h *Holding) (ask []core.Peer, next time.Time) {
 		a.drawPanel(h)
 	}
 	ask = a.likelyHolders(h)
-	h.askAgain = a.Now.Add(max(a.gapAfter(h), a.LeastGap))
+	h.askAgain = a.Now.Add(max(a.gapAfter(h), a.LeastGap, a.Pacer.RepeatGap()))
 	h.asked++
 	return ask, h.askAgain
 }

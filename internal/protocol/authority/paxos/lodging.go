@@ -241,7 +241,7 @@ func (t *Term) ask(o *lodging, sign func([]byte) []byte, now time.Time) time.Tim
 			o.chased.Add(i)
 		}
 	}
-	o.askAt, o.asked = now.Add(t.pause(o, len(silent))), o.asked+1
+	o.askAt, o.asked = now.Add(max(t.pause(o, len(silent)), t.pacer.RepeatGap())), o.asked+1
 	next := t.send(o)
 	if o.number > 0 && now.Sub(o.began)-o.took >= couriersAfter {
 		t.sendCouriers(o, silent)
