@@ -29,3 +29,11 @@ A slow change is to a name with 60 KB of records.
 The counts of receipts moved with the machine's load, and say little about the change. Before it, a third of the leader's thread went into reordering the list in the first row.
 
 In virtual time, five tokens offer 1,000 changes a second each to a gate that passes 500. Of the 4,000 that it can pass in 8 s, 1,607 were confirmed, and 14,260 were left in doubt. Now over 3,200 are confirmed, evenly, and none is in doubt.
+
+## Where the gate's time goes
+
+With one token offering 10,000 a second, on the same crowded cores, 7,840 and 8,242 a second were confirmed to one hot name, and 6,432 and 3,998 to many names. The second of each pair was at a load of over 200.
+A change takes the gate about 55 µs. Two fifths of that apply it, mostly to hash its two paths in the trie, and two fifths are the rules, of which none stands out. So one core passes about 18,000 a second, and the stream is the narrower place with 2,000 witnesses.
+
+Three wastes were taken out, and not timed by themselves: the reordering above; a look at every waiting change for each change to a signed zone; and the parsing of each queued change twice a second, which was 7% of the leader's thread in an overload.
+The gate's trie also used to lose its shorter runs whenever a large zone was saved.

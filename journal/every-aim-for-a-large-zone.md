@@ -130,7 +130,7 @@ With 2,000 witnesses and six million delegations, the simulation would take abou
 The simulator charges 28 s for each million delegations that a replica's three cores check. So six million take 170 s, and the leader dies after 110 of them. The aim cannot be met until a check outlasts its leader, or is cheaper.
 The prices are older than the one pass: they come to 85 s of CPU for a million, where the profile above has 24.
 
-**The run of six million failed, and we do not know all of why.** The smaller ones point to 330 s. From 350 s on the leader queued changes behind the batch, and the check reported each as taken and not published. F3891 would fit that.
+**The run of six million failed, and we do not know all of why.** The smaller ones point to 330 s. From 350 s on the leader queued changes behind the batch, and the check reported each as taken and not published. F3891 would fit that, and [a run to scale has since shown it](bugs/F5538-a-re-signing-holds-up-urgent-changes.md).
 A second run, with that fix, ran out of memory. So this scenario has never been seen to finish at its size.
 
 **The 55 late ticks were changes that waited 57 s.** Statements were stamped and certified each second meanwhile. The leader's thread was busy for 210 ms as it published the batch, a standby began to take over, and the leader began a new term.

@@ -6,12 +6,14 @@
 
 **Cause.** The gate moves its verdict on the batch past the changes that have overtaken it, and halted for the second such move. That move had all that came during the first. Each move also looked up every moved name and every new delegation again: 8 s for 600,000.
 
-**Fix.** The move is repeated while others pass, until at most 500 have, or they no longer get fewer. Moved names are grouped by their new servers, and one with a server outside the zone is not listed at all. A new cut with nothing below it is not looked at again, unless a passing change puts something there.
+**Fix.** The move is repeated while others pass, until at most 500 have, or they no longer get fewer. Moved names are grouped by their new servers, and one with a server outside the zone is not listed at all. A new cut with nothing below it is not looked at again, nor is a removed name or address that no delegation uses, unless a passing change comes to rely on it.
 The longest gap between receipts in the story went from 6 s to under 2 s, and the batch from 27 s to 15, on a busy machine.
 
-**On the protocol's thread.** Whenever the ledger saved the zone, the gate walked all of a waiting batch to let go of what was saved: 0.6 s. That is now done in the background, while changes wait. The simulator charges for it, and for each move's lookups.
+**On the protocol's thread.** Whenever the ledger saved the zone, the gate walked all of a waiting batch to let go of what was saved: 0.6 s. That is now done in the background, while changes wait.
+A new leader also read all of a batch that its watch had yet to reach, for each change to a signed zone, and a small change was moved past any number of others. Both now go to the background too.
+The simulator charges for the first, and for each move's lookups.
 
-**Still open.** `TestBugMovingABatchLooksUpEachNameThatItRemoves` shows that the last move still looks up each name that the batch removes, and each different set of new servers within the zone. So a batch that removes 100,000 names, or gives as many their own servers, halts the gate for a second or two.
+**Still open.** `TestBugMovingABatchLooksUpEachOfItsOwnServers` shows that the last move still looks up each different set of new servers within the zone. So a batch that gives 100,000 names their own servers halts the gate for about a second, by arithmetic.
 A change that passes and clashes with the batch, by its size or its TTL, has all of it examined again while the others wait.
 
-**Tests.** `TestChangesWaitForABatchOnlyOnceFewHavePassedItOrNoFewer`, `TestMovingABatchPastAChangeLooksUpNoneOfItsNames` and `TestTheReplicaDoesNotWaitWhileABatchIsRebased`. The story `a-batch-in-a-large-busy-zone-stops-all-other-changes` first showed it.
+**Tests.** `TestChangesWaitForABatchOnlyOnceFewHavePassedItOrNoFewer`, `TestMovingABatchPastAChangeLooksUpNoneOfItsNames`, `TestMovingABatchLooksUpNoNameThatItRemoves`, `TestABatchThatIsMovedIsRefusedIfItWouldBeWhenExaminedAnew` and `TestTheReplicaDoesNotWaitWhileABatchIsRebased`. The story `a-batch-in-a-large-busy-zone-stops-all-other-changes` first showed it.

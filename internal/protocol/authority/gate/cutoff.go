@@ -23,7 +23,7 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inqui
 	if err != nil {
 		return err
 	}
-	lost.cuts = slices.DeleteFunc(lost.cuts, func(cut snapshot.Name) bool { return isEmpty(index.Below(cut)) })
+	lost.dropEmptyCuts(index)
 	apex, limit := zone.FindApex(old), p.allowance(float64(old.Delegations()))
 	cuts, newly := slices.Compact(slices.Sorted(slices.Values(lost.cuts))), 0
 	isCut := func(n snapshot.Name) bool { return hides(n, next.Lookup(n), apex) }
@@ -61,23 +61,6 @@ func (p Policy) checkHidden(old, next *snapshot.Snapshot, lost *losses, q *inqui
 	return nil
 }
 
-func isEmpty(names iter.Seq[snapshot.Name]) bool {
-	for range names {
-		return false
-	}
-	return true
-}
-
-// recallCuts lists again the new cuts above a name that another change has delegated, since they hide something now.
-func (l *losses) recallCuts(name, apex snapshot.Name, old, next *snapshot.Snapshot) {
-	for len(name) > max(len(apex), 1) {
-		name = name.Parent()
-		if hides(name, next.Lookup(name), apex) && !hides(name, old.Lookup(name), apex) {
-			l.cuts = append(l.cuts, name)
-		}
-	}
-}
-
 // checkServed refuses to take the last address from the servers of many delegations, wherever in the zone those servers are.
 // It goes from each name that leads to fewer addresses than it did, to the delegations that rely on that name.
 func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquiry) error {
@@ -93,7 +76,7 @@ func (p Policy) checkServed(old, next *snapshot.Snapshot, lost losses, q *inquir
 		return err
 	}
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{next, apex, map[lookup]bool{}}
-	onlyMoves := lost.bare == nil && lost.removed == 0
+	onlyMoves := lost.bared == 0 && lost.removed == 0
 	loses := func(was, is []snapshot.Record, fewest, most int) bool { // with some such number of detours
 		for detours := fewest; detours <= most; detours++ {
 			if !after.findsOne(is, detours) && before.findsOne(was, detours) {
@@ -265,8 +248,8 @@ func (f finder) finds(server snapshot.Name, detours int) bool {
 // mayStrand reports whether a server may have lost its address, or the delegation that gave it one.
 // A delegation that has moved is as good as lost if old led to its servers, and s leads to none of those that it has in next.
 func (l losses) mayStrand(old, s, next *snapshot.Snapshot) bool {
-	if l.bare != nil || l.removed > 0 || l.moved.count == 0 {
-		return l.bare != nil || l.removed > 0
+	if l.bared > 0 || l.removed > 0 || l.moved.count == 0 {
+		return l.bared > 0 || l.removed > 0
 	}
 	apex := zone.FindApex(old)
 	before, after := finder{old, apex, map[lookup]bool{}}, finder{s, apex, map[lookup]bool{}}

@@ -162,6 +162,10 @@ func (x *examination) checkRules(work core.Work, s state, quick bool) (err error
 	if err := cmp.Or(x.checkTogether(work, next, x.data), r.forKnot()); err != nil {
 		return err
 	}
+	if len(x.data) > quickBytes && x.inquiry.index != nil {
+		x.inquiry.index = x.inquiry.index.Of(next)
+		x.lost.dropUnused(x.inquiry.index, zone.FindApex(next))
+	}
 	if x.isSealed(x.base, next) {
 		err = x.verify(work, r, s, quick)
 	}
@@ -251,8 +255,8 @@ func (x *examination) moveTo(work core.Work, old *snapshot.Snapshot) error {
 	for d := range snapshot.Differences(x.base, old) {
 		was := snapshot.Difference{Name: d.Name, Old: d.Old, New: x.tried.Result().Lookup(d.Name)}
 		x.lost.recount(was, snapshot.Difference{Name: d.Name, Old: d.New, New: next.Lookup(d.Name)}, apex)
-		if has(d.New, dns.TypeNS) && !has(d.Old, dns.TypeNS) {
-			x.lost.recallCuts(d.Name, apex, old, next)
+		if !x.policy.Off {
+			x.lost.recall(d.Name, apex, old, next)
 		}
 		names[d.Name] = true
 	}

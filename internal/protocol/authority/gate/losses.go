@@ -17,11 +17,13 @@ type losses struct {
 	unsecured int // they stay delegated, and lose all their DS records
 	secured   int // they gain their first DS records, which makes up for as many
 	undotted  int // a record comes back with the zone's name appended to the name in its data
+	bared     int // they lose all their addresses
 
-	bare  []snapshot.Name // they lose all their addresses
+	// A batch's lists keep only the names that others rely on: see relied.go.
+	bare  []snapshot.Name // those that are bared
 	moved moves           // they stay delegated, lose a name server, and have none outside the zone
 	gone  []snapshot.Name // they are no longer delegated
-	cuts  []snapshot.Name // they begin to hide the names below them; [Policy.checkHidden] drops those that hide no delegation
+	cuts  []snapshot.Name // they begin to hide the names below them
 
 	tied bool  // see [restsOnOthers]
 	own  share // see [Policy.shareOf]
@@ -54,6 +56,7 @@ func (l *losses) count(d snapshot.Difference, apex snapshot.Name) {
 	}
 	if hasAddress(d.Old) && !hasAddress(d.New) {
 		l.bare = append(l.bare, d.Name)
+		l.bared++
 	}
 }
 
@@ -81,6 +84,7 @@ func (l *losses) add(more losses) {
 	l.unsecured += more.unsecured
 	l.secured += more.secured
 	l.undotted += more.undotted
+	l.bared += more.bared
 	l.bare = append(l.bare, more.bare...)
 	l.gone = append(l.gone, more.gone...)
 	l.cuts = append(l.cuts, more.cuts...)

@@ -4,8 +4,13 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"halden.example/halden/internal/dns/zone"
+	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/internal/testkit/knownbug"
 	"halden.example/halden/internal/testkit/testzone"
 )
@@ -53,14 +58,53 @@ func TestMovingABatchPastAChangeLooksUpNoneOfItsNames(t *testing.T) {
 	}
 }
 
-func TestBugMovingABatchLooksUpEachNameThatItRemoves(t *testing.T) {
-	if knownbug.Open(t, "F5094", "^the move made [0-9]+ allocations") {
-		return
-	}
+func TestMovingABatchLooksUpNoNameThatItRemoves(t *testing.T) {
 	const names = 2000
 	if count := allocationsOfAMove(t, 12*names, numbered(names, "remove d%d.test.")); count > names/2 {
 		t.Errorf("the move made %d allocations for %d names", count, names)
 	}
+}
+
+func TestBugMovingABatchLooksUpEachOfItsOwnServers(t *testing.T) {
+	if knownbug.Open(t, "F5094", "^the move made [0-9]+ allocations") {
+		return
+	}
+	const names = 2000
+	edits := numbered(names, "replace d%[1]d.test. 60 NS ns.d%[1]d.test.\nadd ns.d%[1]d.test. 60 A 192.0.2.1")
+	if count := allocationsOfAMove(t, names, edits); count > names/2 {
+		t.Errorf("the move made %d allocations for %d names", count, names)
+	}
+}
+
+// The lists of a batch's losses are cut short, and mended for each change that passes.
+func TestABatchThatIsMovedIsRefusedIfItWouldBeWhenExaminedAnew(t *testing.T) {
+	name := rapid.SampledFrom(strings.Fields("a.test. b.test. n.a.test. n.b.test. m.n.a.test."))
+	edit := rapid.Custom(func(r *rapid.T) string {
+		at, server := name.Draw(r, "name"), name.Draw(r, "server")
+		return rapid.SampledFrom([]string{
+			"replace " + at + " NS " + server, "replace " + at + " NS elsewhere.", "add " + at + " A 192.0.2.1", "remove " + at, "remove " + at + " A",
+			strings.Join(numbered(6, "replace x%d."+at+" NS elsewhere."), "\n"), strings.Join(numbered(6, "replace c%d.test. NS "+server), "\n"),
+		}).Draw(r, "edit")
+	})
+	policy := Policy{RemovalPercent: 0.01}
+	rapid.Check(t, func(r *rapid.T) {
+		old := testzone.Edit(testzone.New(1), rapid.SliceOfN(edit, 2, 8).Draw(r, "zone")...)
+		batch := parse(rapid.SliceOfN(edit, 1, 3).Draw(r, "batch")...)
+		examine := func() *examination {
+			return state{snapshot: old, index: (*zone.Dependents)(nil).Of(old)}.examine(core.Work{}, policy, batch, false)
+		}
+		x := examine()
+		if x.err == nil {
+			x.lost.dropUnused(x.inquiry.index, zone.FindApex(old)) // as if it were large
+		}
+		for passers := 0; x.err == nil && passers < 4; passers++ {
+			old = testzone.Edit(old, edit.Draw(r, "passer"))
+			x.err = x.moveTo(core.Work{}, old)
+			if anew := examine().err; x.err == nil && anew != nil {
+				r.Fatalf("it passes, but examined anew: %v", anew)
+			}
+		}
+	})
 }
 
 // allocationsOfAMove has one change pass a batch, in a zone of so many delegations.
@@ -122,4 +166,16 @@ func TestTheReplicaDoesNotReadABatchToLearnThatItsZoneVerifies(t *testing.T) {
 	b.want(t)
 	b.finishAll()
 	b.want(t, "servers")
+}
+
+// Nor is a name that nobody relied on, unless a change that passes its removal comes to.
+func TestDelegationsThatMoveToAServerWhileABatchRemovesItCountAgainstIt(t *testing.T) {
+	b := newBench(testzone.Edit(testzone.New(20), "add ns.hoster.test. 60 A 192.0.2.1"))
+	b.watch.Tend(b, Policy{}, b.published, start)
+	b.finishAll()
+	b.watch.index.collect()
+	b.offer("removal", parse(append(numbered(10, blob("b%d", 65280, 30000)), "remove ns.hoster.test.")...))
+	b.offer("move", parse(numbered(15, "replace d%d.test. 60 NS ns.hoster.test.")...))
+	b.finishAll()
+	b.want(t, "move", "no removal")
 }

@@ -76,7 +76,7 @@ func (x *examination) passesWithout(slack intake.Slack, old, next *snapshot.Snap
 	lost, limit := x.lost, x.policy.allowance(float64(old.Delegations()-slack.Delegated))
 	fall := int(math.Round(x.average)) - next.Delegations() + slack.Delegated
 	unsecured := lost.unsecured + int(math.Round(x.lately)) + slack.Secured
-	return max(lost.removed, lost.undotted, len(lost.bare)) <= limit &&
+	return max(lost.removed, lost.undotted, lost.bared) <= limit &&
 		(next.Delegations() >= old.Delegations() || fall <= x.policy.allowance(x.average)) &&
 		(lost.unsecured == 0 || unsecured <= min(limit, max(freeRemovals, (old.Secured()-slack.Secured)/2)))
 }

@@ -207,11 +207,11 @@ func (p Policy) checkFinalDots(old *snapshot.Snapshot, lost losses) error {
 // checkGlue refuses a zone whose export has dropped the addresses of all its own name servers. See also [Policy.checkServed].
 // An edit may not drop those of even one, since BIND loads no such zone from a file.
 func (p Policy) checkGlue(old, next *snapshot.Snapshot, lost losses) error {
-	if lost.bare == nil && lost.gone == nil {
+	if lost.bared == 0 && lost.removed == 0 {
 		return nil
 	}
 	apex := zone.FindApex(old)
-	if lost.bare != nil && len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
+	if lost.bared > 0 && len(apex) > 1 && isReachable(old, apex) && !isReachable(next, apex) {
 		return errors.New("none of the zone's own name servers would have an address: keep one, or name other servers" + orForce)
 	}
 	if apex == "" || p.wholeZone {
