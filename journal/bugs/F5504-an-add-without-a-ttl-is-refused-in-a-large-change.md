@@ -6,12 +6,9 @@
 
 **Cause.** A large change is stored before the gate sees it, so the gate cannot alter it.
 
-**Fix.** The replica that receives a large change catches up with the leader, and fills in its TTLs from the published zone before it stores the change. Two copies of one request can then differ.
-So a refusal names the request as it was sent, and before a 409 the replica reads the key's statement, to see whether that has the same request with other TTLs.
+**Still open. A fix was tried, and undone.** The replica that received a large change filled in its TTLs from the published zone, and read the key's statement before it said 409: see [the patch](../ttls-of-large-changes.patch).
+That worked among replicas of one release. But an earlier release takes the published bytes for another change, and so gave a false 409 ([F5720](F5720-an-old-replica-denied-a-published-large-change.md)), which is worse than a refusal that says what to do.
 
-**Cost.** A change of over 8 KiB that leaves a TTL open takes one more round trip to the leader, and a lookup for each such name. If a change that is not yet confirmed alters that very TTL, the large one gets 422, as any two that clash may.
-A replica of an earlier release answers as before.
+It needs two releases: one that recognises such a repeat, and a later one that fills the TTLs in, and that can be rolled back only as far as the first.
 
-**Rejected.** To keep the TTLs of large changes in the index of keys takes five bytes a record on every replica, for ten minutes.
-
-**Tests.** `TestAnAddWithoutATTLTakesThatOfItsRRsetInALargeChange`, `TestARefusalHoldsForACopyThatWouldGetAnotherTTL` and `TestAChangeMayBecomeLargeByItsTTLs`.
+**Test.** `TestBugAnAddWithoutATTLIsRefusedInALargeChange`.

@@ -1077,7 +1077,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5501](F5501-a-witness-deletes-statements-that-it-signed.md) | a witness that is short of disk deletes statements that it signed | **open** in part |
 | [F5502](F5502-thinned-history-can-lose-its-last-copy.md) | thinned history can lose its last copy among the witnesses | **open** in part |
 | [F5503](F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders | **open** |
-| [F5504](F5504-an-add-without-a-ttl-is-refused-in-a-large-change.md) | an `add` without a TTL is refused in a large change | fixed |
+| [F5504](F5504-an-add-without-a-ttl-is-refused-in-a-large-change.md) | an `add` without a TTL is refused in a large change | **open** |
 | [F5505](F5505-some-builds-may-not-sign-in-constant-time.md) | some builds of a witness may not sign in constant time | **open** |
 | [F5506](F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants | **open** in part |
 | [F5507](F5507-an-applicants-contact-travels-unencrypted.md) | an applicant's contact travels unencrypted | **open** |
@@ -1113,3 +1113,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5700](F5700-a-private-record-took-a-domain-down.md) | a private record took a domain down, and no monitor said so | fixed |
 | [F5701](F5701-unbound-without-a-stub-lost-a-delegation.md) | without a stub, Unbound did not get an unsigned domain's delegation | fixed |
 | [F5702](F5702-an-expiry-beside-an-unfit-ds-record.md) | an expiry beside an unfit DS record was not reported | fixed |
+| [F5720](F5720-an-old-replica-denied-a-published-large-change.md) | an old replica said 409 to the repeat of a large change that a new one had published | fixed |

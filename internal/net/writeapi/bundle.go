@@ -211,7 +211,7 @@ func (b *bundle) read(ctx context.Context, indexes []int, from string, o *outloo
 	for _, i := range indexes {
 		c, err := b.items[i].change(b.by, from)
 		if err == nil {
-			err = b.complete(c, o)
+			err = b.advance(c, o)
 		}
 		if err != nil {
 			b.logRefusal(c, err)

@@ -21,7 +21,6 @@ import (
 	"halden.example/halden/internal/bulk"
 	"halden.example/halden/internal/dns/zone"
 	"halden.example/halden/internal/protocol/authority"
-	"halden.example/halden/internal/protocol/authority/intake"
 	"halden.example/halden/internal/protocol/core"
 	"halden.example/halden/snapshot"
 )
@@ -97,7 +96,7 @@ func (s Server) readChange(r *http.Request, c *change) (err error) {
 	if c.edits, err = parseEdits(r.Header.Get("Content-Type"), body, limit); err != nil {
 		return err
 	}
-	return s.complete(c, s.newOutlook(r.Context()))
+	return s.advance(c, s.newOutlook(r.Context()))
 }
 
 // explain adds to an outcome what its sender should know.
@@ -130,9 +129,6 @@ type change struct {
 	breaksSOA  bool            // and the edit that advances it is in a signed zone
 	advanced   bool            // edits, and not otherwise, is the form that advances the serial
 	otherwise  []snapshot.Edit // without that edit if edits has it, and else with it; or nil
-
-	asSent   []intake.Print // of those forms with their TTLs open, first the one that a refusal names; nil unless [Server.settle] has looked
-	sentSize int            // of edits then
 
 	id       [16]byte              // set by prepare
 	prepared *authority.Submission // likewise, unless that fails
@@ -220,7 +216,6 @@ func (s Server) abandon(changes ...*change) {
 
 // conclude turns a verdict into the answer, and logs a refusal.
 func (s Server) conclude(c *change, v verdict) (Receipt, error) {
-	v = s.recognise(c, v)
 	receipt, err := Receipt{Key: c.key}, v.err
 	if err == nil {
 		receipt.Number = v.number
@@ -269,9 +264,6 @@ func (c *change) submission() (*authority.Submission, error) {
 	}
 	if c.otherwise != nil && c.encoded == nil && !c.advanced {
 		s.RefusedAs(snapshot.Change{ID: c.id, Edits: c.otherwise})
-	}
-	if c.asSent != nil {
-		s.SentAs(c.asSent)
 	}
 	c.otherwise = nil
 	return s, nil

@@ -12,7 +12,7 @@ import (
 )
 
 // A sender may leave two things to the authority: the serial, which this file sees to, and the TTL of an add,
-// which the gate or ttls.go does. The zone may be signed between two copies of a request, so the replica is given both its forms.
+// which the gate does. The zone may be signed between two copies of a request, so the replica is given both its forms.
 
 // An outlook is the published zone, as the changes of one request see it. They share the work of finding it.
 type outlook struct {
@@ -31,14 +31,6 @@ func (o *outlook) see(published *snapshot.Snapshot) {
 	if published != o.published {
 		o.published, o.apex, o.signed = published, zone.FindApex(published), zone.SealsOf(published).Any()
 	}
-}
-
-// complete adds to c what its sender has left to the authority, unless the gate will.
-func (s Server) complete(c *change, o *outlook) error {
-	if err := s.advance(c, o); err != nil {
-		return err
-	}
-	return s.settle(c, o)
 }
 
 // advance makes c advance the serial, unless c sees to that itself. DNS servers notice no other change.

@@ -135,12 +135,11 @@ func TestAnAddWithoutATTLTakesTheRRsets(t *testing.T) {
 	}
 	all.Wait()
 
-	// A large change is stored before the gate sees it, so the replica that receives it fills the TTL in.
+	// A large change is stored before the gate sees it, so it must give the TTL.
 	bulk := "\nadd b.test. TXT" + strings.Repeat(" "+strings.Repeat("x", 250), 80)
-	p.post(200, "", "large", "add a.test. NS large."+bulk)
+	p.post(422, "", "large", "add a.test. NS large."+bulk)
 	p.post(200, "", "one", "replace a.test. 60 NS x.")
-	p.post(200, "", "same", "add a.test. NS x."+bulk)
-	p.wantTTLs("[60 3600]") // F1251: that gave the record the default TTL
+	p.post(422, "", "same", "add a.test. NS x."+bulk) // F1251: this gave the record the default TTL
 	p.post(200, "", "new", "add a.test. MX 0 ."+bulk)
 	p.wantTTLs("[60 3600 3600]")
 }

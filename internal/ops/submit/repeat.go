@@ -13,7 +13,8 @@ import (
 // FilledIn is for a large change whose key is taken. An earlier run may have filled in its TTLs, from the zone as it was then.
 // It returns the edits of that run, or nil if the key's statement has none that are one of these forms.
 func FilledIn(ctx context.Context, c *writeapi.Client, key string, forms ...[]snapshot.Edit) ([]snapshot.Edit, error) {
-	if !slices.ContainsFunc(forms[0], zone.LeavesTTLOpen) || len(snapshot.AppendEdits(nil, forms[0]))*intake.TTLGrowth < intake.Large {
+	const growth = 2 // of a change by its TTLs, at most
+	if !slices.ContainsFunc(forms[0], zone.LeavesTTLOpen) || len(snapshot.AppendEdits(nil, forms[0]))*growth < intake.Large {
 		return nil, nil
 	}
 	number, err := c.Wait(ctx, key)

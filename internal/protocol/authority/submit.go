@@ -89,12 +89,6 @@ func (s *Submission) RefusedAs(c snapshot.Change) {
 	s.entry.Attempt = intake.AttemptOf(intake.FingerprintOf(snapshot.AppendChange(nil, c)), s.entry.Force)
 }
 
-// SentAs notes the forms of the request before its TTLs were filled in, which may go otherwise for another copy. A refusal names the first.
-func (s *Submission) SentAs(forms []intake.Print) {
-	s.forms = append(s.forms, forms...)
-	s.entry.Attempt = intake.AttemptOf(forms[0].Fingerprint, s.entry.Force)
-}
-
 // Sum tells the change from others with its ID: see [Replica.Supplanted].
 func (s *Submission) Sum() [16]byte { return s.entry.Sum }
 

@@ -207,8 +207,7 @@ func (x *examination) checkSignatures(r readers, good *zone.Verified) (zone.Repo
 	return good.NextDespite(x.base, x.tried.Result())
 }
 
-// ErrOpenTTL refuses a large change in which an add leaves out a TTL that is not the default. The replica that has received it
-// fills those in, so the TTL has changed since then, or that replica is of an earlier release.
+// ErrOpenTTL refuses a large change in which an add leaves out a TTL that is not the default.
 var ErrOpenTTL = fmt.Errorf("in a change of over %d KiB an add must give the TTL of its RRset: write it, or use halden submit, which fills it in", intake.Large>>10)
 
 // settle returns a change after [zone.SettleTTLs], or nil if that does not alter it. A large

@@ -59,14 +59,10 @@ func anyOutlineOf(data []byte) outline {
 	return outline{}
 }
 
-// TTLGrowth is how many times longer a change can get by its TTLs, at most.
-const TTLGrowth = 2
-
-// WholePrintOf is [PrintOf] for a large change too, whose TTLs are filled in before it comes to the gate. No index keeps those.
-func WholePrintOf(data []byte) Print { return Print{FingerprintOf(data), anyOutlineOf(data)} }
-
-// Completes is [Print.IsOf] for two changes of any size.
-func Completes(published, sent []byte) bool { return WholePrintOf(published).IsOf(WholePrintOf(sent)) }
+// Completes is [Print.IsOf] for two changes of any size. The sender of a large one fills in its TTLs itself.
+func Completes(published, sent []byte) bool {
+	return Print{FingerprintOf(published), anyOutlineOf(published)}.IsOf(Print{FingerprintOf(sent), anyOutlineOf(sent)})
+}
 
 // open takes out of a change the TTLs that the gate may have filled in. It returns nil if there are none.
 func open(data []byte) (opened []byte, ttls string) {

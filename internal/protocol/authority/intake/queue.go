@@ -11,9 +11,9 @@ const (
 	// Large is the size above which a change is stored as a file of its own, and goes to the witnesses as a batch.
 	Large = 16 << 10
 
-	// MaxBundle bounds several changes that go as one batch, so that they have fewer
+	// maxBundle bounds several changes that go as one batch, so that they have fewer
 	// edits than a statement may.
-	MaxBundle = 16 << 20
+	maxBundle = 16 << 20
 )
 
 // A Queue is the changes that no statement has taken, in the order in which they were taken.
@@ -125,7 +125,7 @@ func (q Queue) Batch() []*Change {
 	}
 	size := 0
 	q.Changes = q.Changes[first:]
-	return q.choose(func(c *Change) bool { return c.IsBatch() && (size == 0 || size+c.Size() <= MaxBundle) }, func(c *Change, _ int) bool {
+	return q.choose(func(c *Change) bool { return c.IsBatch() && (size == 0 || size+c.Size() <= maxBundle) }, func(c *Change, _ int) bool {
 		size += c.Size()
 		return true
 	})
