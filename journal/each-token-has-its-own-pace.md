@@ -4,6 +4,8 @@
 
 **The rule.** Tokens take turns at the gate, one change each. So a token's wait follows its own queue, and a replica can hold each token to the pace that this token has just had. No token is exempt: one that sends little has little waiting.
 
+A token's short changes pass a crowd of its longer ones, so they have a pace of their own. With one pace for both, a takedown got 429 in an overload that it would not have waited for.
+
 That pace comes from the oldest change that no later one has passed. A token that mixed slow and quick changes hid its slow ones from it. So the gate lets at most 128 of a token's changes be passed, unless a batch holds them up.
 
 | option | |

@@ -61,7 +61,7 @@ func (b *Inbox) IsBusy(c *wire.Change) bool {
 	if c.Stored.Size > 0 && b.hasItsBatches(c.Token, load) {
 		return true
 	}
-	if size <= intake.Large && !b.config.IsWholeZone(c) && b.isGateTooSlowFor(c.Token) {
+	if size <= intake.Large && !b.config.IsWholeZone(c) && b.isGateTooSlowFor(c) {
 		return true
 	}
 	if b.isFavoured(c) {

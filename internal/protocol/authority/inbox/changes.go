@@ -90,7 +90,7 @@ func (b *Inbox) addChange(q *Request) {
 		b.enter(q)
 		q.change.Seq = q.number
 		q.cameAt = b.now()
-		_, q.ahead = b.paceOf(q.change.Token)
+		_, q.ahead = b.paceOf(laneOf(&q.change))
 		b.changes = append(b.changes, q)
 		b.fresh = append(b.fresh, q)
 		b.byID[id] = append(b.byID[id], q)

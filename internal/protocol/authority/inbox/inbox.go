@@ -111,6 +111,7 @@ type Inbox struct {
 
 	untaken intake.Load            // of the changes that the leader has not taken yet
 	byToken map[string]intake.Load // likewise
+	byLane  map[lane]int           // how many those are
 	pace    gatePace               // at which the leader takes them
 	rate    *rate.Limiter          // see [Inbox.CountChange]
 
@@ -156,7 +157,7 @@ type Request struct {
 	sends    int           // to this leader
 	taken    bool          // the leader's feed has a change with its ID
 	cameAt   time.Time     // for a change
-	ahead    int           // how many of its token's changes waited for the gate then
+	ahead    int           // how many of its lane's changes waited for the gate then
 	verdict  *wire.Verdict // the leader's last, or nil
 	outcome  error         // what that verdict says
 }
@@ -165,7 +166,7 @@ type Request struct {
 func New(c Config, since time.Time) *Inbox {
 	return &Inbox{
 		config: c, last: c.Peers.Life >> 8, rate: rate.NewLimiter(maxRate, maxBurst), headSamples: []headSample{{at: since}},
-		byID: map[[16]byte][]*Request{}, byNumber: map[uint64]*Request{}, byToken: map[string]intake.Load{},
+		byID: map[[16]byte][]*Request{}, byNumber: map[uint64]*Request{}, byToken: map[string]intake.Load{}, byLane: map[lane]int{},
 	}
 }
 
@@ -200,6 +201,11 @@ func (b *Inbox) count(q *Request, sign int) {
 	b.byToken[q.change.Token] = own
 	if own.Count == 0 {
 		delete(b.byToken, q.change.Token)
+	}
+	l := laneOf(&q.change)
+	b.byLane[l] += sign
+	if b.byLane[l] == 0 {
+		delete(b.byLane, l)
 	}
 }
 
@@ -266,7 +272,7 @@ func (b *Inbox) Tend() {
 	if !b.now().Before(b.SweepAt) {
 		b.fresh, b.changes = nil, slices.DeleteFunc(b.changes, func(q *Request) bool { return q.done == nil })
 		b.forward(slices.Clone(b.changes))
-		b.pace.measure(b.changes, len(b.byToken))
+		b.pace.measure(b.changes, len(b.byLane))
 		b.SweepAt = b.now().Add(sweepEvery)
 		if b.untaken.Count == 0 {
 			b.SweepAt = b.now().Add(timing.Chores)
