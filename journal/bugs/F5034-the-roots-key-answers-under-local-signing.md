@@ -13,6 +13,7 @@
 | `harden-referral-path`, `harden-glue` and `harden-algo-downgrade` | the false answer |
 | `neg-cache-size: 0`, `val-clean-additional`, `minimal-responses` and strict minimisation | the false answer |
 | `stub-no-cache` for the zone | the false answer |
+| `harden-unknown-additional` | this version does not have it |
 | `rrset-cache-size: 0` | SERVFAIL. But the resolver then caches next to nothing, and by reasoning the attacker need only have his record be the last that it stored |
 
 Only something that reads the root's replies can end it, which is the guard. Use that wherever it can run.

@@ -133,6 +133,7 @@ func TestAnEditExcusesNoDelegationThatTheLogNeverHad(t *testing.T) {
 		w.log.Age = 5 * time.Minute
 		before := w.log.Publish().Snapshot.Root()
 		w.log.Age = 0
+		w.queries.Store(0) // the log goes on only after it has read this, and so sees the age
 		w.check(t, "shop.test")
 
 		w.Lag = c.lag
