@@ -164,7 +164,11 @@ func (r *Replica) cut(wall, tick int64) {
 	if len(changes) == 0 {
 		return
 	}
-	s := r.sendSegment(queue, changes, lean)
+	send := r.sender().Send
+	if lean {
+		send = r.leanSend(tick)
+	}
+	s := r.sendSegment(queue, changes, send)
 	if g.earlyFor != tick {
 		g.earlyFor, s.early = tick, time.Duration(last-at)
 	}
@@ -183,7 +187,7 @@ func (r *Replica) cutInRush(tick int64) {
 	draftIsDue := g.tick != tick && g.cutAt >= tick-int64(lead)
 	changes = g.withoutRiders(queue, changes, draftIsDue)
 	if data, _ := queue.Join(changes); len(data) >= stream.SureSize { // the rest may wait behind a batch
-		r.sendSegment(queue, changes, true)
+		r.sendSegment(queue, changes, r.leanSend(tick))
 	}
 }
 
@@ -217,15 +221,21 @@ func (r *Replica) roundSoFar() time.Duration {
 	return waited
 }
 
-// sendSegment returns the segment that it has sent.
-func (r *Replica) sendSegment(queue intake.Queue, changes []*intake.Change, lean bool) *segment {
-	g := r.leading
-	send := r.sender().Send
-	if lean && r.head.Number <= g.inherited+roundsToKnow {
-		send = r.sender().SendAmple
-	} else if lean {
-		send = r.sender().SendLean
+// leanSend returns how to send a segment that must be confirmed. A tick's draft waits for those up to its first planned one, which have no time
+// for a repair. So they get more parity while the later ones need repairs, unless links or processors may be what holds those up.
+func (r *Replica) leanSend(tick int64) func([]byte) *stream.Transfer {
+	g, sender := r.leading, r.sender()
+	isAwaited := g.earlyFor != tick
+	hasRoom := !r.pathsAreSlow() && sender.Room() >= maxSegment && g.allowance.sent < sureRate*7/8 && g.allowance.rate() >= sureRate
+	if r.head.Number <= g.inherited+roundsToKnow || isAwaited && hasRoom && sender.LeanFallsShort() {
+		return sender.SendAmple
 	}
+	return sender.SendLean
+}
+
+// sendSegment returns the segment that it has sent.
+func (r *Replica) sendSegment(queue intake.Queue, changes []*intake.Change, send func([]byte) *stream.Transfer) *segment {
+	g := r.leading
 	data, _ := queue.Join(changes)
 	g.segments = append(g.segments, segment{Transfer: send(data), changes: changes})
 	g.allowance.spent += len(data)

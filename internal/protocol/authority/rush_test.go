@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"halden.example/halden/internal/protocol/wire"
 	"halden.example/halden/internal/testkit/prereq"
 	"halden.example/halden/internal/testkit/testnet"
+	"halden.example/halden/lab/fakebls"
 )
 
 // offerLong sends the leader changes of about 12 KB, and minds no answer.
@@ -108,4 +110,51 @@ func TestSegmentsOutlastAHandoverWithoutNewcomers(t *testing.T) {
 		t.Errorf("the next statement has %d bytes of changes, and %d symbols were dealt again", size, dealtAgain)
 	}
 	n.Path = n.path
+}
+
+// Three witnesses of twenty begin to swallow the symbols that they should pass on.
+func TestParityRisesWhileMostWitnessesNeedRepairs(t *testing.T) {
+	prereq.Long(t)
+	n := newNetwork(t, 3, func(n *network) { n.keys = fakebls.NewNetwork(20, 14) })
+	var swallowers []core.Peer
+	repairs := 0
+	n.drop = func(from, _ core.Peer, m wire.Message) bool {
+		if repair, is := m.(*wire.Repair); is && len(repair.Gaps) > 0 {
+			repairs++
+		}
+		_, isSymbol := m.(*wire.Symbol)
+		return isSymbol && slices.Contains(swallowers, from)
+	}
+	repairsInATick := func() int {
+		n.untilPhase(250 * time.Millisecond)
+		repairs = 0
+		leader := n.leader()
+		for i := range 40 {
+			var text string
+			for range 200 {
+				text += fmt.Sprintf(" %x", n.Rand.Uint64())
+			}
+			c := parseChange(fmt.Sprint(n.head(), "-", i), fmt.Sprintf("replace long%d.test. 60 TXT%s\n", i, text))
+			leader.offer(c, func(err error) {
+				if err == nil {
+					n.acked = append(n.acked, c)
+				}
+			})
+		}
+		n.Wake(leader.peer)
+		n.Run(900 * time.Millisecond)
+		return repairs
+	}
+	for range 5 {
+		repairsInATick()
+	}
+	for i := range 3 {
+		swallowers = append(swallowers, core.Witness(n.keys.Roster, i))
+	}
+	first := repairsInATick()
+	later := repairsInATick() + repairsInATick() + repairsInATick()
+	if first < 10 || later > first/4 {
+		t.Errorf("witnesses asked for %d repairs in the first tick, and %d in the next three", first, later)
+	}
+	n.drop = nil
 }

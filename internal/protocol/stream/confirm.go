@@ -36,7 +36,7 @@ func (s *Sender) SendLean(data []byte) *Transfer {
 	return t
 }
 
-// SendAmple is [Sender.SendLean] for a leader that does not know yet which forwarders are gone.
+// SendAmple is [Sender.SendLean] for a leader that does not know yet which forwarders are gone, or has seen that [Sender.LeanFallsShort].
 func (s *Sender) SendAmple(data []byte) *Transfer {
 	t := s.SendLean(data)
 	t.parity = ample
@@ -88,6 +88,7 @@ func (s *Sender) onWhole(from core.Peer, m *wire.Whole) {
 			c.needed--
 			if c.needed == 0 {
 				c.at = s.env.Clock.Now()
+				s.shortfall.note(c.at.Sub(t.sentAt), c.at)
 				c.grace = stragglersNeed(c.at.Sub(t.sentAt))
 			}
 		}

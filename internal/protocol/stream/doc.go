@@ -29,6 +29,7 @@
 //
 //	sender.go    dealing symbols out; begin here
 //	confirm.go   when a statement may name a lean segment
+//	shortfall.go noticing that lean parity is too little
 //	pace.go      how fast a batch is dealt
 //	dealers.go   having the standbys deal most of it; and their side, a [Dealer]
 //	ahead.go     coding its next blocks meanwhile

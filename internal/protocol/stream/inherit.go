@@ -20,6 +20,7 @@ func (s *Sender) Inherit(old *Sender) bool {
 	}
 	s.awaited = old.awaited
 	s.cache = old.cache
+	s.shortfall = old.shortfall
 	return true
 }
 

@@ -68,6 +68,7 @@ type Sender struct {
 	batchPace batchPace
 	yield     yield
 	dealers   dealers
+	shortfall shortfall
 }
 
 // A Transfer is the dealing out of one segment.
