@@ -94,6 +94,8 @@ ample room for it. If every able witness is also at 300 ms and 10%, the segment 
 | `Transit`, `Detour` | 250, 190 ms | two hops of 150 ms, less the 50 that the ask takes; over what half of the symbols lose through their forwarders |
 | `longestPause` | 40 ms | a witness reads symbols in batches, which takes up to 80 of the 150 ms that `lead` spares; the simulator leaves it out |
 | `maxSegment` | 384 KB | coded, 65 ms of a witness's 100 Mbit/s, which queues for 100 |
+| `shortfallLasts`, `fewNewcomers` | 10 s, one in 64 | several ticks, since a short lean segment may get through by luck; 31 of the 100 that a threshold of 1,400 spares beside 500 liars |
+| `crowd` | 256 changes | what the gate examines in one turn, so fewer delay a short change by under 10 ms |
 | `rushCuts`, `leastRush` | 2, 96 KB | one each `Transit` between the planned cuts; over what 300 changes a second leave waiting then |
 | `slowRound`, `leastAllowance` | 1.25 s, 48 KB a second | over what liars can make a round take on ordinary paths, before its holders; half of what a witness can take on a sixtieth of a core |
 | `sureRate`, `quickRound`, `growth` | 768 KB a second, 400 ms, a third | the 2,000 changes a second that are promised; twice the floor on ordinary paths; [the least that lets a rush grow in time](an-overload-waits.md) |

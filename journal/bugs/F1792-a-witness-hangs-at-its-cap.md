@@ -28,5 +28,8 @@ The peak depends on the machine, so the mark allows anything under 1,000 MiB.
 **Less garbage, and pages from the start.** A witness now allows 24 MiB of garbage while a batch is in files, and writes the pages of a whole zone as soon as it is large. The script's peak fell from 248 MiB to 193, in one run each on a busy machine.
 To put the blocks in place from 8 MiB on gave 190, and was not kept: eight segments could then each take their whole memory. With six million names a witness's own peak was 366 MiB before this change.
 
+**Blocks in place sooner, only for a batch that goes into a file** ([the patch](../blocks-in-place-sooner.patch)). A witness's own memory while the batch arrived fell from 104 MiB to 38, in one run each. But it still took 81 to apply the batch, beside up to 95 of mapped files.
+The peak went from 194 to 177. It was not kept: the bug stays, and the cache would first have to count such a segment at its whole size.
+
 **Still open.** A witness still needs more for a batch than the 160 MiB in which it fetches a snapshot: the first 64 MiB that arrive, the shards that wait for their turn, and its garbage. The script also counts the pages of the batch's file, which the system can take back.
 None of that grows with the zone any more, since [the plan of a long batch is in bundles](../one-layout.md): with six million names a witness's own peak was 153 MiB. That was not run under a cap. Off Linux, or without room on the disk, it holds the batch in memory as before.
