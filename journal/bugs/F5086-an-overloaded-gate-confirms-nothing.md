@@ -14,6 +14,6 @@ And each turn moved the token's other changes to the back of the list, so a gate
 **With several tokens** there were three more causes. A turn took time in proportion to the list. Tokens of which none had most of what waited were all exempt from the gate's pace.
 And a change that waited for the background counted as judged once a later one had passed it. [Each token now has its own queue and pace](../each-token-has-its-own-pace.md), and at most 128 of its changes are passed.
 
-**Cost.** A token that has 128 changes waiting for the background has its quick changes wait behind them, unless they all wait for a batch.
+**Cost.** A token that has 128 changes waiting for the background has its quick changes wait behind them, unless they all wait for a batch. Those that do still get 503: see [F5094](F5094-a-batch-in-a-large-busy-zone-stops-other-changes.md).
 
 **Tests.** `TestATurnCostsNothingWithOneTokenOrForAChangeThatIsGivenUp`, `TestSeveralTokensAtTenTimesTheGatesPaceShareFourFifthsOfThat` and `TestATokensQuickChangesDoNotPassThousandsOfItsSlowOnes`.
