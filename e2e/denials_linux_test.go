@@ -148,6 +148,7 @@ func TestAFalseChainDeniesNoDeepDomainBehindALightResolver(t *testing.T) {
 				if strings.HasPrefix(last, "status: NXDOMAIN") && strings.Contains(last, ";www.shop.co.tld.") {
 					m.t.Errorf("with %v, after the baits %q, the domain is denied", flags, baits)
 				}
+				m.awaitOutcome("www.shop.co.tld TXT", "SERVFAIL 0") // no record of the chain says whether it is signed
 			}
 		}
 	})
