@@ -54,6 +54,19 @@ On a quiet machine of 32 cores we played 28 s of the waves, with 10,000 names an
 
 **That is no gain beyond the noise.** In all six runs ticks still took 1.6 to 5 s at the end, 8 s after the witnesses had all cores back.
 
+Two more runs of the kept design counted what the replicas sent in a second. The second had no waves.
+
+| | with waves: drafts; proposals; KB of all kinds | without |
+| --- | --- | --- |
+| 0 to 3 s, sound | 18; 278; 1,240 | 1,917; 956; 2,885 |
+| 4 to 9 s | 8,128; 3,891; 14,365 | 4,838; 3,490; 8,838 |
+| 9 to 14 s | 6,052; 2,401; 11,329 | 4,233; 2,646; 7,556 |
+| 14 to 20 s | few; 727; **2,081** | 5,498; 5,100; 11,570 |
+| 23 to 29 s, with all cores | 3,851; 5,829; 13,592 | 1,353; 1,323; 3,242 |
+
+So the waste is the same repeats, and it ends once the leader has its proof. But with waves the proof came only after 10 s, and without them never, though ticks took 9 s.
+Our reading is that real witnesses are late by very different times, so that over half are seldom late for the same question, and that each repeat restarts the clock. With waves, the machine had no idle time even when it had all its cores.
+
 ## What lost
 
 - **A proof from any answers of over 1 s in the last 3 s.** It came sooner, and also on the worst able paths, where eight simulated cases then had late ticks. The cause that we traced was a proposal that the hold sends again, and that was not timed. But a draft also waits for its changes there, so we kept the stricter proof.
@@ -61,9 +74,12 @@ On a quiet machine of 32 cores we played 28 s of the waves, with 10,000 names an
   It was one more case in `judge`: without loss, and with a median `m` over 250 ms, a gap of `min(2m, 950 ms − m)`.
 - **One statement at a time.** No draft was made while starved witnesses had yet to sign the last. The worst wait fell by up to a fifth, but there were fewer statements. Sit-outs are counted in statements, so wiped witnesses would be away for longer just when they are needed.
 - **[A lodging that backs off](a-lodging-that-backs-off.patch)** to one ask a second, without any proof, once it is 1.4 s old and answers still come. It was meant for the first seconds of a starvation. In those the replicas sent 2,986 KB a second against 3,101 at 10 times, and 3,468 against 3,652 with waves at 5 times.
+  It may gain more with real processes, whose answers trickle in all the time, and that is the next thing to measure. On lossy paths it would put off the repeat for a lost answer to a draft that has waited for its changes.
 - **Going on by the relays,** which is the only way to cost as little as a sound round at any size. We did not build it: a piece would wait in three starved queues, and a stamp is fresh for only 5 s.
 
 ## What stands in the way
+
+The proof comes late or never with 2,000 real processes, as above. A looser one must not come on the worst able paths, where it stops the log for seconds.
 
 Between a sound network and a starved one, answers take 0.3 to 1.2 s. The worst able paths look the same, and [their sum](../internal/protocol/README.md#the-sum) has no time to wait for a lost ask. There the leader still sends three to five times the bytes of a sound statement.
 To tell the two apart, a witness would have to say how long an ask has waited for its processor. That takes a new version of the protocol.

@@ -11,8 +11,8 @@ It also replaced its relays again and again, and the replicas passed the lead ar
 
 **Cost.** While the witnesses are starved, a lost packet is made up for after up to 2.7 s, so a full certificate lacks about 2% more of them.
 
-**Tests.** `TestALeaderAddsLittleToAStarvation` in `lab/sim`: the replicas sent 17 times the bytes of a sound statement, and now send under three times. `TestStarvedWitnessesAreAskedOnce` in `tree`. Both fail without the fix.
+**Tests.** `TestALeaderAddsLittleToAStarvation` in `lab/sim`: the replicas sent 17 times the bytes of a sound statement, and now send 2.1 times. `TestStarvedWitnessesAreAskedOnce` in `tree`. Both fail without the fix.
 `lag_test.go` in `pacer` holds that neither liars, nor slow paths, nor an outage put a repeat off.
 
-**Open, and not shown in CI.** With 2,000 real processes and waves of lost disks, [the fix gained little](../repeats-wait-for-starved-witnesses.md#with-2000-real-processes). While most witnesses answer within 1.2 s, but slowly, the leader cannot tell them from those on the worst able paths. It asks each directly, about twice, and sends up to five times what it does on a sound day.
+**Open, and not shown in CI.** With 2,000 real processes and waves of lost disks, [the fix gained little](../repeats-wait-for-starved-witnesses.md#with-2000-real-processes): the leader took 10 s to be sure that they were starved, and in one run never was. While most witnesses answer within 1.2 s, but slowly, the leader cannot tell them from those on the worst able paths. It asks each directly, about twice, and sends up to five times what it does on a sound day.
 So it also does for the first seconds of any starvation. A slow log also lengthens the sit-outs of wiped witnesses, which can [add up to a halt](F78-sit-outs-stop-the-log.md).

@@ -29,5 +29,6 @@ Where quick and slow statements alternate, each quick one resets what is usual, 
 
 `a-batch-on-few-cores` now needs more witnesses on its core: with 150 the worst tick takes 2,931 ms, and with 180 five are late.
 The changes behind its batch wait 15 to 17 s. Since [F5003](F5003-a-served-certificate-is-lost.md) the run of 20 s ends before they are out, and one of 30 s publishes them all.
+CI plays the 30 s. In the shorter run, it was luck whether enough statements followed for the lab to call those changes lost. With four seeds the batch takes 16 to 19 s, and 2 to 7 ticks are late, before and after [F5097](F5097-starved-witnesses-overload-the-leader.md).
 
 **Still open.** With all 2,000 witnesses on one machine of 32 cores, a handover, a very large batch or hundreds of changes a second can make ticks late, keep changes waiting for many seconds, and leave witnesses out of full certificates. Use fewer witnesses on one machine, or more machines.
