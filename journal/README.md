@@ -70,6 +70,9 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [The hold, the successor and the handover](the-hold-the-successor-and-the-handover.md) | The nearest witnesses hold a certificate under load too, and a leader keeps its tree at a handover |
+| [Repeats wait for starved witnesses](repeats-wait-for-starved-witnesses.md) | A quarter of the bytes in a deep starvation, simulated. With 2,000 processes on one machine, no gain beyond the noise |
+| [A wider edge](a-wider-edge.md) | Witnesses that stand in a clump are all asked directly, which takes up to 30 ms off a round |
 | [Serving before the hold](serving-before-the-hold.md) â€  | 47 ms off a quiet tick and 800 off the worst, with no new message |
 | [Drafts go by the relays](drafts-go-by-the-relays.md) | A third off the leader's work, and 180 ms off a change's wait |
 | [A successor finishes the work](a-successor-finishes-the-work.md) | A tick in which the leader dies takes 330 to 790 ms, where it took 780 to 1,140 |
@@ -95,6 +98,8 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [A busy zone at its limit](a-busy-zone-at-its-limit.md) | What a witness costs, what caps the changes a second, and why short changes missed their statement |
+| [Each token has its own pace](each-token-has-its-own-pace.md) | Tokens take turns at the gate, so that an overload by several gets 429 |
 | [One path for all changes](one-path-for-all-changes.md) â€  | One erasure-coded stream replaces four paths, and submitters wait instead of ticks |
 | [A stream that fills its links](a-stream-that-fills-its-links.md) | What held the log at 1,900 changes a second, and a batch at half of the witnesses' links; and how little a better compressor gains |
 | [An overload waits](an-overload-waits.md) | Why the stream exceeds 2,000 changes a second only while rounds are quick |
@@ -137,6 +142,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [A leader is judged by its headway](a-leader-is-judged-by-its-headway.md) | One whose work stands still lets another replica try |
 | [A queue ends with its leader](a-queue-ends-with-its-leader.md) | No leader inherits changes, so none has to guess whether one was lost or overtaken |
 | [A theft is declared](a-theft-is-declared.md) | No rule can tell a thief from a rebuilt replica, so the operator does |
 | [A head rests on no clock](a-head-rests-on-no-clock.md) | A replica asks its leader after each request has come, at two round trips |
