@@ -1109,6 +1109,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5536](F5536-single-ticks-are-late-with-liars-on-slow-paths.md) | with liars on slow paths, single ticks have taken 3.5 s | **open** |
 | [F5537](F5537-an-overload-made-ticks-late.md) | an overload made ticks late | fixed |
 | [F5538](F5538-a-re-signing-holds-up-urgent-changes.md) | a re-signing of a large zone holds up urgent changes | **open** |
+| [F5600](F5600-two-successors-stepped-down-for-each-other.md) | two successors stepped down for each other | fixed |
 | [F5650](F5650-midnight-repeated-an-alert.md) | midnight repeated an alert | fixed |
 | [F5700](F5700-a-private-record-took-a-domain-down.md) | a private record took a domain down, and no monitor said so | fixed |
 | [F5701](F5701-unbound-without-a-stub-lost-a-delegation.md) | without a stub, Unbound did not get an unsigned domain's delegation | fixed |

@@ -62,6 +62,8 @@ func (r *Replica) onCopied(from core.Peer, m *wire.Copied) {
 	r.sawBallot(m.Promised)
 	switch g := r.leading; {
 	case g == nil || m.Ballot != g.term.Ballot:
+	case m.Refuses && r.claim != nil && !m.Promised.Above(r.claim.Ballot):
+		// The renewal outbids whatever that replica has promised. To step down would end the renewal too, and leave nobody to lead.
 	case m.Refuses:
 		if n, _ := r.peers.Last(from); n.Leads.Above(m.Ballot) || n.Claims && n.Promised.Above(r.standby.Promised) {
 			r.stepDown("another replica has a higher ballot")
