@@ -37,6 +37,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
 | [F5377](bugs/F5377-a-domain-on-the-registrys-server-failed.md) | what is left of: after the guard's restart, a domain on the registry's server failed |
 | [F5422](bugs/F5422-a-false-chain-made-a-signed-domain-unsigned.md) | what is left of: a false chain made a signed domain unsigned behind a light resolver |
+| [F5322](bugs/F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | what is left of: a whole copy on a thin link gives up a large change |
 | [F5501](bugs/F5501-a-witness-deletes-statements-that-it-signed.md) | what is left of: a witness that is short of disk deletes statements that it signed |
 | [F5502](bugs/F5502-thinned-history-can-lose-its-last-copy.md) | what is left of: thinned history can lose its last copy among the witnesses |
 | [F5503](bugs/F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders |

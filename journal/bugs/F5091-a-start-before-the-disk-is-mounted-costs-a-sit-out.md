@@ -14,4 +14,4 @@ A field in `record-owner` would keep earlier releases from starting.
 
 **Cost.** One more small write at a start from an empty folder. If the log goes on during the mistaken start, the true folder still sits out, as it must: that log does not need it.
 
-**Tests.** `TestAStartFromAnEmptyFolderCostsTheTrueOneNothing`, and the model's case `a-mistaken-start-tells-the-mirror`. Two more in `blank_test.go` hold the joining. The story `a-start-before-the-disk-is-mounted-stops-the-log` showed it.
+**Tests.** `TestAStartFromAnEmptyFolderCostsTheTrueOneNothing`, and the model's case `a-mistaken-start-tells-the-mirror`. Two more in `blank_mirror_test.go` hold the joining. The story `a-start-before-the-disk-is-mounted-stops-the-log` showed it.

@@ -9,6 +9,8 @@
 **Fix.** The deadline counts only once some server has refused the payload. That is the case [for which it was chosen](F3890-a-resolver-gave-up-a-long-download.md): one server trickles an old payload, and another has pruned it but offers a sound head.
 If none refuses, either another server wins the download, or all are as slow, and then the whole zone would come no faster. A download that stalls is ended as before.
 
-**Cost.** A resolver whose only reachable server trickles waits for it, where it used to ask that same server for the whole zone. If one of its servers has pruned the change, a thin link still gives it up.
+**Cost.** A resolver whose only reachable server trickles waits for it, where it used to ask that same server for the whole zone.
 
 **Test.** `TestATimeoutAllowsForAPayloadOnlyWhileItComes`. The story `a-resolver-on-a-thin-link-gives-up-a-large-change` showed it.
+
+**Open, and not shown in CI.** If one of its servers has pruned the change, a resolver on a thin link still gives it up. And the wait for a lone server that trickles now has no bound but that on a stall.

@@ -1040,7 +1040,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5305](F5305-a-longer-interval-lets-a-repeat-be-published-twice.md) | after the interval is made longer, an old repeat is published a second time | fixed |
 | [F5320](F5320-a-primary-with-room-for-one-transfer-was-not-followed.md) | a primary with room for one transfer was not followed past a large version | fixed |
 | [F5321](F5321-an-outage-hid-an-outside-witnesss-cosignature.md) | an outage hid an outside witness's last cosignature | fixed |
-| [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | fixed |
+| [F5322](F5322-a-resolver-on-a-thin-link-gives-up-a-large-change.md) | a whole copy on a thin link gives up a large change that is coming steadily | **open** in part |
 | [F5323](F5323-a-paused-resolver-dropped-its-protection.md) | a paused resolver dropped its protection when it woke | fixed |
 | [F5324](F5324-a-follower-threw-proof-of-a-fork-away.md) | a follower that caught up threw proof of a fork away | fixed |
 | [F5340 to F5342](F5340-upgraded-replicas-spoke-what-0.8.0-cannot-read.md) | upgraded replicas sent what 0.8.0 cannot read | fixed |
