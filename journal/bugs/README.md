@@ -1079,7 +1079,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5503](F5503-a-theft-and-lost-disks-lose-orders.md) | a declared theft or a rebuild can lose confirmed orders | **open** |
 | [F5504](F5504-an-add-without-a-ttl-is-refused-in-a-large-change.md) | an `add` without a TTL is refused in a large change | **open** |
 | [F5505](F5505-some-builds-may-not-sign-in-constant-time.md) | some builds of a witness may not sign in constant time | **open** |
-| [F5506](F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants | **open** in part |
+| [F5506](F5506-strangers-can-fill-the-places-for-applicants.md) | strangers can fill the places for applicants | **open** |
 | [F5507](F5507-an-applicants-contact-travels-unencrypted.md) | an applicant's contact travels unencrypted | **open** |
 | [F5509](F5509-absent-names-beside-an-island-get-servfail.md) | absent names beside an undelegated zone get SERVFAIL | **open** |
 | [F5510](F5510-clients-on-port-53-or-853-get-no-answer.md) | behind the guard, clients that ask from port 53 or 853 get no answer | **open** |

@@ -109,27 +109,6 @@ func TestAFloodPushesOutNoWitnessThatRunsOrIsListed(t *testing.T) {
 	}
 }
 
-// F5506
-func TestJunkFromSomeNetworksKeepsOutNoNewcomerFromAnother(t *testing.T) {
-	var b Book
-	flood := func(round int) {
-		for i := range MaxApplicants {
-			junk := Application{Line: fmt.Sprint("junk", round, " ", i), Time: today.UnixMilli() + 1}
-			b.put(Record{Application: junk, Network: networkOf(fmt.Sprintf("10.%d.%d.1:4000", i%20, i/20))}, rosters, today)
-		}
-	}
-	flood(1)
-	alice := signed(newKey("alice.example"), today)
-	alice.Network = networkOf("[2001:db8::1]:4000")
-	if _, err := b.Add(alice, rosters, today, always); err != nil {
-		t.Fatal(err)
-	}
-	flood(2)
-	if have := len(b.All()); have != MaxApplicants || !b.has(alice.Line) {
-		t.Errorf("the book has %d records, and the newcomer's: %t", have, b.has(alice.Line))
-	}
-}
-
 func TestEndorsementsLeadOnlyFromAKeyToItsOwnHeirs(t *testing.T) {
 	keys := []*config.WitnessKey{newKey("a.example")}
 	var form Form

@@ -31,8 +31,6 @@ type Record struct {
 	Application
 	// WasListed says that a roster in office has had the line. A witness that was dropped may go on applying.
 	WasListed bool `json:"was_listed,omitempty"`
-	// Network is the one from which the application came, as a replica saw it.
-	Network string `json:"network,omitempty"`
 }
 
 // Listing returns the record's line, or zero if that is malformed. No record of a [Book] has such a one.
@@ -106,7 +104,7 @@ func (b *Book) put(r Record, rosters Rosters, now time.Time) (added bool, err er
 	}
 	old, known := b.records[r.Line]
 	if !known && !rosters.list(r) {
-		if len(b.applicants) >= MaxApplicants && !b.dropStillest(now) && !b.dropFromMostCrowded(r.Network) {
+		if len(b.applicants) >= MaxApplicants && !b.dropStillest(now) {
 			return false, errFull
 		}
 		b.applicants[r.Line] = true
@@ -115,43 +113,20 @@ func (b *Book) put(r Record, rosters Rosters, now time.Time) (added bool, err er
 	if !added {
 		r.Application = old.Application
 	}
-	if known {
-		r.Network = old.Network // anyone who has seen an application can send it again
-	}
 	r.WasListed = r.WasListed || old.WasListed || r.In(rosters.InOffice)
 	b.hasNews = b.hasNews || r.Operator != old.Operator || r.WasListed != old.WasListed || len(r.Endorsements) != len(old.Endorsements)
 	b.records[r.Line] = r
 	return added, nil
 }
 
-// dropStillest makes room, unless every applicant has lately renewed.
+// dropStillest makes room, unless every applicant has lately renewed. So a flood pushes out no witness that runs.
 func (b *Book) dropStillest(now time.Time) bool {
-	line := b.stillest(slices.Collect(maps.Keys(b.applicants)))
+	line := slices.MinFunc(slices.Collect(maps.Keys(b.applicants)), func(x, y string) int { return cmp.Compare(b.records[x].Time, b.records[y].Time) })
 	if now.Sub(time.UnixMilli(b.records[line].Time)) < 3*RenewWaiting {
 		return false
 	}
 	b.drop(line)
 	return true
-}
-
-// dropFromMostCrowded makes room for an applicant, unless its own network would then have more than the one that gives way.
-// So a flood pushes out a witness that runs only if no network has more applicants than that witness's.
-func (b *Book) dropFromMostCrowded(network string) bool {
-	lines := map[string][]string{}
-	for line := range b.applicants {
-		from := b.records[line].Network
-		lines[from] = append(lines[from], line)
-	}
-	most := slices.MaxFunc(slices.Collect(maps.Values(lines)), func(x, y []string) int { return cmp.Compare(len(x), len(y)) })
-	if len(most) < len(lines[network])+2 {
-		return false
-	}
-	b.drop(b.stillest(most))
-	return true
-}
-
-func (b *Book) stillest(lines []string) string {
-	return slices.MinFunc(lines, func(x, y string) int { return cmp.Compare(b.records[x].Time, b.records[y].Time) })
 }
 
 func (b *Book) drop(line string) {

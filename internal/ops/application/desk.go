@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -119,7 +118,7 @@ func (d *Desk) postApplication(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refusal(http.StatusRequestEntityTooLarge, err)
 	}
-	record := Record{Network: networkOf(r.RemoteAddr)}
+	var record Record
 	if err := json.Unmarshal(body, &record.Application); err != nil {
 		return nil, refusal(http.StatusBadRequest, errors.New(`that is no application: make one with "halden witness apply"`))
 	}
@@ -138,18 +137,6 @@ func (d *Desk) postApplication(r *http.Request) (any, error) {
 		}
 	}
 	return struct{}{}, nil
-}
-
-// networkOf returns about as much as one provider has, since addresses within that are cheap.
-func networkOf(remote string) string {
-	from, _ := netip.ParseAddrPort(remote) // all that cannot be read count as one
-	address := from.Addr().Unmap()
-	bits := 32
-	if address.Is4() {
-		bits = 16
-	}
-	network, _ := address.Prefix(bits)
-	return network.String()
 }
 
 func (d *Desk) getEndorsements(r *http.Request) (any, error) {
