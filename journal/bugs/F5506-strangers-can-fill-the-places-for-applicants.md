@@ -6,8 +6,6 @@
 
 **Cause.** Anyone may apply, and the replicas keep at most that many.
 
-**Still open.** No fix has been tried.
-
 **Test.** `TestBugJunkKeepsANewcomerFromApplying`.
 
-**Tried, and not kept.** [The patch](../places-shared-among-networks.patch) lets a newcomer take a place from the network that has most. Junk from a few networks then keeps nobody out. But strangers with many networks could push out running applicants, whose places are promised, and behind a proxy it gains nothing.
+**Still open.** [A patch that was not kept](../places-shared-among-networks.patch) lets a newcomer take a place from the network that has most. Junk from a few networks then keeps nobody out. But strangers with many networks could push out running applicants, whose places are promised, and behind a proxy it gains nothing.
