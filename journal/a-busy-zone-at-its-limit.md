@@ -75,6 +75,9 @@ A change that is sent 500 ms before a tick has 110 to 230 until the draft. In an
 We first took the queue for the whole cause. With only that mended, 5 of 72 real ticks in an overload still missed, against 2 of 72 before. The 429 was then found in the simulator, where its fix takes the worst tick of `TestAnOverloadOfTheWitnessesDelaysNoTick` from 1,407 to under 1,000.
 **That fix has not been run with real processes.** One more way is known by reading: when the stream falls behind, the backlog's room drops at once, and can then be under half of what waits. Short changes are refused until that has drained.
 
+**The lanes first broke the gate's pace.** Only a short change that was taken showed how far the gate had come among the short ones. So 1,500 bad ones a second passed for a slow gate, and good short changes got 429 for 17 s.
+A longer change that is taken now shows it too. `TestBugBadChangesKeepOrdersAndGoodChangesWaiting` found that.
+
 ## A change's slowest 1%
 
 On separate machines the slow changes were those of a few statements that came out nearly empty, and of the time in which a tenth of the witnesses swallowed symbols.

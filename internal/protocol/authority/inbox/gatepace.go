@@ -46,7 +46,10 @@ func (p *gatePace) noteTaken(q *Request, now time.Time) {
 		p.reached = map[lane]uint64{}
 	}
 	p.takenAt = now
-	p.reached[laneOf(&q.change)] = max(p.reached[laneOf(&q.change)], q.number)
+	// A longer change hardly passes a short one, so the gate has reached those too. They may all have been refused.
+	for _, l := range []lane{laneOf(&q.change), {q.change.Token, true}} {
+		p.reached[l] = max(p.reached[l], q.number)
+	}
 }
 
 // measure goes by each lane's oldest small change that the gate has yet to reach, since it is done with all that were ahead of that.
