@@ -46,4 +46,4 @@ It came back once certificates [waited for their holders](F5003-a-served-certifi
 **Since [the leader and its successor expect slow paths sooner](../the-hold-the-successor-and-the-handover.md#a-successor-on-slow-paths),** `failover-after-an-early-turn` takes 2,557 ms and `failover-late-after-an-early-turn` 2,813. `TestBugDetoursMakeTicksLate` is on time too.
 The first passes only because its lodging now ends before the leader dies. If it does not, the successor lodges again, and the tick takes 3.4 s.
 
-**Still open.** `a-replica-away-in-the-worst-round` has a late tick of up to 3.3 s, and is expected to fail. So is `TestBugChunksOverfillThePacedLink` with 2,000 witnesses, whose first tick takes 3.0 to 3.15 s.
+**Still open.** `a-replica-away-in-the-worst-round` has a late tick of 3,190 ms, and is expected to fail. That turns on luck: two builds on the way had 3,283 and 2,999. So is `TestBugChunksOverfillThePacedLink` with 2,000 witnesses, whose first tick takes 3.0 to 3.15 s.

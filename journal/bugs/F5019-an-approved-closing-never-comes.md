@@ -8,6 +8,6 @@
 
 **Fix.** The closing line no longer counts among those who must fetch the history. `roster close` refuses unless one more than the threshold are healthy, and says to bring the others back or to drop them.
 
-**Cost.** A closing cannot be proposed while witnesses are briefly away. If one goes after the proposal, the handover waits for it as any other does, and `halden status` says so.
+**Cost.** A closing cannot be proposed while witnesses are briefly away. If one goes after the proposal, the handover waits for it as any other does, and `halden status` says so. That wait is right: too few could sign under the closing roster, so it would stop the log before any resolver had the date.
 
 **Tests.** `TestAHandoverDoesNotWaitForTheClosingLineToFetchTheHistory` and `TestAClosingIsRefusedUnlessItCouldTakeOffice`. Both stories are right.

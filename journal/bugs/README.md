@@ -1115,3 +1115,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5701](F5701-unbound-without-a-stub-lost-a-delegation.md) | without a stub, Unbound did not get an unsigned domain's delegation | fixed |
 | [F5702](F5702-an-expiry-beside-an-unfit-ds-record.md) | an expiry beside an unfit DS record was not reported | fixed |
 | [F5720](F5720-an-old-replica-denied-a-published-large-change.md) | an old replica said 409 to the repeat of a large change that a new one had published | fixed |
+| [F5740](F5740-the-lead-went-to-and-fro-behind-one-faulty-path.md) | the lead went to and fro behind one faulty path | fixed |

@@ -136,3 +136,20 @@ func TestTheLeadGoesRoundEverMoreRarelyWhileNoReplicaDoesBetter(t *testing.T) {
 	n.drop = nil
 	n.publishes(2, 4*time.Second)
 }
+
+// F5740: the two that are near each other passed the lead to and fro.
+func TestEveryReplicaGetsItsTryAtTheLead(t *testing.T) {
+	for i := range 2 {
+		t.Run(fmt.Sprint("standby ", i), func(t *testing.T) {
+			n := newNetwork(t, 3)
+			sound := n.followers()[i]
+			sound.delay = 20 * time.Millisecond
+			n.Run(3 * time.Second)
+			n.drop = func(from, to core.Peer, m wire.Message) bool {
+				return from.IsReplica() && from != sound.peer && !to.IsReplica() && isLarge(m, 400)
+			}
+			n.publishes(3, 16*time.Second)
+			n.drop = nil
+		})
+	}
+}

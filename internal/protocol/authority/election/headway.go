@@ -2,8 +2,10 @@ package election
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/authority/signer"
 	"halden.example/halden/internal/protocol/authority/timing"
 )
@@ -42,10 +44,17 @@ func publishing(c comparison) advantage {
 	return advantage{better: c.leads() && c.own.IsOverdue && !c.own.Starved && c.other.Greeted && hearsWitnesses, after: triesFor<<c.headway.doublings + c.doubt()}
 }
 
+// inTurn sorts other replicas by how far they come after this one in the list. So the lead goes round them all: the nearest may share the fault.
+func (m moment) inTurn(others []peers.Neighbour) []peers.Neighbour {
+	own, count := slices.Index(m.Replicas, m.env.Self), max(len(m.Replicas), 1)
+	turn := func(n peers.Neighbour) int { return (slices.Index(m.Replicas, n.Peer) - own + count) % count }
+	return slices.SortedStableFunc(slices.Values(others), func(a, b peers.Neighbour) int { return turn(a) - turn(b) })
+}
+
 // tryUnable is for a leader that has no able successor. The others may only be blamed for a fault that has passed.
 func (m moment) tryUnable(own Condition) Decision {
 	h := &m.headway
-	for _, n := range m.inTouch() {
+	for _, n := range m.inTurn(m.inTouch()) {
 		e := publishing(comparison{moment: m, own: own, other: n})
 		if !e.better || !signer.Signs(n.Signing) {
 			continue

@@ -9,6 +9,7 @@ import (
 	"halden.example/halden/internal/protocol/authority/peers"
 	"halden.example/halden/internal/protocol/authority/signer"
 	"halden.example/halden/internal/protocol/authority/timing"
+	"halden.example/halden/internal/protocol/core"
 )
 
 // A change of leader can help only if another replica has for some time been clearly better in one of the [criteria], and is
@@ -238,12 +239,16 @@ func (m moment) compare(own Condition, able []peers.Neighbour) Decision {
 	g, count := &m.resignation, len(able)
 	for i, criterion := range criteria {
 		c := comparison{moment: m, own: own, able: count, onset: cmp.Or(g.onsets[i], onset{m.Now, m.Head.Number})}
-		var left []peers.Neighbour
+		var worse []core.Peer
 		g.onsets[i] = onset{}
-		for _, c.other = range able {
+		candidates := able
+		if criterion.lack == noHeadway {
+			candidates = m.inTurn(able)
+		}
+		for _, c.other = range candidates {
 			e := criterion.compare(c)
-			if !e.worse {
-				left = append(left, c.other)
+			if e.worse {
+				worse = append(worse, c.other.Peer)
 			}
 			if !e.better {
 				continue
@@ -253,7 +258,7 @@ func (m moment) compare(own Condition, able []peers.Neighbour) Decision {
 				return resignTo(c.other, criterion.lack)
 			}
 		}
-		able = left
+		able = slices.DeleteFunc(able, func(n peers.Neighbour) bool { return slices.Contains(worse, n.Peer) })
 	}
 	return Decision{}
 }
