@@ -8,6 +8,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 
 | | what goes wrong | its story |
 | --- | --- | --- |
+| [F5741](bugs/F5741-a-claimant-that-misses-large-packets-keeps-the-others-waiting.md) | a claimant that misses the witnesses' large packets keeps the other replicas waiting | `a-claimant-that-misses-large-packets-keeps-the-others-waiting` |
 
 ## With no test
 
@@ -33,6 +34,7 @@ These bugs are open, and are among [the known issues](../README.md#known-issues)
 | [F5053](bugs/F5053-an-interrupted-setup-left-a-service-running.md) | what is left of: an interrupted setup left a service running |
 | [F5079](bugs/F5079-accept-did-not-go-by-the-leaders-judgment.md) | what is left of: `halden primary accept` did not go by the leader's judgment |
 | [F5082](bugs/F5082-one-slow-transfer-delayed-every-stand-in.md) | what is left of: one slow transfer delayed every later stand-in |
+| [F5088](bugs/F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | what is left of: tiny changes to large names take every witness past 512 MiB |
 | [F5097](bugs/F5097-starved-witnesses-overload-the-leader.md) | what is left of: when its witnesses are starved, the leader does twelve times its work, and the log stalls |
 | [F5300](bugs/F5300-a-closed-request-is-held-up.md) | what is left of: a closed request was held up, and published after its 404 |
 | [F5377](bugs/F5377-a-domain-on-the-registrys-server-failed.md) | what is left of: after the guard's restart, a domain on the registry's server failed |

@@ -23,6 +23,6 @@ These are measured peaks. No run had a cap.
 
 **Cost.** Under such changes a node serves as few as two recent snapshots. In a very busy zone, a peer that begins to fetch one while others hold that room may have to begin again.
 
-**Not bounded by bytes.** Each statement that is signed and not yet published holds up to 64 MiB, and eight may wait during an outage. The bounds also add up: with peers that fetch snapshots meanwhile, the worst changes could still take a witness past 512 MiB. Neither was played.
+**Open, and not shown in CI.** Not all memory is bounded by bytes. Each statement that is signed and not yet published holds up to 64 MiB, and eight may wait during an outage. The bounds also add up: with peers that fetch snapshots meanwhile, the worst changes could still take a witness past 512 MiB. Neither was played.
 
 **Tests.** `TestOldVersionsAreBoundedByWhatShortEditsReallyCopy`, `TestPinsAreBoundedByTheirMemory` and `TestBesideCountsWhatAnEditCopies`.

@@ -1019,7 +1019,7 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5085](F5085-a-leader-whose-large-packets-are-lost-keeps-the-lead.md) | a leader whose large packets are lost keeps the lead | fixed |
 | [F5086](F5086-an-overloaded-gate-confirms-nothing.md) | an overloaded gate confirmed nothing | fixed |
 | [F5087](F5087-an-upload-hangs-its-token.md) | one upload hung all other requests of its token | fixed |
-| [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | fixed |
+| [F5088](F5088-tiny-changes-to-large-names-take-witnesses-past-512-mib.md) | tiny changes to large names take every witness past 512 MiB | **open** in part |
 | [F5089](F5089-a-full-btrfs-crashes-a-node.md) | a btrfs that fills during a large version crashes the node | fixed |
 | [F5090](F5090-the-archive-of-a-closed-log-served-nothing.md) | the archive of a closed log served nothing after a restart | fixed |
 | [F5091](F5091-a-start-before-the-disk-is-mounted-costs-a-sit-out.md) | one start before the disk is mounted makes the true folder sit out | fixed |
@@ -1116,3 +1116,4 @@ One file for each: how it showed, what caused it, how it was fixed, what that co
 | [F5702](F5702-an-expiry-beside-an-unfit-ds-record.md) | an expiry beside an unfit DS record was not reported | fixed |
 | [F5720](F5720-an-old-replica-denied-a-published-large-change.md) | an old replica said 409 to the repeat of a large change that a new one had published | fixed |
 | [F5740](F5740-the-lead-went-to-and-fro-behind-one-faulty-path.md) | the lead went to and fro behind one faulty path | fixed |
+| [F5741](F5741-a-claimant-that-misses-large-packets-keeps-the-others-waiting.md) | a claimant that misses the witnesses' large packets keeps the other replicas waiting | **open** |
