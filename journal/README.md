@@ -7,7 +7,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 ## Ten to read first
 
-1. [The ninth results](the-ninth-results.md): where the system stands, and which aims it misses.
+1. [The peak on separate machines](the-peak-on-separate-machines.md): where the system stands, and which aims it misses.
 2. [One ladder](one-ladder.md): how a tree that nobody could explain became one whose worst case fits on a page.
 3. [One path for all changes](one-path-for-all-changes.md): why every change is erasure-coded, and sent ahead of its statement.
 4. [Groups by round trip](groups-by-round-trip-not-by-region.md): the best place for a far group's relay is next to the leader.
@@ -22,6 +22,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 
 | entry | outcome |
 | --- | --- |
+| [The peak on separate machines](the-peak-on-separate-machines.md) | With the hold, liars, lost disks, a handover and two fail-overs, p99 is 0.7 to 1.4 s. The log carries 3,100 changes a second. Six aims of eight are missed |
 | [The whole check after the fixes](the-whole-check-after-the-fixes.md) | Of 268 runs 240 held, with no new loss or wrong answer. A far standby gets full certificates late |
 | [A late follower](a-late-follower.md) | Its only server had restarted as the log stalled, and waited the 10 s that it must |
 | [What the fixes cost](what-the-fixes-cost.md) | Up to 85 ms in a steady log and 430 in a fail-over, and over half more of the leader's CPU. On one machine a busy zone is late more often, and so are many restores |
@@ -30,7 +31,7 @@ the code moves on, so older ones use [older words](#older-words). Those marked â
 | [One consensus on separate machines](on-separate-machines.md) | Power cuts lost nothing, but a waiting batch deposed every leader. 2,000 witnesses on 496 machines were on time. Six million names fit in 1 GiB, but their first batch does not |
 | [The target on separate machines](the-target-on-separate-machines.md) | At 1,000 changes a second with liars, a handover and two fail-overs, p99 is 957 ms at the second try. 3,000 a second are the most, and an overload makes ticks late |
 | [Where the time goes, phase by phase](where-the-time-goes-by-phase.md) | A quiet tick takes 1.26 times its limit, and a witness computes for under 1% of its answer's time. Late ticks are queues at the leader's thread and for the cores |
-| [The ninth results](the-ninth-results.md) | Where the system stands, which aims it misses, and five trials that were not kept |
+| [The ninth results](the-ninth-results.md) | Where the system stood, which aims it missed, and five trials that were not kept |
 | [A trace of the handover](a-trace-of-the-handover.md) | Where the cores go in a handover of 2,000 processes. Cheaper approvals let it end, and its ticks are still late |
 | [Runs that were late once](late-once.md) | Eight of them, traced: five are late on crowded cores, and none in the simulator |
 | [The eighth results](the-eighth-results.md) | The shorter wait, with 2,000 processes |

@@ -13,4 +13,5 @@ The simulator had shown nothing, since its handover replaces the last witness. W
 
 **Test.** `TestALeaderKeepsItsTreeAcrossAHandover`.
 
-**Open, and not shown in CI,** until runs on separate machines have shown the same. A leader with half of its time stolen has not been played there since.
+**Open, and not shown in CI.** [On separate machines](../the-peak-on-separate-machines.md#every-run-of-the-peak) the worst tick around a handover took 718, 1,998 and 1,235 ms, and 4,127 without the fix, each with another share of the machines' time stolen.
+In the run of 1,998 the client, with half of its time stolen, took 1.4 s for the handover. A leader with half of its time stolen has not been played there since the fix.

@@ -7,6 +7,6 @@ Once that replica is stopped, the log goes on within a second. It showed in four
 
 **Cause,** by reading. The answers to its claim carry the unfinished statement, so they are lost, and the claim never ends. Its polls are small and get through. The others do not stand while a replica that is in touch claims, and only a leader's headway is judged.
 
-**Still open.** No fix has been tried. The rule to change is that a claim is waited for without a limit.
+**Open, and not shown in CI.** No fix has been tried. The rule to change is that a claim is waited for without a limit.
 
 **Test.** The story `a-claimant-that-misses-large-packets-keeps-the-others-waiting`.
