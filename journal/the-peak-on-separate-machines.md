@@ -123,8 +123,10 @@ Four ticks took over 1 s, against two on the first machines. The three that we t
 | --- | --- | --- | --- | --- | --- | --- |
 | 38943846 | 231, 232, 240 | 256, 294, 351 | 2,014; 1,448; 1,528 | 4.4, 4.4, 4.9 | 156, 149, 212 | 1,218; 1,098; 1,572 |
 | 06ee8800 | 324, 315, 318 | 372, 345, 369 | 1,630; 1,601; 1,609 | 4.3, 4.4, 4.3 | 158, 176, 158 | 1,319; 1,488; 1,309 |
+| 947d9cb, the first version | 401, 322, 317 | 507, 479, 482 | | 8.0, 8.1, 8.2 | 531, 798, 895 | 743; 2,549; 2,971 |
+| 06ee8800, beside that | 319, 315, 316 | 366, 350, 341 | 1,614; 1,607; 1,633 | 4.6, 4.5, 4.5 | 177, 175, 170 | 1,719; 1,645; 1,570 |
 
-**The 86 that [the hold](bugs/F5003-a-served-certificate-is-lost.md) costs a quiet tick have not been won back.**
+**The 86 that [the hold](bugs/F5003-a-served-certificate-is-lost.md) costs a quiet tick have not been won back.** So the median is now that of the first version, with a shorter tail and far less work.
 
 We also played 40 s of `disks-lost-all-the-time`, with 30,000 names and 20 changes a second. The host took much of the machine's time, and our time limit ended all six runs before their reports, so they give no waits and no costs.
 Both builds fell far behind. At the end 38943846 was at statement 37, 20 and 32, with 562, 718 and 571 changes waiting. 06ee8800 was at 33, 33 and 34, with 192, 340 and 218, but it lost less time to the host in each pair.
